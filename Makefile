@@ -1,0 +1,17 @@
+.PHONY: build test lint bench packages
+
+build: packages
+	cargo build --release --locked --workspace
+
+test: lint
+	cargo build --locked --workspace
+	scripts/as-root cargo test --locked --workspace
+
+lint: packages
+	cargo fmt --all --check
+	cargo clippy --locked --workspace --all-targets -- -D warnings
+
+bench: build
+
+packages:
+	@scripts/install-packages

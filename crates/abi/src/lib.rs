@@ -1,0 +1,1 @@
+//! The types and numbers of Linux on x86-64.

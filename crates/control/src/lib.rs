@@ -1,0 +1,1 @@
+//! What should run where: placement, drains and the API.

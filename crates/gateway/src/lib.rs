@@ -1,0 +1,1 @@
+//! Forwards packets between clients and primaries, and fences old primaries.

@@ -1,0 +1,1 @@
+//! The library OS: tasks, memory, files, sockets and time as plain data.

@@ -1,0 +1,1 @@
+//! Hosts replicas on one machine.

@@ -1,0 +1,1 @@
+//! Empty host processes that run a program and trap what it does.

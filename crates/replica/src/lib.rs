@@ -1,0 +1,1 @@
+//! One member of a service's group: quorum, output commit and resync, with no I/O.

@@ -1,0 +1,1 @@
+//! Runs a program: the kernel, the platform and an image, joined.

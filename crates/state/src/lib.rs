@@ -1,0 +1,18 @@
+//! Tables of plain data that know what changed.
+//!
+//! Everything that a sandbox keeps outside the program's memory is saved as small *records*. An
+//! epoch carries only the records that changed, so its cost follows activity and not size.
+
+#![forbid(unsafe_code)]
+
+mod names;
+mod queues;
+mod record;
+mod table;
+mod time;
+
+pub use names::{ContentHash, ObjectId};
+pub use queues::{ByteQueue, Queues};
+pub use record::{Key, Kind, LoadError, MemoryRecords, RecordKey, RecordSink, RecordSource, Saved};
+pub use table::{Single, Table};
+pub use time::Moment;

@@ -1,0 +1,150 @@
+//! Byte queues for pipes and sockets. Each byte is saved about once, however long it waits.
+//!
+//! A queue's bytes are numbered from its creation, and saved in records that each cover one aligned
+//! chunk of those numbers. A record starts with the position of its first byte within the chunk.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::record::{Key, Kind, LoadError, RecordKey, RecordSink, RecordSource, Saved};
+use crate::table::drain_changed;
+
+const CHUNK: u64 = 2048;
+
+#[derive(Debug, Default)]
+pub struct ByteQueue {
+    bytes: VecDeque<u8>,
+    /// The number of the first byte.
+    head: u64,
+    /// The numbers of the bytes that records hold.
+    saved: Range<u64>,
+}
+
+static EMPTY: ByteQueue = ByteQueue { bytes: VecDeque::new(), head: 0, saved: 0..0 };
+
+impl ByteQueue {
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.bytes.extend(bytes);
+    }
+
+    /// Drops up to `count` bytes from the front.
+    pub fn consume(&mut self, count: usize) {
+        let count = count.min(self.len());
+        self.bytes.drain(..count);
+        self.head += count as u64;
+    }
+
+    /// Up to `count` bytes from `offset` on, in two pieces.
+    pub fn slices(&self, offset: usize, count: usize) -> [&[u8]; 2] {
+        let (front, back) = self.bytes.as_slices();
+        let (start, end) = (offset.min(self.len()), offset.saturating_add(count).min(self.len()));
+        let split = front.len();
+        [&front[start.min(split)..end.min(split)], &back[start.max(split) - split..end.max(split) - split]]
+    }
+
+    /// Copies bytes from `offset` on, and returns how many there were.
+    pub fn peek(&self, offset: usize, into: &mut [u8]) -> usize {
+        let [front, back] = self.slices(offset, into.len());
+        into[..front.len()].copy_from_slice(front);
+        into[front.len()..][..back.len()].copy_from_slice(back);
+        front.len() + back.len()
+    }
+
+    fn save(&mut self, key: impl Fn(u64) -> RecordKey, sink: &mut dyn RecordSink, buffer: &mut Vec<u8>) {
+        let held = self.head..self.head + self.len() as u64;
+        let (before, now) = (chunks(&self.saved), chunks(&held));
+        before.take_while(|chunk| !now.contains(chunk)).for_each(|chunk| sink.delete(key(chunk)));
+
+        let appended = chunks(&(self.saved.end.max(held.start)..held.end));
+        let shortened =
+            now.take(1).filter(|first| held.start != self.saved.start && !appended.contains(first));
+        for chunk in shortened.chain(appended.clone()) {
+            let start = held.start.max(chunk * CHUNK);
+            buffer.clear();
+            buffer.extend(((start % CHUNK) as u16).to_le_bytes());
+            for piece in self.slices((start - self.head) as usize, (CHUNK - start % CHUNK) as usize) {
+                buffer.extend_from_slice(piece);
+            }
+            sink.put(key(chunk), buffer);
+        }
+        self.saved = held;
+    }
+}
+
+fn chunks(bytes: &Range<u64>) -> Range<u64> {
+    if bytes.is_empty() { 0..0 } else { bytes.start / CHUNK..bytes.end.div_ceil(CHUNK) }
+}
+
+/// A queue for every key, which must be a single id. An empty queue takes no memory and no record.
+#[derive(Debug)]
+pub struct Queues<K, const KIND: u8> {
+    queues: FxHashMap<K, ByteQueue>,
+    changed: FxHashSet<K>,
+    buffer: Vec<u8>,
+}
+
+impl<K, const KIND: u8> Default for Queues<K, KIND> {
+    fn default() -> Self {
+        Self { queues: FxHashMap::default(), changed: FxHashSet::default(), buffer: Vec::new() }
+    }
+}
+
+impl<K: Key, const KIND: u8> Queues<K, KIND> {
+    pub fn get(&self, key: K) -> &ByteQueue {
+        self.queues.get(&key).unwrap_or(&EMPTY)
+    }
+
+    pub fn get_mut(&mut self, key: K) -> &mut ByteQueue {
+        self.changed.insert(key);
+        self.queues.entry(key).or_default()
+    }
+
+    pub fn clear(&mut self, key: K) {
+        if !self.get(key).is_empty() {
+            self.get_mut(key).consume(usize::MAX);
+        }
+    }
+}
+
+impl<K: Key, const KIND: u8> Saved for Queues<K, KIND> {
+    fn save_changes(&mut self, sink: &mut dyn RecordSink) {
+        for key in drain_changed(&mut self.changed) {
+            let Some(queue) = self.queues.get_mut(&key) else { continue };
+            queue.save(|part| RecordKey { kind: Kind(KIND), id: key.pack().0, part }, sink, &mut self.buffer);
+            if queue.is_empty() {
+                self.queues.remove(&key);
+            }
+        }
+    }
+
+    fn load(source: &dyn RecordSource) -> Result<Self, LoadError> {
+        let mut loaded = Self::default();
+        for (key, record) in source.records(Kind(KIND)) {
+            let damaged = || LoadError::Damaged(key);
+            let (position, bytes) = record.split_first_chunk().ok_or_else(damaged)?;
+            let position = u64::from(u16::from_le_bytes(*position));
+            if key.part > u64::MAX / CHUNK / 2 || position + bytes.len() as u64 > CHUNK {
+                return Err(damaged());
+            }
+            let start = key.part * CHUNK + position;
+            let first = || ByteQueue { bytes: VecDeque::new(), head: start, saved: start..start };
+            let queue = loaded.queues.entry(K::unpack(key.id, 0)).or_insert_with(first);
+            if queue.saved.end != start {
+                return Err(damaged());
+            }
+            queue.push(bytes);
+            queue.saved.end += bytes.len() as u64;
+        }
+        Ok(loaded)
+    }
+}

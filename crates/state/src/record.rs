@@ -1,0 +1,163 @@
+//! Records: how they are named, where they go, and where they come back from.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// Which table a record belongs to. Stored state depends on these numbers.
+///
+/// 1-31 are the kernel's tasks and memory, 32-63 its file system, 64-95 its pipes, pollers and
+/// sockets, 96-127 TCP and UDP, 128-159 the sandbox, and 160-191 the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Kind(pub u8);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RecordKey {
+    pub kind: Kind,
+    pub id: u64,
+    pub part: u64,
+}
+
+/// Takes the records that changed.
+pub trait RecordSink {
+    fn put(&mut self, key: RecordKey, value: &[u8]);
+    /// The record need not exist: it may have come and gone within one epoch.
+    fn delete(&mut self, key: RecordKey);
+}
+
+/// Gives back all records of a kind, in key order.
+pub trait RecordSource {
+    fn records(&self, kind: Kind) -> Box<dyn Iterator<Item = (RecordKey, &[u8])> + '_>;
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    #[error("saved record {0:?} is damaged")]
+    Damaged(RecordKey),
+    #[error("saved state has no record of {0:?}")]
+    Missing(Kind),
+    #[error("saved state is inconsistent: {0}")]
+    Inconsistent(&'static str),
+}
+
+/// State that is saved as records. Structs of such state get it from [`saved!`](crate::saved).
+pub trait Saved: Sized {
+    /// Hands over what changed since the last call, or since loading.
+    fn save_changes(&mut self, sink: &mut dyn RecordSink);
+    fn load(source: &dyn RecordSource) -> Result<Self, LoadError>;
+}
+
+/// Declares a struct whose every field is [`Saved`], so that none can be left out of an epoch.
+///
+/// Fields in the `derived` block are indexes. They load as `Default`, and their owner rebuilds them.
+#[macro_export]
+macro_rules! saved {
+    (
+        $(#[$meta:meta])* $vis:vis struct $name:ident {
+            $($(#[$field_meta:meta])* $field_vis:vis $field:ident: $type:ty,)*
+        }
+        $(derived { $($(#[$index_meta:meta])* $index_vis:vis $index:ident: $index_type:ty,)* })?
+    ) => {
+        $(#[$meta])* $vis struct $name {
+            $($(#[$field_meta])* $field_vis $field: $type,)*
+            $($($(#[$index_meta])* $index_vis $index: $index_type,)*)?
+        }
+
+        impl $crate::Saved for $name {
+            fn save_changes(&mut self, sink: &mut dyn $crate::RecordSink) {
+                $($crate::Saved::save_changes(&mut self.$field, sink);)*
+            }
+
+            fn load(source: &dyn $crate::RecordSource) -> Result<Self, $crate::LoadError> {
+                Ok(Self { $($field: $crate::Saved::load(source)?,)* $($($index: Default::default(),)*)? })
+            }
+        }
+    };
+}
+
+/// A table's key: an id, or a pair of ids.
+pub trait Key: Copy + Ord + Hash + Debug {
+    fn pack(self) -> (u64, u64);
+    fn unpack(id: u64, part: u64) -> Self;
+}
+
+macro_rules! integer_keys {
+    ($($integer:ty)*) => {$(
+        impl Key for $integer {
+            fn pack(self) -> (u64, u64) {
+                (self as u64, 0)
+            }
+
+            fn unpack(id: u64, _: u64) -> Self {
+                id as Self
+            }
+        }
+    )*};
+}
+integer_keys!(u8 u16 u32 u64 i32);
+
+/// Pairs don't nest: each half must be a single id.
+impl<A: Key, B: Key> Key for (A, B) {
+    fn pack(self) -> (u64, u64) {
+        (self.0.pack().0, self.1.pack().0)
+    }
+
+    fn unpack(id: u64, part: u64) -> Self {
+        (A::unpack(id, 0), B::unpack(part, 0))
+    }
+}
+
+/// Declares an integer id that can key a table.
+#[macro_export]
+macro_rules! id {
+    ($($(#[$meta:meta])* $vis:vis struct $name:ident($integer:ty);)*) => {$(
+        $(#[$meta])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(serde::Serialize, serde::Deserialize)]
+        $vis struct $name(pub $integer);
+
+        impl $crate::Key for $name {
+            fn pack(self) -> (u64, u64) {
+                $crate::Key::pack(self.0)
+            }
+
+            fn unpack(id: u64, part: u64) -> Self {
+                Self($crate::Key::unpack(id, part))
+            }
+        }
+    )*};
+}
+
+pub(crate) fn put(sink: &mut dyn RecordSink, key: RecordKey, value: &impl Serialize, buffer: &mut Vec<u8>) {
+    buffer.clear();
+    *buffer = postcard::to_extend(value, std::mem::take(buffer)).expect("plain data always serializes");
+    sink.put(key, buffer);
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(key: RecordKey, bytes: &[u8]) -> Result<T, LoadError> {
+    postcard::from_bytes(bytes).map_err(|_| LoadError::Damaged(key))
+}
+
+/// Records in a plain map, for tests of anything that saves.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct MemoryRecords(pub BTreeMap<RecordKey, Vec<u8>>);
+
+impl RecordSink for MemoryRecords {
+    fn put(&mut self, key: RecordKey, value: &[u8]) {
+        self.0.insert(key, value.to_vec());
+    }
+
+    fn delete(&mut self, key: RecordKey) {
+        self.0.remove(&key);
+    }
+}
+
+impl RecordSource for MemoryRecords {
+    fn records(&self, kind: Kind) -> Box<dyn Iterator<Item = (RecordKey, &[u8])> + '_> {
+        let from = self.0.range(RecordKey { kind, id: 0, part: 0 }..);
+        Box::new(from.take_while(move |(key, _)| key.kind == kind).map(|(key, value)| (*key, &value[..])))
+    }
+}

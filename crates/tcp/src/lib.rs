@@ -1,0 +1,1 @@
+//! TCP and UDP as plain data, with no I/O.

@@ -1,0 +1,1 @@
+//! Names, messages and authenticated transport between machines.
