@@ -1,0 +1,110 @@
+//! What a service runs, and how it is protected. A spec is fixed for the service's life.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use state::ContentHash;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ServiceSpec {
+    pub program: ProgramSpec,
+    /// A fixed length for epochs. Without one, the primary chooses.
+    pub epoch: Option<Duration>,
+    pub durability: Durability,
+    pub restart: RestartPolicy,
+    /// The most CPU time that the program may use, in thousandths of a core.
+    pub millicores: Option<u32>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ProgramSpec {
+    pub command: Vec<String>,
+    /// Each is `KEY=VALUE`.
+    pub env: Vec<String>,
+    pub workdir: Option<String>,
+    /// Laid over the base, in order. The contents of files travel separately, as blobs.
+    pub copies: Vec<CopiedFile>,
+    /// Whether `copies` is the whole file system (an image), and the machine's folders are out of sight.
+    pub whole_base: bool,
+    /// The limit on pages touched, in bytes.
+    pub memory: u64,
+}
+
+impl ProgramSpec {
+    /// The blobs that a node must hold before it can start the program.
+    pub fn blobs(&self) -> impl Iterator<Item = ContentHash> + '_ {
+        self.copies.iter().filter_map(|file| match file.content {
+            CopiedContent::File { hash, .. } => Some(hash),
+            CopiedContent::Directory | CopiedContent::Symlink { .. } => None,
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CopiedFile {
+    /// Absolute, as the program sees it.
+    pub path: String,
+    /// Permission bits.
+    pub mode: u32,
+    pub content: CopiedContent,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CopiedContent {
+    Directory,
+    File { hash: ContentHash, size: u64 },
+    Symlink { target: String },
+}
+
+/// Declares an enum whose values are spelled the same on the command line and in JSON.
+macro_rules! choices {
+    ($(#[$meta:meta])* pub enum $name:ident { $($(#[$doc:meta])* $variant:ident = $word:literal,)* }) => {
+        $(#[$meta])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        pub enum $name {
+            $($(#[$doc])* #[serde(rename = $word)] $variant,)*
+        }
+
+        impl FromStr for $name {
+            type Err = String;
+
+            fn from_str(text: &str) -> Result<Self, String> {
+                match text {
+                    $($word => Ok(Self::$variant),)*
+                    _ => Err(format!("{text:?} is not one of: {}", [$($word),*].join(", "))),
+                }
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+                out.pad(match self {
+                    $(Self::$variant => $word,)*
+                })
+            }
+        }
+    };
+}
+
+choices! {
+    /// Where an epoch must be before its output is released.
+    pub enum Durability {
+        /// In two machines' memory, or on two disks if the output follows an `fsync`.
+        Memory = "memory",
+        /// On two machines' disks.
+        #[default]
+        Disk = "disk",
+    }
+}
+
+choices! {
+    /// What happens when the program ends by itself.
+    pub enum RestartPolicy {
+        #[default]
+        Never = "never",
+        OnFailure = "on-failure",
+        Always = "always",
+    }
+}
