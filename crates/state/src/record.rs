@@ -71,7 +71,7 @@ macro_rules! saved {
                 $($crate::Saved::save_changes(&mut self.$field, sink);)*
             }
 
-            fn load(source: &dyn $crate::RecordSource) -> Result<Self, $crate::LoadError> {
+            fn load(source: &dyn $crate::RecordSource) -> ::std::result::Result<Self, $crate::LoadError> {
                 Ok(Self { $($field: $crate::Saved::load(source)?,)* $($($index: Default::default(),)*)? })
             }
         }
