@@ -2,8 +2,19 @@
 
 #![forbid(unsafe_code)]
 
+mod authority;
+mod credentials;
+mod identity;
 mod names;
 mod spec;
+pub mod tls;
+pub mod tunnel;
 
+pub use authority::Authority;
+pub use credentials::{Credentials, CredentialsError};
+pub use identity::{Identity, Role};
 pub use names::{BadName, GatewayId, NodeId, ServiceId, ServiceName, Term};
 pub use spec::{CopiedContent, CopiedFile, Durability, ProgramSpec, RestartPolicy, ServiceSpec};
+
+/// The version of everything that crosses the network. Machines with different versions refuse each other.
+pub const VERSION: u32 = 1;

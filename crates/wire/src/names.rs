@@ -41,7 +41,7 @@ pub struct BadName(String);
 
 /// A DNS label, so that it fits a certificate. Held inline and padded with zeros, so that it is `Copy`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Label {
+pub(crate) struct Label {
     bytes: [u8; Self::LONGEST],
     length: u8,
 }
@@ -49,7 +49,7 @@ struct Label {
 impl Label {
     const LONGEST: usize = 63;
 
-    fn new(text: &str) -> Result<Self, BadName> {
+    pub(crate) fn new(text: &str) -> Result<Self, BadName> {
         let allowed = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'-';
         let fits = (1..=Self::LONGEST).contains(&text.len());
         if !fits || !text.bytes().all(allowed) || text.starts_with('-') || text.ends_with('-') {
@@ -60,7 +60,7 @@ impl Label {
         Ok(Self { bytes, length: text.len() as u8 })
     }
 
-    fn as_str(&self) -> &str {
+    pub(crate) fn as_str(&self) -> &str {
         str::from_utf8(&self.bytes[..usize::from(self.length)]).expect("labels are ASCII")
     }
 }
@@ -69,7 +69,7 @@ macro_rules! names {
     ($($(#[$meta:meta])* pub struct $name:ident;)*) => {$(
         $(#[$meta])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        pub struct $name(Label);
+        pub struct $name(pub(crate) Label);
 
         impl $name {
             pub fn as_str(&self) -> &str {

@@ -1,0 +1,40 @@
+//! How a node is set up.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Config {
+    /// The folder with this node's credentials, which also give it its name.
+    pub credentials: PathBuf,
+    /// The folder for assignments, blobs and replicas.
+    pub data: PathBuf,
+    /// The daemon's TCP and UDP port.
+    pub listen: SocketAddr,
+    /// Each replica takes a UDP port from these, for its tunnel to the gateways.
+    pub replica_ports: Range<u16>,
+    /// What rebuilds may send from this node, and what they may receive, in bytes a second.
+    pub rebuild_rate: u64,
+    /// A folder in which each primary records what it commits and releases, for checking captures.
+    pub commit_traces: Option<PathBuf>,
+    /// Puts replicas on a faulty disk, whose faults this file switches. See `image::store`.
+    pub disk_faults: Option<PathBuf>,
+}
+
+impl Config {
+    pub fn new(credentials: PathBuf, data: PathBuf, listen: SocketAddr) -> Self {
+        Self {
+            credentials,
+            data,
+            listen,
+            replica_ports: 12_000..16_000,
+            // Two fifths of a 10 Gb/s link.
+            rebuild_rate: 500_000_000,
+            commit_traces: None,
+            disk_faults: None,
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! What a node says about itself and its replicas.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use wire::{NodeId, ServiceId, Term};
+
+/// One replica's view of its service. It changes with events, never with load.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub service: ServiceId,
+    /// That of the latest placement that the replica has seen.
+    pub generation: u64,
+    pub role: ReplicaRole,
+    pub term: Term,
+    /// The primary of `term`, as far as this replica knows.
+    pub primary: Option<NodeId>,
+    /// The whole group, the primary included. Only a primary fills this in.
+    pub members: Vec<MemberReport>,
+    /// From committed state.
+    pub program: ProgramState,
+    /// Why no output can be released, when this replica knows that none can.
+    pub holding: Option<String>,
+    /// Why the program is being slowed down.
+    pub throttled: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaRole {
+    /// Its process is starting or has failed, or it waits for a primary to take it in.
+    #[default]
+    Waiting,
+    /// Catching up. It has no vote.
+    Learner,
+    Backup,
+    Primary,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MemberReport {
+    pub node: NodeId,
+    pub voter: bool,
+    /// Whether it is alive, and could catch up within a second.
+    pub current: bool,
+    /// How much of the image it has been sent, in steps of a few percent, while it is being copied to.
+    pub copied_percent: Option<u8>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum ProgramState {
+    #[default]
+    Starting,
+    Running {
+        restarts: u32,
+    },
+    /// It has ended for good. Its files and logs remain.
+    Exited(Exit),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exit {
+    /// As a shell would give it: 128 plus the number of a signal, or 127 if the program could not start.
+    pub status: i32,
+    /// For people: "exited with status 1", "could not start: ...".
+    pub reason: String,
+}
+
+/// A stretch of what the program wrote to its standard output and error. Only the last part is kept.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Logs {
+    pub bytes: Vec<u8>,
+    /// The offset to ask for next.
+    pub next: u64,
+}
+
+/// What one copy of a service holds, for choosing the best: the greatest `(term, index)`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Surviving {
+    pub term: Term,
+    pub index: u64,
+}
+
+/// A replica's use of its machine. Counters start again with its process.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Counters {
+    pub memory_bytes: u64,
+    pub epochs: u64,
+    pub epoch_bytes: u64,
+    /// How long the program was stopped for each epoch.
+    pub pause: Timings,
+    /// From the cut of an epoch with output to its release.
+    pub hold: Timings,
+    /// Epochs that are cut and not committed.
+    pub uncommitted_bytes: u64,
+    /// How far the slowest backup is behind, in log entries.
+    pub lag: u64,
+    pub packets_in: u64,
+    pub packets_out: u64,
+    /// Connections and datagrams that were turned away.
+    pub rejected: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Timings {
+    pub count: u64,
+    pub total: Duration,
+    pub longest: Duration,
+}
+
+impl Timings {
+    pub fn add(&mut self, span: Duration) {
+        self.count += 1;
+        self.total += span;
+        self.longest = self.longest.max(span);
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    /// The machine's physical memory.
+    pub memory_bytes: u64,
+    pub cores: u32,
+    /// Connections and datagrams that the daemon turned away.
+    pub rejected: u64,
+    /// At most about a second old.
+    pub replicas: Vec<(ServiceId, Counters)>,
+}

@@ -1,0 +1,100 @@
+//! A cluster's certificate authority. Its key is needed only to issue credentials, so it can stay offline.
+
+use std::net::IpAddr;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
+    KeyPair, KeyUsagePurpose, SanType,
+};
+
+use crate::credentials::{Credentials, CredentialsError, read, write_private};
+use crate::identity::Identity;
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+const AUTHORITY_LIFE: Duration = DAY.saturating_mul(20 * 365);
+const CREDENTIALS_LIFE: Duration = DAY.saturating_mul(5 * 365);
+
+pub struct Authority {
+    certificate: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    const KEY_FILE: &str = "ca-key.pem";
+
+    /// Makes the authority of a new cluster.
+    pub fn generate() -> Result<Self, CredentialsError> {
+        let (params, key) = (authority_params(), KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?);
+        Ok(Self { certificate: params.self_signed(&key)?.pem(), issuer: Issuer::new(params, key) })
+    }
+
+    /// Loads the authority in `folder`, or makes a new one there if the folder holds none.
+    pub fn open(folder: &Path) -> Result<Self, CredentialsError> {
+        let (certificate, key) = (folder.join(Credentials::AUTHORITY_FILE), folder.join(Self::KEY_FILE));
+        if certificate.exists() {
+            let key = KeyPair::from_pem(&read(&key)?)?;
+            return Ok(Self {
+                certificate: read(&certificate)?,
+                issuer: Issuer::new(authority_params(), key),
+            });
+        }
+        let authority = Self::generate()?;
+        write_private(&key, &authority.issuer.key().serialize_pem())?;
+        write_private(&certificate, &authority.certificate)?;
+        Ok(authority)
+    }
+
+    /// Sets up a cluster: the authority in `folder`, and each holder's credentials in `folder/ROLE-NAME`.
+    /// Called again, it adds or renews holders under the same authority.
+    pub fn set_up(folder: &Path, holders: &[(Identity, Vec<IpAddr>)]) -> Result<Self, CredentialsError> {
+        let authority = Self::open(folder)?;
+        for (holder, addresses) in holders {
+            let own_folder = folder.join(format!("{}-{}", holder.role(), holder.name()));
+            authority.issue(*holder, addresses)?.save(&own_folder)?;
+        }
+        Ok(authority)
+    }
+
+    /// Understudy itself checks only names. `addresses` are for software that checks those, such as etcd.
+    pub fn issue(&self, holder: Identity, addresses: &[IpAddr]) -> Result<Credentials, CredentialsError> {
+        self.issue_until(holder, addresses, SystemTime::now() + CREDENTIALS_LIFE)
+    }
+
+    pub fn issue_until(
+        &self,
+        holder: Identity,
+        addresses: &[IpAddr],
+        expiry: SystemTime,
+    ) -> Result<Credentials, CredentialsError> {
+        let mut params = params(&holder.dns_name(), expiry);
+        for name in [holder.dns_name(), holder.role().dns_name()] {
+            params.subject_alt_names.push(SanType::DnsName(name.try_into()?));
+        }
+        params.subject_alt_names.extend(addresses.iter().copied().map(SanType::IpAddress));
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let certificate = params.signed_by(&key, &self.issuer)?;
+        Credentials::from_pem(self.certificate.clone(), certificate.pem(), key.serialize_pem())
+    }
+}
+
+fn authority_params() -> CertificateParams {
+    let mut params = params("Understudy cluster authority", SystemTime::now() + AUTHORITY_LIFE);
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}
+
+fn params(common_name: &str, expiry: SystemTime) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, common_name);
+    // Backdated, for machines whose clocks are behind.
+    params.not_before = (SystemTime::now() - DAY).into();
+    params.not_after = expiry.into();
+    params
+}

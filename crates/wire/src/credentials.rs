@@ -1,0 +1,204 @@
+//! One holder's certificate and key, and the authority by which it judges everyone else's.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::sign::Signer;
+use rustls::{ClientConfig, RootCertStore, ServerConfig, SignatureScheme};
+use webpki::ring::ECDSA_P256_SHA256;
+use webpki::{EndEntityCert, KeyUsage};
+
+use crate::identity::Identity;
+
+#[derive(Debug, thiserror::Error)]
+pub enum CredentialsError {
+    #[error("can't use {path}: {cause}")]
+    File { path: PathBuf, cause: io::Error },
+    #[error("other users can read the key {0}: run `chmod 600` on it")]
+    Exposed(PathBuf),
+    #[error("the certificate expired {days} days ago: issue a new one from the cluster's authority")]
+    Expired { days: u64 },
+    #[error("the certificate is not valid yet: check this machine's clock")]
+    NotYetValid,
+    #[error("the certificate was not issued by this cluster's authority ({0})")]
+    Foreign(String),
+    #[error("the credentials are damaged: {0}")]
+    Damaged(String),
+    #[error("can't make a certificate: {0}")]
+    Issue(#[from] rcgen::Error),
+}
+
+fn damaged(cause: impl ToString) -> CredentialsError {
+    CredentialsError::Damaged(cause.to_string())
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Credentials(Arc<Parts>);
+
+struct Parts {
+    identity: Identity,
+    authority_pem: String,
+    certificate_pem: String,
+    key_pem: String,
+    certificate: CertificateDer<'static>,
+    roots: Arc<RootCertStore>,
+    signer: Box<dyn Signer>,
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+}
+
+impl Credentials {
+    pub const AUTHORITY_FILE: &str = "ca.pem";
+    pub const CERTIFICATE_FILE: &str = "cert.pem";
+    pub const KEY_FILE: &str = "key.pem";
+
+    pub fn load(folder: &Path) -> Result<Self, CredentialsError> {
+        let key = folder.join(Self::KEY_FILE);
+        if fs::metadata(&key).is_ok_and(|key| key.permissions().mode() & 0o077 != 0) {
+            return Err(CredentialsError::Exposed(key));
+        }
+        let authority = read(&folder.join(Self::AUTHORITY_FILE))?;
+        Self::from_pem(authority, read(&folder.join(Self::CERTIFICATE_FILE))?, read(&key)?)
+    }
+
+    pub fn save(&self, folder: &Path) -> Result<(), CredentialsError> {
+        write_private(&folder.join(Self::AUTHORITY_FILE), self.authority_pem())?;
+        write_private(&folder.join(Self::CERTIFICATE_FILE), self.certificate_pem())?;
+        write_private(&folder.join(Self::KEY_FILE), self.key_pem())
+    }
+
+    pub fn from_pem(
+        authority_pem: String,
+        certificate_pem: String,
+        key_pem: String,
+    ) -> Result<Self, CredentialsError> {
+        let authority = CertificateDer::from_pem_slice(authority_pem.as_bytes()).map_err(damaged)?;
+        let certificate = CertificateDer::from_pem_slice(certificate_pem.as_bytes()).map_err(damaged)?;
+        let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes()).map_err(damaged)?;
+        let mut roots = RootCertStore::empty();
+        roots.add(authority).map_err(damaged)?;
+        let roots = Arc::new(roots);
+        let identity = verify_certificate(&roots, &certificate)?;
+
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            ..rustls::crypto::ring::default_provider()
+        });
+        let signer = (provider.key_provider.load_private_key(key.clone_key()).map_err(damaged)?)
+            .choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256])
+            .ok_or_else(|| damaged("the key is not an ECDSA P-256 key"))?;
+        let (client, server) = tls_configs(provider, &roots, &certificate, key).map_err(damaged)?;
+        Ok(Self(Arc::new(Parts {
+            identity,
+            authority_pem,
+            certificate_pem,
+            key_pem,
+            certificate,
+            roots,
+            signer,
+            client: Arc::new(client),
+            server: Arc::new(server),
+        })))
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.0.identity
+    }
+
+    pub fn authority_pem(&self) -> &str {
+        &self.0.authority_pem
+    }
+
+    pub fn certificate_pem(&self) -> &str {
+        &self.0.certificate_pem
+    }
+
+    pub fn key_pem(&self) -> &str {
+        &self.0.key_pem
+    }
+
+    pub fn client_config(&self) -> Arc<ClientConfig> {
+        self.0.client.clone()
+    }
+
+    /// Admits any holder of this cluster's credentials. The caller checks the role, with [`Identity::of`].
+    pub fn server_config(&self) -> Arc<ServerConfig> {
+        self.0.server.clone()
+    }
+
+    pub(crate) fn certificate(&self) -> &[u8] {
+        &self.0.certificate
+    }
+
+    pub(crate) fn sign(&self, message: &[u8]) -> Result<Vec<u8>, CredentialsError> {
+        self.0.signer.sign(message).map_err(damaged)
+    }
+
+    /// Who signed `message`, if it was a member of this cluster.
+    pub(crate) fn signer_of(&self, message: &[u8], certificate: &[u8], signature: &[u8]) -> Option<Identity> {
+        let certificate = CertificateDer::from(certificate);
+        let identity = verify_certificate(&self.0.roots, &certificate).ok()?;
+        let signer = EndEntityCert::try_from(&certificate).ok()?;
+        signer.verify_signature(ECDSA_P256_SHA256, message, signature).ok().map(|()| identity)
+    }
+}
+
+fn tls_configs(
+    provider: Arc<CryptoProvider>,
+    roots: &Arc<RootCertStore>,
+    certificate: &CertificateDer<'static>,
+    key: PrivateKeyDer<'static>,
+) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
+    let mut client = ClientConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_root_certificates(roots.clone())
+        .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+    client.resumption = rustls::client::Resumption::disabled();
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+    let mut server = ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(vec![certificate.clone()], key)?;
+    server.send_tls13_tickets = 0;
+    Ok((client, server))
+}
+
+fn verify_certificate(roots: &RootCertStore, der: &CertificateDer) -> Result<Identity, CredentialsError> {
+    let certificate = EndEntityCert::try_from(der).map_err(damaged)?;
+    let (now, usage) = (UnixTime::now(), KeyUsage::client_auth());
+    match certificate.verify_for_usage(&[ECDSA_P256_SHA256], &roots.roots, &[], now, usage, None, None) {
+        Ok(_) => Identity::of(der).ok_or_else(|| damaged("the certificate names no role")),
+        Err(webpki::Error::CertExpired { time, not_after }) => {
+            Err(CredentialsError::Expired { days: (time.as_secs() - not_after.as_secs()) / (24 * 60 * 60) })
+        }
+        Err(webpki::Error::CertNotValidYet { .. }) => Err(CredentialsError::NotYetValid),
+        Err(cause) => Err(CredentialsError::Foreign(cause.to_string())),
+    }
+}
+
+pub(crate) fn read(path: &Path) -> Result<String, CredentialsError> {
+    fs::read_to_string(path).map_err(|cause| CredentialsError::File { path: path.to_owned(), cause })
+}
+
+/// Replaces a file as a whole, with one that only its owner can read.
+pub(crate) fn write_private(path: &Path, text: &str) -> Result<(), CredentialsError> {
+    let write = || {
+        if let Some(folder) = path.parent() {
+            DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        }
+        let draft = path.with_extension("new");
+        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, path)
+    };
+    write().map_err(|cause| CredentialsError::File { path: path.to_owned(), cause })
+}

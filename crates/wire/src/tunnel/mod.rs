@@ -1,0 +1,323 @@
+//! Authenticated, encrypted messages over UDP. A message arrives at most once, in any order.
+//!
+//! [`Tunnel`] does no I/O; [`Socket`] joins one to a UDP socket. Sessions are made on demand by
+//! whichever end sends first, and messages for one peer share datagrams.
+//!
+//! | datagram | after its kind byte |
+//! |---|---|
+//! | open | handshake message |
+//! | reply | the opener's session id, handshake message |
+//! | data | the receiver's session id, counter, sealed messages (each a length and bytes) |
+//! | unknown | the session id of a datagram that the sender could not place, because it has restarted |
+
+mod handshake;
+mod socket;
+mod window;
+
+use std::collections::{HashMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+use snow::{HandshakeState, StatelessTransportState};
+
+use self::handshake::{Handshaker, Introduced, SessionId};
+pub use self::socket::Socket;
+use self::window::ReplayWindow;
+use crate::{Credentials, CredentialsError, Identity, Role};
+
+/// Fits an MTU of 1500 under IPv4 or IPv6.
+pub const MAX_DATAGRAM: usize = 1452;
+pub const MAX_MESSAGE: usize = MAX_BATCH - size_of::<u16>();
+const MAX_BATCH: usize = MAX_DATAGRAM - DATA_HEADER - TAG;
+const DATA_HEADER: usize = 1 + 2 * size_of::<u64>();
+const TAG: usize = 16;
+
+const OPEN: u8 = 1;
+const REPLY: u8 = 2;
+const DATA: u8 = 3;
+const UNKNOWN: u8 = 4;
+
+/// The least time between two handshakes with one peer.
+const RETRY: Duration = Duration::from_millis(50);
+/// Openings whose replies are still awaited, for one peer. With [`RETRY`] this allows a round trip of 800 ms.
+const MAX_OPENINGS: usize = 16;
+/// Replies that no data has confirmed yet, for all peers. Anyone can replay an opening.
+const MAX_UNCONFIRMED: usize = 4096;
+/// Both ends may open at once, and datagrams of an older session may be on their way.
+const SESSIONS_PER_PEER: usize = 4;
+/// Datagrams that wait for a session with one peer. The oldest give way.
+const MAX_WAITING: usize = 256;
+/// Datagrams under one key, well within what AES-GCM allows.
+const REKEY_AFTER: u64 = 1 << 28;
+/// A peer that is silent, and not written to, for this long is forgotten.
+const IDLE: Duration = Duration::from_secs(600);
+
+/// Who sent a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sender {
+    pub address: SocketAddr,
+    pub identity: Identity,
+}
+
+struct Session {
+    peer: Sender,
+    remote_id: SessionId,
+    keys: StatelessTransportState,
+    sent: u64,
+    window: ReplayWindow,
+    /// Whether the other end has shown that it holds the keys.
+    confirmed: bool,
+}
+
+impl Session {
+    fn new(address: SocketAddr, other: Introduced, state: HandshakeState) -> Option<Self> {
+        Some(Self {
+            peer: Sender { address, identity: other.identity },
+            remote_id: other.session,
+            keys: state.into_stateless_transport_mode().ok()?,
+            sent: 0,
+            window: ReplayWindow::default(),
+            confirmed: false,
+        })
+    }
+
+    fn seal(&mut self, batch: &[u8]) -> Vec<u8> {
+        let mut datagram = vec![DATA; DATA_HEADER + batch.len() + TAG];
+        datagram[1..9].copy_from_slice(&self.remote_id.to_le_bytes());
+        datagram[9..DATA_HEADER].copy_from_slice(&self.sent.to_le_bytes());
+        self.keys.write_message(self.sent, batch, &mut datagram[DATA_HEADER..]).expect("a batch fits");
+        self.sent += 1;
+        datagram
+    }
+}
+
+struct Peer {
+    /// Confirmed sessions. The last is used for sending.
+    sessions: VecDeque<SessionId>,
+    openings: VecDeque<SessionId>,
+    last_opened: Option<Instant>,
+    last_used: Instant,
+    /// Messages, packed into what will each be a datagram.
+    batches: VecDeque<Vec<u8>>,
+}
+
+impl Peer {
+    fn new(now: Instant) -> Self {
+        let (sessions, openings, batches) = Default::default();
+        Self { sessions, openings, last_opened: None, last_used: now, batches }
+    }
+}
+
+pub struct Tunnel {
+    handshaker: Handshaker,
+    peers: HashMap<SocketAddr, Peer>,
+    sessions: FxHashMap<SessionId, Session>,
+    openings: FxHashMap<SessionId, (SocketAddr, HandshakeState)>,
+    unconfirmed: VecDeque<SessionId>,
+    /// Peers that may have batches to seal.
+    ready: Vec<SocketAddr>,
+    datagrams: VecDeque<(SocketAddr, Vec<u8>)>,
+    last_swept: Option<Instant>,
+    rejected: u64,
+}
+
+impl Tunnel {
+    /// A tunnel that talks only to holders of `roles`.
+    pub fn new(credentials: Credentials, roles: &'static [Role]) -> Result<Self, CredentialsError> {
+        Ok(Self {
+            handshaker: Handshaker::new(credentials, roles)?,
+            peers: HashMap::new(),
+            sessions: FxHashMap::default(),
+            openings: FxHashMap::default(),
+            unconfirmed: VecDeque::new(),
+            ready: Vec::new(),
+            datagrams: VecDeque::new(),
+            last_swept: None,
+            rejected: 0,
+        })
+    }
+
+    /// Datagrams that were forged, garbled, replayed, or from a session that this end doesn't know.
+    pub fn rejected(&self) -> u64 {
+        self.rejected
+    }
+
+    /// Makes a session ahead of need, so that the first message doesn't wait a round trip.
+    pub fn prepare(&mut self, now: Instant, to: SocketAddr) {
+        if self.peers.get(&to).is_none_or(|peer| peer.sessions.is_empty()) {
+            self.open(now, to);
+        }
+    }
+
+    /// Queues a message. One longer than [`MAX_MESSAGE`] is dropped, as a link would drop it.
+    ///
+    /// There are no timers: a handshake that gets lost is repeated by a later `send`.
+    pub fn send(&mut self, now: Instant, to: SocketAddr, message: &[u8]) {
+        if message.len() > MAX_MESSAGE {
+            return;
+        }
+        let peer = self.peers.entry(to).or_insert_with(|| Peer::new(now));
+        peer.last_used = now;
+        if peer.batches.is_empty() {
+            self.ready.push(to);
+        }
+        if peer.batches.back().is_none_or(|batch| batch.len() + message.len() > MAX_MESSAGE) {
+            if peer.sessions.is_empty() && peer.batches.len() >= MAX_WAITING {
+                peer.batches.pop_front();
+            }
+            peer.batches.push_back(Vec::with_capacity(MAX_BATCH));
+        }
+        let batch = peer.batches.back_mut().expect("one was just added");
+        batch.extend((message.len() as u16).to_le_bytes());
+        batch.extend_from_slice(message);
+        if peer.sessions.back().is_none_or(|id| self.sessions[id].sent > REKEY_AFTER) {
+            self.open(now, to);
+        }
+    }
+
+    /// The next datagram to put on the network.
+    pub fn poll_transmit(&mut self) -> Option<(SocketAddr, Vec<u8>)> {
+        for address in self.ready.drain(..) {
+            let Some(peer) = self.peers.get_mut(&address) else { continue };
+            let Some(session) = peer.sessions.back().and_then(|id| self.sessions.get_mut(id)) else {
+                continue;
+            };
+            self.datagrams.extend(peer.batches.drain(..).map(|batch| (address, session.seal(&batch))));
+        }
+        self.datagrams.pop_front()
+    }
+
+    /// Takes a datagram from the network, and hands each message in it to `deliver`.
+    pub fn handle(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        datagram: &[u8],
+        deliver: impl FnMut(&Sender, &[u8]),
+    ) {
+        let accepted = match datagram.split_first() {
+            _ if datagram.len() > MAX_DATAGRAM => None,
+            Some((&DATA, rest)) => self.handle_data(now, from, rest, deliver),
+            Some((&OPEN, rest)) => self.handle_open(from, rest),
+            Some((&REPLY, rest)) => self.handle_reply(now, rest),
+            Some((&UNKNOWN, rest)) => self.handle_unknown(now, from, rest),
+            _ => None,
+        };
+        self.rejected += u64::from(accepted.is_none());
+    }
+
+    fn handle_data(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        bytes: &[u8],
+        mut deliver: impl FnMut(&Sender, &[u8]),
+    ) -> Option<()> {
+        let (id, bytes) = split_number(bytes)?;
+        let (counter, sealed) = split_number(bytes).filter(|(_, sealed)| sealed.len() >= TAG)?;
+        let Some(session) = self.sessions.get_mut(&id) else {
+            self.datagrams.push_back((from, [&[UNKNOWN][..], &id.to_le_bytes()].concat()));
+            return None;
+        };
+        let mut batch = [0; MAX_DATAGRAM];
+        let length = session.keys.read_message(counter, sealed, &mut batch).ok()?;
+        session.window.admit(counter).then_some(())?;
+        let sender = session.peer;
+        if !session.confirmed {
+            self.confirm(now, id);
+        }
+        self.peers.get_mut(&sender.address)?.last_used = now;
+
+        let mut rest = &batch[..length];
+        while let Some((length, tail)) = rest.split_first_chunk() {
+            let (message, tail) = tail.split_at_checked(u16::from_le_bytes(*length).into())?;
+            deliver(&sender, message);
+            rest = tail;
+        }
+        Some(())
+    }
+
+    fn open(&mut self, now: Instant, to: SocketAddr) {
+        let peer = self.peers.entry(to).or_insert_with(|| Peer::new(now));
+        if peer.last_opened.is_some_and(|last| now < last + RETRY) {
+            return;
+        }
+        peer.last_opened = Some(now);
+        let (id, mut state) = (rand::random(), self.handshaker.initiator());
+        let Some(message) = self.handshaker.write(&mut state, id) else { return };
+        self.datagrams.push_back((to, [&[OPEN][..], &message].concat()));
+        self.openings.insert(id, (to, state));
+        if let Some(oldest) = push_bounded(&mut peer.openings, id, MAX_OPENINGS) {
+            self.openings.remove(&oldest);
+        }
+    }
+
+    fn handle_open(&mut self, from: SocketAddr, message: &[u8]) -> Option<()> {
+        let (id, mut state) = (rand::random(), self.handshaker.responder());
+        let opener = self.handshaker.read(&mut state, message)?;
+        let reply = self.handshaker.write(&mut state, id)?;
+        self.datagrams.push_back((from, [&[REPLY][..], &opener.session.to_le_bytes(), &reply].concat()));
+        self.sessions.insert(id, Session::new(from, opener, state)?);
+        if let Some(oldest) = push_bounded(&mut self.unconfirmed, id, MAX_UNCONFIRMED)
+            && self.sessions.get(&oldest).is_some_and(|session| !session.confirmed)
+        {
+            self.sessions.remove(&oldest);
+        }
+        Some(())
+    }
+
+    fn handle_reply(&mut self, now: Instant, bytes: &[u8]) -> Option<()> {
+        let (id, message) = split_number(bytes)?;
+        let (address, mut state) = self.openings.remove(&id)?;
+        let responder = self.handshaker.read(&mut state, message)?;
+        let mut session = Session::new(address, responder, state)?;
+        // The responder trusts the session only once data arrives under it.
+        self.datagrams.push_back((address, session.seal(&[])));
+        self.sessions.insert(id, session);
+        self.confirm(now, id);
+        Some(())
+    }
+
+    /// Anyone on the path can forge this, so it ends no session: it only starts a handshake.
+    fn handle_unknown(&mut self, now: Instant, from: SocketAddr, bytes: &[u8]) -> Option<()> {
+        let (remote_id, _) = split_number(bytes)?;
+        let current = self.sessions.get(self.peers.get(&from)?.sessions.back()?)?;
+        (current.remote_id == remote_id).then(|| self.open(now, from))
+    }
+
+    /// Makes a session the one that its peer is sent to under.
+    fn confirm(&mut self, now: Instant, id: SessionId) {
+        let session = self.sessions.get_mut(&id).expect("the caller has just used it");
+        session.confirmed = true;
+        let peer = self.peers.entry(session.peer.address).or_insert_with(|| Peer::new(now));
+        peer.last_used = now;
+        self.ready.push(session.peer.address);
+        if let Some(oldest) = push_bounded(&mut peer.sessions, id, SESSIONS_PER_PEER) {
+            self.sessions.remove(&oldest);
+        }
+        if self.last_swept.is_none_or(|last| now > last + IDLE) {
+            self.forget_idle_peers(now);
+        }
+    }
+
+    fn forget_idle_peers(&mut self, now: Instant) {
+        self.last_swept = Some(now);
+        for (_, peer) in self.peers.extract_if(|_, peer| now > peer.last_used + IDLE) {
+            for id in peer.sessions.iter().chain(&peer.openings) {
+                self.sessions.remove(id);
+                self.openings.remove(id);
+            }
+        }
+    }
+}
+
+fn split_number(bytes: &[u8]) -> Option<(u64, &[u8])> {
+    bytes.split_first_chunk().map(|(number, rest)| (u64::from_le_bytes(*number), rest))
+}
+
+/// Appends to a queue, and returns what no longer fits.
+fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, bound: usize) -> Option<T> {
+    queue.push_back(item);
+    if queue.len() > bound { queue.pop_front() } else { None }
+}

@@ -1,0 +1,257 @@
+//! Who gets through TLS and the tunnel, and who doesn't.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use rand::{Rng, RngCore, SeedableRng};
+use wire::tls::{Connection, Error, Route};
+use wire::tunnel::{MAX_DATAGRAM, MAX_MESSAGE, Tunnel};
+use wire::{Authority, Credentials, CredentialsError, Identity, Role};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+fn node(name: &str) -> Identity {
+    Identity::new(Role::Node, name).unwrap()
+}
+
+fn issue(authority: &Authority, role: Role, name: &str) -> Credentials {
+    authority.issue(Identity::new(role, name).unwrap(), &[]).unwrap()
+}
+
+#[test]
+fn credentials_are_private_and_survive_adding_a_holder() {
+    let folder = tempfile::tempdir().unwrap();
+    Authority::set_up(folder.path(), &[(node("n1"), vec![])]).unwrap();
+    Authority::set_up(folder.path(), &[(node("n2"), vec![])]).unwrap();
+    let [first, second] =
+        ["node-n1", "node-n2"].map(|name| Credentials::load(&folder.path().join(name)).unwrap());
+    assert_eq!(second.identity(), node("n2"));
+    assert_eq!(first.authority_pem(), second.authority_pem());
+
+    std::fs::set_permissions(folder.path().join("node-n1/key.pem"), PermissionsExt::from_mode(0o644))
+        .unwrap();
+    assert!(matches!(Credentials::load(&folder.path().join("node-n1")), Err(CredentialsError::Exposed(_))));
+}
+
+#[test]
+fn an_expired_certificate_says_so() {
+    let expiry = SystemTime::now() - Duration::from_secs(60);
+    let expired = Authority::generate().unwrap().issue_until(node("n1"), &[], expiry);
+    assert!(matches!(expired, Err(CredentialsError::Expired { days: 0 })));
+}
+
+/// Serves one connection as `n1`: echoes frames, and ends with the error that closed it.
+fn echo_server(authority: &Authority) -> (SocketAddr, thread::JoinHandle<Error>) {
+    let (listener, credentials) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), issue(authority, Role::Node, "n1"));
+    let address = listener.local_addr().unwrap();
+    let serve = move || {
+        let (mut socket, mut route) = (listener.accept().unwrap().0, [0; Route::SIZE]);
+        socket.read_exact(&mut route).unwrap();
+        let route = Route::decode(&route).unwrap();
+        let mut connection = Connection::accept(&credentials, socket, route, &[Role::Node]).unwrap();
+        loop {
+            match connection.receive_blocking(PATIENCE) {
+                Ok(frame) => connection.send(frame),
+                Err(error) => return error,
+            }
+            connection.flush().unwrap();
+        }
+    };
+    (address, thread::spawn(serve))
+}
+
+#[test]
+fn frames_of_every_size_arrive_whole_and_in_order() {
+    let authority = Authority::generate().unwrap();
+    let (address, _server) = echo_server(&authority);
+    let mut client =
+        Connection::connect(&issue(&authority, Role::Node, "n2"), address, node("n1"), Route::Daemon)
+            .unwrap();
+    let frames = [0, 1, 4095, 16384, 65537, 20 << 20, 3].map(|size| {
+        let mut frame = vec![0; size];
+        rand::rng().fill_bytes(&mut frame);
+        Bytes::from(frame)
+    });
+    for frame in &frames {
+        client.send_parts(&[frame.slice(..frame.len() / 3), frame.slice(frame.len() / 3..)]);
+    }
+    for frame in &frames {
+        assert!(client.receive_blocking(PATIENCE).unwrap() == frame);
+    }
+    assert_eq!(client.peer(), Some(node("n1")));
+}
+
+#[test]
+fn tls_turns_away_the_wrong_cluster_role_or_name() {
+    let (authority, other) = (Authority::generate().unwrap(), Authority::generate().unwrap());
+    let attempts =
+        [(&other, Role::Node, "n1"), (&authority, Role::Gateway, "n1"), (&authority, Role::Node, "n9")];
+    for (issuer, role, expected) in attempts {
+        let (address, server) = echo_server(&authority);
+        let mut client =
+            Connection::connect(&issue(issuer, role, "x"), address, node(expected), Route::Daemon).unwrap();
+        client.send(Bytes::from_static(b"let me in"));
+        assert!(client.receive_blocking(PATIENCE).is_err());
+        assert!(server.join().unwrap().is_rejection());
+    }
+}
+
+/// Sends raw frames as a genuine node, and returns the server's verdict.
+fn verdict_on(plaintext: &[u8]) -> Error {
+    let authority = Authority::generate().unwrap();
+    let (address, server) = echo_server(&authority);
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.write_all(&Route::Daemon.encode()).unwrap();
+    let config = issue(&authority, Role::Node, "n2").client_config();
+    let mut tls = rustls::ClientConnection::new(config, node("n1").server_name()).unwrap();
+    rustls::Stream::new(&mut tls, &mut socket).write_all(plaintext).unwrap();
+    server.join().unwrap()
+}
+
+fn hello(version: u32) -> Vec<u8> {
+    [&20u32.to_le_bytes()[..], &version.to_le_bytes(), &Route::Daemon.encode()].concat()
+}
+
+#[test]
+fn another_version_is_turned_away_by_name() {
+    assert!(verdict_on(&hello(999)).to_string().starts_with("node n2 speaks protocol version 999"));
+}
+
+#[test]
+fn an_oversized_frame_is_rejected() {
+    assert!(matches!(verdict_on(&[hello(wire::VERSION), vec![0xff; 4]].concat()), Error::Oversized(_)));
+}
+
+/// Two tunnels on a perfect network that records everything.
+struct Pair {
+    ends: [Tunnel; 2],
+    now: Instant,
+    recorded: Vec<(usize, Vec<u8>)>,
+    delivered: Vec<(Identity, Vec<u8>)>,
+}
+
+fn address(end: usize) -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, 1], end as u16 + 1))
+}
+
+fn tunnel(authority: &Authority, role: Role, name: &str) -> Tunnel {
+    Tunnel::new(issue(authority, role, name), &[Role::Node]).unwrap()
+}
+
+impl Pair {
+    fn new(authority: &Authority) -> Self {
+        let ends = ["n0", "n1"].map(|name| tunnel(authority, Role::Node, name));
+        Self { ends, now: Instant::now(), recorded: Vec::new(), delivered: Vec::new() }
+    }
+
+    fn send(&mut self, from: usize, message: &[u8]) {
+        self.now += Duration::from_millis(100);
+        self.ends[from].send(self.now, address(1 - from), message);
+    }
+
+    fn inject(&mut self, to: usize, datagram: &[u8]) {
+        let deliver = |sender: &wire::tunnel::Sender, message: &[u8]| {
+            self.delivered.push((sender.identity, message.to_vec()))
+        };
+        self.ends[to].handle(self.now, address(1 - to), datagram, deliver);
+    }
+
+    /// Carries datagrams until there are none, and returns the messages that came out.
+    fn settle(&mut self) -> Vec<(Identity, Vec<u8>)> {
+        while let Some((to, datagram)) =
+            (0..2).find_map(|end| Some((1 - end, self.ends[end].poll_transmit()?.1)))
+        {
+            assert!(datagram.len() <= MAX_DATAGRAM);
+            self.inject(to, &datagram);
+            self.recorded.push((to, datagram));
+        }
+        std::mem::take(&mut self.delivered)
+    }
+
+    fn replay(&mut self) -> Vec<(Identity, Vec<u8>)> {
+        for (to, datagram) in self.recorded.clone() {
+            self.inject(to, &datagram);
+        }
+        self.settle()
+    }
+}
+
+#[test]
+fn both_ends_may_open_at_once_and_messages_share_datagrams() {
+    let mut pair = Pair::new(&Authority::generate().unwrap());
+    pair.send(0, b"ping");
+    pair.send(1, &[7; MAX_MESSAGE]);
+    let delivered = pair.settle();
+    assert!(delivered.contains(&(node("n0"), b"ping".to_vec())));
+    assert!(delivered.contains(&(node("n1"), vec![7; MAX_MESSAGE])));
+
+    pair.recorded.clear();
+    (0..10).for_each(|_| pair.send(0, &[1; 100]));
+    assert_eq!((pair.settle().len(), pair.recorded.len()), (10, 1));
+}
+
+#[test]
+fn nothing_recorded_is_delivered_again_even_after_a_restart() {
+    let authority = Authority::generate().unwrap();
+    let mut pair = Pair::new(&authority);
+    pair.send(0, b"once");
+    assert_eq!(pair.settle().len(), 1);
+    assert_eq!(pair.replay(), []);
+    for restarted in [1, 0] {
+        pair.ends[restarted] = tunnel(&authority, Role::Node, "again");
+        assert_eq!(pair.replay(), []);
+    }
+}
+
+#[test]
+fn a_restarted_peer_is_reached_again_after_one_lost_datagram() {
+    let authority = Authority::generate().unwrap();
+    let mut pair = Pair::new(&authority);
+    pair.send(0, b"before");
+    pair.settle();
+    pair.ends[1] = tunnel(&authority, Role::Node, "n1");
+    pair.send(0, b"lost");
+    assert_eq!(pair.settle(), []);
+    pair.send(0, b"after");
+    assert_eq!(pair.settle(), [(node("n0"), b"after".to_vec())]);
+}
+
+#[test]
+fn the_tunnel_turns_away_the_wrong_cluster_or_role() {
+    let (authority, other) = (Authority::generate().unwrap(), Authority::generate().unwrap());
+    for stranger in [tunnel(&other, Role::Node, "n0"), tunnel(&authority, Role::Admin, "n0")] {
+        let mut pair = Pair::new(&authority);
+        pair.ends[0] = stranger;
+        pair.send(0, b"let me in");
+        assert_eq!((pair.settle(), pair.ends[1].rejected()), (vec![], 1));
+    }
+}
+
+#[test]
+fn damaged_datagrams_deliver_nothing_and_break_nothing() {
+    let mut pair = Pair::new(&Authority::generate().unwrap());
+    let mut random = rand::rngs::StdRng::seed_from_u64(2);
+    pair.send(0, b"before");
+    pair.settle();
+    pair.send(0, b"held back");
+    let mut samples = pair.recorded.clone();
+    samples.push((1, pair.ends[0].poll_transmit().unwrap().1));
+    for _ in 0..5000 {
+        let (to, mut datagram) = samples[random.random_range(0..samples.len())].clone();
+        let place = random.random_range(0..datagram.len());
+        if random.random() {
+            datagram[place] ^= 1 << random.random_range(0..8);
+        } else {
+            datagram.truncate(place);
+        }
+        pair.inject(to, &datagram);
+    }
+    assert_eq!(pair.settle(), []);
+    pair.send(0, b"after");
+    assert_eq!(pair.settle(), [(node("n0"), b"after".to_vec())]);
+}
