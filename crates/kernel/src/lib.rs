@@ -1,1 +1,79 @@
 //! The library OS: tasks, memory, files, sockets and time as plain data.
+//!
+//! The kernel does no I/O and has no clock or randomness of its own; those come through [`Host`]. All
+//! of it is saved as records, so a [`Kernel`] that is loaded from them goes on where the saved one was.
+//!
+//! Its driver takes threads from [`Kernel::poll_runnable`], runs each until it traps, and reports that
+//! with [`Kernel::trap`]. A call that can't finish leaves a wait record, and is made again from the
+//! start when something that it waits for happens. System calls are in [`calls`], one file a family.
+
+#![forbid(unsafe_code)]
+
+mod alarm;
+mod call;
+pub mod calls;
+mod file;
+pub mod fs;
+mod host;
+mod launch;
+mod memory;
+mod net;
+mod run;
+mod signal;
+mod task;
+mod wait;
+
+use state::{LoadError, Moment, RecordSource, Saved, Single};
+
+pub use crate::host::{Host, Machine, Objects, OutOfMemory, Processor, Stream};
+pub use crate::launch::{Launch, LaunchError};
+pub use crate::memory::{Backing, Mapping, SpaceId};
+pub use crate::run::{Next, Trap};
+pub use crate::task::{ExitStatus, Pid, Tid};
+
+state::saved! {
+    #[derive(Default)]
+    pub struct Kernel {
+        last_id: Single<u64, 1>,
+        tasks: task::Tasks,
+        signals: signal::Signals,
+        waits: wait::Waits,
+        alarms: alarm::Alarms,
+        memory: memory::Memory,
+        files: file::Files,
+
+        fs: fs::FileSystem,
+
+        net: net::Network,
+    }
+    derived {
+        scheduler: run::Scheduler,
+    }
+}
+
+impl Kernel {
+    /// Goes on from saved records. Every thread that was running is runnable again.
+    pub fn restore(records: &dyn RecordSource) -> Result<Kernel, LoadError> {
+        let mut kernel = Kernel::load(records)?;
+        kernel.waits.rebuild_index();
+        kernel.alarms.rebuild_index();
+        kernel.rebuild_schedule();
+        Ok(kernel)
+    }
+
+    /// When [`Kernel::advance`] next has something to do.
+    pub fn deadline(&self) -> Option<Moment> {
+        self.alarms.earliest()
+    }
+
+    /// Fires the timers that are due.
+    pub fn advance(&mut self, now: Moment) {
+        self.ring_alarms(now);
+    }
+
+    /// A number that the service has never used, for any kind of id.
+    fn fresh_id(&mut self) -> u64 {
+        *self.last_id += 1;
+        *self.last_id
+    }
+}

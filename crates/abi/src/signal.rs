@@ -1,0 +1,163 @@
+//! Signals, sets of them, and what travels with one.
+
+use std::fmt;
+use std::ops::{BitAnd, BitOr, Not};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Errno, GuestAddr};
+
+/// A signal's number, from 1 to 64.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Signal(u8);
+
+macro_rules! signals {
+    ($($name:ident)*) => {
+        impl Signal {
+            $(pub const $name: Signal = Signal(linux_raw_sys::general::$name as u8);)*
+        }
+
+        impl fmt::Debug for Signal {
+            fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+                match *self {
+                    $(Signal::$name => out.write_str(stringify!($name)),)*
+                    Signal(number) => write!(out, "signal {number}"),
+                }
+            }
+        }
+    };
+}
+
+signals! {
+    SIGHUP SIGINT SIGQUIT SIGILL SIGTRAP SIGABRT SIGBUS SIGFPE SIGKILL SIGUSR1 SIGSEGV SIGUSR2 SIGPIPE
+    SIGALRM SIGTERM SIGSTKFLT SIGCHLD SIGCONT SIGSTOP SIGTSTP SIGTTIN SIGTTOU SIGURG SIGXCPU SIGXFSZ
+    SIGVTALRM SIGPROF SIGWINCH SIGIO SIGPWR SIGSYS
+}
+
+impl Signal {
+    pub fn new(number: i32) -> Result<Signal, Errno> {
+        if (1..=64).contains(&number) { Ok(Signal(number as u8)) } else { Err(Errno::EINVAL) }
+    }
+
+    pub fn number(self) -> i32 {
+        self.0.into()
+    }
+
+    /// Real-time signals queue up; the others are pending at most once.
+    pub fn is_real_time(self) -> bool {
+        self.0 >= 32
+    }
+}
+
+crate::user_struct! {
+    #[derive(PartialEq, Eq, Serialize, Deserialize)]
+    pub struct SigSet {
+        pub bits: u64,
+    }
+
+    #[derive(PartialEq, Eq, Serialize, Deserialize)]
+    pub struct SigAction {
+        pub handler: u64,
+        pub flags: u64,
+        pub restorer: u64,
+        pub mask: SigSet,
+    }
+
+    /// `stack_t`.
+    #[derive(Serialize, Deserialize)]
+    pub struct SigStack {
+        pub base: GuestAddr,
+        pub flags: u32,
+        pub padding: u32,
+        pub size: u64,
+    }
+
+    /// The first 48 bytes of `siginfo_t`, which are all that Linux keeps. The rest is zero.
+    #[derive(Serialize, Deserialize)]
+    pub struct SigInfo {
+        pub number: i32,
+        pub errno: i32,
+        pub code: i32,
+        pub padding: i32,
+        /// The union. The first word is a pid and uid, a timer and its overrun, or an address; the
+        /// second is a value or a child's status; the last two are a child's times.
+        pub fields: [u64; 4],
+    }
+}
+
+impl SigSet {
+    pub const EMPTY: SigSet = SigSet { bits: 0 };
+
+    pub const fn of(signals: &[Signal]) -> SigSet {
+        match signals {
+            [] => SigSet::EMPTY,
+            [first, rest @ ..] => SigSet { bits: 1 << (first.0 - 1) | SigSet::of(rest).bits },
+        }
+    }
+
+    pub fn contains(self, signal: Signal) -> bool {
+        self.bits >> (signal.0 - 1) & 1 == 1
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.bits == 0
+    }
+
+    pub fn lowest(self) -> Option<Signal> {
+        Signal::new(self.bits.trailing_zeros() as i32 + 1).ok()
+    }
+
+    /// Without the two signals that can't be blocked.
+    pub fn blockable(self) -> SigSet {
+        self & !SigSet::of(&[Signal::SIGKILL, Signal::SIGSTOP])
+    }
+}
+
+impl From<Signal> for SigSet {
+    fn from(signal: Signal) -> SigSet {
+        SigSet { bits: 1 << (signal.0 - 1) }
+    }
+}
+
+impl BitOr for SigSet {
+    type Output = SigSet;
+
+    fn bitor(self, other: SigSet) -> SigSet {
+        SigSet { bits: self.bits | other.bits }
+    }
+}
+
+impl BitAnd for SigSet {
+    type Output = SigSet;
+
+    fn bitand(self, other: SigSet) -> SigSet {
+        SigSet { bits: self.bits & other.bits }
+    }
+}
+
+impl Not for SigSet {
+    type Output = SigSet;
+
+    fn not(self) -> SigSet {
+        SigSet { bits: !self.bits }
+    }
+}
+
+impl SigInfo {
+    pub fn new(signal: Signal, code: i32, first: u64, second: u64) -> SigInfo {
+        SigInfo { number: signal.number(), code, fields: [first, second, 0, 0], ..SigInfo::default() }
+    }
+
+    pub fn from_kernel(signal: Signal) -> SigInfo {
+        SigInfo::new(signal, linux_raw_sys::general::SI_KERNEL as i32, 0, 0)
+    }
+
+    pub fn from_process(signal: Signal, code: i32, pid: i32, uid: u32, value: u64) -> SigInfo {
+        SigInfo::new(signal, code, u64::from(pid as u32) | u64::from(uid) << 32, value)
+    }
+
+    /// A number out of range can only come from damaged state, and reads as `SIGKILL`.
+    pub fn signal(&self) -> Signal {
+        Signal::new(self.number).unwrap_or(Signal::SIGKILL)
+    }
+}

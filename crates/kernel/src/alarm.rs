@@ -1,0 +1,85 @@
+//! Every deadline of a thread or timer, in one table.
+
+use std::collections::BTreeSet;
+
+use state::{Key, Moment, Table};
+
+use crate::Kernel;
+use crate::task::{Pid, Tid};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Alarm {
+    /// A blocked call's timeout.
+    Wake(Tid),
+    /// One of a process's interval or POSIX timers.
+    Timer(Pid, i32),
+    /// A timerfd, by its id.
+    TimerFile(u64),
+}
+
+impl Key for Alarm {
+    fn pack(self) -> (u64, u64) {
+        match self {
+            Alarm::Wake(tid) => (0, tid.0 as u64),
+            Alarm::Timer(pid, timer) => (1, (pid.0 as u64) << 32 | u64::from(timer as u32)),
+            Alarm::TimerFile(id) => (2, id),
+        }
+    }
+
+    fn unpack(tag: u64, id: u64) -> Alarm {
+        match tag {
+            0 => Alarm::Wake(Tid(id as i32)),
+            1 => Alarm::Timer(Pid((id >> 32) as i32), id as i32),
+            _ => Alarm::TimerFile(id),
+        }
+    }
+}
+
+state::saved! {
+    #[derive(Default)]
+    pub(crate) struct Alarms {
+        deadlines: Table<Alarm, Moment, 3>,
+    }
+    derived {
+        in_order: BTreeSet<(Moment, Alarm)>,
+    }
+}
+
+impl Alarms {
+    pub fn rebuild_index(&mut self) {
+        self.in_order = self.deadlines.iter().map(|(&alarm, &due)| (due, alarm)).collect();
+    }
+
+    pub fn get(&self, alarm: Alarm) -> Option<Moment> {
+        self.deadlines.get(&alarm).copied()
+    }
+
+    pub fn set(&mut self, alarm: Alarm, due: Option<Moment>) {
+        if let Some(old) = self.deadlines.remove(&alarm) {
+            self.in_order.remove(&(old, alarm));
+        }
+        if let Some(due) = due {
+            self.deadlines.insert(alarm, due);
+            self.in_order.insert((due, alarm));
+        }
+    }
+
+    pub fn earliest(&self) -> Option<Moment> {
+        self.in_order.first().map(|&(due, _)| due)
+    }
+}
+
+impl Kernel {
+    /// A timer that sets itself again must choose a time after `now`.
+    pub(crate) fn ring_alarms(&mut self, now: Moment) {
+        while let Some(&(due, alarm)) = self.alarms.in_order.first().filter(|(due, _)| *due <= now) {
+            self.alarms.set(alarm, None);
+            match alarm {
+                Alarm::Wake(tid) => drop(self.wake(tid, false)),
+                Alarm::Timer(pid, timer) => self.expire_timer(pid, timer, due, now),
+
+                Alarm::TimerFile(_) => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! The context that a system call runs in, and the ways in which one ends.
+
+use std::time::Duration;
+
+use abi::{Errno, GuestAddr, UserPtr};
+use serde::{Deserialize, Serialize};
+use state::Moment;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::memory::{Guest, SpaceId};
+use crate::task::{Credentials, Pid, Process, Thread, Tid};
+use crate::wait::Wait;
+use crate::{Host, Kernel};
+
+/// The kernel and the host, at work for one thread.
+pub(crate) struct Call<'a> {
+    pub kernel: &'a mut Kernel,
+    pub host: &'a mut dyn Host,
+    pub tid: Tid,
+    pub pid: Pid,
+    pub space: SpaceId,
+    pub progress: Progress,
+}
+
+/// What a call remembers from before it blocked. All else it works out again.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    /// This is not the first attempt.
+    pub resumed: bool,
+    /// A channel ended the last wait, and not the deadline or a signal.
+    pub woken: bool,
+    pub deadline: Option<Moment>,
+    /// Bytes or items already transferred. A signal that interrupts the call returns these, if any.
+    pub done: u64,
+    /// For the call's own use.
+    pub note: u64,
+}
+
+pub(crate) type Outcome<T = u64> = Result<T, Stop>;
+
+/// Why a call gives no value.
+#[derive(Debug)]
+pub(crate) enum Stop {
+    Fail(Errno),
+    Block(Wait),
+    /// The call replaced the thread's registers, or ended the thread.
+    Diverted,
+}
+
+impl From<Errno> for Stop {
+    fn from(errno: Errno) -> Stop {
+        Stop::Fail(errno)
+    }
+}
+
+pub(crate) fn fail<T>(errno: Errno) -> Outcome<T> {
+    Err(Stop::Fail(errno))
+}
+
+/// Fails with `errno` unless `condition` holds.
+pub(crate) fn require(condition: bool, errno: Errno) -> Result<(), Errno> {
+    if condition { Ok(()) } else { Err(errno) }
+}
+
+/// The caller's memory, borrowed so that the kernel's other parts stay free, even to be changed.
+macro_rules! guest {
+    ($cx:expr) => {
+        $crate::memory::Guest { memory: &$cx.kernel.memory, host: &mut *$cx.host, space: $cx.space }
+    };
+}
+pub(crate) use guest;
+
+impl<'a> Call<'a> {
+    pub fn new(kernel: &'a mut Kernel, host: &'a mut dyn Host, tid: Tid) -> Self {
+        let Thread { pid, space, .. } = kernel.tasks.threads[tid];
+        Call { kernel, host, tid, pid, space, progress: Progress::default() }
+    }
+
+    pub fn thread(&self) -> &Thread {
+        &self.kernel.tasks.threads[self.tid]
+    }
+
+    pub fn thread_mut(&mut self) -> &mut Thread {
+        &mut self.kernel.tasks.threads[self.tid]
+    }
+
+    pub fn process(&self) -> &Process {
+        &self.kernel.tasks.processes[self.pid]
+    }
+
+    pub fn process_mut(&mut self) -> &mut Process {
+        &mut self.kernel.tasks.processes[self.pid]
+    }
+
+    pub fn credentials(&self) -> &Credentials {
+        &self.thread().credentials
+    }
+
+    pub fn now(&self) -> Moment {
+        self.host.now()
+    }
+
+    /// The time since 1970.
+    pub fn wall_time(&self) -> Duration {
+        self.host.boot_time() + (self.now() - Moment(0))
+    }
+
+    /// When a timeout runs out, counted from the call's first attempt.
+    pub fn deadline_after(&mut self, timeout: Duration) -> Moment {
+        *self.progress.deadline.get_or_insert_with(|| self.host.now() + timeout)
+    }
+
+    pub fn guest(&mut self) -> Guest<'_> {
+        guest!(self)
+    }
+
+    pub fn read<T: FromBytes + IntoBytes>(&mut self, from: UserPtr<T>) -> Result<T, Errno> {
+        let mut value = T::new_zeroed();
+        self.guest().read(from.addr, value.as_mut_bytes())?;
+        Ok(value)
+    }
+
+    pub fn read_unless_null<T: FromBytes + IntoBytes>(
+        &mut self,
+        from: UserPtr<T>,
+    ) -> Result<Option<T>, Errno> {
+        if from.is_null() { Ok(None) } else { self.read(from).map(Some) }
+    }
+
+    /// The caller bounds `count`.
+    pub fn read_array<T: FromBytes + IntoBytes>(
+        &mut self,
+        from: UserPtr<T>,
+        count: usize,
+    ) -> Result<Vec<T>, Errno> {
+        let mut values: Vec<T> = std::iter::repeat_with(T::new_zeroed).take(count).collect();
+        self.guest().read(from.addr, values.as_mut_bytes())?;
+        Ok(values)
+    }
+
+    /// Reads a C string of fewer than `limit` bytes, or fails with `ENAMETOOLONG`.
+    pub fn read_string(&mut self, from: GuestAddr, limit: usize) -> Result<Vec<u8>, Errno> {
+        self.guest().read_string(from, limit)
+    }
+
+    pub fn write<T: IntoBytes + Immutable>(&mut self, to: UserPtr<T>, value: &T) -> Result<(), Errno> {
+        self.write_bytes(to.addr, value.as_bytes())
+    }
+
+    pub fn write_unless_null<T: IntoBytes + Immutable>(
+        &mut self,
+        to: UserPtr<T>,
+        value: &T,
+    ) -> Result<(), Errno> {
+        if to.is_null() { Ok(()) } else { self.write(to, value) }
+    }
+
+    pub fn write_bytes(&mut self, to: GuestAddr, bytes: &[u8]) -> Result<(), Errno> {
+        self.guest().write(to, bytes)
+    }
+}

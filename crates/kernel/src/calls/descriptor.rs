@@ -1,0 +1,170 @@
+//! Calls that work on a descriptor of any kind.
+
+use abi::{Errno, GuestAddr, IoVec, UserPtr};
+use linux_raw_sys::general::*;
+use linux_raw_sys::ioctl::{FIOASYNC, FIOCLEX, FIONBIO, FIONCLEX};
+
+use super::calls;
+use crate::call::{Call, Outcome, fail, require};
+use crate::file::{Buffer, Descriptor, Fd, OpenFile, OpenFlags, Transfer};
+
+calls![
+    read, write, pread64, pwrite64, readv, writev, preadv, pwritev, preadv2, pwritev2, lseek, close,
+    close_range, dup, dup2, dup3, ioctl, fcntl: "O_ASYNC sends no SIGIO; no leases",
+];
+
+fn read(cx: &mut Call, fd: Fd, to: GuestAddr, len: u64) -> Outcome {
+    receive(cx, fd, Buffer::user(to, len), None, 0)
+}
+
+fn write(cx: &mut Call, fd: Fd, from: GuestAddr, len: u64) -> Outcome {
+    send(cx, fd, Buffer::user(from, len), None, 0)
+}
+
+fn pread64(cx: &mut Call, fd: Fd, to: GuestAddr, len: u64, offset: i64) -> Outcome {
+    receive(cx, fd, Buffer::user(to, len), Some(offset), 0)
+}
+
+fn pwrite64(cx: &mut Call, fd: Fd, from: GuestAddr, len: u64, offset: i64) -> Outcome {
+    send(cx, fd, Buffer::user(from, len), Some(offset), 0)
+}
+
+fn readv(cx: &mut Call, fd: Fd, vector: UserPtr<IoVec>, count: u64) -> Outcome {
+    preadv2(cx, fd, vector, count, -1, 0, 0)
+}
+
+fn writev(cx: &mut Call, fd: Fd, vector: UserPtr<IoVec>, count: u64) -> Outcome {
+    pwritev2(cx, fd, vector, count, -1, 0, 0)
+}
+
+fn preadv(cx: &mut Call, fd: Fd, vector: UserPtr<IoVec>, count: u64, offset: i64) -> Outcome {
+    require(offset >= 0, Errno::EINVAL)?;
+    preadv2(cx, fd, vector, count, offset, 0, 0)
+}
+
+fn pwritev(cx: &mut Call, fd: Fd, vector: UserPtr<IoVec>, count: u64, offset: i64) -> Outcome {
+    require(offset >= 0, Errno::EINVAL)?;
+    pwritev2(cx, fd, vector, count, offset, 0, 0)
+}
+
+fn preadv2(cx: &mut Call, fd: Fd, vector: UserPtr<IoVec>, count: u64, offset: i64, _high: u64, flags: u32) -> Outcome {
+    let buffer = Buffer::vectored(cx, vector, count)?;
+    receive(cx, fd, buffer, (offset != -1).then_some(offset), flags)
+}
+
+fn pwritev2(cx: &mut Call, fd: Fd, vector: UserPtr<IoVec>, count: u64, offset: i64, _high: u64, flags: u32) -> Outcome {
+    let buffer = Buffer::vectored(cx, vector, count)?;
+    send(cx, fd, buffer, (offset != -1).then_some(offset), flags)
+}
+
+fn receive(cx: &mut Call, fd: Fd, mut buffer: Buffer, offset: Option<i64>, flags: u32) -> Outcome {
+    let (file, how) = prepare(cx, fd, offset, flags)?;
+    require(file.flags.readable(), Errno::EBADF)?;
+    file.body.read(cx, &file, &mut buffer, how)
+}
+
+fn send(cx: &mut Call, fd: Fd, mut buffer: Buffer, offset: Option<i64>, flags: u32) -> Outcome {
+    let (file, how) = prepare(cx, fd, offset, flags)?;
+    require(file.flags.writable(), Errno::EBADF)?;
+    file.body.write(cx, &file, &mut buffer, how)
+}
+
+/// The file as this one transfer is to see it.
+fn prepare(cx: &Call, fd: Fd, offset: Option<i64>, flags: u32) -> Result<(OpenFile, Transfer), Errno> {
+    let offset = offset.map(u64::try_from).transpose().map_err(|_| Errno::EINVAL)?;
+    let mut file = cx.file(fd)?;
+    require(offset.is_none() || file.body.can_seek(), Errno::ESPIPE)?;
+    require(flags & !(RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_NOWAIT | RWF_APPEND) == 0, Errno::EOPNOTSUPP)?;
+    if flags & (RWF_DSYNC | RWF_SYNC) != 0 {
+        file.flags |= OpenFlags::DATA_SYNC;
+    }
+    if flags & RWF_APPEND != 0 {
+        file.flags |= OpenFlags::APPEND;
+    }
+    Ok((file, Transfer { offset, nonblocking: file.is_nonblocking() || flags & RWF_NOWAIT != 0 }))
+}
+
+fn lseek(cx: &mut Call, fd: Fd, offset: i64, whence: u32) -> Outcome {
+    let file = cx.file(fd)?;
+    require(whence <= SEEK_HOLE, Errno::EINVAL)?;
+    file.body.seek(cx, &file, offset, whence)
+}
+
+fn close(cx: &mut Call, fd: Fd) -> Outcome {
+    cx.close(fd)?;
+    Ok(0)
+}
+
+fn close_range(cx: &mut Call, first: u32, last: u32, flags: u32) -> Outcome {
+    const UNSHARE: u32 = 2;
+    const ONLY_ON_EXEC: u32 = 4;
+    require(first <= last && flags & !(UNSHARE | ONLY_ON_EXEC) == 0, Errno::EINVAL)?;
+    if flags & UNSHARE != 0 {
+        cx.unshare_table();
+    }
+    let [first, last] = [first, last].map(|fd| Fd(fd.try_into().unwrap_or(i32::MAX)));
+    for (fd, _) in cx.descriptors(first..=last) {
+        if flags & ONLY_ON_EXEC != 0 { cx.set_close_on_exec(fd, true)? } else { cx.close(fd)? }
+    }
+    Ok(0)
+}
+
+fn dup(cx: &mut Call, fd: Fd) -> Outcome {
+    let file = cx.descriptor(fd)?.file;
+    Ok(cx.add_descriptor(Fd(0), Descriptor { file, close_on_exec: false })?.into())
+}
+
+fn dup2(cx: &mut Call, old: Fd, new: Fd) -> Outcome {
+    cx.descriptor(old)?;
+    if old == new { Ok(new.into()) } else { dup3(cx, old, new, OpenFlags::empty()) }
+}
+
+fn dup3(cx: &mut Call, old: Fd, new: Fd, flags: OpenFlags) -> Outcome {
+    require(old != new && OpenFlags::CLOSE_ON_EXEC.contains(flags), Errno::EINVAL)?;
+    require(u64::from(new) < cx.limit(RLIMIT_NOFILE), Errno::EBADF)?;
+    let file = cx.descriptor(old)?.file;
+    cx.set_descriptor(new, Descriptor { file, close_on_exec: !flags.is_empty() });
+    Ok(new.into())
+}
+
+fn fcntl(cx: &mut Call, fd: Fd, command: u32, argument: u64) -> Outcome {
+    let file = cx.file_or_path(fd)?;
+    match command {
+        F_DUPFD | F_DUPFD_CLOEXEC => {
+            require(u64::from(argument as u32) < cx.limit(RLIMIT_NOFILE), Errno::EINVAL)?;
+            let copy = Descriptor { file: file.id, close_on_exec: command == F_DUPFD_CLOEXEC };
+            return Ok(cx.add_descriptor(Fd(argument as i32), copy)?.into());
+        }
+        F_GETFD => return Ok(cx.descriptor(fd)?.close_on_exec.into()),
+        F_SETFD => cx.set_close_on_exec(fd, argument as u32 & FD_CLOEXEC != 0)?,
+        F_GETFL => return Ok(file.flags.bits().into()),
+        _ if file.flags.contains(OpenFlags::PATH) => return fail(Errno::EBADF),
+        F_SETFL => {
+            let changeable = OpenFlags::APPEND
+                | OpenFlags::NONBLOCK
+                | OpenFlags::ASYNC
+                | OpenFlags::DIRECT
+                | OpenFlags::NO_ACCESS_TIME;
+            let wanted = OpenFlags::from_bits_truncate(argument as u32) & changeable;
+            cx.kernel.files.open[file.id].flags = (file.flags - changeable) | wanted;
+        }
+        F_GETOWN => return Ok(file.owner as u64),
+        F_SETOWN => cx.kernel.files.open[file.id].owner = argument as i32,
+        _ => return file.body.control(cx, &file, command, argument),
+    }
+    Ok(0)
+}
+
+fn ioctl(cx: &mut Call, fd: Fd, request: u32, argument: GuestAddr) -> Outcome {
+    let file = cx.file(fd)?;
+    match request {
+        FIOCLEX | FIONCLEX => cx.set_close_on_exec(fd, request == FIOCLEX)?,
+        FIONBIO | FIOASYNC => {
+            let on = cx.read(argument.cast::<i32>())? != 0;
+            let flag = if request == FIONBIO { OpenFlags::NONBLOCK } else { OpenFlags::ASYNC };
+            cx.kernel.files.open[file.id].flags.set(flag, on);
+        }
+        _ => return file.body.ioctl(cx, &file, request, argument),
+    }
+    Ok(0)
+}

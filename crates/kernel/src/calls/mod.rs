@@ -1,0 +1,22 @@
+//! The system calls, one file for each family. Each file lists its calls in a table at the top.
+
+mod table;
+
+pub(crate) use self::table::{Argument, Entry, Handler, calls, dispatch};
+pub use self::table::{Support, support};
+
+macro_rules! families {
+    ($($family:ident,)*) => {
+        $(mod $family;)*
+        const FAMILIES: &[&[Entry]] = &[$($family::CALLS,)*];
+    };
+}
+
+families! {
+    // Files and directories.
+
+    // Descriptors, memory, processes and time.
+    descriptor,
+
+    // Pipes, pollers and sockets.
+}

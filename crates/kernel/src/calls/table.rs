@@ -1,0 +1,132 @@
+//! From a call's number and raw arguments to its handler and typed ones.
+
+use std::sync::LazyLock;
+
+use abi::{Errno, GuestAddr, UserPtr};
+use syscalls::x86_64::Sysno;
+
+use crate::call::{Call, Outcome, fail};
+use crate::file::{Fd, OpenFlags};
+use crate::task::{Pid, Tid};
+
+pub(crate) struct Entry {
+    pub number: Sysno,
+    pub run: fn(&mut Call, [u64; 6]) -> Outcome,
+    /// What it lacks. Empty if it is complete.
+    pub gaps: &'static str,
+}
+
+/// Lists a family's calls. Each is a function of the same name, or `name = function`, and may be
+/// followed by `: "what it lacks"`.
+macro_rules! calls {
+    ($($name:ident $(= $handler:path)? $(: $gaps:literal)?),* $(,)?) => {
+        pub(super) const CALLS: &[$crate::calls::Entry] = &[$($crate::calls::Entry {
+            number: syscalls::x86_64::Sysno::$name,
+            run: |cx, arguments| $crate::calls::Handler::run(calls!(@handler $name $($handler)?), cx, arguments),
+            gaps: concat!($($gaps)?),
+        }),*];
+    };
+    (@handler $name:ident) => { $name };
+    (@handler $name:ident $handler:path) => { $handler };
+}
+pub(crate) use calls;
+
+static BY_NUMBER: LazyLock<Vec<Option<&Entry>>> = LazyLock::new(|| {
+    let mut table = vec![None; Sysno::last().id() as usize + 1];
+    for entry in super::FAMILIES.iter().copied().flatten() {
+        assert!(
+            table[entry.number.id() as usize].replace(entry).is_none(),
+            "{} is listed twice",
+            entry.number
+        );
+    }
+    table
+});
+
+/// Makes the call that the thread's registers describe.
+pub(crate) fn dispatch(cx: &mut Call) -> Outcome {
+    let registers = &cx.kernel.tasks.registers[cx.tid];
+    let (number, arguments) = (registers.rax as u32, registers.call_arguments());
+    let Some(Some(entry)) = BY_NUMBER.get(number as usize) else {
+        cx.kernel.tasks.note_unsupported(number);
+        return fail(Errno::ENOSYS);
+    };
+    let outcome = (entry.run)(cx, arguments);
+    tracing::trace!(target: "calls", "[{}] {}{arguments:x?} = {outcome:x?}", cx.tid.0, entry.number);
+    outcome
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Support {
+    Complete,
+    /// With what it lacks.
+    Partial(&'static str),
+    /// It fails with `ENOSYS`.
+    Refused,
+}
+
+/// Every call of Linux by name, and how far it is supported.
+pub fn support() -> impl Iterator<Item = (&'static str, Support)> {
+    Sysno::iter().map(|number| match BY_NUMBER[number.id() as usize] {
+        None => (number.name(), Support::Refused),
+        Some(Entry { gaps: "", .. }) => (number.name(), Support::Complete),
+        Some(Entry { gaps, .. }) => (number.name(), Support::Partial(gaps)),
+    })
+}
+
+/// A type that a register can be read as.
+pub(crate) trait Argument {
+    fn from_register(value: u64) -> Self;
+}
+
+macro_rules! arguments {
+    ($($type:ty = $convert:expr;)*) => {$(
+        impl Argument for $type {
+            fn from_register(value: u64) -> Self {
+                ($convert)(value)
+            }
+        }
+    )*};
+}
+
+arguments! {
+    u64 = |value| value;
+    i64 = |value| value as i64;
+    usize = |value| value as usize;
+    u32 = |value| value as u32;
+    i32 = |value| value as i32;
+    GuestAddr = GuestAddr;
+    Fd = |value| Fd(value as i32);
+    Pid = |value| Pid(value as i32);
+    Tid = |value| Tid(value as i32);
+    OpenFlags = |value| OpenFlags::from_bits_retain(value as u32);
+}
+
+impl<T> Argument for UserPtr<T> {
+    fn from_register(value: u64) -> Self {
+        GuestAddr(value).cast()
+    }
+}
+
+/// A function of a [`Call`] and up to six [`Argument`]s.
+pub(crate) trait Handler<Arguments> {
+    fn run(self, cx: &mut Call, arguments: [u64; 6]) -> Outcome;
+}
+
+macro_rules! handlers {
+    ($(($($type:ident $index:literal),*))*) => {$(
+        impl<Function, $($type: Argument),*> Handler<($($type,)*)> for Function
+        where
+            Function: Fn(&mut Call, $($type),*) -> Outcome,
+        {
+            fn run(self, cx: &mut Call, _arguments: [u64; 6]) -> Outcome {
+                self(cx, $($type::from_register(_arguments[$index])),*)
+            }
+        }
+    )*};
+}
+
+handlers! {
+    () (A 0) (A 0, B 1) (A 0, B 1, C 2) (A 0, B 1, C 2, D 3) (A 0, B 1, C 2, D 3, E 4)
+    (A 0, B 1, C 2, D 3, E 4, F 5)
+}

@@ -1,0 +1,112 @@
+//! The bytes of one read or write, wherever they are, with a cursor.
+
+use abi::{Errno, GuestAddr, IoVec, UserPtr};
+use smallvec::{SmallVec, smallvec};
+
+use crate::call::{Call, require};
+use crate::memory::Guest;
+
+/// Linux's `MAX_RW_COUNT` and `UIO_MAXIOV`.
+const LONGEST_TRANSFER: u64 = 0x7fff_f000;
+const MOST_PIECES: u64 = 1024;
+
+pub(crate) struct Buffer {
+    place: Place,
+    len: usize,
+    done: usize,
+}
+
+enum Place {
+    /// The pieces that remain, last first.
+    User(SmallVec<[IoVec; 2]>),
+    Kernel(Vec<u8>),
+}
+
+impl Buffer {
+    pub fn user(base: GuestAddr, len: u64) -> Buffer {
+        let len = len.min(LONGEST_TRANSFER);
+        Buffer { place: Place::User(smallvec![IoVec { base, len }]), len: len as usize, done: 0 }
+    }
+
+    pub fn vectored(cx: &mut Call, vector: UserPtr<IoVec>, count: u64) -> Result<Buffer, Errno> {
+        require(count <= MOST_PIECES, Errno::EINVAL)?;
+        let mut pieces = cx.read_array(vector, count as usize)?;
+        let mut total = 0;
+        for piece in &mut pieces {
+            require(piece.len as i64 >= 0, Errno::EINVAL)?;
+            piece.len = piece.len.min(LONGEST_TRANSFER - total);
+            total += piece.len;
+        }
+        Ok(Buffer { place: Place::User(pieces.into_iter().rev().collect()), len: total as usize, done: 0 })
+    }
+
+    /// Bytes to be written, or room to be read into, on the kernel's own behalf.
+    pub fn kernel(bytes: Vec<u8>) -> Buffer {
+        Buffer { len: bytes.len(), done: 0, place: Place::Kernel(bytes) }
+    }
+
+    /// What was read into a kernel buffer.
+    pub fn into_bytes(self) -> Vec<u8> {
+        let Place::Kernel(mut bytes) = self.place else { return Vec::new() };
+        bytes.truncate(self.done);
+        bytes
+    }
+
+    pub fn remaining(&self) -> usize {
+        self.len - self.done
+    }
+
+    pub fn done(&self) -> u64 {
+        self.done as u64
+    }
+
+    pub fn skip(&mut self, count: usize) {
+        let _ = self.advance(count, |_, _, _| Ok(()));
+    }
+
+    /// Stores as much of `bytes` as fits, and returns how much. Fails only if it could store nothing.
+    pub fn put(&mut self, guest: &mut Guest, bytes: &[u8]) -> Result<usize, Errno> {
+        let count = bytes.len().min(self.remaining());
+        if let Place::Kernel(own) = &mut self.place {
+            own[self.done..][..count].copy_from_slice(&bytes[..count]);
+        }
+        self.advance(count, |to, at, len| guest.write(to, &bytes[at..][..len]))
+    }
+
+    /// Fills as much of `into` as it can, and returns how much. Fails only if it could fetch nothing.
+    pub fn take(&mut self, guest: &mut Guest, into: &mut [u8]) -> Result<usize, Errno> {
+        let count = into.len().min(self.remaining());
+        if let Place::Kernel(own) = &self.place {
+            into[..count].copy_from_slice(&own[self.done..][..count]);
+        }
+        self.advance(count, |from, at, len| guest.read(from, &mut into[at..][..len]))
+    }
+
+    /// Moves the cursor, calling `copy` with the address, offset and length of each piece of user memory.
+    fn advance(
+        &mut self,
+        count: usize,
+        mut copy: impl FnMut(GuestAddr, usize, usize) -> Result<(), Errno>,
+    ) -> Result<usize, Errno> {
+        let count = count.min(self.remaining());
+        let Place::User(pieces) = &mut self.place else {
+            self.done += count;
+            return Ok(count);
+        };
+        let mut moved = 0;
+        while let Some(piece) = pieces.last_mut().filter(|_| moved < count) {
+            let len = (count - moved).min(piece.len as usize);
+            match copy(piece.base, moved, len) {
+                Ok(()) => moved += len,
+                Err(errno) if moved == 0 => return Err(errno),
+                Err(_) => break,
+            }
+            *piece = IoVec { base: piece.base + len as u64, len: piece.len - len as u64 };
+            if piece.len == 0 {
+                pieces.pop();
+            }
+        }
+        self.done += moved;
+        Ok(moved)
+    }
+}

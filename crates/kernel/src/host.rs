@@ -1,0 +1,91 @@
+//! All that the kernel asks of the world. The sandbox supplies it; tests supply a fake.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use abi::{Errno, GuestAddr};
+use state::{ContentHash, Moment, ObjectId};
+
+use crate::memory::SpaceId;
+use crate::task::Tid;
+
+pub trait Host: Objects + Processor {
+    /// The service's monotonic clock. It never goes back, restores included.
+    fn now(&self) -> Moment;
+    /// The time since 1970 at which the monotonic clock read zero. It never shrinks.
+    fn boot_time(&self) -> Duration;
+    fn fill_random(&mut self, bytes: &mut [u8]);
+    fn machine(&self) -> &Machine;
+
+    /// Reads from a base file that has been pinned. Bytes past its end read as zero.
+    fn read_blob(&mut self, blob: ContentHash, offset: u64, into: &mut [u8]) -> Result<(), Errno>;
+    /// Takes what the program wrote to a standard stream. It is output, and is held like any other.
+    fn write_console(&mut self, stream: Stream, bytes: &[u8]);
+    /// The program was told that data is saved, so output from now on must wait for the disks.
+    fn require_disk(&mut self);
+}
+
+/// Sparse arrays of pages, which start as zeros and have no size.
+pub trait Objects {
+    fn create_object(&mut self, object: ObjectId);
+    /// Makes `copy` with the contents that `original` has at one instant, even while threads run in it.
+    fn clone_object(&mut self, original: ObjectId, copy: ObjectId);
+    /// Nothing maps the object any more.
+    fn drop_object(&mut self, object: ObjectId);
+    fn read_object(&mut self, object: ObjectId, offset: u64, into: &mut [u8]);
+    fn write_object(&mut self, object: ObjectId, offset: u64, bytes: &[u8]) -> Result<(), OutOfMemory>;
+    /// Zeroes a range of bytes and frees its whole pages. The range may be mapped, and huge.
+    fn zero_object(&mut self, object: ObjectId, bytes: Range<u64>);
+    /// Moves whole pages to a range of zeros that doesn't overlap them, leaving zeros. Neither is mapped.
+    fn move_pages(&mut self, object: ObjectId, from: Range<u64>, to: u64);
+    /// Replaces an aligned word if it is `expected`, atomically even against running threads.
+    /// Returns what it was.
+    fn exchange_word(
+        &mut self,
+        object: ObjectId,
+        offset: u64,
+        expected: u32,
+        new: u32,
+    ) -> Result<u32, OutOfMemory>;
+    /// The bytes that count against [`Machine::memory_limit`].
+    fn memory_used(&self) -> u64;
+}
+
+/// What runs threads. It makes address spaces and mappings by itself, when a thread first needs them,
+/// from [`Kernel::mapping_at`](crate::Kernel::mapping_at).
+pub trait Processor {
+    /// Forgets the mappings in a range. Once this returns, no thread can reach them.
+    fn unmap(&mut self, space: SpaceId, range: Range<GuestAddr>);
+    /// No thread is left in the space.
+    fn drop_space(&mut self, space: SpaceId);
+    /// Stops the thread if it runs, and forgets it. It traps no more.
+    fn drop_thread(&mut self, thread: Tid);
+    /// The floating-point state of a thread that is not running, as Linux lays it out in a signal frame:
+    /// an XSAVE area with its `sw_reserved` words and closing magic, [`Machine::float_state_size`] long.
+    fn float_state(&mut self, thread: Tid) -> Vec<u8>;
+    /// Sets that state, which may come from the program and be garbage. `None` is the initial state,
+    /// which a thread that was never given one also has.
+    fn set_float_state(&mut self, thread: Tid, state: Option<&[u8]>);
+}
+
+/// The machine that the program sees. It is fixed at launch, and the same wherever the service runs.
+#[derive(Clone, Debug)]
+pub struct Machine {
+    pub cpus: u32,
+    pub memory_limit: u64,
+    /// For `AT_HWCAP` and `AT_HWCAP2`.
+    pub capabilities: [u64; 2],
+    pub float_state_size: usize,
+    /// Where the vDSO is in every address space, above [`abi::USER_TOP`]; null if there is none.
+    pub vdso: GuestAddr,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Stream {
+    Output,
+    Error,
+}
+
+/// The write would pass the service's memory limit.
+#[derive(Clone, Copy, Debug)]
+pub struct OutOfMemory;

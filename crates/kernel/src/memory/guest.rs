@@ -1,0 +1,84 @@
+//! Copying to and from a program's memory, under the rules of its memory map.
+
+use std::ops::Range;
+
+use abi::{Errno, GuestAddr, PAGE_SIZE, Protection};
+
+use super::{Backing, Memory, SpaceId};
+use crate::Host;
+
+pub(crate) struct Guest<'a> {
+    pub memory: &'a Memory,
+    pub host: &'a mut dyn Host,
+    pub space: SpaceId,
+}
+
+impl Guest<'_> {
+    pub fn read(&mut self, from: GuestAddr, into: &mut [u8]) -> Result<(), Errno> {
+        self.each_piece(from, into.len(), Protection::all(), |host, backing, offset, piece| match backing {
+            Backing::Object(object) => {
+                host.read_object(object, offset, &mut into[piece]);
+                Ok(())
+            }
+            Backing::Blob(blob) => host.read_blob(blob, offset, &mut into[piece]),
+        })
+    }
+
+    pub fn write(&mut self, to: GuestAddr, bytes: &[u8]) -> Result<(), Errno> {
+        self.each_piece(to, bytes.len(), Protection::WRITE, |host, backing, offset, piece| match backing {
+            Backing::Object(object) => {
+                host.write_object(object, offset, &bytes[piece]).map_err(|_| Errno::ENOMEM)
+            }
+            Backing::Blob(_) => Err(Errno::EFAULT),
+        })
+    }
+
+    /// Replaces an aligned word if it is `expected`, atomically. Returns what it was.
+    pub fn exchange(&mut self, word: GuestAddr, expected: u32, new: u32) -> Result<u32, Errno> {
+        let area =
+            self.memory.area_at(self.space, word).filter(|area| area.protection.contains(Protection::WRITE));
+        match area.map(|area| area.locate(self.space, word)) {
+            Some((Backing::Object(object), offset)) if offset.is_multiple_of(4) => {
+                self.host.exchange_word(object, offset, expected, new).map_err(|_| Errno::ENOMEM)
+            }
+            _ => Err(Errno::EFAULT),
+        }
+    }
+
+    pub fn read_string(&mut self, from: GuestAddr, limit: usize) -> Result<Vec<u8>, Errno> {
+        let mut string = Vec::new();
+        while string.len() < limit {
+            let (have, next) = (string.len(), from + string.len() as u64);
+            let step = (PAGE_SIZE - next.0 % PAGE_SIZE).min(256) as usize;
+            string.resize(limit.min(have + step), 0);
+            self.read(next, &mut string[have..])?;
+            if let Some(end) = string[have..].iter().position(|&byte| byte == 0) {
+                string.truncate(have + end);
+                return Ok(string);
+            }
+        }
+        Err(Errno::ENAMETOOLONG)
+    }
+
+    /// Visits each area's part of a range, provided that it has any of the `wanted` rights.
+    fn each_piece(
+        &mut self,
+        start: GuestAddr,
+        len: usize,
+        wanted: Protection,
+        mut visit: impl FnMut(&mut dyn Host, Backing, u64, Range<usize>) -> Result<(), Errno>,
+    ) -> Result<(), Errno> {
+        let mut done = 0;
+        while done < len {
+            let addr = start + done as u64;
+            let area =
+                self.memory.area_at(self.space, addr).filter(|area| area.protection.intersects(wanted));
+            let area = area.ok_or(Errno::EFAULT)?;
+            let step = (len - done).min((area.end - addr) as usize);
+            let (backing, offset) = area.locate(self.space, addr);
+            visit(self.host, backing, offset, done..done + step)?;
+            done += step;
+        }
+        Ok(())
+    }
+}

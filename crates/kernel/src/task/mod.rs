@@ -1,0 +1,191 @@
+//! Threads and processes.
+
+mod credentials;
+mod limits;
+
+use std::time::Duration;
+
+use abi::{GuestAddr, Registers, SigSet, SigStack, Signal};
+use serde::{Deserialize, Serialize};
+use state::{Moment, Single, Table};
+
+pub(crate) use self::credentials::{Credentials, Ids};
+pub(crate) use self::limits::{Limit, Limits};
+use crate::file::{FileOps, OpenFile, Ready, TableId};
+use crate::memory::SpaceId;
+use crate::wait::Channel;
+use crate::{Kernel, fs};
+
+state::id! {
+    /// A process's id, which is that of its first thread.
+    pub struct Pid(i32);
+    pub struct Tid(i32);
+}
+
+impl Pid {
+    /// The parent of the program and of orphans. It has no record, and reaps its children at once.
+    pub(crate) const INIT: Pid = Pid(1);
+    /// The program that the service was started with. The service ends when its last process does.
+    pub(crate) const FIRST: Pid = Pid(2);
+
+    pub(crate) fn first_thread(self) -> Tid {
+        Tid(self.0)
+    }
+}
+
+/// What changes at every trap is in [`Tasks::registers`] and [`Tasks::run_time`], to keep epochs small.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Thread {
+    pub pid: Pid,
+    pub space: SpaceId,
+    pub files: TableId,
+    pub fs: fs::ContextId,
+    pub credentials: Credentials,
+    pub name: Vec<u8>,
+    pub mask: SigSet,
+    /// The mask to go back to, while a call like `ppoll` has replaced it.
+    pub mask_before_call: Option<SigSet>,
+    pub signal_stack: SigStack,
+    /// The word to clear and wake when the thread ends.
+    pub clear_on_exit: GuestAddr,
+    pub robust_list: GuestAddr,
+    pub nice: i32,
+    /// Bits for the CPUs that it asked not to run on. They are only reported back.
+    pub shunned_cpus: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Process {
+    pub parent: Pid,
+    pub group: Pid,
+    pub session: Pid,
+    pub life: Life,
+    /// A stop or continuation that the parent has not yet collected, as a wait status.
+    pub unreported: Option<i32>,
+    /// What the parent is sent at the end.
+    pub exit_signal: Option<Signal>,
+    pub parent_death_signal: Option<Signal>,
+    pub is_subreaper: bool,
+    pub has_executed: bool,
+    pub no_new_privileges: bool,
+    pub undumpable: bool,
+    pub limits: Limits,
+    pub started: Moment,
+    /// The real user of its latest thread, which outlasts the threads.
+    pub uid: u32,
+    /// The run time of its threads that have ended, and that of the children that it has reaped.
+    pub past_run_time: Duration,
+    pub children_run_time: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Life {
+    #[default]
+    Running,
+    Stopped,
+    Zombie(ExitStatus),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExitStatus {
+    Exited(u8),
+    Killed(Signal),
+}
+
+state::saved! {
+    #[derive(Default)]
+    pub(crate) struct Tasks {
+        pub threads: Table<Tid, Thread, 9>,
+        pub registers: Table<Tid, Registers, 10>,
+        pub run_time: Table<Tid, Duration, 11>,
+        pub processes: Table<Pid, Process, 12>,
+        members: Table<(Pid, Tid), (), 13>,
+        children: Table<(Pid, Pid), (), 14>,
+        pub system: Single<System, 15>,
+        unsupported: Table<u32, (), 16>,
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct System {
+    pub hostname: Vec<u8>,
+    pub last_pid: i32,
+    /// How the first process ended.
+    pub first_exit: Option<ExitStatus>,
+}
+
+impl Tasks {
+    pub fn threads_of(&self, pid: Pid) -> impl Iterator<Item = Tid> + '_ {
+        self.members.range((pid, Tid(0))..=(pid, Tid(i32::MAX))).map(|((_, tid), ())| *tid)
+    }
+
+    pub fn children_of(&self, pid: Pid) -> impl Iterator<Item = Pid> + '_ {
+        self.children.range((pid, Pid(0))..=(pid, Pid(i32::MAX))).map(|((_, child), ())| *child)
+    }
+
+    /// The thread that speaks for a process: its first, while that lives. A zombie has none.
+    pub fn leader(&self, pid: Pid) -> Option<&Thread> {
+        self.threads.get(&pid.first_thread()).or_else(|| Some(&self.threads[self.threads_of(pid).next()?]))
+    }
+
+    pub fn process_run_time(&self, pid: Pid) -> Duration {
+        self.processes[pid].past_run_time + self.threads_of(pid).map(|tid| self.run_time[tid]).sum()
+    }
+
+    /// Logs an unsupported call the first time that it is tried.
+    pub fn note_unsupported(&mut self, number: u32) {
+        let number = number.min(1024);
+        if !self.unsupported.contains_key(&number) {
+            self.unsupported.insert(number, ());
+            tracing::warn!("the program tried {}, which is not supported", call_name(number));
+        }
+    }
+}
+
+fn call_name(number: u32) -> String {
+    syscalls::x86_64::Sysno::new(number as usize).map_or(format!("call {number}"), |call| call.name().into())
+}
+
+impl Kernel {
+    /// How the program ended, once no process is left.
+    pub fn exit_status(&self) -> Option<ExitStatus> {
+        self.tasks.system.first_exit.filter(|_| self.tasks.threads.is_empty())
+    }
+
+    /// The calls that the program has tried and that are not supported.
+    pub fn unsupported_calls(&self) -> Vec<String> {
+        self.tasks.unsupported.keys().copied().map(call_name).collect()
+    }
+}
+
+/// A pidfd.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ProcessFile {
+    pub pid: Pid,
+    /// Tells the process from a later one with its id.
+    pub started: Moment,
+}
+
+impl ProcessFile {
+    pub fn process(self, tasks: &Tasks) -> Option<&Process> {
+        tasks.processes.get(&self.pid).filter(|process| process.started == self.started)
+    }
+}
+
+impl FileOps for ProcessFile {
+    fn name(&self, _: &Kernel, _: &OpenFile) -> Vec<u8> {
+        b"anon_inode:[pidfd]".to_vec()
+    }
+
+    fn readiness(&self, kernel: &Kernel, _: &OpenFile, _: Tid) -> Ready {
+        match self.process(&kernel.tasks).map(|process| process.life) {
+            None => Ready::READ | Ready::HANG_UP,
+            Some(Life::Zombie(_)) => Ready::READ,
+            Some(_) => Ready::empty(),
+        }
+    }
+
+    fn channel(&self, _: &Kernel, _: Tid) -> Option<Channel> {
+        Some(Channel::Departure(self.pid))
+    }
+}

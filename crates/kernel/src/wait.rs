@@ -1,0 +1,181 @@
+//! Blocked calls, as records of what each waits for.
+//!
+//! Waking a thread only makes its call run again, so a needless wake-up is harmless.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use state::{Moment, ObjectId, Table};
+
+use crate::Kernel;
+use crate::alarm::Alarm;
+use crate::call::{Outcome, Progress, Stop};
+use crate::file::Ready;
+use crate::task::{Pid, Tid};
+
+/// Something that can be waited for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum Channel {
+    /// A word of memory. The waiter's mask is its futex bitset.
+    Futex(ObjectId, u64),
+    /// A child of this process changed state.
+    Children(Pid),
+    /// This process called `execve` or ended.
+    Departure(Pid),
+    /// A signal became pending for this process or one of its threads.
+    Signals(Pid),
+    /// Any kernel object, by the id that it got from [`Kernel::fresh_id`].
+    Object(u64),
+
+    /// Input arrived for the console.
+    Console,
+}
+
+/// What a signal handler does to a blocked call. See signal(7).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum OnSignal {
+    /// It starts again if the handler has `SA_RESTART`, and else fails with `EINTR`.
+    #[default]
+    Restart,
+    /// It fails with `EINTR`.
+    Interrupt,
+    /// The signal stays pending until the call ends, unless it is fatal.
+    Defer,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Wait {
+    /// Each channel, with a mask of the events on it that matter.
+    pub channels: SmallVec<[(Channel, u32); 2]>,
+    pub deadline: Option<Moment>,
+    pub on_signal: OnSignal,
+}
+
+impl Wait {
+    pub fn on(channel: Channel) -> Wait {
+        Wait::default().or(channel, Ready::all())
+    }
+
+    /// Also ends on these events. Errors and hang-ups always count.
+    pub fn or(mut self, channel: Channel, events: Ready) -> Wait {
+        self.channels.push((channel, (events | Ready::ERROR | Ready::HANG_UP).bits()));
+        self
+    }
+
+    pub fn until(self, deadline: Option<Moment>) -> Wait {
+        Wait { deadline, ..self }
+    }
+
+    pub fn on_signal(self, on_signal: OnSignal) -> Wait {
+        Wait { on_signal, ..self }
+    }
+
+    pub fn block<T>(self) -> Outcome<T> {
+        Err(Stop::Block(self))
+    }
+}
+
+/// A call that has begun and not ended. Its number and arguments are still in the thread's registers.
+#[derive(Debug, Serialize, Deserialize)]
+struct Unfinished {
+    progress: Progress,
+    /// Its place in line while it sleeps; `None` once it is due to run again.
+    ticket: Option<u64>,
+    channels: SmallVec<[(Channel, u32); 2]>,
+}
+
+state::saved! {
+    #[derive(Default)]
+    pub(crate) struct Waits {
+        calls: Table<Tid, Unfinished, 2>,
+    }
+    derived {
+        lines: BTreeMap<(Channel, u64), (Tid, u32)>,
+        last_ticket: u64,
+    }
+}
+
+impl Waits {
+    pub fn rebuild_index(&mut self) {
+        for (&tid, call) in self.calls.iter() {
+            let Some(ticket) = call.ticket else { continue };
+            self.last_ticket = self.last_ticket.max(ticket);
+            join_lines(&mut self.lines, tid, ticket, &call.channels);
+        }
+    }
+
+    pub fn is_asleep(&self, tid: Tid) -> bool {
+        self.calls.get(&tid).is_some_and(|call| call.ticket.is_some())
+    }
+
+    /// Takes the call that a woken thread has to make again.
+    pub fn take_unfinished(&mut self, tid: Tid) -> Option<Progress> {
+        self.leave_lines(tid);
+        self.calls.remove(&tid).map(|call| call.progress)
+    }
+
+    /// Who waits on a channel for any of these events, longest first.
+    pub fn waiters(&self, channel: Channel, events: u32) -> impl Iterator<Item = Tid> + '_ {
+        let line = self.lines.range((channel, 0)..=(channel, u64::MAX));
+        line.filter(move |(_, (_, mask))| mask & events != 0).map(|(_, (tid, _))| *tid)
+    }
+
+    /// Moves a sleeper to the back of another channel's line.
+    pub fn requeue(&mut self, tid: Tid, channel: Channel) {
+        self.leave_lines(tid);
+        let call = &self.calls[tid];
+        let channels = call.channels.iter().map(|&(_, mask)| (channel, mask)).collect();
+        self.enter(tid, call.progress, channels);
+    }
+
+    fn enter(&mut self, tid: Tid, progress: Progress, channels: SmallVec<[(Channel, u32); 2]>) {
+        self.last_ticket += 1;
+        join_lines(&mut self.lines, tid, self.last_ticket, &channels);
+        self.calls.insert(tid, Unfinished { progress, ticket: Some(self.last_ticket), channels });
+    }
+
+    fn leave_lines(&mut self, tid: Tid) -> Option<&mut Unfinished> {
+        let call = self.calls.get_mut(&tid)?;
+        let ticket = call.ticket.take()?;
+        for &(channel, _) in &call.channels {
+            self.lines.remove(&(channel, ticket));
+        }
+        Some(call)
+    }
+}
+
+fn join_lines(
+    lines: &mut BTreeMap<(Channel, u64), (Tid, u32)>,
+    tid: Tid,
+    ticket: u64,
+    channels: &[(Channel, u32)],
+) {
+    for &(channel, mask) in channels {
+        lines.entry((channel, ticket)).or_insert((tid, 0)).1 |= mask;
+    }
+}
+
+impl Kernel {
+    /// Tells the threads and pollers that wait on a channel that these events happened.
+    pub(crate) fn notify(&mut self, channel: Channel, events: Ready) {
+        let waiters: SmallVec<[Tid; 4]> = self.waits.waiters(channel, events.bits()).collect();
+        for tid in waiters {
+            self.wake(tid, true);
+        }
+    }
+
+    pub(crate) fn put_to_sleep(&mut self, tid: Tid, wait: Wait, progress: Progress) {
+        self.waits.enter(tid, Progress { resumed: true, woken: false, ..progress }, wait.channels);
+        self.alarms.set(Alarm::Wake(tid), wait.deadline);
+    }
+
+    /// Has a sleeping thread make its call again. Returns whether it was asleep.
+    pub(crate) fn wake(&mut self, tid: Tid, by_channel: bool) -> bool {
+        let Some(call) = self.waits.leave_lines(tid) else { return false };
+        call.progress.woken = by_channel;
+        self.alarms.set(Alarm::Wake(tid), None);
+        self.scheduler.make_ready(tid);
+        true
+    }
+}
