@@ -17,6 +17,7 @@ pub trait Host: Objects + Processor {
     fn fill_random(&mut self, bytes: &mut [u8]);
     fn machine(&self) -> &Machine;
 
+    fn base(&mut self) -> &mut dyn crate::fs::Base;
     /// Reads from a base file that has been pinned. Bytes past its end read as zero.
     fn read_blob(&mut self, blob: ContentHash, offset: u64, into: &mut [u8]) -> Result<(), Errno>;
     /// Takes what the program wrote to a standard stream. It is output, and is held like any other.

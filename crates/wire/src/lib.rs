@@ -14,7 +14,7 @@ pub use authority::Authority;
 pub use credentials::{Credentials, CredentialsError};
 pub use identity::{Identity, Role};
 pub use names::{BadName, GatewayId, NodeId, ServiceId, ServiceName, Term};
-pub use spec::{CopiedContent, CopiedFile, Durability, ProgramSpec, RestartPolicy, ServiceSpec};
+pub use spec::{CopiedContent, CopiedFile, Durability, ProgramSpec, RestartPolicy, ServiceSpec, User};
 
 /// The version of everything that crosses the network. Machines with different versions refuse each other.
 pub const VERSION: u32 = 1;

@@ -24,12 +24,20 @@ pub struct ProgramSpec {
     /// Each is `KEY=VALUE`.
     pub env: Vec<String>,
     pub workdir: Option<String>,
+    pub user: User,
     /// Laid over the base, in order. The contents of files travel separately, as blobs.
     pub copies: Vec<CopiedFile>,
     /// Whether `copies` is the whole file system (an image), and the machine's folders are out of sight.
     pub whole_base: bool,
     /// The limit on pages touched, in bytes.
     pub memory: u64,
+}
+
+/// Who the program is inside its sandbox: root, unless its image says otherwise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct User {
+    pub uid: u32,
+    pub gid: u32,
 }
 
 impl ProgramSpec {
@@ -48,6 +56,10 @@ pub struct CopiedFile {
     pub path: String,
     /// Permission bits.
     pub mode: u32,
+    pub uid: u32,
+    pub gid: u32,
+    /// Nanoseconds since 1970.
+    pub modified: i64,
     pub content: CopiedContent,
 }
 

@@ -1,7 +1,10 @@
 //! The file system.
 
+mod base;
+
 use abi::Errno;
 
+pub use self::base::{Base, BaseEntry, BaseKind, Blob};
 use crate::call::Call;
 use crate::file::FileId;
 
@@ -43,3 +46,17 @@ pub(crate) fn open_executable(
 
 /// The caller closed a descriptor of this file, which drops its process's POSIX locks on it.
 pub(crate) fn descriptor_closed(_cx: &mut Call, _file: FileId) {}
+
+/// Directories that every program finds, whatever its base has, with their permissions.
+const STANDARD_DIRECTORIES: [(&str, u32); 6] = [
+    ("/tmp", 0o1777),
+    ("/var/tmp", 0o1777),
+    ("/run", 0o755),
+    ("/root", 0o700),
+    ("/dev/shm", 0o1777),
+    ("/home", 0o755),
+];
+
+pub fn is_standard_directory(path: &str) -> bool {
+    STANDARD_DIRECTORIES.iter().any(|(standard, _)| *standard == path)
+}

@@ -1,0 +1,45 @@
+//! The read-only tree beneath the file system, as the kernel asks for it.
+//!
+//! The kernel copies each answer into its own tables and never asks twice, so what a program has
+//! seen stays the same on a machine whose files differ.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use state::ContentHash;
+
+/// Paths are absolute, and hold no `.`, `..` or symbolic link: the kernel resolves those itself.
+pub trait Base {
+    fn entry(&mut self, path: &[u8]) -> io::Result<Option<BaseEntry>>;
+
+    /// Everything in a directory, by name. A directory that this machine lacks is empty.
+    fn list(&mut self, path: &[u8]) -> io::Result<Vec<(Vec<u8>, BaseEntry)>>;
+
+    /// Fixes a regular file's contents for good, and makes them a part of what a replica must hold.
+    fn pin(&mut self, path: &[u8]) -> io::Result<Blob>;
+}
+
+/// The contents of a base file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blob {
+    pub hash: ContentHash,
+    pub size: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BaseEntry {
+    pub kind: BaseKind,
+    /// The low twelve bits of the mode.
+    pub permissions: u32,
+    pub uid: u32,
+    pub gid: u32,
+    /// Nanoseconds since 1970.
+    pub modified: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BaseKind {
+    Directory,
+    File { size: u64 },
+    Symlink { target: Vec<u8> },
+}

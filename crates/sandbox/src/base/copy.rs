@@ -1,0 +1,125 @@
+//! `--copy`: files of the caller's machine, laid over the base.
+
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use image::BlobStore;
+use kernel::fs::BaseKind;
+use wire::{CopiedContent, CopiedFile, ProgramSpec};
+
+use super::manifest::{Manifest, join};
+use super::system::SystemFolders;
+
+/// `HOST_PATH[:GUEST_PATH]`. A relative guest path starts at the program's working directory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CopySpec {
+    pub host: PathBuf,
+    pub guest: String,
+}
+
+impl FromStr for CopySpec {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.rsplit_once(':').unwrap_or((text, text)) {
+            ("", _) | (_, "") => Err("expected HOST_PATH or HOST_PATH:GUEST_PATH"),
+            (host, guest) => Ok(Self { host: host.into(), guest: guest.to_owned() }),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot copy {}: {cause}", path.display())]
+pub struct CopyError {
+    path: PathBuf,
+    cause: io::Error,
+}
+
+/// Adds a file or folder to what a program starts with, and puts the contents in `blobs`.
+///
+/// As with `cp`, a file whose destination is a folder goes inside it. The copies belong to root.
+pub fn add_copy(program: &mut ProgramSpec, copy: &CopySpec, blobs: &BlobStore) -> Result<(), CopyError> {
+    let failed = |cause| CopyError { path: copy.host.clone(), cause };
+    let metadata = fs::metadata(&copy.host).map_err(failed)?;
+    let mut manifest = Manifest::new(&program.copies);
+    let guest = destination(program, &manifest, copy, metadata.is_dir()).map_err(failed)?;
+    add_tree(&mut manifest, &copy.host, &metadata, guest, blobs)?;
+    program.copies = manifest.into_files();
+    Ok(())
+}
+
+fn destination(
+    program: &ProgramSpec,
+    manifest: &Manifest,
+    copy: &CopySpec,
+    is_folder: bool,
+) -> io::Result<String> {
+    let system = (!program.whole_base).then(|| SystemFolders::new("/"));
+    let system_kind = |path: &str| Some(system.as_ref()?.entry(path.as_bytes()).ok()??.kind);
+    let link_beneath = |path: &str| match system_kind(path)? {
+        BaseKind::Symlink { target } => String::from_utf8(target).ok(),
+        _ => None,
+    };
+    let written = match copy.guest.starts_with('/') {
+        true => copy.guest.clone(),
+        false => join(program.workdir.as_deref().unwrap_or("/"), &copy.guest),
+    };
+    let guest = manifest
+        .resolve(&written, link_beneath)
+        .ok_or_else(|| io::Error::other(format!("{written} is a loop of symbolic links")))?;
+    let names_folder = written.ends_with('/')
+        || kernel::fs::is_standard_directory(&guest)
+        || manifest.has_files_beneath(&guest)
+        || match manifest.get(&guest) {
+            Some(file) => file.content == CopiedContent::Directory,
+            None => system_kind(&guest) == Some(BaseKind::Directory),
+        };
+    match copy.host.file_name() {
+        Some(name) if names_folder && !is_folder => Ok(join(&guest, text(name.as_ref())?)),
+        _ => Ok(guest),
+    }
+}
+
+fn add_tree(
+    manifest: &mut Manifest,
+    host: &Path,
+    metadata: &Metadata,
+    guest: String,
+    blobs: &BlobStore,
+) -> Result<(), CopyError> {
+    let failed = |cause| CopyError { path: host.to_owned(), cause };
+    let Some(content) = content(host, metadata, blobs).map_err(failed)? else {
+        return Err(failed(io::Error::other("it is not a file, a folder or a symbolic link")));
+    };
+    let modified = super::nanoseconds(metadata.mtime(), metadata.mtime_nsec());
+    let mode = metadata.mode() & 0o7777;
+    manifest.insert(CopiedFile { path: guest.clone(), mode, uid: 0, gid: 0, modified, content });
+    if metadata.is_dir() {
+        for child in fs::read_dir(host).map_err(failed)? {
+            let child = child.map_err(failed)?;
+            let guest = join(&guest, text(child.file_name().as_ref()).map_err(failed)?);
+            add_tree(manifest, &child.path(), &child.metadata().map_err(failed)?, guest, blobs)?;
+        }
+    }
+    Ok(())
+}
+
+fn content(host: &Path, metadata: &Metadata, blobs: &BlobStore) -> io::Result<Option<CopiedContent>> {
+    Ok(Some(if metadata.is_dir() {
+        CopiedContent::Directory
+    } else if metadata.is_symlink() {
+        CopiedContent::Symlink { target: text(&fs::read_link(host)?)?.to_owned() }
+    } else if metadata.is_file() {
+        let (hash, size) = blobs.ingest_file(&File::open(host)?)?;
+        CopiedContent::File { hash, size }
+    } else {
+        return Ok(None);
+    }))
+}
+
+fn text(name: &Path) -> io::Result<&str> {
+    name.to_str().ok_or_else(|| io::Error::other(format!("the name {name:?} is not UTF-8")))
+}

@@ -1,0 +1,122 @@
+//! The read-only tree that a program starts from: the machine's system folders or an image, with
+//! the service's own copies laid over them.
+
+mod copy;
+mod manifest;
+mod oci;
+mod system;
+#[cfg(test)]
+mod tests;
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use image::BlobStore;
+use kernel::fs::{Base, BaseEntry, BaseKind, Blob};
+use state::ContentHash;
+use wire::{CopiedContent, ProgramSpec};
+
+pub use self::copy::{CopyError, CopySpec, add_copy};
+use self::manifest::Manifest;
+pub use self::oci::{ImageError, use_image};
+use self::system::SystemFolders;
+
+/// Bounds the descriptors that a program can make its supervisor hold.
+const MAX_OPEN_BLOBS: usize = 64;
+
+/// A directory that the manifest only passes through, and that the machine lacks.
+const IMPLIED_DIRECTORY: BaseEntry =
+    BaseEntry { kind: BaseKind::Directory, permissions: 0o755, uid: 0, gid: 0, modified: 0 };
+
+pub struct BaseFiles {
+    manifest: Manifest,
+    system: Option<SystemFolders>,
+    blobs: BlobStore,
+    open_blobs: HashMap<ContentHash, File>,
+    pinned: Vec<ContentHash>,
+}
+
+impl BaseFiles {
+    /// `blobs` must hold those that the program's spec names.
+    pub fn new(program: &ProgramSpec, blobs: BlobStore) -> Self {
+        Self {
+            manifest: Manifest::new(&program.copies),
+            system: (!program.whole_base).then(|| SystemFolders::new("/")),
+            blobs,
+            open_blobs: HashMap::new(),
+            pinned: Vec::new(),
+        }
+    }
+
+    /// The blobs pinned since the last call. The image must need them before its next epoch is cut.
+    pub fn take_pinned(&mut self) -> Vec<ContentHash> {
+        std::mem::take(&mut self.pinned)
+    }
+
+    /// Fills `into` from a blob. Bytes past its end read as zero.
+    pub fn read(&mut self, blob: ContentHash, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        let file = self.blob_file(blob)?;
+        let mut done = 0;
+        while let count @ 1.. = file.read_at(&mut into[done..], offset + done as u64)? {
+            done += count;
+        }
+        into[done..].fill(0);
+        Ok(())
+    }
+
+    /// A blob's file, for reading or mapping.
+    pub fn blob_file(&mut self, blob: ContentHash) -> io::Result<&File> {
+        if self.open_blobs.len() >= MAX_OPEN_BLOBS && !self.open_blobs.contains_key(&blob) {
+            self.open_blobs.clear();
+        }
+        Ok(match self.open_blobs.entry(blob) {
+            Entry::Occupied(open) => open.into_mut(),
+            Entry::Vacant(closed) => closed.insert(self.blobs.open_blob(blob)?),
+        })
+    }
+}
+
+impl Base for BaseFiles {
+    fn entry(&mut self, path: &[u8]) -> io::Result<Option<BaseEntry>> {
+        let text = str::from_utf8(path).ok();
+        if let Some(file) = text.and_then(|path| self.manifest.get(path)) {
+            return Ok(Some(manifest::describe(file)));
+        }
+        let beneath = self.system.as_ref().map_or(Ok(None), |system| system.entry(path))?;
+        if text.is_some_and(|path| self.manifest.has_files_beneath(path)) {
+            return Ok(beneath.filter(|entry| entry.kind == BaseKind::Directory).or(Some(IMPLIED_DIRECTORY)));
+        }
+        Ok(beneath)
+    }
+
+    fn list(&mut self, path: &[u8]) -> io::Result<Vec<(Vec<u8>, BaseEntry)>> {
+        let beneath = self.system.as_ref().map_or(Ok(Vec::new()), |system| system.list(path))?;
+        let mut entries: BTreeMap<_, _> = beneath.into_iter().collect();
+        if let Ok(directory) = str::from_utf8(path) {
+            let names: Vec<_> = self.manifest.names(directory).into_iter().map(str::to_owned).collect();
+            for name in names {
+                let entry = self.entry(manifest::join(directory, &name).as_bytes())?;
+                entries.extend(entry.map(|entry| (name.into_bytes(), entry)));
+            }
+        }
+        Ok(entries.into_iter().collect())
+    }
+
+    fn pin(&mut self, path: &[u8]) -> io::Result<Blob> {
+        let copied = str::from_utf8(path).ok().and_then(|path| self.manifest.get(path));
+        let (hash, size) = match (copied.map(|file| &file.content), &self.system) {
+            (Some(&CopiedContent::File { hash, size }), _) => (hash, size),
+            (None, Some(system)) => self.blobs.ingest_file(&system.open(path)?)?,
+            _ => return Err(io::ErrorKind::NotFound.into()),
+        };
+        self.pinned.push(hash);
+        Ok(Blob { hash, size })
+    }
+}
+
+fn nanoseconds(seconds: i64, nanoseconds: i64) -> i64 {
+    seconds.saturating_mul(1_000_000_000).saturating_add(nanoseconds)
+}

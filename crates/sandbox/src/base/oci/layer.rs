@@ -1,0 +1,110 @@
+//! One layer of an image: a tar of additions and whiteouts.
+
+use std::io::{BufRead, BufReader, Read};
+
+use image::BlobStore;
+use tar::EntryType;
+use wire::{CopiedContent, CopiedFile};
+
+use super::ImageError;
+use crate::base::manifest::{Manifest, join};
+
+/// Prefixes the name of something to remove.
+const WHITEOUT: &str = ".wh.";
+/// Stands in a directory whose earlier contents are removed.
+const OPAQUE: &str = ".wh..wh..opq";
+
+enum Addition {
+    File(CopiedFile),
+    HardLink { path: String, target: String },
+}
+
+pub(super) fn apply(manifest: &mut Manifest, layer: impl Read, blobs: &BlobStore) -> Result<(), ImageError> {
+    // Whiteouts hide only what is in lower layers, so additions wait until all are done.
+    let mut additions = Vec::new();
+    for member in tar::Archive::new(decompress(layer)?).entries()? {
+        let mut member = member?;
+        let path = confine(&member.path_bytes())?;
+        let (directory, name) = split(manifest, &path)?;
+        if name == OPAQUE {
+            manifest.empty(&directory);
+        } else if let Some(hidden) = name.strip_prefix(WHITEOUT) {
+            manifest.remove(&join(&directory, hidden));
+        } else if !name.is_empty() {
+            additions.extend(read(&mut member, path, blobs)?);
+        }
+    }
+    for addition in additions {
+        let file = match addition {
+            Addition::File(file) => file,
+            Addition::HardLink { path, target } => {
+                let original =
+                    manifest.get(&locate(manifest, &target)?).ok_or(ImageError::BadPath(target))?;
+                CopiedFile { path, ..original.clone() }
+            }
+        };
+        manifest.insert(CopiedFile { path: locate(manifest, &file.path)?, ..file });
+    }
+    Ok(())
+}
+
+fn decompress<'a>(layer: impl Read + 'a) -> Result<Box<dyn Read + 'a>, ImageError> {
+    let mut layer = BufReader::new(layer);
+    Ok(match layer.fill_buf()? {
+        [0x1f, 0x8b, ..] => Box::new(flate2::bufread::MultiGzDecoder::new(layer)),
+        [0x28, 0xb5, 0x2f, 0xfd, ..] => Box::new(zstd::Decoder::with_buffer(layer)?),
+        _ => Box::new(layer),
+    })
+}
+
+/// Devices and FIFOs are left out: the sandbox has its own.
+fn read(
+    member: &mut tar::Entry<impl Read>,
+    path: String,
+    blobs: &BlobStore,
+) -> Result<Option<Addition>, ImageError> {
+    let link = member.link_name_bytes().unwrap_or_default().into_owned();
+    let content = match member.header().entry_type() {
+        EntryType::Directory => CopiedContent::Directory,
+        EntryType::Symlink => CopiedContent::Symlink { target: text(&link)?.to_owned() },
+        EntryType::Link => return Ok(Some(Addition::HardLink { path, target: confine(&link)? })),
+        EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse => {
+            let (hash, size) = blobs.ingest(&mut *member, None)?;
+            CopiedContent::File { hash, size }
+        }
+        _ => return Ok(None),
+    };
+    let header = member.header();
+    Ok(Some(Addition::File(CopiedFile {
+        path,
+        mode: header.mode()? & 0o7777,
+        uid: header.uid().unwrap_or(0) as u32,
+        gid: header.gid().unwrap_or(0) as u32,
+        modified: crate::base::nanoseconds(header.mtime().unwrap_or(0) as i64, 0),
+        content,
+    })))
+}
+
+/// A member's name as an absolute path. One that climbs is refused.
+fn confine(name: &[u8]) -> Result<String, ImageError> {
+    let name = text(name)?;
+    let mut parts = name.split('/').filter(|part| !matches!(*part, "" | "."));
+    parts.try_fold("/".to_owned(), |path, part| match part {
+        ".." => Err(ImageError::BadPath(name.to_owned())),
+        _ => Ok(join(&path, part)),
+    })
+}
+
+/// A path's directory, with the image's own links resolved inside the image, and its last name.
+fn split<'a>(manifest: &Manifest, path: &'a str) -> Result<(String, &'a str), ImageError> {
+    let (directory, name) = path.rsplit_once('/').unwrap_or(("", path));
+    Ok((manifest.resolve(directory, |_| None).ok_or_else(|| ImageError::BadPath(path.to_owned()))?, name))
+}
+
+fn locate(manifest: &Manifest, path: &str) -> Result<String, ImageError> {
+    split(manifest, path).map(|(directory, name)| join(&directory, name))
+}
+
+fn text(name: &[u8]) -> Result<&str, ImageError> {
+    str::from_utf8(name).map_err(|_| ImageError::BadPath(String::from_utf8_lossy(name).into_owned()))
+}
