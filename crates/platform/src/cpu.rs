@@ -1,0 +1,197 @@
+//! The processor as a program sees it: a set of features that is fixed at launch, so that the program
+//! can move to any machine that has them.
+
+use std::arch::x86_64::{__cpuid_count, CpuidResult};
+use std::sync::{LazyLock, Mutex, PoisonError};
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+pub(crate) const ARCH_SET_CPUID: u64 = 0x1012;
+
+const EAX: usize = 0;
+const EBX: usize = 1;
+const ECX: usize = 2;
+const EDX: usize = 3;
+
+/// One register of feature bits in the answer to `cpuid`.
+struct Word {
+    leaf: u32,
+    subleaf: u32,
+    register: usize,
+    /// Instructions that we offer whenever the launching machine has them.
+    offered: &'static [(u32, &'static str)],
+    /// Instructions that many machines lack. We hide them, if the processor lets us.
+    rare: &'static [(u32, &'static str)],
+    /// Bits that a program can't come to depend on, which show the machine of the moment.
+    hints: u32,
+}
+
+#[rustfmt::skip]
+const WORDS: [Word; 8] = [
+    Word { leaf: 1, subleaf: 0, register: EDX, hints: u32::MAX, offered: &[], rare: &[] },
+    Word {
+        leaf: 1, subleaf: 0, register: ECX, hints: 1 << 31, rare: &[],
+        offered: &[
+            (0, "sse3"), (1, "pclmulqdq"), (9, "ssse3"), (12, "fma"), (13, "cx16"), (19, "sse4_1"),
+            (20, "sse4_2"), (22, "movbe"), (23, "popcnt"), (25, "aes"), (26, "xsave"), (27, "osxsave"),
+            (28, "avx"), (29, "f16c"), (30, "rdrand"),
+        ],
+    },
+    Word {
+        leaf: 7, subleaf: 0, register: EBX, hints: 1 << 9,
+        offered: &[
+            (0, "fsgsbase"), (3, "bmi1"), (5, "avx2"), (8, "bmi2"), (18, "rdseed"), (19, "adx"),
+            (23, "clflushopt"), (24, "clwb"), (29, "sha_ni"),
+        ],
+        rare: &[
+            (11, "rtm"), (16, "avx512f"), (17, "avx512dq"), (21, "avx512ifma"), (28, "avx512cd"),
+            (30, "avx512bw"), (31, "avx512vl"),
+        ],
+    },
+    Word {
+        leaf: 7, subleaf: 0, register: ECX, hints: 0, offered: &[],
+        rare: &[
+            (1, "avx512vbmi"), (5, "waitpkg"), (6, "avx512_vbmi2"), (8, "gfni"), (9, "vaes"),
+            (10, "vpclmulqdq"), (11, "avx512_vnni"), (12, "avx512_bitalg"), (14, "avx512_vpopcntdq"),
+            (22, "rdpid"), (27, "movdiri"), (28, "movdir64b"),
+        ],
+    },
+    Word {
+        leaf: 7, subleaf: 0, register: EDX, hints: 1 << 4, offered: &[],
+        rare: &[(8, "avx512_vp2intersect"), (14, "serialize"), (23, "avx512_fp16")],
+    },
+    Word {
+        leaf: 7, subleaf: 1, register: EAX, hints: 0, offered: &[],
+        rare: &[(4, "avx_vnni"), (5, "avx512_bf16"), (23, "avx_ifma")],
+    },
+    Word {
+        leaf: 0xd, subleaf: 1, register: EAX, hints: 0, rare: &[],
+        offered: &[(0, "xsaveopt"), (1, "xsavec"), (2, "xgetbv1")],
+    },
+    Word {
+        leaf: 0x8000_0001, subleaf: 0, register: ECX, hints: 1 << 22,
+        offered: &[(0, "lahf_lm"), (5, "abm"), (8, "prefetchw")],
+        rare: &[(6, "sse4a"), (11, "xop"), (16, "fma4"), (21, "tbm")],
+    },
+];
+
+/// The instructions that a program may rely on, or that a machine has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CpuFeatures([u32; WORDS.len()]);
+
+impl CpuFeatures {
+    /// All that this machine has.
+    pub fn of_machine() -> Self {
+        Self::of_machine_among(|word| bits(word.offered) | bits(word.rare))
+    }
+
+    /// What a program launched on this machine gets to see.
+    pub fn for_launch() -> Self {
+        if can_trap_cpuid() { Self::of_machine_among(|word| bits(word.offered)) } else { Self::of_machine() }
+    }
+
+    fn of_machine_among(mask: impl Fn(&Word) -> u32) -> Self {
+        Self(WORDS.each_ref().map(|word| host_cpuid(word.leaf, word.subleaf)[word.register] & mask(word)))
+    }
+
+    pub fn intersection(self, other: Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] & other.0[index]))
+    }
+
+    /// What a program that was promised these features can see on this machine.
+    pub fn as_seen_here(self) -> Self {
+        if can_trap_cpuid() { self } else { Self::of_machine() }
+    }
+
+    /// The names of the features in this set that `machine` lacks.
+    pub fn missing_from(self, machine: Self) -> Vec<&'static str> {
+        let mut names = Vec::new();
+        for (index, word) in WORDS.iter().enumerate() {
+            let missing = self.0[index] & !machine.0[index];
+            let known = word.offered.iter().chain(word.rare);
+            names.extend(known.filter(|(bit, _)| missing & 1 << bit != 0).map(|(_, name)| *name));
+        }
+        names
+    }
+
+    /// Answers a trapped `cpuid`, with eax, ebx, ecx and edx.
+    pub fn cpuid(self, leaf: u32, subleaf: u32) -> [u32; 4] {
+        let subleaf = if has_subleaves(leaf) { subleaf } else { 0 };
+        let mut answer = match (leaf, subleaf) {
+            (7, 0) => host_cpuid(leaf, subleaf),
+            // Later additions to the instruction set, AMX among them, and the hypervisor's leaves.
+            (7 | 0x14 | 0x19 | 0x1d | 0x1e | 0x24 | 0x4000_0000..0x8000_0000, _) => [0; 4],
+            (0xd, _) => crate::fpu::describe_with_room_to_move(subleaf, host_cpuid(leaf, subleaf)),
+            _ => host_cpuid(leaf, subleaf),
+        };
+        for (word, features) in WORDS.iter().zip(self.0) {
+            if (word.leaf, word.subleaf) == (leaf, subleaf) {
+                answer[word.register] = answer[word.register] & word.hints | features;
+            }
+        }
+        answer
+    }
+}
+
+fn bits(features: &[(u32, &str)]) -> u32 {
+    features.iter().map(|(bit, _)| 1 << bit).sum()
+}
+
+fn has_subleaves(leaf: u32) -> bool {
+    matches!(leaf, 4 | 7 | 0xb | 0xd | 0xf..=0x14 | 0x17 | 0x18 | 0x1d..=0x24 | 0x8000_001d | 0x8000_0020 | 0x8000_0026)
+}
+
+/// Remembers answers: in a virtual machine each `cpuid` leaves it, and the C library asks dozens at every start.
+pub(crate) fn host_cpuid(leaf: u32, subleaf: u32) -> [u32; 4] {
+    const MOST_REMEMBERED: usize = 1024;
+    static ANSWERS: LazyLock<Mutex<FxHashMap<(u32, u32), [u32; 4]>>> = LazyLock::new(Mutex::default);
+    let mut answers = ANSWERS.lock().unwrap_or_else(PoisonError::into_inner);
+    if answers.len() > MOST_REMEMBERED {
+        answers.clear();
+    }
+    let mut ask = |leaf, subleaf| {
+        *answers.entry((leaf, subleaf)).or_insert_with(|| {
+            let CpuidResult { eax, ebx, ecx, edx } = __cpuid_count(leaf, subleaf);
+            [eax, ebx, ecx, edx]
+        })
+    };
+    let highest_leaf = ask(leaf & 0x8000_0000, 0)[EAX];
+    if leaf <= highest_leaf { ask(leaf, subleaf) } else { [0; 4] }
+}
+
+/// Whether `cpuid` can be made to fault. Many AMD processors and hypervisors can't do it.
+pub fn can_trap_cpuid() -> bool {
+    // SAFETY: this asks for what already holds, that `cpuid` works, and fails if there is no choice.
+    static ANSWER: LazyLock<bool> =
+        LazyLock::new(|| unsafe { libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, 1) } == 0);
+    *ANSWER
+}
+
+/// Whether the stub can read and write the fs and gs bases, and signal frames are in XSAVE form.
+pub(crate) fn suits_the_stub() -> bool {
+    const HWCAP2_FSGSBASE: u64 = 2;
+    // SAFETY: reading the auxiliary vector has no preconditions.
+    let capabilities = unsafe { libc::getauxval(libc::AT_HWCAP2) };
+    capabilities & HWCAP2_FSGSBASE != 0 && is_x86_feature_detected!("xsave")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cpuid_shows_only_the_features_fixed_at_launch() {
+        let none = CpuFeatures::default();
+        assert_eq!(none.cpuid(7, 0)[EBX] & 1 << 5, 0);
+        assert_eq!(none.cpuid(1, 99)[ECX] & 1 << 20, 0, "leaf 1 ignores the subleaf");
+        assert_ne!(CpuFeatures::for_launch().cpuid(1, 0)[ECX] & 1 << 20, 0);
+    }
+
+    #[test]
+    fn what_a_machine_lacks_is_named() {
+        let machine = CpuFeatures::of_machine();
+        assert!(CpuFeatures::for_launch().missing_from(machine).is_empty());
+        assert!(machine.missing_from(CpuFeatures::default()).contains(&"sse4_2"));
+    }
+}

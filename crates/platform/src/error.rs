@@ -1,0 +1,30 @@
+//! Why a machine can't go on running a program. None of these is the program's doing.
+
+use std::io;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("this machine runs Linux {0}, and the sandbox needs 6.1 or later: upgrade its kernel")]
+    OldKernel(String),
+    #[error("this machine's processor or kernel lacks {0}, which the sandbox needs")]
+    Lacks(&'static str),
+    #[error("the host refused to {action}: {cause}")]
+    Host { action: &'static str, cause: io::Error },
+    #[error("one of the sandbox's host processes was killed from outside")]
+    Killed,
+    #[error("one of the sandbox's host processes has stopped answering")]
+    Unresponsive,
+}
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// Says what was being done when the host refused.
+pub(crate) trait Doing<T> {
+    fn doing(self, action: &'static str) -> Result<T>;
+}
+
+impl<T, E: Into<io::Error>> Doing<T> for std::result::Result<T, E> {
+    fn doing(self, action: &'static str) -> Result<T> {
+        self.map_err(|cause| Error::Host { action, cause: cause.into() })
+    }
+}

@@ -1,0 +1,239 @@
+//! Waiting for host processes: their notifications, their deaths, and a deadline.
+//!
+//! The supervisor sleeps in `poll` on the listener itself. That way the host runs it on the core of the
+//! thread that stopped, which costs a fraction of waking another core.
+
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, Timespec, epoll};
+use rustix::process::{Pid, WaitId, WaitIdOptions};
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags};
+
+use crate::carriers::CarrierId;
+use crate::error::{Doing, Error, Result};
+use crate::frame::Stop;
+use crate::listener::Notification;
+use crate::platform::{Control, Platform, ProcessId, Thread, host_clock};
+use crate::stub::LABELS;
+
+/// How often we look at a process that is keeping us waiting.
+const GLANCE: Duration = Duration::from_millis(50);
+/// A process that computes for this long and doesn't answer has disabled its stub.
+const MOST_DEFIANCE: Duration = Duration::from_millis(500);
+/// One that is given no processor for this many glances has been stopped from outside.
+const MOST_GLANCES: u32 = 200;
+
+const TIMER: u64 = u64::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    Stopped(CarrierId, Stop),
+    /// The program interfered with the stub, and the process is dead. It must still be destroyed.
+    Wrecked(ProcessId),
+}
+
+impl Event {
+    pub(crate) fn process(&self) -> ProcessId {
+        match *self {
+            Event::Stopped(carrier, _) => carrier.process,
+            Event::Wrecked(process) => process,
+        }
+    }
+}
+
+/// What ended a wait, besides any events.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Woken {
+    /// The caller's own descriptor is readable.
+    pub interrupted: bool,
+}
+
+/// The rare things to wait for, behind one descriptor.
+pub(crate) struct Watcher {
+    epoll: OwnedFd,
+    timer: OwnedFd,
+    armed_for: Option<u64>,
+}
+
+impl Watcher {
+    pub fn new() -> Result<Self> {
+        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC).doing("make an epoll")?;
+        let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC);
+        let timer = timer.doing("make a timer")?;
+        let once_for_each_expiry = epoll::EventFlags::IN | epoll::EventFlags::ET;
+        epoll::add(&epoll, &timer, epoll::EventData::new_u64(TIMER), once_for_each_expiry).doing("watch a timer")?;
+        Ok(Self { epoll, timer, armed_for: None })
+    }
+
+    pub fn watch(&self, id: ProcessId, pidfd: BorrowedFd) -> Result<()> {
+        let once = epoll::EventFlags::IN | epoll::EventFlags::ONESHOT;
+        epoll::add(&self.epoll, pidfd, epoll::EventData::new_u64(id.0 as u64), once).doing("watch a process")
+    }
+
+    /// Setting a timer can cost more than a trap, so an earlier one is left to expire.
+    fn wake_by(&mut self, deadline: u64) -> Result<()> {
+        if self.armed_for.is_none_or(|armed| deadline < armed) {
+            let it_value = timespec(Duration::from_nanos(deadline.max(1)));
+            let once = Itimerspec { it_interval: Timespec::default(), it_value };
+            rustix::time::timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once).doing("set a timer")?;
+            self.armed_for = Some(deadline);
+        }
+        Ok(())
+    }
+}
+
+impl Platform {
+    pub fn next_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Sleeps until there may be an event, or `interrupt` is readable, or [`host_clock`] reaches
+    /// `deadline`. It may return early.
+    pub fn wait(&mut self, deadline: Option<u64>, interrupt: BorrowedFd) -> Result<Woken> {
+        let mut timeout = None;
+        if !self.events.is_empty() || deadline.is_some_and(|deadline| deadline <= host_clock()) {
+            timeout = Some(Duration::ZERO);
+        } else if let Some(deadline) = deadline {
+            self.watcher.wake_by(deadline)?;
+        }
+        Ok(self.poll(Some(interrupt), timeout)?.unwrap_or_default())
+    }
+
+    /// Serves notifications until a condition holds, or the process that it depends on is gone.
+    pub(crate) fn wait_until(&mut self, id: ProcessId, condition: impl Fn(&Self) -> bool) -> Result<()> {
+        let mut glances = 0;
+        let mut next_glance = None;
+        let mut cpu_time_at_first = None;
+        while !condition(self) && !self.process(id).is_reaped {
+            // Other threads' notifications may keep `poll` from ever timing out.
+            let now = host_clock();
+            if now >= *next_glance.get_or_insert(now + GLANCE.as_nanos() as u64) {
+                (glances, next_glance) = (glances + 1, None);
+                let used = cpu_time(self.process(id).pid);
+                let awaits_control = !matches!(self.process(id).control, Control::Waiting { .. });
+                if used.saturating_sub(*cpu_time_at_first.get_or_insert(used)) > MOST_DEFIANCE && !awaits_control {
+                    return self.wreck(id);
+                } else if glances > MOST_GLANCES {
+                    return Err(Error::Unresponsive);
+                }
+            }
+            self.poll(None, Some(GLANCE))?;
+        }
+        Ok(())
+    }
+
+    /// Gives nothing if the time ran out.
+    fn poll(&mut self, interrupt: Option<BorrowedFd>, timeout: Option<Duration>) -> Result<Option<Woken>> {
+        let third = interrupt.unwrap_or(self.listener.as_fd());
+        let all = [self.listener.as_fd(), self.watcher.epoll.as_fd(), third];
+        let mut all = all.map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+        let count = 2 + usize::from(interrupt.is_some());
+        match rustix::event::poll(&mut all[..count], timeout.map(timespec).as_ref()) {
+            Ok(0) | Err(rustix::io::Errno::INTR) => return Ok(None),
+            result => result.doing("wait")?,
+        };
+        let [notified, watched, interrupted] = all.map(|polled| polled.revents().contains(PollFlags::IN));
+        if watched {
+            self.serve_watcher()?;
+        }
+        if notified && let Some(heard) = self.listener.receive()? {
+            self.hear(heard)?;
+        }
+        Ok(Some(Woken { interrupted }))
+    }
+
+    fn serve_watcher(&mut self) -> Result<()> {
+        let mut room = [MaybeUninit::uninit(); 16];
+        let (ready, _) = epoll::wait(&self.watcher.epoll, &mut room, Some(&Timespec::default())).doing("wait")?;
+        for event in ready {
+            match event.data.u64() {
+                TIMER => self.watcher.armed_for = None,
+                place => self.reap(ProcessId(place as usize))?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for a process that is dead or dying, and decides whose fault that is.
+    fn reap(&mut self, id: ProcessId) -> Result<()> {
+        let Some(process) = self.processes[id.0].as_mut().filter(|process| !process.is_reaped) else {
+            return Ok(());
+        };
+        let wait = || rustix::process::waitid(WaitId::PidFd(process.pidfd.as_fd()), WaitIdOptions::EXITED);
+        let status = rustix::io::retry_on_intr(wait).doing("wait for a process")?;
+        let _ = epoll::delete(&self.watcher.epoll, &process.pidfd);
+        process.is_reaped = true;
+        self.threads.remove(&process.pid.as_raw_pid());
+        for carrier in &process.carriers {
+            self.threads.remove(&carrier.thread);
+        }
+        if !std::mem::replace(&mut process.is_ended, true) {
+            // The program can make its process crash or exit, but has no way to raise SIGKILL.
+            if status.and_then(|status| status.terminating_signal()) == Some(libc::SIGKILL) {
+                return Err(Error::Killed);
+            }
+            self.report_wreck(id);
+        }
+        self.forget_if_done(id)
+    }
+
+    pub(crate) fn wreck(&mut self, id: ProcessId) -> Result<()> {
+        if !self.process(id).is_ended {
+            self.kill(id);
+            self.report_wreck(id);
+        }
+        self.reap(id)
+    }
+
+    fn report_wreck(&mut self, id: ProcessId) {
+        self.events.retain(|event| event.process() != id);
+        self.events.push_back(Event::Wrecked(id));
+    }
+
+    pub(crate) fn introduce(&mut self, name: i32, thread: Thread) -> Result<()> {
+        self.threads.insert(name, thread);
+        let spoken = self.early.drain(..).rfind(|heard| heard.thread == name);
+        spoken.map_or(Ok(()), |heard| self.hear(heard))
+    }
+
+    fn hear(&mut self, heard: Notification) -> Result<()> {
+        match self.threads.get(&heard.thread) {
+            Some(&Thread::Carrier(id)) => self.hear_carrier(id, &heard),
+            Some(&Thread::Control(id)) => self.hear_control(id, &heard),
+            None => {
+                self.early.push(heard);
+                Ok(())
+            }
+        }
+    }
+
+    fn hear_control(&mut self, id: ProcessId, heard: &Notification) -> Result<()> {
+        let control = &mut self.process_mut(id).control;
+        match (*control, heard.address == LABELS.control_calls) {
+            (Control::Asked(call), true) if call == heard.call => self.listener.approve(heard.ticket),
+            (_, true) => self.wreck(id),
+            (_, false) => {
+                *control = Control::Waiting { ticket: heard.ticket, result: heard.call[1] as i64 };
+                Ok(())
+            }
+        }
+    }
+}
+
+fn timespec(span: Duration) -> Timespec {
+    Timespec { tv_sec: span.as_secs() as i64, tv_nsec: span.subsec_nanos().into() }
+}
+
+fn cpu_time(pid: Pid) -> Duration {
+    let mut clock = 0;
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: both calls write only through the pointers that they are given.
+    unsafe {
+        if libc::clock_getcpuclockid(pid.as_raw_pid(), &mut clock) == 0 {
+            libc::clock_gettime(clock, &mut time);
+        }
+    }
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}

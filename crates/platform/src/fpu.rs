@@ -1,0 +1,103 @@
+//! Floating-point and vector registers, in a layout that is the same on every machine.
+//!
+//! It is the standard XSAVE layout of Intel processors, up to AVX-512. AMD puts the AVX-512 registers
+//! elsewhere. Protection keys and AMX tiles are left out: a program can use neither.
+
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use crate::cpu::host_cpuid;
+use crate::shared::SharedMemory;
+
+pub const FPU_SIZE: usize = 2688;
+
+const X87_AND_SSE: Range<usize> = 0..416;
+const CONTROL_WORD: usize = 0;
+const MXCSR: usize = 24;
+const MXCSR_MASK: usize = 28;
+/// The header's first word: which components hold something other than their initial values.
+const IN_USE: usize = 512;
+const ALWAYS_IN_USE: u64 = 0b11;
+/// The bit and the place of AVX, and of the three parts of AVX-512.
+const COMPONENTS: [(u32, Range<usize>); 4] = [(2, 576..832), (5, 1088..1152), (6, 1152..1664), (7, 1664..2688)];
+
+/// Where this machine keeps each of `COMPONENTS`, if it has it.
+static HOST_OFFSETS: LazyLock<[Option<usize>; 4]> = LazyLock::new(|| {
+    let has_avx512 = is_x86_feature_detected!("avx512f");
+    let enabled = |bit| if bit == 2 { is_x86_feature_detected!("avx") } else { has_avx512 };
+    COMPONENTS.map(|(bit, _)| enabled(bit).then(|| host_cpuid(0xd, bit)[1] as usize))
+});
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct Fpu(pub [u8; FPU_SIZE]);
+
+impl Default for Fpu {
+    /// The registers as a new program finds them.
+    fn default() -> Self {
+        let mut fpu = Self([0; FPU_SIZE]);
+        fpu.put(CONTROL_WORD, &0x037f_u16.to_le_bytes());
+        fpu.put(MXCSR, &0x1f80_u32.to_le_bytes());
+        fpu.put(MXCSR_MASK, &0xffff_u32.to_le_bytes());
+        fpu.put(IN_USE, &ALWAYS_IN_USE.to_le_bytes());
+        fpu
+    }
+}
+
+impl Fpu {
+    fn put(&mut self, offset: usize, bytes: &[u8]) {
+        self.0[offset..][..bytes.len()].copy_from_slice(bytes);
+    }
+
+    fn in_use(&self) -> u64 {
+        u64::from_le_bytes(*self.0[IN_USE..].first_chunk().expect("the header is inside"))
+    }
+
+    /// Reads the XSAVE area of a signal frame.
+    pub(crate) fn read(memory: &SharedMemory, area: usize) -> Self {
+        let mut fpu = Self([0; FPU_SIZE]);
+        memory.read_into(area, &mut fpu.0[X87_AND_SSE]);
+        let on_host: u64 = memory.read(area + IN_USE);
+        let mut in_use = ALWAYS_IN_USE;
+        for ((bit, place), offset) in COMPONENTS.into_iter().zip(*HOST_OFFSETS) {
+            if let Some(offset) = offset.filter(|_| on_host & 1 << bit != 0) {
+                memory.read_into(area + offset, &mut fpu.0[place]);
+                in_use |= 1 << bit;
+            }
+        }
+        fpu.put(IN_USE, &in_use.to_le_bytes());
+        fpu
+    }
+
+    /// Overwrites the XSAVE area of a signal frame, with nothing that `xrstor` would refuse.
+    pub(crate) fn write(&self, memory: &SharedMemory, area: usize) {
+        memory.write(area, &self.0[X87_AND_SSE]);
+        memory.write(area + MXCSR + 2, &0u16);
+        let mut on_host = memory.read::<u64>(area + IN_USE) | ALWAYS_IN_USE;
+        for ((bit, place), offset) in COMPONENTS.into_iter().zip(*HOST_OFFSETS) {
+            on_host &= !(1 << bit);
+            if let Some(offset) = offset.filter(|_| self.in_use() & 1 << bit != 0) {
+                memory.write(area + offset, &self.0[place]);
+                on_host |= 1 << bit;
+            }
+        }
+        memory.write(area + IN_USE, &on_host);
+    }
+}
+
+/// Adjusts an answer of `cpuid` leaf 0xd. A program sizes its own XSAVE areas by it once, and they must
+/// be large enough on every machine that it moves to.
+pub(crate) fn describe_with_room_to_move(subleaf: u32, mut answer: [u32; 4]) -> [u32; 4] {
+    const WITH_PROTECTION_KEYS: u32 = FPU_SIZE as u32 + 8;
+    if subleaf <= 1 {
+        answer[1] = answer[1].max(WITH_PROTECTION_KEYS);
+    } else if let Some((_, place)) = COMPONENTS.iter().find(|(bit, _)| *bit == subleaf && answer[0] == 0) {
+        answer = [place.len() as u32, place.start as u32, 0, 0];
+    }
+    answer
+}
+
+/// How far into a signal frame's XSAVE area we read and write.
+pub(crate) fn extent_on_host() -> usize {
+    let ends = COMPONENTS.iter().zip(*HOST_OFFSETS).filter_map(|((_, place), offset)| Some(offset? + place.len()));
+    ends.max().unwrap_or(IN_USE + 8)
+}

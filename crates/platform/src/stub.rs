@@ -1,0 +1,69 @@
+//! The machine code of `stub.s`, and the addresses inside it.
+
+use crate::{frame, layout};
+
+/// The number of the call with which a thread waits for the supervisor. Linux has no such call.
+pub(crate) const WAIT: i64 = 0x5555;
+
+std::arch::global_asm!(
+    include_str!("stub.s"),
+    WAIT = const WAIT,
+    STUB = const layout::STUB,
+    VDSO = const layout::VDSO,
+    BOOT_SCRIPT = const layout::BOOT_SCRIPT,
+    BOARD_CALL = const layout::BOARD + layout::BOARD_CALL as u64,
+    BOARD_MONOTONIC = const layout::BOARD + layout::BOARD_MONOTONIC as u64,
+    WALL_AFTER_MONOTONIC = const layout::BOARD_WALL - layout::BOARD_MONOTONIC,
+    FS_BASE = const frame::FS_BASE,
+    GS_BASE = const frame::GS_BASE,
+    CLOCK_MONOTONIC = const libc::CLOCK_MONOTONIC,
+    SYS_CLOCK_GETTIME = const libc::SYS_clock_gettime,
+    SYS_EXIT_GROUP = const libc::SYS_exit_group,
+    SYS_RT_SIGRETURN = const libc::SYS_rt_sigreturn,
+    SYS_WRITE = const libc::SYS_write,
+);
+
+#[repr(C)]
+pub(crate) struct Labels {
+    stub_end: usize,
+    vdso: usize,
+    vdso_end: usize,
+    boot: usize,
+    boot_end: usize,
+    // Entry points.
+    pub handler: u64,
+    pub first_stop: u64,
+    pub control: u64,
+    // The addresses just after `syscall` instructions, which is what seccomp sees.
+    pub carrier_waits: u64,
+    pub returned: u64,
+    pub control_waits: u64,
+    pub control_calls: u64,
+    pub exited: u64,
+    pub clock_read: u64,
+}
+
+// SAFETY: `stub.s` defines both as read-only data, and lists the labels in the order of `Labels`.
+unsafe extern "C" {
+    #[link_name = "understudy_stub"]
+    static CODE: [u8; 0];
+    #[link_name = "understudy_stub_labels"]
+    pub(crate) safe static LABELS: Labels;
+}
+
+fn all_code() -> &'static [u8] {
+    // SAFETY: the assembler measured `boot_end` from `CODE`, within one read-only section.
+    unsafe { std::slice::from_raw_parts((&raw const CODE).cast(), LABELS.boot_end) }
+}
+
+pub(crate) fn code() -> &'static [u8] {
+    &all_code()[..LABELS.stub_end]
+}
+
+pub(crate) fn vdso() -> &'static [u8] {
+    &all_code()[LABELS.vdso..LABELS.vdso_end]
+}
+
+pub(crate) fn boot() -> &'static [u8] {
+    &all_code()[LABELS.boot..]
+}

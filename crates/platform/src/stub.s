@@ -1,0 +1,261 @@
+// All the code that a host process holds. It is assembled as data, and copied there.
+// Numbers in braces come from stub.rs.
+
+.pushsection .rodata.understudy_stub, "a"
+
+// ---- The stub: one page, in every host process --------------------------------------------------
+
+.balign 16
+.globl understudy_stub
+understudy_stub:
+
+// The handler of every signal. It runs on a carrier's signal stack, with all signals blocked, and
+// waits while the supervisor reads and rewrites the frame. rdx points at the frame's ucontext.
+.Lhandler:
+    mov     rsp, rdx
+    rdfsbase rax
+    mov     [rsp + {FS_BASE}], rax
+    rdgsbase rax
+    mov     [rsp + {GS_BASE}], rax
+    mov     rdi, rsp
+    mov     eax, {WAIT}
+    syscall
+.Lcarrier_waits:
+    test    rax, rax
+    jnz     .Lorphaned
+    mov     rax, [rsp + {FS_BASE}]
+    wrfsbase rax
+    mov     rax, [rsp + {GS_BASE}]
+    wrgsbase rax
+.Lreturn:
+    mov     eax, {SYS_RT_SIGRETURN}
+    syscall
+.Lreturned:
+
+// A new carrier "returns" here, from a frame that the supervisor made, and so stops like any other.
+.Lfirst_stop:
+    syscall
+    ud2
+
+// The control thread: it reports a result, and makes the next call on the board. It has no stack,
+// takes no signals and reads only the board, so nothing that the program does can steer it.
+.Lcontrol:
+    mov     rdi, rax
+    mov     eax, {WAIT}
+    syscall
+.Lcontrol_waits:
+    test    rax, rax
+    jnz     .Lorphaned
+    movabs  rbx, {BOARD_CALL}
+    mov     rax, [rbx]
+    mov     rdi, [rbx + 8]
+    mov     rsi, [rbx + 16]
+    mov     rdx, [rbx + 24]
+    mov     r10, [rbx + 32]
+    mov     r8, [rbx + 40]
+    mov     r9, [rbx + 48]
+    syscall
+.Lcontrol_calls:
+    test    rsp, rsp                // only a new carrier has a stack
+    jz      .Lcontrol
+    jmp     .Lreturn
+
+// A wait fails when the supervisor is gone.
+.Lorphaned:
+    mov     edi, 1
+    mov     eax, {SYS_EXIT_GROUP}
+    syscall
+.Lexited:
+    ud2
+.Lstub_end:
+
+// ---- The vDSO: a shared object of one page ------------------------------------------------------
+
+.balign 16
+.Lvdso:
+    .byte   0x7f, 'E', 'L', 'F', 2, 1, 1, 0
+    .quad   0
+    .short  3, 62                   // a shared object, for x86-64
+    .long   1
+    .quad   0, .Lsegments - .Lvdso, 0
+    .long   0
+    .short  64, 56, 2, 64, 0, 0
+.Lsegments:
+    .long   1, 5                    // PT_LOAD, readable and executable
+    .quad   0, 0, 0, 4096, 4096, 4096
+    .long   2, 4                    // PT_DYNAMIC, readable
+    .quad   .Ldynamic - .Lvdso, .Ldynamic - .Lvdso, .Ldynamic - .Lvdso
+    .quad   .Lsymbols - .Ldynamic, .Lsymbols - .Ldynamic, 8
+.Ldynamic:
+    .quad   4, .Lhash - .Lvdso                  // DT_HASH
+    .quad   5, .Lnames - .Lvdso                 // DT_STRTAB
+    .quad   6, .Lsymbols - .Lvdso               // DT_SYMTAB
+    .quad   10, .Lnames_end - .Lnames           // DT_STRSZ
+    .quad   11, 24                              // DT_SYMENT
+    .quad   14, .Lsoname - .Lnames              // DT_SONAME
+    .quad   0, 0
+
+.macro understudy_symbol name, code
+    .long   \name - .Lnames
+    .byte   0x12, 0                 // a global function
+    .short  1
+    .quad   \code - .Lvdso, 0
+.endm
+
+.Lsymbols:
+    .quad   0, 0, 0
+    understudy_symbol .Lname_clock_gettime, .Lclock_gettime
+    understudy_symbol .Lname_gettimeofday, .Lgettimeofday
+    understudy_symbol .Lname_time, .Ltime
+    understudy_symbol .Lname_getcpu, .Lgetcpu
+.Lhash:
+    .long   1, 5, 1, 0, 2, 3, 4, 0  // one bucket, whose chain holds every symbol
+.Lnames:
+    .byte   0
+.Lsoname:               .asciz "linux-vdso.so.1"
+.Lname_clock_gettime:   .asciz "__vdso_clock_gettime"
+.Lname_gettimeofday:    .asciz "__vdso_gettimeofday"
+.Lname_time:            .asciz "__vdso_time"
+.Lname_getcpu:          .asciz "__vdso_getcpu"
+.Lnames_end:
+
+// Reads the service's clock: seconds in rax and nanoseconds in rdx. r8 is all ones for the wall clock,
+// and zero for the monotonic one. Keeps rdi and rsi.
+//
+// The offset from the host's clock is read before and after. If the thread moved to another machine in
+// between, the two differ, and the host's reading is thrown away.
+.balign 16
+.Lnow:
+    push    rdi
+    push    rsi
+    sub     rsp, 16
+    movabs  r9, {BOARD_MONOTONIC}
+1:  mov     r10, [r9]
+    mov     qword ptr [rsp], 0      // the host can't write to a page that is not open, so open it
+    mov     qword ptr [rsp + 8], 0
+    mov     edi, {CLOCK_MONOTONIC}
+    mov     rsi, rsp
+    mov     eax, {SYS_CLOCK_GETTIME}
+    syscall
+.Lclock_read:
+    test    rax, rax
+    jnz     1b
+    cmp     r10, [r9]
+    jne     1b
+    imul    rax, [rsp], 1000000000
+    add     rax, [rsp + 8]
+    add     rax, r10
+    and     r8, [r9 + {WALL_AFTER_MONOTONIC}]
+    add     rax, r8
+    xor     edx, edx
+    mov     ecx, 1000000000
+    div     rcx
+    add     rsp, 16
+    pop     rsi
+    pop     rdi
+    ret
+
+.Lclock_gettime:
+    cmp     edi, 7
+    ja      2f
+    mov     eax, 0xf3               // every clock up to CLOCK_BOOTTIME but the two of CPU time
+    bt      eax, edi
+    jnc     2f
+    mov     eax, 0x21               // CLOCK_REALTIME and CLOCK_REALTIME_COARSE
+    bt      eax, edi
+    sbb     r8, r8
+    call    .Lnow
+    mov     [rsi], rax
+    mov     [rsi + 8], rdx
+    xor     eax, eax
+    ret
+2:  mov     eax, {SYS_CLOCK_GETTIME}
+    syscall                         // trapped, like any call of the program
+    ret
+
+.Lgettimeofday:
+    test    rdi, rdi
+    jz      3f
+    mov     r8, -1
+    call    .Lnow
+    mov     [rdi], rax
+    mov     eax, edx
+    xor     edx, edx
+    mov     ecx, 1000
+    div     ecx
+    mov     [rdi + 8], rax
+3:  test    rsi, rsi
+    jz      4f
+    mov     qword ptr [rsi], 0
+4:  xor     eax, eax
+    ret
+
+.Ltime:
+    mov     r8, -1
+    call    .Lnow
+    test    rdi, rdi
+    jz      5f
+    mov     [rdi], rax
+5:  ret
+
+.Lgetcpu:
+    xor     eax, eax
+    test    rdi, rdi
+    jz      6f
+    mov     [rdi], eax
+6:  test    rsi, rsi
+    jz      7f
+    mov     [rsi], eax
+7:  ret
+.Lvdso_end:
+
+// ---- Boot: runs the template's script, and becomes its control thread ---------------------------
+
+.Lboot:
+    xor     esp, esp
+    mov     ebx, {BOOT_SCRIPT}
+8:  mov     rax, [rbx + 8]
+    test    rax, rax
+    js      9f
+    mov     rdi, [rbx + 16]
+    mov     rsi, [rbx + 24]
+    mov     rdx, [rbx + 32]
+    mov     r10, [rbx + 40]
+    mov     r8, [rbx + 48]
+    mov     r9, [rbx + 56]
+    syscall
+    add     rbx, 64
+    test    rax, rax
+    jns     8b
+    mov     rbp, rax                // print the number of the step that failed, and exit with its errno
+    mov     edi, 1
+    lea     rsi, [rbx - 64]
+    mov     edx, 1
+    mov     eax, {SYS_WRITE}
+    syscall
+    mov     rdi, rbp
+    neg     rdi
+    mov     eax, {SYS_EXIT_GROUP}
+    syscall
+9:  jmp     qword ptr [rbx + 16]
+.Lboot_end:
+
+// ---- Where everything is: `struct Labels` in stub.rs ---------------------------------------------
+
+.balign 8
+.globl understudy_stub_labels
+understudy_stub_labels:
+    .quad   .Lstub_end - understudy_stub
+    .quad   .Lvdso - understudy_stub, .Lvdso_end - understudy_stub
+    .quad   .Lboot - understudy_stub, .Lboot_end - understudy_stub
+    .quad   {STUB} + (.Lhandler - understudy_stub)
+    .quad   {STUB} + (.Lfirst_stop - understudy_stub)
+    .quad   {STUB} + (.Lcontrol - understudy_stub)
+    .quad   {STUB} + (.Lcarrier_waits - understudy_stub)
+    .quad   {STUB} + (.Lreturned - understudy_stub)
+    .quad   {STUB} + (.Lcontrol_waits - understudy_stub)
+    .quad   {STUB} + (.Lcontrol_calls - understudy_stub)
+    .quad   {STUB} + (.Lexited - understudy_stub)
+    .quad   {VDSO} + (.Lclock_read - .Lvdso)
+
+.popsection

@@ -1,0 +1,57 @@
+//! userfaultfd: makes a host process fault on pages that are missing or write-protected.
+//!
+//! The faults arrive as SIGBUS, by the same road as system calls. Nobody reads the descriptor.
+
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use crate::error::{Error, Result};
+
+/// For `userfaultfd(2)`, which needs no privilege with this flag.
+pub(crate) const USER_MODE_ONLY: u64 = 1;
+
+const API: libc::Ioctl = 0xc018_aa3f;
+const REGISTER: libc::Ioctl = 0xc020_aa00;
+const WRITE_PROTECT: libc::Ioctl = 0xc018_aa06;
+
+const API_VERSION: u64 = 0xaa;
+const FEATURE_MISSING_SHMEM: u64 = 1 << 5;
+const FEATURE_SIGBUS: u64 = 1 << 7;
+const FEATURE_PROTECT_SHMEM: u64 = 1 << 12;
+const REGISTER_MISSING: u64 = 1;
+const REGISTER_PROTECT: u64 = 2;
+const MODE_PROTECT: u64 = 1;
+const MODE_DONT_WAKE: u64 = 2;
+
+pub(crate) struct Userfault(OwnedFd);
+
+impl Userfault {
+    pub fn new(descriptor: OwnedFd) -> Result<Self> {
+        let userfault = Self(descriptor);
+        let features = FEATURE_MISSING_SHMEM | FEATURE_SIGBUS | FEATURE_PROTECT_SHMEM;
+        match userfault.request(API, [API_VERSION, features, 0, 0]) {
+            Ok(()) => Ok(userfault),
+            Err(_) => Err(Error::Lacks("write protection of shared memory by userfaultfd")),
+        }
+    }
+
+    /// Makes missing pages fault, and lets the others be protected.
+    pub fn register(&self, range: &Range<u64>) -> io::Result<()> {
+        self.request(REGISTER, [range.start, range.end - range.start, REGISTER_MISSING | REGISTER_PROTECT, 0])
+    }
+
+    pub fn set_protected(&self, range: &Range<u64>, protected: bool) -> io::Result<()> {
+        let mode = if protected { MODE_PROTECT } else { MODE_DONT_WAKE };
+        self.request(WRITE_PROTECT, [range.start, range.end - range.start, mode, 0])
+    }
+
+    fn request(&self, request: libc::Ioctl, mut words: [u64; 4]) -> io::Result<()> {
+        // SAFETY: each of this module's requests takes at most four words. The addresses among them
+        // belong to the host process, and not to us.
+        match unsafe { libc::ioctl(self.0.as_raw_fd(), request, words.as_mut_ptr()) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}
