@@ -45,7 +45,8 @@ impl Platform {
         let id = CarrierId { process, index: self.process(process).carriers.len() };
         assert!(id.index < MAX_CARRIERS);
         let stack = Stack::new(process.0 * STACKS_SIZE, id.index);
-        let flags = libc::CLONE_VM | libc::CLONE_FS | libc::CLONE_FILES | libc::CLONE_SIGHAND | libc::CLONE_THREAD;
+        let flags =
+            libc::CLONE_VM | libc::CLONE_FS | libc::CLONE_FILES | libc::CLONE_SIGHAND | libc::CLONE_THREAD;
         let arguments = [flags as u64, stack.prepare(&self.stacks)];
         let Some(thread) = self.demand(process, "start a thread", libc::SYS_clone, &arguments)? else {
             return Ok(None);
@@ -98,7 +99,9 @@ impl Platform {
         for index in 0..self.process(process).carriers.len() {
             self.kick(CarrierId { process, index });
         }
-        self.wait_until(process, |platform| !platform.process(process).carriers.iter().any(Carrier::is_running))
+        self.wait_until(process, |platform| {
+            !platform.process(process).carriers.iter().any(Carrier::is_running)
+        })
     }
 
     /// Returns when the carrier is not running. Its stop is queued as usual.

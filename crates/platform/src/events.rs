@@ -63,7 +63,8 @@ impl Watcher {
         let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC);
         let timer = timer.doing("make a timer")?;
         let once_for_each_expiry = epoll::EventFlags::IN | epoll::EventFlags::ET;
-        epoll::add(&epoll, &timer, epoll::EventData::new_u64(TIMER), once_for_each_expiry).doing("watch a timer")?;
+        epoll::add(&epoll, &timer, epoll::EventData::new_u64(TIMER), once_for_each_expiry)
+            .doing("watch a timer")?;
         Ok(Self { epoll, timer, armed_for: None })
     }
 
@@ -77,7 +78,8 @@ impl Watcher {
         if self.armed_for.is_none_or(|armed| deadline < armed) {
             let it_value = timespec(Duration::from_nanos(deadline.max(1)));
             let once = Itimerspec { it_interval: Timespec::default(), it_value };
-            rustix::time::timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once).doing("set a timer")?;
+            rustix::time::timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)
+                .doing("set a timer")?;
             self.armed_for = Some(deadline);
         }
         Ok(())
@@ -113,7 +115,9 @@ impl Platform {
                 (glances, next_glance) = (glances + 1, None);
                 let used = cpu_time(self.process(id).pid);
                 let awaits_control = !matches!(self.process(id).control, Control::Waiting { .. });
-                if used.saturating_sub(*cpu_time_at_first.get_or_insert(used)) > MOST_DEFIANCE && !awaits_control {
+                if used.saturating_sub(*cpu_time_at_first.get_or_insert(used)) > MOST_DEFIANCE
+                    && !awaits_control
+                {
                     return self.wreck(id);
                 } else if glances > MOST_GLANCES {
                     return Err(Error::Unresponsive);
@@ -146,7 +150,8 @@ impl Platform {
 
     fn serve_watcher(&mut self) -> Result<()> {
         let mut room = [MaybeUninit::uninit(); 16];
-        let (ready, _) = epoll::wait(&self.watcher.epoll, &mut room, Some(&Timespec::default())).doing("wait")?;
+        let (ready, _) =
+            epoll::wait(&self.watcher.epoll, &mut room, Some(&Timespec::default())).doing("wait")?;
         for event in ready {
             match event.data.u64() {
                 TIMER => self.watcher.armed_for = None,

@@ -19,7 +19,8 @@ const MXCSR_MASK: usize = 28;
 const IN_USE: usize = 512;
 const ALWAYS_IN_USE: u64 = 0b11;
 /// The bit and the place of AVX, and of the three parts of AVX-512.
-const COMPONENTS: [(u32, Range<usize>); 4] = [(2, 576..832), (5, 1088..1152), (6, 1152..1664), (7, 1664..2688)];
+const COMPONENTS: [(u32, Range<usize>); 4] =
+    [(2, 576..832), (5, 1088..1152), (6, 1152..1664), (7, 1664..2688)];
 
 /// Where this machine keeps each of `COMPONENTS`, if it has it.
 static HOST_OFFSETS: LazyLock<[Option<usize>; 4]> = LazyLock::new(|| {
@@ -98,6 +99,7 @@ pub(crate) fn describe_with_room_to_move(subleaf: u32, mut answer: [u32; 4]) -> 
 
 /// How far into a signal frame's XSAVE area we read and write.
 pub(crate) fn extent_on_host() -> usize {
-    let ends = COMPONENTS.iter().zip(*HOST_OFFSETS).filter_map(|((_, place), offset)| Some(offset? + place.len()));
+    let ends =
+        COMPONENTS.iter().zip(*HOST_OFFSETS).filter_map(|((_, place), offset)| Some(offset? + place.len()));
     ends.max().unwrap_or(IN_USE + 8)
 }

@@ -167,7 +167,8 @@ impl Frame {
 
     pub fn registers(self, memory: &SharedMemory) -> Registers {
         let Context { general, fs_base, gs_base, .. } = memory.read(self.context);
-        let [r8, r9, r10, r11, r12, r13, r14, r15, rdi, rsi, rbp, rbx, rdx, rax, rcx, rsp, rip, rflags] = general;
+        let [r8, r9, r10, r11, r12, r13, r14, r15, rdi, rsi, rbp, rbx, rdx, rax, rcx, rsp, rip, rflags] =
+            general;
         #[rustfmt::skip]
         let registers = Registers {
             r8, r9, r10, r11, r12, r13, r14, r15, rdi, rsi, rbp, rbx, rdx, rax, rcx, rsp, rip, rflags,

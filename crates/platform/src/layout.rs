@@ -36,4 +36,4 @@ pub(crate) const BOOT_SCRIPT: u64 = BOOT + PAGE;
 /// The end of what a host process can map.
 pub(crate) const HOST_TOP: u64 = 0x7fff_ffff_f000;
 
-const _: () = assert!(abi::USER_TOP <= STUB);
+const _: () = assert!(abi::USER_TOP.0 <= STUB);

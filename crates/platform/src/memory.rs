@@ -42,17 +42,23 @@ impl Platform {
     /// Replaces whatever was in the range. The host may allow only 65,530 mappings in a process.
     pub fn map(&mut self, id: ProcessId, mapping: &Mapping) -> Result<()> {
         let Mapping { range, file, offset, access, is_tracked } = mapping;
-        assert!(range.end <= abi::USER_TOP && (*is_tracked || !access.write));
+        assert!(range.end <= abi::USER_TOP.0 && (*is_tracked || !access.write));
         let (start, length) = (range.start, range.end - range.start);
         let write = if access.write { libc::PROT_WRITE } else { 0 };
         let execute = if access.execute { libc::PROT_EXEC } else { 0 };
         let protection = (libc::PROT_READ | write | execute) as u64;
 
         // A running thread must not get at the pages before they are tracked.
-        let in_two_steps = *is_tracked && self.process(id).carriers.iter().any(|carrier| carrier.is_running());
+        let in_two_steps =
+            *is_tracked && self.process(id).carriers.iter().any(|carrier| carrier.is_running());
         let at_first = if in_two_steps { libc::PROT_NONE as u64 } else { protection };
         let flags = (libc::MAP_SHARED | libc::MAP_FIXED) as u64;
-        self.demand(id, "map memory", libc::SYS_mmap, &[start, length, at_first, flags, file.0 as u64, *offset])?;
+        self.demand(
+            id,
+            "map memory",
+            libc::SYS_mmap,
+            &[start, length, at_first, flags, file.0 as u64, *offset],
+        )?;
         if *is_tracked {
             self.track(id, |userfault| {
                 userfault.register(range)?;
@@ -66,7 +72,7 @@ impl Platform {
     }
 
     pub fn unmap(&mut self, id: ProcessId, range: Range<u64>) -> Result<()> {
-        assert!(range.end <= abi::USER_TOP);
+        assert!(range.end <= abi::USER_TOP.0);
         self.demand(id, "unmap memory", libc::SYS_munmap, &[range.start, range.end - range.start]).map(drop)
     }
 

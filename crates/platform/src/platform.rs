@@ -131,7 +131,8 @@ impl Platform {
         let stacks = [STACKS, STACKS_SIZE as u64, access, shared, file, offset];
         self.demand(id, "map signal stacks", libc::SYS_mmap, &stacks)?;
 
-        let made = self.demand(id, "make a userfaultfd", libc::SYS_userfaultfd, &[userfault::USER_MODE_ONLY])?;
+        let made =
+            self.demand(id, "make a userfaultfd", libc::SYS_userfaultfd, &[userfault::USER_MODE_ONLY])?;
         let theirs = LentFile(made.ok_or(Error::Killed)? as i32);
         let ours = rustix::process::pidfd_getfd(&self.process(id).pidfd, theirs.0, PidfdGetfdFlags::empty());
         self.process_mut(id).userfault = Some(Userfault::new(ours.doing("hand over a userfaultfd")?)?);
@@ -199,7 +200,9 @@ impl Platform {
     pub(crate) fn await_control(&mut self, id: ProcessId) -> Result<Option<(Ticket, i64)>> {
         self.wait_until(id, |platform| matches!(platform.process(id).control, Control::Waiting { .. }))?;
         Ok(match self.process(id) {
-            &Process { is_ended: false, control: Control::Waiting { ticket, result }, .. } => Some((ticket, result)),
+            &Process { is_ended: false, control: Control::Waiting { ticket, result }, .. } => {
+                Some((ticket, result))
+            }
             _ => None,
         })
     }
@@ -247,11 +250,14 @@ impl Drop for Platform {
 }
 
 fn reap(pidfd: OwnedFd) {
-    let _ = rustix::io::retry_on_intr(|| rustix::process::waitid(WaitId::PidFd(pidfd.as_fd()), WaitIdOptions::EXITED));
+    let _ = rustix::io::retry_on_intr(|| {
+        rustix::process::waitid(WaitId::PidFd(pidfd.as_fd()), WaitIdOptions::EXITED)
+    });
 }
 
 fn check_release(release: &str) -> Result<()> {
-    let mut numbers = release.split(|letter: char| !letter.is_ascii_digit()).map(|part| part.parse().unwrap_or(0));
+    let mut numbers =
+        release.split(|letter: char| !letter.is_ascii_digit()).map(|part| part.parse().unwrap_or(0));
     if (numbers.next(), numbers.next()) < (Some(6u32), Some(1)) {
         return Err(Error::OldKernel(release.into()));
     }

@@ -90,7 +90,8 @@ fn removed_folder() -> io::Result<File> {
 /// Whether we can become any user. Otherwise a user namespace gives the privileges that confinement takes.
 fn is_real_root() -> bool {
     let has_all_users = |map: String| map.contains("4294967295");
-    rustix::process::geteuid().is_root() && std::fs::read_to_string("/proc/self/uid_map").is_ok_and(has_all_users)
+    rustix::process::geteuid().is_root()
+        && std::fs::read_to_string("/proc/self/uid_map").is_ok_and(has_all_users)
 }
 
 #[derive(Default)]
