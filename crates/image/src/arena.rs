@@ -1,0 +1,404 @@
+//! The memfd, and the frames in it.
+//!
+//! The memfd is cut into granule-sized *slots*. A slot is *attached* while it is a granule's home, or
+//! takes the frames that have no home (the *spill* slot). Frames may outlive that: they stay where
+//! they are, and a background thread gives the rest of the slot's memory back to the host.
+//!
+//! Touching a hole through our mapping would fill it with zeros, and the program would then read those
+//! without a fault. So the mapping is reached only through a [`Frame`], whose page is always there.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::ptr;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering, fence};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags};
+use rustix::mm::{Advice, MapFlags, ProtFlags};
+
+use crate::bitmap::Bitmap;
+use crate::{GRANULE, GRANULE_PAGES, PAGE, Page};
+
+const SIZE: u64 = 1 << 40;
+const SLOTS: usize = (SIZE / GRANULE) as usize;
+/// The other slots are kept for spilling, so that a write never fails for want of a home.
+const HOME_SLOTS: usize = SLOTS / 4 * 3;
+/// Lets frees gather, so that one hole covers many.
+const SWEEP_DELAY: Duration = Duration::from_millis(20);
+
+/// A page of the memfd.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place(u32);
+
+impl Place {
+    fn new(slot: usize, page: usize) -> Self {
+        Self((slot * GRANULE_PAGES as usize + page) as u32)
+    }
+
+    fn slot(self) -> usize {
+        self.0 as usize / GRANULE_PAGES as usize
+    }
+
+    fn page(self) -> usize {
+        self.0 as usize % GRANULE_PAGES as usize
+    }
+
+    pub fn file_offset(self) -> u64 {
+        u64::from(self.0) * PAGE
+    }
+}
+
+pub struct Arena {
+    file: File,
+    base: *mut u8,
+    ledger: Mutex<Ledger>,
+    charged_frames: AtomicU64,
+}
+
+// SAFETY: `base` is a mapping that the arena owns, and `Frame` says who may touch which of its pages.
+unsafe impl Send for Arena {}
+// SAFETY: as for `Send`.
+unsafe impl Sync for Arena {}
+
+#[derive(Default)]
+struct Ledger {
+    slots: Vec<Slot>,
+    /// Slots that are all hole. The lowest goes first, which keeps our page tables small.
+    free: BTreeSet<usize>,
+    spill: Option<usize>,
+    unswept: BTreeSet<usize>,
+    garbage: Vec<Box<dyn Send>>,
+    sweeper_runs: bool,
+}
+
+#[derive(Default)]
+struct Slot {
+    frames: Bitmap,
+    attached: bool,
+}
+
+impl Ledger {
+    fn attach_slot(&mut self) -> usize {
+        let slot = self.free.pop_first().unwrap_or_else(|| {
+            assert!(self.slots.len() < SLOTS, "the image's memfd is exhausted");
+            self.slots.push(Slot::default());
+            self.slots.len() - 1
+        });
+        self.slots[slot].attached = true;
+        slot
+    }
+}
+
+impl Arena {
+    pub fn new() -> io::Result<Arc<Self>> {
+        let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+        let file = File::from(rustix::fs::memfd_create("understudy-image", flags)?);
+        file.set_len(SIZE)?;
+        rustix::fs::fcntl_add_seals(&file, SealFlags::GROW | SealFlags::SHRINK | SealFlags::SEAL)?;
+        let (access, sharing) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::NORESERVE);
+        // SAFETY: a new mapping, at an address of the host's choosing.
+        let base = unsafe { rustix::mm::mmap(ptr::null_mut(), SIZE as usize, access, sharing, &file, 0)? };
+        let arena = Self { file, base: base.cast(), ledger: Mutex::default(), charged_frames: 0.into() };
+        for advice in [Advice::LinuxDontDump, Advice::LinuxDontFork] {
+            // SAFETY: this advice changes no contents.
+            unsafe { rustix::mm::madvise(base, SIZE as usize, advice)? };
+        }
+        arena.refuse_huge_pages()?;
+        Ok(Arc::new(arena))
+    }
+
+    /// With huge pages, filling one hole would fill its neighbours too.
+    fn refuse_huge_pages(&self) -> io::Result<()> {
+        self.file.write_all_at(&[0], 0)?;
+        let filled = self.file.metadata()?.blocks() * 512;
+        self.punch(0, 0..GRANULE_PAGES as usize);
+        if filled > PAGE {
+            let advice = "set /sys/kernel/mm/transparent_hugepage/shmem_enabled to `never` or `advise`";
+            return Err(io::Error::other(format!("this machine gives shared memory huge pages: {advice}")));
+        }
+        Ok(())
+    }
+
+    pub fn memfd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
+
+    pub fn charged_frames(&self) -> u64 {
+        self.charged_frames.load(Ordering::Relaxed)
+    }
+
+    /// Drops something large on the background thread.
+    pub fn dispose(self: &Arc<Self>, garbage: impl Send + 'static) {
+        let mut ledger = self.ledger();
+        ledger.garbage.push(Box::new(garbage));
+        self.wake_sweeper(&mut ledger);
+    }
+
+    fn ledger(&self) -> MutexGuard<'_, Ledger> {
+        self.ledger.lock().expect("nothing panics with the ledger locked")
+    }
+
+    fn address(&self, place: Place) -> *mut u8 {
+        self.base.wrapping_add(place.file_offset() as usize)
+    }
+
+    fn punch(&self, slot: usize, pages: Range<usize>) {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let (offset, len) = (Place::new(slot, pages.start).file_offset(), pages.len() as u64 * PAGE);
+        rustix::io::retry_on_intr(|| rustix::fs::fallocate(&self.file, flags, offset, len))
+            .expect("a memfd can always be punched");
+    }
+
+    fn claim(&self, place: Place) {
+        self.ledger().slots[place.slot()].frames.set(place.page(), true);
+    }
+
+    /// Claims a place in the spill slot, and fills it.
+    fn spill(self: &Arc<Self>, bytes: &Page) -> Place {
+        let mut ledger = self.ledger();
+        let room =
+            ledger.spill.and_then(|slot| Some(Place::new(slot, ledger.slots[slot].frames.first_clear()?)));
+        let place = room.unwrap_or_else(|| {
+            let slot = ledger.attach_slot();
+            if let Some(full) = ledger.spill.replace(slot) {
+                ledger.slots[full].attached = false;
+            }
+            Place::new(slot, 0)
+        });
+        ledger.slots[place.slot()].frames.set(place.page(), true);
+        drop(ledger);
+        // SAFETY: the page is inside the mapping, and was claimed just now.
+        unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), self.address(place), bytes.len()) };
+        place
+    }
+
+    fn vacate(self: &Arc<Self>, place: Place) {
+        let mut ledger = self.ledger();
+        let slot = &mut ledger.slots[place.slot()];
+        slot.frames.set(place.page(), false);
+        if !slot.attached {
+            ledger.unswept.insert(place.slot());
+            self.wake_sweeper(&mut ledger);
+        }
+    }
+
+    fn wake_sweeper(self: &Arc<Self>, ledger: &mut Ledger) {
+        if !ledger.sweeper_runs {
+            let arena = Arc::clone(self);
+            // If there is no thread to be had, the next free tries again.
+            let thread = std::thread::Builder::new().name("image-sweeper".into());
+            ledger.sweeper_runs = thread.spawn(move || while arena.sweep() {}).is_ok();
+        }
+    }
+
+    /// Frees what has gathered, and says whether there was anything.
+    fn sweep(&self) -> bool {
+        std::thread::sleep(SWEEP_DELAY);
+        let mut ledger = self.ledger();
+        if ledger.garbage.is_empty() && ledger.unswept.is_empty() {
+            ledger.sweeper_runs = false;
+            return false;
+        }
+        let garbage = std::mem::take(&mut ledger.garbage);
+        drop(ledger);
+        drop(garbage);
+
+        let unswept = self.ledger().unswept.len();
+        for _ in 0..unswept {
+            let mut ledger = self.ledger();
+            let Some(slot) = ledger.unswept.pop_first() else { break };
+            // A detached slot gains no frames, so a page that is free now stays free.
+            let frames = ledger.slots[slot].frames;
+            drop(ledger);
+            frames.clear_runs().for_each(|pages| self.punch(slot, pages));
+            if frames.is_empty() {
+                self.ledger().free.insert(slot);
+            }
+        }
+        true
+    }
+}
+
+impl Drop for Arena {
+    fn drop(&mut self) {
+        // SAFETY: every frame holds the arena, so nothing points into the mapping any more.
+        unsafe { rustix::mm::munmap(self.base.cast(), SIZE as usize) }.expect("the mapping is ours");
+    }
+}
+
+/// The slot where the program finds a granule's pages.
+pub struct Home {
+    arena: Arc<Arena>,
+    slot: usize,
+    /// Pages that are not holes. Each has the right bytes, though its frame may be elsewhere.
+    present: Bitmap,
+    /// Whether the sandbox was told where this is.
+    pub mapped: bool,
+}
+
+impl Home {
+    pub fn new(arena: &Arc<Arena>) -> Option<Self> {
+        let mut ledger = arena.ledger();
+        let slot = (ledger.slots.len() - ledger.free.len() < HOME_SLOTS).then(|| ledger.attach_slot())?;
+        Some(Self { arena: Arc::clone(arena), slot, present: Bitmap::default(), mapped: false })
+    }
+
+    pub fn place(&self, page: usize) -> Place {
+        Place::new(self.slot, page)
+    }
+
+    /// Fills the page, if it is a hole, from a frame or with zeros.
+    pub fn populate(&mut self, page: usize, from: Option<&Frame>) {
+        if self.present.get(page) {
+            return;
+        }
+        self.present.set(page, true);
+        let place = self.place(page);
+        match from {
+            // SAFETY: the page is inside the mapping, and as a hole it is no frame's.
+            None => unsafe { self.arena.address(place).write_volatile(0) },
+            // A thread of the program may read the page as soon as it exists, and only a system call
+            // creates and fills it in one step. That needs a source that cannot fault: our stack.
+            Some(frame) => {
+                let bytes = std::hint::black_box(*frame.bytes());
+                self.arena.file.write_all_at(&bytes, place.file_offset()).expect("the host is out of memory");
+            }
+        }
+    }
+
+    /// A frame for a page that is present, and is no other frame's place.
+    pub fn frame(&self, page: usize) -> Frame {
+        assert!(self.present.get(page));
+        self.arena.claim(self.place(page));
+        Frame::at(&self.arena, self.place(page))
+    }
+
+    /// Turns pages that hold no frame into holes, and says whether any was present.
+    pub fn punch(&mut self, pages: Range<usize>) -> bool {
+        let before = self.present;
+        pages.clone().for_each(|page| self.present.set(page, false));
+        let any = self.present != before;
+        if any {
+            self.arena.punch(self.slot, pages);
+        }
+        any
+    }
+}
+
+impl Drop for Home {
+    fn drop(&mut self) {
+        let mut ledger = self.arena.ledger();
+        ledger.slots[self.slot].attached = false;
+        ledger.unswept.insert(self.slot);
+        self.arena.wake_sweeper(&mut ledger);
+    }
+}
+
+/// One page's bytes. They never change while the frame is shared, though they may move.
+///
+/// Only the thread that has the image moves or writes a frame. Others use [`Frame::read_from_afar`].
+pub struct Frame {
+    arena: Arc<Arena>,
+    place: AtomicU32,
+    /// How many tables of the live image have this frame. Undo records and exports don't count.
+    charges: AtomicU32,
+}
+
+impl Frame {
+    fn at(arena: &Arc<Arena>, place: Place) -> Self {
+        Self { arena: Arc::clone(arena), place: place.0.into(), charges: 0.into() }
+    }
+
+    /// A frame that is at no home.
+    pub fn spilled(arena: &Arc<Arena>, bytes: &Page) -> Self {
+        Self::at(arena, arena.spill(bytes))
+    }
+
+    pub fn place(&self) -> Place {
+        Place(self.place.load(Ordering::SeqCst))
+    }
+
+    /// Moves out of a home whose granule wants the place for other bytes.
+    pub fn evict(&self) {
+        let old = self.place.swap(self.arena.spill(self.bytes()).0, Ordering::SeqCst);
+        self.arena.vacate(Place(old));
+    }
+
+    /// The page must be closed, or the program stopped.
+    pub fn bytes(&self) -> &Page {
+        // SAFETY: a frame's page is present and stays so. The program can write only open pages, and
+        // we write through `&mut self` alone.
+        unsafe { &*self.arena.address(self.place()).cast() }
+    }
+
+    /// Copies bytes out, while the program may be writing the page.
+    pub fn read(&self, offset: usize, into: &mut [u8]) {
+        assert!(offset + into.len() <= PAGE as usize);
+        let from = self.arena.address(self.place()).wrapping_add(offset);
+        // SAFETY: the bytes are inside the frame's page, and any mixture of old and new ones is valid.
+        unsafe { ptr::copy_nonoverlapping(from, into.as_mut_ptr(), into.len()) };
+    }
+
+    /// Copies bytes in, while the program may be using the page.
+    pub fn write(&mut self, offset: usize, bytes: &[u8]) {
+        assert!(offset + bytes.len() <= PAGE as usize);
+        let to = self.arena.address(self.place()).wrapping_add(offset);
+        // SAFETY: the bytes are inside the frame's page, to which no reference of ours exists.
+        unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), to, bytes.len()) };
+    }
+
+    /// Copies frames out, on a thread that doesn't have the image, which may be evicting them meanwhile.
+    pub fn read_from_afar(frames: &[&Frame], into: &mut [Page]) {
+        let Some(arena) = frames.first().map(|frame| &frame.arena) else { return };
+        // Not through the mapping: a place that its frame has left may be a hole by now.
+        let read = |place: Place, pages: &mut [Page]| {
+            arena
+                .file
+                .read_exact_at(pages.as_flattened_mut(), place.file_offset())
+                .expect("a memfd is readable");
+        };
+        let places: Vec<Place> = frames.iter().map(|frame| frame.place()).collect();
+        let mut done = 0;
+        for run in places.chunk_by(|place, next| place.0 + 1 == next.0) {
+            read(run[0], &mut into[done..done + run.len()]);
+            done += run.len();
+        }
+        fence(Ordering::SeqCst);
+        // A shared frame moves at most once, from its home to the spill slot.
+        for ((frame, was), page) in frames.iter().zip(places).zip(into) {
+            if frame.place() != was {
+                read(frame.place(), std::slice::from_mut(page));
+            }
+        }
+    }
+
+    pub fn charge(&self) {
+        self.add_charges(1);
+    }
+
+    pub fn discharge(&self) {
+        self.add_charges(-1);
+    }
+
+    /// Only the thread that has the image counts, so plain loads and stores will do.
+    fn add_charges(&self, change: i32) {
+        let before = self.charges.load(Ordering::Relaxed);
+        let after = before.wrapping_add_signed(change);
+        self.charges.store(after, Ordering::Relaxed);
+        if before == 0 || after == 0 {
+            let total = self.arena.charged_frames().wrapping_add_signed(change.into());
+            self.arena.charged_frames.store(total, Ordering::Relaxed);
+        }
+    }
+}
+
+impl Drop for Frame {
+    fn drop(&mut self) {
+        self.arena.vacate(self.place());
+    }
+}

@@ -1,0 +1,210 @@
+//! Base files by content hash, in a folder that the processes of a node share.
+//!
+//! A blob appears under its name by a rename, so any number of processes may add the same one. It is
+//! not synced then: a power cut can leave a short file under a good name. So a blob is trusted only if
+//! a note says that it was written or checked since the machine started, and is otherwise hashed again.
+
+use std::collections::HashSet;
+use std::fs::{self, DirBuilder, File, Metadata, Permissions};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use state::ContentHash;
+
+/// A file changed more recently than this could change again without its times showing it.
+const TIME_GRAIN: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub struct BlobStore(Arc<Folders>);
+
+#[derive(Debug)]
+struct Folders {
+    blobs: PathBuf,
+    incoming: PathBuf,
+    /// Symbolic links from a file's identity and times to its hash. They hold until the machine restarts.
+    notes: PathBuf,
+}
+
+impl BlobStore {
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        let notes = folder.join("notes").join(boot.trim());
+        let folders = Folders { blobs: folder.join("blobs"), incoming: folder.join("incoming"), notes };
+        for folder in [&folders.blobs, &folders.incoming, &folders.notes] {
+            DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        }
+        Ok(Self(Arc::new(folders)))
+    }
+
+    /// Copies a host file in, unless a file with its identity and times is known. Returns hash and length.
+    pub fn ingest_file(&self, file: &File) -> io::Result<(ContentHash, u64)> {
+        let before = file.metadata()?;
+        if let Some(blob) = self.noted(&before).filter(|blob| self.contains(*blob)) {
+            return Ok((blob, before.len()));
+        }
+        let (blob, len) = self.ingest(FromStart { file, offset: 0 }, None)?;
+        let settled = age(&before) > TIME_GRAIN && len == before.len();
+        if settled && self.note_path(&before) == self.note_path(&file.metadata()?) {
+            self.note(&before, blob);
+        }
+        Ok((blob, len))
+    }
+
+    /// Copies a stream in. Fails with `InvalidData` if it doesn't have the expected hash.
+    pub fn ingest(
+        &self,
+        mut from: impl Read,
+        expected: Option<ContentHash>,
+    ) -> io::Result<(ContentHash, u64)> {
+        let mut copy = tempfile::NamedTempFile::new_in(&self.0.incoming)?;
+        let (mut hasher, mut buffer) = (blake3::Hasher::new(), vec![0; 128 << 10]);
+        loop {
+            let count = match from.read(&mut buffer) {
+                Ok(0) => break,
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                read => read?,
+            };
+            hasher.update(&buffer[..count]);
+            copy.write_all(&buffer[..count])?;
+        }
+        let blob = ContentHash(hasher.finalize().into());
+        if let Some(expected) = expected.filter(|expected| *expected != blob) {
+            return Err(io::Error::new(
+                ErrorKind::InvalidData,
+                format!("expected blob {expected}, got {blob}"),
+            ));
+        }
+
+        copy.as_file().set_permissions(Permissions::from_mode(0o555))?;
+        // An intact blob is never replaced, since it may be durable and this copy is not.
+        if !self.contains(blob) {
+            match copy.persist_noclobber(self.path(blob)) {
+                Ok(file) => self.note(&file.metadata()?, blob),
+                Err(raced) if raced.error.kind() == ErrorKind::AlreadyExists => {}
+                Err(failed) => return Err(failed.error),
+            }
+        }
+        Ok((blob, hasher.count()))
+    }
+
+    /// Whether the blob is there and intact. The first time after the machine starts, this reads it all.
+    pub fn contains(&self, blob: ContentHash) -> bool {
+        let trusted =
+            |found: Metadata| self.noted(&found) == Some(blob) || self.verify(blob).unwrap_or(false);
+        fs::metadata(self.path(blob)).is_ok_and(trusted)
+    }
+
+    /// Read-only, and fit for executable mappings.
+    pub fn open_blob(&self, blob: ContentHash) -> io::Result<File> {
+        if !self.contains(blob) {
+            return Err(io::Error::new(
+                ErrorKind::NotFound,
+                format!("base file {blob} is missing or damaged"),
+            ));
+        }
+        File::open(self.path(blob))
+    }
+
+    pub fn make_durable(&self, blob: ContentHash) -> io::Result<()> {
+        self.open_blob(blob)?.sync_all()?;
+        self.0.blobs.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())
+    }
+
+    /// Reads the blob to see whether it is there and intact. A damaged one is removed.
+    pub fn verify(&self, blob: ContentHash) -> io::Result<bool> {
+        let Some(file) = unless_missing(File::open(self.path(blob)))? else { return Ok(false) };
+        let before = file.metadata()?;
+        let intact = blake3::Hasher::new().update_reader(&file)?.finalize() == blob.0;
+        if intact {
+            self.note(&before, blob);
+        } else {
+            unless_missing(fs::remove_file(self.path(blob)))?;
+        }
+        Ok(intact)
+    }
+
+    /// Removes the blobs that are not `needed` and have been here longer than `grace`, which protects
+    /// those that a replica has only just fetched. Returns how many bytes that freed.
+    pub fn collect_garbage(&self, needed: &HashSet<ContentHash>, grace: Duration) -> io::Result<u64> {
+        let mut freed = 0;
+        for entry in fs::read_dir(&self.0.blobs)?.chain(fs::read_dir(&self.0.incoming)?) {
+            let entry = entry?;
+            let Some(found) = unless_missing(entry.metadata())? else { continue };
+            let blob = entry.file_name().to_str().and_then(parse_hash);
+            if age(&found) >= grace && !blob.is_some_and(|blob| needed.contains(&blob)) {
+                unless_missing(fs::remove_file(entry.path()))?;
+                freed += found.len();
+            }
+        }
+        for entry in fs::read_dir(&self.0.notes)? {
+            let note = entry?.path();
+            if read_note(&note).is_none_or(|blob| !self.path(blob).exists()) {
+                unless_missing(fs::remove_file(note))?;
+            }
+        }
+        for entry in fs::read_dir(self.0.notes.parent().expect("notes are kept by boot"))? {
+            let notes = entry?.path();
+            if notes != self.0.notes {
+                unless_missing(fs::remove_dir_all(notes))?;
+            }
+        }
+        Ok(freed)
+    }
+
+    fn path(&self, blob: ContentHash) -> PathBuf {
+        self.0.blobs.join(blob.to_string())
+    }
+
+    fn note_path(&self, file: &Metadata) -> PathBuf {
+        let times = [file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec()];
+        let times = times.map(|time| format!("{time:x}")).join("-");
+        self.0.notes.join(format!("{:x}-{:x}-{:x}-{times}", file.dev(), file.ino(), file.len()))
+    }
+
+    fn noted(&self, file: &Metadata) -> Option<ContentHash> {
+        read_note(&self.note_path(file))
+    }
+
+    /// A note that can't be made costs only hashing the file again.
+    fn note(&self, file: &Metadata, blob: ContentHash) {
+        let _ = symlink(blob.to_string(), self.note_path(file));
+    }
+}
+
+fn read_note(note: &Path) -> Option<ContentHash> {
+    parse_hash(fs::read_link(note).ok()?.to_str()?)
+}
+
+fn parse_hash(hex: &str) -> Option<ContentHash> {
+    blake3::Hash::from_hex(hex).ok().map(|hash| ContentHash(hash.into()))
+}
+
+/// How long ago anything about the file changed.
+fn age(file: &Metadata) -> Duration {
+    let changed = Duration::new(file.ctime().max(0) as u64, file.ctime_nsec() as u32);
+    (SystemTime::UNIX_EPOCH + changed).elapsed().unwrap_or_default()
+}
+
+fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// Reads a file from its start, whatever its own position.
+struct FromStart<'a> {
+    file: &'a File,
+    offset: u64,
+}
+
+impl Read for FromStart<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let count = self.file.read_at(into, self.offset)?;
+        self.offset += count as u64;
+        Ok(count)
+    }
+}

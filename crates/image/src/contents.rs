@@ -1,0 +1,221 @@
+//! Objects and records, and the few changes from which all operations on them are made.
+//!
+//! Nothing here checks its arguments, tracks writes or keeps undo: that is the image's work.
+
+use std::collections::btree_map::{BTreeMap, Entry};
+use std::ops::Range;
+use std::sync::Arc;
+
+use state::ObjectId;
+
+use crate::arena::{Arena, Frame, Home};
+use crate::diff::Runs;
+use crate::granule::{Granule, Role, Table};
+use crate::records::Records;
+use crate::{ALL_PAGES, GRANULE_PAGES, PAGE, Page, Pages};
+
+/// Access that the program has lost, in every host mapping of the object.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Revocation {
+    /// Write-protect these pages again.
+    Protect { object: ObjectId, range: Range<u64> },
+    /// These whole granules have left their place in the memfd: unmap them, and ask for a new extent.
+    Unmap { object: ObjectId, range: Range<u64> },
+}
+
+/// What the sandbox has yet to be told, with neighbours merged.
+#[derive(Default)]
+pub struct Revocations(pub Vec<Revocation>);
+
+impl Revocations {
+    pub fn protect(&mut self, object: ObjectId, pages: Pages) {
+        let (start, end) = (pages.start * PAGE, pages.end * PAGE);
+        match self.0.last_mut() {
+            Some(Revocation::Protect { object: last, range }) if (*last, range.end) == (object, start) => {
+                range.end = end;
+            }
+            _ => self.0.push(Revocation::Protect { object, range: start..end }),
+        }
+    }
+
+    fn unmap(&mut self, object: ObjectId, pages: Pages) {
+        let (start, end) = (pages.start * PAGE, pages.end * PAGE);
+        match self.0.last_mut() {
+            Some(Revocation::Unmap { object: last, range }) if (*last, range.end) == (object, start) => {
+                range.end = end;
+            }
+            _ => self.0.push(Revocation::Unmap { object, range: start..end }),
+        }
+    }
+}
+
+/// A share in the frames of a range of pages: the first page of each granule, and its table.
+pub struct Span {
+    arena: Arc<Arena>,
+    start: u64,
+    tables: Vec<(u64, Arc<Table>)>,
+}
+
+impl Drop for Span {
+    fn drop(&mut self) {
+        // This may be the last share in gigabytes of frames.
+        if self.tables.len() > 4 {
+            self.arena.dispose(std::mem::take(&mut self.tables));
+        }
+    }
+}
+
+pub struct Contents {
+    pub arena: Arc<Arena>,
+    role: Role,
+    /// Each object's *family*: the object at the root of the clones that led to it.
+    pub objects: BTreeMap<ObjectId, ObjectId>,
+    /// By their first page.
+    pub granules: BTreeMap<(ObjectId, u64), Granule>,
+    pub records: Records,
+    /// What changes are marked with: above the index of any image that lacks them.
+    pub stamp: u64,
+    pub revocations: Revocations,
+    /// Homes that no other granule may get while the program still maps them.
+    pub vacated: Vec<Home>,
+}
+
+/// The first page of a page's granule, and the page's position in it.
+fn locate(page: u64) -> (u64, usize) {
+    (page - page % GRANULE_PAGES, (page % GRANULE_PAGES) as usize)
+}
+
+/// The keys of the granules that overlap some pages.
+fn overlapping(object: ObjectId, pages: &Pages) -> Range<(ObjectId, u64)> {
+    (object, locate(pages.start).0)..(object, pages.end)
+}
+
+/// The part of some pages that is in the granule that starts at `first`.
+fn within(pages: &Pages, first: u64) -> Range<usize> {
+    pages.start.saturating_sub(first) as usize..(pages.end - first).min(GRANULE_PAGES) as usize
+}
+
+fn is_whole(part: &Range<usize>) -> bool {
+    part.len() == GRANULE_PAGES as usize
+}
+
+impl Contents {
+    pub fn new(arena: Arc<Arena>, role: Role) -> Self {
+        Self {
+            arena,
+            role,
+            objects: BTreeMap::new(),
+            granules: BTreeMap::new(),
+            records: Records::default(),
+            stamp: 1,
+            revocations: Revocations::default(),
+            vacated: Vec::new(),
+        }
+    }
+
+    /// A copy that shares every table. It costs by granules and records, not by pages.
+    pub fn share(&self, role: Role) -> Self {
+        Self {
+            objects: self.objects.clone(),
+            granules: self.granules.iter().map(|(key, granule)| (*key, granule.share(role))).collect(),
+            records: self.records.clone(),
+            stamp: self.stamp,
+            ..Self::new(Arc::clone(&self.arena), role)
+        }
+    }
+
+    pub fn frame(&self, object: ObjectId, page: u64) -> Option<&Frame> {
+        let (first, page) = locate(page);
+        self.granules.get(&(object, first))?.table().frame(page).map(Arc::as_ref)
+    }
+
+    /// The page's granule, made if need be, and its position there.
+    pub fn granule(&mut self, object: ObjectId, page: u64) -> (&mut Granule, usize, &Arc<Arena>) {
+        let (first, page) = locate(page);
+        let empty = || Granule::new(Arc::default(), 0, self.role);
+        (self.granules.entry((object, first)).or_insert_with(empty), page, &self.arena)
+    }
+
+    /// A frame for the page that nothing else shares.
+    pub fn own(&mut self, object: ObjectId, page: u64) -> &mut Frame {
+        let stamp = self.stamp;
+        let (granule, page, arena) = self.granule(object, page);
+        granule.own(arena, page, stamp)
+    }
+
+    pub fn patch(&mut self, object: ObjectId, page: u64, runs: Runs) {
+        let frame = self.own(object, page);
+        runs.iter().for_each(|(offset, bytes)| frame.write(offset, bytes));
+    }
+
+    /// Gives a page other bytes without touching its home, where the program may be writing.
+    pub fn substitute(&mut self, object: ObjectId, page: u64, bytes: Option<&Page>) {
+        let stamp = self.stamp;
+        let (granule, page, arena) = self.granule(object, page);
+        granule.set(page, bytes.map(|bytes| Arc::new(Frame::spilled(arena, bytes))), stamp);
+    }
+
+    pub fn span(&self, object: ObjectId, pages: Pages) -> Span {
+        let tables = self.granules.range(overlapping(object, &pages)).map(|(&(_, first), granule)| {
+            let (part, table) = (within(&pages, first), granule.table());
+            (first, if is_whole(&part) { Arc::clone(table) } else { Arc::new(table.part(part)) })
+        });
+        Span { arena: Arc::clone(&self.arena), start: pages.start, tables: tables.collect() }
+    }
+
+    pub fn clear(&mut self, object: ObjectId, pages: Pages) {
+        let mut removed = Span { arena: Arc::clone(&self.arena), start: pages.start, tables: Vec::new() };
+        let covered = self.granules.extract_if(overlapping(object, &pages), |&(_, first), granule| {
+            let part = within(&pages, first);
+            if is_whole(&part) {
+                if let Some(home) = granule.home.take().filter(|home| home.mapped) {
+                    self.revocations.unmap(object, first..first + GRANULE_PAGES);
+                    self.vacated.push(home);
+                }
+                return true;
+            }
+            // Linux may forget that a page is protected when it becomes a hole.
+            if granule.clear(part.clone()) {
+                self.revocations.protect(object, first + part.start as u64..first + part.end as u64);
+            }
+            false
+        });
+        removed.tables.extend(covered.map(|((_, first), granule)| (first, Arc::clone(granule.table()))));
+    }
+
+    /// Makes `pages` hold what `span`, which is as long, holds. Nothing is copied until it is used.
+    pub fn replace(&mut self, object: ObjectId, pages: Pages, span: &Span) {
+        self.clear(object, pages.clone());
+        let stamp = self.stamp;
+        for (first, table) in &span.tables {
+            let moved = |page: usize| first + page as u64 - span.start + pages.start;
+            if span.start % GRANULE_PAGES == pages.start % GRANULE_PAGES {
+                let key = (object, first + pages.start - span.start);
+                if let Entry::Vacant(vacant) = self.granules.entry(key) {
+                    vacant.insert(Granule::new(Arc::clone(table), stamp, self.role));
+                    continue;
+                }
+            }
+            for (page, frame) in table.frames() {
+                let (granule, page, _) = self.granule(object, moved(page));
+                granule.set(page, Some(Arc::clone(frame)), stamp);
+            }
+        }
+    }
+
+    pub fn clone_object(&mut self, parent: ObjectId, child: ObjectId) {
+        self.objects.insert(child, self.objects[&parent]);
+        self.replace(child, ALL_PAGES, &self.span(parent, ALL_PAGES));
+    }
+
+    pub fn drop_object(&mut self, object: ObjectId) {
+        self.clear(object, ALL_PAGES);
+        self.objects.remove(&object);
+    }
+
+    pub fn move_pages(&mut self, object: ObjectId, from: Pages, to: u64) {
+        let span = self.span(object, from.clone());
+        self.clear(object, from.clone());
+        self.replace(object, to..to + (from.end - from.start), &span);
+    }
+}

@@ -1,0 +1,83 @@
+//! An epoch's bytes: the operations that lead from one index to the next, in order.
+
+use serde::{Deserialize, Serialize};
+use state::{ContentHash, ObjectId, RecordKey};
+
+use crate::diff::Runs;
+use crate::envelope::{self, Envelope};
+use crate::{ALL_PAGES, Error, Pages, records};
+
+/// The header is the index before the epoch, and its own.
+pub const EPOCH: Envelope<2> = Envelope(b'E');
+
+/// How a primary describes what changed. A backup applies either.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Encoding {
+    /// Each changed page and record whole.
+    WholePages,
+    /// Only the words that changed.
+    #[default]
+    Deltas,
+}
+
+/// Stored logs depend on the order of these, and of their fields.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Op<'a> {
+    Create {
+        object: ObjectId,
+    },
+    Clone {
+        parent: ObjectId,
+        child: ObjectId,
+    },
+    Drop {
+        object: ObjectId,
+    },
+    Zero {
+        object: ObjectId,
+        pages: Pages,
+    },
+    Move {
+        object: ObjectId,
+        from: Pages,
+        to: u64,
+    },
+    Patch {
+        object: ObjectId,
+        page: u64,
+        #[serde(borrow)]
+        runs: Runs<'a>,
+    },
+    PutRecord {
+        key: RecordKey,
+        #[serde(with = "serde_bytes")]
+        value: &'a [u8],
+    },
+    /// Cuts or pads the record to `len`, and then changes it.
+    PatchRecord {
+        key: RecordKey,
+        len: u16,
+        #[serde(borrow)]
+        runs: Runs<'a>,
+    },
+    DeleteRecord {
+        key: RecordKey,
+    },
+}
+
+/// Whether there are some pages, and an object can have them.
+pub fn is_valid(pages: &Pages) -> bool {
+    pages.start < pages.end && pages.end <= ALL_PAGES.end
+}
+
+/// The blobs that an epoch adds to the image's needs. Checks the epoch's checksum and form.
+pub fn blobs_needed(epoch: &[u8]) -> Result<Vec<ContentHash>, Error> {
+    let (_, body) = EPOCH.unseal(epoch)?;
+    let mut blobs = Vec::new();
+    for op in envelope::items(body) {
+        if let Op::PutRecord { key, value } = op? {
+            blobs.extend(records::as_blob(key, value));
+        }
+    }
+    Ok(blobs)
+}

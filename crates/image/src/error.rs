@@ -1,0 +1,30 @@
+//! Why an operation on an image was refused.
+
+use std::io;
+use std::path::PathBuf;
+
+use state::ObjectId;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the image has no object {0:?}")]
+    NoObject(ObjectId),
+    #[error("the image already has an object {0:?}")]
+    ObjectExists(ObjectId),
+    #[error("the range is misaligned, or passes the largest offset of an object")]
+    BadRange,
+    #[error("the image has no room to map another granule")]
+    Full,
+    #[error("the data is damaged: {0}")]
+    Damaged(&'static str),
+    #[error("the data has format version {0}, which this build cannot read")]
+    Version(u8),
+    #[error("the data leads from epoch {from} to {to}, but the image is at {at}")]
+    OutOfOrder { from: u64, to: u64, at: u64 },
+    #[error("the image has changes of its own, or an unfinished import")]
+    Unsettled,
+    #[error("snapshot {}: {cause}", path.display())]
+    Snapshot { path: PathBuf, cause: Box<Error> },
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}

@@ -1,0 +1,290 @@
+//! Everything that changed after some index, as a stream of chunks.
+//!
+//! An export reads a copy-on-write view, so it is of one instant and always ends, however fast the
+//! program writes. It names every object and record in order, with contents only where they changed;
+//! the receiver deletes what is not named. So nothing needs to remember what was deleted.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use state::{ContentHash, ObjectId, RecordKey};
+
+use crate::arena::Frame;
+use crate::contents::Contents;
+use crate::envelope::{self, Envelope};
+use crate::granule::{Granule, Table};
+use crate::{ALL_PAGES, GRANULE_PAGES, PAGE, Page, Pages, ZERO_PAGE};
+
+/// The header is `since`, the index reached, the checksum of the chunk before (0 for the first), and flags.
+pub const CHUNK: Envelope<4> = Envelope(b'X');
+pub const LAST: u64 = 1;
+pub const COMPRESSED: u64 = 2;
+/// Larger bodies, which only a huge record can make, are not compressed.
+pub const LARGEST_COMPRESSED: usize = 1 << 20;
+
+const CHUNK_SIZE: usize = 256 << 10;
+/// How many pages are looked at in a step, and how many steps a chunk may take though it stays small.
+const STEP_PAGES: u64 = 16;
+const CHUNK_STEPS: usize = 2048;
+
+/// Stored checkpoints depend on the order of these, and of their fields.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Item<'a> {
+    /// The pages that follow are this object's.
+    Object {
+        object: ObjectId,
+        family: ObjectId,
+    },
+    Zero {
+        pages: Pages,
+    },
+    /// These are as in an earlier object.
+    Share {
+        pages: Pages,
+        with: ObjectId,
+    },
+    Page {
+        page: u64,
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
+    Record {
+        key: RecordKey,
+        #[serde(with = "serde_bytes")]
+        value: &'a [u8],
+    },
+    UnchangedRecord {
+        key: RecordKey,
+    },
+}
+
+/// An iterator of chunks of about 256 KiB, which any thread may drain while the image goes on.
+///
+/// Until the export has passed a page, a write to that page costs the image a copy of it.
+pub struct Export {
+    /// What is left to send.
+    view: Contents,
+    since: u64,
+    index: u64,
+    blobs: Vec<ContentHash>,
+    /// The object under way, and its next page.
+    position: Option<(ObjectId, u64)>,
+    relatives: Relatives,
+    previous_checksum: u64,
+    compress: bool,
+    finished: bool,
+}
+
+impl Export {
+    pub(crate) fn new(view: Contents, since: u64, index: u64) -> Self {
+        Self {
+            blobs: view.records.blobs().collect(),
+            relatives: Relatives::new(&view),
+            view,
+            since,
+            index,
+            position: None,
+            previous_checksum: 0,
+            compress: false,
+            finished: false,
+        }
+    }
+
+    /// The index that the receiver will reach.
+    pub fn index(&self) -> u64 {
+        self.index
+    }
+
+    /// Every blob that the receiver will then need.
+    pub fn blobs(&self) -> Vec<ContentHash> {
+        self.blobs.clone()
+    }
+
+    /// Uses lz4 on the chunks that it shrinks, which is worth it when the link is the limit.
+    pub fn compressed(self) -> Self {
+        Self { compress: true, ..self }
+    }
+
+    /// Whether the last chunk has been taken.
+    pub fn is_finished(&self) -> bool {
+        self.finished
+    }
+
+    /// Adds a little to the chunk, or returns false if nothing is left.
+    fn step(&mut self, chunk: &mut Chunk) -> bool {
+        if let Some((object, page)) = self.position {
+            let next = self.step_in_object(chunk, object, page);
+            self.position = (next < ALL_PAGES.end).then_some((object, next));
+        } else if let Some((object, family)) = self.view.objects.pop_first() {
+            chunk.push(Item::Object { object, family });
+            self.relatives.enter(family);
+            self.position = Some((object, 0));
+        } else if let Some((key, record)) = self.view.records.0.pop_first() {
+            let changed = record.changed > self.since;
+            chunk.push(if changed {
+                Item::Record { key, value: &record.value }
+            } else {
+                Item::UnchangedRecord { key }
+            });
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Sends an object's pages from `start` on, and returns how far it got.
+    fn step_in_object(&mut self, chunk: &mut Chunk, object: ObjectId, start: u64) -> u64 {
+        let Some(entry) = self.view.granules.first_entry().filter(|entry| entry.key().0 == object) else {
+            chunk.zero(start..ALL_PAGES.end);
+            return ALL_PAGES.end;
+        };
+        let first = entry.key().1;
+        if start < first {
+            chunk.zero(start..first);
+            return first;
+        }
+        let end = start + STEP_PAGES;
+        chunk.pages(entry.get(), start..end, self.since, self.relatives.earlier(first));
+        if end == first + GRANULE_PAGES {
+            self.relatives.remember(object, first, entry.remove().table());
+        }
+        end
+    }
+}
+
+impl Iterator for Export {
+    type Item = Vec<u8>;
+
+    fn next(&mut self) -> Option<Vec<u8>> {
+        if self.finished {
+            return None;
+        }
+        let mut chunk =
+            Chunk { bytes: CHUNK.begin(CHUNK_SIZE + (STEP_PAGES * 2 * PAGE) as usize), run: None };
+        for _ in 0..CHUNK_STEPS {
+            self.finished = !self.step(&mut chunk);
+            if self.finished || chunk.bytes.len() >= CHUNK_SIZE {
+                break;
+            }
+        }
+        chunk.end_run();
+
+        let (mut bytes, mut flags) = (chunk.bytes, if self.finished { LAST } else { 0 });
+        let body = &bytes[CHUNK.header_len()..];
+        if self.compress && body.len() <= LARGEST_COMPRESSED {
+            let packed = lz4_flex::compress_prepend_size(body);
+            if packed.len() < body.len() {
+                bytes.truncate(CHUNK.header_len());
+                bytes.extend(packed);
+                flags |= COMPRESSED;
+            }
+        }
+        let mut bytes = CHUNK.seal(bytes, [self.since, self.index, self.previous_checksum, flags]);
+        self.previous_checksum = envelope::checksum(&bytes);
+        if bytes.len() < CHUNK_SIZE / 2 {
+            bytes.shrink_to_fit();
+        }
+        Some(bytes)
+    }
+}
+
+/// The granules sent so far that a later clone may share frames with.
+struct Relatives {
+    /// How many objects of each family have yet to start.
+    remaining: BTreeMap<ObjectId, usize>,
+    family: ObjectId,
+    /// By family and first page.
+    sent: BTreeMap<(ObjectId, u64), (ObjectId, Arc<Table>)>,
+}
+
+impl Relatives {
+    fn new(view: &Contents) -> Self {
+        let mut remaining = BTreeMap::new();
+        view.objects.values().for_each(|family| *remaining.entry(*family).or_default() += 1);
+        Self { remaining, family: ObjectId::default(), sent: BTreeMap::new() }
+    }
+
+    fn enter(&mut self, family: ObjectId) {
+        self.family = family;
+        self.remaining.entry(family).and_modify(|count| *count -= 1);
+    }
+
+    fn earlier(&self, first: u64) -> Option<(ObjectId, &Table)> {
+        self.sent.get(&(self.family, first)).map(|(object, table)| (*object, &**table))
+    }
+
+    fn remember(&mut self, object: ObjectId, first: u64, table: &Arc<Table>) {
+        match self.remaining[&self.family] {
+            0 => self.sent.remove(&(self.family, first)),
+            _ => self.sent.insert((self.family, first), (object, Arc::clone(table))),
+        };
+    }
+}
+
+struct Chunk {
+    bytes: Vec<u8>,
+    /// Pages that are shared with an object, or else zeros. The next ones may be too.
+    run: Option<(Pages, Option<ObjectId>)>,
+}
+
+impl Chunk {
+    /// Adds some pages of a granule, as far as they changed.
+    fn pages(&mut self, granule: &Granule, pages: Pages, since: u64, relative: Option<(ObjectId, &Table)>) {
+        let (mut numbers, mut frames) = (Vec::new(), Vec::<&Frame>::new());
+        for page in pages {
+            let at = (page % GRANULE_PAGES) as usize;
+            let Some(frame) = granule.table().frame(at) else {
+                self.zero(page..page + 1);
+                continue;
+            };
+            if granule.changed(at) <= since {
+                continue;
+            }
+            match relative.filter(|(_, table)| table.frame(at).is_some_and(|its| Arc::ptr_eq(its, frame))) {
+                Some((object, _)) => self.extend_run(page..page + 1, Some(object)),
+                None => {
+                    numbers.push(page);
+                    frames.push(frame);
+                }
+            }
+        }
+
+        let mut copies: Vec<Page> = vec![ZERO_PAGE; frames.len()];
+        Frame::read_from_afar(&frames, &mut copies);
+        for (page, bytes) in numbers.into_iter().zip(&copies) {
+            if *bytes == ZERO_PAGE {
+                self.zero(page..page + 1);
+            } else {
+                self.push(Item::Page { page, bytes });
+            }
+        }
+    }
+
+    fn zero(&mut self, pages: Pages) {
+        self.extend_run(pages, None);
+    }
+
+    fn extend_run(&mut self, pages: Pages, with: Option<ObjectId>) {
+        match &mut self.run {
+            Some((run, source)) if (run.end, *source) == (pages.start, with) => run.end = pages.end,
+            _ => {
+                self.end_run();
+                self.run = Some((pages, with));
+            }
+        }
+    }
+
+    fn end_run(&mut self) {
+        match self.run.take() {
+            Some((pages, Some(with))) => envelope::push(&mut self.bytes, &Item::Share { pages, with }),
+            Some((pages, None)) => envelope::push(&mut self.bytes, &Item::Zero { pages }),
+            None => {}
+        }
+    }
+
+    fn push(&mut self, item: Item) {
+        self.end_run();
+        envelope::push(&mut self.bytes, &item);
+    }
+}

@@ -1,0 +1,201 @@
+//! The pages of one granule: which frame each has, and where the program finds it.
+//!
+//! Tables are shared copy-on-write, and so are the frames in them. A frame that sits in a home always
+//! belongs to that home's page; when the page is to change while others share the frame, the *frame*
+//! moves out. So hundreds of children cost their parent one copy of a page, not one each.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use crate::ZERO_PAGE;
+use crate::arena::{Arena, Frame, Home};
+
+#[derive(Clone, Default)]
+struct Entry {
+    /// A page without one is all zeros.
+    frame: Option<Arc<Frame>>,
+    changed: u64,
+}
+
+#[derive(Default)]
+pub struct Table {
+    /// Only as long as need be, since most files are a page or two.
+    entries: Vec<Entry>,
+    /// How many granules of the live image have this table.
+    charges: AtomicU32,
+}
+
+impl Table {
+    pub fn frame(&self, page: usize) -> Option<&Arc<Frame>> {
+        self.entries.get(page)?.frame.as_ref()
+    }
+
+    pub fn frames(&self) -> impl Iterator<Item = (usize, &Arc<Frame>)> {
+        self.entries.iter().enumerate().filter_map(|(page, entry)| Some((page, entry.frame.as_ref()?)))
+    }
+
+    /// A table with only these of the pages.
+    pub fn part(&self, pages: Range<usize>) -> Self {
+        let pages = self.held(pages);
+        let mut entries = vec![Entry::default(); pages.start];
+        entries.extend_from_slice(&self.entries[pages]);
+        Self { entries, charges: 0.into() }
+    }
+
+    fn held(&self, pages: Range<usize>) -> Range<usize> {
+        pages.start.min(self.entries.len())..pages.end.min(self.entries.len())
+    }
+
+    fn entry(&mut self, page: usize) -> &mut Entry {
+        if page >= self.entries.len() {
+            self.entries.reserve_exact((page + 1).next_power_of_two() - self.entries.len());
+            self.entries.resize(page + 1, Entry::default());
+        }
+        &mut self.entries[page]
+    }
+
+    fn charge(&self) {
+        if self.charges.fetch_add(1, Ordering::Relaxed) == 0 {
+            self.frames().for_each(|(_, frame)| frame.charge());
+        }
+    }
+
+    fn discharge(&self) {
+        if self.charges.fetch_sub(1, Ordering::Relaxed) == 1 {
+            self.frames().for_each(|(_, frame)| frame.discharge());
+        }
+    }
+}
+
+/// Whether contents are the image itself, or a view of it. A view has no homes and is charged nothing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Live,
+    View,
+}
+
+pub struct Granule {
+    table: Arc<Table>,
+    /// When the table came here. No page counts as older.
+    placed: u64,
+    role: Role,
+    pub home: Option<Home>,
+}
+
+impl Granule {
+    pub fn new(table: Arc<Table>, placed: u64, role: Role) -> Self {
+        if role == Role::Live {
+            table.charge();
+        }
+        Self { table, placed, role, home: None }
+    }
+
+    pub fn share(&self, role: Role) -> Self {
+        Self::new(Arc::clone(&self.table), self.placed, role)
+    }
+
+    pub fn table(&self) -> &Arc<Table> {
+        &self.table
+    }
+
+    /// An image at a lower index than this may have other bytes in the page.
+    pub fn changed(&self, page: usize) -> u64 {
+        self.table.entries.get(page).map_or(0, |entry| entry.changed).max(self.placed)
+    }
+
+    pub fn stamp(&mut self, page: usize, stamp: u64) {
+        self.entry(page).changed = stamp;
+    }
+
+    /// Returns the frame that the page had. The home is left as it is.
+    pub fn set(&mut self, page: usize, frame: Option<Arc<Frame>>, stamp: u64) -> Option<Arc<Frame>> {
+        let live = self.role == Role::Live;
+        frame.iter().filter(|_| live).for_each(|frame| frame.charge());
+        let old = std::mem::replace(self.entry(page), Entry { frame, changed: stamp }).frame;
+        old.iter().filter(|_| live).for_each(|frame| frame.discharge());
+        old
+    }
+
+    /// Gives the page a frame of its own, at home if there is room for one, and returns it.
+    pub fn own(&mut self, arena: &Arc<Arena>, page: usize, stamp: u64) -> &mut Frame {
+        self.find_home(arena);
+        let place = self.home.as_ref().map(|home| home.place(page));
+        let owned = self.entry(page).frame.as_mut().and_then(Arc::get_mut);
+        if !owned.is_some_and(|frame| place.is_none_or(|place| frame.place() == place)) {
+            let old = self.set(page, None, stamp);
+            let frame = match &mut self.home {
+                Some(home) => {
+                    home.populate(page, old.as_deref());
+                    release(old, home, page);
+                    home.frame(page)
+                }
+                None => Frame::spilled(arena, old.as_deref().map_or(&ZERO_PAGE, Frame::bytes)),
+            };
+            self.set(page, Some(Arc::new(frame)), stamp);
+        }
+        let entry = self.entry(page);
+        entry.changed = stamp;
+        entry.frame.as_mut().and_then(Arc::get_mut).expect("the page has just got a frame of its own")
+    }
+
+    /// Makes the page present at home. A frame that others share stays shared, and so is not charged twice.
+    pub fn populate(&mut self, arena: &Arc<Arena>, page: usize) {
+        let frame = self.table.frame(page);
+        if Arc::strong_count(&self.table) == 1 && frame.is_some_and(|frame| Arc::strong_count(frame) == 1) {
+            self.own(arena, page, self.changed(page));
+        } else if let Some(home) = &mut self.home {
+            home.populate(page, frame.map(Arc::as_ref));
+        }
+    }
+
+    pub fn find_home(&mut self, arena: &Arc<Arena>) -> Option<&mut Home> {
+        if self.home.is_none() && self.role == Role::Live {
+            self.home = Home::new(arena);
+        }
+        self.home.as_mut()
+    }
+
+    /// Zeroes pages, and says whether that took any away from under a mapping of the program's.
+    pub fn clear(&mut self, pages: Range<usize>) -> bool {
+        for page in self.table.held(pages.clone()) {
+            if self.table.frame(page).is_some() {
+                let old = self.set(page, None, 0);
+                if let Some(home) = &self.home {
+                    release(old, home, page);
+                }
+            }
+        }
+        self.home.as_mut().is_some_and(|home| home.punch(pages) && home.mapped)
+    }
+
+    /// Stops sharing the table first.
+    fn entry(&mut self, page: usize) -> &mut Entry {
+        if Arc::strong_count(&self.table) > 1 {
+            let copy = Arc::new(Table { entries: self.table.entries.clone(), charges: 0.into() });
+            if self.role == Role::Live {
+                copy.charge();
+                self.table.discharge();
+            }
+            self.table = copy;
+        }
+        Arc::get_mut(&mut self.table).expect("only this thread shares tables out").entry(page)
+    }
+}
+
+/// Lets go of a page's frame, which moves out of the home if others still need it.
+fn release(frame: Option<Arc<Frame>>, home: &Home, page: usize) {
+    if let Some(Err(shared)) = frame.map(Arc::try_unwrap)
+        && shared.place() == home.place(page)
+    {
+        shared.evict();
+    }
+}
+
+impl Drop for Granule {
+    fn drop(&mut self) {
+        if self.role == Role::Live {
+            self.table.discharge();
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Receiving an export.
+//!
+//! The image keeps a view of itself from before the import, so one that is cut short leaves no trace,
+//! and can start over from any source.
+
+use std::ops::Bound::{self, Excluded, Unbounded};
+
+use state::{ObjectId, RecordKey};
+
+use super::Image;
+use crate::contents::Contents;
+use crate::epoch::is_valid;
+use crate::export::{CHUNK, COMPRESSED, Item, LARGEST_COMPRESSED, LAST};
+use crate::granule::Role;
+use crate::{ALL_PAGES, Error, PAGE, envelope};
+
+const MISFIT: Error = Error::Damaged("an item doesn't fit the image");
+
+pub struct Import {
+    before: Contents,
+    previous_checksum: u64,
+    last_object: Option<ObjectId>,
+    last_record: Option<RecordKey>,
+}
+
+impl Image {
+    /// Takes an export's chunks in order, and returns the index reached after the last. A first chunk
+    /// abandons any unfinished import; so do an error and `roll_back`, leaving the image as it was.
+    pub fn import(&mut self, chunk: &[u8]) -> Result<Option<u64>, Error> {
+        self.import_chunk(chunk).inspect_err(|_| self.abandon_import())
+    }
+
+    /// Whether an import is unfinished. If so, what the image shows is no state that the service ever had.
+    pub fn is_torn(&self) -> bool {
+        self.import.is_some()
+    }
+
+    pub(crate) fn abandon_import(&mut self) {
+        if let Some(import) = self.import.take() {
+            self.contents = import.before.share(Role::Live);
+        }
+    }
+
+    fn import_chunk(&mut self, chunk: &[u8]) -> Result<Option<u64>, Error> {
+        let ([since, index, previous_checksum, flags], body) = CHUNK.unseal(chunk)?;
+        if index == u64::MAX || since > 0 && !(since..=index).contains(&self.index) {
+            return Err(Error::OutOfOrder { from: since, to: index, at: self.index });
+        }
+        if previous_checksum == 0 {
+            self.require_no_changes()?;
+            self.abandon_import();
+            let before = self.contents.share(Role::View);
+            self.import = Some(Import { before, previous_checksum, last_object: None, last_record: None });
+        }
+        let import = self.import.as_mut().filter(|import| import.previous_checksum == previous_checksum);
+        let import = import.ok_or(Error::Damaged("a chunk is missing or out of order"))?;
+        import.previous_checksum = envelope::checksum(chunk);
+
+        let unpacked = (flags & COMPRESSED != 0).then(|| decompress(body)).transpose()?;
+        self.contents.stamp = index.max(1);
+        for item in envelope::items(unpacked.as_deref().unwrap_or(body)) {
+            import.take(&mut self.contents, item?)?;
+        }
+        if flags & LAST == 0 {
+            return Ok(None);
+        }
+
+        import.drop_objects_before(&mut self.contents, Unbounded);
+        import.delete_records_before(&mut self.contents, Unbounded);
+        let finished = self.import.take().filter(|import| !import.before.granules.is_empty());
+        finished.into_iter().for_each(|import| self.contents.arena.dispose(import));
+        self.reach(index);
+        self.settled = index;
+        Ok(Some(index))
+    }
+}
+
+impl Import {
+    pub fn before(&self) -> &Contents {
+        &self.before
+    }
+
+    fn take(&mut self, contents: &mut Contents, item: Item) -> Result<(), Error> {
+        match (item, self.last_object) {
+            (Item::Object { object, family }, last) if last < Some(object) => {
+                self.drop_objects_before(contents, Excluded(object));
+                self.last_object = Some(object);
+                contents.objects.insert(object, family);
+            }
+            (Item::Zero { pages }, Some(object)) if is_valid(&pages) => contents.clear(object, pages),
+            (Item::Share { pages, with }, Some(object)) if is_valid(&pages) && with < object => {
+                contents.replace(object, pages.clone(), &contents.span(with, pages));
+            }
+            (Item::Page { page, bytes }, Some(object))
+                if ALL_PAGES.contains(&page) && bytes.len() == PAGE as usize =>
+            {
+                contents.own(object, page).write(0, bytes);
+            }
+            (Item::Record { key, value }, _) => {
+                self.reach_record(contents, key)?;
+                contents.records.set(key, Some(value.into()), contents.stamp);
+            }
+            (Item::UnchangedRecord { key }, _) if contents.records.get(key).is_some() => {
+                self.reach_record(contents, key)?;
+            }
+            _ => return Err(MISFIT),
+        }
+        Ok(())
+    }
+
+    fn reach_record(&mut self, contents: &mut Contents, key: RecordKey) -> Result<(), Error> {
+        if self.last_record >= Some(key) {
+            return Err(MISFIT);
+        }
+        self.delete_records_before(contents, Excluded(key));
+        self.last_record = Some(key);
+        Ok(())
+    }
+
+    /// Drops the objects that the export has passed over.
+    fn drop_objects_before(&self, contents: &mut Contents, end: Bound<ObjectId>) {
+        let unnamed = (self.last_object.map_or(Unbounded, Excluded), end);
+        while let Some((&object, _)) = contents.objects.range(unnamed).next() {
+            contents.drop_object(object);
+        }
+    }
+
+    fn delete_records_before(&self, contents: &mut Contents, end: Bound<RecordKey>) {
+        let unnamed = (self.last_record.map_or(Unbounded, Excluded), end);
+        contents.records.0.extract_if(unnamed, |_, _| true).for_each(drop);
+    }
+}
+
+fn decompress(body: &[u8]) -> Result<Vec<u8>, Error> {
+    let sized = lz4_flex::block::uncompressed_size(body).ok().filter(|(len, _)| *len <= LARGEST_COMPRESSED);
+    let unpacked = sized.and_then(|(len, packed)| lz4_flex::decompress(packed, len).ok());
+    unpacked.ok_or(Error::Damaged("malformed compression"))
+}

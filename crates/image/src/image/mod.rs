@@ -1,0 +1,167 @@
+//! The image, and what can be asked of it in any role.
+
+mod backup;
+mod import;
+mod outbox;
+mod primary;
+
+use std::io;
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
+
+use state::{ContentHash, Kind, ObjectId, RecordKey, RecordSource};
+
+use self::import::Import;
+use self::outbox::Outbox;
+pub use self::primary::Extent;
+use crate::arena::Arena;
+use crate::contents::Contents;
+use crate::granule::Role;
+use crate::open::OpenPages;
+use crate::{Error, Export, OBJECT_LIMIT, PAGE};
+
+/// A service's objects and records. It is a primary's from its first change until [`Image::roll_back`].
+pub struct Image {
+    contents: Contents,
+    index: u64,
+    settled: u64,
+    open: OpenPages,
+    outbox: Outbox,
+    import: Option<Import>,
+}
+
+impl Image {
+    /// An empty image at index 0.
+    pub fn new() -> io::Result<Self> {
+        Ok(Self {
+            contents: Contents::new(Arena::new()?, Role::Live),
+            index: 0,
+            settled: 0,
+            open: OpenPages::default(),
+            outbox: Outbox::default(),
+            import: None,
+        })
+    }
+
+    /// The index of the last epoch that was cut, applied or imported.
+    pub fn index(&self) -> u64 {
+        self.index
+    }
+
+    /// The index of the last epoch known to be committed.
+    pub fn settled_index(&self) -> u64 {
+        self.settled
+    }
+
+    pub fn contains(&self, object: ObjectId) -> bool {
+        self.contents.objects.contains_key(&object)
+    }
+
+    pub fn objects(&self) -> impl Iterator<Item = ObjectId> + '_ {
+        self.contents.objects.keys().copied()
+    }
+
+    /// Bytes in pages that were written, counting a page that clones share once.
+    pub fn touched_bytes(&self) -> u64 {
+        self.contents.arena.charged_frames() * PAGE
+    }
+
+    /// The offsets of an object's pages that were written, in order. All others are zeros.
+    pub fn touched_pages(&self, object: ObjectId) -> impl Iterator<Item = u64> + '_ {
+        self.contents.granules.range((object, 0)..(object, u64::MAX)).flat_map(|(&(_, first), granule)| {
+            granule.table().frames().map(move |(page, _)| (first + page as u64) * PAGE)
+        })
+    }
+
+    /// Bytes in an object's pages that were written, shared or not. This costs by the object's size.
+    pub fn object_bytes(&self, object: ObjectId) -> u64 {
+        self.touched_pages(object).count() as u64 * PAGE
+    }
+
+    /// The base files that a replica must hold in order to run this image.
+    pub fn blobs(&self) -> impl Iterator<Item = ContentHash> + '_ {
+        self.contents.records.blobs()
+    }
+
+    /// The memfd, whose size is sealed.
+    pub fn memfd(&self) -> BorrowedFd<'_> {
+        self.contents.arena.memfd()
+    }
+
+    /// Makes no page present, and touches none.
+    pub fn read(&self, object: ObjectId, offset: u64, into: &mut [u8]) -> Result<(), Error> {
+        self.require(object)?;
+        for (page, at, piece) in pieces(offset, into.len())? {
+            match self.contents.frame(object, page) {
+                Some(frame) => frame.read(at, &mut into[piece]),
+                None => into[piece].fill(0),
+            }
+        }
+        Ok(())
+    }
+
+    /// A copy-on-write view of the *settled* state, as what changed after `since`: 0, or at most the
+    /// receiver's index. It can be taken in any role at any moment, and nothing that happens to the
+    /// image afterwards affects it. To converge, export again since the last export's index.
+    pub fn export(&self, since: u64) -> Export {
+        let mut view = self.import.as_ref().map_or(&self.contents, Import::before).share(Role::View);
+        view.stamp = self.settled + 1;
+        for ((object, page), open) in self.open.iter() {
+            view.substitute(object, page, open.twin.as_deref());
+        }
+        self.outbox.undo.rewind(&mut view);
+        Export::new(view, since, self.settled)
+    }
+
+    /// Returns to the last settled state, abandoning unsettled epochs or an unfinished import.
+    /// The program's processes must be gone.
+    pub fn roll_back(&mut self) {
+        self.abandon_import();
+        self.reach(self.settled);
+        for ((object, page), open) in std::mem::take(&mut self.open).iter() {
+            match &open.twin {
+                Some(twin) => self.contents.own(object, page).write(0, &**twin),
+                None => self.contents.clear(object, page..page + 1),
+            }
+        }
+        self.outbox.undo.rewind(&mut self.contents);
+        self.outbox = Outbox::new(self.outbox.encoding);
+
+        self.contents.revocations.0.clear();
+        self.contents.vacated.clear();
+        let homes = self.contents.granules.values_mut().filter_map(|granule| granule.home.as_mut());
+        homes.for_each(|home| home.mapped = false);
+    }
+
+    fn reach(&mut self, index: u64) {
+        self.index = index;
+        self.contents.stamp = index + 1;
+    }
+
+    fn require(&self, object: ObjectId) -> Result<(), Error> {
+        self.contains(object).then_some(()).ok_or(Error::NoObject(object))
+    }
+
+    fn require_no_changes(&self) -> Result<(), Error> {
+        (self.open.len() == 0 && self.outbox.undo.is_empty()).then_some(()).ok_or(Error::Unsettled)
+    }
+}
+
+impl RecordSource for Image {
+    fn records(&self, kind: Kind) -> Box<dyn Iterator<Item = (RecordKey, &[u8])> + '_> {
+        Box::new(self.contents.records.of_kind(kind))
+    }
+}
+
+/// Splits a buffer that belongs at `offset` by pages: the page, the offset in it, the part of the buffer.
+fn pieces(offset: u64, len: usize) -> Result<impl Iterator<Item = (u64, usize, Range<usize>)>, Error> {
+    offset.checked_add(len as u64).filter(|end| *end <= OBJECT_LIMIT).ok_or(Error::BadRange)?;
+    let mut done = 0;
+    Ok(std::iter::from_fn(move || {
+        let position = offset + done as u64;
+        let at = (position % PAGE) as usize;
+        let piece = done..len.min(done + PAGE as usize - at);
+        done = piece.end;
+        (!piece.is_empty()).then_some((position / PAGE, at, piece))
+    }))
+}

@@ -1,0 +1,117 @@
+//! The open epoch's operations so far, and the way back from them.
+
+use state::{ObjectId, RecordKey};
+
+use crate::contents::Contents;
+use crate::diff::{self, Runs};
+use crate::envelope;
+use crate::epoch::{EPOCH, Encoding, Op};
+use crate::open::{Keep, OpenPage, PageName};
+use crate::undo::{Undo, UndoLog};
+use crate::{Pages, ZERO_PAGE, sabotage};
+
+/// Room for a typical epoch, so that it is allocated once.
+const USUAL_SIZE: usize = 8 << 10;
+
+pub struct Outbox {
+    pub encoding: Encoding,
+    pub undo: UndoLog,
+    bytes: Vec<u8>,
+    /// Scratch space for the runs that lead forwards and back.
+    new_runs: Vec<u8>,
+    old_runs: Vec<u8>,
+}
+
+impl Default for Outbox {
+    fn default() -> Self {
+        Self::new(Encoding::default())
+    }
+}
+
+impl Outbox {
+    pub fn new(encoding: Encoding) -> Self {
+        Self { encoding, undo: UndoLog::default(), bytes: EPOCH.begin(0), new_runs: vec![], old_runs: vec![] }
+    }
+
+    pub fn len(&self) -> usize {
+        self.bytes.len() - EPOCH.header_len()
+    }
+
+    pub fn push(&mut self, op: Op) {
+        envelope::push(&mut self.bytes, &op);
+    }
+
+    /// Keeps what some pages hold now, for undoing a change to all of them.
+    pub fn keep(&mut self, contents: &Contents, object: ObjectId, pages: Pages) {
+        self.undo.push(Undo::Replace { object, pages: pages.clone(), with: contents.span(object, pages) });
+    }
+
+    /// Ships whatever differs between an open page and its twin, and says whether anything did.
+    pub fn ship_page(
+        &mut self,
+        contents: &mut Contents,
+        name: PageName,
+        open: &mut OpenPage,
+        keep: Keep,
+    ) -> bool {
+        let (object, page) = name;
+        let now = contents.frame(object, page).expect("an open page has a frame").bytes();
+        let before = open.twin.as_deref().unwrap_or(&ZERO_PAGE);
+        if now == before {
+            return false;
+        }
+
+        self.new_runs.clear();
+        self.old_runs.clear();
+        diff::changes(before, now, |range| {
+            diff::push_run(&mut self.new_runs, now, range.clone());
+            if open.twin.is_some() {
+                diff::push_run(&mut self.old_runs, before, range);
+            }
+        });
+        self.undo.push(match open.twin {
+            Some(_) => Undo::Patch { object, page, runs: self.old_runs[..].into() },
+            None => Undo::Zero { object, pages: page..page + 1 },
+        });
+        if keep == Keep::Twin {
+            Runs(&self.new_runs).apply(&mut **open.twin.get_or_insert_with(|| Box::new(ZERO_PAGE)));
+        }
+
+        if self.encoding == Encoding::WholePages {
+            self.new_runs.clear();
+            diff::push_run(&mut self.new_runs, now, 0..now.len());
+        }
+        if !sabotage::strikes("skip-dirty-page") {
+            envelope::push(&mut self.bytes, &Op::Patch { object, page, runs: Runs(&self.new_runs) });
+        }
+        let stamp = contents.stamp;
+        let (granule, page, _) = contents.granule(object, page);
+        granule.stamp(page, stamp);
+        true
+    }
+
+    pub fn ship_record(&mut self, key: RecordKey, before: Option<&[u8]>, value: &[u8]) {
+        if sabotage::strikes("skip-record") {
+            return;
+        }
+        let patchable = self.encoding == Encoding::Deltas && value.len() <= diff::LONGEST;
+        if let Some(before) = before.filter(|_| patchable) {
+            self.new_runs.clear();
+            diff::changes(before, value, |range| diff::push_run(&mut self.new_runs, value, range));
+            if self.new_runs.len() < value.len() {
+                let op = Op::PatchRecord { key, len: value.len() as u16, runs: Runs(&self.new_runs) };
+                return envelope::push(&mut self.bytes, &op);
+            }
+        }
+        self.push(Op::PutRecord { key, value });
+    }
+
+    pub fn cut(&mut self, previous: u64, index: u64) -> Vec<u8> {
+        self.undo.cut(index);
+        let mut epoch =
+            EPOCH.seal(std::mem::replace(&mut self.bytes, EPOCH.begin(USUAL_SIZE)), [previous, index]);
+        // The log keeps many epochs, and counts only their lengths.
+        epoch.shrink_to_fit();
+        epoch
+    }
+}

@@ -1,0 +1,52 @@
+//! Records as an image keeps them. The blobs that it needs are records too, of a reserved kind.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use state::{ContentHash, Kind, RecordKey};
+
+const BLOB: Kind = Kind(255);
+
+#[derive(Clone)]
+pub struct Record {
+    pub value: Arc<[u8]>,
+    /// An image at a lower index than this may have another value.
+    pub changed: u64,
+}
+
+#[derive(Clone, Default)]
+pub struct Records(pub BTreeMap<RecordKey, Record>);
+
+impl Records {
+    pub fn get(&self, key: RecordKey) -> Option<&[u8]> {
+        self.0.get(&key).map(|record| &*record.value)
+    }
+
+    /// Sets or deletes a record, and returns what it was.
+    pub fn set(&mut self, key: RecordKey, value: Option<Arc<[u8]>>, stamp: u64) -> Option<Arc<[u8]>> {
+        let old = match value {
+            Some(value) => self.0.insert(key, Record { value, changed: stamp }),
+            None => self.0.remove(&key),
+        };
+        old.map(|record| record.value)
+    }
+
+    pub fn of_kind(&self, kind: Kind) -> impl Iterator<Item = (RecordKey, &[u8])> {
+        let keys = RecordKey { kind, id: 0, part: 0 }..=RecordKey { kind, id: u64::MAX, part: u64::MAX };
+        self.0.range(keys).map(|(key, record)| (*key, &*record.value))
+    }
+
+    pub fn blobs(&self) -> impl Iterator<Item = ContentHash> {
+        self.of_kind(BLOB).filter_map(|(key, value)| as_blob(key, value))
+    }
+}
+
+/// The key of the record that says that a blob is needed. Its value is the whole hash.
+pub fn blob_key(blob: ContentHash) -> RecordKey {
+    let (words, _) = blob.0.as_chunks();
+    RecordKey { kind: BLOB, id: u64::from_be_bytes(words[0]), part: u64::from_be_bytes(words[1]) }
+}
+
+pub fn as_blob(key: RecordKey, value: &[u8]) -> Option<ContentHash> {
+    value.try_into().ok().filter(|_| key.kind == BLOB).map(ContentHash)
+}

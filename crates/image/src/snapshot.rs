@@ -1,0 +1,71 @@
+//! Exports as files: a full snapshot, or an increment to an earlier one.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read, Write};
+use std::path::Path;
+
+use crate::{Error, Export, Image};
+
+const MAGIC: &[u8] = b"understudy snapshot\n";
+
+pub fn write(path: &Path, export: Export) -> Result<(), Error> {
+    let written = File::create(path).and_then(|mut file| {
+        file.write_all(MAGIC)?;
+        write_chunks(export, |bytes| file.write_all(bytes))
+    });
+    written.map_err(|cause| in_file(path, cause.into()))
+}
+
+/// Loads a full snapshot, and then each increment.
+pub fn load(chain: &[impl AsRef<Path>]) -> Result<Image, Error> {
+    let mut image = Image::new()?;
+    chain.iter().try_for_each(|path| load_into(&mut image, path.as_ref()))?;
+    Ok(image)
+}
+
+/// Brings an image up to a snapshot. After an error it is as it was.
+pub fn load_into(image: &mut Image, path: &Path) -> Result<(), Error> {
+    let mut load = || {
+        let mut file = BufReader::new(File::open(path)?);
+        if read_exactly(&mut file, MAGIC.len())? != MAGIC {
+            return Err(Error::Damaged("it is not a snapshot"));
+        }
+        read_chunks(&mut file, image)
+    };
+    load().map_err(|cause| in_file(path, cause))
+}
+
+fn in_file(path: &Path, cause: Error) -> Error {
+    Error::Snapshot { path: path.to_owned(), cause: Box::new(cause) }
+}
+
+/// Writes each chunk after its length.
+pub(crate) fn write_chunks(export: Export, mut write: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+    for chunk in export {
+        write(&(chunk.len() as u32).to_le_bytes())?;
+        write(&chunk)?;
+    }
+    Ok(())
+}
+
+pub(crate) fn read_chunks(from: &mut impl Read, image: &mut Image) -> Result<(), Error> {
+    loop {
+        let chunk = read_sized(from).inspect_err(|_| image.abandon_import())?;
+        if image.import(&chunk)?.is_some() {
+            return Ok(());
+        }
+    }
+}
+
+/// Reads a length, and then that many bytes.
+pub(crate) fn read_sized(from: &mut impl Read) -> Result<Vec<u8>, Error> {
+    let len = read_exactly(from, 4)?.try_into().map(u32::from_le_bytes).expect("four bytes were read");
+    read_exactly(from, len as usize)
+}
+
+/// Doesn't trust `len` with an allocation.
+fn read_exactly(from: &mut impl Read, len: usize) -> Result<Vec<u8>, Error> {
+    let mut bytes = Vec::with_capacity(len.min(1 << 20));
+    from.take(len as u64).read_to_end(&mut bytes)?;
+    (bytes.len() == len).then_some(bytes).ok_or(Error::Damaged("it ends too soon"))
+}

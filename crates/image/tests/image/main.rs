@@ -1,0 +1,9 @@
+//! The image's tests, in one binary. `IMAGE_TEST_SCALE=50` makes the random ones fifty times as long.
+
+mod model;
+mod replication;
+
+/// The seeds for a random test that ordinarily has `count`.
+fn seeds(count: u64) -> std::ops::Range<u64> {
+    0..count * std::env::var("IMAGE_TEST_SCALE").map_or(1, |scale| scale.parse().expect("a number"))
+}

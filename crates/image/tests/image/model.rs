@@ -1,0 +1,253 @@
+//! A naive model of an image, and a primary that is driven at random beside it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::rc::Rc;
+
+use image::{Encoding, Export, GRANULE, Image, OBJECT_LIMIT, PAGE, Revocation};
+use rand::prelude::*;
+use rustix::fs::SeekFrom;
+use state::{ContentHash, Kind, ObjectId, RecordKey, RecordSink, RecordSource};
+
+const KIND: Kind = Kind(7);
+type Page = [u8; PAGE as usize];
+
+#[derive(Clone, Default)]
+pub struct Model {
+    /// Pages by offset. Clones share them, as in the image.
+    objects: BTreeMap<ObjectId, BTreeMap<u64, Rc<Page>>>,
+    records: BTreeMap<RecordKey, Vec<u8>>,
+    blobs: BTreeSet<ContentHash>,
+}
+
+impl Model {
+    fn page(&self, object: ObjectId, offset: u64) -> Page {
+        self.objects[&object].get(&offset).map_or([0; _], |page| **page)
+    }
+
+    fn write(&mut self, object: ObjectId, offset: u64, bytes: &[u8]) {
+        let pages = self.objects.get_mut(&object).unwrap();
+        for (at, byte) in (offset..).zip(bytes) {
+            let page = pages.entry(at - at % PAGE).or_insert_with(|| Rc::new([0; _]));
+            Rc::make_mut(page)[(at % PAGE) as usize] = *byte;
+        }
+    }
+
+    fn zero(&mut self, object: ObjectId, range: Range<u64>) {
+        self.objects.get_mut(&object).unwrap().retain(|&start, page| {
+            let covered = range.start.max(start)..range.end.min(start + PAGE);
+            if !covered.is_empty() {
+                Rc::make_mut(page)[(covered.start - start) as usize..(covered.end - start) as usize].fill(0);
+            }
+            covered != (start..start + PAGE)
+        });
+    }
+
+    #[track_caller]
+    pub fn assert_matches(&self, image: &Image) {
+        assert!(image.objects().eq(self.objects.keys().copied()), "other objects");
+        for (&object, pages) in &self.objects {
+            for offset in image.touched_pages(object).chain(pages.keys().copied()) {
+                let mut page = [0; PAGE as usize];
+                image.read(object, offset, &mut page).unwrap();
+                assert!(page == self.page(object, offset), "{object:?} differs at {offset:#x}");
+            }
+        }
+        assert!(image.records(KIND).eq(self.records.iter().map(|(key, value)| (*key, &value[..]))));
+        assert_eq!(image.blobs().collect::<BTreeSet<_>>(), self.blobs);
+        let listed: u64 = image.objects().map(|object| image.object_bytes(object)).sum();
+        assert!(image.touched_bytes() <= listed, "pages that are gone are still charged");
+    }
+}
+
+pub fn copy(export: Export, into: &mut Image) {
+    let index = export.index();
+    assert_eq!(export.map(|chunk| into.import(&chunk).unwrap()).last(), Some(Some(index)));
+}
+
+/// An image with a program on top, which reaches the memfd as the sandbox's mappings would let it.
+pub struct Primary {
+    pub image: Image,
+    pub model: Model,
+    pub random: StdRng,
+    memfd: File,
+    mapped: BTreeMap<(ObjectId, u64), u64>,
+    writable: BTreeSet<(ObjectId, u64)>,
+}
+
+impl Primary {
+    pub fn new(seed: u64) -> Self {
+        Self::take_over(Image::new().unwrap(), Model::default(), seed)
+    }
+
+    pub fn take_over(image: Image, model: Model, seed: u64) -> Self {
+        let memfd = image.memfd().try_clone_to_owned().unwrap().into();
+        Self {
+            image,
+            model,
+            random: StdRng::seed_from_u64(seed),
+            memfd,
+            mapped: [].into(),
+            writable: [].into(),
+        }
+    }
+
+    /// Changes things at random, and cuts an epoch at some later index.
+    pub fn epoch(&mut self) -> (u64, Vec<u8>) {
+        for _ in 0..self.random.random_range(0..12) {
+            self.act();
+        }
+        let index = self.image.index() + self.random.random_range(1..4);
+        let epoch = self.image.cut(index);
+        self.revoke();
+        (index, epoch)
+    }
+
+    pub fn act(&mut self) {
+        // As in a kernel, an id is never used twice in one history.
+        let fresh = ObjectId((self.image.index() << 20) + self.random.random_range(0..1 << 20));
+        let few = self.model.objects.len() < 5 && !self.model.objects.contains_key(&fresh);
+        let Some(&object) = self.model.objects.keys().choose(&mut self.random) else {
+            return self.create(fresh);
+        };
+        let offset = self.offset();
+        match self.random.random_range(0..100) {
+            0..2 if few => self.create(fresh),
+            2..6 if few => {
+                self.image.clone_object(object, fresh).unwrap();
+                self.model.objects.insert(fresh, self.model.objects[&object].clone());
+            }
+            6..8 => {
+                self.image.drop_object(object).unwrap();
+                self.model.objects.remove(&object);
+            }
+            8..14 => {
+                let range = offset..offset.saturating_add(self.length());
+                self.image.zero(object, range.clone()).unwrap();
+                self.model.zero(object, range);
+            }
+            14..19 => self.move_range(object, offset - offset % PAGE),
+            19..35 => {
+                let bytes = self.bytes(10_000.min(OBJECT_LIMIT - offset));
+                self.image.write(object, offset, &bytes).unwrap();
+                self.model.write(object, offset, &bytes);
+            }
+            35..50 => self.change_record(),
+            50 => {
+                let blob = ContentHash([self.random.random(); 32]);
+                self.image.need_blob(blob);
+                self.model.blobs.insert(blob);
+            }
+            51 => self
+                .image
+                .set_encoding(*[Encoding::WholePages, Encoding::Deltas].choose(&mut self.random).unwrap()),
+            52..70 => self.load(object, offset - offset % PAGE),
+            _ => self.store(object, offset),
+        }
+        self.revoke();
+    }
+
+    fn create(&mut self, object: ObjectId) {
+        self.image.create(object).unwrap();
+        self.model.objects.insert(object, BTreeMap::new());
+    }
+
+    /// Few pages, so that they are hit often, and at the edges of granules.
+    fn offset(&mut self) -> u64 {
+        let base = [0, GRANULE - 3 * PAGE, 2 * GRANULE - 3 * PAGE, OBJECT_LIMIT - 6 * PAGE];
+        let offset = base.choose(&mut self.random).unwrap() + self.random.random_range(0..6 * PAGE);
+        if self.random.random() { offset } else { offset - offset % PAGE }
+    }
+
+    fn length(&mut self) -> u64 {
+        let lengths = [1, 100, PAGE, 3 * PAGE, 3 * PAGE + 9, GRANULE, 2 * GRANULE + PAGE, u64::MAX];
+        *lengths.choose(&mut self.random).unwrap()
+    }
+
+    /// Often zeros or a repeat, so that writes also change things back, or change nothing.
+    fn bytes(&mut self, most: u64) -> Vec<u8> {
+        let most = most.min(*[9, 300, most].choose(&mut self.random).unwrap());
+        let mut bytes = vec![self.random.random_range(0..3); self.random.random_range(0..=most) as usize];
+        if self.random.random() {
+            self.random.fill_bytes(&mut bytes);
+        }
+        bytes
+    }
+
+    fn move_range(&mut self, object: ObjectId, from: u64) {
+        let to = if self.random.random() { self.offset() / PAGE * PAGE } else { from % GRANULE + GRANULE };
+        let len = self.length().min(OBJECT_LIMIT - from.max(to)) / PAGE * PAGE;
+        self.image.move_range(object, from..from + len, to).unwrap();
+        let pages = self.model.objects.get_mut(&object).unwrap();
+        let moved: Vec<_> = pages.extract_if(from..from + len, |_, _| true).collect();
+        pages.retain(|offset, _| !(to..to + len).contains(offset));
+        pages.extend(moved.into_iter().map(|(offset, page)| (offset - from + to, page)));
+    }
+
+    fn change_record(&mut self) {
+        let key = RecordKey {
+            kind: KIND,
+            id: self.random.random_range(0..4),
+            part: self.random.random_range(0..2),
+        };
+        let mut value = self.model.records.remove(&key).unwrap_or_default();
+        match self.random.random_range(0..20) {
+            0..4 => return self.image.delete(key),
+            4 => value = self.bytes(100_000),
+            5..9 => value.truncate(self.random.random_range(0..=value.len())),
+            9..14 => value.extend(self.bytes(300)),
+            _ => value.choose_mut(&mut self.random).into_iter().for_each(|byte| *byte ^= 1),
+        }
+        self.image.put(key, &value);
+        self.model.records.insert(key, value);
+    }
+
+    fn file_offset(&mut self, object: ObjectId, offset: u64) -> u64 {
+        let granule = offset - offset % GRANULE;
+        let map = || self.image.extent(object, granule).unwrap().file_offset;
+        *self.mapped.entry((object, granule)).or_insert_with(map) + offset % GRANULE
+    }
+
+    fn is_present(&self, file_offset: u64) -> bool {
+        rustix::fs::seek(&self.memfd, SeekFrom::Data(file_offset)) == Ok(file_offset)
+    }
+
+    /// The program reads a page, and faults only if that is a hole.
+    fn load(&mut self, object: ObjectId, offset: u64) {
+        let (at, touched) = (self.file_offset(object, offset), self.image.touched_bytes());
+        if !self.is_present(at) {
+            self.image.populate(object, offset..offset + 1).unwrap();
+        }
+        let mut page = [0; PAGE as usize];
+        self.memfd.read_exact_at(&mut page, at).unwrap();
+        assert!(
+            self.is_present(at) && page == self.model.page(object, offset),
+            "the program read wrong bytes"
+        );
+        assert_eq!(self.image.touched_bytes(), touched, "reading was charged");
+    }
+
+    /// The program writes within a page, and faults only if that is protected.
+    fn store(&mut self, object: ObjectId, offset: u64) {
+        let (at, bytes) = (self.file_offset(object, offset), self.bytes(PAGE - offset % PAGE));
+        if self.writable.insert((object, offset - offset % PAGE)) {
+            self.image.open_pages(object, offset..offset + 1).unwrap();
+        }
+        assert!(self.is_present(at), "a writable page is a hole");
+        self.memfd.write_all_at(&bytes, at).unwrap();
+        self.model.write(object, offset, &bytes);
+    }
+
+    fn revoke(&mut self) {
+        for revocation in self.image.take_revocations() {
+            let (Revocation::Protect { object, range } | Revocation::Unmap { object, range }) = &revocation;
+            let keys = (*object, range.start)..(*object, range.end);
+            self.writable.retain(|key| !keys.contains(key));
+            if matches!(revocation, Revocation::Unmap { .. }) {
+                self.mapped.retain(|key, _| !keys.contains(key));
+            }
+        }
+    }
+}
