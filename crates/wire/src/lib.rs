@@ -6,8 +6,11 @@ mod authority;
 mod credentials;
 mod identity;
 mod names;
+pub mod packet;
+pub mod sabotage;
 mod spec;
 pub mod tls;
+pub mod traffic;
 pub mod tunnel;
 
 pub use authority::Authority;

@@ -1,0 +1,167 @@
+//! Entries of the log, and places in it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use wire::Term;
+
+use crate::Malformed;
+use crate::roster::Roster;
+
+/// Ordered as logs are compared: the later term wins, and then the longer log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub term: Term,
+    pub index: u64,
+}
+
+impl Position {
+    pub(crate) fn is_valid(self) -> bool {
+        (self.index == 0) == (self.term.0 == 0) && self.index < 1 << 62 && is_valid_term(self.term)
+    }
+}
+
+/// Leaves room above, so that no arithmetic on a peer's term can overflow.
+pub(crate) fn is_valid_term(term: Term) -> bool {
+    term.0 < u64::MAX << 40
+}
+
+/// Each forced recovery starts a lineage, whose number is the upper half of its terms.
+/// Committed entries of different lineages may disagree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Lineage(pub u32);
+
+impl Lineage {
+    pub fn of(term: Term) -> Self {
+        Self((term.0 >> 32) as u32)
+    }
+
+    pub fn first_term(self) -> Term {
+        Term(u64::from(self.0) << 32 | 1)
+    }
+}
+
+/// The same on the network and on disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub index: u64,
+    pub term: Term,
+    /// The content, then the index that was committed when it was proposed, then its [`Kind`].
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Epoch,
+    /// An epoch that counts only on disk, whatever the service's durability.
+    SyncedEpoch,
+    Roster,
+}
+
+const TRAILER: usize = size_of::<u64>() + 1;
+
+impl Entry {
+    pub(crate) fn new(at: Position, kind: Kind, mut content: Vec<u8>, committed: u64) -> Self {
+        content.reserve_exact(TRAILER);
+        content.extend(committed.to_le_bytes());
+        content.push(kind as u8);
+        Self { index: at.index, term: at.term, bytes: content.into() }
+    }
+
+    /// The epoch's payload, if this entry is an epoch.
+    pub fn epoch(&self) -> Option<Bytes> {
+        matches!(self.kind()?, Kind::Epoch | Kind::SyncedEpoch).then(|| self.content())
+    }
+
+    pub(crate) fn roster(&self) -> Option<Roster> {
+        (self.kind()? == Kind::Roster).then(|| postcard::from_bytes(&self.content()).ok())?
+    }
+
+    pub(crate) fn position(&self) -> Position {
+        Position { term: self.term, index: self.index }
+    }
+
+    pub(crate) fn needs_disk(&self) -> bool {
+        self.kind() != Some(Kind::Epoch)
+    }
+
+    /// Lets a log that is read from disk tell how much of it is committed, at no extra write.
+    pub(crate) fn committed_before(&self) -> u64 {
+        let trailer = self.bytes.last_chunk::<TRAILER>().and_then(|trailer| trailer.first_chunk());
+        trailer.map_or(0, |number| u64::from_le_bytes(*number))
+    }
+
+    fn kind(&self) -> Option<Kind> {
+        let [.., tag] = self.bytes.last_chunk::<TRAILER>()?;
+        [Kind::Epoch, Kind::SyncedEpoch, Kind::Roster].get(usize::from(*tag)).copied()
+    }
+
+    fn content(&self) -> Bytes {
+        self.bytes.slice(..self.bytes.len() - TRAILER)
+    }
+
+    /// Checks that `entries` are well formed, and can follow `previous`.
+    pub(crate) fn check_all(mut previous: Position, entries: &[Entry]) -> Result<(), Malformed> {
+        for entry in entries {
+            let follows = entry.index.checked_sub(1) == Some(previous.index) && entry.term >= previous.term;
+            let readable = match entry.kind() {
+                Some(Kind::Roster) => entry.roster().is_some_and(|roster| roster.is_valid()),
+                kind => kind.is_some(),
+            };
+            previous = entry.position();
+            if !(follows && readable && previous.is_valid() && entry.committed_before() < entry.index) {
+                return Err(Malformed("log entry"));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The place in the log that an image stands for. It goes with each checkpoint and each copy.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub index: u64,
+    pub term: Term,
+    /// The replica's own. Empty at index 0.
+    pub note: Vec<u8>,
+}
+
+/// A [`Mark`] with its note read: all that is left of the entries up to it.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Summary {
+    pub position: Position,
+    pub roster: Roster,
+    /// The term of the last epoch, if there was one.
+    pub epoch_term: Option<Term>,
+}
+
+impl Summary {
+    pub fn read(mark: &Mark) -> Result<Self, Malformed> {
+        let position = Position { term: mark.term, index: mark.index };
+        if position == Position::default() {
+            return Ok(Self::default());
+        }
+        match postcard::from_bytes::<(Roster, Option<Term>)>(&mark.note) {
+            Ok((roster, epoch_term)) if roster.is_valid() && position.is_valid() => {
+                Ok(Self { position, roster, epoch_term })
+            }
+            _ => Err(Malformed("mark")),
+        }
+    }
+
+    pub fn to_mark(&self) -> Mark {
+        let note = encode(&(&self.roster, self.epoch_term));
+        Mark { index: self.position.index, term: self.position.term, note }
+    }
+
+    pub fn include(&mut self, entry: &Entry) {
+        self.position = entry.position();
+        match entry.roster() {
+            Some(roster) => self.roster = roster,
+            None => self.epoch_term = Some(entry.term),
+        }
+    }
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data always encodes")
+}

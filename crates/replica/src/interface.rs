@@ -1,0 +1,190 @@
+//! What a replica is told, and what it asks its host to do.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use wire::traffic::{Inbound, Outbound};
+use wire::{Durability, GatewayId, NodeId, ServiceId, Term};
+
+use crate::{Entry, Mark, Message, ReplicaId};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub service: ServiceId,
+    pub node: NodeId,
+    /// Fresh for every start, whatever is on disk.
+    pub id: ReplicaId,
+    pub durability: Durability,
+    pub limits: Limits,
+}
+
+/// Bounds on memory, in bytes. One epoch may always exceed them.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Uncommitted epochs and unreleased output. Beyond this the primary takes no more epochs.
+    pub uncommitted: u64,
+    /// Sent to one backup and not yet acknowledged.
+    pub window: u64,
+    /// Committed epochs, kept for a backup that is away.
+    pub log: u64,
+    /// The same on a primary, while a backup is there and catching up.
+    pub log_for_catch_up: u64,
+    /// Handed to the disk and not yet synced.
+    pub disk_backlog: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            uncommitted: 16 << 20,
+            window: 8 << 20,
+            log: 16 << 20,
+            log_for_catch_up: 256 << 20,
+            disk_backlog: 256 << 20,
+        }
+    }
+}
+
+/// What the disk held at start. The default is an empty disk. The host's image is that of `mark`.
+#[derive(Clone, Debug, Default)]
+pub struct Saved {
+    /// The last [`Action::SetMeta`].
+    pub meta: Option<Vec<u8>>,
+    pub mark: Mark,
+    /// The entries after the mark.
+    pub entries: Vec<Entry>,
+}
+
+/// Where the service should be. Replicas pass the latest on to each other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Desired {
+    pub generation: u64,
+    pub members: Vec<NodeId>,
+    pub preferred_primary: Option<NodeId>,
+}
+
+/// One epoch, as the primary cut it.
+#[derive(Debug)]
+pub struct Epoch {
+    /// Gets a few bytes appended, so spare capacity saves a copy.
+    pub payload: Vec<u8>,
+    /// Whether the program asked in this epoch for data to be saved, as with `fsync`.
+    pub synced: bool,
+    /// IP packets, to be held until the epoch commits.
+    pub output: Vec<Bytes>,
+}
+
+/// Names an [`Action::Sync`]. Later ones are greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SyncId(pub u64);
+
+/// There is no input for a failed disk: the host ends the replica, and starts another when it can.
+#[derive(Debug)]
+pub enum Input {
+    /// The host must have every blob that [`Message::epochs`] need before it hands a message in.
+    Peer {
+        from: NodeId,
+        message: Message,
+    },
+    /// Through the replica's own tunnel, or by way of its node's daemon. Backups get these too.
+    Gateway {
+        from: GatewayId,
+        message: Inbound,
+    },
+    /// The machine has fallen silent.
+    Suspected(NodeId),
+    /// It is heard again. Machines count as alive until they are suspected.
+    Alive(NodeId),
+    /// This service's process on that machine has ended. A false alarm can cost a failover, and no more.
+    Gone(NodeId),
+    Desired(Desired),
+    /// Every gateway of the cluster.
+    Gateways(Vec<GatewayId>),
+    /// This sync, and each before it, is done.
+    Synced(SyncId),
+    /// The import that [`Action::Copy`] began is whole, and the image is now that of the source's mark.
+    Copied(Mark),
+    /// It failed, and the image is as it was.
+    CopyFailed,
+}
+
+/// Each must be carried out, or at least begun, before the next.
+#[derive(Debug)]
+pub enum Action {
+    /// Messages may be lost, repeated or reordered, though loss costs 100 ms.
+    Send {
+        to: NodeId,
+        message: Message,
+    },
+    /// Through the tunnel. A packet in here was committed, and has passed the fence.
+    ToGateway {
+        to: GatewayId,
+        message: Outbound,
+    },
+    /// A client's packet, for the program.
+    Deliver(Bytes),
+
+    /// Apply a committed epoch to a backup's image.
+    Apply {
+        index: u64,
+        epoch: Bytes,
+    },
+    /// Run the program from the image, which is whole, and holds everything committed.
+    Promote {
+        term: Term,
+        start: Start,
+    },
+    /// The primary's epochs are committed up to this index.
+    Settle(u64),
+    /// End the program, and roll the image back to the last `Settle`.
+    Demote,
+
+    /// Import the settled state of the replica on `source`, which sends its [`mark`](crate::Replica::mark)
+    /// along. With `whole`, the image here is no basis for an increment. No epoch is applied meanwhile.
+    Copy {
+        source: NodeId,
+        whole: bool,
+    },
+    /// Abandon that import, roll the image back, and report nothing more about it.
+    AbortCopy,
+
+    /// Write to the disk's log, replacing any entries from this index on.
+    Append(Entry),
+    SetMeta(Vec<u8>),
+    /// Replace the disk's checkpoint and log by the image as it is now.
+    Install(Mark),
+    /// Make everything so far durable, and then report [`Input::Synced`].
+    Sync(SyncId),
+
+    /// The service has all its copies elsewhere. This replica and its disk may go.
+    Retire,
+}
+
+/// What a new primary goes on from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// No epoch was ever committed: launch the program.
+    Fresh,
+    Resume,
+    /// Answers may have been forgotten. Reset every connection before the first epoch.
+    Recovered,
+}
+
+/// Why a replica would not start a group.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the service already has a group")]
+    Exists,
+    #[error("a group needs this node and at least one other")]
+    TooFewNodes,
+    #[error("the service is not holding, so there is nothing to recover")]
+    NotHolding,
+    #[error("{0} has a better copy")]
+    BetterCopy(NodeId),
+    #[error("this copy is not whole")]
+    NotWhole,
+}
+
+/// Bytes from a disk or a peer that make no sense.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed {0}")]
+pub struct Malformed(pub(crate) &'static str);

@@ -1,0 +1,233 @@
+//! What the replicas of a service say to each other.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use wire::traffic::{Inbound, Outbound};
+use wire::{GatewayId, NodeId, Term};
+
+use crate::entry::{encode, is_valid_term};
+use crate::roster::Roster;
+use crate::{Desired, Entry, Malformed, Position, ReplicaId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) from: ReplicaId,
+    /// `None` is whichever replica runs on the node.
+    pub(crate) to: Option<ReplicaId>,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// Entries, or with none, a check that nothing sent so far was lost.
+    Append {
+        pulse: Pulse,
+        /// Counts the times that the primary went back, so that it does so once for each loss.
+        attempt: u32,
+        previous: Position,
+        #[serde(skip)]
+        entries: Vec<Entry>,
+    },
+    Beat(Pulse),
+    /// The primary's log begins after `base`. A backup that lacks it must copy an image.
+    Copy {
+        pulse: Pulse,
+        base: Position,
+        source: NodeId,
+    },
+    Ack(Ack),
+
+    /// A trial ballot changes no term.
+    Canvass {
+        trial: bool,
+        term: Term,
+        last: Position,
+    },
+    /// `leases` is how long leases that the voter helped to grant may still run.
+    Vote {
+        trial: bool,
+        term: Term,
+        granted: bool,
+        leases: Duration,
+    },
+    Handover(Box<Handover>),
+
+    Hello(Box<Hello>),
+    /// The ballot of a group that has lost most of its voters to restarts.
+    Rally {
+        term: Term,
+        last: Position,
+    },
+    Rallied {
+        term: Term,
+        witness: bool,
+        leases: Duration,
+    },
+    /// The roster at `index`, made for placement `generation`, is complete without the receiver.
+    Dismiss {
+        generation: u64,
+        index: u64,
+    },
+
+    /// Passed on by a backup, for a gateway and a primary that can't reach each other.
+    FromGateway {
+        gateway: GatewayId,
+        message: Inbound,
+    },
+    ForGateways {
+        gateways: Vec<GatewayId>,
+        message: Outbound,
+    },
+}
+
+/// In every message by which a primary leads.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Pulse {
+    pub term: Term,
+    pub committed: u64,
+    /// Nobody needs entries up to here any more.
+    pub floor: u64,
+    /// A majority that repeats this number confirms the leases that were asked for before it.
+    pub round: u64,
+    /// How long those leases, and all earlier ones, may still run.
+    pub leases: Duration,
+    /// The primary hears no majority, so the backups should elect another if they can.
+    pub stranded: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Ack {
+    pub term: Term,
+    pub round: u64,
+    /// The backup's log is the primary's up to here.
+    pub received: u64,
+    /// And is as safe as the service's durability demands up to here.
+    pub stored: u64,
+    pub committed: u64,
+    /// An append of this attempt didn't fit.
+    pub gap: Option<u32>,
+    pub image: ImageState,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ImageState {
+    #[default]
+    Whole,
+    Copying,
+    /// Of another lineage, so that no entry of this one applies to it.
+    Foreign,
+}
+
+/// The primary of `term` has stepped down, and wants the receiver to follow it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Handover {
+    pub term: Term,
+    pub leases: Leases,
+    pub desired: Option<Desired>,
+}
+
+/// Every lease that may still run, and for how long.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Leases {
+    pub known: Vec<(GatewayId, Duration)>,
+    pub unknown: Duration,
+}
+
+/// Who runs on a node, and what it has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub testimony: Testimony,
+    pub desired: Option<Desired>,
+    pub wants_answer: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    pub term: Term,
+    pub last: Position,
+    /// Whether its disk has been a voter's, and so is not a replacement for a lost one.
+    pub witness: bool,
+    /// Whether it could run the program.
+    pub whole: bool,
+    /// Whether it was the primary of its last entry's term, and has not restarted since.
+    pub author: bool,
+}
+
+impl Message {
+    /// The parts of one frame. Payloads are shared, not copied.
+    pub fn encode(&self) -> Vec<Bytes> {
+        let entries = self.entries();
+        let shapes: Vec<_> = entries.iter().map(|entry| (entry.term, entry.bytes.len())).collect();
+        let header = Bytes::from(encode(&(self, shapes)));
+        [header].into_iter().chain(entries.iter().map(|entry| entry.bytes.clone())).collect()
+    }
+
+    /// Payloads stay in the frame's buffer.
+    pub fn decode(frame: Bytes) -> Result<Self, Malformed> {
+        const MALFORMED: Malformed = Malformed("message");
+        let ((mut message, shapes), rest): ((Self, Vec<(Term, usize)>), _) =
+            postcard::take_from_bytes(&frame).map_err(|_| MALFORMED)?;
+        let mut rest = frame.slice(frame.len() - rest.len()..);
+        if !message.body.is_valid() {
+            return Err(MALFORMED);
+        }
+        if let Body::Append { pulse, previous, entries, .. } = &mut message.body {
+            for (index, (term, length)) in (previous.index + 1..).zip(shapes) {
+                if length > rest.len() || term > pulse.term {
+                    return Err(MALFORMED);
+                }
+                entries.push(Entry { index, term, bytes: rest.split_to(length) });
+            }
+            Entry::check_all(*previous, entries)?;
+        }
+        if rest.is_empty() { Ok(message) } else { Err(MALFORMED) }
+    }
+
+    /// The payloads of the epochs in this message.
+    pub fn epochs(&self) -> impl Iterator<Item = Bytes> {
+        self.entries().iter().filter_map(Entry::epoch)
+    }
+
+    /// Whether it should overtake messages that wait for the link, or for blobs. The others should
+    /// stay in order among themselves.
+    pub fn is_urgent(&self) -> bool {
+        !matches!(self.body, Body::Append { .. })
+    }
+
+    fn entries(&self) -> &[Entry] {
+        match &self.body {
+            Body::Append { entries, .. } => entries,
+            _ => &[],
+        }
+    }
+}
+
+impl Body {
+    fn is_valid(&self) -> bool {
+        let term_and_place = |term: Term, place: Position| {
+            term.0 > 0 && is_valid_term(term) && place.is_valid() && place.term <= term
+        };
+        let term_alone = |term| term_and_place(term, Position::default());
+        let placement = |desired: &Option<Desired>| {
+            desired.as_ref().is_none_or(|desired| desired.members.len() <= Roster::MOST_VOTERS)
+        };
+        match self {
+            Self::Append { pulse, previous: place, .. } | Self::Copy { pulse, base: place, .. } => {
+                term_and_place(pulse.term, *place)
+            }
+            Self::Canvass { term, last, .. } | Self::Rally { term, last } => term_and_place(*term, *last),
+            Self::Beat(Pulse { term, .. })
+            | Self::Ack(Ack { term, .. })
+            | Self::Vote { term, .. }
+            | Self::Rallied { term, .. } => term_alone(*term),
+            Self::Handover(handover) => term_alone(handover.term) && placement(&handover.desired),
+            Self::Hello(hello) => {
+                let Testimony { term, last, .. } = hello.testimony;
+                is_valid_term(term) && last.is_valid() && placement(&hello.desired)
+            }
+            Self::Dismiss { .. } | Self::FromGateway { .. } | Self::ForGateways { .. } => true,
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Who votes.
+
+use std::num::NonZeroU64;
+
+use serde::{Deserialize, Serialize};
+use wire::NodeId;
+
+/// One run of a replica. A replica that restarts has forgotten things, so it comes back as a stranger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReplicaId(NonZeroU64);
+
+impl ReplicaId {
+    pub fn new(random: u64) -> Self {
+        Self(NonZeroU64::new(random | 1 << 63).expect("a bit is set"))
+    }
+
+    /// Holds a seat for a node that hasn't been heard from. No replica has such an id.
+    pub(crate) fn vacant(seat: usize) -> Self {
+        Self(NonZeroU64::MIN.saturating_add(seat as u64))
+    }
+
+    pub(crate) fn number(self) -> u64 {
+        self.0.get()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Member {
+    pub node: NodeId,
+    pub id: ReplicaId,
+}
+
+/// The voters. A roster counts from the moment it is in a log. The default is that of no group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Roster {
+    pub voters: Vec<Member>,
+    /// During a change, the voters before it. A quorum then needs a majority of each set.
+    pub outgoing: Vec<Member>,
+    /// Placements older than this have been overtaken.
+    pub generation: u64,
+}
+
+impl Roster {
+    pub const MOST_VOTERS: usize = 7;
+
+    pub fn is_joint(&self) -> bool {
+        !self.outgoing.is_empty()
+    }
+
+    /// One or two sets of voters, or none if there is no group.
+    pub fn sets(&self) -> impl Iterator<Item = &[Member]> {
+        [&self.voters[..], &self.outgoing[..]].into_iter().filter(|set| !set.is_empty())
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.voters.iter().chain(self.outgoing.iter().filter(|member| !self.voters.contains(member)))
+    }
+
+    pub fn nodes(&self) -> Vec<NodeId> {
+        let mut nodes: Vec<_> = self.members().map(|member| member.node).collect();
+        nodes.sort();
+        nodes.dedup();
+        nodes
+    }
+
+    pub fn has(&self, id: ReplicaId) -> bool {
+        self.sets().flatten().any(|member| member.id == id)
+    }
+
+    pub fn has_node(&self, node: NodeId) -> bool {
+        self.sets().flatten().any(|member| member.node == node)
+    }
+
+    pub fn is_quorum(&self, counts: impl Fn(&Member) -> bool) -> bool {
+        let is_majority = |set: &[Member]| 2 * set.iter().filter(|member| counts(member)).count() > set.len();
+        !self.voters.is_empty() && self.sets().all(is_majority)
+    }
+
+    /// The greatest value that a whole quorum has reached.
+    pub fn quorum_reached(&self, value: impl Fn(&Member) -> u64) -> u64 {
+        let reached = |bar: &u64| self.is_quorum(|member| value(member) >= *bar);
+        self.sets().flatten().map(&value).filter(reached).max().unwrap_or(0)
+    }
+
+    /// The same nodes, with the replicas that run on them now.
+    pub fn renamed(&self, id_on: impl Fn(NodeId) -> ReplicaId) -> Self {
+        let rename = |set: &[Member]| -> Vec<Member> {
+            set.iter().map(|member| Member { node: member.node, id: id_on(member.node) }).collect()
+        };
+        let (voters, outgoing) = (rename(&self.voters), rename(&self.outgoing));
+        let outgoing = if outgoing == voters { Vec::new() } else { outgoing };
+        Self { voters, outgoing, generation: self.generation }
+    }
+
+    /// Each set has two machines or more, so that every quorum does.
+    pub fn is_valid(&self) -> bool {
+        let is_valid = |set: &[Member]| {
+            let clashes = |a: &Member| set.iter().filter(|b| a.node == b.node || a.id == b.id).count() > 1;
+            (2..=Self::MOST_VOTERS).contains(&set.len()) && !set.iter().any(clashes)
+        };
+        !self.voters.is_empty() && self.sets().all(is_valid)
+    }
+}

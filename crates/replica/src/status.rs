@@ -1,0 +1,70 @@
+//! What a replica says about itself and its group.
+
+use wire::{NodeId, Term};
+
+/// Changes with events, and not with each epoch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    pub role: Role,
+    pub term: Term,
+    /// The primary that this replica is, or trusts.
+    pub primary: Option<NodeId>,
+    /// That of the latest desired placement seen.
+    pub generation: u64,
+    /// On a primary: itself, the voters, and every replica that it feeds.
+    pub members: Vec<MemberStatus>,
+    /// Set when this replica knows of no way to release output.
+    pub holding: Option<Holding>,
+}
+
+impl Status {
+    /// Three are `protected`, two are `degraded`.
+    pub fn current_voters(&self) -> usize {
+        self.members.iter().filter(|member| member.voter && member.current).count()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It has no vote, and no primary has taken it in.
+    Waiting,
+    /// It has no vote, and is catching up.
+    Learner,
+    Backup,
+    Primary,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MemberStatus {
+    pub node: NodeId,
+    pub voter: bool,
+    /// Whether it answers, and is less than a second behind.
+    pub current: bool,
+    pub copying: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Holding {
+    #[error("no primary has taken this replica in")]
+    NoGroup,
+    #[error("no majority: nothing is heard from {}", list(.0))]
+    Unreachable(Vec<NodeId>),
+    #[error("no backup is current")]
+    CatchingUp,
+    #[error("a primary is being elected")]
+    Electing,
+    #[error("most replicas have restarted, and need {} back to compare logs", list(.0))]
+    AwaitingReturn(Vec<NodeId>),
+    #[error(
+        "most replicas lost their memory, so the last answers may be forgotten: see `understudy recover`"
+    )]
+    MemoryLost,
+    #[error("{} lost their disks, so the last answers may be forgotten: see `understudy recover`", list(.0))]
+    DisksLost(Vec<NodeId>),
+    #[error("recovery needs a second machine")]
+    Recovering,
+}
+
+fn list(nodes: &[NodeId]) -> String {
+    nodes.iter().map(NodeId::as_str).collect::<Vec<_>>().join(", ")
+}

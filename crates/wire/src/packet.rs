@@ -1,0 +1,59 @@
+//! The little that routing and replay need to know about a client's or a service's packet.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use smoltcp::wire::{IpProtocol, Ipv4Packet, TcpPacket, TcpSeqNumber, UdpPacket};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Headers {
+    /// Ports are zero in a fragment, and in protocols that have none.
+    pub source: SocketAddrV4,
+    pub destination: SocketAddrV4,
+    pub tcp: Option<Segment>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Segment {
+    pub start: TcpSeqNumber,
+    /// Past the data, and past a SYN or FIN.
+    pub end: TcpSeqNumber,
+    pub ack: Option<TcpSeqNumber>,
+    pub syn: bool,
+    pub reset: bool,
+}
+
+impl Headers {
+    /// `None` for anything but a whole IPv4 packet.
+    pub fn of(packet: &[u8]) -> Option<Self> {
+        let ip = Ipv4Packet::new_checked(packet).ok().filter(|ip| ip.version() == 4)?;
+        let between = |ports: (u16, u16), tcp| Self {
+            source: SocketAddrV4::new(Ipv4Addr::from(ip.src_addr().octets()), ports.0),
+            destination: SocketAddrV4::new(Ipv4Addr::from(ip.dst_addr().octets()), ports.1),
+            tcp,
+        };
+        let whole = !ip.more_frags() && ip.frag_offset() == 0;
+        Some(match ip.next_header() {
+            IpProtocol::Tcp if whole => {
+                let tcp = TcpPacket::new_checked(ip.payload()).ok()?;
+                let segment = Segment {
+                    start: tcp.seq_number(),
+                    end: tcp.seq_number() + tcp.segment_len(),
+                    ack: tcp.ack().then(|| tcp.ack_number()),
+                    syn: tcp.syn(),
+                    reset: tcp.rst(),
+                };
+                between((tcp.src_port(), tcp.dst_port()), Some(segment))
+            }
+            IpProtocol::Udp if whole => {
+                let udp = UdpPacket::new_checked(ip.payload()).ok()?;
+                between((udp.src_port(), udp.dst_port()), None)
+            }
+            _ => between((0, 0), None),
+        })
+    }
+
+    /// Whether its loss would keep someone waiting. A bare ACK or a reset is sent and forgotten.
+    pub fn matters(&self) -> bool {
+        self.tcp.is_none_or(|segment| segment.start != segment.end && !segment.reset)
+    }
+}

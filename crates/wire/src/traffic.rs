@@ -1,0 +1,123 @@
+//! What gateways and replicas say to each other through the tunnel.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{ServiceId, Term};
+
+/// The largest IP packet that fits one tunnel message, and so one 1500-byte datagram.
+pub const MTU: u16 = 1352;
+/// The lease that a gateway asks for, unless its answers are too slow for that.
+pub const SHORTEST_LEASE: Duration = Duration::from_millis(300);
+pub const LONGEST_LEASE: Duration = Duration::from_millis(1200);
+/// The most clients that one message names.
+pub const MAX_CLIENTS: usize = 256;
+
+/// A reading of a gateway's clock. When a primary hands it back, it is a lease from that reading on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Random for each run of a gateway, since its clock starts again.
+    pub session: u64,
+    pub nanos: u64,
+    pub lease_millis: u16,
+}
+
+impl Stamp {
+    pub fn lease(self) -> Duration {
+        Duration::from_millis(self.lease_millis.into()).min(LONGEST_LEASE)
+    }
+}
+
+/// From a gateway to a replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inbound {
+    pub service: ServiceId,
+    /// The gateway admits nothing from an earlier term.
+    pub term: Term,
+    pub stamp: Stamp,
+    /// The highest serial of a packet that the gateway has received in `term`.
+    pub heard: u64,
+    pub body: InboundBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InboundBody {
+    /// From a client.
+    Packet(Bytes),
+    /// Wants a lease now, by the way that this message came.
+    Ask,
+    /// Can deliver to these clients. With none, it only shows that the gateway is there.
+    Claim(Vec<Ipv4Addr>),
+}
+
+/// From a primary to a gateway.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outbound {
+    pub service: ServiceId,
+    pub term: Term,
+    /// Whether a backup passed this on.
+    pub relayed: bool,
+    /// A majority followed this primary at some moment after it received this stamp.
+    pub grant: Option<Stamp>,
+    pub body: OutboundBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutboundBody {
+    /// Committed output, for a client.
+    Packet { serial: u64, packet: Bytes },
+    /// Answers an `Ask`.
+    Answer,
+    /// Tells the term, and wants a `Claim` from a gateway that can deliver to any of these clients.
+    Locate(Vec<Ipv4Addr>),
+    /// Wants a `Claim` in any case.
+    Probe,
+}
+
+macro_rules! encodings {
+    ($($message:ty),*) => {$(
+        impl $message {
+            /// Replaces the contents of `buffer`.
+            pub fn encode(&self, buffer: &mut Vec<u8>) {
+                buffer.clear();
+                postcard::to_io(self, buffer).expect("a vector takes any message");
+            }
+
+            pub fn decode(bytes: &[u8]) -> Option<Self> {
+                postcard::from_bytes(bytes).ok()
+            }
+        }
+    )*};
+}
+
+encodings!(Inbound, Outbound);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tunnel::MAX_MESSAGE;
+
+    #[test]
+    fn the_largest_messages_fit_the_tunnel() {
+        let (service, term) = (ServiceId(u64::MAX), Term(u64::MAX));
+        let stamp = Stamp { session: u64::MAX, nanos: u64::MAX, lease_millis: u16::MAX };
+        let packet = Bytes::from(vec![0; MTU.into()]);
+        let clients = vec![Ipv4Addr::BROADCAST; MAX_CLIENTS];
+        let mut buffer = Vec::new();
+        for body in [InboundBody::Packet(packet.clone()), InboundBody::Claim(clients.clone())] {
+            let message = Inbound { service, term, stamp, heard: u64::MAX, body };
+            message.encode(&mut buffer);
+            assert!(buffer.len() <= MAX_MESSAGE);
+            assert_eq!(Inbound::decode(&buffer), Some(message));
+        }
+        for body in [OutboundBody::Packet { serial: u64::MAX, packet }, OutboundBody::Locate(clients)] {
+            let message = Outbound { service, term, relayed: true, grant: Some(stamp), body };
+            message.encode(&mut buffer);
+            assert!(buffer.len() <= MAX_MESSAGE);
+            assert_eq!(Outbound::decode(&buffer), Some(message));
+        }
+    }
+}
