@@ -1,0 +1,118 @@
+//! The bytes that sockets hold, and the bound on all of them together.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use state::{ByteQueue, Queues, Table};
+
+use crate::{MAX_BUFFER, Options, SocketId};
+
+/// Once all sockets together hold this much, each may grow only to [`TIGHT_BUFFER`].
+const PLENTY: usize = 256 << 20;
+pub(crate) const TIGHT_BUFFER: usize = 32 << 10;
+const LEAST_BUFFER: u32 = 2304;
+
+state::saved! {
+    #[derive(Default)]
+    pub(crate) struct Buffers {
+        /// Written by the program, and not yet acknowledged.
+        outgoing: Queues<SocketId, 100>,
+        /// Received in order, and not yet read.
+        incoming: Queues<SocketId, 101>,
+        /// Received beyond a gap, by offset. Saved, since a SACK block is a promise like any ACK.
+        early: Table<(SocketId, u64), Bytes, 102>,
+    }
+    derived {
+        total: usize,
+    }
+}
+
+fn all_of(id: SocketId) -> RangeInclusive<(SocketId, u64)> {
+    (id, 0)..=(id, u64::MAX)
+}
+
+/// As on Linux, a socket polls writable only once a third of its buffer is free.
+pub(crate) fn has_room_to_write(queued: usize, limit: usize) -> bool {
+    queued + queued / 2 <= limit
+}
+
+impl Buffers {
+    /// Adds a loaded socket's bytes to the total.
+    pub fn count(&mut self, id: SocketId) {
+        let early: usize = self.early(id).map(|(_, length)| length).sum();
+        self.total += self.outgoing(id).len() + self.incoming(id).len() + early;
+    }
+
+    pub fn are_tight(&self) -> bool {
+        self.total > PLENTY
+    }
+
+    /// How much a buffer may hold, given the size that its socket asks for.
+    pub fn limit(&self, asked: u32) -> usize {
+        let limit = asked.clamp(LEAST_BUFFER, MAX_BUFFER) as usize;
+        if self.are_tight() { limit.min(TIGHT_BUFFER) } else { limit }
+    }
+
+    /// A low-water mark counts only up to half the buffer, which is sure to fill.
+    pub fn is_readable(&self, id: SocketId, options: &Options) -> bool {
+        let enough = (options.receive_low_water as usize).clamp(1, self.limit(options.receive_buffer) / 2);
+        self.incoming(id).len() >= enough
+    }
+
+    pub fn outgoing(&self, id: SocketId) -> &ByteQueue {
+        self.outgoing.get(id)
+    }
+
+    pub fn push_outgoing(&mut self, id: SocketId, bytes: &[u8]) {
+        self.total += bytes.len();
+        self.outgoing.get_mut(id).push(bytes);
+    }
+
+    pub fn consume_outgoing(&mut self, id: SocketId, count: usize) {
+        let count = count.min(self.outgoing(id).len());
+        if count > 0 {
+            self.total -= count;
+            self.outgoing.get_mut(id).consume(count);
+        }
+    }
+
+    pub fn incoming(&self, id: SocketId) -> &ByteQueue {
+        self.incoming.get(id)
+    }
+
+    pub fn push_incoming(&mut self, id: SocketId, bytes: &[u8]) {
+        self.total += bytes.len();
+        self.incoming.get_mut(id).push(bytes);
+    }
+
+    pub fn consume_incoming(&mut self, id: SocketId, count: usize) {
+        let count = count.min(self.incoming(id).len());
+        if count > 0 {
+            self.total -= count;
+            self.incoming.get_mut(id).consume(count);
+        }
+    }
+
+    /// The offset and length of each early piece, in order.
+    pub fn early(&self, id: SocketId) -> impl Iterator<Item = (i64, usize)> {
+        self.early.range(all_of(id)).map(|((_, offset), bytes)| (*offset as i64, bytes.len()))
+    }
+
+    pub fn insert_early(&mut self, id: SocketId, offset: i64, bytes: &[u8]) {
+        self.total += bytes.len();
+        self.early.insert((id, offset as u64), Bytes::copy_from_slice(bytes));
+    }
+
+    /// Removes the early pieces that start before `end`, and returns them in order.
+    pub fn take_early(&mut self, id: SocketId, end: i64) -> Vec<(i64, Bytes)> {
+        let pieces = self.early.remove_range((id, 0)..(id, end as u64));
+        self.total -= pieces.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
+        pieces.into_iter().map(|((_, offset), bytes)| (offset as i64, bytes)).collect()
+    }
+
+    /// Drops all but what the program can still read.
+    pub fn end_connection(&mut self, id: SocketId) {
+        self.consume_outgoing(id, usize::MAX);
+        self.take_early(id, i64::MAX);
+    }
+}

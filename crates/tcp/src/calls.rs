@@ -1,0 +1,250 @@
+//! The program's side of the stack. No call blocks: on `WouldBlock`, wait for an event and call again.
+//!
+//! `bind` is in `ports`, and `listen` and `accept` are in `opening`.
+
+use std::net::{Shutdown, SocketAddr};
+use std::time::Duration;
+
+use state::Moment;
+
+use crate::buffers::has_room_to_write;
+use crate::packet::HEADERS;
+use crate::socket::{Owner, Role, Socket};
+use crate::{Error, Family, Info, Options, Protocol, Ready, Received, Result, SocketId, Stack, State, udp};
+
+/// With this many closed sockets still ending their connections, `close` resets instead.
+const MOST_ORPHANS: usize = 65_536;
+
+impl Stack {
+    pub fn open(&mut self, protocol: Protocol, family: Family) -> SocketId {
+        self.add_socket(Socket::new(protocol, family))
+    }
+
+    /// Gives up the id. The connection goes on alone until it has ended in order.
+    pub fn close(&mut self, now: Moment, id: SocketId) {
+        if self.saved.sockets[id].is_listening() {
+            self.stop_listening(now, id);
+        }
+        let socket = &mut self.saved.sockets[id];
+        (socket.owner, socket.read_shut, socket.write_shut) = (Owner::Nobody, true, true);
+        self.orphans += 1;
+        // RFC 2525, 2.17: the peer must learn that its data was never read.
+        let unread = !self.saved.buffers.incoming(id).is_empty();
+        let abrupt = unread || socket.options.linger == Some(Duration::ZERO) || self.orphans > MOST_ORPHANS;
+        let connected = self.drive(id, now, |stream, _| {
+            if abrupt || stream.connection.state.is_opening() {
+                stream.abort(Error::ConnectionAborted);
+            } else {
+                stream.connection.last_active = now;
+                stream.finish();
+            }
+        });
+        if connected.is_none() {
+            self.remove_socket(id);
+        }
+        self.loop_back(now);
+    }
+
+    /// After `close`: whether written data is still unacknowledged. A `HANGUP` event tells when that ends.
+    pub fn lingers(&self, id: SocketId) -> bool {
+        self.saved.connections.get(&id).is_some_and(|connection| connection.state.is_finishing())
+    }
+
+    /// As Linux's non-blocking `connect`: for TCP, `InProgress` first, `Already` while it lasts, then
+    /// `Ok` or the failure once, then `IsConnected`. A blocking `connect` waits for `WRITE` and calls again.
+    pub fn connect(&mut self, now: Moment, id: SocketId, to: SocketAddr) -> Result<()> {
+        match self.saved.sockets[id].protocol {
+            Protocol::Tcp => self.connect_tcp(now, id, to),
+            Protocol::Udp => self.connect_udp(id, to),
+        }
+    }
+
+    /// `connect` with `AF_UNSPEC`.
+    pub fn disconnect(&mut self, now: Moment, id: SocketId) {
+        if self.saved.sockets[id].is_listening() {
+            self.stop_listening(now, id);
+        }
+        self.drive(id, now, |stream, _| stream.abort(Error::ConnectionReset));
+        self.return_to_requested(id);
+        let socket = &mut self.saved.sockets[id];
+        if socket.protocol == Protocol::Tcp {
+            (socket.role, socket.read_shut, socket.write_shut) = (Role::Unused, false, false);
+            self.saved.buffers.consume_incoming(id, usize::MAX);
+        }
+        self.loop_back(now);
+    }
+
+    /// Takes as many bytes as fit, or one whole datagram. TCP ignores `to`.
+    pub fn send(&mut self, now: Moment, id: SocketId, bytes: &[u8], to: Option<SocketAddr>) -> Result<usize> {
+        if let Some(error) = self.take_error(id) {
+            return Err(error);
+        }
+        let socket = &self.saved.sockets[id];
+        if socket.protocol == Protocol::Udp {
+            return self.send_datagram(now, id, bytes, to);
+        }
+        match self.state(id) {
+            State::Established | State::CloseWait => {}
+            State::SynSent | State::SynReceived => return Err(Error::WouldBlock),
+            _ => return Err(Error::BrokenPipe),
+        }
+        let taken = bytes.len().min(self.send_room(id));
+        if taken == 0 {
+            return if bytes.is_empty() { Ok(0) } else { Err(Error::WouldBlock) };
+        }
+        self.drive(id, now, |stream, _| stream.write(&bytes[..taken]));
+        self.loop_back(now);
+        Ok(taken)
+    }
+
+    /// The most that `send` would take now, so that the caller need not gather more.
+    pub fn send_room(&self, id: SocketId) -> usize {
+        let (socket, buffers) = (&self.saved.sockets[id], &self.saved.buffers);
+        match socket.protocol {
+            Protocol::Tcp => {
+                buffers.limit(socket.options.send_buffer).saturating_sub(buffers.outgoing(id).len())
+            }
+            // One more than fits, so that a datagram cut to this length is still refused.
+            Protocol::Udp => udp::LONGEST_DATAGRAM + 1,
+        }
+    }
+
+    pub fn recv(&mut self, now: Moment, id: SocketId, into: &mut [u8]) -> Result<Received> {
+        let received = self.peek(id, into)?;
+        if received.from.is_some() {
+            self.consume_datagram(id, received.length);
+        } else if received.copied > 0 {
+            self.saved.buffers.consume_incoming(id, received.copied);
+            self.drive(id, now, |stream, _| stream.reconsider_window());
+            self.loop_back(now);
+        }
+        Ok(received)
+    }
+
+    /// As `recv`, but leaves the data in place.
+    pub fn peek(&mut self, id: SocketId, into: &mut [u8]) -> Result<Received> {
+        let of_stream = |copied| Ok(Received { copied, length: copied, from: None });
+        let (socket, incoming) = (&self.saved.sockets[id], self.saved.buffers.incoming(id));
+        if socket.protocol == Protocol::Tcp && !incoming.is_empty() {
+            return of_stream(incoming.peek(0, into));
+        }
+        // A reset that followed the peer's FIN is news only to a writer.
+        if socket.error.is_some_and(|error| error != Error::BrokenPipe) {
+            return self.take_error(id).map_or(of_stream(0), Err);
+        }
+        if !incoming.is_empty() {
+            return Ok(self.peek_datagram(id, into));
+        }
+        match (socket.protocol, self.state(id)) {
+            (_, state) if socket.read_shut || state.peer_has_finished() => of_stream(0),
+            (Protocol::Tcp, State::Closed | State::Listen) => Err(Error::NotConnected),
+            _ => Err(Error::WouldBlock),
+        }
+    }
+
+    pub fn shutdown(&mut self, now: Moment, id: SocketId, how: Shutdown) -> Result<()> {
+        let (read, write) = (how != Shutdown::Write, how != Shutdown::Read);
+        let state = self.state(id);
+        match (self.saved.sockets[id].protocol, state) {
+            (_, State::Listen) if !read => {}
+            (_, State::Listen | State::SynSent | State::SynReceived) => self.disconnect(now, id),
+            (Protocol::Tcp, State::Closed) => {}
+            _ => {
+                let socket = &mut self.saved.sockets[id];
+                socket.read_shut |= read;
+                socket.write_shut |= write;
+                if write {
+                    self.drive(id, now, |stream, _| stream.finish());
+                }
+                self.loop_back(now);
+                self.notify(id, self.readiness(id));
+            }
+        }
+        if state == State::Closed { Err(Error::NotConnected) } else { Ok(()) }
+    }
+
+    pub fn local_address(&self, id: SocketId) -> SocketAddr {
+        let socket = &self.saved.sockets[id];
+        socket.shown(socket.local)
+    }
+
+    pub fn peer_address(&self, id: SocketId) -> Result<SocketAddr> {
+        let socket = &self.saved.sockets[id];
+        let connected = !matches!(self.state(id), State::Closed | State::SynSent);
+        socket.peer.filter(|_| connected).map(|peer| socket.shown(peer)).ok_or(Error::NotConnected)
+    }
+
+    pub fn options(&self, id: SocketId) -> &Options {
+        &self.saved.sockets[id].options
+    }
+
+    pub fn set_options(&mut self, now: Moment, id: SocketId, options: Options) {
+        let was_ready = self.readiness(id);
+        self.saved.sockets[id].options = options;
+        self.drive(id, now, |stream, _| stream.reconsider_window());
+        self.loop_back(now);
+        let news = self.readiness(id) - was_ready;
+        if !news.is_empty() {
+            self.notify(id, news);
+        }
+    }
+
+    /// `SO_ERROR`.
+    pub fn take_error(&mut self, id: SocketId) -> Option<Error> {
+        self.saved.sockets.get(&id)?.error?;
+        self.saved.sockets[id].error.take()
+    }
+
+    pub fn info(&self, id: SocketId) -> Info {
+        let (socket, buffers) = (&self.saved.sockets[id], &self.saved.buffers);
+        let connection = self.saved.connections.get(&id);
+        Info {
+            protocol: socket.protocol,
+            family: socket.family,
+            state: self.state(id),
+            local: socket.shown(socket.local),
+            peer: socket.peer.map(|peer| socket.shown(peer)),
+            unread: match socket.protocol {
+                Protocol::Udp if !buffers.incoming(id).is_empty() => self.peek_datagram(id, &mut []).length,
+                _ => buffers.incoming(id).len(),
+            },
+            unacknowledged: buffers.outgoing(id).len(),
+            segment_size: connection
+                .map_or(self.saved.config.mtu - HEADERS, |connection| connection.segment_size),
+            round_trip: self.unsaved.get(&id).map_or(Duration::ZERO, |unsaved| unsaved.round_trip()),
+        }
+    }
+
+    /// Every socket, with those that no descriptor refers to.
+    pub fn sockets(&self) -> impl Iterator<Item = (SocketId, Info)> + '_ {
+        self.saved.sockets.keys().map(|id| (*id, self.info(*id)))
+    }
+
+    /// What `poll` would say.
+    pub fn readiness(&self, id: SocketId) -> Ready {
+        let (socket, buffers, state) = (&self.saved.sockets[id], &self.saved.buffers, self.state(id));
+        if state == State::Listen {
+            let has_ready = self.backlogs.get(&id).is_some_and(|backlog| backlog.has_ready());
+            return if has_ready { Ready::READ } else { Ready::empty() };
+        }
+        let is_tcp = socket.protocol == Protocol::Tcp;
+        let read_shut = socket.read_shut || state.peer_has_finished();
+        let has_data =
+            if is_tcp { buffers.is_readable(id, &socket.options) } else { !buffers.incoming(id).is_empty() };
+        let has_room =
+            has_room_to_write(buffers.outgoing(id).len(), buffers.limit(socket.options.send_buffer));
+        let mut ready = Ready::empty();
+        ready.set(Ready::READ, read_shut || has_data);
+        ready.set(Ready::READ_HANGUP, read_shut);
+        ready.set(Ready::WRITE, !state.is_opening() && (socket.write_shut || has_room));
+        ready.set(Ready::HANGUP, (read_shut && socket.write_shut) || (is_tcp && state == State::Closed));
+        ready.set(Ready::ERROR, socket.error.is_some());
+        ready
+    }
+
+    /// The next socket with news, for wake-ups and edge-triggered polling. Any call that takes `now` may
+    /// make events, for any socket, closed ones too. They are not saved: take them all before saving.
+    pub fn next_event(&mut self) -> Option<(SocketId, Ready)> {
+        self.events.pop_first()
+    }
+}

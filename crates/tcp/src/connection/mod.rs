@@ -1,0 +1,251 @@
+//! One TCP connection: what is saved of it, what is not, and the [`Stream`] that works on both.
+//!
+//! Positions in either direction are *offsets* from the initial sequence number, so they never wrap.
+//! The SYN is at 0 and the first byte at 1.
+
+mod congestion;
+mod flight;
+mod input;
+mod output;
+mod reassembly;
+mod timers;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use state::Moment;
+
+use self::flight::Flight;
+use self::reassembly::Reassembly;
+use self::timers::Patience;
+use crate::buffers::Buffers;
+use crate::packet::{Route, Segment};
+use crate::socket::Socket;
+use crate::{Counters, Error, Ready, SocketId, State};
+
+/// Our window scale, which is enough for the largest buffer.
+const WINDOW_SHIFT: u8 = 7;
+/// What a peer takes that names no segment size (RFC 9293, 3.7.1).
+const DEFAULT_SEGMENT: u16 = 536;
+/// A peer may not make us send more headers than data.
+const LEAST_SEGMENT: u16 = 64;
+
+/// All that a peer may rely on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Connection {
+    pub state: State,
+    pub route: Route,
+    pub segment_size: u16,
+    sack: bool,
+    /// `None` if the peer doesn't scale windows, in which case neither do we.
+    peer_shift: Option<u8>,
+    /// When a segment last came or went.
+    pub last_active: Moment,
+
+    isn: u32,
+    acked: i64,
+    sent: i64,
+    /// The end of the peer's window. It never moves back, so old ACKs can't close it.
+    peer_edge: i64,
+    largest_peer_window: i64,
+
+    pub peer_isn: u32,
+    received: i64,
+    /// What our latest ACK said.
+    announced: i64,
+    /// The end of the window that we have offered.
+    edge: i64,
+    /// Where the peer's FIN is, once seen.
+    peer_fin: Option<i64>,
+}
+
+impl Connection {
+    pub fn connecting(route: Route, isn: u32, segment_size: u16, now: Moment) -> Self {
+        Self {
+            state: State::SynSent,
+            route,
+            segment_size,
+            sack: true,
+            peer_shift: Some(0),
+            last_active: now,
+            isn,
+            acked: 0,
+            sent: 0,
+            peer_edge: 1,
+            largest_peer_window: 0,
+            peer_isn: 0,
+            received: 0,
+            announced: 0,
+            edge: 0,
+            peer_fin: None,
+        }
+    }
+
+    /// Takes the peer's SYN and its options.
+    pub fn synchronize(&mut self, syn: &Segment) {
+        self.state = State::SynReceived;
+        self.segment_size =
+            self.segment_size.min(syn.max_segment.unwrap_or(DEFAULT_SEGMENT).max(LEAST_SEGMENT));
+        self.sack = syn.sack_permitted;
+        self.peer_shift = syn.window_shift;
+        self.largest_peer_window = syn.window.into();
+        self.peer_edge = 1 + self.largest_peer_window;
+        self.peer_isn = syn.seq;
+        self.received = 1;
+        self.edge += 1;
+    }
+
+    /// The sequence number of our next new byte.
+    pub fn next_seq(&self) -> u32 {
+        self.seq(self.sent)
+    }
+
+    /// The sequence number that we expect next.
+    pub fn next_ack(&self) -> u32 {
+        self.peer_seq(self.received)
+    }
+
+    pub fn is_unacknowledged(&self, seq: u32) -> bool {
+        (self.acked..self.sent).contains(&self.offset(seq))
+    }
+
+    fn seq(&self, offset: i64) -> u32 {
+        self.isn.wrapping_add(offset as u32)
+    }
+
+    fn peer_seq(&self, offset: i64) -> u32 {
+        self.peer_isn.wrapping_add(offset as u32)
+    }
+
+    /// The nearest offset in our stream with this sequence number.
+    fn offset(&self, seq: u32) -> i64 {
+        self.acked + i64::from(seq.wrapping_sub(self.seq(self.acked)) as i32)
+    }
+
+    fn peer_offset(&self, seq: u32) -> i64 {
+        self.received + i64::from(seq.wrapping_sub(self.next_ack()) as i32)
+    }
+
+    /// The offset of the first byte in the outgoing buffer.
+    fn buffer_start(&self) -> i64 {
+        self.acked.max(1)
+    }
+}
+
+/// When the peer is owed an ACK.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum AckDue {
+    Now,
+    By(Moment),
+    Never,
+}
+
+/// What a connection can do without: after loading, it starts afresh from cautious guesses.
+#[derive(Debug)]
+pub(crate) struct Unsaved {
+    flight: Flight,
+    reassembly: Reassembly,
+    patience: Patience,
+    ack_due: AckDue,
+    /// Segments with data since our last ACK.
+    arrivals: usize,
+    /// Until when `TCP_CORK` may hold back a partial segment.
+    corked_until: Option<Moment>,
+    /// This connection's entry in the stack's timers.
+    pub deadline: Option<Moment>,
+}
+
+impl Unsaved {
+    pub fn new(id: SocketId, connection: &Connection, buffers: &Buffers) -> Self {
+        let owes_ack = connection.announced < connection.received;
+        Self {
+            flight: Flight::presuming_lost(connection.acked..connection.sent, connection.segment_size),
+            reassembly: Reassembly::of(buffers.early(id)),
+            patience: Patience::default(),
+            ack_due: if owes_ack { AckDue::Now } else { AckDue::Never },
+            arrivals: 0,
+            corked_until: None,
+            deadline: None,
+        }
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.flight.round_trip.smoothed()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Ending {
+    /// Both FINs are acknowledged, or will be by one last ACK.
+    Orderly,
+    ResetByPeer(Error),
+    /// We tell the peer with a reset.
+    Aborted(Error),
+    /// The peer is not there to be told.
+    Abandoned(Error),
+}
+
+/// A connection with everything that it touches, for the length of one event.
+pub(crate) struct Stream<'a> {
+    pub id: SocketId,
+    pub now: Moment,
+    /// Time before this was not ours to count against the peer.
+    pub resumed: Moment,
+    pub socket: &'a Socket,
+    pub connection: Connection,
+    pub unsaved: &'a mut Unsaved,
+    pub buffers: &'a mut Buffers,
+    pub counters: &'a mut Counters,
+    /// What the program's waiters should hear.
+    pub news: Ready,
+    pub ending: Option<Ending>,
+}
+
+impl Stream<'_> {
+    /// Queues bytes for which the caller has found room.
+    pub fn write(&mut self, bytes: &[u8]) {
+        self.buffers.push_outgoing(self.id, bytes);
+        if self.socket.options.cork {
+            self.unsaved.corked_until.get_or_insert(self.now + timers::CORK_LIMIT);
+        }
+    }
+
+    /// Queues our FIN.
+    pub fn finish(&mut self) {
+        self.connection.state = match self.connection.state {
+            State::Established => State::FinWait1,
+            State::CloseWait => State::LastAck,
+            other => other,
+        };
+    }
+
+    pub fn abort(&mut self, error: Error) {
+        let unknown_to_peer = self.connection.state == State::SynSent;
+        self.ending = Some(if unknown_to_peer { Ending::Abandoned(error) } else { Ending::Aborted(error) });
+    }
+
+    /// The path takes only smaller segments, so those in flight are lost.
+    pub fn shrink_segments(&mut self, size: u16) {
+        let connection = &mut self.connection;
+        if size < connection.segment_size {
+            connection.segment_size = size;
+            self.unsaved.flight = Flight::presuming_lost(connection.acked..connection.sent, size);
+        }
+    }
+
+    pub fn ack_now(&mut self) {
+        self.unsaved.ack_due = AckDue::Now;
+    }
+
+    /// A bare ACK costs an epoch, so it waits a little for an answer to ride on.
+    fn ack_soon(&mut self) {
+        let internal = self.connection.route.is_internal();
+        let due = if internal { AckDue::Now } else { AckDue::By(self.now + timers::ACK_DELAY) };
+        self.unsaved.ack_due = self.unsaved.ack_due.min(due);
+    }
+
+    /// The offset after the last byte written, which is where a FIN goes.
+    fn written(&self) -> i64 {
+        self.connection.buffer_start() + self.buffers.outgoing(self.id).len() as i64
+    }
+}

@@ -1,0 +1,226 @@
+//! A connection's deadlines.
+//!
+//! The wait for an answer starts when the question is released, and it stops when the timer fires,
+//! until the next attempt is released in turn. So however long output is held, that time is not
+//! taken for loss and doesn't count towards giving up.
+
+use std::time::Duration;
+
+use state::Moment;
+
+use super::{AckDue, Ending, Stream};
+use crate::socket::Owner;
+use crate::{Error, Mark, State};
+
+pub(super) const ACK_DELAY: Duration = Duration::from_millis(5);
+pub(super) const CORK_LIMIT: Duration = Duration::from_millis(200);
+
+const TAIL_PROBES: u8 = 2;
+const LEAST_PROBE_WAIT: Duration = Duration::from_millis(5);
+/// A peer may sit on the ACK of a lone segment: Linux does for 40 ms.
+const PEER_ACK_DELAY: Duration = Duration::from_millis(50);
+const REORDERING_SLACK: Duration = Duration::from_millis(1);
+
+/// Timeouts back off only after this many, so that a gateway's failure costs no more than it lasts.
+const BRISK_TIMEOUTS: u8 = 8;
+const BRISK_WAIT: Duration = Duration::from_millis(400);
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(120);
+const SILENCE_LIMIT: Duration = Duration::from_secs(15 * 60);
+/// How long a closed socket waits for the peer's FIN.
+const ORPHAN_LIMIT: Duration = Duration::from_secs(60);
+
+/// A segment without data that asks whether the peer is there, and what its window is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Probe {
+    #[default]
+    None,
+    Due,
+    Held(Mark),
+}
+
+/// How long, and how often, the peer has failed to answer.
+#[derive(Debug, Default)]
+pub(super) struct Patience {
+    waiting_since: Option<Moment>,
+    tail_probes: u8,
+    timeouts: u8,
+    silence: Duration,
+    keep_alives: u8,
+    probe: Probe,
+}
+
+impl Patience {
+    pub fn probe_is_due(&self) -> bool {
+        self.probe == Probe::Due
+    }
+
+    /// Returns whether a probe goes out with this cut.
+    pub fn send_probe(&mut self, mark: Mark) -> bool {
+        let due = self.probe_is_due();
+        if due {
+            self.probe = Probe::Held(mark);
+        }
+        due
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Timer {
+    Reordering,
+    TailProbe,
+    Retransmission,
+    ClosedWindow,
+    KeepAlive,
+    Orphan,
+}
+
+impl Stream<'_> {
+    /// The peer has taken more of our data, or made room for it.
+    pub(super) fn heard_progress(&mut self) {
+        let waiting_since = self.unsaved.flight.awaits_ack().then_some(self.now);
+        self.unsaved.patience = Patience { waiting_since, ..Patience::default() };
+    }
+
+    /// The peer is alive, though it takes nothing.
+    pub(super) fn heard_peer(&mut self) {
+        let patience = &mut self.unsaved.patience;
+        patience.silence = Duration::ZERO;
+        if patience.keep_alives > 0 {
+            *patience = Patience::default();
+        }
+    }
+
+    pub fn release(&mut self, mark: Mark) {
+        let (flight, patience) = (&mut self.unsaved.flight, &mut self.unsaved.patience);
+        flight.release(mark, self.now);
+        if matches!(patience.probe, Probe::Held(held) if held <= mark) {
+            patience.probe = Probe::None;
+            patience.waiting_since = Some(self.now);
+        } else if patience.waiting_since.is_none() && flight.awaits_ack() {
+            patience.waiting_since = Some(self.now);
+        }
+    }
+
+    /// Brings the timers in line with what has happened, and returns the first deadline.
+    pub fn next_deadline(&mut self) -> Option<Moment> {
+        let blocked = self.is_blocked();
+        let (flight, patience) = (&self.unsaved.flight, &mut self.unsaved.patience);
+        if blocked && patience.probe == Probe::None {
+            patience.waiting_since.get_or_insert(self.now);
+        } else if !flight.is_empty() && !flight.awaits_ack() {
+            patience.waiting_since = None;
+        }
+        let ack = match self.unsaved.ack_due {
+            AckDue::By(deadline) => Some(deadline),
+            AckDue::Now | AckDue::Never => None,
+        };
+        [ack, self.unsaved.corked_until, self.timer().map(|(deadline, _)| deadline)]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// Whether there is more to send, and no ACK on its way that could open the peer's window.
+    fn is_blocked(&self) -> bool {
+        let connection = &self.connection;
+        self.unsaved.flight.is_empty()
+            && connection.sent >= connection.peer_edge
+            && self.stream_end() > connection.sent
+    }
+
+    fn timer(&self) -> Option<(Moment, Timer)> {
+        let (flight, patience) = (&self.unsaved.flight, &self.unsaved.patience);
+        if flight.is_empty() && !self.is_blocked() {
+            return self.idle_timer();
+        }
+        let since = patience.waiting_since?;
+        let round_trip = flight.round_trip.smoothed();
+        let may_probe = patience.tail_probes < TAIL_PROBES && patience.timeouts == 0;
+        let (wait, timer) = if flight.is_empty() {
+            (self.backoff(), Timer::ClosedWindow)
+        } else if flight.is_overtaken() {
+            (round_trip / 2 + REORDERING_SLACK, Timer::Reordering)
+        } else if may_probe && !self.connection.state.is_opening() {
+            let lone = flight.travelling_bytes() < 2 * i64::from(self.connection.segment_size);
+            let slack = if lone && patience.tail_probes == 0 { PEER_ACK_DELAY } else { LEAST_PROBE_WAIT };
+            (round_trip * 2 + slack, Timer::TailProbe)
+        } else {
+            (self.backoff(), Timer::Retransmission)
+        };
+        Some((since + wait, timer))
+    }
+
+    fn idle_timer(&self) -> Option<(Moment, Timer)> {
+        let (options, patience) = (&self.socket.options, &self.unsaved.patience);
+        let last_active = self.connection.last_active;
+        if self.socket.owner == Owner::Nobody && self.connection.state == State::FinWait2 {
+            return Some((last_active.max(self.resumed) + ORPHAN_LIMIT, Timer::Orphan));
+        }
+        if !options.keep_alive || self.connection.state.is_opening() {
+            return None;
+        }
+        let (since, seconds) = match patience.keep_alives {
+            0 => (last_active, options.keep_idle_seconds),
+            _ => (patience.waiting_since?, options.keep_interval_seconds),
+        };
+        Some((since + Duration::from_secs(seconds.max(1).into()), Timer::KeepAlive))
+    }
+
+    fn backoff(&self) -> Duration {
+        let timeouts = self.unsaved.patience.timeouts;
+        let first = self.unsaved.flight.round_trip.timeout();
+        let wait = if timeouts == 0 { first } else { first.max(BRISK_WAIT) };
+        wait.saturating_mul(1 << timeouts.saturating_sub(BRISK_TIMEOUTS).min(16)).min(LONGEST_WAIT)
+    }
+
+    /// Runs the timers that are due.
+    pub fn expire(&mut self) {
+        let now = self.now;
+        if self.unsaved.ack_due <= AckDue::By(now) {
+            self.ack_now();
+        }
+        self.unsaved.corked_until.take_if(|until| *until <= now);
+        let Some((deadline, timer)) = self.timer().filter(|(deadline, _)| *deadline <= now) else { return };
+
+        let (flight, patience) = (&mut self.unsaved.flight, &mut self.unsaved.patience);
+        // Up to the deadline and not up to now: this machine may have been paused meanwhile.
+        patience.silence += patience.waiting_since.take().map_or(Duration::ZERO, |since| deadline - since);
+        match timer {
+            Timer::Reordering => {
+                flight.find_losses(1);
+                patience.waiting_since = (!flight.can_resend()).then_some(now);
+            }
+            Timer::TailProbe => {
+                patience.tail_probes += 1;
+                flight.probe_tail();
+            }
+            Timer::Retransmission => {
+                flight.time_out();
+                self.count_timeout();
+            }
+            Timer::ClosedWindow => {
+                patience.probe = Probe::Due;
+                self.count_timeout();
+            }
+            Timer::KeepAlive if patience.keep_alives >= self.socket.options.keep_count.max(1) => {
+                self.abort(Error::TimedOut);
+            }
+            Timer::KeepAlive => {
+                patience.keep_alives += 1;
+                patience.probe = Probe::Due;
+            }
+            Timer::Orphan => self.ending = Some(Ending::Abandoned(Error::TimedOut)),
+        }
+    }
+
+    fn count_timeout(&mut self) {
+        let patience = &mut self.unsaved.patience;
+        patience.timeouts = patience.timeouts.saturating_add(1);
+        let usual = if self.connection.state.is_opening() { HANDSHAKE_LIMIT } else { SILENCE_LIMIT };
+        if patience.silence >= self.socket.options.user_timeout.unwrap_or(usual) {
+            self.ending = Some(Ending::Abandoned(Error::TimedOut));
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! ICMP: answers to pings, and "unreachable" in both directions.
+
+use std::net::Ipv4Addr;
+
+use smoltcp::wire::{
+    Icmpv4DstUnreachable as Unreachable, Icmpv4Message, Icmpv4Packet, IpProtocol, Ipv4Packet,
+};
+use state::Moment;
+
+use crate::connection::Ending;
+use crate::packet::{HEADERS, IP_HEADER, Malformed, Route, start_packet};
+use crate::stack::LEAST_MTU;
+use crate::{Error, Stack, State};
+
+const ICMP_HEADER: usize = 8;
+/// An error quotes the offending packet's IP header and this much after it.
+const QUOTED: usize = 8;
+
+impl Stack {
+    pub(crate) fn receive_icmp(&mut self, now: Moment, from: Ipv4Addr, body: &[u8]) -> Result<(), Malformed> {
+        let icmp = Icmpv4Packet::new_checked(body)?;
+        if !icmp.verify_checksum() {
+            return Err(Malformed);
+        }
+        match icmp.msg_type() {
+            Icmpv4Message::EchoRequest => self.send_icmp(now, from, Icmpv4Message::EchoReply, 0, body),
+            Icmpv4Message::DstUnreachable => self.receive_unreachable(now, icmp.msg_code().into(), body)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn receive_unreachable(
+        &mut self,
+        now: Moment,
+        reason: Unreachable,
+        body: &[u8],
+    ) -> Result<(), Malformed> {
+        let ([.., mtu_high, mtu_low], quote) = body.split_first_chunk::<ICMP_HEADER>().ok_or(Malformed)?;
+        let ip = Ipv4Packet::new_unchecked(quote.get(..IP_HEADER).ok_or(Malformed)?);
+        let transport = quote.get(ip.header_len().into()..).and_then(<[u8]>::first_chunk::<QUOTED>);
+        let [from_high, from_low, to_high, to_low, seq @ ..] = *transport.ok_or(Malformed)?;
+        let route = Route {
+            local: (ip.src_addr(), u16::from_be_bytes([from_high, from_low])).into(),
+            peer: (ip.dst_addr(), u16::from_be_bytes([to_high, to_low])).into(),
+        };
+        if route.is_internal() {
+            return Err(Malformed);
+        }
+        if ip.next_header() == IpProtocol::Udp && reason == Unreachable::PortUnreachable {
+            self.refuse_datagram(route);
+        }
+        let Some(&id) = self.routes.get(&route).filter(|_| ip.next_header() == IpProtocol::Tcp) else {
+            return Ok(());
+        };
+        self.drive(id, now, |stream, _| match reason {
+            _ if !stream.connection.is_unacknowledged(u32::from_be_bytes(seq)) => {}
+            Unreachable::FragRequired => {
+                stream.shrink_segments(u16::from_be_bytes([*mtu_high, *mtu_low]).max(LEAST_MTU) - HEADERS);
+            }
+            // An open connection outlasts a passing fault in the network (RFC 5927).
+            _ if stream.connection.state != State::SynSent => {}
+            Unreachable::NetUnreachable => stream.ending = Some(Ending::Abandoned(Error::NetworkUnreachable)),
+            Unreachable::PortUnreachable => stream.ending = Some(Ending::Abandoned(Error::ConnectionRefused)),
+            _ => stream.ending = Some(Ending::Abandoned(Error::HostUnreachable)),
+        });
+        Ok(())
+    }
+
+    /// `datagram` starts with its UDP header.
+    pub(crate) fn send_port_unreachable(&mut self, now: Moment, to: Ipv4Addr, datagram: &[u8]) {
+        let mut original = Vec::new();
+        start_packet(&mut original, to, self.address(), IpProtocol::Udp, datagram.len());
+        let message = [&[0; ICMP_HEADER], &original[..IP_HEADER], &datagram[..QUOTED]].concat();
+        self.send_icmp(now, to, Icmpv4Message::DstUnreachable, Unreachable::PortUnreachable.into(), &message);
+    }
+
+    /// Sends `message` with its type, code and checksum replaced.
+    fn send_icmp(&mut self, now: Moment, to: Ipv4Addr, kind: Icmpv4Message, code: u8, message: &[u8]) {
+        let mut packet = Vec::new();
+        let body = start_packet(&mut packet, self.address(), to, IpProtocol::Icmp, message.len());
+        body.copy_from_slice(message);
+        let mut icmp = Icmpv4Packet::new_unchecked(body);
+        icmp.set_msg_type(kind);
+        icmp.set_msg_code(code);
+        icmp.fill_checksum();
+        self.send_in_fragments(now, packet);
+    }
+}

@@ -1,0 +1,231 @@
+//! The network's side of the stack: packets in, packets out at a cut, their release, and time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use smoltcp::wire::{IpProtocol, Ipv4Packet};
+use state::Moment;
+
+use crate::connection::Ending;
+use crate::packet::{Control, Malformed, Route, Segment};
+use crate::{Error, Stack};
+
+/// Connections active this long before the last activity of all may have lost output in a takeover.
+const RECENT: Duration = Duration::from_secs(10);
+/// The most that waits for a cut besides connections' own data. More is dropped.
+const OUTBOX_BYTES: usize = 8 << 20;
+
+/// Names the packets of one call of [`Stack::transmit`]. Later calls give greater marks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Mark(pub u64);
+
+/// Counts since the stack was made or loaded.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Packets that were damaged, or had an impossible address.
+    pub malformed: u64,
+    /// SYNs and datagrams for which there was no room.
+    pub overflowed: u64,
+    pub resent: u64,
+    pub resets_sent: u64,
+}
+
+/// Output that is sent once, and so is kept by no connection: datagrams, resets and last ACKs.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    packets: Vec<Vec<u8>>,
+    bytes: usize,
+    /// Segments for this stack itself, each with its payload. Empty between calls.
+    internal: VecDeque<(Route, Segment<'static>, Vec<u8>)>,
+    /// The packet that `transmit` is making, kept for its allocation.
+    scratch: Vec<u8>,
+}
+
+impl Outbox {
+    pub fn push_packet(&mut self, packet: Vec<u8>) {
+        if self.bytes < OUTBOX_BYTES {
+            self.bytes += packet.len();
+            self.packets.push(packet);
+        }
+    }
+
+    pub fn push_segment(&mut self, route: Route, segment: &Segment) {
+        if route.is_internal() {
+            let header = Segment { payload: &[], ..*segment };
+            self.internal.push_back((route.reversed(), header, segment.payload.to_vec()));
+        } else {
+            let mut packet = Vec::new();
+            segment.write(route, &mut packet);
+            self.push_packet(packet);
+        }
+    }
+}
+
+impl Stack {
+    /// Takes one IP packet. One that is malformed is dropped and counted.
+    pub fn receive(&mut self, now: Moment, packet: &[u8]) {
+        if self.receive_ip(now, packet).is_err() {
+            self.counters.malformed += 1;
+        }
+    }
+
+    fn receive_ip(&mut self, now: Moment, packet: &[u8]) -> Result<(), Malformed> {
+        let ip = Ipv4Packet::new_checked(packet)?;
+        let (from, to) = (ip.src_addr(), ip.dst_addr());
+        // A packet from outside must not reach what listens only on loopback, or pass for our own.
+        let impossible =
+            from.is_loopback() || from.is_unspecified() || from.is_multicast() || from.is_broadcast();
+        let for_us = to == self.address() && !to.is_loopback() && !to.is_unspecified();
+        if ip.version() != 4 || !ip.verify_checksum() || !for_us || from == to || impossible {
+            return Err(Malformed);
+        }
+        let joined;
+        let body = if ip.more_frags() || ip.frag_offset() != 0 {
+            let Some(whole) = self.fragments.join(now, &ip)? else { return Ok(()) };
+            joined = whole;
+            &joined
+        } else {
+            ip.payload()
+        };
+        match ip.next_header() {
+            IpProtocol::Tcp => {
+                let (route, segment) = Segment::parse(from, to, body)?;
+                self.receive_segment(now, route, &segment);
+                Ok(())
+            }
+            IpProtocol::Udp => self.receive_udp(now, from, body),
+            IpProtocol::Icmp => self.receive_icmp(now, from, body),
+            _ => Err(Malformed),
+        }
+    }
+
+    fn receive_segment(&mut self, now: Moment, route: Route, segment: &Segment) {
+        let refused = if let Some(&id) = self.routes.get(&route) {
+            self.drive(id, now, |stream, _| stream.input(segment)) == Some(true)
+        } else {
+            self.receive_without_connection(now, route, segment)
+        };
+        if refused {
+            self.send_reset(route, &segment.refusal());
+        }
+    }
+
+    /// Returns whether the segment should be refused with a reset.
+    fn receive_without_connection(&mut self, now: Moment, route: Route, segment: &Segment) -> bool {
+        let ended = self.saved.time_wait.get(route, now, self.resumed);
+        let opens = segment.control == Control::Syn && segment.ack.is_none();
+        match ended {
+            _ if opens && ended.is_none_or(|ended| ended.peer_isn != segment.seq) => {
+                !self.receive_syn(now, route, segment, ended)
+            }
+            Some(ended) => {
+                let end = segment.seq.wrapping_add(segment.length() as u32);
+                if segment.control == Control::Fin && ended.last_ack == Some(end) {
+                    self.outbox.push_segment(route, &Segment::bare(Control::None, ended.next_seq, Some(end)));
+                }
+                false
+            }
+            None => !segment.is_reset(),
+        }
+    }
+
+    pub(crate) fn send_reset(&mut self, route: Route, reset: &Segment) {
+        self.counters.resets_sent += u64::from(!route.is_internal());
+        self.outbox.push_segment(route, reset);
+    }
+
+    /// Carries segments between this stack's own sockets until none are left. They are never held.
+    pub(crate) fn loop_back(&mut self, now: Moment) {
+        loop {
+            while let Some((route, header, payload)) = self.outbox.internal.pop_front() {
+                self.receive_segment(now, route, &Segment { payload: &payload, ..header });
+            }
+            let Some(id) = self.due_internally.pop_first() else { return };
+            self.drive(id, now, |stream, outbox| {
+                let route = stream.connection.route;
+                stream.output(Mark(0), &mut |segment| outbox.push_segment(route, segment));
+                stream.release(Mark(0));
+            });
+        }
+    }
+
+    /// Whether output waits, so that an epoch should be cut.
+    pub fn wants_to_transmit(&self) -> bool {
+        !self.due.is_empty() || !self.outbox.packets.is_empty()
+    }
+
+    /// Makes every IP packet that is due. Call it at a cut, just before saving, and hold the packets.
+    pub fn transmit(&mut self, now: Moment, emit: &mut dyn FnMut(&[u8])) -> Mark {
+        self.last_mark.0 += 1;
+        let mark = self.last_mark;
+        self.outbox.bytes = 0;
+        std::mem::take(&mut self.outbox.packets).iter().for_each(|packet| emit(packet));
+        for id in std::mem::take(&mut self.due) {
+            let asked = self.drive(id, now, |stream, outbox| {
+                let route = stream.connection.route;
+                stream.output(mark, &mut |segment| {
+                    segment.write(route, &mut outbox.scratch);
+                    emit(&outbox.scratch);
+                })
+            });
+            if asked == Some(true) {
+                self.held.push_back((mark, id));
+            }
+        }
+        mark
+    }
+
+    /// The packets of `mark`, and of every earlier one, have left. Their timers start now.
+    pub fn released(&mut self, mark: Mark, now: Moment) {
+        while let Some((held, id)) = self.held.pop_front_if(|(held, _)| *held <= mark) {
+            self.drive(id, now, |stream, _| stream.release(held));
+        }
+    }
+
+    /// When `advance` next has something to do.
+    pub fn next_deadline(&self) -> Option<Moment> {
+        let after_loading = (!self.due_internally.is_empty()).then_some(Moment(0));
+        after_loading.or(self.timers.first().map(|(deadline, _)| *deadline))
+    }
+
+    /// Runs the timers that are due.
+    pub fn advance(&mut self, now: Moment) {
+        while let Some(&(_, id)) = self.timers.first().filter(|(deadline, _)| *deadline <= now) {
+            self.drive(id, now, |stream, _| stream.expire());
+        }
+        self.loop_back(now);
+    }
+
+    /// After loading on a new primary. Loading has made all unacknowledged data due again; this adds
+    /// the ACKs and window updates that the old primary may have committed and never released.
+    pub fn resume_after_takeover(&mut self, now: Moment) {
+        self.resumed = now;
+        let connections = &self.saved.connections;
+        let latest = connections.values().map(|connection| connection.last_active).max().unwrap_or_default();
+        for id in connections.keys().copied().collect::<Vec<_>>() {
+            self.drive(id, now, |stream, _| {
+                let connection = &stream.connection;
+                if latest - connection.last_active < RECENT && !connection.route.is_internal() {
+                    stream.ack_now();
+                }
+            });
+        }
+    }
+
+    /// Resets every connection with the outside, for when peers may have seen what this state has
+    /// forgotten. Listeners stay.
+    pub fn abort_all(&mut self, now: Moment) {
+        self.saved.time_wait.clear();
+        let outside = self.saved.connections.iter().filter(|(_, connection)| !connection.route.is_internal());
+        for (id, connection) in outside.map(|(id, connection)| (*id, *connection)).collect::<Vec<_>>() {
+            // Not `abort`, which would first send data that may contradict what the peer has.
+            self.drive(id, now, |stream, _| stream.ending = Some(Ending::Abandoned(Error::ConnectionReset)));
+            let reset = Segment::bare(Control::Rst, connection.next_seq(), Some(connection.next_ack()));
+            self.send_reset(connection.route, &reset);
+        }
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+}

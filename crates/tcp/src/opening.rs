@@ -1,0 +1,170 @@
+//! How TCP connections begin: `listen`, a SYN and `accept`, or `connect`.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use state::Moment;
+
+use crate::connection::Connection;
+use crate::packet::{HEADERS, Route, Segment};
+use crate::socket::{Owner, Role, Socket};
+use crate::time_wait::Ended;
+use crate::{Error, Protocol, Ready, Result, SocketId, Stack, State};
+
+const LONGEST_BACKLOG: u32 = 4096;
+/// Held SYN-ACKs keep handshakes open for longer than programs expect, so this is not their backlog.
+/// Beyond it new SYNs are dropped. Evicting instead could reset a client that has had its SYN-ACK.
+const MOST_HALF_OPEN: usize = 8192;
+const INTERNAL_SEGMENT: u16 = u16::MAX - HEADERS;
+
+/// A listener's connections that the program has not yet accepted.
+#[derive(Debug, Default)]
+pub(crate) struct Backlog {
+    half_open: BTreeSet<SocketId>,
+    ready: BTreeSet<SocketId>,
+}
+
+impl Backlog {
+    pub fn insert(&mut self, id: SocketId, half_open: bool) {
+        self.remove(id);
+        if half_open { &mut self.half_open } else { &mut self.ready }.insert(id);
+    }
+
+    pub fn remove(&mut self, id: SocketId) {
+        self.half_open.remove(&id);
+        self.ready.remove(&id);
+    }
+
+    pub fn has_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+}
+
+impl Stack {
+    pub fn listen(&mut self, id: SocketId, backlog: u32) -> Result<()> {
+        let socket = &self.saved.sockets[id];
+        match (socket.protocol, socket.role) {
+            (Protocol::Udp, _) => return Err(Error::NotSupported),
+            (_, Role::Connecting | Role::Connected) => return Err(Error::Invalid),
+            (_, Role::Unused) if self.is_taken(id, socket) => return Err(Error::AddressInUse),
+            _ => {}
+        }
+        self.ensure_port(id, |_, _| true).ok_or(Error::AddressInUse)?;
+        self.saved.sockets[id].role = Role::Listening { backlog: backlog.min(LONGEST_BACKLOG) };
+        Ok(())
+    }
+
+    /// Returns whether anything listens there.
+    pub(crate) fn receive_syn(
+        &mut self,
+        now: Moment,
+        route: Route,
+        syn: &Segment,
+        earlier: Option<Ended>,
+    ) -> bool {
+        let Some(listener) = self.receiver(Protocol::Tcp, route) else { return false };
+        let parent = &self.saved.sockets[listener];
+        let Role::Listening { backlog } = parent.role else { return false };
+        let waiting = self.backlogs.entry(listener).or_default();
+        if waiting.ready.len() > backlog as usize || waiting.half_open.len() >= MOST_HALF_OPEN {
+            self.counters.overflowed += 1;
+            return true;
+        }
+        let id = self.add_socket(Socket {
+            owner: Owner::Listener(listener),
+            role: Role::Connected,
+            local: route.local,
+            peer: Some(route.peer),
+            options: parent.options.clone(),
+            ..Socket::new(Protocol::Tcp, parent.family)
+        });
+        self.backlogs.entry(listener).or_default().insert(id, true);
+        let mut connection = self.new_connection(id, now, route, earlier);
+        connection.synchronize(syn);
+        self.add_connection(id, now, connection);
+        true
+    }
+
+    pub fn accept(&mut self, _now: Moment, id: SocketId) -> Result<(SocketId, SocketAddr)> {
+        match &self.saved.sockets[id] {
+            Socket { protocol: Protocol::Udp, .. } => return Err(Error::NotSupported),
+            socket if !socket.is_listening() => return Err(Error::Invalid),
+            _ => {}
+        }
+        let child = self.backlogs.get_mut(&id).and_then(|backlog| backlog.ready.pop_first());
+        let child = child.ok_or(Error::WouldBlock)?;
+        let socket = &mut self.saved.sockets[child];
+        socket.owner = Owner::Program;
+        Ok((child, socket.shown(socket.peer.ok_or(Error::ConnectionAborted)?)))
+    }
+
+    /// Resets every connection that was not accepted.
+    pub(crate) fn stop_listening(&mut self, now: Moment, id: SocketId) {
+        self.saved.sockets[id].role = Role::Unused;
+        let backlog = self.backlogs.remove(&id).unwrap_or_default();
+        for child in backlog.half_open.into_iter().chain(backlog.ready) {
+            self.drive(child, now, |stream, _| stream.abort(Error::ConnectionAborted));
+            if self.saved.sockets.contains_key(&child) {
+                self.remove_socket(child);
+            }
+        }
+        self.backlogs.remove(&id);
+        self.notify(id, Ready::READ | Ready::HANGUP);
+    }
+
+    pub(crate) fn connect_tcp(&mut self, now: Moment, id: SocketId, to: SocketAddr) -> Result<()> {
+        match (self.saved.sockets[id].role, self.state(id)) {
+            (Role::Listening { .. } | Role::Connected, _) => Err(Error::IsConnected),
+            (Role::Connecting, State::SynSent | State::SynReceived) => Err(Error::Already),
+            (Role::Connecting, State::Closed) => {
+                let error = self.take_error(id).unwrap_or(Error::ConnectionAborted);
+                self.disconnect(now, id);
+                Err(error)
+            }
+            (Role::Connecting, _) => {
+                self.saved.sockets[id].role = Role::Connected;
+                Ok(())
+            }
+            (Role::Unused, _) => {
+                self.start_connecting(now, id, to)?;
+                Err(Error::InProgress)
+            }
+        }
+    }
+
+    fn start_connecting(&mut self, now: Moment, id: SocketId, to: SocketAddr) -> Result<()> {
+        let route = self.route_to(id, to)?;
+        let from_port = |port| Route { local: SocketAddr::new(route.local.ip(), port), ..route };
+        let unused = |stack: &Self, route: Route| {
+            route.local != route.peer
+                && !stack.routes.contains_key(&route)
+                && stack.saved.time_wait.get(route, now, stack.resumed).is_none()
+        };
+        let port = self.ensure_port(id, |stack, port| unused(stack, from_port(port)));
+        let route = port.map(from_port).filter(|route| !self.routes.contains_key(route));
+        let route = route.ok_or(Error::AddressNotAvailable)?;
+
+        let socket = &mut self.saved.sockets[id];
+        (socket.role, socket.local, socket.peer, socket.error) =
+            (Role::Connecting, route.local, Some(route.peer), None);
+        let earlier = self.saved.time_wait.get(route, now, self.resumed);
+        self.add_connection(id, now, self.new_connection(id, now, route, earlier));
+        self.loop_back(now);
+        Ok(())
+    }
+
+    fn new_connection(&self, id: SocketId, now: Moment, route: Route, earlier: Option<Ended>) -> Connection {
+        let random = self.unguessable(id, now);
+        // Ahead of an earlier connection on this route, so that none of its ACKs can pass for new.
+        let isn = earlier.map_or(random, |earlier| earlier.next_seq.wrapping_add(random >> 2));
+        let segment_size =
+            if route.is_internal() { INTERNAL_SEGMENT } else { self.saved.config.mtu - HEADERS };
+        Connection::connecting(route, isn, segment_size, now)
+    }
+
+    fn add_connection(&mut self, id: SocketId, now: Moment, connection: Connection) {
+        self.saved.time_wait.remove(connection.route);
+        self.saved.connections.insert(id, connection);
+        self.index_connection(id, now);
+    }
+}

@@ -1,0 +1,145 @@
+//! Addresses and ports: who may bind what, which socket a packet is for, and where one comes from.
+
+use std::hash::BuildHasher;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
+
+use rustc_hash::FxBuildHasher;
+use state::Moment;
+
+use crate::packet::Route;
+use crate::socket::Socket;
+use crate::{Error, Protocol, Result, SocketId, Stack};
+
+const EPHEMERAL: Range<u16> = 32768..61000;
+
+/// Whether two sockets can't have the same port (socket(7), on `SO_REUSEADDR` and `SO_REUSEPORT`).
+fn conflict(new: &Socket, old: &Socket) -> bool {
+    let overlap = new.covers(old.local.ip()) || old.covers(new.local.ip());
+    let reuse_address = new.options.reuse_address && old.options.reuse_address && !old.is_listening();
+    let reuse_port = new.options.reuse_port && old.options.reuse_port;
+    overlap && !reuse_address && !reuse_port
+}
+
+impl Stack {
+    pub fn bind(&mut self, id: SocketId, address: SocketAddr) -> Result<()> {
+        let socket = &self.saved.sockets[id];
+        let address = socket.canonical(address)?;
+        let ip = address.ip();
+        if socket.local.port() != 0 || (ip.is_ipv4() && socket.is_v6_only()) {
+            return Err(Error::Invalid);
+        }
+        if !(ip.is_unspecified() || ip.is_loopback() || ip == self.address()) {
+            return Err(Error::AddressNotAvailable);
+        }
+        let port = match address.port() {
+            0 => self.free_port(id, |_| true).ok_or(Error::AddressInUse)?,
+            _ if self.is_taken(id, &Socket { local: address, ..socket.clone() }) => {
+                return Err(Error::AddressInUse);
+            }
+            port => port,
+        };
+        let socket = &mut self.saved.sockets[id];
+        (socket.requested, socket.local) = (address, address);
+        self.hold_port(id, port);
+        Ok(())
+    }
+
+    fn holders(&self, protocol: Protocol, port: u16) -> impl Iterator<Item = (SocketId, &Socket)> + Clone {
+        let holders = self.ports.range((protocol, port, SocketId(0))..=(protocol, port, SocketId(u64::MAX)));
+        holders.map(|&(_, _, id)| (id, &self.saved.sockets[id]))
+    }
+
+    /// Whether another socket stands in the way of `id` being as `socket`.
+    pub(crate) fn is_taken(&self, id: SocketId, socket: &Socket) -> bool {
+        self.holders(socket.protocol, socket.local.port())
+            .any(|(other, old)| other != id && conflict(socket, old))
+    }
+
+    fn free_port(&self, id: SocketId, suits: impl Fn(u16) -> bool) -> Option<u16> {
+        let protocol = self.saved.sockets[id].protocol;
+        let first = EPHEMERAL.start + (self.unguessable(id, Moment(0)) as usize % EPHEMERAL.len()) as u16;
+        let mut ports = (first..EPHEMERAL.end).chain(EPHEMERAL.start..first);
+        ports.find(|port| self.holders(protocol, *port).next().is_none() && suits(*port))
+    }
+
+    /// Gives a socket a port that suits, unless it has one. Returns the port.
+    pub(crate) fn ensure_port(&mut self, id: SocketId, suits: impl Fn(&Self, u16) -> bool) -> Option<u16> {
+        let port = match self.saved.sockets[id].local.port() {
+            0 => self.free_port(id, |port| suits(self, port))?,
+            port => return Some(port),
+        };
+        self.hold_port(id, port);
+        Some(port)
+    }
+
+    fn hold_port(&mut self, id: SocketId, port: u16) {
+        let socket = &mut self.saved.sockets[id];
+        socket.local.set_port(port);
+        socket.holds_port = true;
+        self.ports.insert((socket.protocol, port, id));
+    }
+
+    pub(crate) fn release_port(&mut self, id: SocketId) {
+        let socket = &mut self.saved.sockets[id];
+        socket.holds_port = false;
+        self.ports.remove(&(socket.protocol, socket.local.port(), id));
+    }
+
+    /// Undoes the address and port that were chosen for a socket, and keeps those that it asked for.
+    pub(crate) fn return_to_requested(&mut self, id: SocketId) {
+        if self.saved.sockets[id].requested.port() == 0 {
+            self.release_port(id);
+        }
+        let socket = &mut self.saved.sockets[id];
+        (socket.local, socket.peer) = (socket.requested, None);
+    }
+
+    /// The listener or UDP socket for a route: the most specific, and among equals one chosen by the peer.
+    pub(crate) fn receiver(&self, protocol: Protocol, route: Route) -> Option<SocketId> {
+        let takes = |socket: &Socket| match protocol {
+            Protocol::Tcp => socket.is_listening(),
+            Protocol::Udp => socket.peer.is_none_or(|peer| peer == route.peer),
+        };
+        let rank = |socket: &Socket| {
+            (socket.peer.is_some(), !socket.local.ip().is_unspecified(), socket.local.is_ipv4())
+        };
+        let willing = self
+            .holders(protocol, route.local.port())
+            .filter(|(_, socket)| takes(socket) && socket.covers(route.local.ip()));
+        let best = willing.clone().map(|(_, socket)| rank(socket)).max()?;
+        let mut equals = willing.filter(|(_, socket)| rank(socket) == best).map(|(id, _)| id);
+        let count = equals.clone().count();
+        equals.nth((FxBuildHasher.hash_one(route.peer) >> 32) as usize % count)
+    }
+
+    /// The route that a socket takes to an address which the program gave. Its port may still be zero.
+    pub(crate) fn route_to(&self, id: SocketId, to: SocketAddr) -> Result<Route> {
+        let socket = &self.saved.sockets[id];
+        let mut peer = socket.canonical(to)?;
+        let loopback =
+            if peer.is_ipv4() { IpAddr::from(Ipv4Addr::LOCALHOST) } else { Ipv6Addr::LOCALHOST.into() };
+        if peer.ip().is_unspecified() {
+            peer.set_ip(loopback);
+        }
+        let own = match socket.local.ip() {
+            bound if !bound.is_unspecified() => bound,
+            _ if peer.ip().is_loopback() => loopback,
+            _ => self.address().into(),
+        };
+        let reachable = peer.ip().is_loopback() || (peer.is_ipv4() && !peer.ip().is_multicast());
+        if !reachable || !socket.covers(own) || own.is_ipv4() != peer.is_ipv4() || own.is_unspecified() {
+            return Err(Error::NetworkUnreachable);
+        }
+        if own.is_loopback() && !peer.ip().is_loopback() && peer.ip() != self.address() {
+            return Err(Error::Invalid);
+        }
+        match socket.protocol {
+            _ if peer.ip() != Ipv4Addr::BROADCAST => {}
+            Protocol::Tcp => return Err(Error::NetworkUnreachable),
+            Protocol::Udp if !socket.options.broadcast => return Err(Error::AccessDenied),
+            Protocol::Udp => {}
+        }
+        Ok(Route { local: SocketAddr::new(own, socket.local.port()), peer })
+    }
+}

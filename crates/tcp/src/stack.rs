@@ -1,0 +1,294 @@
+//! The stack's tables, and the one way in which anything acts on a connection: [`Stack::drive`].
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::Ipv4Addr;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use state::{LoadError, Moment, RecordSink, RecordSource, Saved, Single, Table};
+
+use crate::buffers::Buffers;
+use crate::connection::{Connection, Ending, Stream, Unsaved};
+use crate::fragments::Fragments;
+use crate::network::Outbox;
+use crate::opening::Backlog;
+use crate::packet::{Control, Route, Segment};
+use crate::socket::{Owner, Socket};
+use crate::time_wait::{Ended, TimeWait};
+use crate::{Counters, Mark, Protocol, Ready, SocketId, State};
+
+/// The least that every IPv4 host takes.
+pub(crate) const LEAST_MTU: u16 = 576;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Config {
+    pub address: Ipv4Addr,
+    /// The largest IP packet that `transmit` makes.
+    pub mtu: u16,
+    /// Random bytes, from which sequence numbers and ports derive.
+    pub secret: [u8; 32],
+}
+
+state::saved! {
+    pub(crate) struct Tables {
+        pub config: Single<Config, 96>,
+        last_id: Single<SocketId, 97>,
+        pub sockets: Table<SocketId, Socket, 98>,
+        /// Apart from their sockets, since they change with every packet.
+        pub connections: Table<SocketId, Connection, 99>,
+        pub buffers: Buffers,
+        pub time_wait: TimeWait,
+    }
+}
+
+/// All of a service's TCP and UDP.
+pub struct Stack {
+    pub(crate) saved: Tables,
+
+    pub(crate) unsaved: FxHashMap<SocketId, Unsaved>,
+    pub(crate) routes: FxHashMap<Route, SocketId>,
+    /// Sockets with a port of their own, which accepted connections don't have.
+    pub(crate) ports: BTreeSet<(Protocol, u16, SocketId)>,
+    pub(crate) backlogs: FxHashMap<SocketId, Backlog>,
+    pub(crate) orphans: usize,
+    pub(crate) timers: BTreeSet<(Moment, SocketId)>,
+    pub(crate) events: BTreeMap<SocketId, Ready>,
+
+    /// Connections with output for the next cut.
+    pub(crate) due: BTreeSet<SocketId>,
+    /// Connections with output for this stack itself.
+    pub(crate) due_internally: BTreeSet<SocketId>,
+    pub(crate) outbox: Outbox,
+    pub(crate) last_mark: Mark,
+    /// Connections whose timers wait for a release.
+    pub(crate) held: VecDeque<(Mark, SocketId)>,
+    pub(crate) fragments: Fragments,
+    /// When this machine took over.
+    pub(crate) resumed: Moment,
+    pub(crate) counters: Counters,
+}
+
+impl Saved for Stack {
+    fn save_changes(&mut self, sink: &mut dyn RecordSink) {
+        self.saved.save_changes(sink);
+    }
+
+    fn load(source: &dyn RecordSource) -> Result<Self, LoadError> {
+        let mut stack = Self::around(Tables::load(source)?);
+        stack.saved.time_wait.rebuild();
+        if !stack.saved.connections.keys().all(|id| stack.saved.sockets.contains_key(id)) {
+            return Err(LoadError::Inconsistent("a connection has no socket"));
+        }
+        for id in stack.saved.sockets.keys().copied().collect::<Vec<_>>() {
+            stack.index(id);
+        }
+        Ok(stack)
+    }
+}
+
+impl Stack {
+    pub fn new(config: Config) -> Self {
+        Self::around(Tables {
+            config: Single::new(Config { mtu: config.mtu.max(LEAST_MTU), ..config }),
+            last_id: Single::default(),
+            sockets: Table::default(),
+            connections: Table::default(),
+            buffers: Buffers::default(),
+            time_wait: TimeWait::default(),
+        })
+    }
+
+    fn around(saved: Tables) -> Self {
+        Self {
+            saved,
+            unsaved: FxHashMap::default(),
+            routes: FxHashMap::default(),
+            ports: BTreeSet::new(),
+            backlogs: FxHashMap::default(),
+            orphans: 0,
+            timers: BTreeSet::new(),
+            events: BTreeMap::new(),
+            due: BTreeSet::new(),
+            due_internally: BTreeSet::new(),
+            outbox: Outbox::default(),
+            last_mark: Mark(0),
+            held: VecDeque::new(),
+            fragments: Fragments::default(),
+            resumed: Moment(0),
+            counters: Counters::default(),
+        }
+    }
+
+    pub fn address(&self) -> Ipv4Addr {
+        self.saved.config.address
+    }
+
+    /// A number that no outsider can predict, and that differs with the inputs.
+    pub(crate) fn unguessable(&self, id: SocketId, now: Moment) -> u32 {
+        let input = [id.0.to_le_bytes(), now.0.to_le_bytes()];
+        let [a, b, c, d, ..] =
+            *blake3::keyed_hash(&self.saved.config.secret, input.as_flattened()).as_bytes();
+        u32::from_le_bytes([a, b, c, d])
+    }
+
+    pub(crate) fn add_socket(&mut self, socket: Socket) -> SocketId {
+        self.saved.last_id.0 += 1;
+        let id = *self.saved.last_id;
+        self.saved.sockets.insert(id, socket);
+        id
+    }
+
+    /// Enters a loaded socket in the indexes.
+    fn index(&mut self, id: SocketId) {
+        self.saved.buffers.count(id);
+        let socket = &self.saved.sockets[id];
+        if socket.holds_port {
+            self.ports.insert((socket.protocol, socket.local.port(), id));
+        }
+        match socket.owner {
+            Owner::Program => {}
+            Owner::Listener(listener) => {
+                let half_open = self.state(id) == State::SynReceived;
+                self.backlogs.entry(listener).or_default().insert(id, half_open);
+            }
+            Owner::Nobody => self.orphans += 1,
+        }
+        if self.saved.connections.contains_key(&id) {
+            self.index_connection(id, Moment(0));
+        }
+    }
+
+    pub(crate) fn index_connection(&mut self, id: SocketId, now: Moment) {
+        let connection = &self.saved.connections[id];
+        self.routes.insert(connection.route, id);
+        self.unsaved.insert(id, Unsaved::new(id, connection, &self.saved.buffers));
+        self.drive(id, now, |stream, _| stream.reconsider_window());
+    }
+
+    /// Removes a socket that has no connection.
+    pub(crate) fn remove_socket(&mut self, id: SocketId) {
+        self.release_port(id);
+        self.saved.buffers.consume_incoming(id, usize::MAX);
+        match self.saved.sockets.remove(&id).map(|socket| socket.owner) {
+            Some(Owner::Listener(listener)) => self.backlogs.entry(listener).or_default().remove(id),
+            Some(Owner::Nobody) => self.orphans -= 1,
+            Some(Owner::Program) | None => {}
+        }
+    }
+
+    pub(crate) fn state(&self, id: SocketId) -> State {
+        if let Some(connection) = self.saved.connections.get(&id) {
+            return connection.state;
+        }
+        match &self.saved.sockets[id] {
+            socket if socket.is_listening() => State::Listen,
+            Socket { protocol: Protocol::Udp, peer: Some(_), .. } => State::Established,
+            _ => State::Closed,
+        }
+    }
+
+    pub(crate) fn notify(&mut self, id: SocketId, news: Ready) {
+        *self.events.entry(id).or_default() |= news;
+    }
+
+    /// Acts on a socket's connection, if it has one, and then sees to what follows: its record, its
+    /// timer, its output, news for the program, and its end.
+    pub(crate) fn drive<T>(
+        &mut self,
+        id: SocketId,
+        now: Moment,
+        act: impl FnOnce(&mut Stream, &mut Outbox) -> T,
+    ) -> Option<T> {
+        let before = *self.saved.connections.get(&id)?;
+        let socket = &self.saved.sockets[id];
+        let owner = socket.owner;
+        let mut stream = Stream {
+            id,
+            now,
+            resumed: self.resumed,
+            socket,
+            connection: before,
+            unsaved: self.unsaved.get_mut(&id)?,
+            buffers: &mut self.saved.buffers,
+            counters: &mut self.counters,
+            news: Ready::empty(),
+            ending: None,
+        };
+        let result = act(&mut stream, &mut self.outbox);
+        if matches!(stream.ending, Some(Ending::Orderly | Ending::Aborted(_))) {
+            // The last ACK, or data that Linux would have sent before the reset.
+            stream.output(self.last_mark, &mut |segment| self.outbox.push_segment(before.route, segment));
+        }
+
+        let (after, news, ending) = (stream.connection, stream.news, stream.ending);
+        let deadline = if ending.is_none() { stream.next_deadline() } else { None };
+        let due = if after.route.is_internal() { &mut self.due_internally } else { &mut self.due };
+        if ending.is_none() && stream.has_output() {
+            due.insert(id);
+        } else {
+            due.remove(&id);
+        }
+        let old_deadline = std::mem::replace(&mut stream.unsaved.deadline, deadline);
+        if deadline != old_deadline {
+            old_deadline.map(|deadline| self.timers.remove(&(deadline, id)));
+            self.timers.extend(deadline.map(|deadline| (deadline, id)));
+        }
+        if after != before {
+            self.saved.connections.insert(id, after);
+        }
+
+        match owner {
+            Owner::Listener(listener) if before.state.is_opening() && !after.state.is_opening() => {
+                self.backlogs.entry(listener).or_default().insert(id, false);
+                self.notify(listener, Ready::READ);
+            }
+            Owner::Program | Owner::Nobody if !news.is_empty() => self.notify(id, news),
+            _ => {}
+        }
+        if let Some(ending) = ending {
+            self.end_connection(id, now, ending);
+        }
+        Some(result)
+    }
+
+    fn end_connection(&mut self, id: SocketId, now: Moment, ending: Ending) {
+        let Some(connection) = self.saved.connections.remove(&id) else { return };
+        let route = connection.route;
+        self.unsaved.remove(&id);
+        self.routes.remove(&route);
+        self.saved.buffers.end_connection(id);
+
+        let (next_seq, next_ack) = (connection.next_seq(), connection.next_ack());
+        let ended = |last_ack| Ended { at: now, peer_isn: connection.peer_isn, next_seq, last_ack };
+        let error = match ending {
+            Ending::Orderly => {
+                self.saved.time_wait.insert(route, ended(Some(next_ack)), self.resumed);
+                None
+            }
+            Ending::ResetByPeer(error) => {
+                if !connection.state.is_opening() {
+                    self.saved.time_wait.insert(route, ended(None), self.resumed);
+                }
+                Some(error)
+            }
+            Ending::Aborted(error) => {
+                self.send_reset(route, &Segment::bare(Control::Rst, next_seq, Some(next_ack)));
+                Some(error)
+            }
+            Ending::Abandoned(error) => Some(error),
+        };
+
+        let socket = &mut self.saved.sockets[id];
+        (socket.read_shut, socket.write_shut, socket.error) = (true, true, error);
+        match socket.owner {
+            Owner::Program => self.notify(id, self.readiness(id)),
+            Owner::Listener(_) if connection.state.is_opening() => self.remove_socket(id),
+            // As on Linux, it is still accepted, and the program learns of its end by reading.
+            Owner::Listener(_) => {}
+            Owner::Nobody => {
+                self.remove_socket(id);
+                self.notify(id, Ready::HANGUP);
+            }
+        }
+    }
+}

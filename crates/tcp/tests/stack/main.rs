@@ -1,0 +1,29 @@
+//! The stack from outside: socket calls, scripts of segments, hostile networks, and Linux as the peer.
+
+mod calls;
+mod fuzz;
+mod linux;
+mod lossy;
+mod script;
+mod segments;
+mod takeover;
+mod transfer;
+
+use std::net::Ipv4Addr;
+
+use state::{MemoryRecords, Saved};
+use tcp::{Config, Stack};
+
+const SERVICE: Ipv4Addr = Ipv4Addr::new(10, 200, 0, 1);
+const CLIENT: Ipv4Addr = Ipv4Addr::new(10, 201, 0, 2);
+const PORT: u16 = 80;
+
+fn new_stack(address: Ipv4Addr, mtu: u16) -> Stack {
+    Stack::new(Config { address, mtu, secret: [address.octets()[3]; 32] })
+}
+
+/// Adds the stack's changes to `records`, and replaces it with what loads from them.
+fn reload(stack: &mut Stack, records: &mut MemoryRecords) {
+    stack.save_changes(records);
+    *stack = Stack::load(records).unwrap();
+}

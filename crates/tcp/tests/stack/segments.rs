@@ -1,0 +1,312 @@
+//! TCP's behaviour on the wire.
+
+use std::net::Shutdown;
+use std::time::Duration;
+
+use state::{MemoryRecords, Saved};
+use tcp::{Error, Family, Protocol, Ready, State};
+
+use crate::CLIENT;
+use crate::script::{SEGMENT, Script};
+
+#[test]
+fn a_request_and_its_answer_need_one_cut() {
+    let (mut script, id) = Script::connected();
+    script.inject(". 1:4 ack 1");
+    assert_eq!(script.read(id), Ok(vec![1, 2, 3]));
+    script.expect(&[]);
+    script.write(id, 4);
+    script.write(id, 6);
+    script.expect(&[". 1:11 ack 4"]);
+    script.inject(". 4 ack 11");
+    script.expect(&[]);
+    assert_eq!(script.stack.next_deadline(), None);
+}
+
+#[test]
+fn an_unanswered_request_is_acknowledged_after_a_short_delay() {
+    let (mut script, _) = Script::connected();
+    script.inject(". 1:4 ack 1");
+    assert!(script.wait_for_timer() <= Duration::from_millis(5));
+    script.expect(&[". 1 ack 4"]);
+}
+
+#[test]
+fn only_the_active_connection_is_saved_again() {
+    let mut script = Script::listening();
+    let mut last = script.listener;
+    for port in 1..=100 {
+        (script.peer_port, script.own_isn) = (port, 0);
+        last = script.handshake();
+    }
+    script.write(last, 10);
+    script.cut();
+    script.stack.save_changes(&mut script.records);
+    script.release();
+    let mut changes = MemoryRecords::default();
+    script.stack.save_changes(&mut changes);
+    assert_eq!(changes.0.len(), 0);
+    script.inject(". 1 ack 11");
+    script.stack.save_changes(&mut changes);
+    assert_eq!(changes.0.len(), 1);
+}
+
+#[test]
+fn early_data_is_reported_and_read_in_order() {
+    let (mut script, id) = Script::connected();
+    script.inject(". 11:21 ack 1");
+    script.expect(&[". 1 ack 1 sack 11:21"]);
+    script.inject("F. 31:41 ack 1");
+    script.expect(&[". 1 ack 1 sack 11:21 31:41"]);
+    assert_eq!(script.read(id), Err(Error::WouldBlock));
+    script.inject(". 15:35 ack 1");
+    script.expect(&[". 1 ack 1 sack 11:41"]);
+    script.inject(". 1:13 ack 1");
+    script.expect(&[". 1 ack 42"]);
+    assert_eq!(script.read(id), Ok((1..41).collect()));
+    assert_eq!(script.read(id), Ok(vec![]));
+}
+
+#[test]
+fn an_overtaken_segment_is_resent_without_a_timeout() {
+    let (mut script, id) = Script::connected();
+    script.write(id, 5 * SEGMENT);
+    assert_eq!(script.cut().len(), 5);
+    script.release();
+    script.inject(". 1 ack 1001 sack 2001:5001");
+    script.expect(&[". 1001:2001 ack 1"]);
+}
+
+#[test]
+fn three_duplicate_acks_and_then_a_partial_one_resend_for_a_peer_without_sack() {
+    let mut script = Script::listening();
+    script.peer_has_sack = false;
+    let id = script.handshake();
+    script.write(id, 6 * SEGMENT);
+    script.cut();
+    script.release();
+    for _ in 0..3 {
+        script.expect(&[]);
+        script.inject(". 1 ack 1");
+    }
+    script.expect(&[". 1:1001 ack 1"]);
+    script.inject(". 1 ack 3001");
+    script.expect(&[". 3001:4001 ack 1"]);
+}
+
+#[test]
+fn a_lost_tail_is_probed_and_then_resent_from_the_start_with_a_small_window() {
+    let (mut script, id) = Script::connected();
+    script.write(id, 4 * SEGMENT);
+    script.cut();
+    script.release();
+    for _ in 0..2 {
+        assert!(script.wait_for_timer() < Duration::from_millis(10));
+        script.expect(&[". 3001:4001 ack 1"]);
+    }
+    assert!(script.wait_for_timer() >= Duration::from_millis(200));
+    script.expect(&[". 1:1001 ack 1", ". 1001:2001 ack 1"]);
+}
+
+#[test]
+fn time_spent_held_is_not_loss() {
+    let (mut script, id) = Script::connected();
+    script.write(id, 10);
+    assert_eq!(script.cut(), [". 1:11 ack 1"]);
+    assert_eq!(script.stack.next_deadline(), None);
+    script.wait_ms(3_600_000);
+    script.expect(&[]);
+    assert!(script.wait_for_timer() < Duration::from_millis(100));
+    script.expect(&[". 1:11 ack 1"]);
+}
+
+#[test]
+fn a_silent_peer_is_given_up_after_a_quarter_of_an_hour() {
+    let (mut script, id) = Script::connected();
+    script.write(id, 10);
+    let mut waited = Duration::ZERO;
+    while script.stack.info(id).state == State::Established {
+        script.expect(&[". 1:11 ack 1"]);
+        waited += script.wait_for_timer();
+    }
+    assert_eq!(waited.as_secs() / 60, 15);
+    assert_eq!(script.read(id), Err(Error::TimedOut));
+}
+
+#[test]
+fn a_closed_window_is_probed_for_as_long_as_the_peer_answers() {
+    let mut script = Script::listening();
+    script.peer_window = 10;
+    let id = script.handshake();
+    script.write(id, 15);
+    script.expect(&[". 1:11 ack 1"]);
+    script.peer_window = 0;
+    for _ in 0..100 {
+        script.inject(". 1 ack 11");
+        script.wait_for_timer();
+        script.expect(&[". 10 ack 1"]);
+    }
+    script.peer_window = 10;
+    script.inject(". 1 ack 11");
+    script.expect(&[". 11:16 ack 1"]);
+}
+
+#[test]
+fn a_full_buffer_closes_our_window_and_a_read_opens_it() {
+    let mut script = Script::listening();
+    script.set(script.listener, |options| options.receive_buffer = 4096);
+    let id = script.handshake();
+    script.inject(". 1:5001 ack 1");
+    script.expect(&[". 1 ack 4097"]);
+    assert_eq!(script.own_window, 0);
+    assert_eq!(script.read(id).unwrap().len(), 4096);
+    script.expect(&[". 1 ack 4097"]);
+    assert_eq!(script.own_window, 4096 >> 7);
+}
+
+#[test]
+fn keep_alive_ends_a_connection_only_when_its_probes_go_unanswered() {
+    let (mut script, id) = Script::connected();
+    script.set(id, |options| {
+        (options.keep_alive, options.keep_count) = (true, 2);
+        (options.keep_idle_seconds, options.keep_interval_seconds) = (60, 5);
+    });
+    for (seconds, answered) in [(60, false), (5, true), (60, false), (5, false)] {
+        assert_eq!(script.wait_for_timer().as_secs(), seconds);
+        script.expect(&[". 0 ack 1"]);
+        if answered {
+            script.inject(". 1 ack 1");
+        }
+    }
+    script.wait_for_timer();
+    script.expect(&["R. 1 ack 1"]);
+    assert_eq!(script.read(id), Err(Error::TimedOut));
+}
+
+#[test]
+fn cork_holds_a_partial_segment_for_a_while() {
+    let (mut script, id) = Script::connected();
+    script.set(id, |options| options.cork = true);
+    script.write(id, SEGMENT + 5);
+    script.expect(&[". 1:1001 ack 1"]);
+    script.inject(". 1 ack 1001");
+    script.expect(&[]);
+    script.wait_ms(200);
+    script.expect(&[". 1001:1006 ack 1"]);
+}
+
+#[test]
+fn a_half_closed_connection_still_sends() {
+    let (mut script, id) = Script::connected();
+    script.inject("F. 1 ack 1");
+    assert_eq!(script.stack.readiness(id), Ready::READ | Ready::READ_HANGUP | Ready::WRITE);
+    script.write(id, 5);
+    script.stack.close(script.now, id);
+    script.expect(&["F. 1:6 ack 2"]);
+    assert!(script.stack.lingers(id));
+    script.inject(". 2 ack 7");
+    assert!(!script.stack.lingers(id));
+    assert_eq!(script.stack.sockets().count(), 1);
+}
+
+#[test]
+fn time_wait_acknowledges_a_repeated_fin() {
+    let (mut script, id) = Script::connected();
+    script.stack.shutdown(script.now, id, Shutdown::Write).unwrap();
+    script.expect(&["F. 1 ack 1"]);
+    for _ in 0..2 {
+        script.inject("F. 1 ack 2");
+        script.expect(&[". 2 ack 2"]);
+    }
+    script.wait_ms(61_000);
+    script.inject("F. 1 ack 2");
+    script.expect(&["R 2"]);
+}
+
+#[test]
+fn closing_with_unread_data_resets_after_what_was_written() {
+    let (mut script, id) = Script::connected();
+    script.inject(". 1:4 ack 1");
+    script.write(id, 5);
+    script.stack.close(script.now, id);
+    script.expect(&[". 1:6 ack 4", "R. 6 ack 4"]);
+}
+
+#[test]
+fn an_orphan_resets_new_data_and_does_not_wait_for_ever() {
+    for sends_more in [true, false] {
+        let (mut script, id) = Script::connected();
+        script.stack.close(script.now, id);
+        script.expect(&["F. 1 ack 1"]);
+        script.inject(". 1 ack 2");
+        if sends_more {
+            script.inject(". 1:2 ack 2");
+            script.expect(&["R. 2 ack 1"]);
+        } else {
+            assert_eq!(script.wait_for_timer().as_secs(), 60);
+        }
+        assert_eq!(script.stack.sockets().count(), 1);
+    }
+}
+
+#[test]
+fn blind_resets_syns_and_data_are_challenged() {
+    let (mut script, id) = Script::connected();
+    for guess in ["R 100", "S 100", ". 1:5 ack 1000", ". 1:5 ack 3000000000"] {
+        script.inject(guess);
+        script.wait_ms(5);
+        script.expect(&[". 1 ack 1"]);
+        assert_eq!(script.read(id), Err(Error::WouldBlock));
+    }
+    script.inject("R 1");
+    assert_eq!(script.read(id), Err(Error::ConnectionReset));
+}
+
+#[test]
+fn a_full_backlog_drops_syns_and_a_closed_port_refuses_them() {
+    let mut script = Script::listening();
+    for port in 1..=3 {
+        (script.peer_port, script.own_isn) = (port, 0);
+        script.inject("S 0");
+        script.expect(&["S. 0 ack 1"]);
+        script.inject(". 1 ack 1");
+    }
+    (script.peer_port, script.own_isn) = (4, 0);
+    script.inject("S 0");
+    script.expect(&[]);
+    script.own_port += 1;
+    script.inject("S 0");
+    script.expect(&["R. 0 ack 1"]);
+}
+
+#[test]
+fn a_syn_flood_is_bounded_and_passes() {
+    let mut script = Script::listening();
+    for port in 1..20_000 {
+        script.peer_port = port;
+        script.inject("S 0");
+    }
+    assert!(script.stack.sockets().count() < 10_000);
+    while !script.cut().is_empty() {
+        script.release();
+        script.wait_for_timer();
+    }
+    assert_eq!(script.stack.sockets().count(), 1);
+}
+
+#[test]
+fn connect_retries_and_survives_a_simultaneous_open() {
+    let mut script = Script::listening();
+    let (id, to) = (script.stack.open(Protocol::Tcp, Family::V4), (CLIENT, script.peer_port).into());
+    assert_eq!(script.stack.connect(script.now, id, to), Err(Error::InProgress));
+    script.expect(&["S 0"]);
+    script.wait_for_timer();
+    script.expect(&["S 0"]);
+    script.inject("S 0");
+    script.expect(&["S. 0 ack 1"]);
+    assert_eq!(script.stack.connect(script.now, id, to), Err(Error::Already));
+    script.inject("S. 0 ack 1");
+    script.expect(&[". 1 ack 1"]);
+    assert_eq!(script.stack.connect(script.now, id, to), Ok(()));
+    assert_eq!(script.stack.connect(script.now, id, to), Err(Error::IsConnected));
+}

@@ -1,0 +1,155 @@
+//! A new primary: restored in each state, and then given the gateways' replay.
+
+use std::net::Shutdown;
+
+use tcp::{Error, Family, Protocol, SocketId, State};
+
+use crate::CLIENT;
+use crate::script::Script;
+
+fn take_over_in(script: &mut Script, id: SocketId, state: State) {
+    script.take_over();
+    assert_eq!(script.stack.info(id).state, state);
+}
+
+#[test]
+fn a_passive_connection_survives_a_takeover_in_each_state() {
+    let mut script = Script::listening();
+    let listener = script.listener;
+    take_over_in(&mut script, listener, State::Listen);
+    script.inject("S 0");
+    script.expect(&["S. 0 ack 1"]);
+    script.take_over();
+    script.expect(&["S. 0 ack 1"]);
+    script.inject(". 1:3 ack 1");
+    script.take_over();
+    script.expect(&[". 1 ack 3"]);
+    let (id, _) = script.stack.accept(script.now, listener).unwrap();
+    script.write(id, 4);
+    script.inject("F. 5:7 ack 1");
+    script.expect(&[". 1:5 ack 3", ". 5 ack 3 sack 5:7"]);
+    take_over_in(&mut script, id, State::Established);
+    script.expect(&[". 1:5 ack 3", ". 5 ack 3 sack 5:7"]);
+    script.inject(". 3:5 ack 5");
+    take_over_in(&mut script, id, State::CloseWait);
+    script.expect(&[". 5 ack 8"]);
+    assert_eq!(script.read(id), Ok((1..7).collect()));
+    script.stack.close(script.now, id);
+    script.expect(&["F. 5 ack 8"]);
+    take_over_in(&mut script, id, State::LastAck);
+    script.expect(&["F. 5 ack 8"]);
+    script.inject(". 8 ack 6");
+    script.take_over();
+    assert_eq!(script.stack.sockets().count(), 1);
+}
+
+#[test]
+fn an_active_connection_survives_a_takeover_in_each_state() {
+    for fins_cross in [false, true] {
+        let mut script = Script::listening();
+        let id = script.stack.open(Protocol::Tcp, Family::V4);
+        script.stack.connect(script.now, id, (CLIENT, script.peer_port).into()).unwrap_err();
+        script.expect(&["S 0"]);
+        take_over_in(&mut script, id, State::SynSent);
+        script.expect(&["S 0"]);
+        script.inject("S. 0 ack 1");
+        script.stack.shutdown(script.now, id, Shutdown::Write).unwrap();
+        script.expect(&["F. 1 ack 1"]);
+        take_over_in(&mut script, id, State::FinWait1);
+        script.expect(&["F. 1 ack 1"]);
+        if fins_cross {
+            script.inject("F. 1 ack 1");
+            take_over_in(&mut script, id, State::Closing);
+            script.expect(&["F. 1 ack 2"]);
+            script.inject(". 2 ack 2");
+        } else {
+            script.inject(". 1 ack 2");
+            take_over_in(&mut script, id, State::FinWait2);
+            script.inject("F. 1 ack 2");
+        }
+        take_over_in(&mut script, id, State::Closed);
+        script.inject("F. 1 ack 2");
+        script.expect(&[". 2 ack 2"]);
+        assert_eq!(script.read(id), Ok(vec![]));
+    }
+}
+
+#[test]
+fn replaying_a_live_connection_changes_nothing() {
+    let (mut script, id) = Script::connected();
+    script.inject(". 1:4 ack 1");
+    script.read(id).unwrap();
+    script.write(id, 5);
+    script.expect(&[". 1:6 ack 4"]);
+    script.take_over();
+    for old in ["S 0", ". 1 ack 1", ". 1:4 ack 1", ". 4:6 ack 6"] {
+        script.inject(old);
+    }
+    script.expect(&[". 6 ack 6 sack 1:4"]);
+    assert_eq!(script.read(id), Ok(vec![4, 5]));
+    assert_eq!(script.stack.accept(script.now, script.listener), Err(Error::WouldBlock));
+}
+
+/// Runs a connection to its end, and returns the packets that the client sent.
+fn finished_connection(script: &mut Script) -> [Vec<u8>; 4] {
+    let id = script.handshake();
+    script.inject("F. 1:4 ack 1");
+    script.read(id).unwrap();
+    script.stack.close(script.now, id);
+    script.expect(&["F. 1 ack 5"]);
+    script.inject(". 5 ack 2");
+    ["S 0", ". 1 ack 1", "F. 1:4 ack 1", ". 5 ack 2"].map(|text| script.packet(text))
+}
+
+#[test]
+fn replaying_a_finished_connection_after_a_long_outage_neither_opens_nor_resets_it() {
+    let mut script = Script::listening();
+    let old = finished_connection(&mut script);
+    script.wait_ms(600_000);
+    script.take_over();
+    old.iter().for_each(|packet| script.stack.receive(script.now, packet));
+    script.expect(&[". 2 ack 5"]);
+    assert_eq!(script.stack.sockets().count(), 1);
+}
+
+#[test]
+fn replaying_an_earlier_connection_does_not_disturb_a_later_one_on_the_same_ports() {
+    let mut script = Script::listening();
+    let old = finished_connection(&mut script);
+    (script.peer_isn, script.own_isn) = (script.peer_isn.wrapping_sub(2), 0);
+    script.inject("S 0");
+    script.expect(&["S. 0 ack 1"]);
+    script.take_over();
+    old.iter().for_each(|packet| script.stack.receive(script.now, packet));
+    script.expect(&["S. 0 ack 1"]);
+    script.inject(". 1 ack 1");
+    old.iter().for_each(|packet| script.stack.receive(script.now, packet));
+    script.expect(&[". 1 ack 1"]);
+    let (id, _) = script.stack.accept(script.now, script.listener).unwrap();
+    assert_eq!(script.read(id), Err(Error::WouldBlock));
+}
+
+#[test]
+fn an_outage_of_an_hour_ends_no_connection() {
+    let (mut script, id) = Script::connected();
+    script.stack.close(script.now, id);
+    script.expect(&["F. 1 ack 1"]);
+    script.inject(". 1 ack 2");
+    script.now = script.now + std::time::Duration::from_secs(3600);
+    script.take_over();
+    script.wait_ms(1000);
+    assert_eq!(script.stack.info(id).state, State::FinWait2);
+}
+
+#[test]
+fn aborting_resets_connections_and_keeps_listeners() {
+    let (mut script, id) = Script::connected();
+    script.write(id, 5);
+    script.stack.abort_all(script.now);
+    script.expect(&["R. 1 ack 1"]);
+    assert_eq!(script.read(id), Err(Error::ConnectionReset));
+    script.inject(". 1:2 ack 900");
+    script.expect(&["R 900"]);
+    script.own_isn = 0;
+    script.handshake();
+}
