@@ -385,6 +385,10 @@ impl Frame {
         self.add_charges(-1);
     }
 
+    pub fn is_charged_once(&self) -> bool {
+        self.charges.load(Ordering::Relaxed) == 1
+    }
+
     /// Only the thread that has the image counts, so plain loads and stores will do.
     fn add_charges(&self, change: i32) {
         let before = self.charges.load(Ordering::Relaxed);

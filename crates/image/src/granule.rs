@@ -104,6 +104,12 @@ impl Granule {
         self.table.entries.get(page).map_or(0, |entry| entry.changed).max(self.placed)
     }
 
+    /// Whether the page has a frame that no other page of the live image shares.
+    pub fn is_charged_alone(&self, page: usize) -> bool {
+        self.table.charges.load(Ordering::Relaxed) == 1
+            && self.table.frame(page).is_some_and(|frame| frame.is_charged_once())
+    }
+
     pub fn stamp(&mut self, page: usize, stamp: u64) {
         self.entry(page).changed = stamp;
     }

@@ -1,5 +1,8 @@
 //! The processor as a program sees it: a set of features that is fixed at launch, so that the program
 //! can move to any machine that has them.
+//!
+//! A machine that has more hides the rest by trapping `cpuid`. Only such a machine does: with the trap
+//! on, every context switch writes a register that a hypervisor takes microseconds to emulate.
 
 use std::arch::x86_64::{__cpuid_count, CpuidResult};
 use std::sync::{LazyLock, Mutex, PoisonError};
@@ -19,60 +22,57 @@ struct Word {
     leaf: u32,
     subleaf: u32,
     register: usize,
-    /// Instructions that we offer whenever the launching machine has them.
-    offered: &'static [(u32, &'static str)],
-    /// Instructions that many machines lack. We hide them, if the processor lets us.
-    rare: &'static [(u32, &'static str)],
+    /// The bits that promise instructions, by their names in `/proc/cpuinfo`.
+    features: &'static [(u32, &'static str)],
     /// Bits that a program can't come to depend on, which show the machine of the moment.
     hints: u32,
 }
 
 #[rustfmt::skip]
 const WORDS: [Word; 8] = [
-    Word { leaf: 1, subleaf: 0, register: EDX, hints: u32::MAX, offered: &[], rare: &[] },
+    Word { leaf: 1, subleaf: 0, register: EDX, hints: u32::MAX, features: &[] },
     Word {
-        leaf: 1, subleaf: 0, register: ECX, hints: 1 << 31, rare: &[],
-        offered: &[
-            (0, "sse3"), (1, "pclmulqdq"), (9, "ssse3"), (12, "fma"), (13, "cx16"), (19, "sse4_1"),
+        leaf: 1, subleaf: 0, register: ECX, hints: 1 << 31,
+        features: &[
+            (0, "pni"), (1, "pclmulqdq"), (9, "ssse3"), (12, "fma"), (13, "cx16"), (19, "sse4_1"),
             (20, "sse4_2"), (22, "movbe"), (23, "popcnt"), (25, "aes"), (26, "xsave"), (27, "osxsave"),
             (28, "avx"), (29, "f16c"), (30, "rdrand"),
         ],
     },
     Word {
         leaf: 7, subleaf: 0, register: EBX, hints: 1 << 9,
-        offered: &[
+        features: &[
             (0, "fsgsbase"), (3, "bmi1"), (5, "avx2"), (8, "bmi2"), (18, "rdseed"), (19, "adx"),
             (23, "clflushopt"), (24, "clwb"), (29, "sha_ni"),
-        ],
-        rare: &[
             (11, "rtm"), (16, "avx512f"), (17, "avx512dq"), (21, "avx512ifma"), (28, "avx512cd"),
             (30, "avx512bw"), (31, "avx512vl"),
         ],
     },
     Word {
-        leaf: 7, subleaf: 0, register: ECX, hints: 0, offered: &[],
-        rare: &[
+        leaf: 7, subleaf: 0, register: ECX, hints: 0,
+        features: &[
             (1, "avx512vbmi"), (5, "waitpkg"), (6, "avx512_vbmi2"), (8, "gfni"), (9, "vaes"),
             (10, "vpclmulqdq"), (11, "avx512_vnni"), (12, "avx512_bitalg"), (14, "avx512_vpopcntdq"),
             (22, "rdpid"), (27, "movdiri"), (28, "movdir64b"),
         ],
     },
     Word {
-        leaf: 7, subleaf: 0, register: EDX, hints: 1 << 4, offered: &[],
-        rare: &[(8, "avx512_vp2intersect"), (14, "serialize"), (23, "avx512_fp16")],
+        leaf: 7, subleaf: 0, register: EDX, hints: 1 << 4,
+        features: &[(8, "avx512_vp2intersect"), (14, "serialize"), (23, "avx512_fp16")],
     },
     Word {
-        leaf: 7, subleaf: 1, register: EAX, hints: 0, offered: &[],
-        rare: &[(4, "avx_vnni"), (5, "avx512_bf16"), (23, "avx_ifma")],
+        leaf: 7, subleaf: 1, register: EAX, hints: 0,
+        features: &[(4, "avx_vnni"), (5, "avx512_bf16"), (23, "avx_ifma")],
     },
     Word {
-        leaf: 0xd, subleaf: 1, register: EAX, hints: 0, rare: &[],
-        offered: &[(0, "xsaveopt"), (1, "xsavec"), (2, "xgetbv1")],
+        leaf: 0xd, subleaf: 1, register: EAX, hints: 0,
+        features: &[(0, "xsaveopt"), (1, "xsavec"), (2, "xgetbv1")],
     },
     Word {
         leaf: 0x8000_0001, subleaf: 0, register: ECX, hints: 1 << 22,
-        offered: &[(0, "lahf_lm"), (5, "abm"), (8, "prefetchw")],
-        rare: &[(6, "sse4a"), (11, "xop"), (16, "fma4"), (21, "tbm")],
+        features: &[
+            (0, "lahf_lm"), (5, "abm"), (6, "sse4a"), (8, "3dnowprefetch"), (11, "xop"), (16, "fma4"), (21, "tbm"),
+        ],
     },
 ];
 
@@ -83,36 +83,36 @@ pub struct CpuFeatures([u32; WORDS.len()]);
 impl CpuFeatures {
     /// All that this machine has.
     pub fn of_machine() -> Self {
-        Self::of_machine_among(|word| bits(word.offered) | bits(word.rare))
+        Self(
+            WORDS
+                .each_ref()
+                .map(|word| host_cpuid(word.leaf, word.subleaf)[word.register] & bits(word.features)),
+        )
     }
 
-    /// What a program launched on this machine gets to see.
-    pub fn for_launch() -> Self {
-        if can_trap_cpuid() { Self::of_machine_among(|word| bits(word.offered)) } else { Self::of_machine() }
+    /// Those of this set that are in the list.
+    pub fn limited_to(self, names: &[String]) -> Self {
+        Self(std::array::from_fn(|index| {
+            let listed =
+                WORDS[index].features.iter().filter(|(_, feature)| names.iter().any(|name| name == feature));
+            self.0[index] & bits(listed)
+        }))
     }
 
-    fn of_machine_among(mask: impl Fn(&Word) -> u32) -> Self {
-        Self(WORDS.each_ref().map(|word| host_cpuid(word.leaf, word.subleaf)[word.register] & mask(word)))
-    }
-
-    pub fn intersection(self, other: Self) -> Self {
-        Self(std::array::from_fn(|index| self.0[index] & other.0[index]))
-    }
-
-    /// What a program that was promised these features can see on this machine.
+    /// What a program that was promised these features gets to see on this machine.
     pub fn as_seen_here(self) -> Self {
         if can_trap_cpuid() { self } else { Self::of_machine() }
     }
 
-    /// The names of the features in this set that `machine` lacks.
-    pub fn missing_from(self, machine: Self) -> Vec<&'static str> {
-        let mut names = Vec::new();
-        for (index, word) in WORDS.iter().enumerate() {
-            let missing = self.0[index] & !machine.0[index];
-            let known = word.offered.iter().chain(word.rare);
-            names.extend(known.filter(|(bit, _)| missing & 1 << bit != 0).map(|(_, name)| *name));
-        }
-        names
+    pub fn without(self, other: Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] & !other.0[index]))
+    }
+
+    pub fn names(self) -> Vec<&'static str> {
+        let words = WORDS.iter().zip(self.0);
+        let present =
+            words.flat_map(|(word, bits)| word.features.iter().filter(move |(bit, _)| bits & 1 << bit != 0));
+        present.map(|(_, name)| *name).collect()
     }
 
     /// Answers a trapped `cpuid`, with eax, ebx, ecx and edx.
@@ -134,8 +134,8 @@ impl CpuFeatures {
     }
 }
 
-fn bits(features: &[(u32, &str)]) -> u32 {
-    features.iter().map(|(bit, _)| 1 << bit).sum()
+fn bits<'a>(features: impl IntoIterator<Item = &'a (u32, &'a str)>) -> u32 {
+    features.into_iter().map(|(bit, _)| 1 << bit).sum()
 }
 
 fn has_subleaves(leaf: u32) -> bool {
@@ -145,7 +145,8 @@ fn has_subleaves(leaf: u32) -> bool {
 /// Remembers answers: in a virtual machine each `cpuid` leaves it, and the C library asks dozens at every start.
 pub(crate) fn host_cpuid(leaf: u32, subleaf: u32) -> [u32; 4] {
     const MOST_REMEMBERED: usize = 1024;
-    static ANSWERS: LazyLock<Mutex<FxHashMap<(u32, u32), [u32; 4]>>> = LazyLock::new(Mutex::default);
+    type Answers = FxHashMap<(u32, u32), [u32; 4]>;
+    static ANSWERS: LazyLock<Mutex<Answers>> = LazyLock::new(Mutex::default);
     let mut answers = ANSWERS.lock().unwrap_or_else(PoisonError::into_inner);
     if answers.len() > MOST_REMEMBERED {
         answers.clear();
@@ -161,7 +162,7 @@ pub(crate) fn host_cpuid(leaf: u32, subleaf: u32) -> [u32; 4] {
 }
 
 /// Whether `cpuid` can be made to fault. Many AMD processors and hypervisors can't do it.
-pub fn can_trap_cpuid() -> bool {
+fn can_trap_cpuid() -> bool {
     // SAFETY: this asks for what already holds, that `cpuid` works, and fails if there is no choice.
     static ANSWER: LazyLock<bool> =
         LazyLock::new(|| unsafe { libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, 1) } == 0);
@@ -185,13 +186,15 @@ mod tests {
         let none = CpuFeatures::default();
         assert_eq!(none.cpuid(7, 0)[EBX] & 1 << 5, 0);
         assert_eq!(none.cpuid(1, 99)[ECX] & 1 << 20, 0, "leaf 1 ignores the subleaf");
-        assert_ne!(CpuFeatures::for_launch().cpuid(1, 0)[ECX] & 1 << 20, 0);
+        assert_ne!(CpuFeatures::of_machine().cpuid(1, 0)[ECX] & 1 << 20, 0);
     }
 
     #[test]
     fn what_a_machine_lacks_is_named() {
         let machine = CpuFeatures::of_machine();
-        assert!(CpuFeatures::for_launch().missing_from(machine).is_empty());
-        assert!(machine.missing_from(CpuFeatures::default()).contains(&"sse4_2"));
+        let lesser = machine.limited_to(&["pni".into(), "no such feature".into()]);
+        assert_eq!(lesser.names(), ["pni"]);
+        assert!(lesser.without(machine).names().is_empty());
+        assert!(machine.without(lesser).names().contains(&"sse4_2"));
     }
 }

@@ -6,6 +6,8 @@
 use std::ops::Range;
 use std::sync::LazyLock;
 
+use zerocopy::IntoBytes;
+
 use crate::cpu::host_cpuid;
 use crate::shared::SharedMemory;
 
@@ -15,6 +17,10 @@ const X87_AND_SSE: Range<usize> = 0..416;
 const CONTROL_WORD: usize = 0;
 const MXCSR: usize = 24;
 const MXCSR_MASK: usize = 28;
+/// Bytes that the processor leaves to software, where Linux describes the area.
+const DESCRIPTION: usize = 464;
+const OPENING_MAGIC: u32 = 0x4650_5853;
+const CLOSING_MAGIC: u32 = 0x4650_5845;
 /// The header's first word: which components hold something other than their initial values.
 const IN_USE: usize = 512;
 const ALWAYS_IN_USE: u64 = 0b11;
@@ -45,6 +51,29 @@ impl Default for Fpu {
 }
 
 impl Fpu {
+    /// The length of [`Fpu::to_signal_frame`].
+    pub const SIZE_IN_SIGNAL_FRAME: usize = FPU_SIZE + 4;
+
+    /// As Linux shows it to a signal handler, between the two magic numbers that mark an XSAVE area.
+    pub fn to_signal_frame(&self) -> Vec<u8> {
+        let components = COMPONENTS.iter().fold(ALWAYS_IN_USE as u32, |all, (bit, _)| all | 1 << bit);
+        let description = [OPENING_MAGIC, Self::SIZE_IN_SIGNAL_FRAME as u32, components, 0, FPU_SIZE as u32];
+        let mut frame = [&self.0, CLOSING_MAGIC.as_bytes()].concat();
+        frame[DESCRIPTION..][..size_of_val(&description)].copy_from_slice(description.as_bytes());
+        frame
+    }
+
+    /// Takes any bytes. Without the magic numbers, only the x87 and SSE registers count.
+    pub fn from_signal_frame(frame: &[u8]) -> Self {
+        let holds = |offset: usize, magic: u32| frame.get(offset..offset + 4) == Some(magic.as_bytes());
+        let mut fpu = Self::default();
+        fpu.put(0, &frame[..frame.len().min(X87_AND_SSE.end)]);
+        if holds(DESCRIPTION, OPENING_MAGIC) && holds(FPU_SIZE, CLOSING_MAGIC) {
+            fpu.put(IN_USE, &frame[IN_USE..FPU_SIZE]);
+        }
+        fpu
+    }
+
     fn put(&mut self, offset: usize, bytes: &[u8]) {
         self.0[offset..][..bytes.len()].copy_from_slice(bytes);
     }

@@ -29,7 +29,7 @@ mod template;
 mod userfault;
 
 pub use carriers::CarrierId;
-pub use cpu::{CpuFeatures, can_trap_cpuid};
+pub use cpu::CpuFeatures;
 pub use error::{Error, Result};
 pub use events::{Event, Woken};
 pub use fpu::{FPU_SIZE, Fpu};

@@ -9,6 +9,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, WaitId, WaitIdOp
 use rustix::time::ClockId;
 
 use crate::carriers::{Carrier, CarrierId};
+use crate::cpu::CpuFeatures;
 use crate::error::{Doing, Error, Result};
 use crate::events::{Event, Watcher};
 use crate::layout::{self, MAX_PROCESSES, PAGE, STACKS, STACKS_SIZE, STUB};
@@ -77,7 +78,8 @@ pub fn host_clock() -> u64 {
 }
 
 impl Platform {
-    pub fn new() -> Result<Self> {
+    /// `cpuid` faults unless `features` are this machine's own. They must be [`CpuFeatures::as_seen_here`].
+    pub fn new(features: CpuFeatures) -> Result<Self> {
         check_release(&rustix::system::uname().release().to_string_lossy())?;
         if !crate::cpu::suits_the_stub() {
             return Err(Error::Lacks("FSGSBASE or XSAVE"));
@@ -85,7 +87,8 @@ impl Platform {
         let board = SharedMemory::new("board", PAGE as usize)?;
         let stacks = SharedMemory::new("signal stacks", MAX_PROCESSES * STACKS_SIZE)?;
         let watcher = Watcher::new()?;
-        let template::Template { pid, pidfd, listener } = template::start(&board)?;
+        let template::Template { pid, pidfd, listener } =
+            template::start(&board, features != CpuFeatures::of_machine())?;
         let mut platform = Self {
             listener,
             watcher,

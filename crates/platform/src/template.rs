@@ -39,8 +39,8 @@ pub(crate) struct Template {
     pub listener: Listener,
 }
 
-pub(crate) fn start(board: &SharedMemory) -> Result<Template> {
-    let script = Script::for_confinement();
+pub(crate) fn start(board: &SharedMemory, traps_cpuid: bool) -> Result<Template> {
+    let script = Script::for_confinement(traps_cpuid);
     let mut executable = File::from(memfd_create("stub", MemfdFlags::CLOEXEC).doing("make the stub")?);
     executable.write_all(&script.executable()).doing("write the stub")?;
     let root = removed_folder().doing("make an empty root")?;
@@ -103,12 +103,12 @@ struct Script {
 }
 
 impl Script {
-    fn for_confinement() -> Self {
+    fn for_confinement(traps_cpuid: bool) -> Self {
         let mut script = Self::default();
         script.empty_memory();
         script.catch_signals();
         script.give_up_privileges();
-        script.trap_everything();
+        script.trap_everything(traps_cpuid);
         script
     }
 
@@ -157,9 +157,9 @@ impl Script {
         self.call("tie the stub to its supervisor", libc::SYS_prctl, &with_supervisor);
     }
 
-    fn trap_everything(&mut self) {
+    fn trap_everything(&mut self, traps_cpuid: bool) {
         self.call("trap rdtsc", libc::SYS_prctl, &[libc::PR_SET_TSC as u64, libc::PR_TSC_SIGSEGV as u64]);
-        if cpu::can_trap_cpuid() {
+        if traps_cpuid {
             self.call("trap cpuid", libc::SYS_arch_prctl, &[cpu::ARCH_SET_CPUID, 0]);
         }
         self.call("close descriptors", libc::SYS_close_range, &[0, u32::MAX.into()]);

@@ -31,6 +31,9 @@ pub struct ProgramSpec {
     pub whole_base: bool,
     /// The limit on pages touched, in bytes.
     pub memory: u64,
+    /// The only processor features that the program may see, so that it can move between unlike
+    /// machines. Without a list, it sees all of the machine that launches it.
+    pub cpu_features: Option<Vec<String>>,
 }
 
 /// Who the program is inside its sandbox: root, unless its image says otherwise.

@@ -18,7 +18,7 @@ use crate::arena::Arena;
 use crate::contents::Contents;
 use crate::granule::Role;
 use crate::open::OpenPages;
-use crate::{Error, Export, OBJECT_LIMIT, PAGE};
+use crate::{Error, Export, GRANULE, OBJECT_LIMIT, PAGE};
 
 /// A service's objects and records. It is a primary's from its first change until [`Image::roll_back`].
 pub struct Image {
@@ -76,6 +76,16 @@ impl Image {
     /// Bytes in an object's pages that were written, shared or not. This costs by the object's size.
     pub fn object_bytes(&self, object: ObjectId) -> u64 {
         self.touched_pages(object).count() as u64 * PAGE
+    }
+
+    /// How much `touched_bytes` would grow if these bytes were written.
+    pub fn growth_from_writing(&self, object: ObjectId, bytes: Range<u64>) -> u64 {
+        let is_own = |page: &u64| {
+            let first = page - page % (GRANULE / PAGE);
+            let granule = self.contents.granules.get(&(object, first));
+            granule.is_some_and(|granule| granule.is_charged_alone((page - first) as usize))
+        };
+        (bytes.start / PAGE..bytes.end.div_ceil(PAGE)).filter(|page| !is_own(page)).count() as u64 * PAGE
     }
 
     /// The base files that a replica must hold in order to run this image.

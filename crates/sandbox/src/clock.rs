@@ -1,0 +1,84 @@
+//! The service's clock. It runs with the host's, and goes on across a restore as if it had never stopped.
+
+use std::time::{Duration, SystemTime};
+
+use platform::host_clock;
+use serde::{Deserialize, Serialize};
+use state::Moment;
+
+/// Some programs take a reading of zero to mean that there is none.
+const AT_LAUNCH: Moment = Moment(60_000_000_000);
+
+/// What a cut saves. No thread runs during a cut, so the program has seen no later time.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Reading {
+    now: Moment,
+    boot_time: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Clock {
+    /// Added to the host's clock. The sum wraps.
+    pub offset: u64,
+    /// The time since 1970 at which the clock read zero.
+    pub boot_time: Duration,
+}
+
+impl Clock {
+    pub fn start() -> Self {
+        Self::set_to(AT_LAUNCH, wall_clock().saturating_sub(AT_LAUNCH - Moment(0)))
+    }
+
+    /// The time that has passed is judged by the two machines' wall clocks. If this one's is behind, none has.
+    pub fn resume(saved: Reading) -> Self {
+        if wire::sabotage::is("clock-goes-back") {
+            return Self::set_to(Moment(saved.now.0.saturating_sub(10_000_000_000)), saved.boot_time);
+        }
+        let by_wall_clock = Moment(0) + wall_clock().saturating_sub(saved.boot_time);
+        Self::set_to(saved.now.max(by_wall_clock), saved.boot_time)
+    }
+
+    fn set_to(now: Moment, boot_time: Duration) -> Self {
+        Self { offset: now.0.wrapping_sub(host_clock()), boot_time }
+    }
+
+    pub fn now(self) -> Moment {
+        Moment(host_clock().wrapping_add(self.offset))
+    }
+
+    pub fn reading(self) -> Reading {
+        Reading { now: self.now(), boot_time: self.boot_time }
+    }
+
+    /// What the host's clock will read at a moment, or zero if that has passed.
+    pub fn on_host(self, moment: Moment) -> u64 {
+        let now = self.now();
+        let host_now = now.0.wrapping_sub(self.offset);
+        if moment <= now { 0 } else { host_now.saturating_add(moment.0 - now.0) }
+    }
+}
+
+fn wall_clock() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    #[test]
+    fn the_clock_does_not_go_back_on_a_machine_that_is_behind() {
+        let here = Clock::start().reading();
+        let ahead = Reading { now: here.now + HOUR, ..here };
+        assert!(Clock::resume(ahead).now() >= ahead.now);
+    }
+
+    #[test]
+    fn the_clock_counts_the_time_that_the_service_was_away() {
+        let here = Clock::start().reading();
+        let long_ago = Reading { boot_time: here.boot_time - 2 * HOUR, ..here };
+        assert!(Clock::resume(long_ago).now() > here.now + HOUR);
+    }
+}

@@ -1,0 +1,75 @@
+//! Ending an epoch.
+
+use image::Image;
+use kernel::{ExitStatus, Host as _, Stream};
+use state::Saved;
+use tcp::Mark;
+
+use crate::run::Announced;
+use crate::{Error, Sandbox};
+
+/// An epoch, and the output that must be held until it commits.
+pub struct Cut {
+    pub epoch: Vec<u8>,
+    pub packets: Vec<Vec<u8>>,
+    /// For [`Sandbox::released`], even if there are no packets.
+    pub mark: Mark,
+    pub console: Vec<(Stream, Vec<u8>)>,
+    /// Set in the first cut after the program has ended, and again after a restore.
+    pub exit: Option<ExitStatus>,
+    /// The program was told during this epoch that data is on disk.
+    pub follows_fsync: bool,
+}
+
+impl Sandbox {
+    /// Whether packets, console output or the exit status wait for a cut.
+    pub fn has_output(&self) -> bool {
+        self.kernel.wants_to_transmit() || !self.host.console.is_empty() || self.exit_to_cut().is_some()
+    }
+
+    /// At most how large the next epoch is, so far, with its console output.
+    pub fn dirty_bytes(&self) -> u64 {
+        self.host.image.dirty_bytes() + self.host.console_bytes
+    }
+
+    /// Stops the threads and ends the epoch. They go on at the next `run`.
+    pub fn cut(&mut self, index: u64) -> Result<Cut, Error> {
+        self.cut_with(index, |_, _| {})
+    }
+
+    /// As `cut`. `finish` sees the epoch's output, and may put records of it in the same epoch.
+    pub fn cut_with(&mut self, index: u64, finish: impl FnOnce(&mut Image, &Cut)) -> Result<Cut, Error> {
+        self.stop_threads()?;
+        self.host.check()?;
+
+        let mut packets = Vec::new();
+        let mark = self.kernel.transmit(self.host.now(), &mut |packet| packets.push(packet.to_vec()));
+        let mut cut = Cut {
+            epoch: Vec::new(),
+            packets,
+            mark,
+            console: std::mem::take(&mut self.host.console),
+            exit: self.exit_to_cut(),
+            follows_fsync: std::mem::take(&mut self.host.follows_fsync),
+        };
+        self.host.console_bytes = 0;
+        self.exit_is_cut |= cut.exit.is_some();
+        self.announced = Announced::default();
+
+        self.kernel.save_changes(&mut self.host.image);
+        self.host.save();
+        finish(&mut self.host.image, &cut);
+        cut.epoch = self.host.image.cut(index);
+        self.host.revoke()?;
+        Ok(cut)
+    }
+
+    /// The packets of this cut, and of every earlier one, have left.
+    pub fn released(&mut self, mark: Mark) {
+        self.kernel.released(mark, self.host.now());
+    }
+
+    fn exit_to_cut(&self) -> Option<ExitStatus> {
+        self.kernel.exit_status().filter(|_| !self.exit_is_cut)
+    }
+}

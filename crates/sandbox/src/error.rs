@@ -1,0 +1,35 @@
+//! Why a sandbox can't start or go on.
+
+use std::io;
+
+use image::Image;
+use state::ContentHash;
+
+/// All but `Launch` are faults of this machine: another may be able to run the same image.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Launch(#[from] kernel::LaunchError),
+    #[error("this machine's processor lacks {0}, which the program may be using")]
+    MissingFeatures(String),
+    #[error("can't read the base file {0}: {1}")]
+    Blob(ContentHash, io::Error),
+    #[error(transparent)]
+    Platform(#[from] platform::Error),
+    #[error(transparent)]
+    Image(#[from] image::Error),
+    #[error(transparent)]
+    Load(#[from] state::LoadError),
+}
+
+/// A sandbox that could not be made. The image may have changed, so roll it back.
+pub struct NotStarted {
+    pub error: Error,
+    pub image: Box<Image>,
+}
+
+impl From<NotStarted> for Error {
+    fn from(failure: NotStarted) -> Self {
+        failure.error
+    }
+}

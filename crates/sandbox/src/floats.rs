@@ -1,0 +1,71 @@
+//! Each thread's floating-point and vector registers, as records.
+//!
+//! They fill 2.6 KiB, of which a thread changes little between two cuts. So they are saved in small
+//! parts, and a part that has its initial value has no record.
+
+use kernel::Tid;
+use platform::{FPU_SIZE, Fpu};
+use rustc_hash::FxHashMap;
+use state::{Key, Kind, LoadError, RecordKey, RecordSink, RecordSource, Saved};
+
+const KIND: Kind = Kind(130);
+const PART: usize = 64;
+const _: () = assert!(FPU_SIZE.is_multiple_of(PART) && FPU_SIZE / PART <= u64::BITS as usize);
+
+#[derive(Default)]
+pub(crate) struct Floats {
+    initial: Box<Fpu>,
+    threads: FxHashMap<Tid, Box<Fpu>>,
+    /// A bit for each part that has changed since the last save.
+    changed: FxHashMap<Tid, u64>,
+}
+
+impl Floats {
+    pub fn get(&self, thread: Tid) -> &Fpu {
+        self.threads.get(&thread).unwrap_or(&self.initial)
+    }
+
+    pub fn set(&mut self, thread: Tid, fpu: &Fpu) {
+        self.note_changes(thread, fpu);
+        self.threads.entry(thread).or_default().as_mut().clone_from(fpu);
+    }
+
+    pub fn reset(&mut self, thread: Tid) {
+        self.note_changes(thread, &Fpu::default());
+        self.threads.remove(&thread);
+    }
+
+    fn note_changes(&mut self, thread: Tid, new: &Fpu) {
+        let pairs = parts(self.get(thread)).iter().zip(parts(new)).enumerate();
+        let changed: u64 = pairs.map(|(index, (old, new))| u64::from(old != new) << index).sum();
+        if changed != 0 {
+            *self.changed.entry(thread).or_default() |= changed;
+        }
+    }
+}
+
+fn parts(fpu: &Fpu) -> &[[u8; PART]] {
+    fpu.0.as_chunks().0
+}
+
+impl Saved for Floats {
+    fn save_changes(&mut self, sink: &mut dyn RecordSink) {
+        for (thread, changed) in std::mem::take(&mut self.changed) {
+            let pairs = parts(self.get(thread)).iter().zip(parts(&self.initial)).enumerate();
+            for (index, (part, initial)) in pairs.filter(|(index, _)| changed & 1 << index != 0) {
+                let key = RecordKey { kind: KIND, id: thread.pack().0, part: index as u64 };
+                if part == initial { sink.delete(key) } else { sink.put(key, part) }
+            }
+        }
+    }
+
+    fn load(source: &dyn RecordSource) -> Result<Self, LoadError> {
+        let mut floats = Self::default();
+        for (key, bytes) in source.records(KIND) {
+            let fpu = floats.threads.entry(Tid::unpack(key.id, 0)).or_default();
+            let part = fpu.0.as_chunks_mut::<PART>().0.get_mut(key.part as usize);
+            *part.ok_or(LoadError::Damaged(key))? = bytes.try_into().map_err(|_| LoadError::Damaged(key))?;
+        }
+        Ok(floats)
+    }
+}

@@ -1,0 +1,96 @@
+//! The kernel's objects, kept in the image while threads run in them.
+
+use std::ops::Range;
+
+use image::{OBJECT_LIMIT, PAGE};
+use kernel::{Objects, OutOfMemory};
+use state::ObjectId;
+
+use super::Host;
+use crate::Error;
+
+impl Objects for Host {
+    fn create_object(&mut self, object: ObjectId) {
+        self.attempt(|host| Ok(host.image.create(object)?));
+    }
+
+    fn clone_object(&mut self, original: ObjectId, copy: ObjectId) {
+        self.attempt(|host| {
+            host.halt_users(original, 0..OBJECT_LIMIT)?;
+            host.image.clone_object(original, copy)?;
+            host.revoke()
+        });
+    }
+
+    fn drop_object(&mut self, object: ObjectId) {
+        self.attempt(|host| {
+            host.image.drop_object(object)?;
+            host.revoke()
+        });
+    }
+
+    fn read_object(&mut self, object: ObjectId, offset: u64, into: &mut [u8]) {
+        self.attempt(|host| Ok(host.image.read(object, offset, into)?));
+    }
+
+    fn write_object(&mut self, object: ObjectId, offset: u64, bytes: &[u8]) -> Result<(), OutOfMemory> {
+        self.check_room(object, offset..offset + bytes.len() as u64)?;
+        self.attempt(|host| Ok(host.image.write(object, offset, bytes)?));
+        Ok(())
+    }
+
+    fn zero_object(&mut self, object: ObjectId, bytes: Range<u64>) {
+        self.attempt(|host| {
+            host.image.zero(object, bytes)?;
+            host.revoke()
+        });
+    }
+
+    fn move_pages(&mut self, object: ObjectId, from: Range<u64>, to: u64) {
+        self.attempt(|host| {
+            host.image.move_range(object, from, to)?;
+            host.revoke()
+        });
+    }
+
+    fn exchange_word(
+        &mut self,
+        object: ObjectId,
+        offset: u64,
+        expected: u32,
+        new: u32,
+    ) -> Result<u32, OutOfMemory> {
+        self.attempt(|host| host.halt_users(object, offset..offset + 4));
+        let mut word = [0; 4];
+        self.read_object(object, offset, &mut word);
+        if u32::from_le_bytes(word) == expected {
+            self.write_object(object, offset, &new.to_le_bytes())?;
+        }
+        Ok(u32::from_le_bytes(word))
+    }
+
+    fn memory_used(&self) -> u64 {
+        self.image.touched_bytes()
+    }
+}
+
+impl Host {
+    /// Whether writing these bytes keeps the service within its memory limit.
+    pub(super) fn check_room(&self, object: ObjectId, bytes: Range<u64>) -> Result<(), OutOfMemory> {
+        let room = self.machine.memory_limit.saturating_sub(self.image.touched_bytes());
+        let surely_fits = (bytes.end - bytes.start) + 2 * PAGE <= room;
+        if surely_fits || self.image.growth_from_writing(object, bytes) <= room {
+            Ok(())
+        } else {
+            Err(OutOfMemory)
+        }
+    }
+
+    /// Stops every thread that can reach these bytes, until the scheduler next runs.
+    fn halt_users(&mut self, object: ObjectId, bytes: Range<u64>) -> Result<(), Error> {
+        for (space, _) in self.paging.windows.showing(object, bytes) {
+            self.platform.halt(self.spaces[&space].process)?;
+        }
+        Ok(())
+    }
+}

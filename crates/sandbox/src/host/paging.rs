@@ -1,0 +1,206 @@
+//! Page faults: mapping the image and blobs on demand, and opening pages for writing.
+//!
+//! The image's memfd is mapped shared, with every page write-protected. The first write to a page
+//! faults, and the image *opens* it, keeping a twin to compare with at the next cut. The image later
+//! revokes that access, and the page is protected again.
+
+use std::ops::Range;
+use std::os::fd::AsFd;
+
+use abi::{GuestAddr, Protection, Signal, USER_TOP};
+use image::{GRANULE, PAGE, Revocation};
+use kernel::{Backing, Mapping, SpaceId};
+use platform::{Access, Fault, LentFile};
+use rustc_hash::FxHashMap;
+use state::{ContentHash, ObjectId};
+
+use super::Host;
+use crate::Error;
+use crate::windows::{Window, Windows};
+
+/// Half of what the host allows one process by default.
+const MOST_WINDOWS: usize = 32_000;
+const MOST_LENT_BLOBS: usize = 256;
+/// The most that one fault prepares, when the program is going through memory in order.
+const LONGEST_STRIDE: u64 = 64 * PAGE;
+pub(super) const EVERYWHERE: Range<u64> = 0..USER_TOP.0;
+
+#[derive(Default)]
+pub(crate) struct Paging {
+    pub(super) windows: Windows,
+    lent_image: Option<LentFile>,
+    lent_blobs: FxHashMap<ContentHash, LentFile>,
+    sweeps: Sweeps,
+}
+
+/// What came of a page fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Resolution {
+    /// The thread can try again.
+    Resolved,
+    /// The program's memory map forbids the access.
+    Forbidden,
+    OutOfMemory,
+}
+
+/// The pages that the last few faults prepared. A fault just beside them gets twice as many.
+#[derive(Default)]
+struct Sweeps {
+    recent: [Range<u64>; 8],
+    oldest: usize,
+}
+
+impl Sweeps {
+    fn pages_for(&mut self, page: u64, window: &Range<u64>) -> Range<u64> {
+        let beside = self.recent.iter().position(|last| last.end == page || last.start == page + PAGE);
+        let Some(index) = beside else {
+            self.recent[self.oldest] = page..page + PAGE;
+            self.oldest = (self.oldest + 1) % self.recent.len();
+            return page..page + PAGE;
+        };
+        let last = &mut self.recent[index];
+        let stride = (2 * (last.end - last.start)).clamp(PAGE, LONGEST_STRIDE);
+        *last = match last.end == page {
+            true => page..window.end.min(page + stride),
+            false => window.start.max(last.start.saturating_sub(stride))..last.start,
+        };
+        last.clone()
+    }
+}
+
+impl Host {
+    /// `mapping` is what the program has at the fault's address.
+    pub fn resolve(&mut self, space: SpaceId, fault: &Fault, mapping: &Mapping) -> Result<Resolution, Error> {
+        let needed = match (fault.is_write(), fault.is_instruction_fetch()) {
+            (true, _) => Protection::WRITE,
+            (_, true) => Protection::EXECUTE,
+            _ => Protection::all(),
+        };
+        if !mapping.protection.intersects(needed) {
+            return Ok(Resolution::Forbidden);
+        }
+        let page = GuestAddr(fault.address).page_floor().0;
+        let window = match self.paging.windows.at(space, page) {
+            Some(window) => window.clone(),
+            None => self.open_window(space, page, mapping)?,
+        };
+        match (window.shows, mapping.backing) {
+            (Some((object, offset)), _) => {
+                let pages = self.paging.sweeps.pages_for(page, &window.range);
+                let in_object = |pages: &Range<u64>| {
+                    let start = offset + (pages.start - window.range.start);
+                    start..start + (pages.end - pages.start)
+                };
+                if !fault.is_write() {
+                    self.image.populate(object, in_object(&pages))?;
+                    return Ok(Resolution::Resolved);
+                }
+                let fits = |pages: &Range<u64>| self.check_room(object, in_object(pages)).is_ok();
+                let Some(pages) = [pages, page..page + PAGE].into_iter().find(fits) else {
+                    return Ok(Resolution::OutOfMemory);
+                };
+                self.image.open_pages(object, in_object(&pages))?;
+                self.platform.set_write_protected(self.spaces[&space].process, pages, false)?;
+            }
+            (None, Backing::Blob(blob)) if fault.signal == Signal::SIGBUS.number() => {
+                // The disk may have failed, which a read will tell.
+                let offset = mapping.offset + (page - mapping.range.start.0);
+                self.base.read(blob, offset, &mut [0]).map_err(|cause| Error::Blob(blob, cause))?;
+            }
+            (None, _) => {}
+        }
+        Ok(Resolution::Resolved)
+    }
+
+    fn open_window(&mut self, space: SpaceId, page: u64, mapping: &Mapping) -> Result<Window, Error> {
+        if self.paging.windows.len() >= MOST_WINDOWS {
+            for space in self.spaces.keys().copied().collect::<Vec<_>>() {
+                self.close_windows(space, EVERYWHERE)?;
+            }
+        }
+        let mut range = mapping.range.start.0..mapping.range.end.0;
+        let offset_of = |address: u64| mapping.offset + (address - mapping.range.start.0);
+        if let Backing::Object(_) = mapping.backing {
+            let into_granule = offset_of(page) % GRANULE;
+            range = range.start.max(page.saturating_sub(into_granule))
+                ..range.end.min(page + GRANULE - into_granule);
+        }
+        let range = self.paging.windows.gap(space, page, range);
+        let start = offset_of(range.start);
+        let (file, offset, shows) = match mapping.backing {
+            Backing::Object(object) => {
+                (self.lent_image()?, self.place_in_image(object, start)?, Some((object, start)))
+            }
+            Backing::Blob(blob) => (self.lent_blob(blob)?, start, None),
+        };
+        let access = Access {
+            write: mapping.protection.contains(Protection::WRITE),
+            execute: mapping.protection.contains(Protection::EXECUTE),
+        };
+        let on_host =
+            platform::Mapping { range: range.clone(), file, offset, access, is_tracked: shows.is_some() };
+        self.platform.map(self.spaces[&space].process, &on_host)?;
+        let window = Window { range, shows };
+        self.paging.windows.insert(space, window.clone());
+        Ok(window)
+    }
+
+    fn place_in_image(&mut self, object: ObjectId, offset: u64) -> Result<u64, Error> {
+        Ok(self.image.extent(object, offset)?.file_offset)
+    }
+
+    pub(super) fn close_windows(&mut self, space: SpaceId, range: Range<u64>) -> Result<(), Error> {
+        let range = range.start..range.end.min(EVERYWHERE.end);
+        if !range.is_empty() && self.paging.windows.remove(space, &range) {
+            self.platform.unmap(self.spaces[&space].process, range)?;
+        }
+        Ok(())
+    }
+
+    /// Takes from the program the access that the image has withdrawn.
+    pub fn revoke(&mut self) -> Result<(), Error> {
+        for revocation in self.image.take_revocations() {
+            match revocation {
+                Revocation::Protect { object, range } => {
+                    for (space, pages) in self.paging.windows.showing(object, range) {
+                        self.platform.set_write_protected(self.spaces[&space].process, pages, true)?;
+                    }
+                }
+                Revocation::Unmap { object, range } => {
+                    for (space, pages) in self.paging.windows.showing(object, range).collect::<Vec<_>>() {
+                        self.close_windows(space, pages)?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn lent_image(&mut self) -> Result<LentFile, Error> {
+        match self.paging.lent_image {
+            Some(file) => Ok(file),
+            None => Ok(*self.paging.lent_image.insert(self.platform.lend(self.image.memfd())?)),
+        }
+    }
+
+    fn lent_blob(&mut self, blob: ContentHash) -> Result<LentFile, Error> {
+        if let Some(&file) = self.paging.lent_blobs.get(&blob) {
+            return Ok(file);
+        }
+        if self.paging.lent_blobs.len() >= MOST_LENT_BLOBS {
+            self.take_back_files()?;
+        }
+        let file = self.base.blob_file(blob).map_err(|cause| Error::Blob(blob, cause))?;
+        let file = self.platform.lend(file.as_fd())?;
+        self.paging.lent_blobs.insert(blob, file);
+        Ok(file)
+    }
+
+    pub(super) fn take_back_files(&mut self) -> Result<(), Error> {
+        let blobs = self.paging.lent_blobs.drain().map(|(_, file)| file);
+        for file in blobs.chain(self.paging.lent_image.take()) {
+            self.platform.take_back(file)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,130 @@
+//! The loop that serves a program, and what makes it return to its caller.
+
+use std::os::fd::BorrowedFd;
+use std::time::{Duration, Instant};
+
+use kernel::Host as _;
+use state::Moment;
+
+use crate::{Error, Sandbox};
+
+/// How long a step waits for the other threads to make a call too.
+const LONGEST_STEP: Duration = Duration::from_millis(2);
+
+/// Why [`Sandbox::run`] returned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Attention {
+    /// The caller's descriptor is readable.
+    Interrupt,
+    Deadline,
+    /// Output has begun to wait. Once in an epoch.
+    Output,
+    /// Output waits, and the last running thread has just blocked: the best moment for a cut.
+    Idle,
+    /// The epoch has grown past [`Sandbox::set_dirty_mark`]. Once in an epoch.
+    Dirty,
+}
+
+/// What the caller has been told about the open epoch.
+#[derive(Default)]
+pub(crate) struct Announced {
+    output: bool,
+    dirty: bool,
+}
+
+impl Sandbox {
+    /// Serves the program and its timers, sleeping when there is nothing to do. This is the event loop's
+    /// only sleep: pass the `mio::Poll`'s descriptor, and poll that with no timeout on `Interrupt`.
+    pub fn run(&mut self, deadline: Option<Instant>, interrupt: BorrowedFd) -> Result<Attention, Error> {
+        let deadline = deadline.map(|deadline| self.moment_of(deadline));
+        loop {
+            if let Some(attention) = self.take_turn(deadline, interrupt)? {
+                return Ok(attention);
+            }
+        }
+    }
+
+    /// As `run`, but gives nothing once a system call has been made, before its thread has gone on.
+    /// Other threads get a moment to make one as well, so that none starves.
+    pub fn step(
+        &mut self,
+        deadline: Option<Instant>,
+        interrupt: BorrowedFd,
+    ) -> Result<Option<Attention>, Error> {
+        let deadline = deadline.map(|deadline| self.moment_of(deadline));
+        self.is_stepping = true;
+        while self.host.queue.benched.is_empty() {
+            if let Some(attention) = self.take_turn(deadline, interrupt)?
+                && self.host.queue.benched.is_empty()
+            {
+                self.is_stepping = false;
+                return Ok(Some(attention));
+            }
+        }
+        let end = self.host.now() + LONGEST_STEP;
+        while !self.host.queue.running.is_empty() && self.host.now() < end {
+            self.take_turn(Some(end), interrupt)?;
+        }
+        self.is_stepping = false;
+        self.host.queue.benched.clear();
+        Ok(None)
+    }
+
+    /// Whether no thread runs or is ready to. After `deliver`, that is known only once `run` has returned.
+    pub fn is_idle(&self) -> bool {
+        self.host.queue.is_empty()
+    }
+
+    pub fn set_dirty_mark(&mut self, bytes: u64) {
+        self.dirty_mark = bytes;
+    }
+
+    /// Sleeps at most once, and serves what woke it.
+    fn take_turn(
+        &mut self,
+        deadline: Option<Moment>,
+        interrupt: BorrowedFd,
+    ) -> Result<Option<Attention>, Error> {
+        self.catch_up()?;
+        if let Some(news) = self.news() {
+            return Ok(Some(news));
+        }
+        let wake_at =
+            [deadline, self.kernel.deadline(), self.host.queue.deadline()].into_iter().flatten().min();
+        let wake_at = wake_at.map(|moment| self.host.clock.on_host(moment));
+        let woken = self.host.platform.wait(wake_at, interrupt)?;
+        let now = self.catch_up()?;
+        let is_due = deadline.is_some_and(|deadline| deadline <= now);
+        let outside = [(woken.interrupted, Attention::Interrupt), (is_due, Attention::Deadline)];
+        Ok(outside.into_iter().find(|(happened, _)| *happened).map(|(_, attention)| attention))
+    }
+
+    /// Serves the threads that have stopped and the timers that are due, and starts the threads that can run.
+    fn catch_up(&mut self) -> Result<Moment, Error> {
+        self.serve_events()?;
+        let now = self.host.now();
+        if self.kernel.deadline().is_some_and(|deadline| deadline <= now) {
+            self.kernel.advance(now);
+        }
+        self.schedule(now)?;
+        Ok(now)
+    }
+
+    fn news(&mut self) -> Option<Attention> {
+        let has_just_blocked = self.is_idle() && std::mem::take(&mut self.was_busy);
+        if (has_just_blocked || !self.announced.output) && self.has_output() {
+            self.announced.output = true;
+            return Some(if has_just_blocked { Attention::Idle } else { Attention::Output });
+        }
+        if !self.announced.dirty && self.dirty_bytes() >= self.dirty_mark {
+            self.announced.dirty = true;
+            return Some(Attention::Dirty);
+        }
+        None
+    }
+
+    fn moment_of(&self, instant: Instant) -> Moment {
+        let left = instant.saturating_duration_since(Instant::now());
+        self.host.now() + left
+    }
+}

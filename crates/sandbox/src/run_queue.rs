@@ -1,0 +1,78 @@
+//! Taking turns: which of the runnable threads have one of the program's few CPUs.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kernel::Tid;
+use platform::CarrierId;
+use state::Moment;
+
+/// How long a thread keeps its CPU while others wait for one.
+const TIME_SLICE: Duration = Duration::from_millis(2);
+
+/// A thread's hold on a CPU. It lasts through the calls and faults that don't block it.
+#[derive(Clone, Copy)]
+pub(crate) struct Turn {
+    pub tid: Tid,
+    pub carrier: CarrierId,
+    pub began: Moment,
+    /// Since when it has run without the kernel being told.
+    pub unreported_since: Moment,
+    /// Whether it has been asked to stop, so that the kernel must hear of its next stop.
+    pub is_kicked: bool,
+}
+
+pub(crate) struct RunQueue {
+    cpus: usize,
+    pub waiting: VecDeque<Tid>,
+    pub running: Vec<Turn>,
+    /// Threads that may not run, even if they are waiting: see [`Sandbox::step`](crate::Sandbox::step).
+    pub benched: Vec<Tid>,
+}
+
+impl RunQueue {
+    pub fn new(cpus: usize) -> Self {
+        Self { cpus, waiting: VecDeque::new(), running: Vec::new(), benched: Vec::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.running.is_empty()
+    }
+
+    /// The next thread to run, if a CPU is free.
+    pub fn next(&mut self) -> Option<Tid> {
+        if self.running.len() == self.cpus {
+            return None;
+        }
+        self.waiting.remove(self.waiting.iter().position(|tid| !self.benched.contains(tid))?)
+    }
+
+    pub fn end_turn(&mut self, tid: Tid) -> Option<Turn> {
+        let index = self.running.iter().position(|turn| turn.tid == tid)?;
+        Some(self.running.swap_remove(index))
+    }
+
+    pub fn forget(&mut self, tid: Tid) {
+        if self.end_turn(tid).is_none() {
+            self.waiting.retain(|&waiting| waiting != tid);
+        }
+    }
+
+    /// When a turn must end, if anyone is waiting for it to.
+    pub fn end_of(&self, turn: &Turn) -> Option<Moment> {
+        (!self.waiting.is_empty()).then_some(turn.began + TIME_SLICE)
+    }
+
+    /// When the next running thread is due for a kick.
+    pub fn deadline(&self) -> Option<Moment> {
+        self.running.iter().filter(|turn| !turn.is_kicked).filter_map(|turn| self.end_of(turn)).min()
+    }
+
+    /// Gives the carriers whose time is up, each once.
+    pub fn take_overdue(&mut self, now: Moment) -> Option<CarrierId> {
+        let is_overdue = |turn: &Turn| !turn.is_kicked && self.end_of(turn).is_some_and(|end| end <= now);
+        let index = self.running.iter().position(is_overdue)?;
+        self.running[index].is_kicked = true;
+        Some(self.running[index].carrier)
+    }
+}

@@ -1,0 +1,226 @@
+//! The way of a thread: from the kernel's run queue to a carrier, and back when it stops.
+
+use std::time::Duration;
+
+use abi::{Errno, GuestAddr, Registers, Signal};
+use kernel::{Backing, Host as _, Next, Objects as _, SpaceId, Tid, Trap};
+use platform::{CarrierId, Event, Fault, Stop};
+use state::Moment;
+
+use crate::host::Resolution;
+use crate::run_queue::Turn;
+use crate::{Error, Sandbox};
+
+/// `si_code` for an access that the program's own protection keys forbid.
+const SEGV_PKUERR: i32 = 4;
+
+impl Sandbox {
+    /// Carries out what the kernel wants of threads, and fills the free CPUs.
+    pub(crate) fn schedule(&mut self, now: Moment) -> Result<(), Error> {
+        loop {
+            while let Some(tid) = self.kernel.poll_runnable(&mut self.host) {
+                self.host.queue.waiting.push_back(tid);
+            }
+            let Some(tid) = self.kernel.poll_interrupt() else { break };
+            self.interrupt(tid);
+        }
+        self.host.check()?;
+        while !self.is_held()
+            && let Some(tid) = self.host.queue.next()
+        {
+            let registers = *self.kernel.registers(tid);
+            self.resume(tid, &registers, now, now)?;
+        }
+        while let Some(carrier) = self.host.queue.take_overdue(now) {
+            self.host.platform.kick(carrier);
+        }
+        Ok(())
+    }
+
+    /// Stops every thread, and tells the kernel where each is.
+    pub(crate) fn stop_threads(&mut self) -> Result<(), Error> {
+        self.is_cutting = true;
+        self.kick_all();
+        while let Some(&Turn { carrier, .. }) = self.host.queue.running.first() {
+            self.host.platform.halt_carrier(carrier)?;
+            self.serve_events()?;
+        }
+        self.is_cutting = false;
+        Ok(())
+    }
+
+    pub(crate) fn kick_all(&mut self) {
+        for turn in &self.host.queue.running {
+            self.host.platform.kick(turn.carrier);
+        }
+    }
+
+    pub(crate) fn serve_events(&mut self) -> Result<(), Error> {
+        while let Some(event) = self.host.platform.next_event() {
+            match event {
+                Event::Stopped(carrier, stop) => self.serve_stop(carrier, stop)?,
+                Event::Wrecked(process) => {
+                    tracing::warn!(
+                        "a process of the program interfered with the sandbox's stub, and was killed"
+                    );
+                    for tid in self.host.take_wreck(process)? {
+                        // Killing one thread drops its siblings.
+                        if self.host.queue.end_turn(tid).is_some() {
+                            self.report_in_place(tid, Trap::OutOfMemory);
+                        }
+                    }
+                }
+            }
+            self.host.check()?;
+        }
+        Ok(())
+    }
+
+    fn is_held(&self) -> bool {
+        self.is_paused || self.is_cutting
+    }
+
+    fn interrupt(&mut self, tid: Tid) {
+        let queue = &mut self.host.queue;
+        if let Some(turn) = queue.running.iter_mut().find(|turn| turn.tid == tid) {
+            turn.is_kicked = true;
+            self.host.platform.kick(turn.carrier);
+        } else if queue.waiting.contains(&tid) {
+            queue.forget(tid);
+            self.report_in_place(tid, Trap::Interrupted);
+        }
+    }
+
+    /// Reports a trap of a thread whose registers the kernel has already.
+    fn report_in_place(&mut self, tid: Tid, trap: Trap) {
+        let registers = *self.kernel.registers(tid);
+        if self.kernel.trap(&mut self.host, tid, &registers, Duration::ZERO, trap) == Next::Resume {
+            self.host.queue.waiting.push_back(tid);
+        }
+    }
+
+    fn resume(
+        &mut self,
+        tid: Tid,
+        registers: &Registers,
+        began: Moment,
+        unreported_since: Moment,
+    ) -> Result<(), Error> {
+        match self.host.run_thread(tid, self.kernel.space_of(tid), registers)? {
+            Some(carrier) => {
+                self.host.queue.running.push(Turn { tid, carrier, began, unreported_since, is_kicked: false })
+            }
+            None => self.report_in_place(tid, Trap::OutOfMemory),
+        }
+        self.was_busy = true;
+        Ok(())
+    }
+
+    fn serve_stop(&mut self, carrier: CarrierId, stop: Stop) -> Result<(), Error> {
+        let now = self.host.now();
+        let Some((tid, space)) = self.host.take_stop(carrier, now) else { return Ok(()) };
+        let turn = self.host.queue.end_turn(tid).expect("a thread on a busy carrier has a turn");
+        let mut registers = self.host.platform.registers(carrier);
+        let trap = match stop {
+            Stop::Call => Some(Trap::Call),
+            Stop::Call32 => {
+                registers.rax = Errno::ENOSYS.to_register();
+                Some(Trap::Interrupted)
+            }
+            Stop::Fault(fault) => self.serve_fault(space, &fault, &mut registers)?,
+            Stop::Kicked => Some(Trap::Interrupted),
+        };
+        let keeps_turn = !self.is_held() && self.host.queue.end_of(&turn).is_none_or(|end| now < end);
+        if trap.is_none() && keeps_turn && !turn.is_kicked {
+            return self.resume(tid, &registers, turn.began, turn.unreported_since);
+        }
+
+        let ran = now - turn.unreported_since;
+        self.run_time += ran;
+        if self.is_stepping && stop == Stop::Call {
+            self.host.queue.benched.push(tid);
+        }
+        let next = self.kernel.trap(&mut self.host, tid, &registers, ran, trap.unwrap_or(Trap::Interrupted));
+        self.host.check()?;
+        match next {
+            Next::Resume if keeps_turn && !self.host.queue.benched.contains(&tid) => {
+                let registers = *self.kernel.registers(tid);
+                self.resume(tid, &registers, turn.began, now)?;
+            }
+            Next::Resume => self.host.queue.waiting.push_back(tid),
+            Next::Leave => {}
+        }
+        Ok(())
+    }
+
+    /// Deals with the faults that are our own doing. Gives the others for the kernel.
+    fn serve_fault(
+        &mut self,
+        space: SpaceId,
+        fault: &Fault,
+        registers: &mut Registers,
+    ) -> Result<Option<Trap>, Error> {
+        let address = GuestAddr(fault.address);
+        if fault.is_page_fault()
+            && (fault.signal, fault.code) != (Signal::SIGSEGV.number(), SEGV_PKUERR)
+            && let Some(mapping) = self.kernel.mapping_at(space, address)
+        {
+            match self.host.resolve(space, fault, &mapping)? {
+                Resolution::Resolved => return Ok(None),
+                Resolution::OutOfMemory => return Ok(Some(Trap::OutOfMemory)),
+                Resolution::Forbidden => {}
+            }
+        } else if fault.is_general_protection() && self.emulate(space, registers) {
+            return Ok(None);
+        }
+        // A page that the program may not touch is refused to us in two ways, and to it in only one.
+        let signal =
+            Signal::new(fault.signal).ok().filter(|_| !fault.is_page_fault()).unwrap_or(Signal::SIGSEGV);
+        Ok(Some(Trap::Fault {
+            signal,
+            code: fault.code,
+            address,
+            trap_number: fault.exception,
+            error: fault.error_code,
+        }))
+    }
+
+    /// Carries out the instruction at `rip`, if it is one that would show the host's processor or clock.
+    fn emulate(&mut self, space: SpaceId, registers: &mut Registers) -> bool {
+        let code = [0, 1, 2].map(|index| self.code_byte(space, GuestAddr(registers.rip) + index));
+        // The time-stamp counter counts the nanoseconds of the service's clock.
+        let counter = self.host.now().0;
+        let counter = (counter & 0xffff_ffff, counter >> 32);
+        match code {
+            [0x0f, 0xa2, _] => {
+                let answer =
+                    self.host.records.processor.features.cpuid(registers.rax as u32, registers.rcx as u32);
+                [registers.rax, registers.rbx, registers.rcx, registers.rdx] = answer.map(u64::from);
+                registers.rip += 2;
+            }
+            [0x0f, 0x31, _] => {
+                (registers.rax, registers.rdx) = counter;
+                registers.rip += 2;
+            }
+            [0x0f, 0x01, 0xf9] => {
+                ((registers.rax, registers.rdx), registers.rcx) = (counter, 0);
+                registers.rip += 3;
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// Zero where nothing is mapped.
+    fn code_byte(&mut self, space: SpaceId, address: GuestAddr) -> u8 {
+        let mut byte = [0];
+        if let Some(mapping) = self.kernel.mapping_at(space, address) {
+            let offset = mapping.offset + (address - mapping.range.start);
+            match mapping.backing {
+                Backing::Object(object) => self.host.read_object(object, offset, &mut byte),
+                Backing::Blob(blob) => self.host.read_blob(blob, offset, &mut byte).unwrap_or_default(),
+            }
+        }
+        byte[0]
+    }
+}

@@ -1,0 +1,115 @@
+//! Which parts of the program's memory map are mapped on the host.
+//!
+//! A *window* is one host mapping. Windows are made when the program faults, and any of them may be
+//! dropped at any time. A window on an object lies within one of the image's granules.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use image::GRANULE;
+use kernel::SpaceId;
+use state::ObjectId;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Window {
+    pub range: Range<u64>,
+    /// The object and the offset at the window's start. Nothing for a blob.
+    pub shows: Option<(ObjectId, u64)>,
+}
+
+impl Window {
+    fn part(&self, range: Range<u64>) -> Window {
+        let shows = self.shows.map(|(object, offset)| (object, offset + (range.start - self.range.start)));
+        Window { range, shows }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Windows {
+    /// By where they end, so that the first key above an address finds its window.
+    by_address: BTreeMap<(SpaceId, u64), Window>,
+    by_object: BTreeSet<((ObjectId, u64), (SpaceId, u64))>,
+}
+
+impl Windows {
+    pub fn len(&self) -> usize {
+        self.by_address.len()
+    }
+
+    fn ending_above(&self, space: SpaceId, address: u64) -> impl Iterator<Item = &Window> {
+        self.by_address.range((space, address + 1)..=(space, u64::MAX)).map(|(_, window)| window)
+    }
+
+    pub fn at(&self, space: SpaceId, address: u64) -> Option<&Window> {
+        self.ending_above(space, address).next().filter(|window| window.range.start <= address)
+    }
+
+    /// The most of `range` around `address`, which is in no window, that is in no window.
+    pub fn gap(&self, space: SpaceId, address: u64, range: Range<u64>) -> Range<u64> {
+        let below = self.by_address.range((space, range.start)..=(space, address)).next_back();
+        let above = self.ending_above(space, address).next();
+        let start = below.map_or(range.start, |(_, window)| window.range.end);
+        start..above.map_or(range.end, |window| window.range.start.min(range.end))
+    }
+
+    pub fn insert(&mut self, space: SpaceId, window: Window) {
+        let key = (space, window.range.end);
+        self.by_object.extend(window.shows.map(|shows| (shows, key)));
+        self.by_address.insert(key, window);
+    }
+
+    /// Cuts a range out of a space's windows. Says whether any was there.
+    pub fn remove(&mut self, space: SpaceId, range: &Range<u64>) -> bool {
+        let overlapping =
+            self.ending_above(space, range.start).take_while(|window| window.range.start < range.end);
+        let overlapping: Vec<Window> = overlapping.cloned().collect();
+        for window in &overlapping {
+            let key = (space, window.range.end);
+            self.by_address.remove(&key);
+            if let Some(shows) = window.shows {
+                self.by_object.remove(&(shows, key));
+            }
+            for rest in [window.range.start..range.start, range.end..window.range.end] {
+                if !rest.is_empty() {
+                    self.insert(space, window.part(rest));
+                }
+            }
+        }
+        !overlapping.is_empty()
+    }
+
+    /// Every place where some of these bytes of an object are mapped. Each lies within one window.
+    pub fn showing(
+        &self,
+        object: ObjectId,
+        bytes: Range<u64>,
+    ) -> impl Iterator<Item = (SpaceId, Range<u64>)> {
+        let first = ((object, bytes.start - bytes.start % GRANULE), (SpaceId(0), 0));
+        let last = ((object, bytes.end.max(bytes.start)), (SpaceId(0), 0));
+        self.by_object.range(first..last).filter_map(move |&((_, offset), key)| {
+            let window = &self.by_address[&key].range;
+            let (start, end) = (bytes.start.max(offset), bytes.end.min(offset + (window.end - window.start)));
+            (start < end).then(|| (key.0, window.start + (start - offset)..window.start + (end - offset)))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OBJECT: ObjectId = ObjectId(9);
+
+    #[test]
+    fn an_object_is_found_in_every_space_that_maps_it_after_a_window_is_split() {
+        let mut windows = Windows::default();
+        windows.insert(SpaceId(1), Window { range: 0x10000..0x18000, shows: Some((OBJECT, 0x1000)) });
+        windows.insert(SpaceId(2), Window { range: 0x40000..0x42000, shows: Some((OBJECT, 0x3000)) });
+        assert!(windows.remove(SpaceId(1), &(0x12000..0x13000)));
+
+        let places: Vec<_> = windows.showing(OBJECT, 0x2000..0x6000).collect();
+        let expected = [(1, 0x11000..0x12000), (2, 0x40000..0x42000), (1, 0x13000..0x15000)];
+        assert_eq!(places, expected.map(|(space, range)| (SpaceId(space), range)));
+        assert_eq!(windows.gap(SpaceId(1), 0x12345, 0..0x100000), 0x12000..0x13000);
+    }
+}

@@ -1,0 +1,83 @@
+//! The options that say what a program is and what it sees, which `sandbox` and `run` share.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use image::BlobStore;
+use sandbox::base::{self, CopySpec};
+use wire::ProgramSpec;
+
+#[derive(clap::Args, Debug)]
+#[command(next_help_heading = "Program options")]
+pub struct ProgramOptions {
+    /// Set an environment variable
+    #[arg(long, short, value_name = "KEY=VALUE", value_parser = parse_variable)]
+    env: Vec<String>,
+    /// Copy a file or folder in at the start
+    #[arg(long, value_name = "HOST_PATH[:GUEST_PATH]")]
+    copy: Vec<CopySpec>,
+    /// The folder to start in
+    #[arg(long, short, value_name = "DIR")]
+    workdir: Option<String>,
+    /// Take the files, and by default the command, from an image, and not from this machine
+    #[arg(long, value_name = "OCI_LAYOUT_OR_TAR")]
+    image: Option<PathBuf>,
+    /// The limit on pages touched, the program's files included
+    #[arg(long, short, value_name = "SIZE", default_value = "4G", value_parser = parse_size)]
+    memory: u64,
+    /// Hide every processor feature but these, named as in /proc/cpuinfo
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    cpu_features: Option<Vec<String>>,
+    /// The program and its arguments
+    #[arg(value_name = "COMMAND", trailing_var_arg = true, required_unless_present = "image")]
+    command: Vec<String>,
+}
+
+impl ProgramOptions {
+    /// Puts the contents of the image and of the copies in `blobs`.
+    pub fn into_spec(self, blobs: &BlobStore) -> Result<ProgramSpec> {
+        let Self { env, copy, workdir, image, memory, cpu_features, command } = self;
+        let mut spec = ProgramSpec { command, env, workdir, memory, cpu_features, ..ProgramSpec::default() };
+        if let Some(path) = image {
+            base::use_image(&mut spec, &path, blobs)?;
+        }
+        for copy in &copy {
+            base::add_copy(&mut spec, copy, blobs)?;
+        }
+        Ok(spec)
+    }
+}
+
+fn parse_variable(text: &str) -> Result<String, &'static str> {
+    match text.split_once('=') {
+        Some((key, _)) if !key.is_empty() => Ok(text.into()),
+        _ => Err("write it as KEY=VALUE"),
+    }
+}
+
+/// Reads a number of bytes such as `512M` or `1.5GiB`. Units are powers of 1024.
+pub fn parse_size(text: &str) -> Result<u64, &'static str> {
+    const ADVICE: &str = "write a size such as 512M or 4G";
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let unit = unit.to_ascii_lowercase();
+    let unit = unit.strip_suffix("ib").or(unit.strip_suffix('b')).unwrap_or(&unit);
+    let power = ["", "k", "m", "g", "t"].iter().position(|known| *known == unit).ok_or(ADVICE)?;
+    let bytes = number.parse::<f64>().map_err(|_| ADVICE)? * 1024_f64.powi(power as i32);
+    (1.0..u64::MAX as f64).contains(&bytes).then_some(bytes as u64).ok_or(ADVICE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::parse_size;
+
+    #[test]
+    fn sizes_are_read_as_docker_writes_them() {
+        assert_eq!(
+            ["4096", "64k", "512MB", "1.5GiB"].map(parse_size),
+            [4096, 64 << 10, 512 << 20, 3 << 29].map(Ok)
+        );
+        assert!(
+            ["", "0", "-1G", "G", "1X", "inf", "99999999999T"].map(parse_size).iter().all(Result::is_err)
+        );
+    }
+}
