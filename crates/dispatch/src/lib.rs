@@ -1,0 +1,72 @@
+//! A threaded, stateful server that stands in for the legacy one. It is an ordinary Linux program.
+//!
+//! Every answer is a link in one hash chain, with a random number and two clock readings in it. So
+//! no answer can be made twice, and clients can prove from their records that the server never
+//! forgot, repeated or forked anything. [`protocol`] has the details.
+
+#![forbid(unsafe_code)]
+
+mod churn;
+mod ledger;
+pub mod protocol;
+mod serve;
+
+use std::io;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+pub use churn::Pattern;
+pub use serve::Mode;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Settings {
+    /// Resident, incompressible data, all of it values of keys
+    #[arg(long, default_value = "16M", value_parser = parse_size)]
+    pub heap: u64,
+    /// Bytes of pages that a background thread dirties each second, apart from the heap
+    #[arg(long, default_value = "0", value_parser = parse_size)]
+    pub dirty_rate: u64,
+    /// What it writes to each page
+    #[arg(long, default_value = "sparse")]
+    pub dirty_pattern: Pattern,
+    /// The memory that it goes round
+    #[arg(long, default_value = "64M", value_parser = parse_size)]
+    pub dirty_region: u64,
+    /// The file to which `save` requests are appended and synced
+    #[arg(long)]
+    pub journal: Option<PathBuf>,
+    #[arg(long, default_value = "pool")]
+    pub mode: Mode,
+    /// Threads in the pool
+    #[arg(long, default_value = "4", value_parser = clap::value_parser!(u16).range(1..))]
+    pub workers: u16,
+}
+
+/// Fills the heap, and then serves until accepting fails. Clients that come early wait in the backlog.
+pub fn run(listener: &TcpListener, settings: &Settings) -> io::Result<()> {
+    let ledger = Arc::new(ledger::Ledger::new(settings.heap, settings.journal.as_deref())?);
+    if settings.dirty_rate > 0 {
+        churn::start(settings.dirty_rate, settings.dirty_region, settings.dirty_pattern);
+    }
+    println!("dispatch: serving {} keys on {}", ledger.keys(), listener.local_addr()?);
+    match settings.mode {
+        Mode::Pool => serve::with_pool(listener, &ledger, settings.workers.into()),
+        Mode::Threads => serve::with_threads(listener, &ledger),
+    }
+}
+
+/// A number of bytes, such as `4096`, `200M` or `2GB`. The units are powers of 1,024.
+pub fn parse_size(text: &str) -> Result<u64, String> {
+    let (number, unit) = text.split_at(text.find(|c: char| !c.is_ascii_digit()).unwrap_or(text.len()));
+    let shift = match unit.to_ascii_uppercase().trim_end_matches(['I', 'B']) {
+        "" => Some(0),
+        "K" => Some(10),
+        "M" => Some(20),
+        "G" => Some(30),
+        _ => None,
+    };
+    let size =
+        number.parse::<u64>().ok().zip(shift).and_then(|(number, shift)| number.checked_mul(1 << shift));
+    size.ok_or_else(|| "expected a size such as 4096, 200M or 2G".to_owned())
+}
