@@ -48,6 +48,8 @@ pub trait Objects {
         expected: u32,
         new: u32,
     ) -> Result<u32, OutOfMemory>;
+    /// The bytes of one object that are in pages that were written.
+    fn object_bytes(&self, object: ObjectId) -> u64;
     /// The bytes that count against [`Machine::memory_limit`].
     fn memory_used(&self) -> u64;
 }

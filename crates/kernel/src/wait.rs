@@ -27,6 +27,8 @@ pub(crate) enum Channel {
     Signals(Pid),
     /// Any kernel object, by the id that it got from [`Kernel::fresh_id`].
     Object(u64),
+    /// A lock on this file was released.
+    Locks(crate::fs::InodeId),
 
     /// Input arrived for the console.
     Console,

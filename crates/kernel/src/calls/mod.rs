@@ -14,6 +14,14 @@ macro_rules! families {
 
 families! {
     // Files and directories.
+    opening,
+    names,
+    status,
+    attributes,
+    xattr,
+    storage,
+    copying,
+    inotify,
 
     // Descriptors, memory, processes and time.
     descriptor,

@@ -43,6 +43,12 @@ macro_rules! bodies {
 
 bodies! {
     // The file system.
+    Regular(crate::fs::RegularFile),
+    Directory(crate::fs::DirectoryFile),
+    Device(crate::fs::DeviceFile),
+    Proc(crate::fs::ProcFile),
+    Path(crate::fs::PathFile),
+    Inotify(crate::fs::Inotify),
 
     // The process's own.
     Console(Console),
@@ -155,6 +161,7 @@ impl Call<'_> {
             let open = *open;
             self.kernel.files.open.remove(&file);
             open.body.close(self, &open);
+            crate::fs::file_released(self, &open);
         }
     }
 }

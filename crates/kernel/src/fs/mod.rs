@@ -1,62 +1,85 @@
-//! The file system.
+//! The file system: a read-only base, everything that the program wrote over it, and `/proc`.
+//!
+//! There is one [`tree`] of inodes. Those of the [`base`] join it when the program first names them,
+//! and from then on are like any other. A path is resolved to a [`Node`] by a [`walk`].
 
 mod base;
+mod contents;
+mod context;
+mod device;
+mod directory;
+mod export;
+mod inode;
+mod inotify;
+mod locks;
+mod names;
+mod node;
+mod open;
+mod permission;
+mod proc;
+mod regular;
+mod start;
+mod tree;
+mod walk;
 
-use abi::Errno;
+use std::collections::BTreeMap;
+
+use state::Table;
 
 pub use self::base::{Base, BaseEntry, BaseKind, Blob};
+pub(crate) use self::contents::{allocate, free_space, resize, zero_range};
+pub(crate) use self::context::{ContextId, inherit_context, release_context};
+pub(crate) use self::device::{Device, DeviceFile};
+pub(crate) use self::directory::{DirectoryFile, Listed, list};
+pub use self::export::{ExportedFile, ExportedKind};
+pub(crate) use self::inode::{Inode, InodeId, Kind, Regular, Timestamp};
+pub(crate) use self::inotify::{Inotify, report};
+pub(crate) use self::locks::lock_whole_file;
+pub(crate) use self::names::{Renaming, create, find_socket, link, make_socket, most_inodes, remove, rename};
+pub(crate) use self::node::Node;
+pub(crate) use self::open::{PathFile, open, open_executable, open_memory_file};
+pub(crate) use self::permission::{Access, Identity};
+pub(crate) use self::proc::ProcFile;
+pub(crate) use self::regular::RegularFile;
+pub use self::start::is_standard_directory;
+pub(crate) use self::start::start;
+pub(crate) use self::walk::{Follow, NAME_MAX, PATH_MAX, Restrictions, Target, Walk};
 use crate::call::Call;
-use crate::file::FileId;
+use crate::file::{FileId, OpenFile};
 
 state::saved! {
     #[derive(Default)]
     pub(crate) struct FileSystem {
-        placeholder: state::Single<u8, 32>,
+        pub tree: tree::Tree,
+        pub attributes: Table<InodeId, BTreeMap<Vec<u8>, Vec<u8>>, 35>,
+        contexts: Table<ContextId, context::Context, 36>,
+        /// The inodes of open FIFOs, whose bodies are pipes.
+        fifos: Table<FileId, InodeId, 37>,
+        /// What each open file of `/proc` held when it was last read from its start.
+        snapshots: Table<FileId, Vec<u8>, 38>,
+        locks: Table<InodeId, Vec<locks::Lock>, 39>,
+        inotify: inotify::Watchers,
     }
 }
 
-state::id! {
-    /// A root, working directory and umask, which threads share or copy (`CLONE_FS`).
-    pub(crate) struct ContextId(u64);
-}
-
-/// Makes the file system of a new service, and the first process's context in `workdir`.
-pub(crate) fn start(_cx: &mut Call, _workdir: &[u8]) -> Result<(), Errno> {
-    todo!("set cx.thread_mut().fs")
-}
-
-/// A context for a new thread: the same one with one more user, or a copy.
-pub(crate) fn inherit_context(_cx: &mut Call, _context: ContextId, _share: bool) -> ContextId {
-    todo!()
-}
-
-pub(crate) fn release_context(_cx: &mut Call, _context: ContextId) {
-    todo!()
-}
-
-/// Opens a regular file that the caller may execute. The caller owns one reference to the result.
-pub(crate) fn open_executable(
-    _cx: &mut Call,
-    _directory: i32,
-    _path: &[u8],
-    _flags: u32,
-) -> Result<FileId, Errno> {
-    todo!()
-}
-
 /// The caller closed a descriptor of this file, which drops its process's POSIX locks on it.
-pub(crate) fn descriptor_closed(_cx: &mut Call, _file: FileId) {}
+pub(crate) fn descriptor_closed(cx: &mut Call, file: FileId) {
+    if let Node::Inode(inode) = Node::of(cx.kernel, &cx.kernel.files.open[file]) {
+        locks::drop_process_locks(cx, inode);
+    }
+}
 
-/// Directories that every program finds, whatever its base has, with their permissions.
-const STANDARD_DIRECTORIES: [(&str, u32); 6] = [
-    ("/tmp", 0o1777),
-    ("/var/tmp", 0o1777),
-    ("/run", 0o755),
-    ("/root", 0o700),
-    ("/dev/shm", 0o1777),
-    ("/home", 0o755),
-];
-
-pub fn is_standard_directory(path: &str) -> bool {
-    STANDARD_DIRECTORIES.iter().any(|(standard, _)| *standard == path)
+/// The last reference to an open file of any kind is gone.
+pub(crate) fn file_released(cx: &mut Call, file: &OpenFile) {
+    let node = Node::of(cx.kernel, file);
+    if node == Node::Nameless(file.id) {
+        return;
+    }
+    if let Node::Inode(inode) = node {
+        locks::drop_file_locks(cx, inode, file.id);
+        inotify::report_close(cx, inode, file.flags);
+    }
+    cx.kernel.fs.fifos.remove(&file.id);
+    cx.kernel.fs.snapshots.remove(&file.id);
+    node.release(cx);
 }

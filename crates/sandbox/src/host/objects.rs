@@ -69,6 +69,10 @@ impl Objects for Host {
         Ok(u32::from_le_bytes(word))
     }
 
+    fn object_bytes(&self, object: ObjectId) -> u64 {
+        self.image.object_bytes(object)
+    }
+
     fn memory_used(&self) -> u64 {
         self.image.touched_bytes()
     }

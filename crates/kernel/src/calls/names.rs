@@ -1,0 +1,144 @@
+//! Making, removing, moving and listing names.
+
+use abi::{Errno, GuestAddr};
+use linux_raw_sys::general::*;
+
+use super::calls;
+use crate::call::{Call, Outcome, fail, require};
+use crate::file::{Body, Fd};
+use crate::fs::{self, Kind, Listed, Renaming};
+
+calls![
+    mkdir, mkdirat, mknod, mknodat, symlink, symlinkat, link, linkat, unlink, rmdir, unlinkat, rename, renameat,
+    renameat2: "no RENAME_WHITEOUT", getdents, getdents64,
+];
+
+const HERE: Fd = Fd::WORKING_DIRECTORY;
+/// The most that one call lists, however large the program's buffer.
+const LONGEST_LISTING: usize = 1 << 20;
+
+fn mkdir(cx: &mut Call, path: GuestAddr, mode: u32) -> Outcome {
+    mkdirat(cx, HERE, path, mode)
+}
+
+fn mkdirat(cx: &mut Call, from: Fd, path: GuestAddr, mode: u32) -> Outcome {
+    make(cx, from, path, Kind::EMPTY_DIRECTORY, mode & (0o777 | S_ISVTX))
+}
+
+fn mknod(cx: &mut Call, path: GuestAddr, mode: u32, device: u32) -> Outcome {
+    mknodat(cx, HERE, path, mode, device)
+}
+
+fn mknodat(cx: &mut Call, from: Fd, path: GuestAddr, mode: u32, device: u32) -> Outcome {
+    let kind = match mode & S_IFMT {
+        0 | S_IFREG => Kind::empty_file(),
+        S_IFIFO => Kind::Fifo(cx.kernel.fresh_id()),
+        S_IFSOCK => Kind::Socket,
+        S_IFCHR if cx.credentials().is_privileged() => Kind::CharacterDevice(device.into()),
+        S_IFBLK if cx.credentials().is_privileged() => Kind::BlockDevice(device.into()),
+        S_IFCHR | S_IFBLK | S_IFDIR => return fail(Errno::EPERM),
+        _ => return fail(Errno::EINVAL),
+    };
+    make(cx, from, path, kind, mode)
+}
+
+fn symlink(cx: &mut Call, target: GuestAddr, path: GuestAddr) -> Outcome {
+    symlinkat(cx, target, HERE, path)
+}
+
+fn symlinkat(cx: &mut Call, target: GuestAddr, from: Fd, path: GuestAddr) -> Outcome {
+    let target = cx.read_path(target)?;
+    require(!target.is_empty(), Errno::ENOENT)?;
+    make(cx, from, path, Kind::Symlink(target), 0o777)
+}
+
+fn make(cx: &mut Call, from: Fd, path: GuestAddr, kind: Kind, permissions: u32) -> Outcome {
+    let target = cx.find_entry(from, path)?;
+    fs::create(cx, &target, kind, permissions)?;
+    Ok(0)
+}
+
+fn link(cx: &mut Call, old: GuestAddr, new: GuestAddr) -> Outcome {
+    linkat(cx, HERE, old, HERE, new, 0)
+}
+
+fn linkat(cx: &mut Call, old_from: Fd, old: GuestAddr, new_from: Fd, new: GuestAddr, flags: u32) -> Outcome {
+    require(flags & !(AT_SYMLINK_FOLLOW | AT_EMPTY_PATH) == 0, Errno::EINVAL)?;
+    let no_follow = if flags & AT_SYMLINK_FOLLOW == 0 { AT_SYMLINK_NOFOLLOW } else { 0 };
+    let existing = cx.find(old_from, old, flags | no_follow)?;
+    let target = cx.find_entry(new_from, new)?;
+    fs::link(cx, existing, &target)?;
+    Ok(0)
+}
+
+fn unlink(cx: &mut Call, path: GuestAddr) -> Outcome {
+    unlinkat(cx, HERE, path, 0)
+}
+
+fn rmdir(cx: &mut Call, path: GuestAddr) -> Outcome {
+    unlinkat(cx, HERE, path, AT_REMOVEDIR)
+}
+
+fn unlinkat(cx: &mut Call, from: Fd, path: GuestAddr, flags: u32) -> Outcome {
+    require(flags & !AT_REMOVEDIR == 0, Errno::EINVAL)?;
+    let target = cx.find_entry(from, path)?;
+    fs::remove(cx, &target, flags == AT_REMOVEDIR)?;
+    Ok(0)
+}
+
+fn rename(cx: &mut Call, old: GuestAddr, new: GuestAddr) -> Outcome {
+    renameat2(cx, HERE, old, HERE, new, 0)
+}
+
+fn renameat(cx: &mut Call, old_from: Fd, old: GuestAddr, new_from: Fd, new: GuestAddr) -> Outcome {
+    renameat2(cx, old_from, old, new_from, new, 0)
+}
+
+fn renameat2(cx: &mut Call, old_from: Fd, old: GuestAddr, new_from: Fd, new: GuestAddr, flags: u32) -> Outcome {
+    let how = match flags {
+        0 => Renaming::Replace,
+        RENAME_NOREPLACE => Renaming::NoReplace,
+        RENAME_EXCHANGE => Renaming::Exchange,
+        _ => return fail(Errno::EINVAL),
+    };
+    let (from, to) = (cx.find_entry(old_from, old)?, cx.find_entry(new_from, new)?);
+    fs::rename(cx, &from, &to, how)?;
+    Ok(0)
+}
+
+fn getdents(cx: &mut Call, fd: Fd, to: GuestAddr, size: u32) -> Outcome {
+    list(cx, fd, to, size, |record, name, kind| {
+        record[..name.len()].copy_from_slice(name);
+        record[record.len() - 1] = kind;
+    })
+}
+
+fn getdents64(cx: &mut Call, fd: Fd, to: GuestAddr, size: u32) -> Outcome {
+    list(cx, fd, to, size, |record, name, kind| {
+        record[0] = kind;
+        record[1..][..name.len()].copy_from_slice(name);
+    })
+}
+
+/// The two formats have the same header and length. `fill` lays out the name and type that follow.
+fn list(cx: &mut Call, fd: Fd, to: GuestAddr, size: u32, fill: fn(&mut [u8], &[u8], u8)) -> Outcome {
+    const HEADER: usize = 18;
+    let file = cx.file(fd)?;
+    let Body::Directory(directory) = file.body else { return fail(Errno::ENOTDIR) };
+    let (mut records, mut position, mut is_full) = (Vec::new(), file.position, false);
+    fs::list(cx, directory.0, file.position, |Listed { name, inode, file_type, next }| {
+        let (start, len) = (records.len(), (HEADER + name.len() + 2).next_multiple_of(8));
+        is_full = start + len > LONGEST_LISTING.min(size as usize);
+        if !is_full {
+            records.extend([inode, next].into_iter().flat_map(u64::to_le_bytes).chain((len as u16).to_le_bytes()));
+            records.resize(start + len, 0);
+            fill(&mut records[start + HEADER..], name, (file_type >> 12) as u8);
+            position = next;
+        }
+        !is_full
+    })?;
+    require(!(is_full && records.is_empty()), Errno::EINVAL)?;
+    cx.write_bytes(to, &records)?;
+    cx.kernel.files.open[file.id].position = position;
+    Ok(records.len() as u64)
+}

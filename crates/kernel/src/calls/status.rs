@@ -1,0 +1,168 @@
+//! Asking about a file, or about the file system.
+
+use abi::{Errno, GuestAddr, PAGE_SIZE, TimeSpec, UserPtr};
+use linux_raw_sys::general::{
+    AT_EACCESS, AT_EMPTY_PATH, AT_NO_AUTOMOUNT, AT_STATX_SYNC_TYPE, AT_SYMLINK_NOFOLLOW, PROC_SUPER_MAGIC,
+    STATX__RESERVED, STATX_BASIC_STATS, TMPFS_MAGIC,
+};
+
+use super::calls;
+use crate::call::{Call, Outcome, require};
+use crate::file::{Fd, Stat};
+use crate::fs::{self, Access, Identity, NAME_MAX, Node, Walk};
+
+calls![
+    stat, lstat, fstat, newfstatat, statx: "only the basic fields", access, faccessat, faccessat2, readlink,
+    readlinkat, statfs, fstatfs,
+];
+
+const HERE: Fd = Fd::WORKING_DIRECTORY;
+const STAT_FLAGS: u32 = AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH | AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE;
+
+abi::user_struct! {
+    struct ExtendedStat {
+        mask: u32,
+        block_size: u32,
+        attributes: u64,
+        links: u32,
+        uid: u32,
+        gid: u32,
+        mode: u32,
+        inode: u64,
+        size: u64,
+        blocks: u64,
+        attributes_mask: u64,
+        accessed: TimeSpec,
+        born: TimeSpec,
+        changed: TimeSpec,
+        modified: TimeSpec,
+        special_device: [u32; 2],
+        device: [u32; 2],
+        newer_fields: [u64; 14],
+    }
+
+    struct FileSystemStat {
+        magic: u64,
+        block_size: u64,
+        blocks: u64,
+        free_blocks: u64,
+        available_blocks: u64,
+        inodes: u64,
+        free_inodes: u64,
+        id: u64,
+        longest_name: u64,
+        fragment_size: u64,
+        flags: u64,
+        spare: [u64; 4],
+    }
+}
+
+fn stat(cx: &mut Call, path: GuestAddr, to: UserPtr<Stat>) -> Outcome {
+    newfstatat(cx, HERE, path, to, 0)
+}
+
+fn lstat(cx: &mut Call, path: GuestAddr, to: UserPtr<Stat>) -> Outcome {
+    newfstatat(cx, HERE, path, to, AT_SYMLINK_NOFOLLOW)
+}
+
+fn fstat(cx: &mut Call, fd: Fd, to: UserPtr<Stat>) -> Outcome {
+    cx.write(to, &Node::of(cx.kernel, &cx.file_or_path(fd)?).stat(cx.kernel))?;
+    Ok(0)
+}
+
+fn newfstatat(cx: &mut Call, from: Fd, path: GuestAddr, to: UserPtr<Stat>, flags: u32) -> Outcome {
+    require(flags & !STAT_FLAGS == 0, Errno::EINVAL)?;
+    let status = cx.find(from, path, flags)?.stat(cx.kernel);
+    cx.write(to, &status)?;
+    Ok(0)
+}
+
+fn statx(cx: &mut Call, from: Fd, path: GuestAddr, flags: u32, mask: u32, to: UserPtr<ExtendedStat>) -> Outcome {
+    require(flags & !STAT_FLAGS == 0 && mask & STATX__RESERVED == 0, Errno::EINVAL)?;
+    let Stat { device, inode, links, mode, uid, gid, special_device, size, block_size, blocks, accessed, modified, changed, .. } =
+        cx.find(from, path, flags)?.stat(cx.kernel);
+    let major_and_minor = |number: u64| [number >> 8 & 0xfff, number & 0xff | number >> 12 & 0xfff00].map(|part| part as u32);
+    let extended = ExtendedStat {
+        mask: STATX_BASIC_STATS,
+        block_size: block_size as u32,
+        links: links as u32,
+        uid,
+        gid,
+        mode,
+        inode,
+        size,
+        blocks,
+        accessed,
+        changed,
+        modified,
+        special_device: major_and_minor(special_device),
+        device: major_and_minor(device),
+        ..ExtendedStat::default()
+    };
+    cx.write(to, &extended)?;
+    Ok(0)
+}
+
+fn access(cx: &mut Call, path: GuestAddr, mode: u32) -> Outcome {
+    faccessat2(cx, HERE, path, mode, 0)
+}
+
+fn faccessat(cx: &mut Call, from: Fd, path: GuestAddr, mode: u32) -> Outcome {
+    faccessat2(cx, from, path, mode, 0)
+}
+
+fn faccessat2(cx: &mut Call, from: Fd, path: GuestAddr, mode: u32, flags: u32) -> Outcome {
+    let wanted = Access::from_bits(mode).ok_or(Errno::EINVAL)?;
+    require(flags & !(AT_EACCESS | AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH) == 0, Errno::EINVAL)?;
+    let identity = if flags & AT_EACCESS != 0 { Identity::effective(cx) } else { Identity::real(cx) };
+    let path = cx.read_path(path)?;
+    let node = Walk::new(cx, from).acting_as(identity).find(&path, flags)?;
+    identity.check(cx, &node.stat(cx.kernel), wanted)?;
+    Ok(0)
+}
+
+fn readlink(cx: &mut Call, path: GuestAddr, to: GuestAddr, size: i32) -> Outcome {
+    readlinkat(cx, HERE, path, to, size)
+}
+
+fn readlinkat(cx: &mut Call, from: Fd, path: GuestAddr, to: GuestAddr, size: i32) -> Outcome {
+    require(size > 0, Errno::EINVAL)?;
+    let path = cx.read_path(path)?;
+    let node = Walk::new(cx, from).find(&path, AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH)?;
+    let mut target = node.read_link(cx)?.ok_or(if path.is_empty() { Errno::ENOENT } else { Errno::EINVAL })?;
+    target.truncate(size as usize);
+    cx.write_bytes(to, &target)?;
+    Ok(target.len() as u64)
+}
+
+fn statfs(cx: &mut Call, path: GuestAddr, to: UserPtr<FileSystemStat>) -> Outcome {
+    let node = cx.find(HERE, path, 0)?;
+    describe_file_system(cx, node, to)
+}
+
+fn fstatfs(cx: &mut Call, fd: Fd, to: UserPtr<FileSystemStat>) -> Outcome {
+    describe_file_system(cx, Node::of(cx.kernel, &cx.file_or_path(fd)?), to)
+}
+
+fn describe_file_system(cx: &mut Call, node: Node, to: UserPtr<FileSystemStat>) -> Outcome {
+    const FLAGS_ARE_VALID: u64 = 0x20;
+    const NO_ACCESS_TIMES: u64 = 0x400;
+    let mut status = FileSystemStat {
+        magic: if matches!(node, Node::Proc(_)) { PROC_SUPER_MAGIC } else { TMPFS_MAGIC }.into(),
+        block_size: PAGE_SIZE,
+        id: node.stat(cx.kernel).device,
+        longest_name: NAME_MAX as u64,
+        fragment_size: PAGE_SIZE,
+        flags: FLAGS_ARE_VALID | NO_ACCESS_TIMES,
+        ..FileSystemStat::default()
+    };
+    if let Node::Inode(_) = node {
+        status.blocks = cx.host.machine().memory_limit / PAGE_SIZE;
+        status.free_blocks = fs::free_space(cx) / PAGE_SIZE;
+        status.available_blocks = status.free_blocks;
+        status.inodes = fs::most_inodes(cx);
+        status.free_inodes = status.inodes.saturating_sub(cx.kernel.fs.tree.population());
+    }
+    cx.write(to, &status)?;
+    Ok(0)
+}

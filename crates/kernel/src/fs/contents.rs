@@ -1,0 +1,167 @@
+//! The bytes of regular files. A file of the base is copied into the image when it is first changed.
+
+use std::ops::Range;
+
+use abi::{Errno, GuestAddr, PAGE_SIZE, Signal};
+use linux_raw_sys::general::*;
+use state::ObjectId;
+
+use super::inode::Data;
+use super::{InodeId, Regular, report};
+use crate::Kernel;
+use crate::call::{Call, require};
+use crate::file::Contents;
+use crate::memory::{Area, SpaceId};
+
+/// Well inside an object, even with a mapping that runs past the end.
+pub(super) const LARGEST_FILE: u64 = 1 << 46;
+/// How much is copied at a time.
+pub(super) const CHUNK: usize = 64 << 10;
+/// Files leave this fraction of the memory limit free, so that the program lives to see `ENOSPC`.
+const RESERVED_SHARE: u64 = 32;
+
+fn regular<'a>(cx: &'a Call, id: InodeId) -> &'a Regular {
+    cx.kernel.fs.tree.inodes[id].regular()
+}
+
+pub(crate) fn free_space(cx: &Call) -> u64 {
+    let limit = cx.host.machine().memory_limit;
+    (limit - limit / RESERVED_SHARE).saturating_sub(cx.host.memory_used())
+}
+
+/// Fills `into` from a range within an open file.
+pub(super) fn read_at(cx: &mut Call, id: InodeId, offset: u64, into: &mut [u8]) -> Result<(), Errno> {
+    match regular(cx, id).data {
+        Data::Object(object) => cx.host.read_object(object, offset, into),
+        Data::Blob(blob) => cx.host.read_blob(blob, offset, into)?,
+        Data::Zeros => into.fill(0),
+        Data::Unpinned(_) => unreachable!("opening a file pins it"),
+    }
+    Ok(())
+}
+
+pub(super) fn write_at(cx: &mut Call, id: InodeId, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
+    let (len, &Regular { size, allocated, .. }) = (bytes.len() as u64, regular(cx, id));
+    let new_size = size.max(offset + len);
+    require_unsealed(
+        cx,
+        id,
+        F_SEAL_WRITE | F_SEAL_FUTURE_WRITE | if new_size > size { F_SEAL_GROW } else { 0 },
+    )?;
+    let new_allocated = new_size.min(allocated + len.next_multiple_of(PAGE_SIZE));
+    require(new_allocated.saturating_sub(allocated) <= free_space(cx), Errno::ENOSPC)?;
+    let object = object_of(cx, id)?;
+    if cx.host.write_object(object, offset, bytes).is_err() {
+        cx.host.zero_object(object, size..new_size);
+        return Err(Errno::ENOSPC);
+    }
+    let file = cx.kernel.fs.tree.inodes[id].regular_mut();
+    (file.size, file.allocated) = (new_size, new_allocated);
+    Ok(())
+}
+
+pub(crate) fn resize(cx: &mut Call, id: InodeId, size: u64) -> Result<(), Errno> {
+    if size == 0 && matches!(regular(cx, id).data, Data::Unpinned(_) | Data::Blob(_)) {
+        *cx.kernel.fs.tree.inodes[id].regular_mut() = Regular::default();
+    }
+    cx.kernel.fs.tree.pin(cx.host.base(), id)?;
+    let old_size = regular(cx, id).size;
+    if size > old_size {
+        require_unsealed(cx, id, F_SEAL_GROW)?;
+        room_from(cx, size - 1)?;
+    } else if size < old_size {
+        require_unsealed(cx, id, F_SEAL_SHRINK)?;
+    }
+    if size != old_size && !matches!(regular(cx, id).data, Data::Zeros) {
+        let object = object_of(cx, id)?;
+        if size < old_size && regular(cx, id).was_mapped {
+            // What is past the new end must fault again, and then get SIGBUS.
+            for (space, area) in mappings_of(cx.kernel, object) {
+                cx.host.unmap(space, area.start..area.end);
+            }
+        }
+        cx.host.zero_object(object, size.min(old_size)..old_size.next_multiple_of(PAGE_SIZE));
+    }
+    let file = cx.kernel.fs.tree.inodes[id].regular_mut();
+    (file.size, file.allocated) = (size, if file.was_mapped { size } else { file.allocated.min(size) });
+    note_change(cx, id);
+    Ok(())
+}
+
+/// Checks that there is space for a range, and counts it as allocated. Its pages are taken when written.
+pub(crate) fn allocate(cx: &mut Call, id: InodeId, bytes: Range<u64>, keep_size: bool) -> Result<(), Errno> {
+    let &Regular { size, allocated, .. } = regular(cx, id);
+    require(bytes.end <= LARGEST_FILE, Errno::EFBIG)?;
+    let new_allocated = size.max(bytes.end).min(allocated + (bytes.end - bytes.start));
+    require(new_allocated.saturating_sub(allocated) <= free_space(cx), Errno::ENOSPC)?;
+    if bytes.end > size && !keep_size {
+        resize(cx, id, bytes.end)?;
+    }
+    let file = cx.kernel.fs.tree.inodes[id].regular_mut();
+    file.allocated = new_allocated.min(file.size);
+    Ok(())
+}
+
+pub(crate) fn zero_range(cx: &mut Call, id: InodeId, bytes: Range<u64>) -> Result<(), Errno> {
+    require_unsealed(cx, id, F_SEAL_WRITE | F_SEAL_FUTURE_WRITE)?;
+    let end = bytes.end.min(regular(cx, id).size);
+    if bytes.start < end {
+        let object = object_of(cx, id)?;
+        cx.host.zero_object(object, bytes.start..end);
+    }
+    note_change(cx, id);
+    Ok(())
+}
+
+/// The object that holds a file's bytes, which is made if there is none.
+pub(super) fn object_of(cx: &mut Call, id: InodeId) -> Result<ObjectId, Errno> {
+    let object = match *regular(cx, id) {
+        Regular { data: Data::Object(object), .. } => return Ok(object),
+        Regular { data: Data::Zeros, .. } => cx.create_object(),
+        Regular { size, .. } => {
+            require(size <= free_space(cx), Errno::ENOSPC)?;
+            let object = cx.create_object();
+            copy_up(cx, id, size, object).inspect_err(|_| cx.host.drop_object(object))?;
+            object
+        }
+    };
+    cx.kernel.fs.tree.inodes[id].regular_mut().data = Data::Object(object);
+    Ok(object)
+}
+
+fn copy_up(cx: &mut Call, id: InodeId, size: u64, object: ObjectId) -> Result<(), Errno> {
+    let mut chunk = vec![0; CHUNK];
+    for offset in (0..size).step_by(CHUNK) {
+        chunk.truncate((size - offset) as usize);
+        read_at(cx, id, offset, &mut chunk)?;
+        if chunk.iter().any(|byte| *byte != 0) {
+            cx.host.write_object(object, offset, &chunk).map_err(|_| Errno::ENOSPC)?;
+        }
+    }
+    Ok(())
+}
+
+/// How many bytes the caller may write from an offset on, if any.
+pub(super) fn room_from(cx: &mut Call, offset: u64) -> Result<u64, Errno> {
+    let limit = cx.limit(RLIMIT_FSIZE);
+    if offset >= limit {
+        cx.raise(Signal::SIGXFSZ);
+    }
+    limit.min(LARGEST_FILE).checked_sub(offset).filter(|room| *room > 0).ok_or(Errno::EFBIG)
+}
+
+pub(super) fn require_unsealed(cx: &Call, id: InodeId, seals: u32) -> Result<(), Errno> {
+    require(regular(cx, id).seals.unwrap_or(0) & seals == 0, Errno::EPERM)
+}
+
+pub(super) fn note_change(cx: &mut Call, id: InodeId) {
+    let now = cx.wall_time().into();
+    cx.kernel.fs.tree.inodes[id].mark_modified(now);
+    report(cx, id, IN_MODIFY);
+}
+
+pub(super) fn mappings_of(kernel: &Kernel, object: ObjectId) -> Vec<(SpaceId, Area)> {
+    let areas = |&space| kernel.memory.areas_from(space, GuestAddr(0)).map(move |area| (space, *area));
+    let shows_object = |area: &Area| area.view.is_some_and(|view| view.contents == Contents::Object(object));
+    kernel.memory.spaces.keys().flat_map(areas).filter(|(_, area)| shows_object(area)).collect()
+}

@@ -1,0 +1,95 @@
+//! The devices in `/dev`. None reaches the host.
+
+use abi::Errno;
+use serde::{Deserialize, Serialize};
+
+use super::contents::CHUNK;
+use super::{InodeId, Node, locks};
+use crate::Kernel;
+use crate::call::{Call, Outcome, fail};
+use crate::file::{Buffer, Contents, FileOps, OpenFile, Stat, Transfer};
+
+/// The most that one read gives.
+const LONGEST_READ: u64 = 32 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Device {
+    Null,
+    Zero,
+    Full,
+    Random,
+}
+
+/// Each name in `/dev`, with its number. A service has no terminal, so `tty` can't be opened.
+pub(super) const DEVICES: [(&str, u64, Option<Device>); 6] = [
+    ("null", 0x103, Some(Device::Null)),
+    ("zero", 0x105, Some(Device::Zero)),
+    ("full", 0x107, Some(Device::Full)),
+    ("random", 0x108, Some(Device::Random)),
+    ("urandom", 0x109, Some(Device::Random)),
+    ("tty", 0x500, None),
+];
+
+impl Device {
+    pub(super) fn numbered(number: u64) -> Option<Device> {
+        DEVICES.iter().find(|(_, known, _)| *known == number)?.2
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct DeviceFile {
+    pub inode: InodeId,
+    pub device: Device,
+}
+
+impl FileOps for DeviceFile {
+    fn name(&self, kernel: &Kernel, _: &OpenFile) -> Vec<u8> {
+        Node::Inode(self.inode).describe(kernel)
+    }
+
+    fn read(&self, cx: &mut Call, _: &OpenFile, buffer: &mut Buffer, _: Transfer) -> Outcome {
+        if self.device == Device::Null {
+            return Ok(0);
+        }
+        let mut chunk = vec![0; buffer.remaining().min(CHUNK)];
+        while buffer.remaining() > 0 && buffer.done() < LONGEST_READ {
+            if self.device == Device::Random {
+                cx.host.fill_random(&mut chunk);
+            }
+            match buffer.put(&mut cx.guest(), &chunk) {
+                Err(errno) if buffer.done() == 0 => return fail(errno),
+                Err(_) => break,
+                Ok(_) => {}
+            }
+        }
+        Ok(buffer.done())
+    }
+
+    fn write(&self, _: &mut Call, _: &OpenFile, buffer: &mut Buffer, _: Transfer) -> Outcome {
+        if self.device == Device::Full {
+            return fail(Errno::ENOSPC);
+        }
+        buffer.skip(buffer.remaining());
+        Ok(buffer.done())
+    }
+
+    fn can_seek(&self) -> bool {
+        true
+    }
+
+    fn seek(&self, _: &mut Call, _: &OpenFile, _: i64, _: u32) -> Outcome {
+        Ok(0)
+    }
+
+    fn stat(&self, kernel: &Kernel, _: &OpenFile) -> Stat {
+        Node::Inode(self.inode).stat(kernel)
+    }
+
+    fn control(&self, cx: &mut Call, file: &OpenFile, command: u32, argument: u64) -> Outcome {
+        locks::control(cx, self.inode, file, command, argument)
+    }
+
+    fn map(&self, _: &mut Call, _: &OpenFile, _: bool) -> Result<Contents, Errno> {
+        if self.device == Device::Zero { Ok(Contents::Zeros) } else { Err(Errno::ENODEV) }
+    }
+}

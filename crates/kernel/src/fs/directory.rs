@@ -1,0 +1,101 @@
+//! An open directory, and its listing.
+
+use abi::Errno;
+use linux_raw_sys::general::{S_IFMT, SEEK_CUR, SEEK_SET};
+use serde::{Deserialize, Serialize};
+
+use super::{Node, locks};
+use crate::Kernel;
+use crate::call::{Call, Outcome, fail, require};
+use crate::file::{Buffer, FileOps, OpenFile, Stat, Transfer};
+
+/// `.` and `..` have the positions before this.
+const FIRST_NAME: u64 = 2;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct DirectoryFile(pub Node);
+
+pub(crate) struct Listed<'a> {
+    pub name: &'a [u8],
+    pub inode: u64,
+    pub file_type: u32,
+    /// The position that the listing goes on from.
+    pub next: u64,
+}
+
+/// Shows a directory's entries from a position on, until `take` refuses one.
+pub(crate) fn list(
+    cx: &mut Call,
+    directory: Node,
+    position: u64,
+    mut take: impl FnMut(Listed) -> bool,
+) -> Result<(), Errno> {
+    let parent = match directory {
+        Node::Inode(id) => {
+            require(cx.kernel.fs.tree.inodes[id].links > 0, Errno::ENOENT)?;
+            cx.kernel.fs.tree.complete(cx.host.base(), id)?;
+            Node::Inode(cx.kernel.fs.tree.inodes[id].parent)
+        }
+        Node::Proc(node) => node.parent(),
+        Node::Nameless(_) => return Err(Errno::ENOTDIR),
+    };
+    let kernel = &*cx.kernel;
+    let mut show = |at: u64, name: &[u8], node: Node| {
+        let Stat { inode, mode, .. } = node.stat(kernel);
+        at < position || take(Listed { name, inode, file_type: mode & S_IFMT, next: at + 1 })
+    };
+    let _finished = show(0, b".", directory)
+        && show(1, b"..", parent)
+        && match directory {
+            Node::Inode(id) => {
+                let mut entries = kernel.fs.tree.entries_from(id, position);
+                entries.all(|(cookie, entry)| show(cookie, &entry.name, Node::Inode(entry.inode)))
+            }
+            Node::Proc(node) => {
+                let mut children = node.children(cx).into_iter();
+                children
+                    .all(|child| show(FIRST_NAME + child.rank(), child.name().as_bytes(), Node::Proc(child)))
+            }
+            Node::Nameless(_) => true,
+        };
+    Ok(())
+}
+
+impl FileOps for DirectoryFile {
+    fn name(&self, kernel: &Kernel, _: &OpenFile) -> Vec<u8> {
+        self.0.describe(kernel)
+    }
+
+    fn read(&self, _: &mut Call, _: &OpenFile, _: &mut Buffer, _: Transfer) -> Outcome {
+        fail(Errno::EISDIR)
+    }
+
+    fn can_seek(&self) -> bool {
+        true
+    }
+
+    fn seek(&self, cx: &mut Call, file: &OpenFile, offset: i64, whence: u32) -> Outcome {
+        seek_without_end(cx, file, offset, whence)
+    }
+
+    fn stat(&self, kernel: &Kernel, _: &OpenFile) -> Stat {
+        self.0.stat(kernel)
+    }
+
+    fn control(&self, cx: &mut Call, file: &OpenFile, command: u32, argument: u64) -> Outcome {
+        let Node::Inode(id) = self.0 else { return fail(Errno::EINVAL) };
+        locks::control(cx, id, file, command, argument)
+    }
+}
+
+/// Seeks in a file whose length is not known.
+pub(super) fn seek_without_end(cx: &mut Call, file: &OpenFile, offset: i64, whence: u32) -> Outcome {
+    let position = match whence {
+        SEEK_SET => Some(offset),
+        SEEK_CUR => (file.position as i64).checked_add(offset),
+        _ => None,
+    };
+    let position = position.filter(|position| *position >= 0).ok_or(Errno::EINVAL)? as u64;
+    cx.kernel.files.open[file.id].position = position;
+    Ok(position)
+}

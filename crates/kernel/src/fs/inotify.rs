@@ -1,0 +1,213 @@
+//! Watches on files, and the queues of their events. See inotify(7).
+
+use abi::{Errno, GuestAddr};
+use linux_raw_sys::general::*;
+use linux_raw_sys::ioctl::FIONREAD;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use state::{Queues, Table};
+use zerocopy::IntoBytes;
+
+use super::InodeId;
+use crate::Kernel;
+use crate::call::{Call, Outcome, guest, require};
+use crate::file::{Buffer, FileOps, OpenFile, OpenFlags, Ready, Transfer};
+use crate::task::Tid;
+use crate::wait::{Channel, Wait};
+
+const MOST_INSTANCES: usize = 128;
+const MOST_WATCHES: usize = 1 << 16;
+const MOST_QUEUED_BYTES: usize = 512 << 10;
+
+state::id! {
+    /// An inotify instance.
+    pub(crate) struct Inotify(u64);
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Watch {
+    number: i32,
+    mask: u32,
+}
+
+state::saved! {
+    #[derive(Default)]
+    pub(super) struct Watchers {
+        /// The last watch number that each instance gave out.
+        instances: Table<Inotify, i32, 40>,
+        watches: Table<(InodeId, Inotify), Watch, 41>,
+        watched: Table<(Inotify, i32), InodeId, 42>,
+        events: Queues<Inotify, 43>,
+    }
+}
+
+abi::user_struct! {
+    /// `struct inotify_event`, which its padded name follows.
+    struct Header {
+        watch: i32,
+        mask: u32,
+        cookie: u32,
+        name_len: u32,
+    }
+}
+
+/// Tells those who watch a file, or the directory that it is in, what happened to it.
+pub(crate) fn report(cx: &mut Call, id: InodeId, event: u32) {
+    let fs = &cx.kernel.fs;
+    if fs.inotify.watches.is_empty() {
+        return;
+    }
+    if id != InodeId::ROOT && fs.tree.is_at_home(id) {
+        let (parent, name) = (fs.tree.inodes[id].parent, fs.tree.inodes[id].name.clone());
+        report_entry(cx, parent, &name, id, event, 0);
+    }
+    report_entry(cx, id, b"", id, event, 0);
+}
+
+pub(super) fn report_self(cx: &mut Call, id: InodeId, event: u32) {
+    deliver(cx, id, event, 0, b"");
+}
+
+/// Tells those who watch a directory what happened to one of its names.
+pub(super) fn report_entry(
+    cx: &mut Call,
+    directory: InodeId,
+    name: &[u8],
+    id: InodeId,
+    event: u32,
+    cookie: u32,
+) {
+    let kind = if cx.kernel.fs.tree.inodes[id].is_directory() { IN_ISDIR } else { 0 };
+    deliver(cx, directory, event | kind, cookie, name);
+}
+
+pub(super) fn report_close(cx: &mut Call, id: InodeId, flags: OpenFlags) {
+    if !flags.contains(OpenFlags::PATH) {
+        report(cx, id, if flags.writable() { IN_CLOSE_WRITE } else { IN_CLOSE_NOWRITE });
+    }
+}
+
+/// The inode is about to be freed.
+pub(super) fn report_end(cx: &mut Call, id: InodeId) {
+    report_self(cx, id, IN_DELETE_SELF);
+    for (instance, watch) in watches_on(cx.kernel, id) {
+        instance.remove_watch(cx, watch.number);
+    }
+}
+
+fn watches_on(kernel: &Kernel, id: InodeId) -> SmallVec<[(Inotify, Watch); 2]> {
+    let watches = kernel.fs.inotify.watches.range((id, Inotify(0))..=(id, Inotify(u64::MAX)));
+    watches.map(|(&(_, instance), &watch)| (instance, watch)).collect()
+}
+
+fn deliver(cx: &mut Call, watched: InodeId, event: u32, cookie: u32, name: &[u8]) {
+    for (instance, watch) in watches_on(cx.kernel, watched) {
+        if watch.mask & event & IN_ALL_EVENTS != 0 {
+            instance.enqueue(cx.kernel, encode(watch.number, event, cookie, name));
+            if watch.mask & IN_ONESHOT != 0 {
+                instance.remove_watch(cx, watch.number);
+            }
+        }
+    }
+}
+
+fn encode(watch: i32, mask: u32, cookie: u32, name: &[u8]) -> Vec<u8> {
+    let name_len = if name.is_empty() { 0 } else { (name.len() + 1).next_multiple_of(size_of::<Header>()) };
+    let mut event = [Header { watch, mask, cookie, name_len: name_len as u32 }.as_bytes(), name].concat();
+    event.resize(size_of::<Header>() + name_len, 0);
+    event
+}
+
+impl Inotify {
+    pub fn new(cx: &mut Call) -> Result<Inotify, Errno> {
+        require(cx.kernel.fs.inotify.instances.len() < MOST_INSTANCES, Errno::EMFILE)?;
+        let instance = Inotify(cx.kernel.fresh_id());
+        cx.kernel.fs.inotify.instances.insert(instance, 0);
+        Ok(instance)
+    }
+
+    pub fn add_watch(self, cx: &mut Call, inode: InodeId, mask: u32) -> Result<i32, Errno> {
+        let watchers = &mut cx.kernel.fs.inotify;
+        if let Some(watch) = watchers.watches.get_mut(&(inode, self)) {
+            require(mask & IN_MASK_CREATE == 0, Errno::EEXIST)?;
+            watch.mask = if mask & IN_MASK_ADD != 0 { watch.mask | mask } else { mask };
+            return Ok(watch.number);
+        }
+        let number =
+            watchers.instances[self].checked_add(1).filter(|_| watchers.watches.len() < MOST_WATCHES);
+        let number = number.ok_or(Errno::ENOSPC)?;
+        watchers.instances[self] = number;
+        watchers.watches.insert((inode, self), Watch { number, mask });
+        watchers.watched.insert((self, number), inode);
+        Ok(number)
+    }
+
+    /// Returns whether there was such a watch.
+    pub fn remove_watch(self, cx: &mut Call, number: i32) -> bool {
+        let watchers = &mut cx.kernel.fs.inotify;
+        let Some(inode) = watchers.watched.remove(&(self, number)) else { return false };
+        watchers.watches.remove(&(inode, self));
+        self.enqueue(cx.kernel, encode(number, IN_IGNORED, 0, b""));
+        true
+    }
+
+    /// An event that repeats the last unread one is dropped.
+    fn enqueue(self, kernel: &mut Kernel, event: Vec<u8>) {
+        let queue = kernel.fs.inotify.events.get_mut(self);
+        let event = if queue.len() < MOST_QUEUED_BYTES { event } else { encode(-1, IN_Q_OVERFLOW, 0, b"") };
+        if queue.slices(queue.len().saturating_sub(event.len()), event.len()).concat() != event {
+            queue.push(&event);
+            kernel.notify(Channel::Object(self.0), Ready::READ);
+        }
+    }
+}
+
+impl FileOps for Inotify {
+    fn name(&self, _: &Kernel, _: &OpenFile) -> Vec<u8> {
+        b"anon_inode:inotify".to_vec()
+    }
+
+    fn read(&self, cx: &mut Call, _: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {
+        let queue = cx.kernel.fs.inotify.events.get(*self);
+        if queue.is_empty() {
+            require(!how.nonblocking, Errno::EAGAIN)?;
+            return Wait::on(Channel::Object(self.0)).block();
+        }
+        let (mut whole_events, mut header) = (0, Header::default());
+        while queue.peek(whole_events, header.as_mut_bytes()) > 0 {
+            let next = whole_events + size_of::<Header>() + header.name_len as usize;
+            if next > buffer.remaining() {
+                break;
+            }
+            whole_events = next;
+        }
+        require(whole_events > 0, Errno::EINVAL)?;
+        let count = buffer.put(&mut guest!(cx), &queue.slices(0, whole_events).concat())?;
+        require(count == whole_events, Errno::EFAULT)?;
+        cx.kernel.fs.inotify.events.get_mut(*self).consume(count);
+        Ok(buffer.done())
+    }
+
+    fn readiness(&self, kernel: &Kernel, _: &OpenFile, _: Tid) -> Ready {
+        if kernel.fs.inotify.events.get(*self).is_empty() { Ready::empty() } else { Ready::READ }
+    }
+
+    fn channel(&self, _: &Kernel, _: Tid) -> Option<Channel> {
+        Some(Channel::Object(self.0))
+    }
+
+    fn ioctl(&self, cx: &mut Call, _: &OpenFile, request: u32, argument: GuestAddr) -> Outcome {
+        require(request == FIONREAD, Errno::ENOTTY)?;
+        cx.write(argument.cast(), &(cx.kernel.fs.inotify.events.get(*self).len() as i32))?;
+        Ok(0)
+    }
+
+    fn close(&self, cx: &mut Call, _: &OpenFile) {
+        let watchers = &mut cx.kernel.fs.inotify;
+        for (_, inode) in watchers.watched.remove_range((*self, 0)..=(*self, i32::MAX)) {
+            watchers.watches.remove(&(inode, *self));
+        }
+        watchers.instances.remove(self);
+        watchers.events.clear(*self);
+    }
+}

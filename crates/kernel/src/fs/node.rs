@@ -1,0 +1,129 @@
+//! Anything that a path or a descriptor can lead to.
+
+use abi::Errno;
+use linux_raw_sys::general::{S_IFDIR, S_IFMT};
+use serde::{Deserialize, Serialize};
+
+use super::inode::Data;
+use super::proc::ProcNode;
+use super::{InodeId, Kind, inotify};
+use crate::Kernel;
+use crate::call::Call;
+use crate::file::{Body, FileId, OpenFile, Stat};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Node {
+    Inode(InodeId),
+    Proc(ProcNode),
+    /// An open file that is in no directory, such as a pipe or a socket.
+    Nameless(FileId),
+}
+
+pub(super) enum Link {
+    Text(Vec<u8>),
+    /// A link of `/proc` that leads straight to a file, whatever has become of its name.
+    Jump(Node),
+}
+
+impl Node {
+    pub fn of(kernel: &Kernel, file: &OpenFile) -> Node {
+        match file.body {
+            Body::Regular(regular) => Node::Inode(regular.0),
+            Body::Device(device) => Node::Inode(device.inode),
+            Body::Directory(directory) => directory.0,
+            Body::Path(path) => path.0,
+            Body::Proc(proc) => Node::Proc(proc.0),
+            _ => kernel.fs.fifos.get(&file.id).map_or(Node::Nameless(file.id), |&inode| Node::Inode(inode)),
+        }
+    }
+
+    pub fn stat(self, kernel: &Kernel) -> Stat {
+        match self {
+            Node::Inode(id) => kernel.fs.tree.inodes[id].stat(id),
+            Node::Proc(node) => node.stat(kernel),
+            Node::Nameless(file) => {
+                let file = &kernel.files.open[file];
+                file.body.stat(kernel, file)
+            }
+        }
+    }
+
+    /// The `S_IF*` bits.
+    pub fn file_type(self, kernel: &Kernel) -> u32 {
+        self.stat(kernel).mode & S_IFMT
+    }
+
+    pub fn is_directory(self, kernel: &Kernel) -> bool {
+        self.file_type(kernel) == S_IFDIR
+    }
+
+    /// What a link of `/proc` that leads here reads as.
+    pub fn describe(self, kernel: &Kernel) -> Vec<u8> {
+        match self {
+            Node::Inode(id) => {
+                let mut path = kernel.fs.tree.path(id, InodeId::ROOT);
+                if !kernel.fs.tree.is_at_home(id) {
+                    path.extend(b" (deleted)");
+                }
+                path
+            }
+            Node::Proc(node) => node.path().into_bytes(),
+            Node::Nameless(file) => {
+                let file = &kernel.files.open[file];
+                file.body.name(kernel, file)
+            }
+        }
+    }
+
+    /// Where it leads, if it is a symbolic link.
+    pub(super) fn link(self, cx: &Call) -> Result<Option<Link>, Errno> {
+        match self {
+            Node::Inode(id) => match &cx.kernel.fs.tree.inodes[id].kind {
+                Kind::Symlink(target) => Ok(Some(Link::Text(target.clone()))),
+                _ => Ok(None),
+            },
+            Node::Proc(node) => node.link(cx),
+            Node::Nameless(_) => Ok(None),
+        }
+    }
+
+    pub fn read_link(self, cx: &Call) -> Result<Option<Vec<u8>>, Errno> {
+        Ok(self.link(cx)?.map(|link| match link {
+            Link::Text(target) => target,
+            Link::Jump(node) => node.describe(cx.kernel),
+        }))
+    }
+
+    /// Keeps it in existence until [`Node::release`].
+    pub(super) fn hold(self, cx: &mut Call) {
+        match self {
+            Node::Inode(id) => cx.kernel.fs.tree.inodes[id].holds += 1,
+            Node::Nameless(file) => cx.retain_file(file),
+            Node::Proc(_) => {}
+        }
+    }
+
+    pub(super) fn release(self, cx: &mut Call) {
+        match self {
+            Node::Inode(id) => {
+                cx.kernel.fs.tree.inodes[id].holds -= 1;
+                free_if_unused(cx, id);
+            }
+            Node::Nameless(file) => cx.release_file(file),
+            Node::Proc(_) => {}
+        }
+    }
+}
+
+pub(super) fn free_if_unused(cx: &mut Call, id: InodeId) {
+    let inode = &cx.kernel.fs.tree.inodes[id];
+    if inode.links > 0 || inode.holds > 0 {
+        return;
+    }
+    if let Kind::Regular(super::Regular { data: Data::Object(object), .. }) = inode.kind {
+        cx.host.drop_object(object);
+    }
+    inotify::report_end(cx, id);
+    cx.kernel.fs.attributes.remove(&id);
+    cx.kernel.fs.tree.inodes.remove(&id);
+}

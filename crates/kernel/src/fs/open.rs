@@ -1,0 +1,192 @@
+//! From a path to an open file.
+
+use abi::Errno;
+use linux_raw_sys::general::*;
+use serde::{Deserialize, Serialize};
+
+use super::names::{create_nameless, writable_directory};
+use super::{
+    Access, Device, DeviceFile, DirectoryFile, Follow, Identity, InodeId, Kind, Node, ProcFile, Regular,
+    RegularFile, Restrictions, Walk, create, report, resize,
+};
+use crate::Kernel;
+use crate::call::{Call, Outcome, fail, require};
+use crate::file::{Body, Descriptor, Fd, FileId, FileOps, OpenFile, OpenFlags, Stat};
+
+/// The flags that only say how to open, which `F_GETFL` does not show.
+const ONLY_FOR_OPENING: OpenFlags =
+    OpenFlags::CREATE.union(OpenFlags::EXCLUSIVE).union(OpenFlags::NO_TERMINAL).union(OpenFlags::TRUNCATE);
+const USABLE_WITH_PATH: OpenFlags =
+    OpenFlags::PATH.union(OpenFlags::DIRECTORY).union(OpenFlags::NO_FOLLOW).union(OpenFlags::CLOSE_ON_EXEC);
+
+/// A file opened with `O_PATH`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct PathFile(pub(super) Node);
+
+impl FileOps for PathFile {
+    fn name(&self, kernel: &Kernel, _: &OpenFile) -> Vec<u8> {
+        self.0.describe(kernel)
+    }
+
+    fn stat(&self, kernel: &Kernel, _: &OpenFile) -> Stat {
+        self.0.stat(kernel)
+    }
+}
+
+pub(crate) fn open(
+    cx: &mut Call,
+    from: Fd,
+    path: &[u8],
+    flags: OpenFlags,
+    mode: u32,
+    restrictions: Restrictions,
+) -> Outcome<Fd> {
+    let mut flags = flags & OpenFlags::all() | OpenFlags::LARGE_FILE;
+    if flags.contains(OpenFlags::PATH) {
+        flags &= USABLE_WITH_PATH;
+    }
+    require(!flags.contains(OpenFlags::CREATE | OpenFlags::DIRECTORY), Errno::EINVAL)?;
+    let is_temporary = flags.contains(OpenFlags::TEMPORARY);
+    require(!is_temporary || flags.contains(OpenFlags::DIRECTORY) && flags.writable(), Errno::EINVAL)?;
+    cx.free_descriptor(Fd(0))?;
+
+    let exclusive = flags.contains(OpenFlags::CREATE | OpenFlags::EXCLUSIVE);
+    let stops_at_link = exclusive || flags.contains(OpenFlags::NO_FOLLOW) && !path.ends_with(b"/");
+    let follow = if stops_at_link { Follow::No } else { Follow::Yes };
+    let target = Walk::new(cx, from).restricted(restrictions).target(path, follow)?;
+    require(
+        !(flags.contains(OpenFlags::CREATE) && target.ends_in_slash && target.is_ordinary()),
+        Errno::EISDIR,
+    )?;
+    let node = match target.node {
+        Some(_) if exclusive => return fail(Errno::EEXIST),
+        Some(node) => node,
+        None if flags.contains(OpenFlags::CREATE) => {
+            let id = create(cx, &target, Kind::empty_file(), mode)?;
+            return Ok(install(cx, Node::Inode(id), Body::Regular(RegularFile(id)), flags)?);
+        }
+        None => return fail(Errno::ENOENT),
+    };
+    require(!flags.contains(OpenFlags::DIRECTORY) || node.is_directory(cx.kernel), Errno::ENOTDIR)?;
+    if is_temporary {
+        return Ok(open_temporary(cx, node, flags, mode)?);
+    }
+    if let Node::Inode(id) = node
+        && target.is_ordinary()
+        && let Node::Inode(directory) = target.directory
+    {
+        cx.kernel.fs.tree.remember_name(id, directory, &target.name);
+    }
+    open_existing(cx, node, flags)
+}
+
+fn open_existing(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {
+    if flags.contains(OpenFlags::PATH) {
+        return Ok(install(cx, node, Body::Path(PathFile(node)), flags)?);
+    }
+    let (status, identity) = (node.stat(cx.kernel), Identity::effective(cx));
+    let mut access = Access::empty();
+    access.set(Access::READ, !flags.contains(OpenFlags::WRITE_ONLY) || flags.contains(OpenFlags::READ_WRITE));
+    access.set(
+        Access::WRITE,
+        flags.intersects(OpenFlags::WRITE_ONLY | OpenFlags::READ_WRITE | OpenFlags::TRUNCATE),
+    );
+    let file_type = status.mode & S_IFMT;
+    require(file_type != S_IFLNK, Errno::ELOOP)?;
+    let would_change = access.contains(Access::WRITE) || flags.contains(OpenFlags::CREATE);
+    require(file_type != S_IFDIR || !would_change, Errno::EISDIR)?;
+    if !matches!(node, Node::Nameless(_)) {
+        identity.check(cx, &status, access)?;
+    }
+    require(!flags.contains(OpenFlags::NO_ACCESS_TIME) || identity.acts_as_owner(&status), Errno::EPERM)?;
+
+    let body = match (node, file_type) {
+        (_, S_IFDIR) => Body::Directory(DirectoryFile(node)),
+        (Node::Inode(id), S_IFREG) => {
+            if flags.contains(OpenFlags::TRUNCATE) {
+                resize(cx, id, 0)?;
+            }
+            cx.kernel.fs.tree.pin(cx.host.base(), id)?;
+            Body::Regular(RegularFile(id))
+        }
+        (Node::Inode(inode), S_IFCHR) => Body::Device(DeviceFile {
+            inode,
+            device: Device::numbered(status.special_device).ok_or(Errno::ENXIO)?,
+        }),
+        (Node::Inode(id), S_IFIFO) => return open_fifo(cx, id, flags),
+        (Node::Proc(proc), _) => {
+            require(!access.contains(Access::WRITE) || status.mode & S_IWUSR != 0, Errno::EACCES)?;
+            Body::Proc(ProcFile(proc))
+        }
+        (Node::Nameless(file), S_IFIFO) => return Ok(reopen_pipe(cx, file, flags)?),
+        _ => return fail(Errno::ENXIO),
+    };
+    Ok(install(cx, node, body, flags)?)
+}
+
+fn open_fifo(cx: &mut Call, id: InodeId, flags: OpenFlags) -> Outcome<Fd> {
+    let body: Body = fail(Errno::ENXIO)?;
+    let fd = cx.install(body, flags - ONLY_FOR_OPENING)?;
+    Node::Inode(id).hold(cx);
+    cx.kernel.fs.fifos.insert(cx.descriptor(fd)?.file, id);
+    Ok(fd)
+}
+
+/// A pipe that is opened through `/proc/self/fd` shares its open file, as after `dup`.
+fn reopen_pipe(cx: &mut Call, file: FileId, flags: OpenFlags) -> Result<Fd, Errno> {
+    cx.add_descriptor(Fd(0), Descriptor { file, close_on_exec: flags.contains(OpenFlags::CLOSE_ON_EXEC) })
+}
+
+fn open_temporary(cx: &mut Call, directory: Node, flags: OpenFlags, mode: u32) -> Result<Fd, Errno> {
+    let directory = writable_directory(cx, directory, Errno::EOPNOTSUPP)?;
+    let regular = Regular { awaits_name: !flags.contains(OpenFlags::EXCLUSIVE), ..Regular::default() };
+    let id = create_nameless(cx, directory, Kind::Regular(regular), mode)?;
+    cx.kernel.fs.tree.inodes[id].name = format!("#{}", id.0).into_bytes();
+    install(cx, Node::Inode(id), Body::Regular(RegularFile(id)), flags)
+}
+
+pub(crate) fn open_memory_file(
+    cx: &mut Call,
+    name: &[u8],
+    seals: u32,
+    flags: OpenFlags,
+) -> Result<Fd, Errno> {
+    let regular = Regular { seals: Some(seals), ..Regular::default() };
+    let id = create_nameless(cx, InodeId::ROOT, Kind::Regular(regular), 0)?;
+    let inode = &mut cx.kernel.fs.tree.inodes[id];
+    (inode.name, inode.permissions) = ([b"memfd:", name].concat(), 0o777);
+    install(
+        cx,
+        Node::Inode(id),
+        Body::Regular(RegularFile(id)),
+        flags | OpenFlags::READ_WRITE | OpenFlags::LARGE_FILE,
+    )
+}
+
+/// Opens a regular file that the caller may execute. The caller owns one reference to the result.
+pub(crate) fn open_executable(
+    cx: &mut Call,
+    directory: i32,
+    path: &[u8],
+    flags: u32,
+) -> Result<FileId, Errno> {
+    let node = Walk::new(cx, Fd(directory)).find(path, flags)?;
+    let id = match (node, node.file_type(cx.kernel)) {
+        (Node::Inode(id), S_IFREG) => id,
+        (_, S_IFLNK) => return Err(Errno::ELOOP),
+        _ => return Err(Errno::EACCES),
+    };
+    Identity::effective(cx).check(cx, &node.stat(cx.kernel), Access::EXECUTE)?;
+    cx.kernel.fs.tree.pin(cx.host.base(), id)?;
+    node.hold(cx);
+    Ok(cx.open_file(Body::Regular(RegularFile(id)), OpenFlags::LARGE_FILE))
+}
+
+/// The hold lasts until [`super::file_released`].
+fn install(cx: &mut Call, node: Node, body: Body, flags: OpenFlags) -> Result<Fd, Errno> {
+    node.hold(cx);
+    if let (Node::Inode(id), false) = (node, flags.contains(OpenFlags::PATH)) {
+        report(cx, id, IN_OPEN);
+    }
+    cx.install(body, flags - ONLY_FOR_OPENING)
+}

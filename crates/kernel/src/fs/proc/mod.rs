@@ -1,0 +1,242 @@
+//! `/proc` and `/sys`. They have no inodes: each node is worked out from the kernel's state when asked for.
+
+mod file;
+mod system;
+mod task;
+
+use std::hash::BuildHasher;
+
+use abi::Errno;
+use linux_raw_sys::general::{S_IFDIR, S_IFLNK, S_IFREG};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::file::ProcFile;
+use self::system::{ITEMS, Item};
+use self::task::{FILES, Task};
+use super::node::Link;
+use super::{InodeId, Node};
+use crate::Kernel;
+use crate::call::Call;
+use crate::file::{Descriptors, Fd, Stat};
+use crate::task::{Pid, Tid};
+
+/// The names in the root that lead here.
+pub(super) const MOUNTS: [&str; 2] = ["proc", "sys"];
+const CPU_DIRECTORY: &str = "/sys/devices/system/cpu";
+const PROC_DEVICE: u64 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum ProcNode {
+    /// One of [`ITEMS`].
+    System(usize),
+    /// The empty directory that stands for a CPU.
+    Cpu(u32),
+    Task(Task, Part),
+}
+
+/// What is in the directory of a process or thread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Part {
+    Directory,
+    /// One of [`FILES`].
+    File(usize),
+    Descriptors,
+    Descriptor(Fd),
+    Threads,
+    Executable,
+    WorkingDirectory,
+    Root,
+    Network,
+}
+
+const NAMED_PARTS: [(&str, Part); 6] = [
+    ("fd", Part::Descriptors),
+    ("task", Part::Threads),
+    ("exe", Part::Executable),
+    ("cwd", Part::WorkingDirectory),
+    ("root", Part::Root),
+    ("net", Part::Network),
+];
+
+impl ProcNode {
+    pub(super) fn mounted_at(directory: InodeId, name: &[u8]) -> Option<ProcNode> {
+        let mount = MOUNTS.iter().find(|mount| directory == InodeId::ROOT && mount.as_bytes() == name)?;
+        ProcNode::at(&format!("/{mount}"))
+    }
+
+    fn at(path: &str) -> Option<ProcNode> {
+        ITEMS.iter().position(|(known, _)| *known == path).map(ProcNode::System)
+    }
+
+    pub(super) fn path(self) -> String {
+        match self.parent() {
+            Node::Proc(parent) => format!("{}/{}", parent.path(), self.name()),
+            _ => format!("/{}", self.name()),
+        }
+    }
+
+    pub(super) fn name(self) -> String {
+        match self {
+            ProcNode::System(item) => split(ITEMS[item].0).1.to_owned(),
+            ProcNode::Cpu(cpu) => format!("cpu{cpu}"),
+            ProcNode::Task(task, Part::Directory) => task.number().to_string(),
+            ProcNode::Task(_, Part::Descriptor(fd)) => fd.0.to_string(),
+            ProcNode::Task(_, Part::File(file)) => FILES[file].0.to_owned(),
+            ProcNode::Task(_, part) => {
+                NAMED_PARTS.iter().filter(|named| named.1 == part).map(|named| named.0).collect()
+            }
+        }
+    }
+
+    /// Its place among its siblings, which stays the same while others come and go.
+    pub(super) fn rank(self) -> u64 {
+        (match self {
+            ProcNode::System(item) => item,
+            ProcNode::Cpu(cpu) => ITEMS.len() + cpu as usize,
+            ProcNode::Task(task, Part::Directory) => ITEMS.len() + task.number() as usize,
+            ProcNode::Task(_, Part::Descriptor(fd)) => fd.0 as usize,
+            ProcNode::Task(_, Part::File(file)) => NAMED_PARTS.len() + file,
+            ProcNode::Task(_, part) => NAMED_PARTS.iter().take_while(|named| named.1 != part).count(),
+        }) as u64
+    }
+
+    pub(super) fn parent(self) -> Node {
+        let parent = match self {
+            ProcNode::System(item) => ProcNode::at(split(ITEMS[item].0).0),
+            ProcNode::Cpu(_) => ProcNode::at(CPU_DIRECTORY),
+            ProcNode::Task(Task { thread: None, .. }, Part::Directory) => ProcNode::at("/proc"),
+            ProcNode::Task(task, Part::Directory) => {
+                Some(ProcNode::Task(Task::process(task.pid), Part::Threads))
+            }
+            ProcNode::Task(task, Part::Descriptor(_)) => Some(ProcNode::Task(task, Part::Descriptors)),
+            ProcNode::Task(task, _) => Some(ProcNode::Task(task, Part::Directory)),
+        };
+        parent.map_or(Node::Inode(InodeId::ROOT), Node::Proc)
+    }
+
+    pub(super) fn child(self, cx: &Call, name: &[u8]) -> Option<ProcNode> {
+        let (tasks, name) = (&cx.kernel.tasks, str::from_utf8(name).ok()?);
+        let number = name.parse::<i32>().ok().filter(|number| number.to_string() == name);
+        let (task, part) = match (self, number) {
+            (ProcNode::System(item), Some(number)) if ITEMS[item].0 == "/proc" => {
+                match tasks.threads.get(&Tid(number)) {
+                    Some(thread) if thread.pid != Pid(number) => {
+                        (Task::thread(thread.pid, Tid(number)), Part::Directory)
+                    }
+                    _ => (Task::process(Pid(number)), Part::Directory),
+                }
+            }
+            (ProcNode::System(item), _) if ITEMS[item].0 != CPU_DIRECTORY => {
+                return ProcNode::at(&format!("{}/{name}", ITEMS[item].0));
+            }
+            (ProcNode::Task(task, Part::Threads), Some(number)) => {
+                (Task::thread(task.pid, Tid(number)), Part::Directory)
+            }
+            (ProcNode::Task(task, Part::Descriptors), Some(number)) => {
+                task.open_file(cx.kernel, Fd(number))?;
+                (task, Part::Descriptor(Fd(number)))
+            }
+            _ => return self.children(cx).into_iter().find(|child| child.name() == name),
+        };
+        task.exists(cx.kernel).then_some(ProcNode::Task(task, part))
+    }
+
+    /// In the order of their ranks.
+    pub(super) fn children(self, cx: &Call) -> Vec<ProcNode> {
+        let kernel = &*cx.kernel;
+        let directory_of = |task| ProcNode::Task(task, Part::Directory);
+        match self {
+            ProcNode::System(item) => {
+                let path = ITEMS[item].0;
+                let fixed =
+                    (0..ITEMS.len()).filter(|&item| split(ITEMS[item].0).0 == path).map(ProcNode::System);
+                match path {
+                    "/proc" => fixed
+                        .chain(kernel.tasks.processes.keys().map(|&pid| directory_of(Task::process(pid))))
+                        .collect(),
+                    CPU_DIRECTORY => fixed.chain((0..cx.host.machine().cpus).map(ProcNode::Cpu)).collect(),
+                    _ => fixed.collect(),
+                }
+            }
+            ProcNode::Task(task, Part::Directory) if task.exists(kernel) => {
+                let named = NAMED_PARTS.iter().map(|named| named.1);
+                let parts = named.filter(|&part| part != Part::Threads || task.thread.is_none());
+                parts.chain((0..FILES.len()).map(Part::File)).map(|part| ProcNode::Task(task, part)).collect()
+            }
+            ProcNode::Task(Task { pid, .. }, Part::Threads) => {
+                kernel.tasks.threads_of(pid).map(|tid| directory_of(Task::thread(pid, tid))).collect()
+            }
+            ProcNode::Task(task, Part::Descriptors) => {
+                let table = task.speaker(kernel).map(|thread| thread.files);
+                let descriptors = table
+                    .into_iter()
+                    .flat_map(|table| kernel.files.descriptors.list(table, Descriptors::ALL));
+                descriptors.map(|(fd, _)| ProcNode::Task(task, Part::Descriptor(fd))).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    pub(super) fn link(self, cx: &Call) -> Result<Option<Link>, Errno> {
+        let kernel = &*cx.kernel;
+        let text = |target: String| Ok(Some(Link::Text(target.into_bytes())));
+        let (task, part) = match self {
+            ProcNode::System(item) => {
+                return if let Item::Link(target) = ITEMS[item].1 { text(target(cx)) } else { Ok(None) };
+            }
+            ProcNode::Cpu(_) => return Ok(None),
+            ProcNode::Task(task, part) => (task, part),
+        };
+        let context = || task.speaker(kernel).map(|thread| &kernel.fs.contexts[thread.fs]);
+        let node_of = |file| Node::of(kernel, &kernel.files.open[file]);
+        let node = match part {
+            Part::Descriptor(fd) => task.open_file(kernel, fd).map(node_of),
+            Part::Executable => task.space(kernel).and_then(|space| space.executable).map(node_of),
+            Part::WorkingDirectory => context().map(|context| context.working),
+            Part::Root => context().map(|context| context.root),
+            Part::Network => return text("/proc/net".to_owned()),
+            Part::Directory | Part::File(_) | Part::Descriptors | Part::Threads => return Ok(None),
+        };
+        require_same_user(cx, task)?;
+        Ok(Some(Link::Jump(node.ok_or(Errno::ENOENT)?)))
+    }
+
+    pub(super) fn stat(self, kernel: &Kernel) -> Stat {
+        let mode = match self {
+            ProcNode::System(item) => match ITEMS[item].1 {
+                Item::Directory => S_IFDIR | 0o555,
+                Item::Link(_) => S_IFLNK | 0o777,
+                Item::Text(_) | Item::Computed(_) => S_IFREG | 0o444,
+            },
+            ProcNode::Cpu(_) | ProcNode::Task(_, Part::Directory | Part::Descriptors | Part::Threads) => {
+                S_IFDIR | 0o555
+            }
+            ProcNode::Task(_, Part::File(file)) => S_IFREG | FILES[file].1,
+            ProcNode::Task(..) => S_IFLNK | 0o777,
+        };
+        let (owner, links) = match self {
+            // Programs count their threads by the links of this directory.
+            ProcNode::Task(task, Part::Threads) => {
+                (task.speaker(kernel), 2 + kernel.tasks.threads_of(task.pid).count())
+            }
+            ProcNode::Task(task, _) => (task.speaker(kernel), 1),
+            _ => (None, 1),
+        };
+        let (uid, gid) = owner
+            .map_or((0, 0), |thread| (thread.credentials.user.effective, thread.credentials.group.effective));
+        let inode = rustc_hash::FxBuildHasher.hash_one(self) >> 12 | 1;
+        Stat { device: PROC_DEVICE, links: links as u64, uid, gid, ..Stat::anonymous(inode, mode) }
+    }
+}
+
+/// Only root may look into the files and memory of another user's process.
+fn require_same_user(cx: &Call, task: Task) -> Result<(), Errno> {
+    let identity = super::Identity::effective(cx);
+    let is_own =
+        task.speaker(cx.kernel).is_none_or(|thread| thread.credentials.user.effective == identity.uid);
+    crate::call::require(task.pid == cx.pid || identity.is_root() || is_own, Errno::EACCES)
+}
+
+fn split(path: &str) -> (&str, &str) {
+    path.rsplit_once('/').unwrap_or_default()
+}

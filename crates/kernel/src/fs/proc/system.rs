@@ -1,0 +1,175 @@
+//! The files that describe the machine as the program sees it, which is the same on every host.
+
+use std::time::Duration;
+
+use state::Moment;
+
+use self::Item::{Computed, Directory, Link, Text};
+use crate::call::Call;
+
+#[derive(Clone, Copy)]
+pub(super) enum Item {
+    Directory,
+    Text(&'static str),
+    Computed(fn(&mut Call) -> String),
+    Link(fn(&Call) -> String),
+}
+
+pub(super) const MOUNT_TABLE: &str = "\
+understudy / tmpfs rw,noatime 0 0
+proc /proc proc rw,nosuid,nodev,noexec 0 0
+sysfs /sys sysfs ro,nosuid,nodev,noexec 0 0
+";
+
+/// Saved state names these by their index, so a new one goes at the end.
+pub(super) const ITEMS: &[(&str, Item)] = &[
+    ("/proc", Directory),
+    ("/proc/self", Link(|cx| cx.pid.0.to_string())),
+    ("/proc/thread-self", Link(|cx| format!("{}/task/{}", cx.pid.0, cx.tid.0))),
+    ("/proc/mounts", Link(|_| "self/mounts".to_owned())),
+    ("/proc/cmdline", Text("\n")),
+    ("/proc/cpuinfo", Computed(cpuinfo)),
+    ("/proc/filesystems", Text("nodev\tproc\nnodev\tsysfs\nnodev\ttmpfs\n")),
+    ("/proc/loadavg", Computed(loadavg)),
+    ("/proc/meminfo", Computed(meminfo)),
+    ("/proc/stat", Computed(stat)),
+    ("/proc/swaps", Text("Filename\tType\tSize\tUsed\tPriority\n")),
+    ("/proc/uptime", Computed(|cx| format!("{:.2} 0.00\n", uptime(cx).as_secs_f64()))),
+    ("/proc/version", Computed(|_| format!("Linux version {RELEASE} (understudy) #1 SMP\n"))),
+    ("/proc/net", Directory),
+    ("/proc/net/if_inet6", Text("00000000000000000000000000000001 01 80 10 80       lo\n")),
+    ("/proc/sys", Directory),
+    ("/proc/sys/fs", Directory),
+    ("/proc/sys/fs/file-max", Text("1048576\n")),
+    ("/proc/sys/fs/nr_open", Text("1048576\n")),
+    ("/proc/sys/fs/pipe-max-size", Text("1048576\n")),
+    ("/proc/sys/kernel", Directory),
+    ("/proc/sys/kernel/cap_last_cap", Text("40\n")),
+    ("/proc/sys/kernel/core_pattern", Text("core\n")),
+    (
+        "/proc/sys/kernel/hostname",
+        Computed(|cx| format!("{}\n", cx.kernel.tasks.system.hostname.escape_ascii())),
+    ),
+    ("/proc/sys/kernel/ngroups_max", Text("65536\n")),
+    ("/proc/sys/kernel/osrelease", Computed(|_| format!("{RELEASE}\n"))),
+    ("/proc/sys/kernel/ostype", Text("Linux\n")),
+    ("/proc/sys/kernel/pid_max", Text("4194304\n")),
+    ("/proc/sys/kernel/threads-max", Text("16384\n")),
+    ("/proc/sys/kernel/random", Directory),
+    ("/proc/sys/kernel/random/entropy_avail", Text("256\n")),
+    ("/proc/sys/kernel/random/uuid", Computed(random_uuid)),
+    ("/proc/sys/net", Directory),
+    ("/proc/sys/net/core", Directory),
+    ("/proc/sys/net/core/somaxconn", Text("4096\n")),
+    ("/proc/sys/net/ipv4", Directory),
+    ("/proc/sys/net/ipv4/ip_local_port_range", Text("32768\t60999\n")),
+    ("/proc/sys/vm", Directory),
+    ("/proc/sys/vm/max_map_count", Text("65530\n")),
+    ("/proc/sys/vm/mmap_min_addr", Text("65536\n")),
+    ("/proc/sys/vm/overcommit_memory", Text("1\n")),
+    ("/proc/sys/vm/swappiness", Text("0\n")),
+    ("/sys", Directory),
+    ("/sys/devices", Directory),
+    ("/sys/devices/system", Directory),
+    ("/sys/devices/system/cpu", Directory),
+    ("/sys/devices/system/cpu/online", Computed(cpu_list)),
+    ("/sys/devices/system/cpu/possible", Computed(cpu_list)),
+    ("/sys/devices/system/cpu/present", Computed(cpu_list)),
+    ("/sys/fs", Directory),
+    ("/sys/fs/cgroup", Directory),
+    ("/sys/kernel", Directory),
+    ("/sys/kernel/mm", Directory),
+    ("/sys/kernel/mm/transparent_hugepage", Directory),
+    ("/sys/kernel/mm/transparent_hugepage/enabled", Text("always madvise [never]\n")),
+    ("/sys/kernel/mm/transparent_hugepage/hpage_pmd_size", Text("2097152\n")),
+];
+
+const RELEASE: &str = "6.1.0";
+
+/// A time in the unit of `USER_HZ`.
+pub(super) fn ticks(time: Duration) -> u128 {
+    time.as_millis() / 10
+}
+
+fn uptime(cx: &Call) -> Duration {
+    cx.now() - Moment(0)
+}
+
+pub(super) fn cpu_list(cx: &mut Call) -> String {
+    match cx.host.machine().cpus {
+        0 | 1 => "0\n".to_owned(),
+        cpus => format!("0-{}\n", cpus - 1),
+    }
+}
+
+/// The flags are those that every x86-64 machine has. Programs learn of the rest from `cpuid`.
+fn cpuinfo(cx: &mut Call) -> String {
+    let cpus = cx.host.machine().cpus;
+    let describe = |cpu| {
+        format!(
+            "processor\t: {cpu}\nvendor_id\t: Understudy\ncpu family\t: 6\nmodel\t\t: 0\n\
+             model name\t: Understudy virtual CPU\ncpu MHz\t\t: 2000.000\nphysical id\t: 0\nsiblings\t: {cpus}\n\
+             core id\t\t: {cpu}\ncpu cores\t: {cpus}\nfpu\t\t: yes\n\
+             flags\t\t: fpu tsc cx8 cmov clflush mmx fxsr sse sse2 syscall nx lm\ncache_alignment\t: 64\n\n"
+        )
+    };
+    (0..cpus).map(describe).collect()
+}
+
+fn loadavg(cx: &mut Call) -> String {
+    let tasks = &cx.kernel.tasks;
+    format!("0.00 0.00 0.00 {}/{} {}\n", running_threads(cx), tasks.threads.len(), tasks.system.last_pid)
+}
+
+fn running_threads(cx: &Call) -> usize {
+    cx.kernel.tasks.threads.keys().filter(|&&tid| !cx.kernel.waits.is_asleep(tid)).count()
+}
+
+fn meminfo(cx: &mut Call) -> String {
+    let (total, used) = (cx.host.machine().memory_limit, cx.host.memory_used());
+    let free = total.saturating_sub(used);
+    let rows = [
+        ("MemTotal:", total),
+        ("MemFree:", free),
+        ("MemAvailable:", free),
+        ("Buffers:", 0),
+        ("Cached:", 0),
+        ("SwapCached:", 0),
+        ("Active:", used),
+        ("Inactive:", 0),
+        ("SwapTotal:", 0),
+        ("SwapFree:", 0),
+        ("AnonPages:", used),
+        ("Shmem:", 0),
+        ("Hugepagesize:", 2 << 20),
+    ];
+    rows.map(|(name, bytes)| format!("{name:<15} {:>8} kB\n", bytes >> 10)).concat()
+}
+
+fn stat(cx: &mut Call) -> String {
+    let (tasks, cpus) = (&cx.kernel.tasks, cx.host.machine().cpus.max(1));
+    let run_time =
+        |(&pid, process): (_, &crate::task::Process)| tasks.process_run_time(pid) + process.children_run_time;
+    let busy: Duration = tasks.processes.iter().map(run_time).sum();
+    let idle = (uptime(cx) * cpus).saturating_sub(busy);
+    let line = |name: String, share| {
+        format!("{name} {} 0 0 {} 0 0 0 0 0 0\n", ticks(busy / share), ticks(idle / share))
+    };
+    let each_cpu: String = (0..cpus).map(|cpu| line(format!("cpu{cpu}"), cpus)).collect();
+    format!(
+        "{}{each_cpu}intr 0\nctxt 0\nbtime {}\nprocesses {}\nprocs_running {}\nprocs_blocked 0\n",
+        line("cpu ".to_owned(), 1),
+        cx.host.boot_time().as_secs(),
+        tasks.system.last_pid,
+        running_threads(cx),
+    )
+}
+
+fn random_uuid(cx: &mut Call) -> String {
+    let mut bytes = [0; 16];
+    cx.host.fill_random(&mut bytes);
+    // Version 4, variant 1.
+    (bytes[6], bytes[8]) = (bytes[6] & 0x0f | 0x40, bytes[8] & 0x3f | 0x80);
+    let hex = format!("{:032x}", u128::from_be_bytes(bytes));
+    format!("{}-{}-{}-{}-{}\n", &hex[..8], &hex[8..12], &hex[12..16], &hex[16..20], &hex[20..])
+}

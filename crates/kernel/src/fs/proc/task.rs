@@ -1,0 +1,273 @@
+//! The files that describe a process or a thread. See proc_pid(5).
+
+use std::ops::Range;
+
+use abi::{GuestAddr, PAGE_SIZE, Protection};
+use serde::{Deserialize, Serialize};
+use state::Moment;
+use zerocopy::IntoBytes;
+
+use super::system::{MOUNT_TABLE, cpu_list, ticks};
+use crate::Kernel;
+use crate::call::Call;
+use crate::file::{Fd, FileId};
+use crate::memory::{Area, Guest, Space};
+use crate::task::{Ids, Life, Limit, Pid, Thread, Tid};
+
+/// A process, or one of its threads. It may have ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Task {
+    pub pid: Pid,
+    pub thread: Option<Tid>,
+}
+
+/// Makes a file's contents, for a task that exists.
+type Generator = fn(&mut Call, Task) -> Vec<u8>;
+
+/// Name, permissions and contents. Saved state names these by their index, so a new one goes at the end.
+pub(super) const FILES: &[(&str, u32, Generator)] = &[
+    ("auxv", 0o400, |cx, task| {
+        task.space(cx.kernel).map_or(Vec::new(), |space| space.auxiliary_vector.as_bytes().to_vec())
+    }),
+    ("cgroup", 0o444, |_, _| "0::/\n".into()),
+    ("cmdline", 0o444, |cx, task| read_memory(cx, task, |space| space.arguments.clone())),
+    ("comm", 0o644, |cx, task| [task.name(cx.kernel), b"\n"].concat()),
+    ("environ", 0o400, |cx, task| read_memory(cx, task, |space| space.environment.clone())),
+    ("limits", 0o444, limits),
+    ("maps", 0o444, |cx, task| maps(cx.kernel, task, |_| String::new())),
+    ("mountinfo", 0o444, |_, _| MOUNT_INFO.into()),
+    ("mounts", 0o444, |_, _| MOUNT_TABLE.into()),
+    ("oom_score_adj", 0o644, |_, _| "0\n".into()),
+    ("smaps", 0o444, |cx, task| maps(cx.kernel, task, area_details)),
+    ("stat", 0o444, stat),
+    ("statm", 0o444, statm),
+    ("status", 0o444, status),
+];
+
+const MOUNT_INFO: &str = "\
+1 1 0:1 / / rw,noatime - tmpfs understudy rw
+2 1 0:4 / /proc rw,nosuid,nodev,noexec - proc proc rw
+3 1 0:4 / /sys ro,nosuid,nodev,noexec - sysfs sysfs ro
+";
+
+/// By `RLIMIT_*` number, with their units.
+const LIMITS: [(&str, &str); 16] = [
+    ("cpu time", "seconds"),
+    ("file size", "bytes"),
+    ("data size", "bytes"),
+    ("stack size", "bytes"),
+    ("core file size", "bytes"),
+    ("resident set", "bytes"),
+    ("processes", "processes"),
+    ("open files", "files"),
+    ("locked memory", "bytes"),
+    ("address space", "bytes"),
+    ("file locks", "locks"),
+    ("pending signals", "signals"),
+    ("msgqueue size", "bytes"),
+    ("nice priority", ""),
+    ("realtime priority", ""),
+    ("realtime timeout", "us"),
+];
+
+impl Task {
+    pub(super) fn process(pid: Pid) -> Task {
+        Task { pid, thread: None }
+    }
+
+    pub(super) fn thread(pid: Pid, tid: Tid) -> Task {
+        Task { pid, thread: Some(tid) }
+    }
+
+    pub(super) fn number(self) -> i32 {
+        self.thread.map_or(self.pid.0, |tid| tid.0)
+    }
+
+    pub(super) fn exists(self, kernel: &Kernel) -> bool {
+        match self.thread {
+            Some(tid) => kernel.tasks.threads.get(&tid).is_some_and(|thread| thread.pid == self.pid),
+            None => kernel.tasks.processes.contains_key(&self.pid),
+        }
+    }
+
+    /// The thread itself, or the one that speaks for the process. A zombie has none.
+    pub(super) fn speaking_thread(self, kernel: &Kernel) -> Option<Tid> {
+        let named = Tid(self.number());
+        match self.thread {
+            _ if Task::thread(self.pid, named).exists(kernel) => Some(named),
+            Some(_) => None,
+            None => kernel.tasks.threads_of(self.pid).next(),
+        }
+    }
+
+    pub(super) fn speaker(self, kernel: &Kernel) -> Option<&Thread> {
+        self.speaking_thread(kernel).map(|tid| &kernel.tasks.threads[tid])
+    }
+
+    pub(super) fn space(self, kernel: &Kernel) -> Option<&Space> {
+        kernel.memory.spaces.get(&self.speaker(kernel)?.space)
+    }
+
+    pub(super) fn open_file(self, kernel: &Kernel, fd: Fd) -> Option<FileId> {
+        Some(kernel.files.descriptors.entries.get(&(self.speaker(kernel)?.files, fd))?.file)
+    }
+
+    fn name(self, kernel: &Kernel) -> &[u8] {
+        self.speaker(kernel).map_or(&[], |thread| &thread.name)
+    }
+
+    fn state(self, kernel: &Kernel) -> &'static str {
+        match (kernel.tasks.processes[self.pid].life, self.speaking_thread(kernel)) {
+            (Life::Zombie(_), _) | (_, None) => "Z (zombie)",
+            (Life::Stopped, _) => "T (stopped)",
+            (Life::Running, Some(tid)) if kernel.waits.is_asleep(tid) => "S (sleeping)",
+            (Life::Running, _) => "R (running)",
+        }
+    }
+
+    /// The bytes that are mapped, and those of private memory that have been written.
+    fn memory(self, cx: &Call) -> (u64, u64) {
+        let Some(Thread { space, .. }) = self.speaker(cx.kernel) else { return (0, 0) };
+        (cx.kernel.memory.spaces[*space].mapped_bytes, cx.host.object_bytes(space.object()))
+    }
+}
+
+fn read_memory(cx: &mut Call, task: Task, part: fn(&Space) -> Range<GuestAddr>) -> Vec<u8> {
+    let Some(&Thread { space, .. }) = task.speaker(cx.kernel) else { return Vec::new() };
+    let Range { start, end } = part(&cx.kernel.memory.spaces[space]);
+    let mut bytes = vec![0; (end - start) as usize];
+    let outcome = Guest { memory: &cx.kernel.memory, host: cx.host, space }.read(start, &mut bytes);
+    outcome.map_or(Vec::new(), |()| bytes)
+}
+
+fn limits(cx: &mut Call, task: Task) -> Vec<u8> {
+    let line = |name: &str, soft: &str, hard: &str, unit: &str| {
+        format!("{name:<25} {soft:<20} {hard:<20} {unit:<10}\n")
+    };
+    let show = |value: u64| if value == Limit::NONE { "unlimited".to_owned() } else { value.to_string() };
+    let mut text = line("Limit", "Soft Limit", "Hard Limit", "Units");
+    for ((name, unit), limit) in LIMITS.iter().zip(cx.kernel.tasks.processes[task.pid].limits.0) {
+        text += &line(&format!("Max {name}"), &show(limit.soft), &show(limit.hard), unit);
+    }
+    text.into_bytes()
+}
+
+fn maps(kernel: &Kernel, task: Task, details: fn(&Area) -> String) -> Vec<u8> {
+    let Some(&Thread { space: id, .. }) = task.speaker(kernel) else { return Vec::new() };
+    let space = &kernel.memory.spaces[id];
+    let mut text = Vec::new();
+    for area in kernel.memory.areas_from(id, GuestAddr(0)) {
+        let overlaps = |part: &Range<GuestAddr>| area.start < part.end && part.start < area.end;
+        let (offset, device, inode, name) = match area.view {
+            Some(view) => {
+                let file = &kernel.files.open[view.file];
+                let status = file.body.stat(kernel, file);
+                (view.offset, status.device, status.inode, file.body.name(kernel, file))
+            }
+            None if overlaps(&space.stack) => (0, 0, 0, "[stack]".into()),
+            None if overlaps(&space.heap) => (0, 0, 0, "[heap]".into()),
+            None => (0, 0, 0, Vec::new()),
+        };
+        let rights = [(Protection::READ, 'r'), (Protection::WRITE, 'w'), (Protection::EXECUTE, 'x')];
+        let rights: String = rights
+            .iter()
+            .map(|&(right, mark)| if area.protection.contains(right) { mark } else { '-' })
+            .collect();
+        let sharing = if area.is_shared() { 's' } else { 'p' };
+        let head = format!(
+            "{:08x}-{:08x} {rights}{sharing} {offset:08x} 00:{device:02x} {inode}",
+            area.start.0, area.end.0
+        );
+        let width = if name.is_empty() { 0 } else { 72 };
+        text.extend([format!("{head:<width$} ").as_bytes(), &name, b"\n", details(area).as_bytes()].concat());
+    }
+    text
+}
+
+/// Only the size is known for each area.
+fn area_details(area: &Area) -> String {
+    let unknown = [
+        "Rss:",
+        "Pss:",
+        "Shared_Clean:",
+        "Shared_Dirty:",
+        "Private_Clean:",
+        "Private_Dirty:",
+        "AnonHugePages:",
+        "Swap:",
+    ];
+    let rows = [("Size:", area.len())].into_iter().chain(unknown.map(|name| (name, 0)));
+    rows.map(|(name, bytes)| format!("{name:<15} {:>8} kB\n", bytes >> 10)).collect()
+}
+
+fn stat(cx: &mut Call, task: Task) -> Vec<u8> {
+    let kernel = &*cx.kernel;
+    let (process, nothing) = (&kernel.tasks.processes[task.pid], Space::default());
+    let Space { heap, stack, arguments, environment, .. } = task.space(kernel).unwrap_or(&nothing);
+    let run_time =
+        task.thread.map_or_else(|| kernel.tasks.process_run_time(task.pid), |tid| kernel.tasks.run_time[tid]);
+    let nice = task.speaker(kernel).map_or(0, |thread| thread.nice);
+    let (mapped, resident) = task.memory(cx);
+    let stack_start = stack.start.max((arguments.start - 1).page_floor()).min(stack.end);
+    let fields = [
+        format!(
+            ") {} {} {} {} 0 -1 0",
+            &task.state(kernel)[..1],
+            process.parent.0,
+            process.group.0,
+            process.session.0
+        ),
+        format!("0 0 0 0 {} 0 {} 0", ticks(run_time), ticks(process.children_run_time)),
+        format!("{} {nice} {} 0", 20 + nice, kernel.tasks.threads_of(task.pid).count().max(1)),
+        format!("{} {mapped} {} {}", ticks(process.started - Moment(0)), resident / PAGE_SIZE, Limit::NONE),
+        format!("0 0 {} 0 0 0 0 0 0 0 0 0 17 0 0 0 0 0 0 0 0 {}", stack_start.0, heap.start.0),
+        format!(
+            "{} {} {} {} 0\n",
+            arguments.start.0, arguments.end.0, environment.start.0, environment.end.0
+        ),
+    ];
+    [format!("{} (", task.number()).as_bytes(), task.name(kernel), fields.join(" ").as_bytes()].concat()
+}
+
+fn statm(cx: &mut Call, task: Task) -> Vec<u8> {
+    let (mapped, resident) = task.memory(cx);
+    format!("{0} {1} 0 0 0 {0} 0\n", mapped / PAGE_SIZE, resident / PAGE_SIZE).into_bytes()
+}
+
+fn status(cx: &mut Call, task: Task) -> Vec<u8> {
+    let cpus = cpu_list(cx);
+    let kernel = &*cx.kernel;
+    let process = &kernel.tasks.processes[task.pid];
+    let mut rows = vec![
+        ("Name", task.name(kernel).escape_ascii().to_string()),
+        ("State", task.state(kernel).to_owned()),
+        ("Tgid", task.pid.0.to_string()),
+        ("Pid", task.number().to_string()),
+        ("PPid", process.parent.0.to_string()),
+        ("TracerPid", "0".to_owned()),
+    ];
+    if let Some(tid) = task.speaking_thread(kernel) {
+        let Thread { credentials, fs, mask, .. } = &kernel.tasks.threads[tid];
+        let ids = |ids: Ids| format!("{}\t{}\t{}\t{}", ids.real, ids.effective, ids.saved, ids.file_system);
+        let kilobytes = |bytes: u64| format!("{:>8} kB", bytes >> 10);
+        let (mapped, resident) = task.memory(cx);
+        rows.extend([
+            ("Umask", format!("{:04o}", kernel.fs.contexts[*fs].umask)),
+            ("Uid", ids(credentials.user)),
+            ("Gid", ids(credentials.group)),
+            ("Groups", credentials.groups.iter().map(|gid| format!("{gid} ")).collect()),
+            ("VmPeak", kilobytes(mapped)),
+            ("VmSize", kilobytes(mapped)),
+            ("VmHWM", kilobytes(resident)),
+            ("VmRSS", kilobytes(resident)),
+            ("RssAnon", kilobytes(resident)),
+            ("VmSwap", kilobytes(0)),
+            ("Threads", kernel.tasks.threads_of(task.pid).count().to_string()),
+            ("SigPnd", format!("{:016x}", kernel.pending_signals(tid).bits)),
+            ("SigBlk", format!("{:016x}", mask.bits)),
+            ("NoNewPrivs", u8::from(process.no_new_privileges).to_string()),
+            ("Cpus_allowed_list", cpus.trim_end().to_owned()),
+        ]);
+    }
+    rows.into_iter().flat_map(|(name, value)| format!("{name}:\t{value}\n").into_bytes()).collect()
+}

@@ -1,0 +1,115 @@
+//! What a new service finds in its file system besides the base.
+
+use abi::Errno;
+
+use super::device::DEVICES;
+use super::proc::MOUNTS;
+use super::{Follow, Identity, Inode, InodeId, Kind, Node, Walk, contents, context};
+use crate::Launch;
+use crate::call::Call;
+use crate::file::Fd;
+
+/// Directories that every program finds, whatever its base has, with their permissions.
+const STANDARD_DIRECTORIES: [(&str, u32); 7] = [
+    ("/tmp", 0o1777),
+    ("/var/tmp", 0o1777),
+    ("/var/log", 0o755),
+    ("/run", 0o755),
+    ("/root", 0o700),
+    ("/home", 0o755),
+    ("/dev/shm", 0o1777),
+];
+
+const STANDARD_LINKS: [(&str, &str); 5] = [
+    ("/dev/fd", "/proc/self/fd"),
+    ("/dev/stdin", "/proc/self/fd/0"),
+    ("/dev/stdout", "/proc/self/fd/1"),
+    ("/dev/stderr", "/proc/self/fd/2"),
+    ("/var/run", "../run"),
+];
+
+const ROOT_USER: Identity = Identity { uid: 0, gid: 0 };
+
+pub fn is_standard_directory(path: &str) -> bool {
+    STANDARD_DIRECTORIES.iter().any(|(standard, _)| *standard == path)
+}
+
+/// Puts the first process in its working directory, which is made for it if it is missing.
+/// A program that is started again keeps the files that it had.
+pub(crate) fn start(cx: &mut Call, launch: &Launch) -> Result<(), Errno> {
+    let is_new = cx.kernel.fs.tree.inodes.is_empty();
+    if is_new {
+        let root = Inode::new(Kind::Directory { origin: Some(b"/".to_vec()) }, 0o755, cx.wall_time().into());
+        cx.kernel.fs.tree.add(Inode { links: 2, ..root });
+    }
+    cx.thread_mut().fs = context::first_context(cx);
+    if is_new {
+        furnish(cx, launch);
+    }
+    let owner = Identity::effective(cx);
+    let working = ensure(cx, &launch.workdir, Kind::EMPTY_DIRECTORY, 0o755, owner)?;
+    cx.change_working_directory(working)
+}
+
+/// The base may have a file in the way of any of these, and then the program goes without it.
+fn furnish(cx: &mut Call, launch: &Launch) {
+    for name in MOUNTS.map(str::as_bytes) {
+        let mount_point = Inode::new(Kind::EMPTY_DIRECTORY, 0o555, cx.wall_time().into());
+        cx.kernel.fs.tree.add_named(InodeId::ROOT, name, mount_point);
+    }
+    for (path, permissions) in STANDARD_DIRECTORIES {
+        if let Ok(Node::Inode(id)) =
+            ensure(cx, path.as_bytes(), Kind::EMPTY_DIRECTORY, permissions, ROOT_USER)
+        {
+            cx.kernel.fs.tree.inodes[id].permissions = permissions;
+        }
+    }
+    for (name, number, _) in DEVICES {
+        let _ =
+            ensure(cx, format!("/dev/{name}").as_bytes(), Kind::CharacterDevice(number), 0o666, ROOT_USER);
+    }
+    for (path, target) in STANDARD_LINKS {
+        let _ = ensure(cx, path.as_bytes(), Kind::Symlink(target.into()), 0o777, ROOT_USER);
+    }
+    let _ = add_own_name(cx, launch);
+}
+
+/// Many servers look up their own host name as they start, and no name server knows this one.
+fn add_own_name(cx: &mut Call, launch: &Launch) -> Result<(), Errno> {
+    let Node::Inode(hosts) = ensure(cx, b"/etc/hosts", Kind::empty_file(), 0o644, ROOT_USER)? else {
+        return Ok(());
+    };
+    let Kind::Regular(_) = cx.kernel.fs.tree.inodes[hosts].kind else { return Ok(()) };
+    cx.kernel.fs.tree.pin(cx.host.base(), hosts)?;
+    let size = cx.kernel.fs.tree.inodes[hosts].regular().size;
+    let localhost = if size == 0 { "127.0.0.1\tlocalhost" } else { "" };
+    let lines = format!("{localhost}\n{}\t{}\n", launch.address, launch.hostname);
+    contents::write_at(cx, hosts, size, lines.as_bytes())
+}
+
+/// What is at a path. If nothing is, it is made, along with the directories above it.
+fn ensure(cx: &mut Call, path: &[u8], kind: Kind, permissions: u32, owner: Identity) -> Result<Node, Errno> {
+    let walk = |cx: &mut Call, path| {
+        Walk::new(cx, Fd::WORKING_DIRECTORY).acting_as(ROOT_USER).target(path, Follow::Yes)
+    };
+    let path = if path.is_empty() { b"/" } else { path };
+    let target = match (walk(cx, path), path.iter().rposition(|byte| *byte == b'/')) {
+        (Err(Errno::ENOENT), Some(slash)) => {
+            ensure(cx, &path[..slash], Kind::EMPTY_DIRECTORY, 0o755, owner)?;
+            walk(cx, path)?
+        }
+        (target, _) => target?,
+    };
+    match (target.node, target.directory) {
+        (Some(node), _) => Ok(node),
+        (None, Node::Inode(directory)) => {
+            let inode = Inode {
+                uid: owner.uid,
+                gid: owner.gid,
+                ..Inode::new(kind, permissions, cx.wall_time().into())
+            };
+            Ok(Node::Inode(cx.kernel.fs.tree.add_named(directory, &target.name, inode)))
+        }
+        (None, _) => Err(Errno::ENOENT),
+    }
+}

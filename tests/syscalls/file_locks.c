@@ -1,0 +1,78 @@
+// flock, and record locks owned by a process or by an open file.
+#include "files.h"
+
+#include <signal.h>
+#include <sys/file.h>
+#include <sys/time.h>
+
+static int lock(int fd, int command, int type, long start, long length) {
+    return fcntl(fd, command, &(struct flock){.l_type = type, .l_start = start, .l_len = length});
+}
+
+static struct flock first_conflict(int fd, int command, long start) {
+    struct flock found = {.l_type = F_WRLCK, .l_start = start};
+    CHECK_EQ(fcntl(fd, command, &found), 0);
+    return found;
+}
+
+static void ignore(int number) { (void)number; }
+
+TEST(flock_belongs_to_the_open_file) {
+    int a = make_file("f", ""), copy = dup(a), b = open("f", O_RDONLY);
+    CHECK_EQ(flock(a, LOCK_SH) | flock(b, LOCK_SH), 0);
+    CHECK_ERRNO(flock(b, LOCK_EX | LOCK_NB), EWOULDBLOCK);
+    CHECK_EQ(flock(a, LOCK_EX | LOCK_NB), 0);
+    CHECK_EQ(lock(b, F_OFD_SETLK, F_RDLCK, 0, 0), 0);
+    close(a);
+    CHECK_ERRNO(flock(b, LOCK_SH | LOCK_NB), EWOULDBLOCK);
+    close(copy);
+    CHECK_EQ(flock(b, LOCK_EX | LOCK_NB), 0);
+    CHECK_ERRNO(flock(b, 0), EINVAL);
+}
+
+TEST(ranges_split_and_merge) {
+    int a = make_file("f", ""), b = open("f", O_RDWR);
+    CHECK_EQ(lock(a, F_OFD_SETLK, F_WRLCK, 0, 10) | lock(a, F_OFD_SETLK, F_WRLCK, 20, -10), 0);
+    struct flock found = first_conflict(b, F_OFD_GETLK, 0);
+    CHECK(found.l_start == 0 && found.l_len == 20 && found.l_pid == -1);
+    CHECK_EQ(lock(a, F_OFD_SETLK, F_UNLCK, 5, 5), 0);
+    CHECK_EQ(first_conflict(b, F_OFD_GETLK, 5).l_start, 10);
+    CHECK_EQ(first_conflict(b, F_OFD_GETLK, 20).l_type, F_UNLCK);
+    CHECK_EQ(lock(b, F_OFD_SETLK, F_WRLCK, 5, 5), 0);
+    CHECK_ERRNO(lock(b, F_OFD_SETLK, F_RDLCK, 4, 2), EAGAIN);
+    CHECK_ERRNO(lock(b, F_SETLK, F_RDLCK, -1, 1), EINVAL);
+    CHECK_ERRNO(lock(open("f", O_RDONLY), F_SETLK, F_WRLCK, 50, 1), EBADF);
+}
+
+TEST(a_process_loses_its_locks_when_it_closes_any_descriptor) {
+    int fd = make_file("f", "");
+    CHECK_EQ(lock(fd, F_SETLK, F_WRLCK, 0, 0), 0);
+    await_child(IN_CHILD(CHECK_EQ(first_conflict(fd, F_GETLK, 0).l_pid, getppid())));
+    await_child(IN_CHILD(CHECK_ERRNO(lock(fd, F_SETLK, F_RDLCK, 9, 1), EAGAIN)));
+    close(open("f", O_RDONLY));
+    await_child(IN_CHILD(CHECK_EQ(lock(fd, F_SETLK, F_WRLCK, 0, 0), 0)));
+    CHECK_EQ(first_conflict(fd, F_GETLK, 0).l_type, F_UNLCK);
+}
+
+TEST(a_waiter_gets_the_lock_when_its_holder_exits) {
+    int fd = make_file("f", ""), ends[2];
+    CHECK_EQ(pipe(ends), 0);
+    pid_t holder = IN_CHILD({
+        CHECK_EQ(lock(fd, F_SETLK, F_WRLCK, 0, 0) | flock(open("f", O_RDONLY), LOCK_EX), 0);
+        CHECK_EQ(write(ends[1], "x", 1), 1);
+        usleep(20000);
+        CHECK_EQ(write(fd, "done", 4), 4);
+    });
+    CHECK_EQ(read(ends[0], (char[1]){0}, 1), 1);
+    CHECK_EQ(lock(fd, F_SETLKW, F_WRLCK, 0, 0) | flock(fd, LOCK_EX), 0);
+    CHECK_TEXT(text_of("f"), "done");
+    await_child(holder);
+}
+
+TEST(a_signal_interrupts_the_wait) {
+    CHECK_EQ(flock(make_file("f", ""), LOCK_EX), 0);
+    int other = open("f", O_RDONLY);
+    CHECK_EQ(sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore}, NULL), 0);
+    CHECK_EQ(setitimer(ITIMER_REAL, &(struct itimerval){{0, 20000}, {0, 20000}}, NULL), 0);
+    CHECK_ERRNO(flock(other, LOCK_EX), EINTR);
+}

@@ -1,0 +1,109 @@
+// /dev, /proc and /sys.
+#include "files.h"
+
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/prctl.h>
+#include <sys/sysmacros.h>
+
+static char bytes[4096];
+
+static char *descriptor_link(int fd) {
+    sprintf(bytes, "/proc/self/fd/%d", fd);
+    return bytes;
+}
+
+static long field(const char *path, const char *name) {
+    char *found = strstr(text_of(path), name);
+    CHECK(found);
+    return atol(found + strlen(name));
+}
+
+TEST(devices_give_and_take_what_they_should) {
+    int null = open("/dev/null", O_RDWR | O_TRUNC), zero = open("/dev/zero", O_RDWR);
+    CHECK_EQ(write(null, "abc", 3), 3);
+    CHECK_EQ(read(null, bytes, 3), 0);
+    CHECK_EQ(lseek(null, 5, SEEK_SET), 0);
+    CHECK_EQ(stat_of_fd(null).st_rdev, makedev(1, 3));
+    CHECK(!isatty(null));
+    CHECK_EQ(read(open("/dev/urandom", O_RDONLY), bytes, 32), 32);
+    CHECK(memcmp(bytes, bytes + 16, 16));
+    CHECK_EQ(read(zero, bytes, 32), 32);
+    CHECK(!memcmp(bytes, (char[32]){0}, 32));
+    CHECK_ERRNO(write(open("/dev/full", O_WRONLY), "a", 1), ENOSPC);
+    char *mapped = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, zero, 0);
+    await_child(IN_CHILD(*mapped = 7));
+    CHECK_EQ(*mapped, 7);
+}
+
+TEST(descriptor_links_lead_to_the_file_itself) {
+    int before = count_entries("/proc/self/fd"), fd = make_file("f", "still here"), ends[2];
+    CHECK_EQ(count_entries("/dev/fd"), before + 1);
+    CHECK_EQ(rename("f", "g"), 0);
+    CHECK_TEXT(strrchr(target_of(descriptor_link(fd)), '/'), "/g");
+    CHECK_EQ(unlink("g"), 0);
+    CHECK_TEXT(strrchr(target_of(descriptor_link(fd)), '/'), "/g (deleted)");
+    CHECK_TEXT(text_of(descriptor_link(fd)), "still here");
+    CHECK_TEXT(target_of(descriptor_link(memfd_create("name", 0))), "/memfd:name (deleted)");
+    CHECK_EQ(pipe(ends), 0);
+    CHECK(!strncmp(target_of(descriptor_link(ends[0])), "pipe:[", 6));
+    CHECK_EQ(write(ends[1], "piped", 5) | close(ends[1]), 5);
+    CHECK_TEXT(text_of(descriptor_link(ends[0])), "piped");
+    CHECK_ERRNO(access(descriptor_link(999), F_OK), ENOENT);
+}
+
+TEST(a_process_can_read_about_itself) {
+    CHECK_EQ(atoi(target_of("/proc/self")), getpid());
+    CHECK_TEXT(target_of("/proc/self/cwd"), getcwd(bytes, sizeof bytes));
+    CHECK(!memcmp(text_of("/proc/self/exe"), "\177ELF", 4));
+    CHECK_TEXT(text_of("/proc/self/cmdline"), program_invocation_name);
+    CHECK_EQ(prctl(PR_SET_NAME, "a name"), 0);
+    CHECK_TEXT(text_of("/proc/thread-self/comm"), "a name\n");
+    int pid, parent;
+    CHECK_EQ(sscanf(text_of("/proc/self/stat"), "%d (a name) R %d", &pid, &parent), 2);
+    CHECK(pid == getpid() && parent == getppid());
+    CHECK_EQ(field("/proc/self/status", "\nUid:"), getuid());
+    CHECK(field("/proc/self/status", "VmRSS:") > 0);
+    CHECK(strstr(text_of("/proc/self/limits"), "Max open files"));
+    CHECK(strstr(text_of("/proc/mounts"), " /proc proc "));
+}
+
+static void *sleep_forever(void *unused) {
+    for (;;) pause();
+    return unused;
+}
+
+TEST(threads_are_listed_and_dead_processes_are_not) {
+    pthread_t thread;
+    pid_t child = IN_CHILD();
+    await_child(child);
+    sprintf(bytes, "/proc/%d", child);
+    CHECK_ERRNO(access(bytes, F_OK), ENOENT);
+    CHECK_EQ(pthread_create(&thread, NULL, sleep_forever, NULL), 0);
+    CHECK_EQ(count_entries("/proc/self/task"), 4);
+    CHECK_EQ(field("/proc/self/status", "Threads:"), 2);
+}
+
+TEST(the_memory_map_names_files_and_the_stack) {
+    char *mapped = mmap(NULL, 4096, PROT_READ, MAP_SHARED, make_file("mapped", "x"), 0);
+    sprintf(bytes, "%lx-%lx r--s 00000000", (long)mapped, (long)mapped + 4096);
+    char *line = strstr(text_of("/proc/self/maps"), bytes);
+    CHECK(line && !strncmp(strchr(line, '\n') - 7, "/mapped", 7));
+    CHECK(strstr(text_of("/proc/self/maps"), "[stack]"));
+    CHECK(strstr(text_of("/proc/self/smaps"), "Private_Dirty:"));
+    pthread_attr_t attributes;
+    CHECK_EQ(pthread_getattr_np(pthread_self(), &attributes), 0);
+}
+
+TEST(the_machine_is_described) {
+    CHECK(field("/proc/meminfo", "MemTotal:") >= field("/proc/meminfo", "MemAvailable:"));
+    CHECK(field("/proc/stat", "btime") > 0);
+    CHECK(field("/proc/sys/net/core/somaxconn", "") >= 128);
+    CHECK(strstr(text_of("/proc/cpuinfo"), " sse2"));
+    CHECK(strstr(text_of("/proc/version"), "Linux version"));
+    CHECK_EQ(strlen(text_of("/proc/sys/kernel/random/uuid")), 37);
+    CHECK_EQ(text_of("/sys/devices/system/cpu/online")[0], '0');
+    CHECK_EQ(stat_of("/proc/sys/../..").st_ino, stat_of("/").st_ino);
+    CHECK_ERRNO(open("/proc/new", O_CREAT | O_WRONLY, 0644), ENOENT);
+}
