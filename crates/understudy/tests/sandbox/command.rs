@@ -1,0 +1,99 @@
+//! `understudy sandbox` as its user sees it.
+
+use std::io::{Seek, Write};
+
+use libtest_mimic::Trial;
+use rustix::process::{Signal, kill_process};
+
+use crate::programs::{Finished, Running, sandbox};
+
+pub fn all() -> Vec<Trial> {
+    crate::trials![
+        streams_and_exit_status_pass_through,
+        a_static_program_runs,
+        options_set_the_environment_folder_and_files,
+        a_missing_program_is_named,
+        a_signal_reaches_the_program,
+        a_pipeline_gives_what_it_gives_natively,
+        a_program_that_passes_its_memory_limit_is_killed,
+        a_program_that_makes_no_calls_is_still_restored,
+        cpuid_shows_only_the_features_asked_for,
+    ]
+}
+
+fn shell(options: &[&str], script: &str) -> Finished {
+    Running::start(sandbox(options).args(["--", "bash", "-c", script])).finish()
+}
+
+fn streams_and_exit_status_pass_through() {
+    let text: String = (0..100_000).map(|line| format!("{line}\n")).collect();
+    let mut input = tempfile::tempfile().unwrap();
+    input.write_all(text.as_bytes()).unwrap();
+    input.rewind().unwrap();
+    let mut command = sandbox(&["--restore-every", "10ms", "--", "sh", "-c", "cat; echo oops >&2; exit 7"]);
+    let finished = Running::start(command.stdin(input)).finish();
+    assert_eq!((finished.status.code(), finished.stderr.as_str()), (Some(7), "oops\n"));
+    assert!(finished.stdout == text, "the output is not the input");
+    assert_eq!(shell(&[], "kill -ABRT $$").status.code(), Some(128 + 6));
+}
+
+fn a_static_program_runs() {
+    let finished = Running::start(&mut sandbox(&["--", "/bin/busybox", "echo", "hello"])).finish();
+    assert_eq!(finished.expect_success(), "hello\n");
+}
+
+fn options_set_the_environment_folder_and_files() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("note"), "copied").unwrap();
+    let copy = format!("{}:/data", folder.path().display());
+    let options = ["--env", "WORD=set", "--copy", &copy, "--workdir", "/data"];
+    let finished = shell(&options, "echo $WORD $PWD $(cat note); echo changed > note");
+    assert_eq!(finished.expect_success(), "set /data copied\n");
+    assert_eq!(std::fs::read_to_string(folder.path().join("note")).unwrap(), "copied");
+}
+
+fn a_missing_program_is_named() {
+    let finished = Running::start(&mut sandbox(&["--", "no-such-program"])).finish();
+    assert!(!finished.status.success() && finished.stderr.contains("no-such-program"), "{}", finished.stderr);
+}
+
+fn a_signal_reaches_the_program() {
+    let script = "trap 'exit 3' TERM; echo ready; while :; do sleep 0.01; done";
+    let mut running = Running::start(&mut sandbox(&["--", "bash", "-c", script]));
+    running.wait_for("the program", |running| running.stdout().contains("ready").then_some(()));
+    kill_process(running.pid(), Signal::TERM).unwrap();
+    assert_eq!(running.finish().status.code(), Some(3));
+}
+
+fn a_pipeline_gives_what_it_gives_natively() {
+    let script = "set -eo pipefail; export LC_ALL=C; for n in 1 2 3; do seq $((n * 20000)); done \
+        | sed 's/1/one/' | sort | uniq -c | awk '{ print $2, $1 }' | gzip | gunzip | sha256sum";
+    let native =
+        Running::start(std::process::Command::new("bash").args(["-c", script])).finish().expect_success();
+    for options in [&[][..], &["--restore-every", "20ms"]] {
+        assert_eq!(shell(options, script).expect_success(), native);
+    }
+}
+
+fn a_program_that_passes_its_memory_limit_is_killed() {
+    let script =
+        "/usr/bin/python3 -c 'b\"x\" * (200 << 20)'; echo $?; head -c 200M /dev/urandom > /tmp/big; echo $?";
+    assert_eq!(shell(&["--memory", "64M"], script).stdout.lines().next(), Some("137"));
+    assert_eq!(shell(&["--memory", "1G"], script).expect_success(), "0\n0\n");
+}
+
+fn a_program_that_makes_no_calls_is_still_restored() {
+    let finished = shell(
+        &["--restore-every", "5ms"],
+        "for ((i = 0; i < 100000; i++)); do ((sum += i)); done; echo $sum",
+    );
+    assert_eq!(finished.expect_success(), "4999950000\n");
+}
+
+fn cpuid_shows_only_the_features_asked_for() {
+    let levels = "/lib64/ld-linux-x86-64.so.2 --help | grep x86-64-v2";
+    assert!(shell(&[], levels).expect_success().contains("supported"));
+    let can_hide = std::fs::read_to_string("/proc/cpuinfo").unwrap().contains("cpuid_fault");
+    let limited = shell(&["--cpu-features", "pni,xsave,osxsave,xsavec"], levels).expect_success();
+    assert_eq!(limited.contains("supported"), !can_hide, "{limited}");
+}

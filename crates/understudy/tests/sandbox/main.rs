@@ -1,0 +1,28 @@
+//! Real programs in the real sandbox. Run one with `cargo test -p understudy --test sandbox -- NAME`.
+
+mod command;
+mod programs;
+mod syscalls;
+
+use libtest_mimic::{Arguments, Trial};
+
+/// Lists functions as tests, which fail by panicking.
+macro_rules! trials {
+    ($($test:ident),* $(,)?) => {
+        vec![$(crate::trial(module_path!(), stringify!($test), $test)),*]
+    };
+}
+use trials;
+
+fn trial(module: &str, name: &str, test: impl FnOnce() + Send + 'static) -> Trial {
+    let module = module.rsplit("::").next().unwrap_or(module);
+    Trial::test(format!("{module}::{name}"), || {
+        test();
+        Ok(())
+    })
+}
+
+fn main() {
+    let trials = [command::all(), syscalls::all()];
+    libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit();
+}
