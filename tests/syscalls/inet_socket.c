@@ -1,0 +1,216 @@
+// TCP and UDP over loopback, and how programs learn of the interfaces.
+#include "streams.h"
+
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <netdb.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
+
+static int ends[2];
+static char buffer[1 << 17];
+static struct sockaddr_in address;
+
+TEST(a_connection_knows_both_names) {
+    struct sockaddr_in from, local;
+    struct stat status;
+    socklen_t length = sizeof from;
+    int listener = tcp_listener(&address), client = socket(AF_INET, SOCK_STREAM, 0);
+    CHECK_EQ(events_now(listener), 0);
+    CHECK_ERRNO(getpeername(client, (struct sockaddr *)&from, &length), ENOTCONN);
+    CHECK_EQ(connect(client, ADDRESS(address)), 0);
+    await_events(listener, POLLIN);
+    int server = accept4(listener, (struct sockaddr *)&from, &length, SOCK_NONBLOCK | SOCK_CLOEXEC);
+    CHECK_EQ(getsockname(client, (struct sockaddr *)&local, &length), 0);
+    CHECK(length == sizeof from && !memcmp(&from, &local, length));
+    CHECK_EQ(fcntl(server, F_GETFL), O_RDWR | O_NONBLOCK);
+    CHECK_EQ(fcntl(server, F_GETFD), FD_CLOEXEC);
+    CHECK_ERRNO(connect(client, ADDRESS(address)), EISCONN);
+    CHECK_EQ(fstat(server, &status), 0);
+    CHECK(S_ISSOCK(status.st_mode));
+}
+
+TEST(a_nonblocking_connect_reports_through_so_error) {
+    int listener = tcp_listener(&address);
+    for (int expected = 0; expected <= ECONNREFUSED; expected += ECONNREFUSED) {
+        int client = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0);
+        CHECK_ERRNO(connect(client, ADDRESS(address)), EINPROGRESS);
+        await_events(client, POLLOUT);
+        CHECK_EQ(get_option(client, SOL_SOCKET, SO_ERROR), expected);
+        CHECK_EQ(get_option(client, SOL_SOCKET, SO_ERROR), 0);
+        if (!expected) close(listener);
+    }
+    CHECK_ERRNO(connect(socket(AF_INET, SOCK_STREAM, 0), ADDRESS(address)), ECONNREFUSED);
+}
+
+TEST(a_blocking_write_finishes) {
+    tcp_pair(ends);
+    set_option(ends[0], SOL_SOCKET, SO_SNDBUF, 32768);
+    check_bulk_transfer(ends[0], ends[1], 1000000);
+}
+
+TEST(receive_flags) {
+    tcp_pair(ends);
+    CHECK_ERRNO(recv(ends[1], buffer, 1, MSG_DONTWAIT), EAGAIN);
+    pid_t writer = IN_CHILD(put(ends[0], "abc"), usleep(10000), put(ends[0], "defgh"));
+    CHECK_EQ(recv(ends[1], buffer, 5, MSG_WAITALL), 5);
+    CHECK(!memcmp(buffer, "abcde", 5));
+    CHECK_EQ(recv(ends[1], buffer, 9, MSG_PEEK), 3);
+    CHECK_EQ(recv(ends[1], NULL, 1, MSG_TRUNC), 1);
+    CHECK_ERRNO(read(ends[1], unmapped, 2), EFAULT);
+    CHECK_EQ(int_ioctl(ends[1], FIONREAD), 2);
+    reap(writer);
+    close(ends[0]);
+    CHECK_EQ(recv(ends[1], buffer, 9, MSG_WAITALL), 2);
+}
+
+TEST(vectors_and_files_go_out) {
+    int file = open("file", O_RDWR | O_CREAT, 0600);
+    put(file, "..file");
+    tcp_pair(ends);
+    CHECK_EQ(writev(ends[0], (struct iovec[]){{"ab", 2}, {"", 0}, {"c", 1}}, 3), 3);
+    CHECK_EQ(sendfile(ends[0], file, &(off_t){2}, 100), 4);
+    struct iovec into[] = {{buffer + 3, 4}, {buffer, 3}};
+    CHECK_EQ(recvmsg(ends[1], &(struct msghdr){.msg_iov = into, .msg_iovlen = 2}, MSG_WAITALL), 7);
+    CHECK(!strcmp(buffer, "ileabcf"));
+}
+
+TEST(half_close) {
+    tcp_pair(ends);
+    catch_signal(SIGPIPE, 0);
+    CHECK_EQ(shutdown(ends[0], SHUT_WR), 0);
+    expect(ends[1], "");
+    CHECK_EQ(events_now(ends[1]), POLLIN | POLLOUT | POLLRDHUP);
+    CHECK_ERRNO(send(ends[0], "x", 1, MSG_NOSIGNAL), EPIPE);
+    CHECK_EQ(signals_caught, 0);
+    CHECK_ERRNO(write(ends[0], "x", 1), EPIPE);
+    CHECK_EQ(signals_caught, 1);
+    put(ends[1], "reply");
+    expect(ends[0], "reply");
+}
+
+TEST(a_zero_linger_resets) {
+    tcp_pair(ends);
+    CHECK_EQ(setsockopt(ends[0], SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger)), 0);
+    close(ends[0]);
+    CHECK_ERRNO(read(ends[1], buffer, 1), ECONNRESET);
+    CHECK(events_now(ends[1]) & POLLHUP);
+}
+
+TEST(timeouts_end_a_wait_and_forbid_restarts) {
+    struct timeval timeout = {0, 20000};
+    int listener = tcp_listener(&address);
+    tcp_pair(ends);
+    CHECK_EQ(setsockopt(listener, SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout), 0);
+    CHECK_EQ(setsockopt(ends[0], SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout), 0);
+    CHECK_ERRNO(accept(listener, NULL, NULL), EAGAIN);
+    CHECK_ERRNO(read(ends[0], buffer, 1), EAGAIN);
+    CHECK_EQ(setsockopt(ends[0], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){1000, 0}, sizeof timeout), 0);
+    keep_interrupting(SA_RESTART);
+    CHECK_ERRNO(read(ends[0], buffer, 1), EINTR);
+}
+
+TEST(shutting_a_listener_down_wakes_accept) {
+    int listener = tcp_listener(&address);
+    pid_t child = IN_CHILD(CHECK_ERRNO(accept(listener, NULL, NULL), EINVAL));
+    usleep(10000);
+    CHECK_EQ(shutdown(listener, SHUT_RDWR), 0);
+    reap(child);
+}
+
+TEST(options_are_kept_and_inherited) {
+    struct tcp_info info;
+    int listener = tcp_listener(&address), client = socket(AF_INET, SOCK_STREAM, 0);
+    int options[][3] = {{SOL_SOCKET, SO_KEEPALIVE, 1}, {SOL_SOCKET, SO_REUSEADDR, 1}, {SOL_TCP, TCP_NODELAY, 1},
+                        {SOL_TCP, TCP_KEEPIDLE, 30},   {SOL_TCP, TCP_KEEPCNT, 4},     {SOL_IP, IP_TTL, 9}};
+    for (int i = 0; i < 6; i++) set_option(listener, options[i][0], options[i][1], options[i][2]);
+    CHECK_EQ(connect(client, ADDRESS(address)), 0);
+    int server = accept(listener, NULL, NULL);
+    for (int i = 0; i < 6; i++) CHECK_EQ(get_option(server, options[i][0], options[i][1]), options[i][2]);
+    CHECK_EQ(get_option(listener, SOL_SOCKET, SO_ACCEPTCONN), 1);
+    CHECK_EQ(get_option(server, SOL_SOCKET, SO_TYPE), SOCK_STREAM);
+    CHECK_EQ(get_option(server, SOL_SOCKET, SO_DOMAIN), AF_INET);
+    CHECK_EQ(get_option(server, SOL_SOCKET, SO_PROTOCOL), IPPROTO_TCP);
+    set_option(server, SOL_SOCKET, SO_RCVBUF, 50000);
+    CHECK_EQ(get_option(server, SOL_SOCKET, SO_RCVBUF), 100000);
+    CHECK_EQ(getsockopt(server, SOL_TCP, TCP_INFO, &info, &(socklen_t){sizeof info}), 0);
+    CHECK_EQ(info.tcpi_state, TCP_ESTABLISHED);
+    CHECK_ERRNO(setsockopt(server, SOL_TCP, TCP_KEEPIDLE, &(int){0}, 4), EINVAL);
+    CHECK_ERRNO(setsockopt(server, SOL_TCP, TCP_NODELAY, buffer, 1), EINVAL);
+    CHECK_ERRNO(setsockopt(server, SOL_SOCKET, SO_KEEPALIVE, unmapped, 4), EFAULT);
+    CHECK_ERRNO(setsockopt(server, SOL_SOCKET, 9999, buffer, 4), ENOPROTOOPT);
+}
+
+TEST(an_ipv6_listener_takes_ipv4_clients) {
+    struct sockaddr_in6 any = {.sin6_family = AF_INET6}, from;
+    int listener = socket(AF_INET6, SOCK_STREAM, 0);
+    set_option(listener, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+    CHECK_EQ(bind(listener, ADDRESS(any)), 0);
+    CHECK_EQ(listen(listener, 1), 0);
+    CHECK_EQ(getsockname(listener, (struct sockaddr *)&any, &(socklen_t){sizeof any}), 0);
+    address = (struct sockaddr_in){AF_INET, any.sin6_port, {htonl(INADDR_LOOPBACK)}, {0}};
+    CHECK_EQ(connect(socket(AF_INET, SOCK_STREAM, 0), ADDRESS(address)), 0);
+    CHECK(accept(listener, (struct sockaddr *)&from, &(socklen_t){sizeof from}) >= 0);
+    CHECK(!strcmp(inet_ntop(AF_INET6, &from.sin6_addr, buffer, 64), "::ffff:127.0.0.1"));
+}
+
+TEST(udp_keeps_boundaries_and_names_the_sender) {
+    struct sockaddr_in sender_address, from;
+    int receiver = bound_socket(SOCK_DGRAM, &address), sender = bound_socket(SOCK_DGRAM, &sender_address);
+    CHECK_ERRNO(write(sender, "x", 1), EDESTADDRREQ);
+    CHECK_ERRNO(sendto(sender, buffer, 70000, 0, ADDRESS(address)), EMSGSIZE);
+    CHECK_EQ(sendto(sender, "first", 5, 0, ADDRESS(address)), 5);
+    CHECK_EQ(connect(sender, ADDRESS(address)), 0);
+    put(sender, "second");
+    struct msghdr message = {&from, sizeof from, &(struct iovec){buffer, 2}, 1, NULL, 0, 0};
+    CHECK_EQ(recvmsg(receiver, &message, 0), 2);
+    CHECK_EQ(message.msg_flags, MSG_TRUNC);
+    CHECK_EQ(from.sin_port, sender_address.sin_port);
+    expect(receiver, "second");
+    close(receiver);
+    put(sender, "nobody");
+    CHECK_ERRNO(read(sender, buffer, 1), ECONNREFUSED);
+}
+
+TEST(bad_arguments_are_refused) {
+    int listener = tcp_listener(&address), fd = socket(AF_INET, SOCK_STREAM, 0);
+    CHECK_ERRNO(socket(999, SOCK_STREAM, 0), EAFNOSUPPORT);
+    CHECK_ERRNO(socket(AF_INET, SOCK_STREAM | 0x100, 0), EINVAL);
+    CHECK_ERRNO(socket(AF_INET, SOCK_STREAM, IPPROTO_UDP), EPROTONOSUPPORT);
+    CHECK_ERRNO(socketpair(AF_INET, SOCK_STREAM, 0, ends), EOPNOTSUPP);
+    CHECK_ERRNO(bind(fd, ADDRESS(address)), EADDRINUSE);
+    CHECK_ERRNO(bind(fd, (struct sockaddr *)&address, 4), EINVAL);
+    CHECK_ERRNO(bind(listener, ADDRESS(address)), EINVAL);
+    address.sin_addr.s_addr = inet_addr("192.0.2.77");
+    CHECK_ERRNO(bind(fd, ADDRESS(address)), EADDRNOTAVAIL);
+    CHECK_ERRNO(read(fd, buffer, 1), ENOTCONN);
+    CHECK_ERRNO(send(fd, buffer, 1, MSG_NOSIGNAL), EPIPE);
+    CHECK_ERRNO(shutdown(fd, 7), EINVAL);
+    CHECK_ERRNO(shutdown(fd, SHUT_RD), ENOTCONN);
+    CHECK_ERRNO(accept(fd, NULL, NULL), EINVAL);
+    CHECK_ERRNO(accept4(listener, NULL, NULL, 1), EINVAL);
+    CHECK_ERRNO(listen(socket(AF_INET, SOCK_DGRAM, 0), 1), EOPNOTSUPP);
+    CHECK_ERRNO(listen(open(".", O_RDONLY), 1), ENOTSOCK);
+    CHECK_ERRNO(getsockname(fd, (struct sockaddr *)&address, &(socklen_t){-1}), EINVAL);
+}
+
+TEST(netlink_and_ioctls_list_the_loopback) {
+    struct ifaddrs *list;
+    int found = 0, fd = socket(AF_INET, SOCK_DGRAM, 0);
+    CHECK_EQ(getifaddrs(&list), 0);
+    for (; list; list = list->ifa_next)
+        if (list->ifa_addr && list->ifa_addr->sa_family == AF_INET && (list->ifa_flags & IFF_LOOPBACK))
+            found += ((struct sockaddr_in *)list->ifa_netmask)->sin_addr.s_addr == htonl(0xff000000);
+    CHECK_EQ(found, 1);
+    CHECK_EQ(if_nametoindex("lo"), 1);
+    CHECK(!strcmp(if_indextoname(1, buffer), "lo"));
+    struct ifreq requests[16];
+    struct ifconf all = {sizeof requests, {.ifcu_req = requests}};
+    CHECK_EQ(ioctl(fd, SIOCGIFCONF, &all), 0);
+    CHECK(all.ifc_len > 0 && !strcmp(requests[0].ifr_name, "lo"));
+    CHECK_EQ(ioctl(fd, SIOCGIFFLAGS, requests), 0);
+    CHECK(requests[0].ifr_flags & IFF_UP);
+    CHECK_ERRNO(ioctl(fd, SIOCGIFINDEX, &(struct ifreq){.ifr_name = "missing"}), ENODEV);
+    struct addrinfo *resolved;
+    CHECK_EQ(getaddrinfo(NULL, "80", &(struct addrinfo){.ai_flags = AI_PASSIVE | AI_ADDRCONFIG}, &resolved), 0);
+}
