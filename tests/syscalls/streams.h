@@ -20,14 +20,7 @@
 // Volatile, so that the compiler doesn't see through it.
 static void *volatile unmapped = (void *)8;
 
-// Runs the statements in a child process, and yields its pid.
-#define IN_CHILD(...) ({ pid_t child_ = fork(); CHECK(child_ >= 0); if (!child_) { __VA_ARGS__; _exit(0); } child_; })
-
-static inline void reap(pid_t child) {
-    int status;
-    CHECK_EQ(waitpid(child, &status, 0), child);
-    CHECK_EQ(status, 0);
-}
+static inline void reap(pid_t child) { CHECK_EQ(outcome_of(child), 0); }
 
 static inline int events_now(int fd) {
     struct pollfd polled = {fd, POLLIN | POLLOUT | POLLPRI | POLLRDHUP, 0};

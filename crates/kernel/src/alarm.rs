@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use state::{Key, Moment, Table};
 
 use crate::Kernel;
+use crate::file::Ready;
 use crate::task::{Pid, Tid};
+use crate::wait::Channel;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Alarm {
@@ -78,7 +80,7 @@ impl Kernel {
                 Alarm::Wake(tid) => drop(self.wake(tid, false)),
                 Alarm::Timer(pid, timer) => self.expire_timer(pid, timer, due, now),
 
-                Alarm::TimerFile(_) => {}
+                Alarm::TimerFile(id) => self.notify(Channel::Object(id), Ready::READ),
             }
         }
     }

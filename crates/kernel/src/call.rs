@@ -110,6 +110,12 @@ impl<'a> Call<'a> {
         *self.progress.deadline.get_or_insert_with(|| self.host.now() + timeout)
     }
 
+    /// Ends a transfer that stopped after `done` bytes. It resumes from there, or reports them and not the error.
+    pub fn stop_after(&mut self, done: u64, stop: Stop) -> Outcome {
+        self.progress.done = done;
+        if done > 0 && matches!(stop, Stop::Fail(_)) { Ok(done) } else { Err(stop) }
+    }
+
     pub fn guest(&mut self) -> Guest<'_> {
         guest!(self)
     }

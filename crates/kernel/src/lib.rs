@@ -12,12 +12,15 @@
 mod alarm;
 mod call;
 pub mod calls;
+mod epoll;
+mod event;
 mod file;
 pub mod fs;
 mod host;
 mod launch;
 mod memory;
 mod net;
+mod pipe;
 mod run;
 mod signal;
 mod task;
@@ -44,6 +47,9 @@ state::saved! {
 
         fs: fs::FileSystem,
 
+        pipes: pipe::Pipes,
+        events: event::EventFiles,
+        epolls: epoll::Epolls,
         net: net::Network,
     }
     derived {
@@ -58,18 +64,21 @@ impl Kernel {
         kernel.fs.tree.rebuild_index();
         kernel.waits.rebuild_index();
         kernel.alarms.rebuild_index();
+        kernel.epolls.rebuild_index();
+        kernel.net.rebuild_index();
         kernel.rebuild_schedule();
         Ok(kernel)
     }
 
     /// When [`Kernel::advance`] next has something to do.
     pub fn deadline(&self) -> Option<Moment> {
-        self.alarms.earliest()
+        self.alarms.earliest().into_iter().chain(self.net.stack.next_deadline()).min()
     }
 
     /// Fires the timers that are due.
     pub fn advance(&mut self, now: Moment) {
         self.ring_alarms(now);
+        self.with_stack(|stack| stack.advance(now));
     }
 
     /// A number that the service has never used, for any kind of id.

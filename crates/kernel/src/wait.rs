@@ -32,6 +32,12 @@ pub(crate) enum Channel {
 
     /// Input arrived for the console.
     Console,
+    /// The FIFO with this id is being opened. The events say for which direction.
+    FifoOpening(u64),
+    /// A TCP or UDP socket.
+    Inet(tcp::SocketId),
+    /// The unix socket with this id can take another message or connection.
+    UnixRoom(u64),
 }
 
 /// What a signal handler does to a blocked call. See signal(7).
@@ -164,6 +170,9 @@ impl Kernel {
         let waiters: SmallVec<[Tid; 4]> = self.waits.waiters(channel, events.bits()).collect();
         for tid in waiters {
             self.wake(tid, true);
+        }
+        for epoll in self.epolls.note(channel, events) {
+            self.notify(epoll.changes(), Ready::READ);
         }
     }
 

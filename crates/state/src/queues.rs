@@ -91,11 +91,20 @@ pub struct Queues<K, const KIND: u8> {
     queues: FxHashMap<K, ByteQueue>,
     changed: FxHashSet<K>,
     buffer: Vec<u8>,
+    /// The queue that was last handed out for changing, and the bytes in all the others.
+    lent: Option<K>,
+    others: usize,
 }
 
 impl<K, const KIND: u8> Default for Queues<K, KIND> {
     fn default() -> Self {
-        Self { queues: FxHashMap::default(), changed: FxHashSet::default(), buffer: Vec::new() }
+        Self {
+            queues: FxHashMap::default(),
+            changed: FxHashSet::default(),
+            buffer: Vec::new(),
+            lent: None,
+            others: 0,
+        }
     }
 }
 
@@ -106,7 +115,15 @@ impl<K: Key, const KIND: u8> Queues<K, KIND> {
 
     pub fn get_mut(&mut self, key: K) -> &mut ByteQueue {
         self.changed.insert(key);
-        self.queues.entry(key).or_default()
+        let total = self.total();
+        let queue = self.queues.entry(key).or_default();
+        (self.lent, self.others) = (Some(key), total - queue.len());
+        queue
+    }
+
+    /// The bytes in all queues together.
+    pub fn total(&self) -> usize {
+        self.others + self.lent.map_or(0, |key| self.get(key).len())
     }
 
     pub fn clear(&mut self, key: K) {
@@ -144,6 +161,7 @@ impl<K: Key, const KIND: u8> Saved for Queues<K, KIND> {
             }
             queue.push(bytes);
             queue.saved.end += bytes.len() as u64;
+            loaded.others += bytes.len();
         }
         Ok(loaded)
     }

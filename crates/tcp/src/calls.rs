@@ -113,12 +113,24 @@ impl Stack {
         let received = self.peek(id, into)?;
         if received.from.is_some() {
             self.consume_datagram(id, received.length);
-        } else if received.copied > 0 {
-            self.saved.buffers.consume_incoming(id, received.copied);
+        } else {
+            self.consume(now, id, received.copied);
+        }
+        Ok(received)
+    }
+
+    /// What a TCP socket has to read, in place. If there is nothing, `peek` tells why.
+    pub fn unread(&self, id: SocketId) -> [&[u8]; 2] {
+        self.saved.buffers.incoming(id).slices(0, usize::MAX)
+    }
+
+    /// Drops bytes that the program has read from a TCP socket.
+    pub fn consume(&mut self, now: Moment, id: SocketId, count: usize) {
+        if count > 0 {
+            self.saved.buffers.consume_incoming(id, count);
             self.drive(id, now, |stream, _| stream.reconsider_window());
             self.loop_back(now);
         }
-        Ok(received)
     }
 
     /// As `recv`, but leaves the data in place.

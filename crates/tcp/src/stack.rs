@@ -123,6 +123,10 @@ impl Stack {
         self.saved.config.address
     }
 
+    pub fn mtu(&self) -> u16 {
+        self.saved.config.mtu
+    }
+
     /// A number that no outsider can predict, and that differs with the inputs.
     pub(crate) fn unguessable(&self, id: SocketId, now: Moment) -> u32 {
         let input = [id.0.to_le_bytes(), now.0.to_le_bytes()];

@@ -91,7 +91,7 @@ fn lseek(cx: &mut Call, fd: Fd, offset: i64, whence: u32) -> Outcome {
 }
 
 fn close(cx: &mut Call, fd: Fd) -> Outcome {
-    cx.close(fd)?;
+    crate::net::close_and_linger(cx, fd)?;
     Ok(0)
 }
 

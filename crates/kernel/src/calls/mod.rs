@@ -27,4 +27,9 @@ families! {
     descriptor,
 
     // Pipes, pollers and sockets.
+    event,
+    message,
+    pipe,
+    poll,
+    socket,
 }

@@ -73,6 +73,15 @@ impl Buffer {
         self.advance(count, |to, at, len| guest.write(to, &bytes[at..][..len]))
     }
 
+    /// As `put`, for the two pieces of a queue.
+    pub fn put_both(&mut self, guest: &mut Guest, [front, back]: [&[u8]; 2]) -> Result<usize, Errno> {
+        match self.put(guest, front)? {
+            0 if front.is_empty() => self.put(guest, back),
+            count if count < front.len() => Ok(count),
+            count => Ok(count + self.put(guest, back).unwrap_or(0)),
+        }
+    }
+
     /// Fills as much of `into` as it can, and returns how much. Fails only if it could fetch nothing.
     pub fn take(&mut self, guest: &mut Guest, into: &mut [u8]) -> Result<usize, Errno> {
         let count = into.len().min(self.remaining());

@@ -129,6 +129,11 @@ impl Call<'_> {
         self.kernel.files.descriptors.list(self.thread().files, fds).collect()
     }
 
+    pub fn highest_descriptor(&self) -> Option<Fd> {
+        let (table, entries) = (self.thread().files, &self.kernel.files.descriptors.entries);
+        entries.range((table, Fd(0))..=(table, Fd(i32::MAX))).next_back().map(|(&(_, fd), _)| fd)
+    }
+
     fn discard(&mut self, descriptor: Descriptor) {
         crate::fs::descriptor_closed(self, descriptor.file);
         self.release_file(descriptor.file);

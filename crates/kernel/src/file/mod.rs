@@ -7,7 +7,7 @@ mod console;
 mod descriptors;
 mod operations;
 
-use abi::Errno;
+use abi::{Errno, UserPtr};
 use serde::{Deserialize, Serialize};
 use state::Table;
 
@@ -15,7 +15,8 @@ pub(crate) use self::buffer::Buffer;
 pub(crate) use self::console::Console;
 pub(crate) use self::descriptors::{Descriptor, Descriptors, Fd, MOST_DESCRIPTORS, TableId};
 pub(crate) use self::operations::{Contents, FileOps, Ready, Stat, Transfer};
-use crate::call::Call;
+use crate::call::{Call, Outcome, require};
+use crate::wait::Wait;
 
 state::id! {
     pub(crate) struct FileId(u64);
@@ -56,6 +57,12 @@ bodies! {
     Process(crate::task::ProcessFile),
 
     // Pipes, pollers and sockets.
+    Pipe(crate::pipe::Pipe),
+    Counter(crate::event::CounterFile),
+    Timer(crate::event::TimerFile),
+    Signals(crate::event::SignalFile),
+    Epoll(crate::epoll::Epoll),
+    Socket(crate::net::Socket),
 }
 
 bitflags::bitflags! {
@@ -85,6 +92,13 @@ bitflags::bitflags! {
 }
 
 impl OpenFlags {
+    /// From the flags of a call like `eventfd2` or `socket`, which allows only these two.
+    pub fn for_anonymous_file(bits: u32) -> Result<OpenFlags, Errno> {
+        let flags = OpenFlags::from_bits_retain(bits);
+        require((Self::CLOSE_ON_EXEC | Self::NONBLOCK).contains(flags), Errno::EINVAL)?;
+        Ok(flags | Self::READ_WRITE)
+    }
+
     pub fn readable(self) -> bool {
         !self.intersects(Self::PATH | Self::WRITE_ONLY)
     }
@@ -111,6 +125,12 @@ impl OpenFile {
     pub fn is_nonblocking(&self) -> bool {
         self.flags.contains(OpenFlags::NONBLOCK)
     }
+
+    /// Blocks until the file may be ready, unless it is non-blocking.
+    pub fn wait_for<T>(&self, cx: &Call, events: Ready) -> Outcome<T> {
+        let channel = self.body.channel(cx.kernel, cx.tid).filter(|_| !self.is_nonblocking());
+        Wait::default().or(channel.ok_or(Errno::EAGAIN)?, events).block()
+    }
 }
 
 state::saved! {
@@ -120,10 +140,15 @@ state::saved! {
         pub descriptors: Descriptors,
         console_input: console::Input,
     }
+    derived {
+        /// References that [`Call::release_files`] is about to give up. Empty between calls.
+        releasing: Vec<FileId>,
+    }
 }
 
 /// Like `fs.file-max`: the kernel's tables live in the host's memory.
 const MOST_OPEN_FILES: usize = 1 << 20;
+const LEAST_BUFFER_BUDGET: u64 = 16 << 20;
 
 impl Call<'_> {
     /// Makes an open file. The caller owns one reference to it.
@@ -149,6 +174,43 @@ impl Call<'_> {
         fd
     }
 
+    /// Installs both bodies and tells the program their descriptors, or closes both.
+    pub fn install_pair(&mut self, to: UserPtr<[i32; 2]>, pair: [(Body, OpenFlags); 2]) -> Result<(), Errno> {
+        let [first, second] = pair.map(|(body, flags)| self.install(body, flags));
+        let told = first.and_then(|first| self.write(to, &[first.0, second?.0]));
+        if told.is_err() {
+            [first, second].into_iter().flatten().try_for_each(|fd| self.close(fd))?;
+        }
+        told
+    }
+
+    /// For objects that will become open files, of which there are `pending` already.
+    pub fn check_room_for_file(&self, pending: usize) -> Result<(), Errno> {
+        require(self.kernel.files.open.len() + pending < MOST_OPEN_FILES, Errno::ENFILE)
+    }
+
+    /// Pipes and unix sockets keep their bytes in the host's memory, so together they have a bound.
+    pub fn check_buffer_budget(&self, more: usize) -> Result<(), Errno> {
+        let budget = (self.host.machine().memory_limit / 8).max(LEAST_BUFFER_BUDGET);
+        let buffered = self.kernel.pipes.buffered() + self.kernel.net.buffered();
+        require((buffered + more) as u64 <= budget, Errno::ENOBUFS)
+    }
+
+    /// Releases the files of messages. Closing one may drop more messages, without limit, so an
+    /// inner call only adds to the outer one's list.
+    pub fn release_files(&mut self, files: Vec<FileId>) {
+        let is_inner = !self.kernel.files.releasing.is_empty();
+        self.kernel.files.releasing.extend(files);
+        if !is_inner {
+            let mut released = 0;
+            while let Some(&file) = self.kernel.files.releasing.get(released) {
+                self.release_file(file);
+                released += 1;
+            }
+            self.kernel.files.releasing.clear();
+        }
+    }
+
     pub fn retain_file(&mut self, file: FileId) {
         self.kernel.files.open[file].references += 1;
     }
@@ -160,8 +222,11 @@ impl Call<'_> {
         if open.references == 0 {
             let open = *open;
             self.kernel.files.open.remove(&file);
+            self.kernel.epolls.forget_file(file);
             open.body.close(self, &open);
             crate::fs::file_released(self, &open);
+        } else {
+            self.collect_garbage(file);
         }
     }
 }

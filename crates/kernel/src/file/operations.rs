@@ -122,6 +122,11 @@ pub(crate) trait FileOps {
         Err(Errno::ENODEV)
     }
 
+    /// The pipe behind it, for `splice` and its kin.
+    fn as_pipe(&self) -> Option<crate::pipe::Pipe> {
+        None
+    }
+
     /// The last reference is gone.
     fn close(&self, _cx: &mut Call, _file: &OpenFile) {}
 }

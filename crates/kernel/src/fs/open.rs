@@ -12,6 +12,7 @@ use super::{
 use crate::Kernel;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Body, Descriptor, Fd, FileId, FileOps, OpenFile, OpenFlags, Stat};
+use crate::pipe::Pipe;
 
 /// The flags that only say how to open, which `F_GETFL` does not show.
 const ONLY_FOR_OPENING: OpenFlags =
@@ -125,7 +126,8 @@ fn open_existing(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {
 }
 
 fn open_fifo(cx: &mut Call, id: InodeId, flags: OpenFlags) -> Outcome<Fd> {
-    let body: Body = fail(Errno::ENXIO)?;
+    let Kind::Fifo(pipe) = cx.kernel.fs.tree.inodes[id].kind else { return fail(Errno::ENXIO) };
+    let body = Body::Pipe(Pipe::open_named(cx, pipe, flags)?);
     let fd = cx.install(body, flags - ONLY_FOR_OPENING)?;
     Node::Inode(id).hold(cx);
     cx.kernel.fs.fifos.insert(cx.descriptor(fd)?.file, id);

@@ -1,21 +1,124 @@
-//! Sockets.
+//! Sockets, and the kernel's side of the network.
+//!
+//! [`Socket`] holds what all families share: blocking, timeouts and flags. Beneath it, each family is a
+//! [`Transport`]: `inet` on the TCP stack, and `unix` and `netlink` on queues of messages.
+
+pub(crate) mod control;
+mod garbage;
+mod inbox;
+mod inet;
+mod inet_address;
+mod inet_options;
+mod interfaces;
+mod netlink;
+pub(crate) mod options;
+mod socket;
+mod transport;
+mod unix;
+
+use std::net::Ipv4Addr;
+
+use state::{Moment, Table};
+use tcp::Mark;
+
+pub(crate) use self::inet::{Inet, close_and_linger};
+pub(crate) use self::netlink::Netlink;
+pub(crate) use self::socket::{OpenSocket, Socket};
+pub(crate) use self::transport::{Envelope, Flags, Kind, Name, Received};
+pub(crate) use self::unix::Unix;
+use crate::file::FileId;
+use crate::wait::Channel;
+use crate::{Host, Kernel, Launch};
 
 state::saved! {
-    #[derive(Default)]
     pub(crate) struct Network {
-        placeholder: state::Single<u8, 64>,
+        pub stack: tcp::Stack,
+        /// Only for sockets on which something was set.
+        settings: Table<FileId, options::Settings, 72>,
+        inboxes: inbox::Inboxes,
+        unix: unix::Endpoints,
+        /// The netlink sockets that chose their own port.
+        netlink_ports: Table<u64, u32, 73>,
+    }
+    derived {
+        /// Where bytes stop between the program and the stack.
+        scratch: Vec<u8>,
     }
 }
 
-impl crate::Kernel {
-    pub fn deliver(&mut self, _now: state::Moment, _packet: &[u8]) {}
+impl Network {
+    fn new(config: tcp::Config) -> Network {
+        Network {
+            stack: tcp::Stack::new(config),
+            settings: Table::default(),
+            inboxes: inbox::Inboxes::default(),
+            unix: unix::Endpoints::default(),
+            netlink_ports: Table::default(),
+            scratch: Vec::new(),
+        }
+    }
+
+    pub fn rebuild_index(&mut self) {
+        self.unix.rebuild_index();
+    }
+
+    /// The bytes that wait in unix and netlink sockets.
+    pub fn buffered(&self) -> usize {
+        self.inboxes.total_load()
+    }
+}
+
+/// Only the loopback, until [`start`].
+impl Default for Network {
+    fn default() -> Network {
+        Network::new(tcp::Config { address: Ipv4Addr::LOCALHOST, mtu: 1500, secret: [0; 32] })
+    }
+}
+
+/// Gives a new service its address.
+pub(crate) fn start(kernel: &mut Kernel, host: &mut dyn Host, launch: &Launch) {
+    let mut secret = [0; 32];
+    host.fill_random(&mut secret);
+    kernel.net = Network::new(tcp::Config { address: launch.address, mtu: launch.mtu, secret });
+}
+
+impl Kernel {
+    /// Takes one IP packet from outside.
+    pub fn deliver(&mut self, now: Moment, packet: &[u8]) {
+        self.with_stack(|stack| stack.receive(now, packet));
+    }
+
+    /// Whether packets wait to be made, so that an epoch should be cut.
     pub fn wants_to_transmit(&self) -> bool {
-        false
+        self.net.stack.wants_to_transmit()
     }
-    pub fn transmit(&mut self, _now: state::Moment, _emit: &mut dyn FnMut(&[u8])) -> tcp::Mark {
-        tcp::Mark(0)
+
+    /// Makes every IP packet that is due. Call it just before saving, and hold the packets.
+    pub fn transmit(&mut self, now: Moment, emit: &mut dyn FnMut(&[u8])) -> Mark {
+        self.with_stack(|stack| stack.transmit(now, emit))
     }
-    pub fn released(&mut self, _mark: tcp::Mark, _now: state::Moment) {}
-    pub fn resume_after_takeover(&mut self, _now: state::Moment) {}
-    pub fn reset_connections(&mut self, _now: state::Moment) {}
+
+    /// The packets of `mark`, and all earlier ones, have left.
+    pub fn released(&mut self, mark: Mark, now: Moment) {
+        self.with_stack(|stack| stack.released(mark, now));
+    }
+
+    /// After a restore that may have lost packets: sends again whatever a peer may have missed.
+    pub fn resume_after_takeover(&mut self, now: Moment) {
+        self.with_stack(|stack| stack.resume_after_takeover(now));
+    }
+
+    /// Resets every connection with the outside. Listeners stay.
+    pub fn reset_connections(&mut self, now: Moment) {
+        self.with_stack(|stack| stack.abort_all(now));
+    }
+
+    /// Every change to the stack goes through here, so that none of its events is left unannounced.
+    pub(crate) fn with_stack<T>(&mut self, change: impl FnOnce(&mut tcp::Stack) -> T) -> T {
+        let result = change(&mut self.net.stack);
+        while let Some((socket, events)) = self.net.stack.next_event() {
+            self.notify(Channel::Inet(socket), events.into());
+        }
+        result
+    }
 }

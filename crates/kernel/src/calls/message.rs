@@ -1,0 +1,164 @@
+//! Sending and receiving on sockets, with names, flags and control messages.
+
+use std::mem::offset_of;
+
+use abi::{Errno, GuestAddr, IoVec, TimeSpec, UserPtr};
+
+use super::socket::{LONGEST_NAME, read_name, write_name};
+use super::{Argument, calls};
+use crate::call::{Call, Outcome, Stop, require};
+use crate::file::{Buffer, Fd};
+use crate::net::control::{self, Delivery};
+use crate::net::{Envelope, Flags, Received};
+
+calls![
+    sendto: "no urgent data", sendmsg: "no urgent data", sendmmsg: "no urgent data",
+    recvfrom, recvmsg: "no control messages about IP packets", recvmmsg: "no control messages about IP packets",
+];
+
+/// `UIO_MAXIOV`, which also limits a batch.
+const MOST_PIECES: u32 = 1024;
+/// Like `net.core.optmem_max`.
+const LONGEST_CONTROL: usize = 128 << 10;
+
+abi::user_struct! {
+    /// `struct msghdr`.
+    struct Header {
+        name: GuestAddr,
+        name_len: i32,
+        padding: u32,
+        pieces: GuestAddr,
+        piece_count: u64,
+        control: GuestAddr,
+        control_len: usize,
+        flags: u32,
+        more_padding: u32,
+    }
+
+    /// `struct mmsghdr`.
+    struct BatchEntry {
+        header: Header,
+        transferred: u32,
+        padding: u32,
+    }
+}
+
+impl Argument for Flags {
+    fn from_register(value: u64) -> Flags {
+        Flags::from_bits_truncate(value as u32)
+    }
+}
+
+fn read_header(cx: &mut Call, from: UserPtr<Header>) -> Result<(Header, Buffer), Errno> {
+    let header = cx.read(from)?;
+    require(header.name.is_null() || header.name_len >= 0, Errno::EINVAL)?;
+    require(header.piece_count <= MOST_PIECES.into(), Errno::EMSGSIZE)?;
+    Ok((header, Buffer::vectored(cx, header.pieces.cast::<IoVec>(), header.piece_count)?))
+}
+
+fn sendto(cx: &mut Call, fd: Fd, from: GuestAddr, len: u64, flags: Flags, name: GuestAddr, name_len: u32) -> Outcome {
+    let socket = cx.socket(fd)?;
+    let name = read_name(cx, name, if name.is_null() { 0 } else { name_len })?;
+    socket.send(cx, &mut Buffer::user(from, len), Envelope { name, ..Envelope::default() }, flags)
+}
+
+fn sendmsg(cx: &mut Call, fd: Fd, message: UserPtr<Header>, flags: Flags) -> Outcome {
+    let socket = cx.socket(fd)?;
+    let (header, mut buffer) = read_header(cx, message)?;
+    let name_len = if header.name.is_null() { 0 } else { LONGEST_NAME.min(header.name_len as u32) };
+    let mut envelope = Envelope { name: read_name(cx, header.name, name_len)?, ..Envelope::default() };
+    require(header.control_len <= LONGEST_CONTROL, Errno::ENOBUFS)?;
+    let control = cx.read_array(header.control.cast(), header.control_len)?;
+    control::parse(cx, &control, &mut envelope)?;
+    socket.send(cx, &mut buffer, envelope, flags)
+}
+
+/// With `MSG_TRUNC`, a datagram's whole length.
+fn reported_length(received: &Received, flags: Flags) -> u64 {
+    (if flags.contains(Flags::TRUNCATED) { received.length } else { received.copied }) as u64
+}
+
+fn recvfrom(
+    cx: &mut Call,
+    fd: Fd,
+    to: GuestAddr,
+    len: u64,
+    flags: Flags,
+    name: GuestAddr,
+    name_len: UserPtr<i32>,
+) -> Outcome {
+    let received = cx.socket(fd)?.receive(cx, &mut Buffer::user(to, len), flags)?;
+    let length = reported_length(&received, flags);
+    cx.release_files(received.envelope.files);
+    if !name.is_null() {
+        write_name(cx, name, name_len, &received.envelope.name)?;
+    }
+    Ok(length)
+}
+
+fn recvmsg(cx: &mut Call, fd: Fd, message: UserPtr<Header>, flags: Flags) -> Outcome {
+    let socket = cx.socket(fd)?;
+    let (header, mut buffer) = read_header(cx, message)?;
+    let received = socket.receive(cx, &mut buffer, flags)?;
+    let (length, sender) = (reported_length(&received, flags), received.envelope.name.clone());
+    let room = if header.control.is_null() { 0 } else { header.control_len };
+    let control = Delivery::new(cx, received.envelope, room, flags);
+
+    let mut report = flags & Flags::CLOSE_ON_EXEC;
+    report.set(Flags::TRUNCATED, received.length > received.copied);
+    report.set(Flags::CONTROL_TRUNCATED, control.truncated);
+    cx.write_bytes(header.control, &control.bytes)?;
+    cx.write(message, &Header { control_len: control.bytes.len(), flags: report.bits(), ..header })?;
+    if !header.name.is_null() {
+        write_name(cx, header.name, (message.addr + offset_of!(Header, name_len) as u64).cast(), &sender)?;
+    }
+    Ok(length)
+}
+
+fn sendmmsg(cx: &mut Call, fd: Fd, batch: UserPtr<BatchEntry>, count: u32, flags: Flags) -> Outcome {
+    cx.socket(fd)?;
+    each_message(cx, batch, count, |cx, message| {
+        let sent = sendmsg(cx, fd, message, flags)?;
+        // A stream that took only part of a message must not get the next.
+        Ok((sent, sent == read_header(cx, message)?.1.remaining() as u64))
+    })
+}
+
+fn recvmmsg(cx: &mut Call, fd: Fd, batch: UserPtr<BatchEntry>, count: u32, flags: Flags, time: UserPtr<TimeSpec>) -> Outcome {
+    cx.socket(fd)?;
+    let timeout = cx.read_unless_null(time)?.map(TimeSpec::to_duration).transpose()?;
+    let deadline = timeout.map(|timeout| cx.deadline_after(timeout));
+    each_message(cx, batch, count, |cx, message| {
+        let has_enough = flags.contains(Flags::WAIT_FOR_ONE) && cx.progress.note > 0;
+        let length = recvmsg(cx, fd, message, if has_enough { flags | Flags::DONT_WAIT } else { flags })?;
+        // recvmmsg(2): the timeout is only looked at after a message.
+        Ok((length, deadline.is_none_or(|deadline| cx.now() < deadline)))
+    })
+}
+
+/// Works through a batch, counting the finished messages in the call's note. `transfer` gives the
+/// length of one, and whether to go on.
+fn each_message(
+    cx: &mut Call,
+    batch: UserPtr<BatchEntry>,
+    count: u32,
+    transfer: impl Fn(&mut Call, UserPtr<Header>) -> Outcome<(u64, bool)>,
+) -> Outcome {
+    while cx.progress.note < count.min(MOST_PIECES).into() {
+        let entry = batch.at(cx.progress.note as usize).addr;
+        let (length, go_on) = match transfer(cx, entry.cast()) {
+            Ok(finished) => finished,
+            Err(stop @ Stop::Block(_)) if !cx.is_interrupted() => return Err(stop),
+            Err(_) if cx.progress.done > 0 => (cx.progress.done, false),
+            Err(_) if cx.progress.note > 0 => break,
+            Err(stop) => return Err(stop),
+        };
+        cx.write((entry + offset_of!(BatchEntry, transferred) as u64).cast(), &(length as u32))?;
+        cx.progress.note += 1;
+        cx.progress.done = 0;
+        if !go_on {
+            break;
+        }
+    }
+    Ok(cx.progress.note)
+}

@@ -1,0 +1,143 @@
+//! Making, naming, connecting and configuring sockets.
+
+use std::net::Shutdown;
+
+use abi::{Errno, GuestAddr, UserPtr};
+use linux_raw_sys::net::*;
+use tcp::Family;
+
+use super::calls;
+use crate::call::{Call, Outcome, fail, require};
+use crate::file::{Body, Fd, OpenFlags};
+use crate::net::{Inet, Kind, Name, Netlink, Socket, Unix, options};
+
+calls![
+    socket: "only unix, TCP, UDP and route netlink; IPv6 reaches only ::1 and IPv4-mapped addresses",
+    socketpair, bind, listen, accept, accept4, connect, shutdown, getsockname, getpeername,
+    getsockopt: "TCP_INFO has only the state, segment size and round trip",
+    setsockopt: "hints about routing and packets are only remembered; no multicast groups or filters",
+];
+
+/// Like `net.core.somaxconn`.
+const LONGEST_BACKLOG: u32 = 4096;
+/// The size of `sockaddr_storage`.
+pub(super) const LONGEST_NAME: u32 = 128;
+/// No option that we know is longer.
+const LONGEST_OPTION: i32 = 64;
+
+pub(super) fn read_name(cx: &mut Call, from: GuestAddr, len: u32) -> Result<Name, Errno> {
+    require(len <= LONGEST_NAME, Errno::EINVAL)?;
+    let mut name = Name::from_elem(0, len as usize);
+    cx.guest().read(from, &mut name)?;
+    Ok(name)
+}
+
+/// Writes as much of a name as the program has room for, and tells it the whole length.
+pub(super) fn write_name(cx: &mut Call, to: GuestAddr, len: UserPtr<i32>, name: &[u8]) -> Result<(), Errno> {
+    let room = usize::try_from(cx.read(len)?).map_err(|_| Errno::EINVAL)?;
+    cx.write_bytes(to, &name[..room.min(name.len())])?;
+    cx.write(len, &(name.len() as i32))
+}
+
+fn kind_and_flags(bits: u32) -> Result<(Kind, OpenFlags), Errno> {
+    const KIND_MASK: u32 = 0xf;
+    let flags = OpenFlags::for_anonymous_file(bits & !KIND_MASK)?;
+    let kinds = [Kind::Stream, Kind::Datagram, Kind::Raw, Kind::SequencedPacket];
+    Ok((kinds.into_iter().find(|&kind| kind as u32 == bits & KIND_MASK).ok_or(Errno::ESOCKTNOSUPPORT)?, flags))
+}
+
+fn socket(cx: &mut Call, family: u32, kind: u32, protocol: u32) -> Outcome {
+    let (kind, flags) = kind_and_flags(kind)?;
+    let socket = match family {
+        AF_INET => Socket::Inet(Inet::create(cx.kernel, Family::V4, kind, protocol)?),
+        AF_INET6 => Socket::Inet(Inet::create(cx.kernel, Family::V6, kind, protocol)?),
+        AF_UNIX if protocol > AF_UNIX => return fail(Errno::EPROTONOSUPPORT),
+        AF_UNIX => Socket::Unix(Unix::create(cx.kernel, kind)),
+        AF_NETLINK => Socket::Netlink(Netlink::create(cx.kernel, kind, protocol)?),
+        _ => return fail(Errno::EAFNOSUPPORT),
+    };
+    Ok(cx.install(Body::Socket(socket), flags)?.into())
+}
+
+fn socketpair(cx: &mut Call, family: u32, kind: u32, protocol: u32, ends: UserPtr<[i32; 2]>) -> Outcome {
+    let (kind, flags) = kind_and_flags(kind)?;
+    require(!matches!(family, AF_INET | AF_INET6 | AF_NETLINK), Errno::EOPNOTSUPP)?;
+    require(family == AF_UNIX, Errno::EAFNOSUPPORT)?;
+    require(protocol <= AF_UNIX, Errno::EPROTONOSUPPORT)?;
+    let pair = Unix::create_pair(cx, kind).map(|end| (Body::Socket(Socket::Unix(end)), flags));
+    cx.install_pair(ends, pair)?;
+    Ok(0)
+}
+
+fn bind(cx: &mut Call, fd: Fd, name: GuestAddr, len: u32) -> Outcome {
+    let socket = cx.socket(fd)?.socket;
+    let name = read_name(cx, name, len)?;
+    socket.bind(cx, &name)?;
+    Ok(0)
+}
+
+fn listen(cx: &mut Call, fd: Fd, backlog: u32) -> Outcome {
+    cx.socket(fd)?.socket.listen(cx, backlog.min(LONGEST_BACKLOG))?;
+    Ok(0)
+}
+
+fn accept(cx: &mut Call, fd: Fd, peer: GuestAddr, len: UserPtr<i32>) -> Outcome {
+    accept4(cx, fd, peer, len, 0)
+}
+
+fn accept4(cx: &mut Call, fd: Fd, peer: GuestAddr, len: UserPtr<i32>, flags: u32) -> Outcome {
+    let (accepted, name) = cx.socket(fd)?.accept(cx, OpenFlags::for_anonymous_file(flags)?)?;
+    if !peer.is_null()
+        && let Err(errno) = write_name(cx, peer, len, &name)
+    {
+        cx.close(accepted)?;
+        return fail(errno);
+    }
+    Ok(accepted.into())
+}
+
+fn connect(cx: &mut Call, fd: Fd, name: GuestAddr, len: u32) -> Outcome {
+    let socket = cx.socket(fd)?;
+    let name = read_name(cx, name, len)?;
+    socket.connect(cx, &name)?;
+    Ok(0)
+}
+
+fn shutdown(cx: &mut Call, fd: Fd, how: u32) -> Outcome {
+    let socket = cx.socket(fd)?.socket;
+    let how = match how {
+        SHUT_RD => Shutdown::Read,
+        SHUT_WR => Shutdown::Write,
+        SHUT_RDWR => Shutdown::Both,
+        _ => return fail(Errno::EINVAL),
+    };
+    socket.shutdown(cx, how)?;
+    Ok(0)
+}
+
+fn getsockname(cx: &mut Call, fd: Fd, to: GuestAddr, len: UserPtr<i32>) -> Outcome {
+    write_name(cx, to, len, &cx.socket(fd)?.socket.local_name(cx.kernel))?;
+    Ok(0)
+}
+
+fn getpeername(cx: &mut Call, fd: Fd, to: GuestAddr, len: UserPtr<i32>) -> Outcome {
+    write_name(cx, to, len, &cx.socket(fd)?.socket.peer_name(cx.kernel)?)?;
+    Ok(0)
+}
+
+fn getsockopt(cx: &mut Call, fd: Fd, level: u32, name: u32, to: GuestAddr, len: UserPtr<i32>) -> Outcome {
+    let socket = cx.socket(fd)?;
+    let room = usize::try_from(cx.read(len)?).map_err(|_| Errno::EINVAL)?;
+    let mut value = options::get(cx.kernel, socket, (level, name))?;
+    value.truncate(room);
+    cx.write_bytes(to, &value)?;
+    cx.write(len, &(value.len() as i32))?;
+    Ok(0)
+}
+
+fn setsockopt(cx: &mut Call, fd: Fd, level: u32, name: u32, from: UserPtr<u8>, len: i32) -> Outcome {
+    let socket = cx.socket(fd)?;
+    let value = cx.read_array(from, len.min(LONGEST_OPTION).try_into().map_err(|_| Errno::EINVAL)?)?;
+    options::set(cx, socket, (level, name), &value)?;
+    Ok(0)
+}

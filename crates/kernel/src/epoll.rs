@@ -1,0 +1,274 @@
+//! epoll, at a cost that follows the files with news and not the files that are watched.
+//!
+//! A notification makes the interests on its channel *candidates*, and a wait asks only the candidates
+//! whether they are ready. That set is not saved, so a request dirties no record here: after a restore,
+//! every level-triggered interest is a candidate once. Only edges that are still untold are saved.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use abi::{Errno, UserPtr};
+use linux_raw_sys::general::{EPOLLET, EPOLLEXCLUSIVE, EPOLLONESHOT};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use state::Table;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::Kernel;
+use crate::call::{Call, require};
+use crate::file::{Body, Fd, FileId, FileOps, OpenFile, Ready};
+use crate::task::Tid;
+use crate::wait::Channel;
+
+/// Like `fs.epoll.max_user_watches`.
+const MOST_INTERESTS: usize = 1 << 20;
+/// How long a chain of epolls may be, and how many may watch one. These bound a notification's work.
+const DEEPEST_NESTING: usize = 5;
+const MOST_PARENTS: usize = 32;
+
+state::id! {
+    pub(crate) struct Epoll(u64);
+}
+
+/// `struct epoll_event`.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
+#[repr(C, packed)]
+pub(crate) struct Event {
+    pub events: u32,
+    pub data: u64,
+}
+
+/// An epoll, and a number that orders its interests by age.
+type InterestId = (Epoll, u64);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Interest {
+    file: FileId,
+    fd: Fd,
+    channel: Channel,
+    /// `EPOLL*` bits. A one-shot interest that has fired has none.
+    events: u32,
+    data: u64,
+}
+
+impl Interest {
+    fn is_edge_triggered(&self) -> bool {
+        self.events & EPOLLET != 0
+    }
+
+    fn ready_events(&self, kernel: &Kernel, asker: Tid) -> u32 {
+        let file = &kernel.files.open[self.file];
+        file.body.readiness(kernel, file, asker).bits() & self.events
+    }
+}
+
+state::saved! {
+    #[derive(Default)]
+    pub(crate) struct Epolls {
+        interests: Table<InterestId, Interest, 69>,
+        /// The candidates that are edge-triggered.
+        edges: Table<InterestId, (), 70>,
+        /// Where the next wait starts, if one had to leave candidates out. So none of them starves.
+        turns: Table<Epoll, u64, 71>,
+    }
+    derived {
+        candidates: BTreeSet<InterestId>,
+        by_channel: FxHashMap<Channel, SmallVec<[InterestId; 1]>>,
+        by_file: BTreeMap<(FileId, Epoll, Fd), InterestId>,
+    }
+}
+
+impl Epolls {
+    pub fn rebuild_index(&mut self) {
+        for (&id, interest) in self.interests.iter() {
+            self.by_channel.entry(interest.channel).or_default().push(id);
+            self.by_file.insert((interest.file, id.0, interest.fd), id);
+            if !interest.is_edge_triggered() || self.edges.contains_key(&id) {
+                self.candidates.insert(id);
+            }
+        }
+    }
+
+    /// Makes candidates of the interests in these events, and returns their epolls.
+    pub fn note(&mut self, channel: Channel, events: Ready) -> SmallVec<[Epoll; 4]> {
+        let mut roused = SmallVec::new();
+        for &id in self.by_channel.get(&channel).into_iter().flatten() {
+            let interest = &self.interests[id];
+            if interest.events & events.bits() != 0 {
+                if self.candidates.insert(id) && interest.is_edge_triggered() {
+                    self.edges.insert(id, ());
+                }
+                roused.push(id.0);
+            }
+        }
+        roused
+    }
+
+    /// The file's last reference is gone.
+    pub fn forget_file(&mut self, file: FileId) {
+        let interests = (file, Epoll(0), Fd(0))..=(file, Epoll(u64::MAX), Fd(i32::MAX));
+        while let Some((_, &id)) = self.by_file.range(interests.clone()).next() {
+            self.remove(id);
+        }
+    }
+
+    fn remove(&mut self, id: InterestId) {
+        let Some(interest) = self.interests.remove(&id) else { return };
+        self.dismiss(id);
+        self.by_file.remove(&(interest.file, id.0, interest.fd));
+        let on_channel = self.by_channel.entry(interest.channel).or_default();
+        on_channel.retain(|other| *other != id);
+        if on_channel.is_empty() {
+            self.by_channel.remove(&interest.channel);
+        }
+    }
+
+    fn dismiss(&mut self, id: InterestId) {
+        self.candidates.remove(&id);
+        self.edges.remove(&id);
+    }
+
+    fn parents(&self, epoll: Epoll) -> impl Iterator<Item = Epoll> + '_ {
+        self.by_channel.get(&epoll.changes()).into_iter().flatten().map(|&(parent, _)| parent)
+    }
+
+    /// The length of the longest chain from `epoll` outwards, unless one of them meets `inner`.
+    fn chain_above(&self, epoll: Epoll, inner: Epoll) -> Result<usize, Errno> {
+        require(epoll != inner, Errno::ELOOP)?;
+        self.parents(epoll)
+            .try_fold(1, |longest, parent| Ok(longest.max(1 + self.chain_above(parent, inner)?)))
+    }
+}
+
+impl Epoll {
+    pub fn changes(self) -> Channel {
+        Channel::Object(self.0)
+    }
+
+    fn interests(self) -> RangeInclusive<InterestId> {
+        (self, 0)..=(self, u64::MAX)
+    }
+
+    fn find(self, kernel: &Kernel, file: &OpenFile, fd: Fd) -> Result<InterestId, Errno> {
+        kernel.epolls.by_file.get(&(file.id, self, fd)).copied().ok_or(Errno::ENOENT)
+    }
+
+    fn chain_below(self, kernel: &Kernel) -> usize {
+        let bodies =
+            kernel.epolls.interests.range(self.interests()).map(|(_, it)| kernel.files.open[it.file].body);
+        let chains =
+            bodies.map(|body| if let Body::Epoll(inner) = body { inner.chain_below(kernel) } else { 0 });
+        1 + chains.max().unwrap_or(0)
+    }
+
+    pub fn add(
+        self,
+        cx: &mut Call,
+        file: &OpenFile,
+        fd: Fd,
+        channel: Channel,
+        event: Event,
+    ) -> Result<(), Errno> {
+        let epolls = &cx.kernel.epolls;
+        if let Body::Epoll(inner) = file.body {
+            let chain = epolls.chain_above(self, inner)? + inner.chain_below(cx.kernel);
+            require(chain <= DEEPEST_NESTING, Errno::ELOOP)?;
+            require(epolls.parents(inner).count() < MOST_PARENTS, Errno::EINVAL)?;
+        }
+        require(self.find(cx.kernel, file, fd).is_err(), Errno::EEXIST)?;
+        require(epolls.interests.len() < MOST_INTERESTS, Errno::ENOSPC)?;
+        let newest = epolls.interests.range(self.interests()).next_back();
+        let id = (self, newest.map_or(0, |((_, age), _)| age + 1));
+
+        let epolls = &mut cx.kernel.epolls;
+        epolls.interests.insert(id, Interest { file: file.id, fd, channel, events: 0, data: 0 });
+        epolls.by_channel.entry(channel).or_default().push(id);
+        epolls.by_file.insert((file.id, self, fd), id);
+        self.modify(cx, file, fd, event)
+    }
+
+    pub fn modify(self, cx: &mut Call, file: &OpenFile, fd: Fd, event: Event) -> Result<(), Errno> {
+        let id = self.find(cx.kernel, file, fd)?;
+        let interest = &mut cx.kernel.epolls.interests[id];
+        require(interest.events & EPOLLEXCLUSIVE == 0, Errno::EINVAL)?;
+        interest.events = event.events | (Ready::ERROR | Ready::HANG_UP).bits();
+        interest.data = event.data;
+        let interest = *interest;
+        cx.kernel.epolls.dismiss(id);
+        if interest.ready_events(cx.kernel, cx.tid) != 0 {
+            cx.kernel.epolls.candidates.insert(id);
+            if interest.is_edge_triggered() {
+                cx.kernel.epolls.edges.insert(id, ());
+            }
+            cx.kernel.notify(self.changes(), Ready::READ);
+        }
+        Ok(())
+    }
+
+    pub fn delete(self, kernel: &mut Kernel, file: &OpenFile, fd: Fd) -> Result<(), Errno> {
+        self.find(kernel, file, fd).map(|id| kernel.epolls.remove(id))
+    }
+
+    /// Gives the program up to `most` events, and returns how many.
+    pub fn report(self, cx: &mut Call, to: UserPtr<Event>, most: usize) -> Result<usize, Errno> {
+        let epolls = &cx.kernel.epolls;
+        let turn = (self, epolls.turns.get(&self).copied().unwrap_or(0));
+        let mut in_turn =
+            epolls.candidates.range(turn..=(self, u64::MAX)).chain(epolls.candidates.range((self, 0)..turn));
+
+        let mut events = SmallVec::<[Event; 32]>::new();
+        let mut spent = SmallVec::<[InterestId; 32]>::new();
+        let mut fired = SmallVec::<[InterestId; 4]>::new();
+        while events.len() < most
+            && let Some(&id) = in_turn.next()
+        {
+            let interest = &epolls.interests[id];
+            let ready = interest.ready_events(cx.kernel, cx.tid);
+            if ready != 0 {
+                events.push(Event { events: ready, data: interest.data });
+                fired.extend((interest.events & EPOLLONESHOT != 0).then_some(id));
+            }
+            if ready == 0 || interest.events & (EPOLLET | EPOLLONESHOT) != 0 {
+                spent.push(id);
+            }
+        }
+        let left_out = in_turn.next().copied();
+
+        cx.write_bytes(to.addr, events.as_bytes())?;
+        let epolls = &mut cx.kernel.epolls;
+        spent.into_iter().for_each(|id| epolls.dismiss(id));
+        fired.into_iter().for_each(|id| epolls.interests[id].events = 0);
+        if let Some((_, age)) = left_out {
+            epolls.turns.insert(self, age);
+        }
+        Ok(events.len())
+    }
+}
+
+impl FileOps for Epoll {
+    fn name(&self, _: &Kernel, _: &OpenFile) -> Vec<u8> {
+        b"anon_inode:[eventpoll]".to_vec()
+    }
+
+    fn readiness(&self, kernel: &Kernel, _: &OpenFile, asker: Tid) -> Ready {
+        let is_ready = |id: &InterestId| kernel.epolls.interests[*id].ready_events(kernel, asker) != 0;
+        if kernel.epolls.candidates.range(self.interests()).any(is_ready) {
+            Ready::READ
+        } else {
+            Ready::empty()
+        }
+    }
+
+    fn channel(&self, _: &Kernel, _: Tid) -> Option<Channel> {
+        Some(self.changes())
+    }
+
+    fn close(&self, cx: &mut Call, _: &OpenFile) {
+        let epolls = &mut cx.kernel.epolls;
+        while let Some((&id, _)) = epolls.interests.range(self.interests()).next() {
+            epolls.remove(id);
+        }
+        epolls.turns.remove(self);
+    }
+}

@@ -1,0 +1,93 @@
+//! Control messages: the descriptors and credentials that travel beside data. See cmsg(3).
+
+use abi::Errno;
+use linux_raw_sys::net::{SCM_CREDENTIALS, SCM_RIGHTS, SOL_SOCKET};
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::transport::{Envelope, Flags, PeerCredentials};
+use crate::call::{Call, require};
+use crate::file::{Descriptor, Fd};
+use crate::task::Pid;
+
+/// `SCM_MAX_FD`.
+const MOST_FILES: usize = 253;
+const ALIGNMENT: usize = 8;
+
+abi::user_struct! {
+    /// `struct cmsghdr`.
+    struct Header {
+        len: usize,
+        level: u32,
+        kind: u32,
+    }
+}
+
+/// Adds what a sender's control messages say to an envelope. It takes no references to the files.
+pub(crate) fn parse(cx: &Call, mut bytes: &[u8], envelope: &mut Envelope) -> Result<(), Errno> {
+    while let Ok((header, _)) = Header::read_from_prefix(bytes) {
+        let data = bytes.get(size_of::<Header>()..header.len).ok_or(Errno::EINVAL)?;
+        match (header.level, header.kind) {
+            (SOL_SOCKET, SCM_RIGHTS) => {
+                let (fds, _) = data.as_chunks();
+                require(envelope.files.len() + fds.len() <= MOST_FILES, Errno::EINVAL)?;
+                for &fd in fds {
+                    envelope.files.push(cx.descriptor(Fd(i32::from_le_bytes(fd)))?.file);
+                }
+            }
+            (SOL_SOCKET, SCM_CREDENTIALS) => envelope.credentials = Some(claimed_credentials(cx, data)?),
+            (SOL_SOCKET, _) => return Err(Errno::EINVAL),
+            _ => {}
+        }
+        bytes = bytes.get(header.len.next_multiple_of(ALIGNMENT)..).unwrap_or_default();
+    }
+    Ok(())
+}
+
+fn claimed_credentials(cx: &Call, data: &[u8]) -> Result<PeerCredentials, Errno> {
+    let claim = PeerCredentials::read_from_bytes(data).map_err(|_| Errno::EINVAL)?;
+    let own = cx.credentials();
+    let is_true = claim.pid == cx.pid.0 && own.user.includes(claim.uid) && own.group.includes(claim.gid);
+    require(is_true || own.is_privileged(), Errno::EPERM)?;
+    require(cx.kernel.tasks.processes.contains_key(&Pid(claim.pid)), Errno::ESRCH)?;
+    Ok(claim)
+}
+
+/// The control messages for a receiver, as far as they fit.
+pub(crate) struct Delivery {
+    pub bytes: Vec<u8>,
+    pub truncated: bool,
+    room: usize,
+}
+
+impl Delivery {
+    /// Gives descriptors to those of the envelope's files that fit, and gives up its references.
+    pub fn new(cx: &mut Call, envelope: Envelope, room: usize, flags: Flags) -> Delivery {
+        let mut delivery = Delivery { bytes: Vec::new(), truncated: false, room };
+        if let Some(credentials) = envelope.credentials {
+            delivery.add(SCM_CREDENTIALS, credentials.as_bytes());
+        }
+        let fitting = delivery.room.saturating_sub(size_of::<Header>()) / size_of::<i32>();
+        let close_on_exec = flags.contains(Flags::CLOSE_ON_EXEC);
+        let install =
+            |&file| cx.add_descriptor(Fd(0), Descriptor { file, close_on_exec }).ok().map(|fd| fd.0);
+        let fds: Vec<i32> = envelope.files.iter().take(fitting).map_while(install).collect();
+        if !fds.is_empty() {
+            delivery.add(SCM_RIGHTS, fds.as_bytes());
+        }
+        delivery.truncated |= fds.len() < envelope.files.len();
+        cx.release_files(envelope.files);
+        delivery
+    }
+
+    fn add(&mut self, kind: u32, data: &[u8]) {
+        let whole = size_of::<Header>() + data.len();
+        self.truncated |= self.room < whole;
+        if self.room >= size_of::<Header>() {
+            let (start, taken) = (self.bytes.len(), whole.next_multiple_of(ALIGNMENT).min(self.room));
+            self.bytes.extend(Header { len: whole.min(self.room), level: SOL_SOCKET, kind }.as_bytes());
+            self.bytes.extend(data);
+            self.bytes.resize(start + taken, 0);
+            self.room -= taken;
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! TCP and UDP sockets: the way between a program's memory and the stack.
+
+use std::net::Shutdown;
+
+use abi::Errno;
+use linux_raw_sys::net::{AF_INET, AF_INET6, AF_UNSPEC, IPPROTO_TCP, IPPROTO_UDP};
+use serde::{Deserialize, Serialize};
+use tcp::{Family, Protocol, SocketId};
+
+use super::transport::{Envelope, Flags, Kind, Name, OptionName, Received, Transport, family_of};
+use super::{Socket, inet_address, inet_options};
+use crate::Kernel;
+use crate::call::{Call, Outcome, Stop, fail, guest, require};
+use crate::file::{Buffer, Fd, Ready};
+use crate::wait::{Channel, Wait};
+
+/// The most that passes through the scratch buffer at once, and more than any datagram.
+const STEP: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Inet {
+    pub id: SocketId,
+    pub protocol: Protocol,
+    pub family: Family,
+}
+
+impl From<tcp::Ready> for Ready {
+    fn from(events: tcp::Ready) -> Ready {
+        let mut ready = Ready::from_bits_retain(events.bits().into());
+        ready.set(Ready::READ, events.contains(tcp::Ready::READ));
+        ready.set(Ready::WRITE, events.contains(tcp::Ready::WRITE));
+        ready
+    }
+}
+
+fn errno(error: tcp::Error) -> Errno {
+    Errno(error.errno())
+}
+
+impl Inet {
+    pub fn create(kernel: &mut Kernel, family: Family, kind: Kind, protocol: u32) -> Result<Inet, Errno> {
+        let socket = |protocol| Inet { id: SocketId(0), protocol, family };
+        let socket = match kind {
+            Kind::Stream => socket(Protocol::Tcp),
+            Kind::Datagram => socket(Protocol::Udp),
+            Kind::Raw => return Err(Errno::EPERM),
+            Kind::SequencedPacket => return Err(Errno::ESOCKTNOSUPPORT),
+        };
+        require(protocol == 0 || protocol == socket.family_and_protocol().1, Errno::EPROTONOSUPPORT)?;
+        Ok(Inet { id: kernel.net.stack.open(socket.protocol, family), ..socket })
+    }
+
+    fn stop(&self, error: tcp::Error, awaited: Ready) -> Stop {
+        match error {
+            tcp::Error::WouldBlock => Stop::Block(self.wait_for(awaited)),
+            error => errno(error).into(),
+        }
+    }
+
+    fn receive_stream(&self, cx: &mut Call, buffer: &mut Buffer, flags: Flags) -> Outcome<Received> {
+        let unread = cx.kernel.net.stack.unread(self.id);
+        let available = unread[0].len() + unread[1].len();
+        if available == 0 {
+            let end = cx.kernel.net.stack.peek(self.id, &mut []);
+            return end.map(|_| Received::default()).map_err(|error| self.stop(error, Ready::READ));
+        }
+        let copied = if flags.contains(Flags::TRUNCATED) {
+            let discarded = available.min(buffer.remaining());
+            buffer.skip(discarded);
+            discarded
+        } else {
+            buffer.put_both(&mut guest!(cx), unread)?
+        };
+        if !flags.contains(Flags::PEEK) {
+            let now = cx.now();
+            cx.kernel.with_stack(|stack| stack.consume(now, self.id, copied));
+        }
+        Ok(Received { copied, length: copied, envelope: Envelope::default() })
+    }
+
+    fn receive_datagram(&self, cx: &mut Call, buffer: &mut Buffer, flags: Flags) -> Outcome<Received> {
+        let (now, mut bytes) = (cx.now(), vec![0; cx.kernel.net.stack.info(self.id).unread]);
+        let datagram = cx.kernel.with_stack(|stack| match flags.contains(Flags::PEEK) {
+            true => stack.peek(self.id, &mut bytes),
+            false => stack.recv(now, self.id, &mut bytes),
+        });
+        let datagram = datagram.map_err(|error| self.stop(error, Ready::READ))?;
+        let copied = buffer.put(&mut cx.guest(), &bytes)?;
+        let name = datagram.from.map(inet_address::to_name).unwrap_or_default();
+        Ok(Received { copied, length: datagram.length, envelope: Envelope { name, ..Envelope::default() } })
+    }
+}
+
+impl Transport for Inet {
+    fn kind(&self) -> Kind {
+        if self.protocol == Protocol::Tcp { Kind::Stream } else { Kind::Datagram }
+    }
+
+    fn family_and_protocol(&self) -> (u32, u32) {
+        let protocol = if self.protocol == Protocol::Tcp { IPPROTO_TCP } else { IPPROTO_UDP };
+        (if self.family == Family::V4 { AF_INET } else { AF_INET6 }, protocol as u32)
+    }
+
+    fn changes(&self) -> Channel {
+        Channel::Inet(self.id)
+    }
+
+    fn readiness(&self, kernel: &Kernel) -> Ready {
+        kernel.net.stack.readiness(self.id).into()
+    }
+
+    fn bind(&self, cx: &mut Call, name: &[u8]) -> Result<(), Errno> {
+        let address = inet_address::from_name(self.family, name)?;
+        cx.kernel.with_stack(|stack| stack.bind(self.id, address)).map_err(errno)
+    }
+
+    fn connect(&self, cx: &mut Call, name: &[u8], nonblocking: bool) -> Outcome<()> {
+        let now = cx.now();
+        if family_of(name)? == AF_UNSPEC {
+            cx.kernel.with_stack(|stack| stack.disconnect(now, self.id));
+            return Ok(());
+        }
+        let peer = inet_address::destination(self, name)?;
+        loop {
+            match cx.kernel.with_stack(|stack| stack.connect(now, self.id, peer)) {
+                // Over the loopback it may be done already.
+                Err(tcp::Error::InProgress) if !nonblocking => {}
+                Err(tcp::Error::Already) if !nonblocking => return self.wait_for(Ready::WRITE).block(),
+                Err(tcp::Error::IsConnected) if cx.progress.resumed => return Ok(()),
+                result => return Ok(result.map_err(errno)?),
+            }
+        }
+    }
+
+    fn local_name(&self, kernel: &Kernel) -> Name {
+        inet_address::to_name(kernel.net.stack.local_address(self.id))
+    }
+
+    fn peer_name(&self, kernel: &Kernel) -> Result<Name, Errno> {
+        kernel.net.stack.peer_address(self.id).map(inet_address::to_name).map_err(errno)
+    }
+
+    fn listen(&self, cx: &mut Call, backlog: u32) -> Result<(), Errno> {
+        cx.kernel.with_stack(|stack| stack.listen(self.id, backlog)).map_err(errno)
+    }
+
+    fn accept(&self, cx: &mut Call) -> Outcome<(Socket, Name)> {
+        let now = cx.now();
+        let accepted = cx.kernel.with_stack(|stack| stack.accept(now, self.id));
+        let (id, peer) = accepted.map_err(|error| self.stop(error, Ready::READ))?;
+        Ok((Socket::Inet(Inet { id, ..*self }), inet_address::to_name(peer)))
+    }
+
+    fn shutdown(&self, cx: &mut Call, how: Shutdown) -> Result<(), Errno> {
+        let now = cx.now();
+        cx.kernel.with_stack(|stack| stack.shutdown(now, self.id, how)).map_err(errno)
+    }
+
+    fn send(&self, cx: &mut Call, buffer: &mut Buffer, envelope: &Envelope) -> Outcome<usize> {
+        let (len, to) = match self.protocol {
+            // With no room, one byte finds out why.
+            Protocol::Tcp => {
+                (cx.kernel.net.stack.send_room(self.id).clamp(1, STEP).min(buffer.remaining()), None)
+            }
+            Protocol::Udp if buffer.remaining() >= STEP => return fail(Errno::EMSGSIZE),
+            Protocol::Udp if envelope.name.is_empty() => (buffer.remaining(), None),
+            Protocol::Udp => (buffer.remaining(), Some(inet_address::destination(self, &envelope.name)?)),
+        };
+        let mut scratch = std::mem::take(&mut cx.kernel.net.scratch);
+        scratch.resize(len.max(scratch.len()), 0);
+        let taken = buffer.take(&mut cx.guest(), &mut scratch[..len])?;
+        require(taken == len || self.protocol == Protocol::Tcp, Errno::EFAULT)?;
+        let now = cx.now();
+        let sent = cx.kernel.with_stack(|stack| stack.send(now, self.id, &scratch[..taken], to));
+        cx.kernel.net.scratch = scratch;
+        sent.map_err(|error| self.stop(error, Ready::WRITE))
+    }
+
+    fn receive(&self, cx: &mut Call, buffer: &mut Buffer, flags: Flags) -> Outcome<Received> {
+        match self.protocol {
+            Protocol::Tcp => self.receive_stream(cx, buffer, flags),
+            Protocol::Udp => self.receive_datagram(cx, buffer, flags),
+        }
+    }
+
+    fn queued(&self, kernel: &Kernel) -> (usize, usize) {
+        let info = kernel.net.stack.info(self.id);
+        (info.unread, info.unacknowledged)
+    }
+
+    fn option(&self, kernel: &mut Kernel, option: OptionName) -> Option<Vec<u8>> {
+        inet_options::get(&mut kernel.net.stack, self, option)
+    }
+
+    fn set_option(&self, cx: &mut Call, option: OptionName, value: &[u8]) -> Result<(), Errno> {
+        let now = cx.now();
+        let options = inet_options::changed(&cx.kernel.net.stack, self, option, value)?;
+        cx.kernel.with_stack(|stack| stack.set_options(now, self.id, options));
+        Ok(())
+    }
+
+    fn close(&self, cx: &mut Call) {
+        let now = cx.now();
+        cx.kernel.with_stack(|stack| stack.close(now, self.id));
+    }
+}
+
+/// Closes a descriptor. If that closes a connection with `SO_LINGER`, waits for its data to be
+/// acknowledged. The descriptor is gone by then, so the call's note says which connection it was.
+pub(crate) fn close_and_linger(cx: &mut Call, fd: Fd) -> Outcome<()> {
+    if !cx.progress.resumed {
+        let lingering = cx.socket(fd).ok().and_then(|open| {
+            let Socket::Inet(Inet { id, protocol: Protocol::Tcp, .. }) = open.socket else { return None };
+            cx.kernel.net.stack.options(id).linger.map(|timeout| (open.file, id, timeout))
+        });
+        cx.close(fd)?;
+        let Some((_, id, timeout)) = lingering.filter(|(file, ..)| !cx.kernel.files.open.contains_key(file))
+        else {
+            return Ok(());
+        };
+        cx.progress.note = id.0;
+        cx.deadline_after(timeout);
+    }
+    let (id, deadline) = (SocketId(cx.progress.note), cx.progress.deadline);
+    if cx.kernel.net.stack.lingers(id) && deadline > Some(cx.now()) && !cx.is_interrupted() {
+        return Wait::on(Channel::Inet(id)).until(deadline).block();
+    }
+    Ok(())
+}

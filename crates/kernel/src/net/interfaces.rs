@@ -1,0 +1,126 @@
+//! The interfaces that a program sees, `lo` and `eth0`, and the ioctls of netdevice(7) that describe them.
+
+use std::net::Ipv4Addr;
+
+use abi::{Errno, GuestAddr};
+use linux_raw_sys::ioctl::*;
+use linux_raw_sys::net::net_device_flags::{IFF_BROADCAST, IFF_LOOPBACK, IFF_LOWER_UP, IFF_RUNNING, IFF_UP};
+use zerocopy::IntoBytes;
+
+use super::inet_address::v4_name;
+use crate::Kernel;
+use crate::call::{Call, Outcome, fail};
+
+const UP: u32 = IFF_UP as u32 | IFF_RUNNING as u32 | IFF_LOWER_UP as u32;
+/// `ARPHRD_ETHER` and `ARPHRD_LOOPBACK`.
+const ETHERNET: u16 = 1;
+const LOOPBACK: u16 = 772;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Interface {
+    pub index: u32,
+    pub name: &'static str,
+    /// `IFF_*` bits.
+    pub flags: u32,
+    pub hardware_type: u16,
+    pub hardware_address: [u8; 6],
+    pub address: Ipv4Addr,
+    pub prefix_length: u8,
+    pub mtu: u32,
+}
+
+impl Interface {
+    pub fn is_loopback(&self) -> bool {
+        self.hardware_type == LOOPBACK
+    }
+
+    fn netmask(&self) -> Ipv4Addr {
+        (u32::MAX << (32 - self.prefix_length)).into()
+    }
+}
+
+pub(crate) fn all(kernel: &Kernel) -> impl Iterator<Item = Interface> + use<> {
+    let loopback = Interface {
+        index: 1,
+        name: "lo",
+        flags: UP | IFF_LOOPBACK as u32,
+        hardware_type: LOOPBACK,
+        hardware_address: [0; 6],
+        address: Ipv4Addr::LOCALHOST,
+        prefix_length: 8,
+        mtu: 65536,
+    };
+    let address = kernel.net.stack.address();
+    let [a, b, c, d] = address.octets();
+    let outside = Interface {
+        index: 2,
+        name: "eth0",
+        flags: UP | IFF_BROADCAST as u32,
+        hardware_type: ETHERNET,
+        hardware_address: [0x02, 0, a, b, c, d],
+        address,
+        prefix_length: 32,
+        mtu: kernel.net.stack.mtu().into(),
+    };
+    [loopback].into_iter().chain((!address.is_loopback() && !address.is_unspecified()).then_some(outside))
+}
+
+abi::user_struct! {
+    /// `struct ifreq`.
+    struct Request {
+        name: [u8; 16],
+        value: [u8; 24],
+    }
+
+    /// `struct ifconf`.
+    struct Listing {
+        len: i32,
+        padding: u32,
+        requests: GuestAddr,
+    }
+}
+
+impl Request {
+    fn answer(interface: &Interface, value: &[u8]) -> Request {
+        let mut answer = Request::default();
+        answer.name[..interface.name.len()].copy_from_slice(interface.name.as_bytes());
+        answer.value[..value.len()].copy_from_slice(value);
+        answer
+    }
+}
+
+pub(super) fn ioctl(cx: &mut Call, request: u32, argument: GuestAddr) -> Outcome {
+    let value: fn(&Interface) -> Vec<u8> = match request {
+        SIOCGIFCONF => return list(cx, argument),
+        SIOCGIFNAME | SIOCGIFINDEX => |it| it.index.as_bytes().to_vec(),
+        SIOCGIFFLAGS => |it| (it.flags as u16).as_bytes().to_vec(),
+        SIOCGIFMTU => |it| it.mtu.as_bytes().to_vec(),
+        SIOCGIFMETRIC | SIOCGIFTXQLEN | SIOCGIFMAP => |_| Vec::new(),
+        SIOCGIFADDR | SIOCGIFDSTADDR => |it| v4_name(it.address, 0).to_vec(),
+        SIOCGIFNETMASK => |it| v4_name(it.netmask(), 0).to_vec(),
+        SIOCGIFBRDADDR => |_| v4_name(Ipv4Addr::UNSPECIFIED, 0).to_vec(),
+        SIOCGIFHWADDR => |it| [it.hardware_type.as_bytes(), &it.hardware_address].concat(),
+        _ => return fail(Errno::ENOTTY),
+    };
+    let asked: Request = cx.read(argument.cast())?;
+    let is_meant = |interface: &Interface| match request {
+        SIOCGIFNAME => asked.value.starts_with(interface.index.as_bytes()),
+        _ => asked.name.split(|&byte| byte == 0).next() == Some(interface.name.as_bytes()),
+    };
+    let interface = all(cx.kernel).find(is_meant).ok_or(Errno::ENODEV)?;
+    cx.write(argument.cast(), &Request::answer(&interface, &value(&interface)))?;
+    Ok(0)
+}
+
+/// With no buffer, it only says how long the list is.
+fn list(cx: &mut Call, argument: GuestAddr) -> Outcome {
+    let listing: Listing = cx.read(argument.cast())?;
+    let mut answers: Vec<_> =
+        all(cx.kernel).map(|it| Request::answer(&it, &v4_name(it.address, 0))).collect();
+    if !listing.requests.is_null() {
+        answers.truncate(listing.len.max(0) as usize / size_of::<Request>());
+        cx.write_bytes(listing.requests, answers.as_bytes())?;
+    }
+    cx.write(argument.cast(), &(answers.as_bytes().len() as i32))?;
+    Ok(0)
+}

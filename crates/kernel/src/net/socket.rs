@@ -1,0 +1,204 @@
+//! What sockets of every family share: when a call blocks, for how long, and what its flags mean.
+
+use std::ops::Deref;
+
+use abi::{Errno, GuestAddr, Signal};
+use linux_raw_sys::general::S_IFSOCK;
+use linux_raw_sys::ioctl::{FIONREAD, SIOCATMARK, TIOCOUTQ};
+use serde::{Deserialize, Serialize};
+
+use super::transport::{Envelope, Flags, Kind, Name, Received, Transport};
+use super::{Inet, Netlink, Unix, interfaces};
+use crate::Kernel;
+use crate::call::{Call, Outcome, Stop, fail, require};
+use crate::file::{Body, Buffer, Fd, FileId, FileOps, OpenFile, OpenFlags, Ready, Stat, Transfer};
+use crate::task::Tid;
+use crate::wait::{Channel, OnSignal};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Socket {
+    Inet(Inet),
+    Unix(Unix),
+    Netlink(Netlink),
+}
+
+impl Deref for Socket {
+    type Target = dyn Transport;
+
+    fn deref(&self) -> &Self::Target {
+        match self {
+            Socket::Inet(inet) => inet,
+            Socket::Unix(unix) => unix,
+            Socket::Netlink(netlink) => netlink,
+        }
+    }
+}
+
+/// A socket as one call sees it.
+#[derive(Clone, Copy)]
+pub(crate) struct OpenSocket {
+    pub socket: Socket,
+    pub file: FileId,
+    nonblocking: bool,
+}
+
+impl Call<'_> {
+    pub fn socket(&self, fd: Fd) -> Result<OpenSocket, Errno> {
+        let file = self.file(fd)?;
+        let Body::Socket(socket) = file.body else { return Err(Errno::ENOTSOCK) };
+        Ok(OpenSocket { socket, file: file.id, nonblocking: file.is_nonblocking() })
+    }
+}
+
+impl OpenSocket {
+    pub fn accept(self, cx: &mut Call, flags: OpenFlags) -> Outcome<(Fd, Name)> {
+        // Out of descriptors, the connection stays in the queue.
+        cx.free_descriptor(Fd(0))?;
+        let (accepted, peer) =
+            self.socket.accept(cx).map_err(|stop| self.limit_wait(cx, Ready::READ, stop))?;
+        let fd = cx.install(Body::Socket(accepted), flags)?;
+        if let Some(settings) = cx.kernel.net.settings.get(&self.file).cloned() {
+            let file = cx.descriptor(fd)?.file;
+            cx.kernel.net.settings.insert(file, settings);
+        }
+        Ok((fd, peer))
+    }
+
+    pub fn connect(self, cx: &mut Call, name: &[u8]) -> Outcome<()> {
+        let outcome = self.socket.connect(cx, name, self.nonblocking);
+        outcome.map_err(|stop| match (self.limit_wait(cx, Ready::WRITE, stop), self.socket) {
+            (Stop::Fail(Errno::EAGAIN), Socket::Inet(_)) => Errno::EINPROGRESS.into(),
+            (stop, _) => stop,
+        })
+    }
+
+    pub fn send(self, cx: &mut Call, buffer: &mut Buffer, envelope: Envelope, flags: Flags) -> Outcome {
+        require(!flags.intersects(Flags::OUT_OF_BAND | Flags::FAST_OPEN), Errno::EOPNOTSUPP)?;
+        let (mut sent, mut envelope) = (cx.progress.done, envelope);
+        buffer.skip(sent as usize);
+        let stop = loop {
+            if sent > 0 {
+                envelope.files.clear();
+            }
+            match self.socket.send(cx, buffer, &envelope) {
+                Ok(count) if buffer.remaining() == 0 => return Ok(sent + count as u64),
+                Ok(count) => sent += count as u64,
+                Err(stop) => break self.with(flags).limit_wait(cx, Ready::WRITE, stop),
+            }
+        };
+        let is_broken = matches!(stop, Stop::Fail(Errno::EPIPE)) && self.socket.kind() == Kind::Stream;
+        if is_broken && sent == 0 && !flags.contains(Flags::NO_SIGNAL) {
+            cx.raise(Signal::SIGPIPE);
+        }
+        cx.stop_after(sent, stop)
+    }
+
+    pub fn receive(self, cx: &mut Call, buffer: &mut Buffer, flags: Flags) -> Outcome<Received> {
+        let is_stream = self.socket.kind() == Kind::Stream;
+        require(!flags.contains(Flags::ERROR_QUEUE), Errno::EAGAIN)?;
+        if flags.contains(Flags::OUT_OF_BAND) {
+            return fail(if is_stream { Errno::EINVAL } else { Errno::EOPNOTSUPP });
+        }
+        if is_stream && flags.contains(Flags::WAIT_ALL) {
+            return self.with(flags).receive_all(cx, buffer, flags);
+        }
+        self.socket
+            .receive(cx, buffer, flags)
+            .map_err(|stop| self.with(flags).limit_wait(cx, Ready::READ, stop))
+    }
+
+    /// Fills the buffer, unless the stream ends, fails, times out or brings descriptors first.
+    fn receive_all(self, cx: &mut Call, buffer: &mut Buffer, flags: Flags) -> Outcome<Received> {
+        let before = cx.progress.done as usize;
+        buffer.skip(before);
+        let is_ending = (*self.socket).readiness(cx.kernel).intersects(Ready::READ_HANG_UP | Ready::ERROR);
+        let mut received = match self.socket.receive(cx, buffer, flags) {
+            Ok(received) => received,
+            Err(Stop::Block(_)) => Received::default(),
+            Err(_) if before > 0 => Received::default(),
+            Err(stop) => return Err(stop),
+        };
+        received.copied += before;
+        received.length = received.copied;
+        let was_cut_short = !received.envelope.files.is_empty()
+            || !flags.contains(Flags::PEEK) && self.socket.queued(cx.kernel).0 > 0;
+        if buffer.remaining() == 0 || is_ending || was_cut_short {
+            return Ok(received);
+        }
+        match self.limit_wait(cx, Ready::READ, Stop::Block(self.socket.wait_for(Ready::READ))) {
+            Stop::Fail(_) if received.copied > 0 => Ok(received),
+            stop => {
+                cx.progress.done = if flags.contains(Flags::PEEK) { 0 } else { received.copied as u64 };
+                Err(stop)
+            }
+        }
+    }
+
+    fn with(self, flags: Flags) -> OpenSocket {
+        OpenSocket { nonblocking: self.nonblocking || flags.contains(Flags::DONT_WAIT), ..self }
+    }
+
+    /// Applies `O_NONBLOCK`, and `SO_RCVTIMEO` or `SO_SNDTIMEO`, to a transport's wish to wait.
+    fn limit_wait(self, cx: &mut Call, way: Ready, stop: Stop) -> Stop {
+        let Stop::Block(wait) = stop else { return stop };
+        if self.nonblocking {
+            return Errno::EAGAIN.into();
+        }
+        let timeout = cx.kernel.net.settings.get(&self.file).and_then(|settings| settings.timeout(way));
+        match timeout.map(|timeout| cx.deadline_after(timeout)) {
+            None => Stop::Block(wait),
+            Some(deadline) if deadline <= cx.now() => Errno::EAGAIN.into(),
+            // signal(7): with a timeout, the call is never restarted.
+            deadline => Stop::Block(wait.until(deadline).on_signal(OnSignal::Interrupt)),
+        }
+    }
+}
+
+impl FileOps for Socket {
+    fn name(&self, _: &Kernel, file: &OpenFile) -> Vec<u8> {
+        format!("socket:[{}]", file.id.0).into_bytes()
+    }
+
+    fn read(&self, cx: &mut Call, file: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {
+        if buffer.remaining() == 0 {
+            return Ok(0);
+        }
+        let open = OpenSocket { socket: *self, file: file.id, nonblocking: how.nonblocking };
+        let received = open.receive(cx, buffer, Flags::empty())?;
+        cx.release_files(received.envelope.files);
+        Ok(received.copied as u64)
+    }
+
+    fn write(&self, cx: &mut Call, file: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {
+        let open = OpenSocket { socket: *self, file: file.id, nonblocking: how.nonblocking };
+        open.send(cx, buffer, Envelope::default(), Flags::empty())
+    }
+
+    fn readiness(&self, kernel: &Kernel, _: &OpenFile, _: Tid) -> Ready {
+        self.deref().readiness(kernel)
+    }
+
+    fn channel(&self, _: &Kernel, _: Tid) -> Option<Channel> {
+        Some(self.changes())
+    }
+
+    fn stat(&self, _: &Kernel, file: &OpenFile) -> Stat {
+        Stat::anonymous(file.id.0, S_IFSOCK | 0o777)
+    }
+
+    fn ioctl(&self, cx: &mut Call, _: &OpenFile, request: u32, argument: GuestAddr) -> Outcome {
+        let answer = match request {
+            FIONREAD => self.queued(cx.kernel).0,
+            TIOCOUTQ => self.queued(cx.kernel).1,
+            SIOCATMARK => 0,
+            _ => return interfaces::ioctl(cx, request, argument),
+        };
+        cx.write(argument.cast(), &(answer as i32))?;
+        Ok(0)
+    }
+
+    fn close(&self, cx: &mut Call, file: &OpenFile) {
+        cx.kernel.net.settings.remove(&file.id);
+        self.deref().close(cx);
+    }
+}
