@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Error;
 
 const VERSION: u8 = 1;
-const CHECKSUM: usize = 8;
+pub const CHECKSUM: usize = 8;
 
 /// A kind of envelope, whose header is `FIELDS` numbers.
 pub struct Envelope<const FIELDS: usize>(pub u8);

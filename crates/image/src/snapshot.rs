@@ -8,10 +8,10 @@ use crate::{Error, Export, Image};
 
 const MAGIC: &[u8] = b"understudy snapshot\n";
 
-pub fn write(path: &Path, export: Export) -> Result<(), Error> {
+pub fn write(path: &Path, mut export: Export) -> Result<(), Error> {
     let written = File::create(path).and_then(|mut file| {
         file.write_all(MAGIC)?;
-        write_chunks(export, |bytes| file.write_all(bytes))
+        export.try_for_each(|chunk| write_sized(&mut file, &chunk))
     });
     written.map_err(|cause| in_file(path, cause.into()))
 }
@@ -39,13 +39,10 @@ fn in_file(path: &Path, cause: Error) -> Error {
     Error::Snapshot { path: path.to_owned(), cause: Box::new(cause) }
 }
 
-/// Writes each chunk after its length.
-pub(crate) fn write_chunks(export: Export, mut write: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
-    for chunk in export {
-        write(&(chunk.len() as u32).to_le_bytes())?;
-        write(&chunk)?;
-    }
-    Ok(())
+/// Writes a length, and then that many bytes.
+pub(crate) fn write_sized(to: &mut impl Write, bytes: &[u8]) -> io::Result<()> {
+    to.write_all(&(bytes.len() as u32).to_le_bytes())?;
+    to.write_all(bytes)
 }
 
 pub(crate) fn read_chunks(from: &mut impl Read, image: &mut Image) -> Result<(), Error> {

@@ -1,12 +1,42 @@
-//! A replica's folder: log, metadata and checkpoints, written by threads of its own. No call but `open` blocks.
-#![allow(unused_variables, clippy::todo)]
+//! A replica's folder: its log, a little metadata, and a checkpoint of its image.
+//!
+//! The event loop holds a [`Store`], whose calls only queue work; none but `open` blocks. One thread
+//! (`writer`) appends to the `log`, as many entries to a flush as have gathered. Once the log has grown,
+//! another writes a `checkpoint`, and the log before that is reused. All writes go through `disk`.
+//!
+//! The folder levels off at one and a half times the image, and one image more during a checkpoint.
 
-use crate::{BlobStore, Image};
+mod checkpoint;
+mod disk;
+mod log;
+mod recovery;
+mod writer;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use state::ContentHash;
-use std::path::Path;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+use self::disk::Disk;
+use self::log::Record;
+use self::writer::{Job, Writer};
+use crate::{BlobStore, Image};
+
+/// Entries that nobody waits for are written once there are this many bytes of them.
+const LAZY_BYTES: u64 = 256 << 10;
+/// A log is left alone until it is half the size of the last checkpoint, and this long.
+const SHORT_LOG: u64 = 1 << 20;
+/// A small and busy service is checkpointed only this often, unless its log gets long.
+const CHECKPOINT_GAP: Duration = Duration::from_secs(10);
+const LONG_LOG: u64 = 64 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub index: u64,
     pub term: u64,
@@ -14,7 +44,7 @@ pub struct Entry {
 }
 
 /// The place in the log that a checkpoint stands for, and whatever else the caller keeps with it.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     pub index: u64,
     pub term: u64,
@@ -25,10 +55,13 @@ pub struct Mark {
 pub struct Options {
     /// Made durable before entries and checkpoints that need them.
     pub blobs: Option<BlobStore>,
-    /// Turns on the faulty disk: unsynced writes die with the process, and this file switches faults.
-    pub fault_file: Option<std::path::PathBuf>,
+    /// Turns on the faulty disk, on which unsynced writes die with the process. While this file holds
+    /// `slow` (or `slow MILLISECONDS`), `full` or `failing`, the disk is so.
+    pub fault_file: Option<PathBuf>,
 }
 
+/// What a folder held. Damage to its very last write can't be told from a power cut in mid-write, nor
+/// an old copy of the folder from a current one: only the other replicas know whether this is all.
 pub struct Recovered {
     /// The last `set_meta`.
     pub meta: Option<Vec<u8>>,
@@ -47,11 +80,47 @@ pub enum StoreError {
     Disk(String),
 }
 
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        Self::Disk(error.to_string())
+    }
+}
+
 /// Names a call of `sync`. Later ones are greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub u64);
 
-pub struct Store;
+/// What the writer tells the event loop.
+#[derive(Default)]
+struct Progress {
+    durable: AtomicU64,
+    failure: OnceLock<StoreError>,
+    /// Bytes of records written since the store was opened.
+    written: AtomicU64,
+    /// Bytes of log since the last checkpoint began.
+    log_size: AtomicU64,
+    checkpoint_size: AtomicU64,
+    checkpointing: AtomicBool,
+}
+
+impl Progress {
+    fn log_exceeds(&self, least: u64) -> bool {
+        self.log_size.load(Ordering::Relaxed) > least.max(self.checkpoint_size.load(Ordering::Relaxed) / 2)
+    }
+}
+
+/// Dropping it waits for the syncs that were asked for, and abandons the rest.
+pub struct Store {
+    jobs: mpsc::Sender<Job>,
+    writer: Option<JoinHandle<()>>,
+    progress: Arc<Progress>,
+    unsent: Vec<Record>,
+    /// Bytes of records taken from the caller, and passed on to the writer.
+    taken: u64,
+    sent: u64,
+    ticket: Ticket,
+    last_checkpoint: Instant,
+}
 
 impl Store {
     /// Creates the folder if need be. `wake` is called, on another thread, when `durable` has news.
@@ -60,41 +129,112 @@ impl Store {
         options: Options,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), StoreError> {
-        todo!()
+        let disk = Disk::open(folder, options.fault_file)?;
+        let progress = Arc::new(Progress::default());
+        let (log, recovered) = recovery::recover(&disk, &progress)?;
+        let (jobs, queue) = mpsc::channel();
+        let writer = Writer::new(disk, log, recovered.meta.clone(), options.blobs, &progress, jobs.clone());
+        let thread = std::thread::Builder::new().name("store-log".into());
+        let store = Self {
+            jobs,
+            writer: Some(thread.spawn(move || writer.run(&queue, &wake))?),
+            progress,
+            unsent: Vec::new(),
+            taken: 0,
+            sent: 0,
+            ticket: Ticket::default(),
+            last_checkpoint: Instant::now(),
+        };
+        Ok((store, recovered))
     }
+
     /// Replaces any entries from `entry.index` on.
     pub fn append(&mut self, entry: Entry) {
-        todo!()
+        self.push(Record::Entry(entry));
     }
+
     pub fn set_meta(&mut self, meta: &[u8]) {
-        todo!()
+        self.push(Record::Meta(meta.to_vec()));
     }
-    /// Later syncs also wait until this blob is durable.
+
+    /// Makes the blob durable before anything that is appended after this call.
     pub fn need_blob(&mut self, blob: ContentHash) {
-        todo!()
+        self.send(Job::Blob(blob));
     }
+
     /// Asks for everything so far to be made durable. Without it, writes go out lazily.
     pub fn sync(&mut self) -> Ticket {
-        todo!()
+        self.ticket.0 += 1;
+        self.send_records(Some(self.ticket));
+        self.ticket
     }
+
     /// The latest sync that is done. After one error, always that error.
     pub fn durable(&self) -> Result<Ticket, StoreError> {
-        todo!()
+        match self.progress.failure.get() {
+            Some(failure) => Err(failure.clone()),
+            None => Ok(Ticket(self.progress.durable.load(Ordering::Acquire))),
+        }
     }
+
     /// Bytes handed over and not yet written.
     pub fn backlog(&self) -> u64 {
-        todo!()
+        self.taken - self.progress.written.load(Ordering::Relaxed)
     }
+
     /// Whether the log has grown enough for `checkpoint`. Cheap: ask after every apply or settle.
     pub fn wants_checkpoint(&self) -> bool {
-        todo!()
+        !self.is_checkpointing()
+            && self.progress.log_exceeds(SHORT_LOG)
+            && (self.progress.log_exceeds(LONG_LOG) || self.last_checkpoint.elapsed() > CHECKPOINT_GAP)
     }
-    /// Saves the image's settled state, which is that of `mark`, in the background, then frees the log before it.
+
+    pub fn is_checkpointing(&self) -> bool {
+        self.progress.checkpointing.load(Ordering::Acquire)
+    }
+
+    /// Saves the image's settled state, which is that of `mark`, in the background, and then frees the
+    /// log before it. Does nothing while an earlier checkpoint is being saved.
     pub fn checkpoint(&mut self, mark: Mark, image: &Image) {
-        todo!()
+        if !self.progress.checkpointing.swap(true, Ordering::AcqRel) {
+            self.last_checkpoint = Instant::now();
+            self.send_records(None);
+            self.send(Job::Checkpoint(mark, Box::new(image.export(0))));
+        }
     }
+
     /// Replaces checkpoint and log by an imported image. Later syncs wait for it.
     pub fn install(&mut self, mark: Mark, image: &Image) {
-        todo!()
+        self.last_checkpoint = Instant::now();
+        self.send_records(None);
+        self.send(Job::Install(mark, Box::new(image.export(0))));
+    }
+
+    fn push(&mut self, record: Record) {
+        self.taken += record.size();
+        self.unsent.push(record);
+        if self.taken - self.sent >= LAZY_BYTES {
+            self.send_records(None);
+        }
+    }
+
+    fn send_records(&mut self, ticket: Option<Ticket>) {
+        self.sent = self.taken;
+        let records = std::mem::take(&mut self.unsent);
+        self.send(Job::Write(records, ticket));
+    }
+
+    /// The writer is gone only after a failure, which `durable` reports.
+    fn send(&self, job: Job) {
+        let _ = self.jobs.send(job);
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.send(Job::Stop);
+        if let Some(writer) = self.writer.take() {
+            let _ = writer.join();
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod model;
 mod replication;
+mod store;
 
 /// The seeds for a random test that ordinarily has `count`.
 fn seeds(count: u64) -> std::ops::Range<u64> {

@@ -100,9 +100,13 @@ impl Primary {
             self.act();
         }
         let index = self.image.index() + self.random.random_range(1..4);
+        (index, self.cut(index))
+    }
+
+    pub fn cut(&mut self, index: u64) -> Vec<u8> {
         let epoch = self.image.cut(index);
         self.revoke();
-        (index, epoch)
+        epoch
     }
 
     pub fn act(&mut self) {

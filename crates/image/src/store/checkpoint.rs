@@ -1,0 +1,100 @@
+//! The checkpoint file: a header, and a full export of the image. A new one replaces it by a rename.
+
+use std::fs::File;
+use std::io::{self, BufReader, ErrorKind};
+use std::sync::Arc;
+
+use rustix::fs::Advice;
+use serde::{Deserialize, Serialize};
+
+use super::disk::{Disk, DiskFile, gently};
+use super::{Mark, StoreError};
+use crate::envelope::{self, Envelope};
+use crate::{Error, Export, Image, snapshot};
+
+pub const NAME: &str = "checkpoint";
+pub const UNFINISHED: &str = "checkpoint.new";
+const HEADER: Envelope<0> = Envelope(b'C');
+/// The most that the log's flush can find ahead of it, when there is no hurry.
+const GENTLE_STEP: usize = 256 << 10;
+const HURRIED_STEP: usize = 4 << 20;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Header {
+    pub mark: Mark,
+    pub meta: Option<Vec<u8>>,
+    /// The log goes on from this batch.
+    pub first_batch: u64,
+    /// Every batch before this one was durable.
+    pub next_batch: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pace {
+    Gentle,
+    Hurried,
+    Abandon,
+}
+
+/// Writes a checkpoint, asking for the pace at every step. Returns its size, or none if it was abandoned.
+pub fn write(
+    disk: &Arc<Disk>,
+    header: &Header,
+    export: Export,
+    pace: impl Fn() -> Pace,
+) -> io::Result<Option<u64>> {
+    let mut out = Output { file: disk.create(UNFINISHED)?, offset: 0, waiting: Vec::new() };
+    let mut sealed = HEADER.begin(0);
+    envelope::push(&mut sealed, header);
+    for piece in std::iter::once(HEADER.seal(sealed, [])).chain(export) {
+        snapshot::write_sized(&mut out.waiting, &piece)?;
+        match pace() {
+            Pace::Gentle => {
+                while out.waiting.len() >= GENTLE_STEP {
+                    gently(|| out.flush(GENTLE_STEP))?;
+                }
+            }
+            Pace::Hurried if out.waiting.len() >= HURRIED_STEP => out.flush(HURRIED_STEP)?,
+            Pace::Hurried => {}
+            Pace::Abandon => return disk.remove(UNFINISHED).map(|()| None),
+        }
+    }
+    out.file.write_at(out.offset, &out.waiting)?;
+    disk.publish(out.file, UNFINISHED, NAME)?;
+    Ok(Some(out.offset + out.waiting.len() as u64))
+}
+
+struct Output {
+    file: DiskFile,
+    offset: u64,
+    waiting: Vec<u8>,
+}
+
+impl Output {
+    fn flush(&mut self, len: usize) -> io::Result<()> {
+        self.file.write_at(self.offset, &self.waiting[..len])?;
+        self.offset += len as u64;
+        self.waiting.drain(..len);
+        self.file.sync()
+    }
+}
+
+/// Loads the checkpoint, if there is one, into an empty image. Returns its header and size.
+pub fn load(disk: &Disk, image: &mut Image) -> Result<(Header, u64), StoreError> {
+    let file = match File::open(disk.path(NAME)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok((Header::default(), 0)),
+        file => file?,
+    };
+    let mut reader = BufReader::new(&file);
+    let loaded = snapshot::read_sized(&mut reader).and_then(|sealed| {
+        let (_, body) = HEADER.unseal(&sealed)?;
+        let header = envelope::items(body).next().unwrap_or(Err(Error::Damaged("it has no header")))?;
+        snapshot::read_chunks(&mut reader, image).map(|()| header)
+    });
+    rustix::fs::fadvise(&file, 0, None, Advice::DontNeed).map_err(io::Error::from)?;
+    match loaded {
+        Ok(header) => Ok((header, file.metadata()?.len())),
+        Err(Error::Io(error)) => Err(error.into()),
+        Err(error) => Err(StoreError::Corrupt(format!("{}: {error}", disk.path(NAME).display()))),
+    }
+}

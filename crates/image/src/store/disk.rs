@@ -1,0 +1,185 @@
+//! The few ways in which the store changes its folder, and a faulty disk that can stand beneath them.
+//!
+//! Files are written in whole blocks, past the page cache: no two writes share a block, so a torn
+//! one can't hurt another, and a checkpoint leaves no dirty pages for the log's flush to wait behind.
+
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rand::prelude::*;
+use rustix::fs::OFlags;
+use rustix::io::Errno;
+
+pub const BLOCK: usize = 4096;
+const SECTOR: usize = 512;
+const LARGEST_WRITE: usize = 1 << 20;
+/// How long the folder's last user may take to die.
+const LOCK_PATIENCE: Duration = Duration::from_secs(10);
+const LONGEST_REST: Duration = Duration::from_millis(20);
+const DEFAULT_SLOWNESS_MS: u64 = 200;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fault {
+    None,
+    /// Every sync takes this much longer.
+    Slow(Duration),
+    /// Every write is refused.
+    Full,
+    /// Every sync fails, after some of its sectors have landed. That is also how a power cut looks.
+    Failing,
+}
+
+pub struct Disk {
+    path: PathBuf,
+    /// Locked for as long as the store is open.
+    folder: File,
+    fault_file: Option<PathBuf>,
+}
+
+impl Disk {
+    pub fn open(path: &Path, fault_file: Option<PathBuf>) -> io::Result<Arc<Self>> {
+        let path = std::path::absolute(path)?;
+        let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        path.ancestors().take(missing.max(1) + 1).try_for_each(|folder| File::open(folder)?.sync_all())?;
+
+        let (folder, start) = (File::open(&path)?, Instant::now());
+        loop {
+            match folder.try_lock() {
+                Ok(()) => return Ok(Arc::new(Self { path, folder, fault_file })),
+                Err(TryLockError::Error(error)) => return Err(error),
+                Err(TryLockError::WouldBlock) if start.elapsed() > LOCK_PATIENCE => {
+                    return Err(io::Error::other(format!("another process is using {}", path.display())));
+                }
+                Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),
+            }
+        }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.path.join(name)
+    }
+
+    pub fn names(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    /// An empty file, whose name is durable.
+    pub fn create(self: &Arc<Self>, name: &str) -> io::Result<DiskFile> {
+        OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(self.path(name))?;
+        self.folder.sync_all()?;
+        self.reopen(name)
+    }
+
+    pub fn reopen(self: &Arc<Self>, name: &str) -> io::Result<DiskFile> {
+        let file = OpenOptions::new().write(true).open(self.path(name))?;
+        match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
+            // This file system has only cached writes.
+            Ok(()) | Err(Errno::INVAL) => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(DiskFile { disk: Arc::clone(self), file, aligned: Vec::new(), unsynced: Vec::new() })
+    }
+
+    /// Syncs a file, and then gives it another name for good.
+    pub fn publish(&self, mut file: DiskFile, name: &str, new_name: &str) -> io::Result<()> {
+        file.sync()?;
+        fs::rename(self.path(name), self.path(new_name))?;
+        self.folder.sync_all()
+    }
+
+    pub fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path(name))
+    }
+
+    fn fault(&self) -> Fault {
+        let text =
+            self.fault_file.as_ref().and_then(|path| fs::read_to_string(path).ok()).unwrap_or_default();
+        let mut words = text.split_whitespace();
+        match words.next() {
+            Some("slow") => {
+                let delay = words.next().and_then(|delay| delay.parse().ok()).unwrap_or(DEFAULT_SLOWNESS_MS);
+                Fault::Slow(Duration::from_millis(delay))
+            }
+            Some("full") => Fault::Full,
+            Some("failing") => Fault::Failing,
+            _ => Fault::None,
+        }
+    }
+}
+
+/// Does background work, and then leaves the disk to the log for as long again.
+pub fn gently(work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let start = Instant::now();
+    work()?;
+    std::thread::sleep(start.elapsed().min(LONGEST_REST));
+    Ok(())
+}
+
+pub struct DiskFile {
+    disk: Arc<Disk>,
+    file: File,
+    aligned: Vec<u8>,
+    /// On the faulty disk writes wait here, so that killing the process loses them as a power cut would.
+    unsynced: Vec<(u64, Vec<u8>)>,
+}
+
+impl DiskFile {
+    /// Writes at the start of a block, and pads to the end of one.
+    pub fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.disk.fault_file.is_none() {
+            return self.write_through(offset, bytes);
+        }
+        if self.disk.fault() == Fault::Full {
+            return Err(Errno::NOSPC.into());
+        }
+        self.unsynced.push((offset, bytes.to_vec()));
+        Ok(())
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        match self.disk.fault() {
+            Fault::Failing => return self.tear().and(Err(Errno::IO.into())),
+            Fault::Slow(delay) => std::thread::sleep(delay),
+            Fault::None | Fault::Full => {}
+        }
+        for (offset, bytes) in std::mem::take(&mut self.unsynced) {
+            // Now and then the end lands first, so that a kill can leave either part without the other.
+            let split = if rand::random_ratio(1, 16) { bytes.len().div_ceil(BLOCK) / 2 * BLOCK } else { 0 };
+            self.write_through(offset + split as u64, &bytes[split..])?;
+            self.write_through(offset, &bytes[..split])?;
+        }
+        self.file.sync_data()
+    }
+
+    fn write_through(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        for (offset, piece) in (offset..).step_by(LARGEST_WRITE).zip(bytes.chunks(LARGEST_WRITE)) {
+            let padded = piece.len().next_multiple_of(BLOCK);
+            self.aligned.resize(self.aligned.len().max(padded + BLOCK), 0);
+            let start = self.aligned.as_ptr().align_offset(BLOCK);
+            let blocks = &mut self.aligned[start..][..padded];
+            blocks[..piece.len()].copy_from_slice(piece);
+            blocks[piece.len()..].fill(0);
+            self.file.write_all_at(blocks, offset)?;
+        }
+        Ok(())
+    }
+
+    /// Lands none, some or all of the unsynced sectors.
+    fn tear(&mut self) -> io::Result<()> {
+        rustix::fs::fcntl_setfl(&self.file, OFlags::empty())?;
+        let mut random = rand::rng();
+        let chance = [0.0, 0.5, 0.95, 1.0][random.random_range(0..4)];
+        for (offset, bytes) in std::mem::take(&mut self.unsynced) {
+            let sectors = (offset..).step_by(SECTOR).zip(bytes.chunks(SECTOR));
+            for (offset, sector) in sectors.filter(|_| random.random_bool(chance)) {
+                self.file.write_all_at(sector, offset)?;
+            }
+        }
+        Ok(())
+    }
+}

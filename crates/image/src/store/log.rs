@@ -1,0 +1,233 @@
+//! The log: numbered, checksummed *batches* of records, in *segment* files that are used over and over.
+//!
+//! A flush is twice as fast when it changes no metadata, so segments are filled with zeros beforehand
+//! and are never renamed: only the batches' numbers give their order. Each batch is synced before the
+//! next is written. So a bad batch with a later one after it is damage, and can't be a torn write.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Entry;
+use super::disk::{BLOCK, Disk, DiskFile, gently};
+use crate::envelope;
+
+pub const SEGMENT_PREFIX: &str = "segment-";
+/// Segments grow with the log, so that a quiet service takes little room.
+const SMALLEST_SEGMENT: u64 = 64 << 10;
+const LARGEST_SEGMENT: u64 = 16 << 20;
+const ZEROS_AT_ONCE: u64 = 256 << 10;
+/// How many spare segments are kept though a whole round of the log didn't need them.
+const SLACK: usize = 2;
+
+/// Stored logs depend on the order of these.
+#[derive(Serialize, Deserialize)]
+pub enum Record {
+    Entry(Entry),
+    Meta(Vec<u8>),
+}
+
+impl Record {
+    /// Roughly.
+    pub fn size(&self) -> u64 {
+        16 + match self {
+            Record::Entry(entry) => entry.bytes.len() as u64,
+            Record::Meta(meta) => meta.len() as u64,
+        }
+    }
+
+    fn index(&self) -> Option<u64> {
+        match self {
+            Record::Entry(entry) => Some(entry.index),
+            Record::Meta(_) => None,
+        }
+    }
+}
+
+/// A secret of the folder that goes into its checksums, so that no program's data can pass for a batch.
+#[derive(Clone, Copy)]
+pub struct Salt(pub u64);
+
+impl Salt {
+    /// The batch's number, the body's length and checksum, and a checksum of those three.
+    const HEADER: usize = 32;
+
+    fn seal(self, number: u64, records: &[Record]) -> Vec<u8> {
+        let mut batch =
+            Vec::with_capacity(Self::HEADER + records.iter().map(Record::size).sum::<u64>() as usize);
+        batch.resize(Self::HEADER, 0);
+        records.iter().for_each(|record| envelope::push(&mut batch, record));
+        let (header, body) = batch.split_at_mut(Self::HEADER);
+        let fields = [number, body.len() as u64, self.checksum(body)].map(u64::to_le_bytes);
+        let checksum = self.checksum(fields.as_flattened()).to_le_bytes();
+        header.copy_from_slice([fields[0], fields[1], fields[2], checksum].as_flattened());
+        batch
+    }
+
+    /// The number of the batch that starts here, if one does, and its body, if that is whole.
+    pub fn unseal(self, bytes: &[u8]) -> Option<(u64, Option<&[u8]>)> {
+        let (header, rest) = bytes.split_at_checked(Self::HEADER)?;
+        let (fields, _) = header.as_chunks();
+        let [number, len, of_body, of_header] =
+            std::array::from_fn(|field| u64::from_le_bytes(fields[field]));
+        let body = || rest.get(..len as usize).filter(|body| self.checksum(body) == of_body);
+        (self.checksum(fields[..3].as_flattened()) == of_header).then(|| (number, body()))
+    }
+
+    /// The room that a batch with such a body takes.
+    pub fn room(body: usize) -> usize {
+        (Self::HEADER + body).next_multiple_of(BLOCK)
+    }
+
+    fn checksum(self, bytes: &[u8]) -> u64 {
+        xxh3_64_with_seed(bytes, self.0)
+    }
+}
+
+#[derive(Default)]
+pub struct Segment {
+    pub file: u64,
+    pub size: u64,
+    /// Where its batches end. Beyond are zeros, or batches from an earlier use.
+    pub used: u64,
+    pub first_batch: u64,
+    pub highest_index: u64,
+}
+
+impl Segment {
+    pub fn note_entries(&mut self, records: &[Record]) {
+        self.highest_index = records.iter().filter_map(Record::index).fold(self.highest_index, u64::max);
+    }
+}
+
+pub fn segment_name(file: u64) -> String {
+    format!("{SEGMENT_PREFIX}{file}")
+}
+
+pub struct Log {
+    disk: Arc<Disk>,
+    salt: Salt,
+    next_batch: u64,
+    next_file: u64,
+    /// Oldest first. The last is being written.
+    live: VecDeque<Segment>,
+    writing: Option<DiskFile>,
+    spare: VecDeque<Segment>,
+    preparing: Option<JoinHandle<io::Result<Segment>>>,
+}
+
+impl Log {
+    /// Goes on from the segments that recovery found.
+    pub fn resume(disk: Arc<Disk>, salt: Salt, next_batch: u64, segments: Vec<Segment>) -> io::Result<Self> {
+        let next_file = segments.iter().map(|segment| segment.file + 1).max().unwrap_or(0);
+        let (mut live, spare): (VecDeque<_>, _) = segments.into_iter().partition(|segment| segment.used > 0);
+        live.make_contiguous().sort_by_key(|segment| segment.first_batch);
+        let mut writing = live.back().map(|segment| disk.reopen(&segment_name(segment.file))).transpose()?;
+        // The last process may have died between its last write and the sync.
+        writing.iter_mut().try_for_each(DiskFile::sync)?;
+        Ok(Self { disk, salt, next_batch, next_file, live, writing, spare, preparing: None })
+    }
+
+    pub fn next_batch(&self) -> u64 {
+        self.next_batch
+    }
+
+    /// Makes the records durable, and returns the room that they took.
+    pub fn write(&mut self, records: &[Record]) -> io::Result<u64> {
+        let batch = self.salt.seal(self.next_batch, records);
+        let room = batch.len().next_multiple_of(BLOCK) as u64;
+        if self.live.back().is_none_or(|segment| segment.used + room > segment.size) {
+            self.start_segment()?;
+        }
+        let (segment, file) = self.live.back_mut().zip(self.writing.as_mut()).expect("a segment was started");
+        file.write_at(segment.used, &batch)?;
+        file.sync()?;
+        segment.used += room;
+        segment.size = segment.size.max(segment.used);
+        segment.note_entries(records);
+        self.next_batch += 1;
+        Ok(room)
+    }
+
+    /// A batch before which there is no entry above `index`.
+    pub fn first_batch_after(&self, index: u64) -> u64 {
+        let needed = self.live.iter().find(|segment| segment.highest_index > index);
+        needed.map_or(self.next_batch, |segment| segment.first_batch)
+    }
+
+    /// Lets the batches before `first_batch` be overwritten.
+    pub fn free_before(&mut self, first_batch: u64) -> io::Result<()> {
+        for unused in self.spare.drain(..self.spare.len().saturating_sub(SLACK)) {
+            self.disk.remove(&segment_name(unused.file))?;
+        }
+        while self.live.get(1).is_some_and(|next| next.first_batch <= first_batch) {
+            self.spare.extend(self.live.pop_front());
+        }
+        // An installed image ends the entries that were in this segment, and they must not come back.
+        if let Some(oldest) = self.live.front_mut() {
+            oldest.first_batch = oldest.first_batch.max(first_batch);
+        }
+        Ok(())
+    }
+
+    /// Has another thread make a segment, if one will soon be needed.
+    pub fn look_ahead(&mut self) -> io::Result<()> {
+        if let Some(prepared) = self.preparing.take_if(|thread| thread.is_finished()) {
+            self.spare.push_back(prepared.join().expect("preparing a segment doesn't panic")?);
+        }
+        let filling = self.live.back().is_some_and(|segment| segment.used > segment.size / 4);
+        if filling && self.spare.is_empty() && self.preparing.is_none() {
+            let (disk, segment) = (Arc::clone(&self.disk), self.new_segment());
+            let thread = std::thread::Builder::new().name("store-prepare".into());
+            self.preparing = Some(thread.spawn(move || fill_with_zeros(&disk, &segment).map(|()| segment))?);
+        }
+        Ok(())
+    }
+
+    fn start_segment(&mut self) -> io::Result<()> {
+        self.look_ahead()?;
+        let (file, segment) = match self.spare.pop_front() {
+            Some(spare) => (self.disk.reopen(&segment_name(spare.file))?, spare),
+            // Slower flushes, as the file grows, are better than waiting for zeros.
+            None => {
+                let segment = self.new_segment();
+                (self.disk.create(&segment_name(segment.file))?, segment)
+            }
+        };
+        self.writing = Some(file);
+        self.live.push_back(Segment { used: 0, first_batch: self.next_batch, highest_index: 0, ..segment });
+        Ok(())
+    }
+
+    fn new_segment(&mut self) -> Segment {
+        let log_size: u64 = self.live.iter().map(|segment| segment.size).sum();
+        let size = (log_size / 2).next_multiple_of(SMALLEST_SEGMENT).clamp(SMALLEST_SEGMENT, LARGEST_SEGMENT);
+        self.next_file += 1;
+        Segment { file: self.next_file - 1, size, ..Segment::default() }
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        if let Some(thread) = self.preparing.take() {
+            let _ = thread.join();
+        }
+    }
+}
+
+/// In small, synced steps, so that the log's own flush never has much of this to wait for.
+fn fill_with_zeros(disk: &Arc<Disk>, segment: &Segment) -> io::Result<()> {
+    let mut file = disk.create(&segment_name(segment.file))?;
+    let zeros = vec![0; ZEROS_AT_ONCE.min(segment.size) as usize];
+    for offset in (0..segment.size).step_by(zeros.len()) {
+        gently(|| {
+            file.write_at(offset, &zeros[..zeros.len().min((segment.size - offset) as usize)])?;
+            file.sync()
+        })?;
+    }
+    Ok(())
+}

@@ -1,0 +1,131 @@
+//! Reading a folder back: its checkpoint, and then its log up to the last whole batch.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use rustix::fs::Advice;
+
+use super::disk::{BLOCK, Disk};
+use super::log::{Log, Record, SEGMENT_PREFIX, Salt, Segment, segment_name};
+use super::{Progress, Recovered, StoreError, checkpoint};
+use crate::Image;
+use crate::envelope::{self, Envelope};
+
+/// This file holds the folder's version and salt, and never changes.
+const FORMAT_NAME: &str = "format";
+const UNFINISHED_FORMAT: &str = "format.new";
+const FORMAT: Envelope<1> = Envelope(b'F');
+
+pub fn recover(disk: &Arc<Disk>, progress: &Progress) -> Result<(Log, Recovered), StoreError> {
+    let names = disk.names()?;
+    let has = |name: &str| names.iter().any(|found| found == name);
+    let files: Vec<u64> =
+        names.iter().filter_map(|name| name.strip_prefix(SEGMENT_PREFIX)?.parse().ok()).collect();
+    let salt = match has(FORMAT_NAME) {
+        true => read_format(disk)?,
+        false if files.is_empty() && !has(checkpoint::NAME) => write_format(disk)?,
+        false => return Err(corrupt(disk, FORMAT_NAME, "it is missing")),
+    };
+    if has(checkpoint::UNFINISHED) {
+        disk.remove(checkpoint::UNFINISHED)?;
+    }
+
+    let mut image = Image::new()?;
+    let (header, checkpoint_size) = checkpoint::load(disk, &mut image)?;
+    let mut scan = Scan { disk, salt, first: header.first_batch, begun: 0, batches: BTreeMap::new() };
+    let segments = files.into_iter().map(|file| scan.segment(file)).collect::<Result<Vec<_>, _>>()?;
+
+    let mut recovered = Recovered { meta: header.meta, image, mark: header.mark, entries: Vec::new() };
+    let mut next_batch = header.first_batch;
+    while let Some(records) = scan.batches.remove(&next_batch) {
+        records.into_iter().for_each(|record| recovered.replay(record));
+        next_batch += 1;
+    }
+    if next_batch < scan.begun.max(header.next_batch) {
+        return Err(corrupt(
+            disk,
+            "",
+            &format!("batch {next_batch} of the log was synced, but is not there"),
+        ));
+    }
+
+    progress.checkpoint_size.store(checkpoint_size, Ordering::Relaxed);
+    progress.log_size.store(segments.iter().map(|segment| segment.used).sum(), Ordering::Relaxed);
+    Ok((Log::resume(Arc::clone(disk), salt, next_batch, segments)?, recovered))
+}
+
+impl Recovered {
+    fn replay(&mut self, record: Record) {
+        match record {
+            Record::Meta(meta) => self.meta = Some(meta),
+            Record::Entry(entry) => {
+                self.entries.truncate(self.entries.partition_point(|kept| kept.index < entry.index));
+                if entry.index > self.mark.index {
+                    self.entries.push(entry);
+                }
+            }
+        }
+    }
+}
+
+/// A search of every block for batches, since there may be good ones after a damaged one.
+struct Scan<'a> {
+    disk: &'a Disk,
+    salt: Salt,
+    /// Batches before this are left over from a segment's earlier use.
+    first: u64,
+    /// The highest batch of which even a part was found. All before it were synced.
+    begun: u64,
+    batches: BTreeMap<u64, Vec<Record>>,
+}
+
+impl Scan<'_> {
+    fn segment(&mut self, file: u64) -> Result<Segment, StoreError> {
+        let name = segment_name(file);
+        let (mut opened, mut bytes) = (File::open(self.disk.path(&name))?, Vec::new());
+        opened.read_to_end(&mut bytes)?;
+        rustix::fs::fadvise(&opened, 0, None, Advice::DontNeed).map_err(io::Error::from)?;
+
+        let size = bytes.len().next_multiple_of(BLOCK) as u64;
+        let mut segment = Segment { file, size, first_batch: u64::MAX, ..Segment::default() };
+        for offset in (0..bytes.len()).step_by(BLOCK) {
+            let batch = self.salt.unseal(&bytes[offset..]).filter(|(number, _)| *number >= self.first);
+            let Some((number, body)) = batch else { continue };
+            self.begun = self.begun.max(number);
+            let Some(body) = body else { continue };
+
+            let records: Result<Vec<Record>, _> = envelope::items(body).collect();
+            let records = records.map_err(|error| corrupt(self.disk, &name, &error.to_string()))?;
+            segment.used = (offset + Salt::room(body.len())) as u64;
+            segment.first_batch = segment.first_batch.min(number);
+            segment.note_entries(&records);
+            if self.batches.insert(number, records).is_some() {
+                return Err(corrupt(self.disk, &name, &format!("batch {number} is also in another place")));
+            }
+        }
+        Ok(segment)
+    }
+}
+
+fn read_format(disk: &Disk) -> Result<Salt, StoreError> {
+    let mut bytes = fs::read(disk.path(FORMAT_NAME))?;
+    bytes.truncate(FORMAT.header_len() + envelope::CHECKSUM);
+    let ([salt], _) =
+        FORMAT.unseal(&bytes).map_err(|error| corrupt(disk, FORMAT_NAME, &error.to_string()))?;
+    Ok(Salt(salt))
+}
+
+fn write_format(disk: &Arc<Disk>) -> io::Result<Salt> {
+    let salt = rand::random();
+    let mut file = disk.create(UNFINISHED_FORMAT)?;
+    file.write_at(0, &FORMAT.seal(FORMAT.begin(0), [salt]))?;
+    disk.publish(file, UNFINISHED_FORMAT, FORMAT_NAME)?;
+    Ok(Salt(salt))
+}
+
+fn corrupt(disk: &Disk, name: &str, what: &str) -> StoreError {
+    StoreError::Corrupt(format!("{}: {what}", disk.path(name).display()))
+}

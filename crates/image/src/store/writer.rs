@@ -1,0 +1,218 @@
+//! The store's own thread. It does jobs in order, and stops for good at the first failure: after a
+//! failed write or sync, nothing is known about what the disk holds.
+
+use std::collections::HashSet;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, Sender};
+use std::thread::JoinHandle;
+
+use state::ContentHash;
+
+use super::checkpoint::{self, Header, Pace};
+use super::disk::Disk;
+use super::log::{Log, Record};
+use super::{LONG_LOG, Mark, Progress, Ticket};
+use crate::{BlobStore, Export};
+
+/// A backlog is written in batches of about this size, so that its first syncs needn't wait for all of it.
+const LARGE_BATCH: u64 = 4 << 20;
+
+pub enum Job {
+    Write(Vec<Record>, Option<Ticket>),
+    Blob(ContentHash),
+    Checkpoint(Mark, Box<Export>),
+    Install(Mark, Box<Export>),
+    /// From the thread that wrote the checkpoint with this number.
+    CheckpointEnded(u64),
+    Stop,
+}
+
+/// A checkpoint that another thread is writing.
+struct Background {
+    number: u64,
+    first_batch: u64,
+    abandon: Arc<AtomicBool>,
+    thread: JoinHandle<io::Result<Option<u64>>>,
+}
+
+pub struct Writer {
+    disk: Arc<Disk>,
+    log: Log,
+    meta: Option<Vec<u8>>,
+    blobs: Option<BlobStore>,
+    durable_blobs: HashSet<ContentHash>,
+    progress: Arc<Progress>,
+    jobs: Sender<Job>,
+    /// What the next batch will hold, and the last sync that it will complete.
+    gathered: Vec<Record>,
+    gathered_size: u64,
+    ticket: Option<Ticket>,
+    checkpoints: u64,
+    background: Option<Background>,
+}
+
+impl Writer {
+    pub fn new(
+        disk: Arc<Disk>,
+        log: Log,
+        meta: Option<Vec<u8>>,
+        blobs: Option<BlobStore>,
+        progress: &Arc<Progress>,
+        jobs: Sender<Job>,
+    ) -> Self {
+        Self {
+            disk,
+            log,
+            meta,
+            blobs,
+            durable_blobs: HashSet::new(),
+            progress: Arc::clone(progress),
+            jobs,
+            gathered: Vec::new(),
+            gathered_size: 0,
+            ticket: None,
+            checkpoints: 0,
+            background: None,
+        }
+    }
+
+    pub fn run(mut self, queue: &Receiver<Job>, wake: &dyn Fn()) {
+        if let Err(error) = self.serve(queue, wake) {
+            self.progress.failure.get_or_init(|| error.into());
+            wake();
+        }
+        // Nobody is left to hear of a failure here, and the last checkpoint still stands.
+        let _ = self.abandon_checkpoint();
+    }
+
+    fn serve(&mut self, queue: &Receiver<Job>, wake: &dyn Fn()) -> io::Result<()> {
+        loop {
+            let job = match queue.try_recv() {
+                Ok(job) => job,
+                Err(_) => {
+                    self.flush(wake)?;
+                    queue.recv().unwrap_or(Job::Stop)
+                }
+            };
+            if self.gathered_size >= LARGE_BATCH || !matches!(job, Job::Write(..) | Job::Blob(_)) {
+                self.flush(wake)?;
+            }
+            match job {
+                Job::Write(records, ticket) => self.gather(records, ticket),
+                Job::Blob(blob) => self.make_durable(blob)?,
+                Job::Checkpoint(mark, export) => self.start_checkpoint(mark, *export)?,
+                Job::Install(mark, export) => self.install(mark, *export)?,
+                Job::CheckpointEnded(number) => {
+                    if let Some(background) = self.background.take_if(|running| running.number == number) {
+                        self.end_checkpoint(background)?;
+                    }
+                }
+                Job::Stop => return Ok(()),
+            }
+        }
+    }
+
+    fn gather(&mut self, records: Vec<Record>, ticket: Option<Ticket>) {
+        for record in records {
+            if let Record::Meta(meta) = &record {
+                self.meta = Some(meta.clone());
+            }
+            self.gathered_size += record.size();
+            self.gathered.push(record);
+        }
+        self.ticket = self.ticket.max(ticket);
+    }
+
+    fn flush(&mut self, wake: &dyn Fn()) -> io::Result<()> {
+        if !self.gathered.is_empty() {
+            let room = self.log.write(&self.gathered)?;
+            self.progress.log_size.fetch_add(room, Ordering::Relaxed);
+            self.progress.written.fetch_add(std::mem::take(&mut self.gathered_size), Ordering::Relaxed);
+        }
+        if let Some(Ticket(ticket)) = self.ticket.take() {
+            self.progress.durable.store(ticket, Ordering::Release);
+            wake();
+        }
+        self.gathered.clear();
+        self.log.look_ahead()
+    }
+
+    fn make_durable(&mut self, blob: ContentHash) -> io::Result<()> {
+        match &self.blobs {
+            Some(blobs) if self.durable_blobs.insert(blob) => blobs.make_durable(blob),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the work of saving a checkpoint after which the log goes on from `first_batch`.
+    fn plan_checkpoint<P: Fn() -> Pace>(
+        &mut self,
+        mark: Mark,
+        export: Export,
+        first_batch: u64,
+        pace: P,
+    ) -> impl FnOnce() -> io::Result<Option<u64>> + use<P> {
+        let header = Header { mark, meta: self.meta.clone(), first_batch, next_batch: self.log.next_batch() };
+        let (disk, store) = (Arc::clone(&self.disk), self.blobs.clone());
+        let mut blobs = export.blobs();
+        blobs.retain(|blob| !self.durable_blobs.contains(blob));
+        self.progress.log_size.store(0, Ordering::Relaxed);
+        move || {
+            if let Some(store) = store {
+                blobs.into_iter().try_for_each(|blob| store.make_durable(blob))?;
+            }
+            checkpoint::write(&disk, &header, export, pace)
+        }
+    }
+
+    fn start_checkpoint(&mut self, mark: Mark, export: Export) -> io::Result<()> {
+        let abandon = Arc::new(AtomicBool::new(false));
+        let (abandoned, progress) = (Arc::clone(&abandon), Arc::clone(&self.progress));
+        let pace = move || match abandoned.load(Ordering::Relaxed) {
+            true => Pace::Abandon,
+            false if progress.log_exceeds(LONG_LOG) => Pace::Hurried,
+            false => Pace::Gentle,
+        };
+        let first_batch = self.log.first_batch_after(mark.index);
+        let work = self.plan_checkpoint(mark, export, first_batch, pace);
+
+        self.checkpoints += 1;
+        let (number, jobs) = (self.checkpoints, self.jobs.clone());
+        let thread = std::thread::Builder::new().name("store-checkpoint".into()).spawn(move || {
+            let outcome = work();
+            let _ = jobs.send(Job::CheckpointEnded(number));
+            outcome
+        })?;
+        self.background = Some(Background { number, first_batch, abandon, thread });
+        Ok(())
+    }
+
+    fn end_checkpoint(&mut self, background: Background) -> io::Result<()> {
+        let size = background.thread.join().expect("writing a checkpoint doesn't panic")?;
+        self.adopt_checkpoint(size, background.first_batch)?;
+        self.progress.checkpointing.store(false, Ordering::Release);
+        Ok(())
+    }
+
+    fn abandon_checkpoint(&mut self) -> io::Result<()> {
+        let Some(background) = self.background.take() else { return Ok(()) };
+        background.abandon.store(true, Ordering::Relaxed);
+        self.end_checkpoint(background)
+    }
+
+    /// Nothing else is written meanwhile, since later entries make sense only on top of this image.
+    fn install(&mut self, mark: Mark, export: Export) -> io::Result<()> {
+        self.abandon_checkpoint()?;
+        let first_batch = self.log.next_batch();
+        let size = self.plan_checkpoint(mark, export, first_batch, || Pace::Hurried)()?;
+        self.adopt_checkpoint(size, first_batch)
+    }
+
+    fn adopt_checkpoint(&mut self, size: Option<u64>, first_batch: u64) -> io::Result<()> {
+        let Some(size) = size else { return Ok(()) };
+        self.progress.checkpoint_size.store(size, Ordering::Relaxed);
+        self.log.free_before(first_batch)
+    }
+}

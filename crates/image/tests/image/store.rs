@@ -1,0 +1,296 @@
+//! The disk store under power cuts, disk faults and damage.
+
+use std::fs::{self, OpenOptions};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use image::store::{Entry, Mark, Options, Recovered, Store, StoreError, Ticket};
+use image::{BlobStore, Image};
+use rand::prelude::*;
+use state::ContentHash;
+use tempfile::TempDir;
+
+use crate::model::{Model, Primary};
+
+struct Machine(TempDir);
+
+struct Running {
+    store: Store,
+    news: mpsc::Receiver<()>,
+}
+
+impl Machine {
+    fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.0.path().join("replicas/kv")
+    }
+
+    fn set_fault(&self, fault: &str) {
+        fs::write(self.0.path().join("fault"), fault).unwrap();
+    }
+
+    fn start_with(&self, blobs: Option<BlobStore>) -> Result<(Running, Recovered), StoreError> {
+        self.set_fault("");
+        let (wake, news) = mpsc::channel();
+        let options = Options { blobs, fault_file: Some(self.0.path().join("fault")) };
+        let (store, recovered) = Store::open(&self.folder(), options, move || _ = wake.send(()))?;
+        Ok((Running { store, news }, recovered))
+    }
+
+    fn start(&self) -> (Running, Recovered) {
+        self.start_with(None).unwrap()
+    }
+
+    fn files(&self) -> Vec<PathBuf> {
+        let mut files: Vec<_> =
+            fs::read_dir(self.folder()).unwrap().map(|file| file.unwrap().path()).collect();
+        files.sort();
+        files
+    }
+
+    fn disk_use(&self) -> u64 {
+        self.files().iter().filter_map(|file| fs::metadata(file).ok()).map(|file| file.blocks() * 512).sum()
+    }
+}
+
+impl Running {
+    fn sync(&mut self) -> Result<(), StoreError> {
+        let ticket = self.store.sync();
+        while self.store.durable()? < ticket {
+            self.news.recv().unwrap();
+        }
+        Ok(())
+    }
+
+    fn checkpoint(&mut self, index: u64, image: &Image) {
+        self.store.checkpoint(mark(index), image);
+        while self.store.is_checkpointing() {
+            self.store.durable().unwrap();
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
+
+fn mark(index: u64) -> Mark {
+    Mark { index, term: 1, note: index.to_le_bytes().to_vec() }
+}
+
+fn entry(index: u64, len: usize) -> Entry {
+    Entry { index, term: 1, bytes: vec![index as u8 | 1; len].into() }
+}
+
+/// What a store should hold after some call: its metadata, and the state that its log leads to.
+#[derive(Clone, Default)]
+struct Expected {
+    meta: Option<Vec<u8>>,
+    index: u64,
+    /// The term of an entry after `index` that will never be committed.
+    doomed: Option<u64>,
+    model: Model,
+}
+
+/// Makes one call of the store at random.
+fn work(store: &mut Store, primary: &mut Primary, now: &mut Expected) {
+    match primary.random.random_range(0..40) {
+        0..4 => {
+            let meta = primary.random.random::<[u8; 16]>();
+            store.set_meta(&meta);
+            now.meta = Some(meta.to_vec());
+        }
+        4..8 => {
+            let term = primary.random.random_range(2..u64::MAX);
+            store.append(Entry { term, ..entry(now.index + 1, 5000) });
+            now.doomed = Some(term);
+        }
+        8..11 => store.checkpoint(mark(now.index), &primary.image),
+        choice => {
+            // An entry must replace the doomed one, so no index is skipped here.
+            (0..4).for_each(|_| primary.act());
+            now.index += 1;
+            let bytes = primary.cut(now.index).into();
+            primary.image.settle(now.index);
+            (now.model, now.doomed) = (primary.model.clone(), None);
+            match choice {
+                11 => store.install(mark(now.index), &primary.image),
+                _ => store.append(Entry { index: now.index, term: 1, bytes }),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_power_cut_leaves_some_state_no_older_than_the_last_sync() {
+    for seed in crate::seeds(3) {
+        let (machine, mut random) = (Machine::new(), StdRng::seed_from_u64(seed));
+        let mut possible = vec![Expected::default()];
+        for cut in 0..25 {
+            let (mut running, Recovered { meta, mut image, mark, mut entries }) = machine.start();
+            assert!(mark.index == image.index() && (mark.index == 0 || mark == self::mark(mark.index)));
+            let doomed = entries.pop_if(|entry| entry.term != 1).map(|entry| entry.term);
+            entries.iter().for_each(|entry| image.apply(entry.index, &entry.bytes).unwrap());
+            let found = possible
+                .iter()
+                .find(|state| (&state.meta, state.index, state.doomed) == (&meta, image.index(), doomed));
+            let mut now =
+                found.unwrap_or_else(|| panic!("seed {seed}, cut {cut}: a synced write is lost")).clone();
+            now.model.assert_matches(&image);
+
+            let mut primary = Primary::take_over(image, now.model.clone(), random.random());
+            let mut history = vec![(Ticket(0), now.clone())];
+            let (mut ticket, calls) = (Ticket(0), random.random_range(1..80));
+            for call in 0..calls + 5 {
+                if call == calls {
+                    machine.set_fault("failing");
+                }
+                work(&mut running.store, &mut primary, &mut now);
+                history.push((Ticket(ticket.0 + 1), now.clone()));
+                if random.random() {
+                    ticket = running.store.sync();
+                }
+                if call < calls && random.random_ratio(1, 8) {
+                    running.sync().unwrap();
+                    ticket = running.store.durable().unwrap();
+                    history.drain(..history.len() - 1);
+                }
+            }
+            // Whatever the store called durable just before the cut must be there.
+            let durable = running.store.durable().unwrap_or_default();
+            let oldest = history.iter().rposition(|(needs, _)| *needs <= durable).unwrap_or(0);
+            possible = history.drain(oldest..).map(|(_, state)| state).collect();
+        }
+    }
+}
+
+#[test]
+fn after_a_disk_fault_nothing_is_acknowledged_even_if_the_disk_recovers() {
+    for fault in ["full", "failing"] {
+        let machine = Machine::new();
+        let (mut running, _) = machine.start();
+        running.store.append(entry(1, 100));
+        running.sync().unwrap();
+        machine.set_fault(fault);
+        running.store.append(entry(2, 100));
+        assert!(matches!(running.sync(), Err(StoreError::Disk(_))));
+        machine.set_fault("");
+        running.store.append(entry(3, 100));
+        assert!(running.sync().is_err());
+        drop(running);
+        let entries = machine.start().1.entries;
+        assert!(entries[0] == entry(1, 100) && entries.len() <= 2);
+    }
+}
+
+#[test]
+fn on_the_faulty_disk_a_write_is_nowhere_until_its_sync_ends() {
+    let machine = Machine::new();
+    let (mut running, _) = machine.start();
+    machine.set_fault("slow 1000");
+    running.store.set_meta(b"a vote for n2");
+    running.store.sync();
+    let on_disk = || {
+        let holds = |bytes: Vec<u8>| bytes.windows(13).any(|window| window == b"a vote for n2");
+        machine.files().iter().any(|file| fs::read(file).is_ok_and(holds))
+    };
+    let start = std::time::Instant::now();
+    while !on_disk() {
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    assert!(start.elapsed() > Duration::from_millis(500));
+}
+
+#[test]
+fn an_entry_whose_blob_is_missing_is_never_durable() {
+    let machine = Machine::new();
+    let blobs = BlobStore::open(&machine.0.path().join("blobs")).unwrap();
+    let (held, _) = blobs.ingest(&b"libc"[..], None).unwrap();
+    let (mut running, _) = machine.start_with(Some(blobs)).unwrap();
+    running.store.need_blob(held);
+    running.store.append(entry(1, 10));
+    running.sync().unwrap();
+    running.store.need_blob(ContentHash([1; 32]));
+    running.store.append(entry(2, 10));
+    assert!(running.sync().is_err());
+}
+
+#[test]
+fn damage_is_reported_unless_it_is_harmless_or_in_the_last_write() {
+    let machine = Machine::new();
+    let (mut running, _) = machine.start();
+    let mut primary = Primary::new(1);
+    (0..30).for_each(|_| _ = primary.epoch());
+    primary.image.settle(u64::MAX);
+    let entries: Vec<_> = (1..=60).map(|index| entry(index, 3000 + 100 * index as usize)).collect();
+    for entry in &entries {
+        running.store.append(entry.clone());
+        running.sync().unwrap();
+        if entry.index == 25 {
+            running.checkpoint(20, &primary.image);
+        }
+    }
+    drop(running);
+
+    let (mut random, mut reported) = (StdRng::seed_from_u64(0), 0);
+    for _ in crate::seeds(150) {
+        let path = machine.files().choose(&mut random).unwrap().clone();
+        let intact = fs::read(&path).unwrap();
+        let Some(at) = (0..intact.len()).choose(&mut random) else { continue };
+        let file = OpenOptions::new().write(true).open(&path).unwrap();
+        file.write_all_at(&[intact[at] ^ 1 << random.random_range(0..8)], at as u64).unwrap();
+        match machine.start_with(None) {
+            Err(error) => reported += usize::from(matches!(error, StoreError::Corrupt(_))),
+            Ok((_, recovered)) => {
+                primary.model.assert_matches(&recovered.image);
+                assert!(recovered.entries == entries[20..] || recovered.entries == entries[20..59]);
+            }
+        }
+        file.write_all_at(&intact[at..=at], at as u64).unwrap();
+    }
+    assert!(reported > 20, "only {reported} flips were reported");
+
+    let checkpoint = machine.folder().join("checkpoint");
+    let intact = fs::read(&checkpoint).unwrap();
+    fs::write(&checkpoint, &intact[..intact.len() / 2]).unwrap();
+    assert!(matches!(machine.start_with(None), Err(StoreError::Corrupt(_))));
+    fs::write(&checkpoint, intact).unwrap();
+    for segment in machine.files().iter().filter(|file| file.to_string_lossy().contains("segment")) {
+        fs::write(segment, "").unwrap();
+    }
+    assert!(matches!(machine.start_with(None), Err(StoreError::Corrupt(_))));
+}
+
+#[test]
+fn disk_use_starts_small_and_levels_off() {
+    let machine = Machine::new();
+    let (mut running, recovered) = machine.start();
+    running.store.append(entry(1, 100));
+    running.sync().unwrap();
+    assert!(machine.disk_use() <= 128 << 10);
+
+    for index in 2..=800 {
+        running.store.append(entry(index, 50_000));
+        running.sync().unwrap();
+        if index % 20 == 0 {
+            running.checkpoint(index - 3, &recovered.image);
+            assert!(machine.disk_use() < 4 << 20, "{} bytes after entry {index}", machine.disk_use());
+        }
+    }
+    drop(running);
+    assert_eq!(machine.start().1.entries, [798, 799, 800].map(|index| entry(index, 50_000)));
+}
+
+#[test]
+fn a_long_log_asks_for_a_checkpoint() {
+    let machine = Machine::new();
+    let (mut running, recovered) = machine.start();
+    assert!(!running.store.wants_checkpoint());
+    (1..=65).for_each(|index| running.store.append(entry(index, 1 << 20)));
+    running.sync().unwrap();
+    assert!(running.store.wants_checkpoint() && running.store.backlog() == 0);
+    running.checkpoint(65, &recovered.image);
+    assert!(!running.store.wants_checkpoint());
+}
