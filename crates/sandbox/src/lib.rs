@@ -6,6 +6,7 @@
 
 #![forbid(unsafe_code)]
 
+mod archive;
 pub mod base;
 mod clock;
 mod cut;
@@ -27,10 +28,11 @@ use kernel::{Host as _, Kernel};
 pub use platform::CpuFeatures;
 pub use tcp::Mark;
 
+pub use crate::archive::archive_files;
 pub use crate::cut::Cut;
 pub use crate::error::{Error, NotStarted};
 use crate::host::Host;
-pub use crate::life::{Setup, read_file, required_features};
+pub use crate::life::{Setup, required_features};
 use crate::run::Announced;
 pub use crate::run::Attention;
 

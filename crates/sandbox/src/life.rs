@@ -1,6 +1,6 @@
 //! Starting a sandbox, restoring one, and ending it.
 
-use std::io::{self, Write};
+use std::io;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -133,9 +133,4 @@ impl Sandbox {
 /// The features that a machine needs in order to restore the image, if a program was started in it.
 pub fn required_features(image: &Image) -> Option<CpuFeatures> {
     Records::features_in(image)
-}
-
-/// Copies out one of the program's files, without running it.
-pub fn read_file(_setup: &Setup, _image: &Image, _path: &str, _into: &mut dyn Write) -> io::Result<()> {
-    todo!()
 }

@@ -5,7 +5,7 @@ use abi::Errno;
 use super::inode::Data;
 use super::tree::{Tree, join};
 use super::walk::MOST_LINKS;
-use super::{Base, InodeId, Kind};
+use super::{Base, Inode, InodeId, Kind};
 use crate::call::require;
 use crate::{Backing, Kernel};
 
@@ -14,6 +14,8 @@ pub struct ExportedFile {
     /// Relative to the path that was asked for, which itself has an empty one.
     pub path: Vec<u8>,
     pub permissions: u32,
+    /// Seconds since 1970.
+    pub modified: i64,
     pub kind: ExportedKind,
 }
 
@@ -60,7 +62,8 @@ impl Kernel {
                 Kind::Symlink(target) => ExportedKind::Symlink { target: target.clone() },
                 _ => continue,
             };
-            files.push(ExportedFile { path, permissions: tree.inodes[id].permissions, kind });
+            let Inode { permissions, modified, .. } = tree.inodes[id];
+            files.push(ExportedFile { path, permissions, modified: modified.seconds, kind });
         }
         Ok(files)
     }

@@ -1,0 +1,73 @@
+//! Copying a program's files out of an image, without running it.
+
+use std::ffi::OsStr;
+use std::io::{self, Read, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use image::Image;
+use kernel::fs::{ExportedFile, ExportedKind};
+use kernel::{Backing, Kernel};
+use tar::{EntryType, Header};
+
+use crate::Setup;
+use crate::base::BaseFiles;
+
+/// Writes a tar archive of a file or folder. Its members start with the last name in `path`.
+pub fn archive_files(setup: &Setup, image: &Image, path: &str, into: &mut dyn Write) -> io::Result<()> {
+    let mut kernel = Kernel::restore(image).map_err(io::Error::other)?;
+    let mut base = BaseFiles::new(&setup.program, setup.blobs.clone());
+    let path = Path::new(setup.program.workdir.as_deref().unwrap_or("/")).join(path);
+    let files = kernel.export_files(&mut base, path.as_os_str().as_bytes());
+    let files = files.map_err(|errno| io::Error::other(format!("{}: {errno}", path.display())))?;
+    let top = Path::new(path.file_name().unwrap_or(".".as_ref()));
+
+    let mut archive = tar::Builder::new(into);
+    for ExportedFile { path, permissions, modified, kind } in files {
+        let name = if path.is_empty() { top.to_owned() } else { top.join(OsStr::from_bytes(&path)) };
+        let mut header = Header::new_gnu();
+        header.set_mode(permissions);
+        header.set_mtime(modified.try_into().unwrap_or(0));
+        header.set_uid(0);
+        header.set_gid(0);
+        header.set_size(0);
+        match kind {
+            ExportedKind::Directory => {
+                header.set_entry_type(EntryType::Directory);
+                archive.append_data(&mut header, name, io::empty())?;
+            }
+            ExportedKind::Symlink { target } => {
+                header.set_entry_type(EntryType::Symlink);
+                archive.append_link(&mut header, name, OsStr::from_bytes(&target))?;
+            }
+            ExportedKind::File { size, backing } => {
+                header.set_size(size);
+                let contents = Contents { image, base: &mut base, backing, offset: 0 };
+                archive.append_data(&mut header, name, contents.take(size))?;
+            }
+        }
+    }
+    archive.finish()
+}
+
+/// A file's bytes, and then zeros without end.
+struct Contents<'a> {
+    image: &'a Image,
+    base: &'a mut BaseFiles,
+    backing: Option<Backing>,
+    offset: u64,
+}
+
+impl Read for Contents<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        match self.backing {
+            Some(Backing::Object(object)) => {
+                self.image.read(object, self.offset, into).map_err(io::Error::other)?
+            }
+            Some(Backing::Blob(blob)) => self.base.read(blob, self.offset, into)?,
+            None => into.fill(0),
+        }
+        self.offset += into.len() as u64;
+        Ok(into.len())
+    }
+}
