@@ -11,7 +11,7 @@ use super::{
 };
 use crate::Kernel;
 use crate::call::{Call, Outcome, fail, require};
-use crate::file::{Body, Descriptor, Fd, FileId, FileOps, OpenFile, OpenFlags, Stat};
+use crate::file::{Body, Fd, FileId, FileOps, OpenFile, OpenFlags, Stat};
 use crate::pipe::Pipe;
 
 /// The flags that only say how to open, which `F_GETFL` does not show.
@@ -134,9 +134,14 @@ fn open_fifo(cx: &mut Call, id: InodeId, flags: OpenFlags) -> Outcome<Fd> {
     Ok(fd)
 }
 
-/// A pipe that is opened through `/proc/self/fd` shares its open file, as after `dup`.
+/// Opens a pipe or a standard stream through `/proc/self/fd`.
 fn reopen_pipe(cx: &mut Call, file: FileId, flags: OpenFlags) -> Result<Fd, Errno> {
-    cx.add_descriptor(Fd(0), Descriptor { file, close_on_exec: flags.contains(OpenFlags::CLOSE_ON_EXEC) })
+    let body = match cx.kernel.files.open[file].body {
+        Body::Pipe(pipe) => Body::Pipe(pipe.reopen(cx, flags)),
+        console @ Body::Console(_) => console,
+        _ => return Err(Errno::ENXIO),
+    };
+    cx.install(body, flags - ONLY_FOR_OPENING)
 }
 
 fn open_temporary(cx: &mut Call, directory: Node, flags: OpenFlags, mode: u32) -> Result<Fd, Errno> {

@@ -1,6 +1,7 @@
 //! Real programs in the real sandbox. Run one with `cargo test -p understudy --test sandbox -- NAME`.
 
 mod command;
+mod files;
 mod programs;
 mod syscalls;
 
@@ -23,6 +24,6 @@ fn trial(module: &str, name: &str, test: impl FnOnce() + Send + 'static) -> Tria
 }
 
 fn main() {
-    let trials = [command::all(), syscalls::all()];
+    let trials = [command::all(), files::all(), syscalls::all()];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit();
 }

@@ -1,0 +1,112 @@
+//! What the file system does that Linux's has no match for: the base, and the memory limit.
+
+use std::fs::{self, Permissions};
+use std::io::Write;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use libtest_mimic::Trial;
+
+use crate::programs::{Running, sandbox};
+
+pub fn all() -> Vec<Trial> {
+    crate::trials![
+        base_files_can_be_changed_moved_and_removed_without_touching_the_machine,
+        what_a_program_has_seen_stays_the_same_when_the_machine_changes,
+        no_path_leads_to_a_private_file_of_the_machine,
+        a_full_file_system_refuses_writes_until_space_is_freed,
+        everyday_tools_give_what_they_give_natively,
+    ]
+}
+
+/// A folder that anyone may read, with these files in it.
+fn folder_of(files: &[(&str, &str)]) -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    for (name, text) in files {
+        let path = folder.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, text).unwrap();
+    }
+    assert!(Command::new("chmod").args(["-R", "a+rX"]).arg(folder.path()).status().unwrap().success());
+    folder
+}
+
+/// Runs a script with frequent restores, on a machine whose `/opt` is this folder.
+fn with_opt(folder: &Path, script: &str) -> Command {
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "sh", "-c", r#"mount --bind "$0" /opt && exec "$@""#]).arg(folder);
+    command.args([
+        env!("CARGO_BIN_EXE_understudy"),
+        "sandbox",
+        "--restore-every",
+        "10ms",
+        "--workdir",
+        "/opt",
+    ]);
+    command.args(["--", "bash", "-ec", script]).stdin(Stdio::null());
+    command
+}
+
+fn base_files_can_be_changed_moved_and_removed_without_touching_the_machine() {
+    let opt =
+        folder_of(&[("grown", "a"), ("cut", "bcd"), ("gone", ""), ("old/deep/file", "e"), ("tree/leaf", "")]);
+    let script =
+        "echo -n + >> grown; truncate -s 2 cut; rm gone; mv old new; rmdir tree || rm -r tree; mkdir tree
+        cat grown cut new/deep/file; echo; find . | sort | xargs";
+    let output = Running::start(&mut with_opt(opt.path(), script)).finish().expect_success();
+    assert_eq!(output, "a+bce\n. ./cut ./grown ./new ./new/deep ./new/deep/file ./tree\n");
+    assert_eq!(fs::read_to_string(opt.path().join("grown")).unwrap(), "a");
+    assert!(opt.path().join("gone").exists() && opt.path().join("old").exists());
+}
+
+fn what_a_program_has_seen_stays_the_same_when_the_machine_changes() {
+    let opt = folder_of(&[("read", "old"), ("removed", "old"), ("unread", "old"), ("listed/one", "")]);
+    let script = "look() { echo $(cat read removed) listed/*; }; look; read; look; cat unread";
+    let mut running = Running::start(with_opt(opt.path(), script).stdin(Stdio::piped()));
+    running.wait_for("the first look", |running| running.stdout().contains('\n').then_some(()));
+    for name in ["read", "unread", "listed/two"] {
+        fs::write(opt.path().join(name), "newer").unwrap();
+    }
+    fs::remove_file(opt.path().join("removed")).unwrap();
+    running.child.stdin.take().unwrap().write_all(b"\n").unwrap();
+    assert_eq!(running.finish().expect_success(), "oldold listed/one\noldold listed/one\nnewer");
+}
+
+fn no_path_leads_to_a_private_file_of_the_machine() {
+    let outside = folder_of(&[("file", "secret")]);
+    let opt = folder_of(&[("public", "shown"), ("private", "secret"), ("closed/file", "secret")]);
+    fs::set_permissions(opt.path().join("private"), Permissions::from_mode(0o600)).unwrap();
+    fs::set_permissions(opt.path().join("closed"), Permissions::from_mode(0o700)).unwrap();
+    let file = outside.path().join("file").display().to_string();
+    symlink(&file, opt.path().join("absolute")).unwrap();
+    symlink(format!("../../..{file}"), opt.path().join("relative")).unwrap();
+    let script = format!(
+        "cat private closed/file absolute relative {file} ../..{file} /proc/self/root{file} /proc/self/cwd/../..{file} \
+         /etc/shadow || cat public"
+    );
+    assert_eq!(Running::start(&mut with_opt(opt.path(), &script)).finish().expect_success(), "shown");
+}
+
+fn a_full_file_system_refuses_writes_until_space_is_freed() {
+    let script = "fill() { head -c $1 /dev/urandom 2>&1 > /tmp/big; }
+        fill 100M; rm /tmp/big; fill 40M && stat -c %s /tmp/big";
+    let mut command = sandbox(&["--memory", "64M", "--", "bash", "-c", script]);
+    let output = Running::start(&mut command).finish().expect_success();
+    assert!(output.ends_with("No space left on device\n41943040\n"), "{output}");
+}
+
+fn everyday_tools_give_what_they_give_natively() {
+    let script = r#"set -eo pipefail; export LC_ALL=C; umask 022; cd "$(mktemp -d)"; trap 'rm -r "$PWD"' EXIT
+        tar -C /usr/include -cf - netinet arpa | tar -xf -; cp -a netinet copy; ln copy/ip.h hard; ln -s copy soft
+        diff -r /usr/include/netinet soft/; sed -i s/struct/STRUCT/ copy/*.h; mv copy arpa/
+        find . ! -type d -printf '%p %y %m %n %s\n' | sort; cat <(sha256sum arpa/copy/ip.h hard) > /dev/stdout
+        sqlite3 db 'pragma journal_mode = wal; create table t(v); insert into t select randomblob(900)
+            from generate_series(1, 3000); delete from t where rowid % 3 = 0; vacuum'
+        sqlite3 db 'pragma integrity_check; select count(*) from t'"#;
+    let script = format!("({script}) | cat");
+    let native = Running::start(Command::new("bash").args(["-c", &script])).finish().expect_success();
+    assert!(native.ends_with("ok\n2000\n"), "{native}");
+    let mut command = sandbox(&["--restore-every", "20ms", "--", "bash", "-c", &script]);
+    assert_eq!(Running::start(&mut command).finish().expect_success(), native);
+}
