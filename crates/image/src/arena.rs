@@ -252,10 +252,10 @@ impl Home {
         Place::new(self.slot, page)
     }
 
-    /// Fills the page, if it is a hole, from a frame or with zeros.
-    pub fn populate(&mut self, page: usize, from: Option<&Frame>) {
+    /// Fills the page from a frame or with zeros, if it is a hole, and says whether it was.
+    pub fn populate(&mut self, page: usize, from: Option<&Frame>) -> bool {
         if self.present.get(page) {
-            return;
+            return false;
         }
         self.present.set(page, true);
         let place = self.place(page);
@@ -269,6 +269,7 @@ impl Home {
                 self.arena.file.write_all_at(&bytes, place.file_offset()).expect("the host is out of memory");
             }
         }
+        true
     }
 
     /// A frame for a page that is present, and is no other frame's place.

@@ -183,6 +183,15 @@ impl Contents {
         removed.tables.extend(covered.map(|((_, first), granule)| (first, Arc::clone(granule.table()))));
     }
 
+    pub fn discard_copies(&mut self, object: ObjectId, pages: Pages) {
+        for (&(_, first), granule) in self.granules.range_mut(overlapping(object, &pages)) {
+            let part = within(&pages, first);
+            if granule.discard_copies(part.clone()) {
+                self.revocations.protect(object, first + part.start as u64..first + part.end as u64);
+            }
+        }
+    }
+
     /// Makes `pages` hold what `span`, which is as long, holds. Nothing is copied until it is used.
     pub fn replace(&mut self, object: ObjectId, pages: Pages, span: &Span) {
         self.clear(object, pages.clone());

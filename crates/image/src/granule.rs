@@ -145,14 +145,28 @@ impl Granule {
         entry.frame.as_mut().and_then(Arc::get_mut).expect("the page has just got a frame of its own")
     }
 
-    /// Makes the page present at home. A frame that others share stays shared, and so is not charged twice.
-    pub fn populate(&mut self, arena: &Arc<Arena>, page: usize) {
+    /// Makes the page present at home, and says whether that took a mere copy: a frame that others
+    /// share stays where it is, and so is not charged twice.
+    pub fn populate(&mut self, arena: &Arc<Arena>, page: usize) -> bool {
         let frame = self.table.frame(page);
         if Arc::strong_count(&self.table) == 1 && frame.is_some_and(|frame| Arc::strong_count(frame) == 1) {
             self.own(arena, page, self.changed(page));
-        } else if let Some(home) = &mut self.home {
-            home.populate(page, frame.map(Arc::as_ref));
+            return false;
         }
+        self.home.as_mut().is_some_and(|home| home.populate(page, frame.map(Arc::as_ref)))
+    }
+
+    /// Makes holes of the pages that are mere copies, and says whether there were any.
+    pub fn discard_copies(&mut self, pages: Range<usize>) -> bool {
+        let Some(home) = &mut self.home else { return false };
+        let (mut any, mut start) = (false, pages.start);
+        for page in pages.clone() {
+            if self.table.frame(page).is_some_and(|frame| frame.place() == home.place(page)) {
+                any |= home.punch(start..page);
+                start = page + 1;
+            }
+        }
+        any | home.punch(start..pages.end)
     }
 
     pub fn find_home(&mut self, arena: &Arc<Arena>) -> Option<&mut Home> {

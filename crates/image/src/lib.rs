@@ -8,7 +8,7 @@
 //! From the bottom up:
 //!
 //! - `arena`: the memfd, and the *frames* in it that hold one page's bytes each.
-//! - `granule`, `contents`: which frame each page has. Frames are shared copy-on-write, and that one
+//! - `granule`, `contents`, `copies`: which frame each page has. Frames are shared copy-on-write, and that one
 //!   mechanism serves `fork`, `mremap`, undo and exports.
 //! - `open`, `diff`, `epoch`, `undo`: what changed, how it travels, and how it is taken back.
 //! - `image`: the operations of a primary, a backup and an importer.
@@ -17,6 +17,7 @@ mod arena;
 mod bitmap;
 mod blobs;
 mod contents;
+mod copies;
 mod diff;
 mod envelope;
 mod epoch;

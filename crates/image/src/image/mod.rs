@@ -16,6 +16,7 @@ use self::outbox::Outbox;
 pub use self::primary::Extent;
 use crate::arena::Arena;
 use crate::contents::Contents;
+use crate::copies::Copies;
 use crate::granule::Role;
 use crate::open::OpenPages;
 use crate::{Error, Export, GRANULE, OBJECT_LIMIT, PAGE};
@@ -26,6 +27,7 @@ pub struct Image {
     index: u64,
     settled: u64,
     open: OpenPages,
+    copies: Copies,
     outbox: Outbox,
     import: Option<Import>,
 }
@@ -38,6 +40,7 @@ impl Image {
             index: 0,
             settled: 0,
             open: OpenPages::default(),
+            copies: Copies::default(),
             outbox: Outbox::default(),
             import: None,
         })

@@ -135,8 +135,10 @@ impl Image {
     pub fn populate(&mut self, object: ObjectId, range: Range<u64>) -> Result<(), Error> {
         for page in self.pages(object, range)? {
             self.home(object, page)?;
-            let (granule, page, arena) = self.contents.granule(object, page);
-            granule.populate(arena, page);
+            let (granule, position, arena) = self.contents.granule(object, page);
+            if granule.populate(arena, position) {
+                self.copies.note(object, page);
+            }
         }
         Ok(())
     }
@@ -202,9 +204,10 @@ impl Image {
         self.outbox.encoding = encoding;
     }
 
-    /// About how large the next epoch would be, if every open page had changed entirely.
+    /// About how large the next epoch would be, if every open page had changed entirely. Also counts the
+    /// memory that only a cut can give back, so that a program which only reads is cut too.
     pub fn dirty_bytes(&self) -> u64 {
-        self.outbox.len() as u64 + self.open.len() as u64 * PAGE
+        self.outbox.len() as u64 + (self.open.len() as u64 + self.copies.excess(&self.contents)) * PAGE
     }
 
     /// Ends the open epoch, with the program stopped. `index` must be above `self.index()`.
@@ -217,6 +220,7 @@ impl Image {
         );
         self.contents.revocations = revocations;
         self.contents.vacated.clear();
+        self.copies.trim(&mut self.contents);
         let epoch = self.outbox.cut(self.index, index);
         self.reach(index);
         epoch

@@ -1,5 +1,8 @@
 //! The image's tests, in one binary. `IMAGE_TEST_SCALE=50` makes the random ones fifty times as long.
 
+mod blobs;
+mod costs;
+mod hostile;
 mod model;
 mod replication;
 mod store;

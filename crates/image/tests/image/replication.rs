@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use image::{Export, Image};
+use image::{Export, Image, PAGE, snapshot};
 use rand::prelude::*;
+use state::ObjectId;
 
 use crate::model::{Model, Primary, copy};
 
@@ -114,4 +115,56 @@ fn every_image_is_always_some_state_of_the_primary() {
         let mut group = Group::new(seed);
         (0..600).for_each(|_| group.step());
     }
+}
+
+#[test]
+fn an_export_drained_by_another_thread_is_of_one_instant() {
+    let (mut image, object, size) = (Image::new().unwrap(), ObjectId(1), 16 << 20);
+    image.create(object).unwrap();
+    let mut random = StdRng::seed_from_u64(0);
+    let mut expected = vec![0; size];
+    for round in crate::seeds(10) {
+        random.fill_bytes(&mut expected);
+        image.write(object, 0, &expected).unwrap();
+        image.cut(round + 1);
+        image.settle(round + 1);
+        let export = image.export(0);
+        let receiver = std::thread::spawn(move || {
+            let mut receiver = Image::new().unwrap();
+            copy(export, &mut receiver);
+            receiver
+        });
+        // Both ways of taking a page from under the export: overwriting it, and making it a hole.
+        while !receiver.is_finished() {
+            let offset = random.random_range(0..size as u64 / PAGE) * PAGE;
+            image.write(object, offset, &[7; 2 * PAGE as usize]).unwrap();
+            image.zero(object, offset + PAGE..offset + 9 * PAGE).unwrap();
+        }
+        let mut received = vec![0; size];
+        receiver.join().unwrap().read(object, 0, &mut received).unwrap();
+        assert!(received == expected);
+    }
+}
+
+#[test]
+fn a_chain_of_snapshot_files_restores_each_state() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut primary, mut chain) = (Primary::new(0), Vec::new());
+    for number in 0..25 {
+        let since = primary.image.index();
+        (0..5).for_each(|_| _ = primary.epoch());
+        primary.image.settle(u64::MAX);
+        chain.push(folder.path().join(number.to_string()));
+        snapshot::write(&chain[number], primary.image.export(since)).unwrap();
+        primary = Primary::take_over(snapshot::load(&chain).unwrap(), primary.model, number as u64);
+        primary.model.assert_matches(&primary.image);
+    }
+
+    let error = |chain: &[_]| snapshot::load(chain).err().unwrap().to_string();
+    assert!(error(&chain[1..]).contains("but the image is at 0"));
+    let whole = std::fs::read(&chain[0]).unwrap();
+    std::fs::write(&chain[0], &whole[..whole.len() - 1]).unwrap();
+    assert!(error(&chain).ends_with("/0: the data is damaged: it ends too soon"));
+    std::fs::write(&chain[0], [0; 100]).unwrap();
+    assert!(error(&chain).ends_with("it is not a snapshot"));
 }

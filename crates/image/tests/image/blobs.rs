@@ -1,0 +1,82 @@
+//! The store of base files.
+
+use std::collections::HashSet;
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
+use image::BlobStore;
+use state::ContentHash;
+
+fn hash(bytes: &[u8]) -> ContentHash {
+    ContentHash(blake3::hash(bytes).into())
+}
+
+#[test]
+fn a_host_file_is_kept_as_it_was_when_ingested() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, path) = (BlobStore::open(folder.path()).unwrap(), folder.path().join("library"));
+    for version in ["one", "two"] {
+        fs::write(&path, version).unwrap();
+        assert_eq!(store.ingest_file(&File::open(&path).unwrap()).unwrap(), (hash(version.as_bytes()), 3));
+    }
+    assert_eq!(io::read_to_string(store.open_blob(hash(b"one")).unwrap()).unwrap(), "one");
+}
+
+#[test]
+fn a_known_host_file_is_not_copied_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, shell) = (BlobStore::open(folder.path()).unwrap(), File::open("/bin/sh").unwrap());
+    let first = store.ingest_file(&shell).unwrap();
+    fs::remove_dir(folder.path().join("incoming")).unwrap();
+    assert_eq!(store.ingest_file(&shell).unwrap(), first);
+}
+
+#[test]
+fn a_stream_with_another_hash_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = BlobStore::open(folder.path()).unwrap();
+    let refused = store.ingest(&b"forged"[..], Some(hash(b"real"))).unwrap_err();
+    assert_eq!(refused.kind(), ErrorKind::InvalidData);
+    assert!(!store.contains(hash(b"real")) && !store.contains(hash(b"forged")));
+}
+
+#[test]
+fn many_may_ingest_the_same_blob_at_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let bytes = vec![5; 1 << 20];
+    std::thread::scope(|threads| {
+        for _ in 0..8 {
+            threads.spawn(|| {
+                let store = BlobStore::open(folder.path()).unwrap();
+                let (blob, _) = store.ingest(&bytes[..], Some(hash(&bytes))).unwrap();
+                assert!(store.verify(blob).unwrap());
+            });
+        }
+    });
+}
+
+#[test]
+fn a_blob_cut_short_counts_as_missing_and_can_be_replaced() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = BlobStore::open(folder.path()).unwrap();
+    let (blob, _) = store.ingest(&b"whole"[..], None).unwrap();
+    let path = folder.path().join("blobs").join(blob.to_string());
+    fs::set_permissions(&path, Permissions::from_mode(0o600)).unwrap();
+    fs::write(&path, "who").unwrap();
+    assert!(store.open_blob(blob).is_err() && store.make_durable(blob).is_err());
+    store.ingest(&b"whole"[..], Some(blob)).unwrap();
+    store.make_durable(blob).unwrap();
+}
+
+#[test]
+fn garbage_is_what_is_neither_needed_nor_new() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = BlobStore::open(folder.path()).unwrap();
+    let [kept, garbage] = ["kept", "garbage"].map(|text| store.ingest(text.as_bytes(), None).unwrap().0);
+    let needed = HashSet::from([kept]);
+    assert_eq!(store.collect_garbage(&needed, Duration::from_secs(3600)).unwrap(), 0);
+    assert_eq!(store.collect_garbage(&needed, Duration::ZERO).unwrap(), 7);
+    assert!(store.contains(kept) && !store.contains(garbage));
+}

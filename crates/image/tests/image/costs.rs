@@ -1,0 +1,161 @@
+//! What is shipped, charged and kept in memory.
+
+use std::fs::File;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::time::{Duration, Instant};
+
+use image::{Encoding, Image, PAGE, Revocation};
+use rand::prelude::*;
+use state::{Kind, ObjectId, RecordKey, RecordSink};
+
+use crate::model::copy;
+
+const HEAP: ObjectId = ObjectId(1);
+const MB: u64 = 1 << 20;
+
+fn with_heap(size: u64) -> Image {
+    let (mut image, mut bytes) = (Image::new().unwrap(), vec![0; size as usize]);
+    rand::rng().fill_bytes(&mut bytes);
+    image.create(HEAP).unwrap();
+    image.write(HEAP, 0, &bytes).unwrap();
+    commit(&mut image);
+    image
+}
+
+/// Returns the epoch's size.
+fn commit(image: &mut Image) -> u64 {
+    let size = image.cut(image.index() + 1).len();
+    image.settle(image.index());
+    size as u64
+}
+
+fn memfd(image: &Image) -> File {
+    image.memfd().try_clone_to_owned().unwrap().into()
+}
+
+fn resident(image: &Image) -> u64 {
+    memfd(image).metadata().unwrap().blocks() * 512
+}
+
+fn wait_until_resident_is_at_most(image: &Image, bytes: u64) {
+    let start = Instant::now();
+    while resident(image) > bytes {
+        assert!(start.elapsed() < Duration::from_secs(60), "{} bytes are still resident", resident(image));
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn a_small_change_makes_a_small_epoch_unless_pages_go_whole() {
+    let mut image = with_heap(MB);
+    let (key, mut record) = (RecordKey { kind: Kind(1), id: 1, part: 0 }, [1; 1000]);
+    image.put(key, &record);
+    commit(&mut image);
+    for (byte, encoding, sizes) in [(2, Encoding::Deltas, 0..100), (3, Encoding::WholePages, 5096..5200)] {
+        image.set_encoding(encoding);
+        image.write(HEAP, 5000, &[byte; 8]).unwrap();
+        record[500] = byte;
+        image.put(key, &record);
+        assert!(sizes.contains(&commit(&mut image)));
+    }
+}
+
+#[test]
+fn a_page_stays_open_only_while_it_is_hot() {
+    let mut image = with_heap(MB);
+    let place = image.extent(HEAP, 0).unwrap().file_offset;
+    let closes = |image: &mut Image| {
+        commit(image);
+        image.take_revocations() == [Revocation::Protect { object: HEAP, range: 0..PAGE }]
+    };
+    image.open_pages(HEAP, 0..1).unwrap();
+    assert!(closes(&mut image));
+
+    image.open_pages(HEAP, 0..1).unwrap();
+    for value in 0..200 {
+        memfd(&image).write_all_at(&[value], place).unwrap();
+        assert!(!closes(&mut image));
+    }
+    assert!((0..100).any(|_| closes(&mut image)));
+    assert_eq!(image.dirty_bytes(), 0);
+}
+
+#[test]
+fn only_so_many_pages_stay_open() {
+    let mut image = with_heap(32 * MB);
+    for _ in 0..40 {
+        image.open_pages(HEAP, 0..32 * MB).unwrap();
+        commit(&mut image);
+        assert!(image.dirty_bytes() <= 8 * MB);
+    }
+}
+
+#[test]
+fn hundreds_of_clones_share_their_pages_everywhere() {
+    let mut image = with_heap(8 * MB);
+    for child in 2..302 {
+        image.clone_object(HEAP, ObjectId(child)).unwrap();
+    }
+    assert!(commit(&mut image) < 2000);
+    image.write(HEAP, 0, &vec![1; MB as usize]).unwrap();
+    commit(&mut image);
+    assert_eq!(image.touched_bytes(), 9 * MB);
+    assert!(resident(&image) <= 9 * MB);
+
+    let mut backup = Image::new().unwrap();
+    copy(image.export(0), &mut backup);
+    assert_eq!(backup.touched_bytes(), 9 * MB);
+
+    // The children keep what they inherited, and it stays charged.
+    image.drop_object(HEAP).unwrap();
+    assert_eq!(image.touched_bytes(), 8 * MB);
+}
+
+#[test]
+fn an_export_has_only_what_changed_and_charges_nothing() {
+    let mut image = with_heap(8 * MB);
+    let (since, pending) = (image.index(), image.export(0));
+    image.write(HEAP, MB, &[1; 10 * PAGE as usize]).unwrap();
+    image.write(HEAP, 2 * MB, &[0; 10 * PAGE as usize]).unwrap();
+    commit(&mut image);
+    assert!(image.export(since).map(|chunk| chunk.len() as u64).sum::<u64>() < 11 * PAGE);
+    assert_eq!(image.touched_bytes(), 8 * MB);
+    drop(pending);
+}
+
+#[test]
+fn freed_pages_go_back_to_the_host() {
+    let mut image = with_heap(32 * MB);
+    image.clone_object(HEAP, ObjectId(2)).unwrap();
+    image.zero(ObjectId(2), MB..u64::MAX).unwrap();
+    image.drop_object(HEAP).unwrap();
+    commit(&mut image);
+    assert_eq!(image.touched_bytes(), MB);
+    wait_until_resident_is_at_most(&image, MB);
+}
+
+#[test]
+fn reading_alone_cannot_fill_the_host() {
+    let mut image = with_heap(MB);
+    for offset in (0..400 * MB).step_by(8 * MB as usize) {
+        image.populate(HEAP, offset..offset + 8 * MB).unwrap();
+        // A copy that is then written must survive among the others.
+        image.write(HEAP, offset + 2 * MB, b"kept").unwrap();
+        commit(&mut image);
+        assert!(resident(&image) <= 260 * MB);
+    }
+    let (mut kept, place) = ([0; 4], image.extent(HEAP, 2 * MB).unwrap().file_offset);
+    memfd(&image).read_exact_at(&mut kept, place).unwrap();
+    assert_eq!(&kept, b"kept");
+}
+
+#[test]
+fn a_small_file_takes_one_page() {
+    let mut image = Image::new().unwrap();
+    for file in (0..20_000).map(ObjectId) {
+        image.create(file).unwrap();
+        image.write(file, 0, b"hello").unwrap();
+    }
+    commit(&mut image);
+    assert_eq!(resident(&image), 20_000 * PAGE);
+}
