@@ -78,7 +78,7 @@ impl Kernel {
             self.alarms.set(alarm, None);
             match alarm {
                 Alarm::Wake(tid) => drop(self.wake(tid, false)),
-                Alarm::Timer(pid, timer) => self.expire_timer(pid, timer, due, now),
+                Alarm::Timer(pid, timer) => self.expire_timer(pid, timer, now),
 
                 Alarm::TimerFile(id) => self.notify(Channel::Object(id), Ready::READ),
             }

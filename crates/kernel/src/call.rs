@@ -43,7 +43,7 @@ pub(crate) type Outcome<T = u64> = Result<T, Stop>;
 pub(crate) enum Stop {
     Fail(Errno),
     Block(Wait),
-    /// The call replaced the thread's registers, or ended the thread.
+    /// The thread has ended, or has become another program and is ready to run as that.
     Diverted,
 }
 

@@ -4,7 +4,13 @@ use std::net::Ipv4Addr;
 
 use abi::Errno;
 
-use crate::{Host, Kernel};
+use crate::call::Call;
+use crate::exec::Program;
+use crate::file::{Body, Console, OpenFlags};
+use crate::task::{Credentials, Ids};
+use crate::{ExitStatus, Host, Kernel, Stream, fs};
+
+const DEFAULT_PATH: &[u8] = b"/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 
 #[derive(Clone, Debug)]
 pub struct Launch {
@@ -30,12 +36,62 @@ pub enum LaunchError {
 }
 
 impl Kernel {
-    pub fn start(_host: &mut dyn Host, _launch: &Launch) -> Result<Kernel, LaunchError> {
-        todo!()
+    pub fn start(host: &mut dyn Host, launch: &Launch) -> Result<Kernel, LaunchError> {
+        let mut kernel = Kernel::default();
+        crate::net::start(&mut kernel, host, launch);
+        kernel.restart(host, launch)?;
+        Ok(kernel)
     }
 
     /// Starts the program again after it has exited, with the files that it left.
-    pub fn restart(&mut self, _host: &mut dyn Host, _launch: &Launch) -> Result<(), LaunchError> {
-        todo!()
+    pub fn restart(&mut self, host: &mut dyn Host, launch: &Launch) -> Result<(), LaunchError> {
+        self.tasks.system.hostname = launch.hostname.clone().into_bytes();
+        let credentials =
+            Credentials { user: Ids::all(launch.uid), group: Ids::all(launch.gid), groups: Vec::new() };
+        let mut cx = self.create_first_process(host, credentials);
+        let launched = run_first_program(&mut cx, launch);
+        if launched.is_err() {
+            cx.end_process(ExitStatus::Exited(127));
+        }
+        launched
     }
+}
+
+fn run_first_program(cx: &mut Call, launch: &Launch) -> Result<(), LaunchError> {
+    let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
+    fs::start(cx, launch).map_err(|errno| LaunchError::Workdir(text(&launch.workdir), errno))?;
+
+    let name = launch.command.first().map_or(&[][..], Vec::as_slice);
+    let failed = |errno| LaunchError::Program(text(name), errno);
+    cx.install(Body::Console(Console::Input), OpenFlags::empty()).map_err(failed)?;
+    for stream in [Stream::Output, Stream::Error] {
+        cx.install(Body::Console(Console::Output(stream)), OpenFlags::WRITE_ONLY).map_err(failed)?;
+    }
+
+    let mut reason = Errno::ENOENT;
+    for path in candidates(name, &launch.environment) {
+        let (arguments, environment) = (launch.command.clone(), launch.environment.clone());
+        match cx.execute(Program {
+            directory: linux_raw_sys::general::AT_FDCWD,
+            path,
+            flags: 0,
+            arguments,
+            environment,
+        }) {
+            Ok(()) => return Ok(()),
+            Err(Errno::ENOENT | Errno::ENOTDIR) => {}
+            Err(errno) => reason = errno,
+        }
+    }
+    Err(failed(reason))
+}
+
+/// The paths that a shell would try for a command.
+fn candidates(name: &[u8], environment: &[Vec<u8>]) -> Vec<Vec<u8>> {
+    if name.is_empty() || name.contains(&b'/') {
+        return vec![name.to_vec()];
+    }
+    let path =
+        environment.iter().rev().find_map(|entry| entry.strip_prefix(b"PATH=")).unwrap_or(DEFAULT_PATH);
+    path.split(|&byte| byte == b':').map(|directory| [directory, name].join(&b'/')).collect()
 }

@@ -12,8 +12,10 @@
 mod alarm;
 mod call;
 pub mod calls;
+mod clock;
 mod epoll;
 mod event;
+mod exec;
 mod file;
 pub mod fs;
 mod host;
@@ -23,6 +25,7 @@ mod net;
 mod pipe;
 mod run;
 mod signal;
+mod system_v;
 mod task;
 mod wait;
 
@@ -34,6 +37,9 @@ pub use crate::memory::{Backing, Mapping, SpaceId};
 pub use crate::run::{Next, Trap};
 pub use crate::task::{ExitStatus, Pid, Tid};
 
+/// The version of Linux that programs are told they run on.
+const RELEASE: &str = "6.1.0-understudy";
+
 state::saved! {
     #[derive(Default)]
     pub struct Kernel {
@@ -44,6 +50,7 @@ state::saved! {
         alarms: alarm::Alarms,
         memory: memory::Memory,
         files: file::Files,
+        system_v: system_v::SystemV,
 
         fs: fs::FileSystem,
 

@@ -3,9 +3,18 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use abi::{GuestAddr, Registers, Signal};
+use abi::{Errno, GuestAddr, Registers, Signal};
+use linux_raw_sys::general::SA_RESTART;
+use rustc_hash::FxHashSet;
 
-use crate::{Host, Kernel, SpaceId, Tid};
+use crate::call::{Call, Stop};
+use crate::signal::Fate;
+use crate::task::Life;
+use crate::wait::{OnSignal, Wait};
+use crate::{ExitStatus, Host, Kernel, SpaceId, Tid, calls};
+
+/// The length of the `syscall` instruction.
+const CALL_INSTRUCTION: u64 = 2;
 
 /// Why a thread stopped running.
 #[derive(Clone, Copy, Debug)]
@@ -32,38 +41,98 @@ pub enum Next {
 
 #[derive(Default)]
 pub(crate) struct Scheduler {
+    /// May name threads that have since ended, slept or been handed out.
     ready: VecDeque<Tid>,
+    /// The threads that the host has.
+    running: FxHashSet<Tid>,
+    to_interrupt: Vec<Tid>,
 }
 
 impl Scheduler {
     pub fn make_ready(&mut self, tid: Tid) {
         self.ready.push_back(tid);
     }
+
+    /// Brings a thread into the kernel, if the host has it.
+    pub fn interrupt(&mut self, tid: Tid) {
+        if self.running.contains(&tid) && !self.to_interrupt.contains(&tid) {
+            self.to_interrupt.push(tid);
+        }
+    }
+
+    /// Whether no thread but the caller wants a CPU.
+    pub fn is_alone(&self) -> bool {
+        self.running.len() + self.ready.len() <= 1
+    }
+
+    pub fn forget(&mut self, tid: Tid) {
+        self.running.remove(&tid);
+        self.to_interrupt.retain(|&other| other != tid);
+    }
 }
 
 impl Kernel {
     /// Hands the host a thread to run. It is the host's, whether or not a CPU is free for it, until a
     /// trap ends in [`Next::Leave`] or the kernel drops it. Call this until `None` after every other entry.
-    pub fn poll_runnable(&mut self, _host: &mut dyn Host) -> Option<Tid> {
-        todo!()
+    pub fn poll_runnable(&mut self, host: &mut dyn Host) -> Option<Tid> {
+        while let Some(tid) = self.scheduler.ready.pop_front() {
+            let Some(thread) = self.tasks.threads.get(&tid) else { continue };
+            let stopped = self.tasks.processes[thread.pid].life == Life::Stopped;
+            if stopped || self.waits.is_asleep(tid) || self.scheduler.running.contains(&tid) {
+                continue;
+            }
+            let mut cx = Call::new(self, host, tid);
+            let next = match cx.kernel.waits.take_unfinished(tid) {
+                Some(progress) => Call { progress, ..cx }.attempt(),
+                None => cx.return_to_program(),
+            };
+            if next == Next::Resume {
+                self.scheduler.running.insert(tid);
+                return Some(tid);
+            }
+        }
+        None
     }
 
     /// A thread of the host's that has a signal to take. The host stops it and reports a trap.
     pub fn poll_interrupt(&mut self) -> Option<Tid> {
-        todo!()
+        self.scheduler.to_interrupt.pop()
     }
 
     /// Reports that a thread stopped with these registers, after running for `ran`. Before the
     /// kernel is saved, every thread that has run since its last trap must be reported.
     pub fn trap(
         &mut self,
-        _host: &mut dyn Host,
-        _tid: Tid,
-        _registers: &Registers,
-        _ran: Duration,
-        _trap: Trap,
+        host: &mut dyn Host,
+        tid: Tid,
+        registers: &Registers,
+        ran: Duration,
+        trap: Trap,
     ) -> Next {
-        todo!()
+        self.tasks.registers[tid] = *registers;
+        self.tasks.run_time[tid] += ran;
+        let mut cx = Call::new(self, host, tid);
+        let next = match trap {
+            Trap::Call => cx.attempt(),
+            Trap::Interrupted => cx.return_to_program(),
+            Trap::Fault { signal, code, address, trap_number, error } => {
+                cx.raise_fault(signal, code, address, [trap_number, error]);
+                cx.return_to_program()
+            }
+            Trap::OutOfMemory => {
+                cx.host.write_console(
+                    crate::Stream::Error,
+                    b"understudy: killed a process that passed the memory limit\n",
+                );
+                cx.end_process(ExitStatus::Killed(Signal::SIGKILL));
+                Next::Leave
+            }
+        };
+        match next {
+            Next::Resume => self.scheduler.to_interrupt.retain(|&other| other != tid),
+            Next::Leave => self.scheduler.forget(tid),
+        }
+        next
     }
 
     pub fn registers(&self, tid: Tid) -> &Registers {
@@ -74,5 +143,74 @@ impl Kernel {
         self.tasks.threads[tid].space
     }
 
-    pub(crate) fn rebuild_schedule(&mut self) {}
+    pub(crate) fn rebuild_schedule(&mut self) {
+        self.scheduler.ready =
+            self.tasks.threads.keys().copied().filter(|&tid| !self.waits.is_asleep(tid)).collect();
+    }
+
+    /// Makes a thread look at its signals soon, whatever it is doing.
+    pub(crate) fn nudge(&mut self, tid: Tid) {
+        if !self.wake(tid, false) {
+            self.scheduler.interrupt(tid);
+            self.scheduler.make_ready(tid);
+        }
+    }
+}
+
+impl Call<'_> {
+    pub fn registers_mut(&mut self) -> &mut Registers {
+        &mut self.kernel.tasks.registers[self.tid]
+    }
+
+    /// Makes the thread's system call, for the first time or again.
+    fn attempt(&mut self) -> Next {
+        match calls::dispatch(self) {
+            Ok(value) => self.finish(Ok(value)),
+            Err(Stop::Fail(errno)) => self.finish(Err(errno)),
+            Err(Stop::Block(wait)) => self.block(wait),
+            Err(Stop::Diverted) => Next::Leave,
+        }
+    }
+
+    fn finish(&mut self, result: Result<u64, Errno>) -> Next {
+        self.registers_mut().rax = result.unwrap_or_else(Errno::to_register);
+        // The handler that interrupted a call runs under that call's mask.
+        if result != Err(Errno::EINTR) {
+            self.restore_mask_after_call();
+        }
+        self.return_to_program()
+    }
+
+    fn block(&mut self, wait: Wait) -> Next {
+        match self.take_default_actions() {
+            Fate::Ended => Next::Leave,
+            Fate::Handle(_, action) if wait.on_signal != OnSignal::Defer => {
+                if self.progress.done > 0 {
+                    self.finish(Ok(self.progress.done))
+                } else if wait.on_signal == OnSignal::Restart && action.flags & u64::from(SA_RESTART) != 0 {
+                    let registers = self.registers_mut();
+                    registers.rip = registers.rip.wrapping_sub(CALL_INSTRUCTION);
+                    self.return_to_program()
+                } else {
+                    self.finish(Err(Errno::EINTR))
+                }
+            }
+            Fate::Handle(..) | Fate::Stopped | Fate::Undisturbed => {
+                self.kernel.put_to_sleep(self.tid, wait, self.progress);
+                Next::Leave
+            }
+        }
+    }
+
+    /// Acts on the thread's signals, as the last thing before it runs.
+    fn return_to_program(&mut self) -> Next {
+        loop {
+            match self.take_default_actions() {
+                Fate::Ended | Fate::Stopped => return Next::Leave,
+                Fate::Handle(signal, action) => self.enter_handler(signal, action),
+                Fate::Undisturbed if self.restore_mask_after_call() => {}
+                Fate::Undisturbed => return Next::Resume,
+            }
+        }
+    }
 }

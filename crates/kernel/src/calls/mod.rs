@@ -25,6 +25,20 @@ families! {
 
     // Descriptors, memory, processes and time.
     descriptor,
+    futex,
+    identity,
+    memory,
+    message_queue,
+    process,
+    scheduling,
+    segment,
+    semaphore,
+    settings,
+    signal,
+    system,
+    time,
+    timer,
+    wait,
 
     // Pipes, pollers and sockets.
     event,

@@ -7,6 +7,7 @@ use syscalls::x86_64::Sysno;
 
 use crate::call::{Call, Outcome, fail};
 use crate::file::{Fd, OpenFlags};
+use crate::system_v::IpcId;
 use crate::task::{Pid, Tid};
 
 pub(crate) struct Entry {
@@ -99,6 +100,7 @@ arguments! {
     Fd = |value| Fd(value as i32);
     Pid = |value| Pid(value as i32);
     Tid = |value| Tid(value as i32);
+    IpcId = |value| IpcId(value as i32);
     OpenFlags = |value| OpenFlags::from_bits_retain(value as u32);
 }
 

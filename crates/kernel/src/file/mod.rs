@@ -55,6 +55,7 @@ bodies! {
     Console(Console),
     SharedMemory(crate::memory::SharedMemory),
     Process(crate::task::ProcessFile),
+    Segment(crate::system_v::IpcId),
 
     // Pipes, pollers and sockets.
     Pipe(crate::pipe::Pipe),

@@ -15,12 +15,8 @@ pub(crate) struct Guest<'a> {
 
 impl Guest<'_> {
     pub fn read(&mut self, from: GuestAddr, into: &mut [u8]) -> Result<(), Errno> {
-        self.each_piece(from, into.len(), Protection::all(), |host, backing, offset, piece| match backing {
-            Backing::Object(object) => {
-                host.read_object(object, offset, &mut into[piece]);
-                Ok(())
-            }
-            Backing::Blob(blob) => host.read_blob(blob, offset, &mut into[piece]),
+        self.each_piece(from, into.len(), Protection::all(), |host, backing, offset, piece| {
+            backing.read(host, offset, &mut into[piece])
         })
     }
 

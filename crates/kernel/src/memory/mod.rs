@@ -4,7 +4,10 @@
 //! nothing private is mapped, that object is zero. Any other area shows a file's contents directly.
 //! A private mapping of a file is copied into private memory when it becomes writable.
 
+mod edit;
 mod guest;
+mod remap;
+mod space;
 
 use std::ops::Range;
 
@@ -13,10 +16,11 @@ use linux_raw_sys::general::S_IFREG;
 use serde::{Deserialize, Serialize};
 use state::{ContentHash, ObjectId, Table};
 
+pub(crate) use self::edit::{Placement, page_range};
 pub(crate) use self::guest::Guest;
-use crate::Kernel;
 use crate::call::Call;
 use crate::file::{Contents, FileId, FileOps, OpenFile, Stat};
+use crate::{Host, Kernel};
 
 state::id! {
     pub struct SpaceId(u64);
@@ -99,7 +103,21 @@ pub enum Backing {
     Blob(ContentHash),
 }
 
+impl Backing {
+    pub(crate) fn read(self, host: &mut dyn Host, offset: u64, into: &mut [u8]) -> Result<(), Errno> {
+        match self {
+            Backing::Object(object) => host.read_object(object, offset, into),
+            Backing::Blob(blob) => host.read_blob(blob, offset, into)?,
+        }
+        Ok(())
+    }
+}
+
 impl Area {
+    pub fn anonymous(range: Range<GuestAddr>, protection: Protection) -> Area {
+        Area { start: range.start, end: range.end, protection, view: None, on_fork: OnFork::Keep }
+    }
+
     pub fn len(&self) -> u64 {
         self.end - self.start
     }
@@ -157,7 +175,7 @@ impl Kernel {
         range.contains(&addr).then_some(Mapping { range, protection: area.protection, backing, offset })
     }
 
-    fn file_size(&self, file: FileId) -> u64 {
+    pub(crate) fn file_size(&self, file: FileId) -> u64 {
         let file = &self.files.open[file];
         file.body.stat(self, file).size
     }

@@ -1,48 +1,347 @@
-use crate::call::Call;
-use crate::{Kernel, Pid, Tid};
-use abi::{SigInfo, SigSet, Signal};
-use state::Moment;
+//! Signals: sending them, keeping them pending, and their default actions.
+
+mod frame;
+mod timers;
+
+use std::collections::VecDeque;
+
+use abi::{Errno, GuestAddr, SigAction, SigInfo, SigSet, Signal, UserPtr};
+use linux_raw_sys::general::*;
+use state::Table;
+
+pub(crate) use self::timers::{Expiry, Setting, Timer};
+use crate::call::{Call, require};
+use crate::file::Ready;
+use crate::task::Life;
+use crate::wait::Channel;
+use crate::{ExitStatus, Kernel, Pid, Tid};
+
+pub(crate) const DEFAULT_HANDLER: u64 = 0;
+pub(crate) const IGNORING_HANDLER: u64 = 1;
+
+/// How many real-time signals may wait for one recipient.
+const LONGEST_QUEUE: usize = 1024;
+
+const STOPPING: SigSet = SigSet::of(&[Signal::SIGSTOP, Signal::SIGTSTP, Signal::SIGTTIN, Signal::SIGTTOU]);
+const HARMLESS: SigSet = SigSet::of(&[Signal::SIGCHLD, Signal::SIGCONT, Signal::SIGURG, Signal::SIGWINCH]);
+/// These are taken before others, so that a handler sees the registers of the fault.
+const URGENT: SigSet = SigSet::of(&[
+    Signal::SIGKILL,
+    Signal::SIGSEGV,
+    Signal::SIGBUS,
+    Signal::SIGILL,
+    Signal::SIGTRAP,
+    Signal::SIGFPE,
+]);
+
+/// A thread of a process, or [`ANY_THREAD`] of it.
+pub(crate) type Recipient = (Pid, Tid);
+pub(crate) const ANY_THREAD: Tid = Tid(0);
 
 state::saved! {
     #[derive(Default)]
     pub(crate) struct Signals {
-        placeholder: state::Single<u8, 19>,
+        /// Only those that differ from the default.
+        actions: Table<(Pid, i32), SigAction, 19>,
+        /// No queue is empty.
+        pending: Table<Recipient, VecDeque<SigInfo>, 20>,
+        pub timers: Table<(Pid, i32), Timer, 21>,
     }
 }
 
+/// What a thread's signals mean for it.
+pub(crate) enum Fate {
+    Undisturbed,
+    /// This signal is next, and is still pending.
+    Handle(Signal, SigAction),
+    Stopped,
+    Ended,
+}
+
+impl Signals {
+    pub fn action(&self, pid: Pid, signal: Signal) -> SigAction {
+        self.actions.get(&(pid, signal.number())).copied().unwrap_or_default()
+    }
+
+    pub fn actions_of(&self, pid: Pid) -> Vec<(Signal, SigAction)> {
+        let actions = self.actions.range((pid, 0)..=(pid, i32::MAX));
+        actions.filter_map(|(&(_, number), &action)| Some((Signal::new(number).ok()?, action))).collect()
+    }
+
+    pub fn set_action(&mut self, pid: Pid, signal: Signal, action: SigAction) {
+        if action == SigAction::default() {
+            self.actions.remove(&(pid, signal.number()));
+        } else {
+            self.actions.insert((pid, signal.number()), action);
+        }
+    }
+
+    /// Returns every signal that has a handler to its default, as `execve` does.
+    pub fn reset_handlers(&mut self, pid: Pid) {
+        for (signal, action) in self.actions_of(pid) {
+            let handler = if action.handler == IGNORING_HANDLER { IGNORING_HANDLER } else { DEFAULT_HANDLER };
+            self.set_action(pid, signal, SigAction { handler, ..SigAction::default() });
+        }
+    }
+
+    pub fn is_ignored(&self, pid: Pid, signal: Signal) -> bool {
+        let handler = self.action(pid, signal).handler;
+        handler == IGNORING_HANDLER || handler == DEFAULT_HANDLER && HARMLESS.contains(signal)
+    }
+
+    pub fn pending_for(&self, recipient: Recipient) -> SigSet {
+        self.pending
+            .get(&recipient)
+            .into_iter()
+            .flatten()
+            .fold(SigSet::EMPTY, |set, info| set | info.signal().into())
+    }
+
+    /// Drops these signals from all of a process's queues.
+    pub fn discard(&mut self, pid: Pid, signals: SigSet) {
+        for (recipient, mut queue) in self.pending.remove_range((pid, ANY_THREAD)..=(pid, Tid(i32::MAX))) {
+            queue.retain(|info| !signals.contains(info.signal()));
+            if !queue.is_empty() {
+                self.pending.insert(recipient, queue);
+            }
+        }
+    }
+
+    pub fn forget_thread(&mut self, pid: Pid, tid: Tid) {
+        self.pending.remove(&(pid, tid));
+    }
+
+    pub fn forget_process(&mut self, pid: Pid) {
+        self.actions.remove_range((pid, 0)..=(pid, i32::MAX));
+        self.discard(pid, !SigSet::EMPTY);
+    }
+
+    fn take(&mut self, recipient: Recipient, signal: Signal) -> Option<SigInfo> {
+        let position = self.pending.get(&recipient)?.iter().position(|info| info.signal() == signal)?;
+        let info = self.pending[recipient].remove(position);
+        if self.pending[recipient].is_empty() {
+            self.pending.remove(&recipient);
+        }
+        info
+    }
+}
+
+fn first_of(signals: SigSet) -> Option<Signal> {
+    (signals & URGENT).lowest().or(signals.lowest())
+}
+
 impl Kernel {
-    /// Sends a signal from outside to the program.
-    pub fn signal_program(&mut self, _signal: Signal) {
-        todo!()
+    /// Sends a signal from outside to the program, or to the daemons that it left.
+    pub fn signal_program(&mut self, signal: Signal) {
+        let running = self.tasks.system.first_exit.is_none();
+        let targets: Vec<_> =
+            if running { vec![Pid::FIRST] } else { self.tasks.children_of(Pid::INIT).collect() };
+        for pid in targets {
+            self.post_signal((pid, ANY_THREAD), SigInfo::from_process(signal, SI_USER as i32, 0, 0, 0));
+        }
     }
+
+    /// Sends a signal that may be lost if too many wait.
+    pub(crate) fn post_signal(&mut self, recipient: Recipient, info: SigInfo) {
+        let _ = self.send_signal(recipient, info);
+    }
+
+    /// Sending to a process that has ended does nothing.
+    pub(crate) fn send_signal(&mut self, (pid, tid): Recipient, info: SigInfo) -> Result<(), Errno> {
+        let signal = info.signal();
+        let addressee = if tid == ANY_THREAD { self.tasks.leader(pid) } else { self.tasks.threads.get(&tid) };
+        let Some(mask) = addressee.filter(|thread| thread.pid == pid).map(|thread| thread.mask) else {
+            return Ok(());
+        };
+
+        if STOPPING.contains(signal) {
+            self.signals.discard(pid, Signal::SIGCONT.into());
+        } else if signal == Signal::SIGCONT || signal == Signal::SIGKILL {
+            self.signals.discard(pid, STOPPING);
+            self.continue_process(pid, signal == Signal::SIGCONT);
+        }
+
+        let merges = !signal.is_real_time() && self.signals.pending_for((pid, tid)).contains(signal);
+        if merges || self.signals.is_ignored(pid, signal) && !mask.contains(signal) {
+            return Ok(());
+        }
+        match self.signals.pending.get_mut(&(pid, tid)) {
+            Some(queue) if signal.is_real_time() && queue.len() >= LONGEST_QUEUE => {
+                return Err(Errno::EAGAIN);
+            }
+            Some(queue) => queue.push_back(info),
+            None => drop(self.signals.pending.insert((pid, tid), [info].into())),
+        }
+        self.notify(Channel::Signals(pid), Ready::READ);
+        if tid == ANY_THREAD {
+            self.offer_signals(pid, signal.into());
+        } else if !mask.contains(signal) {
+            self.nudge(tid);
+        }
+        Ok(())
+    }
+
+    /// Finds a thread for each of these signals that is pending for the whole process.
+    pub(crate) fn offer_signals(&mut self, pid: Pid, signals: SigSet) {
+        let mut left = signals & self.signals.pending_for((pid, ANY_THREAD));
+        while let Some(signal) = left.lowest() {
+            left = left & !SigSet::from(signal);
+            let accepts =
+                |tid: &Tid| self.tasks.threads.get(tid).is_some_and(|thread| !thread.mask.contains(signal));
+            let taker = std::iter::once(pid.first_thread()).chain(self.tasks.threads_of(pid)).find(accepts);
+            if let Some(tid) = taker {
+                self.nudge(tid);
+            }
+        }
+    }
+
     /// The signals pending for a thread or its process.
-    pub(crate) fn pending_signals(&self, _tid: Tid) -> SigSet {
-        todo!()
+    pub(crate) fn pending_signals(&self, tid: Tid) -> SigSet {
+        let Some(&crate::task::Thread { pid, .. }) = self.tasks.threads.get(&tid) else {
+            return SigSet::EMPTY;
+        };
+        self.signals.pending_for((pid, tid)) | self.signals.pending_for((pid, ANY_THREAD))
     }
-    /// Dequeues one of `wanted`, for signalfd.
-    pub(crate) fn take_signal(&mut self, _tid: Tid, _wanted: SigSet) -> Option<SigInfo> {
-        todo!()
+
+    /// Dequeues the first of `wanted` that is pending for a thread.
+    pub(crate) fn take_signal(&mut self, tid: Tid, wanted: SigSet) -> Option<SigInfo> {
+        let signal = first_of(self.pending_signals(tid) & wanted)?;
+        let pid = self.tasks.threads[tid].pid;
+        let mut info =
+            self.signals.take((pid, tid), signal).or_else(|| self.signals.take((pid, ANY_THREAD), signal))?;
+        self.collect_overrun(pid, &mut info);
+        Some(info)
     }
-    pub(crate) fn expire_timer(&mut self, _pid: Pid, _timer: i32, _due: Moment, _now: Moment) {
-        todo!()
+
+    fn stop_process(&mut self, pid: Pid, signal: Signal) {
+        self.tasks.processes[pid].life = Life::Stopped;
+        self.tasks.threads_of(pid).for_each(|tid| self.scheduler.interrupt(tid));
+        self.report_to_parent(pid, CLD_STOPPED, signal.number());
+    }
+
+    fn continue_process(&mut self, pid: Pid, report: bool) {
+        if self.tasks.processes[pid].life != Life::Stopped {
+            return;
+        }
+        self.tasks.processes[pid].life = Life::Running;
+        for tid in self.tasks.threads_of(pid).collect::<Vec<_>>() {
+            self.nudge(tid);
+        }
+        if report {
+            self.report_to_parent(pid, CLD_CONTINUED, Signal::SIGCONT.number());
+        }
     }
 }
 
 impl Call<'_> {
     /// Sends the calling thread a signal, such as `SIGPIPE`.
-    pub fn raise(&mut self, _signal: Signal) {
-        todo!()
+    pub fn raise(&mut self, signal: Signal) {
+        let info = self.signal_from_caller(signal, SI_USER as i32);
+        self.kernel.post_signal((self.pid, self.tid), info);
     }
+
+    pub fn signal_from_caller(&self, signal: Signal, code: i32) -> SigInfo {
+        SigInfo::from_process(signal, code, self.pid.0, self.credentials().user.real, 0)
+    }
+
+    /// `detail` is the trap number and error code, which travel in the spare words of the `SigInfo`.
+    pub fn raise_fault(&mut self, signal: Signal, code: i32, address: GuestAddr, detail: [u64; 2]) {
+        let (signal, code) = match (signal, code as u32) {
+            (Signal::SIGSEGV, SEGV_MAPERR | SEGV_ACCERR) => {
+                match self.kernel.memory.area_at(self.space, address) {
+                    None => (signal, SEGV_MAPERR as i32),
+                    Some(area) if area.protection.is_empty() => (signal, SEGV_ACCERR as i32),
+                    Some(_) if self.kernel.mapping_at(self.space, address).is_none() => {
+                        (Signal::SIGBUS, BUS_ADRERR as i32)
+                    }
+                    Some(_) => (signal, SEGV_ACCERR as i32),
+                }
+            }
+            _ => (signal, code),
+        };
+        self.force(SigInfo {
+            fields: [address.0, 0, detail[0], detail[1]],
+            ..SigInfo::new(signal, code, 0, 0)
+        });
+    }
+
+    /// Sends a signal that the thread can't run on without taking: if blocked or ignored, it is fatal.
+    fn force(&mut self, info: SigInfo) {
+        let signal = info.signal();
+        if self.thread().mask.contains(signal) || self.kernel.signals.is_ignored(self.pid, signal) {
+            self.kernel.signals.set_action(self.pid, signal, SigAction::default());
+            self.set_mask(self.thread().mask & !SigSet::from(signal));
+        }
+        self.kernel.post_signal((self.pid, self.tid), info);
+    }
+
+    pub fn set_mask(&mut self, mask: SigSet) {
+        let old = self.thread().mask;
+        if mask.blockable() != old {
+            self.thread_mut().mask = mask.blockable();
+            // This thread may have been the one chosen to take them.
+            self.kernel.offer_signals(self.pid, mask.blockable() & !old);
+        }
+    }
+
+    /// Replaces the signal mask until the call ends, as `ppoll` does. A null pointer leaves it alone.
+    pub fn mask_signals_for_call(&mut self, mask: UserPtr<SigSet>, size: u64) -> Result<(), Errno> {
+        if mask.is_null() || self.progress.resumed {
+            return Ok(());
+        }
+        require(size == size_of::<SigSet>() as u64, Errno::EINVAL)?;
+        let mask = self.read(mask)?;
+        self.thread_mut().mask_before_call = Some(self.thread().mask);
+        self.set_mask(mask);
+        Ok(())
+    }
+
+    /// Returns whether a call had replaced the mask.
+    pub fn restore_mask_after_call(&mut self) -> bool {
+        let Some(mask) = self.thread().mask_before_call else { return false };
+        self.thread_mut().mask_before_call = None;
+        self.set_mask(mask);
+        true
+    }
+
+    fn deliverable(&self) -> SigSet {
+        if self.kernel.signals.pending.is_empty() {
+            return SigSet::EMPTY;
+        }
+        self.kernel.pending_signals(self.tid) & !self.thread().mask
+    }
+
     /// Whether a handler would interrupt this call if it blocked now.
     pub fn is_interrupted(&self) -> bool {
-        todo!()
+        let deliverable = self.deliverable();
+        let handled = |&(signal, action): &(Signal, SigAction)| {
+            action.handler > IGNORING_HANDLER && deliverable.contains(signal)
+        };
+        !deliverable.is_empty() && self.kernel.signals.actions_of(self.pid).iter().any(handled)
     }
-    /// Replaces the signal mask until the call ends, as `ppoll` does. A null pointer leaves it alone.
-    pub fn mask_signals_for_call(
-        &mut self,
-        _mask: abi::UserPtr<SigSet>,
-        _size: u64,
-    ) -> Result<(), abi::Errno> {
-        todo!()
+
+    /// Acts on pending signals up to the first that has a handler.
+    pub fn take_default_actions(&mut self) -> Fate {
+        while self.process().life != Life::Stopped {
+            let Some(signal) = first_of(self.deliverable()) else { return Fate::Undisturbed };
+            let action = self.kernel.signals.action(self.pid, signal);
+            if action.handler > IGNORING_HANDLER {
+                return Fate::Handle(signal, action);
+            }
+            self.kernel.take_signal(self.tid, signal.into());
+            if self.kernel.signals.is_ignored(self.pid, signal) {
+                continue;
+            }
+            if !STOPPING.contains(signal) {
+                self.end_process(ExitStatus::Killed(signal));
+                return Fate::Ended;
+            }
+            self.kernel.stop_process(self.pid, signal);
+        }
+        Fate::Stopped
+    }
+
+    pub fn write_signal_info(&mut self, to: GuestAddr, info: &SigInfo) -> Result<(), Errno> {
+        self.write(to.cast(), &frame::WholeInfo::from(*info))
     }
 }

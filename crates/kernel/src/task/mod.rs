@@ -1,16 +1,22 @@
 //! Threads and processes.
 
 mod credentials;
+mod exit;
+mod futex;
 mod limits;
+mod spawn;
 
 use std::time::Duration;
 
-use abi::{GuestAddr, Registers, SigSet, SigStack, Signal};
+use abi::{Errno, GuestAddr, Registers, SigSet, SigStack, Signal};
 use serde::{Deserialize, Serialize};
 use state::{Moment, Single, Table};
 
 pub(crate) use self::credentials::{Credentials, Ids};
+pub(crate) use self::futex::{ANY_WAITER, OWNER_DIED, OWNER_MASK, WAITERS};
 pub(crate) use self::limits::{Limit, Limits};
+pub(crate) use self::spawn::Spawn;
+use crate::call::Call;
 use crate::file::{FileOps, OpenFile, Ready, TableId};
 use crate::memory::SpaceId;
 use crate::wait::Channel;
@@ -25,7 +31,8 @@ state::id! {
 impl Pid {
     /// The parent of the program and of orphans. It has no record, and reaps its children at once.
     pub(crate) const INIT: Pid = Pid(1);
-    /// The program that the service was started with. The service ends when its last process does.
+    /// The program that the service was started with. If it exits with 0, as one that turns itself into
+    /// a daemon does, the service lasts until its other processes end. If it fails, they are killed.
     pub(crate) const FIRST: Pid = Pid(2);
 
     pub(crate) fn first_thread(self) -> Tid {
@@ -60,8 +67,8 @@ pub(crate) struct Process {
     pub group: Pid,
     pub session: Pid,
     pub life: Life,
-    /// A stop or continuation that the parent has not yet collected, as a wait status.
-    pub unreported: Option<i32>,
+    /// A stop or continuation that the parent has not yet collected: its `si_code` and `si_status`.
+    pub unreported: Option<(u32, i32)>,
     /// What the parent is sent at the end.
     pub exit_signal: Option<Signal>,
     pub parent_death_signal: Option<Signal>,
@@ -71,7 +78,7 @@ pub(crate) struct Process {
     pub undumpable: bool,
     pub limits: Limits,
     pub started: Moment,
-    /// The real user of its latest thread, which outlasts the threads.
+    /// Its real user, kept here because a zombie has no threads.
     pub uid: u32,
     /// The run time of its threads that have ended, and that of the children that it has reaped.
     pub past_run_time: Duration,
@@ -155,6 +162,22 @@ impl Kernel {
     /// The calls that the program has tried and that are not supported.
     pub fn unsupported_calls(&self) -> Vec<String> {
         self.tasks.unsupported.keys().copied().map(call_name).collect()
+    }
+}
+
+impl Call<'_> {
+    /// The thread that a call's argument names; 0 is the caller.
+    pub fn named_thread(&self, tid: Tid) -> Result<Tid, Errno> {
+        let tid = if tid == Tid(0) { self.tid } else { tid };
+        self.kernel.tasks.threads.contains_key(&tid).then_some(tid).ok_or(Errno::ESRCH)
+    }
+
+    /// The process that a call's argument names, by its own id or a thread's; 0 is the caller.
+    pub fn named_process(&self, pid: Pid) -> Result<Pid, Errno> {
+        if self.kernel.tasks.processes.contains_key(&pid) {
+            return Ok(pid);
+        }
+        Ok(self.kernel.tasks.threads[self.named_thread(pid.first_thread())?].pid)
     }
 }
 

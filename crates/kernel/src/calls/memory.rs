@@ -1,0 +1,241 @@
+//! Calls on the memory map.
+
+use std::ops::Range;
+
+use abi::{Errno, GuestAddr, PAGE_SIZE, Protection, UserPtr};
+use linux_raw_sys::general::*;
+
+use super::calls;
+use crate::call::{Call, Outcome, fail, require};
+use crate::file::{Body, Contents, Fd, OpenFlags};
+use crate::memory::{Area, Backing, OnFork, Placement, SharedMemory, Sharing, View, page_range};
+
+calls![
+    brk, munmap, mprotect, pkey_mprotect, msync, mlock, mlock2 = mlock, munlock = mlock, mlockall, munlockall,
+    mmap: "no huge pages; MAP_GROWSDOWN doesn't grow",
+    mremap: "no MREMAP_DONTUNMAP",
+    madvise: "no guard regions",
+    mincore: "every mapped page counts as resident",
+    pkey_alloc: "there are no protection keys to give",
+    get_mempolicy: "there is one NUMA node",
+    set_mempolicy = munlockall: "there is one NUMA node",
+    mbind = mlock: "there is one NUMA node",
+];
+
+fn brk(cx: &mut Call, wanted: GuestAddr) -> Outcome {
+    let heap = cx.kernel.memory.spaces[cx.space].heap.clone();
+    if wanted < heap.start || wanted > abi::USER_TOP || wanted - heap.start > cx.limit(RLIMIT_DATA) {
+        return Ok(heap.end.0);
+    }
+    let (old_top, new_top) = (heap.end.page_ceil(), wanted.page_ceil());
+    if new_top > old_top {
+        // brk(2) reports failure by returning the old end.
+        let Ok(added) = cx.place(Placement::Only(old_top), new_top - old_top) else { return Ok(heap.end.0) };
+        cx.map(Area::anonymous(added, Protection::READ | Protection::WRITE))?;
+    } else {
+        cx.unmap(&(new_top..old_top));
+    }
+    cx.kernel.memory.spaces[cx.space].heap.end = wanted;
+    Ok(wanted.0)
+}
+
+fn mmap(cx: &mut Call, addr: GuestAddr, len: u64, protection: u32, flags: u32, fd: Fd, offset: u64) -> Outcome {
+    require(offset.is_multiple_of(PAGE_SIZE), Errno::EINVAL)?;
+    let file = (flags & MAP_ANONYMOUS == 0).then(|| cx.file(fd)).transpose()?;
+    let shared = match flags & MAP_TYPE {
+        MAP_SHARED | MAP_SHARED_VALIDATE => true,
+        MAP_PRIVATE => false,
+        _ => return fail(Errno::EINVAL),
+    };
+    require(len > 0, Errno::EINVAL)?;
+    require(flags & MAP_HUGETLB == 0, Errno::ENOMEM)?;
+    let placement = match flags {
+        _ if flags & MAP_FIXED_NOREPLACE != 0 => Placement::Only(addr),
+        _ if flags & MAP_FIXED != 0 => Placement::Over(addr),
+        _ if flags & MAP_32BIT != 0 => Placement::Low,
+        _ => Placement::Near(addr),
+    };
+    let area = Area::anonymous(cx.place(placement, len)?, Protection::from_bits_truncate(protection as u8));
+
+    let mut view = None;
+    if let Some(file) = file {
+        require(offset.checked_add(area.len()).is_some_and(|end| end as i64 >= 0), Errno::EOVERFLOW)?;
+        let writes = shared && area.protection.contains(Protection::WRITE);
+        require(file.flags.readable() && (!writes || file.flags.writable()), Errno::EACCES)?;
+        let mut may_write = shared && file.flags.writable();
+        let mut contents = file.body.map(cx, &file, may_write);
+        // A file that is sealed against writing can still be mapped for reading.
+        if contents == Err(Errno::EPERM) && may_write && !writes {
+            may_write = false;
+            contents = file.body.map(cx, &file, false);
+        }
+        let sharing = if shared { Sharing::Shared { may_write } } else { Sharing::Private };
+        view = Some(View { file: file.id, contents: contents?, offset, sharing });
+    }
+    match view.filter(|view| view.contents != Contents::Zeros) {
+        None if shared => map_shared_memory(cx, area)?,
+        view => cx.map(Area { view, ..area })?,
+    }
+    Ok(area.start.0)
+}
+
+fn map_shared_memory(cx: &mut Call, area: Area) -> Result<(), Errno> {
+    let object = cx.create_object();
+    let file = cx.open_file(Body::SharedMemory(SharedMemory { object, size: area.len() }), OpenFlags::READ_WRITE);
+    let view = View { file, contents: Contents::Object(object), offset: 0, sharing: Sharing::Shared { may_write: true } };
+    let mapped = cx.map(Area { view: Some(view), ..area });
+    cx.release_file(file);
+    mapped
+}
+
+fn munmap(cx: &mut Call, addr: GuestAddr, len: u64) -> Outcome {
+    let range = page_range(addr, len).map_err(|_| Errno::EINVAL)?;
+    require(len > 0, Errno::EINVAL)?;
+    let splits = cx.kernel.memory.area_at(cx.space, addr).is_some_and(|area| area.start < addr && area.end > range.end);
+    if splits {
+        cx.check_area_count()?;
+    }
+    cx.unmap(&range);
+    Ok(0)
+}
+
+fn mprotect(cx: &mut Call, addr: GuestAddr, len: u64, protection: u32) -> Outcome {
+    let mut range = page_range(addr, len)?;
+    let rights = u8::try_from(protection & !(PROT_GROWSDOWN | PROT_SEM)).ok().and_then(Protection::from_bits);
+    if protection & PROT_GROWSDOWN != 0 {
+        range.start = cx.kernel.memory.area_at(cx.space, addr).ok_or(Errno::ENOMEM)?.start;
+    }
+    cx.protect(&range, rights.ok_or(Errno::EINVAL)?)?;
+    Ok(0)
+}
+
+fn pkey_mprotect(cx: &mut Call, addr: GuestAddr, len: u64, protection: u32, key: i32) -> Outcome {
+    require(key == -1, Errno::EINVAL)?;
+    mprotect(cx, addr, len, protection)
+}
+
+fn pkey_alloc(_: &mut Call) -> Outcome {
+    fail(Errno::ENOSPC)
+}
+
+fn mremap(cx: &mut Call, old: GuestAddr, old_len: u64, new_len: u64, flags: u32, target: GuestAddr) -> Outcome {
+    require(matches!(flags, 0 | MREMAP_MAYMOVE) || flags == MREMAP_MAYMOVE | MREMAP_FIXED, Errno::EINVAL)?;
+    let old = page_range(old, old_len).map_err(|_| Errno::EINVAL)?;
+    let new_len = page_range(GuestAddr(0), new_len).map_err(|_| Errno::EINVAL)?.end.0;
+    require(new_len > 0, Errno::EINVAL)?;
+    let kept = old.start..old.end.min(old.start + new_len);
+    let area = *cx.kernel.memory.area_at(cx.space, old.start).ok_or(Errno::EFAULT)?;
+
+    if flags & MREMAP_FIXED == 0 && old.start + new_len <= old.end {
+        cx.unmap(&(kept.end..old.end));
+        return Ok(old.start.0);
+    }
+    require(kept.end <= area.end, Errno::EFAULT)?;
+    // An empty old range asks for a second mapping of shared pages.
+    require(!old.is_empty() || area.is_shared(), Errno::EINVAL)?;
+    let part = area.part(&kept);
+
+    let to = if flags & MREMAP_FIXED != 0 {
+        let to = page_range(target, new_len).map_err(|_| Errno::EINVAL)?;
+        require(to.end <= old.start || old.end.max(old.start + 1) <= to.start, Errno::EINVAL)?;
+        cx.place(Placement::Over(target), new_len)?;
+        cx.unmap(&to);
+        cx.unmap(&(kept.end..old.end));
+        to
+    } else if cx.grow_in_place(&part, new_len).is_ok() {
+        return Ok(old.start.0);
+    } else {
+        require(flags == MREMAP_MAYMOVE, Errno::ENOMEM)?;
+        cx.roomy_place(&part, new_len)?
+    };
+    cx.relocate(&part, to.clone())?;
+    Ok(to.start.0)
+}
+
+fn madvise(cx: &mut Call, addr: GuestAddr, len: u64, advice: u32) -> Outcome {
+    let act: fn(&mut Call, &Area) -> Result<(), Errno> = match advice {
+        MADV_DONTNEED | MADV_DONTNEED_LOCKED => |cx, part| cx.discard_pages(part),
+        MADV_FREE => |cx, part| require(part.view.is_none(), Errno::EINVAL).and_then(|()| cx.discard_pages(part)),
+        MADV_REMOVE => punch_hole,
+        MADV_DONTFORK => |cx, part| change_on_fork(cx, part, part.on_fork, OnFork::Omit),
+        MADV_DOFORK => |cx, part| change_on_fork(cx, part, OnFork::Omit, OnFork::Keep),
+        MADV_WIPEONFORK => |cx, part| {
+            require(part.view.is_none(), Errno::EINVAL)?;
+            change_on_fork(cx, part, OnFork::Keep, OnFork::Wipe)
+        },
+        MADV_KEEPONFORK => |cx, part| change_on_fork(cx, part, OnFork::Wipe, OnFork::Keep),
+        MADV_NORMAL..=MADV_WILLNEED | MADV_MERGEABLE..=MADV_DODUMP | MADV_COLD..=MADV_POPULATE_WRITE => |_, _| Ok(()),
+        _ => return fail(Errno::EINVAL),
+    };
+    let range = page_range(addr, len)?;
+    for part in cx.kernel.memory.parts(cx.space, &range) {
+        act(cx, &part)?;
+    }
+    // madvise(2) acts on what is mapped, and reports the gaps afterwards.
+    mapped(cx, &range)
+}
+
+fn change_on_fork(cx: &mut Call, part: &Area, from: OnFork, to: OnFork) -> Result<(), Errno> {
+    if part.on_fork == from && from != to {
+        cx.check_area_count()?;
+        cx.replace_part(part, Some(Area { on_fork: to, ..*part }));
+    }
+    Ok(())
+}
+
+fn punch_hole(cx: &mut Call, part: &Area) -> Result<(), Errno> {
+    match (part.view.ok_or(Errno::EINVAL)?.sharing, part.locate(cx.space, part.start)) {
+        (Sharing::Shared { may_write: true }, (Backing::Object(object), offset)) => {
+            cx.host.zero_object(object, offset..offset + part.len());
+            Ok(())
+        }
+        _ => Err(Errno::EACCES),
+    }
+}
+
+fn msync(cx: &mut Call, addr: GuestAddr, len: u64, flags: u32) -> Outcome {
+    let both = MS_ASYNC | MS_SYNC;
+    require(flags & !(both | MS_INVALIDATE) == 0 && flags & both != both, Errno::EINVAL)?;
+    mapped(cx, &page_range(addr, len)?)?;
+    if flags & MS_SYNC != 0 {
+        cx.host.require_disk();
+    }
+    Ok(0)
+}
+
+fn mincore(cx: &mut Call, addr: GuestAddr, len: u64, residency: GuestAddr) -> Outcome {
+    const STEP: u64 = 4096;
+    let range = page_range(addr, len)?;
+    mapped(cx, &range)?;
+    let pages = (range.end - range.start) / PAGE_SIZE;
+    for done in (0..pages).step_by(STEP as usize) {
+        cx.write_bytes(residency + done, &[1; STEP as usize][..(pages - done).min(STEP) as usize])?;
+    }
+    Ok(0)
+}
+
+/// Nothing is ever swapped out, so locking is only a check of the range.
+fn mlock(cx: &mut Call, addr: GuestAddr, len: u64) -> Outcome {
+    mapped(cx, &page_range(addr.page_floor(), len.saturating_add(addr - addr.page_floor()))?)
+}
+
+fn mlockall(_: &mut Call, flags: u32) -> Outcome {
+    require(flags & (MCL_CURRENT | MCL_FUTURE) != 0 && flags & !(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) == 0, Errno::EINVAL)?;
+    Ok(0)
+}
+
+fn munlockall(_: &mut Call) -> Outcome {
+    Ok(0)
+}
+
+fn get_mempolicy(cx: &mut Call, mode: UserPtr<i32>, nodes: UserPtr<u64>, _bits: u64, _: GuestAddr, flags: u32) -> Outcome {
+    const ALLOWED_NODES: u32 = 4;
+    cx.write_unless_null(mode, &0)?;
+    cx.write_unless_null(nodes, &(flags & ALLOWED_NODES != 0).into())?;
+    Ok(0)
+}
+
+fn mapped(cx: &Call, range: &Range<GuestAddr>) -> Outcome {
+    cx.kernel.memory.covering(cx.space, range)?;
+    Ok(0)
+}

@@ -1,0 +1,119 @@
+//! System V message queues.
+
+use abi::{Errno, GuestAddr, UserPtr};
+
+use super::calls;
+use crate::call::{Call, Outcome, fail, require};
+use crate::file::Ready;
+use crate::system_v::messages::{Message, Queue};
+use crate::system_v::{Family, Found, IpcId, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE};
+use crate::wait::{Channel, OnSignal, Wait};
+
+calls![msgget, msgsnd, msgrcv, msgctl: "no listing of all queues; a queue's capacity is fixed"];
+
+/// Linux's defaults for `kernel.msgmax` and `kernel.msgmnb`.
+const LONGEST_MESSAGE: usize = 8192;
+const CAPACITY: u64 = 16384;
+
+abi::user_struct! {
+    struct Status {
+        permissions: Permissions,
+        sent: u64,
+        received: u64,
+        changed: u64,
+        bytes: u64,
+        count: u64,
+        capacity: u64,
+        sender: i32,
+        receiver: i32,
+        unused: [u64; 2],
+    }
+}
+
+fn msgget(cx: &mut Call, key: i32, flags: u32) -> Outcome {
+    if let Found::Existing(id) = cx.find_resource(Family::Messages, key, flags)? {
+        return Ok(id.0 as u64);
+    }
+    let id = cx.create_resource(Family::Messages, key, flags)?;
+    cx.kernel.system_v.messages.queues.insert(id, Queue::default());
+    Ok(id.0 as u64)
+}
+
+fn msgsnd(cx: &mut Call, id: IpcId, from: UserPtr<i64>, len: usize, flags: u32) -> Outcome {
+    let kind = cx.read(from)?;
+    require(len <= LONGEST_MESSAGE && kind > 0, Errno::EINVAL)?;
+    let text = cx.read_array(from.at(1).addr.cast(), len)?;
+    let channel = cx.resource(Family::Messages, id, WRITE)?.channel;
+    let queue = cx.kernel.system_v.messages.queues[id];
+    let (bytes, count) = (queue.bytes + len as u64, queue.count + 1);
+    if bytes.max(count) > CAPACITY {
+        return wait(channel, Ready::WRITE, flags, Errno::EAGAIN);
+    }
+    let serial = cx.kernel.fresh_id();
+    cx.kernel.system_v.messages.waiting.insert((id, serial), Message { kind, text });
+    cx.kernel.system_v.messages.queues[id] = Queue { bytes, count, last_send: (cx.wall_time().as_secs(), cx.pid), ..queue };
+    cx.kernel.notify(channel, Ready::READ);
+    Ok(0)
+}
+
+fn msgrcv(cx: &mut Call, id: IpcId, to: UserPtr<i64>, room: i64, wanted: i64, flags: u32) -> Outcome {
+    const TRUNCATE: u32 = 0o10000;
+    const EXCEPT: u32 = 0o20000;
+    let room = usize::try_from(room).map_err(|_| Errno::EINVAL)?;
+    let channel = cx.resource(Family::Messages, id, READ)?.channel;
+    let mut waiting = cx.kernel.system_v.messages.waiting.range((id, 0)..=(id, u64::MAX));
+    let found = match wanted {
+        0 => waiting.next(),
+        1.. => waiting.find(|(_, message)| (message.kind == wanted) == (flags & EXCEPT == 0)),
+        _ => waiting.filter(|(_, message)| message.kind <= wanted.saturating_neg()).min_by_key(|(_, message)| message.kind),
+    };
+    let Some((&key, Message { kind, text })) = found.map(|(key, message)| (key, message.clone())) else {
+        return wait(channel, Ready::READ, flags, Errno::ENOMSG);
+    };
+    require(text.len() <= room || flags & TRUNCATE != 0, Errno::E2BIG)?;
+    let len = text.len().min(room);
+    cx.write(to, &kind)?;
+    cx.write_bytes(to.at(1).addr, &text[..len])?;
+
+    cx.kernel.system_v.messages.waiting.remove(&key);
+    let last_receive = (cx.wall_time().as_secs(), cx.pid);
+    let queue = &mut cx.kernel.system_v.messages.queues[id];
+    *queue = Queue { bytes: queue.bytes - text.len() as u64, count: queue.count - 1, last_receive, ..*queue };
+    cx.kernel.notify(channel, Ready::WRITE);
+    Ok(len as u64)
+}
+
+fn wait(channel: Channel, events: Ready, flags: u32, if_impatient: Errno) -> Outcome {
+    require(flags & NO_WAIT == 0, if_impatient)?;
+    Wait::default().or(channel, events).on_signal(OnSignal::Interrupt).block()
+}
+
+fn msgctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome {
+    match command {
+        SET => cx.set_permissions(Family::Messages, id, status.cast())?,
+        REMOVE => {
+            cx.remove_resource(Family::Messages, id)?;
+            cx.kernel.system_v.messages.queues.remove(&id);
+            cx.kernel.system_v.messages.waiting.remove_range((id, 0)..=(id, u64::MAX));
+        }
+        STAT => {
+            let resource = cx.resource(Family::Messages, id, READ)?;
+            let Queue { bytes, count, last_send, last_receive } = cx.kernel.system_v.messages.queues[id];
+            let report = Status {
+                permissions: resource.permissions,
+                sent: last_send.0,
+                received: last_receive.0,
+                changed: resource.changed,
+                bytes,
+                count,
+                capacity: CAPACITY,
+                sender: last_send.1.0,
+                receiver: last_receive.1.0,
+                unused: [0; 2],
+            };
+            cx.write(status.cast(), &report)?;
+        }
+        _ => return fail(Errno::EINVAL),
+    }
+    Ok(0)
+}

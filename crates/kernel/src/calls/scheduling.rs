@@ -1,0 +1,129 @@
+//! Priorities and CPUs. The host schedules, so settings are kept and reported but steer nothing.
+
+use abi::{Errno, GuestAddr, TimeSpec, UserPtr};
+use linux_raw_sys::general::*;
+
+use super::calls;
+use crate::call::{Call, Outcome, fail, require};
+use crate::wait::{OnSignal, Wait};
+use crate::{Pid, Tid};
+
+calls![
+    sched_yield, sched_getaffinity, sched_getscheduler, sched_getparam, sched_setparam, sched_get_priority_max,
+    sched_get_priority_min, sched_rr_get_interval, getpriority, ioprio_get = no_io_priority,
+    sched_setaffinity: "has no effect",
+    sched_setscheduler: "has no effect; real-time policies are not permitted",
+    setpriority: "has no effect",
+    ioprio_set = no_io_priority: "has no effect",
+    getcpu: "always CPU 0",
+];
+
+/// Goes to the back of the line, by way of a wait that is already over.
+fn sched_yield(cx: &mut Call) -> Outcome {
+    if cx.progress.resumed || cx.kernel.scheduler.is_alone() {
+        return Ok(0);
+    }
+    Wait::default().until(Some(cx.now())).on_signal(OnSignal::Defer).block()
+}
+
+fn all_cpus(cx: &Call) -> u64 {
+    u64::MAX >> (64 - cx.host.machine().cpus.clamp(1, 64))
+}
+
+fn sched_getaffinity(cx: &mut Call, tid: Tid, size: u32, to: UserPtr<u64>) -> Outcome {
+    require(size > 0 && size.is_multiple_of(8), Errno::EINVAL)?;
+    let shunned = cx.kernel.tasks.threads[cx.named_thread(tid)?].shunned_cpus;
+    cx.write(to, &(all_cpus(cx) & !shunned))?;
+    Ok(8)
+}
+
+fn sched_setaffinity(cx: &mut Call, tid: Tid, size: u32, from: GuestAddr) -> Outcome {
+    let mut wanted = [0; 8];
+    cx.guest().read(from, &mut wanted[..size.min(8) as usize])?;
+    let (tid, wanted) = (cx.named_thread(tid)?, u64::from_le_bytes(wanted));
+    require(wanted & all_cpus(cx) != 0, Errno::EINVAL)?;
+    cx.kernel.tasks.threads[tid].shunned_cpus = !wanted & all_cpus(cx);
+    Ok(0)
+}
+
+fn getcpu(cx: &mut Call, cpu: UserPtr<u32>, node: UserPtr<u32>) -> Outcome {
+    cx.write_unless_null(cpu, &0)?;
+    cx.write_unless_null(node, &0)?;
+    Ok(0)
+}
+
+fn sched_getscheduler(cx: &mut Call, tid: Tid) -> Outcome {
+    require(tid.0 >= 0, Errno::EINVAL)?;
+    cx.named_thread(tid)?;
+    Ok(SCHED_NORMAL.into())
+}
+
+fn sched_setscheduler(cx: &mut Call, tid: Tid, policy: u32, priority: UserPtr<u32>) -> Outcome {
+    sched_getscheduler(cx, tid)?;
+    let priority = cx.read_unless_null(priority)?.ok_or(Errno::EINVAL)?;
+    let policy = policy & !SCHED_RESET_ON_FORK;
+    require((sched_get_priority_min(cx, policy)?..=sched_get_priority_max(cx, policy)?).contains(&priority.into()), Errno::EINVAL)?;
+    require(priority == 0, Errno::EPERM)?;
+    Ok(0)
+}
+
+fn sched_setparam(cx: &mut Call, tid: Tid, priority: UserPtr<u32>) -> Outcome {
+    sched_setscheduler(cx, tid, SCHED_NORMAL, priority)
+}
+
+fn sched_getparam(cx: &mut Call, tid: Tid, priority: UserPtr<i32>) -> Outcome {
+    sched_getscheduler(cx, tid)?;
+    cx.write(priority, &0)?;
+    Ok(0)
+}
+
+fn sched_get_priority_max(_: &mut Call, policy: u32) -> Outcome {
+    match policy {
+        SCHED_FIFO | SCHED_RR => Ok(99),
+        SCHED_NORMAL | SCHED_BATCH | SCHED_IDLE | SCHED_DEADLINE => Ok(0),
+        _ => fail(Errno::EINVAL),
+    }
+}
+
+fn sched_get_priority_min(cx: &mut Call, policy: u32) -> Outcome {
+    Ok(sched_get_priority_max(cx, policy)?.min(1))
+}
+
+fn sched_rr_get_interval(cx: &mut Call, tid: Tid, to: UserPtr<TimeSpec>) -> Outcome {
+    sched_getscheduler(cx, tid)?;
+    cx.write(to, &std::time::Duration::from_millis(4).into())?;
+    Ok(0)
+}
+
+fn no_io_priority(_: &mut Call) -> Outcome {
+    Ok(0)
+}
+
+fn chosen_threads(cx: &Call, which: u32, who: i32) -> Result<Vec<Tid>, Errno> {
+    let tasks = &cx.kernel.tasks;
+    let group = if who == 0 { cx.process().group } else { Pid(who) };
+    let user = if who == 0 { cx.credentials().user.real } else { who as u32 };
+    let all = tasks.threads.iter();
+    let chosen: Vec<Tid> = match which {
+        PRIO_PROCESS => vec![cx.named_thread(Tid(who))?],
+        PRIO_PGRP => all.filter(|(_, thread)| tasks.processes[thread.pid].group == group).map(|(tid, _)| *tid).collect(),
+        PRIO_USER => all.filter(|(_, thread)| thread.credentials.user.real == user).map(|(tid, _)| *tid).collect(),
+        _ => return Err(Errno::EINVAL),
+    };
+    require(!chosen.is_empty(), Errno::ESRCH)?;
+    Ok(chosen)
+}
+
+/// getpriority(2) returns 20 minus the nice value, so that it is never negative.
+fn getpriority(cx: &mut Call, which: u32, who: i32) -> Outcome {
+    let nicest = chosen_threads(cx, which, who)?.into_iter().map(|tid| cx.kernel.tasks.threads[tid].nice).min();
+    Ok((20 - nicest.unwrap_or(0)) as u64)
+}
+
+fn setpriority(cx: &mut Call, which: u32, who: i32, nice: i32) -> Outcome {
+    for tid in chosen_threads(cx, which, who)? {
+        require(nice >= cx.kernel.tasks.threads[tid].nice || cx.credentials().is_privileged(), Errno::EACCES)?;
+        cx.kernel.tasks.threads[tid].nice = nice.clamp(-20, 19);
+    }
+    Ok(0)
+}

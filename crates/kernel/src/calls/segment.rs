@@ -1,0 +1,110 @@
+//! System V shared memory.
+
+use abi::{Errno, GuestAddr, Protection};
+
+use super::calls;
+use crate::call::{Call, Outcome, fail, require};
+use crate::file::{Body, Contents, OpenFlags};
+use crate::memory::{Area, Placement, Sharing, View};
+use crate::system_v::segments::Segment;
+use crate::system_v::{Family, Found, IpcId, Permissions, READ, REMOVE, SET, STAT, WRITE};
+
+calls![shmget, shmat, shmdt, shmctl: "no listing of all segments"];
+
+abi::user_struct! {
+    struct Status {
+        permissions: Permissions,
+        size: u64,
+        attached: u64,
+        detached: u64,
+        changed: u64,
+        creator: i32,
+        last_user: i32,
+        attachments: u64,
+        unused: [u64; 2],
+    }
+}
+
+fn shmget(cx: &mut Call, key: i32, size: u64, flags: u32) -> Outcome {
+    const HUGE_PAGES: u32 = 0o4000;
+    if let Found::Existing(id) = cx.find_resource(Family::Segment, key, flags)? {
+        require(size <= cx.kernel.system_v.segments[id].size, Errno::EINVAL)?;
+        return Ok(id.0 as u64);
+    }
+    require((1..abi::USER_TOP.0).contains(&size), Errno::EINVAL)?;
+    require(flags & HUGE_PAGES == 0, Errno::ENOMEM)?;
+    let id = cx.create_resource(Family::Segment, key, flags)?;
+    let (object, file) = (cx.create_object(), cx.open_file(Body::Segment(id), OpenFlags::READ_WRITE));
+    let segment = Segment { file, object, size, creator: cx.pid, last_user: crate::Pid(0), attached: 0, detached: 0 };
+    cx.kernel.system_v.segments.insert(id, segment);
+    Ok(id.0 as u64)
+}
+
+fn shmat(cx: &mut Call, id: IpcId, addr: GuestAddr, flags: u32) -> Outcome {
+    const READ_ONLY: u32 = 0o10000;
+    const ROUND: u32 = 0o20000;
+    const REMAP: u32 = 0o40000;
+    const EXECUTE: u32 = 0o100000;
+    let may_write = flags & READ_ONLY == 0;
+    cx.resource(Family::Segment, id, if may_write { READ | WRITE } else { READ })?;
+    let placement = match if flags & ROUND != 0 { addr.page_floor() } else { addr } {
+        addr if flags & REMAP != 0 => Placement::Over(addr),
+        GuestAddr(0) => Placement::Near(GuestAddr(0)),
+        addr => Placement::Only(addr),
+    };
+    let segment = cx.kernel.system_v.segments[id];
+    let range = cx.place(placement, segment.size).map_err(|errno| if errno == Errno::ENOMEM { errno } else { Errno::EINVAL })?;
+
+    let mut protection = Protection::READ;
+    protection.set(Protection::WRITE, may_write);
+    protection.set(Protection::EXECUTE, flags & EXECUTE != 0);
+    cx.kernel.system_v.segments[id] = Segment { last_user: cx.pid, attached: cx.wall_time().as_secs(), ..segment };
+    let contents = Contents::Object(segment.object);
+    let view = View { file: segment.file, contents, offset: 0, sharing: Sharing::Shared { may_write } };
+    cx.map(Area { view: Some(view), ..Area::anonymous(range.clone(), protection) })?;
+    Ok(range.start.0)
+}
+
+fn shmdt(cx: &mut Call, addr: GuestAddr) -> Outcome {
+    let is_attached_here = |area: &Area| area.view.is_some_and(|view| area.start - view.offset == addr);
+    let first = cx.kernel.memory.area_at(cx.space, addr).filter(|area| is_attached_here(area));
+    let Some(Body::Segment(id)) = first.and_then(|area| area.view).map(|view| cx.kernel.files.open[view.file].body) else {
+        return fail(Errno::EINVAL);
+    };
+    let segment = cx.kernel.system_v.segments[id];
+    cx.kernel.system_v.segments[id] = Segment { last_user: cx.pid, detached: cx.wall_time().as_secs(), ..segment };
+    for part in cx.kernel.memory.parts(cx.space, &(addr..(addr + segment.size).page_ceil())) {
+        if is_attached_here(&part) && part.view.is_some_and(|view| view.file == segment.file) {
+            cx.unmap(&(part.start..part.end));
+        }
+    }
+    Ok(0)
+}
+
+fn shmctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome {
+    const LOCK: u32 = 11;
+    const UNLOCK: u32 = 12;
+    match command {
+        REMOVE => cx.doom_segment(id)?,
+        SET => cx.set_permissions(Family::Segment, id, status.cast())?,
+        STAT => {
+            let resource = cx.resource(Family::Segment, id, READ)?;
+            let Segment { size, creator, last_user, attached, detached, .. } = cx.kernel.system_v.segments[id];
+            let report = Status {
+                permissions: resource.permissions,
+                size,
+                attached,
+                detached,
+                changed: resource.changed,
+                creator: creator.0,
+                last_user: last_user.0,
+                attachments: cx.attachments(id),
+                unused: [0; 2],
+            };
+            cx.write(status.cast(), &report)?;
+        }
+        LOCK | UNLOCK => drop(cx.resource(Family::Segment, id, 0)?),
+        _ => return fail(Errno::EINVAL),
+    }
+    Ok(0)
+}

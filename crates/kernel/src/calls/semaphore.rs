@@ -1,0 +1,160 @@
+//! System V semaphores.
+
+use std::collections::BTreeMap;
+
+use abi::{Errno, GuestAddr, TimeSpec, UserPtr};
+use zerocopy::IntoBytes;
+
+use super::calls;
+use crate::call::{Call, Outcome, fail, require};
+use crate::file::Ready;
+use crate::system_v::semaphores::{LARGEST_VALUE, Semaphore, Set};
+use crate::system_v::{Family, Found, IpcId, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE};
+use crate::wait::{OnSignal, Wait};
+
+calls![semget, semop, semtimedop, semctl: "no listing of all sets; waiters are counted for the whole set"];
+
+const LARGEST_SET: i32 = 32000;
+const MOST_SEMAPHORES: usize = 1 << 20;
+const MOST_OPERATIONS: usize = 500;
+const UNDO: u16 = 0x1000;
+
+/// What a blocked operation waits for, as the events of its wait.
+const FOR_INCREASE: Ready = Ready::READ;
+const FOR_ZERO: Ready = Ready::WRITE;
+
+abi::user_struct! {
+    struct Operation {
+        member: u16,
+        change: i16,
+        flags: u16,
+    }
+
+    struct Status {
+        permissions: Permissions,
+        operated: [u64; 2],
+        changed: [u64; 2],
+        size: [u64; 3],
+    }
+}
+
+fn semget(cx: &mut Call, key: i32, size: i32, flags: u32) -> Outcome {
+    require((0..=LARGEST_SET).contains(&size), Errno::EINVAL)?;
+    let size = size as u16;
+    if let Found::Existing(id) = cx.find_resource(Family::Semaphores, key, flags)? {
+        require(size <= cx.kernel.system_v.semaphores.sets[id].size, Errno::EINVAL)?;
+        return Ok(id.0 as u64);
+    }
+    require(size > 0, Errno::EINVAL)?;
+    require(cx.kernel.system_v.semaphores.members.len() < MOST_SEMAPHORES, Errno::ENOSPC)?;
+    let id = cx.create_resource(Family::Semaphores, key, flags)?;
+    let semaphores = &mut cx.kernel.system_v.semaphores;
+    semaphores.sets.insert(id, Set { size, operated: 0 });
+    for member in 0..size {
+        semaphores.members.insert((id, member), Semaphore::default());
+    }
+    Ok(id.0 as u64)
+}
+
+fn semop(cx: &mut Call, id: IpcId, operations: UserPtr<Operation>, count: usize) -> Outcome {
+    semtimedop(cx, id, operations, count, GuestAddr(0).cast())
+}
+
+fn semtimedop(cx: &mut Call, id: IpcId, operations: UserPtr<Operation>, count: usize, timeout: UserPtr<TimeSpec>) -> Outcome {
+    require(count > 0, Errno::EINVAL)?;
+    require(count <= MOST_OPERATIONS, Errno::E2BIG)?;
+    let operations = cx.read_array(operations, count)?;
+    let timeout = cx.read_unless_null(timeout)?.map(TimeSpec::to_duration).transpose()?;
+    let alters = operations.iter().any(|operation| operation.change != 0);
+    let channel = cx.resource(Family::Semaphores, id, if alters { WRITE } else { READ })?.channel;
+    let size = cx.kernel.system_v.semaphores.sets[id].size;
+    require(operations.iter().all(|operation| operation.member < size), Errno::EFBIG)?;
+
+    let mut values = BTreeMap::new();
+    for &Operation { member, change, flags } in &operations {
+        let value = values.entry(member).or_insert(i32::from(cx.kernel.system_v.semaphores.members[(id, member)].value));
+        *value += i32::from(change);
+        require(*value <= LARGEST_VALUE, Errno::ERANGE)?;
+        if *value < 0 || change == 0 && *value != 0 {
+            let deadline = timeout.map(|timeout| cx.deadline_after(timeout));
+            require(u32::from(flags) & NO_WAIT == 0 && deadline.is_none_or(|deadline| cx.now() < deadline), Errno::EAGAIN)?;
+            let wait = Wait::default().or(channel, if change == 0 { FOR_ZERO } else { FOR_INCREASE });
+            return wait.until(deadline).on_signal(OnSignal::Interrupt).block();
+        }
+    }
+
+    cx.kernel.system_v.semaphores.sets[id].operated = cx.wall_time().as_secs();
+    let semaphores = &mut cx.kernel.system_v.semaphores;
+    for (member, value) in values {
+        semaphores.members[(id, member)] = Semaphore { value: value as u16, last_user: cx.pid };
+    }
+    for operation in operations.iter().filter(|operation| operation.flags & UNDO != 0) {
+        let mut undo = semaphores.undo.remove(&(cx.pid, id)).unwrap_or_default();
+        let total = undo.entry(operation.member).or_default();
+        *total = total.saturating_sub(operation.change.into());
+        semaphores.undo.insert((cx.pid, id), undo);
+    }
+    cx.kernel.notify(channel, FOR_INCREASE | FOR_ZERO);
+    Ok(0)
+}
+
+fn semctl(cx: &mut Call, id: IpcId, member: i32, command: u32, argument: GuestAddr) -> Outcome {
+    const GET_PID: u32 = 11;
+    const GET_VALUE: u32 = 12;
+    const GET_ALL: u32 = 13;
+    const COUNT_FOR_INCREASE: u32 = 14;
+    const COUNT_FOR_ZERO: u32 = 15;
+    const SET_VALUE: u32 = 16;
+    const SET_ALL: u32 = 17;
+    let rights = match command {
+        REMOVE | SET => 0,
+        SET_VALUE | SET_ALL => WRITE,
+        _ => READ,
+    };
+    let resource = cx.resource(Family::Semaphores, id, rights)?;
+    let semaphores = &cx.kernel.system_v.semaphores;
+    let set = semaphores.sets[id];
+    let member = u16::try_from(member).ok().filter(|&member| member < set.size).ok_or(Errno::EINVAL);
+    let waiting = |events: Ready| cx.kernel.waits.waiters(resource.channel, events.bits()).count() as u64;
+    match command {
+        GET_PID => return Ok(semaphores.members[(id, member?)].last_user.0 as u64),
+        GET_VALUE => return Ok(semaphores.members[(id, member?)].value.into()),
+        COUNT_FOR_INCREASE => return Ok(waiting(FOR_INCREASE)),
+        COUNT_FOR_ZERO => return Ok(waiting(FOR_ZERO)),
+        GET_ALL => {
+            let values: Vec<u16> = (0..set.size).map(|member| semaphores.members[(id, member)].value).collect();
+            cx.write_bytes(argument, values.as_bytes())?;
+        }
+        SET_VALUE => set_values(cx, id, member?, &[u16::try_from(argument.0 as i32).map_err(|_| Errno::ERANGE)?])?,
+        SET_ALL => {
+            let values = cx.read_array(argument.cast(), set.size.into())?;
+            set_values(cx, id, 0, &values)?;
+        }
+        STAT => {
+            let (operated, changed, size) = ([set.operated, 0], [resource.changed, 0], [set.size.into(), 0, 0]);
+            cx.write(argument.cast(), &Status { permissions: resource.permissions, operated, changed, size })?;
+        }
+        SET => cx.set_permissions(Family::Semaphores, id, argument.cast())?,
+        REMOVE => {
+            cx.remove_resource(Family::Semaphores, id)?;
+            let semaphores = &mut cx.kernel.system_v.semaphores;
+            semaphores.cancel_undo(id, 0..set.size);
+            semaphores.members.remove_range((id, 0)..(id, set.size));
+            semaphores.sets.remove(&id);
+        }
+        _ => return fail(Errno::EINVAL),
+    }
+    Ok(0)
+}
+
+fn set_values(cx: &mut Call, id: IpcId, first: u16, values: &[u16]) -> Result<(), Errno> {
+    require(values.iter().all(|&value| i32::from(value) <= LARGEST_VALUE), Errno::ERANGE)?;
+    let members = first..first + values.len() as u16;
+    let semaphores = &mut cx.kernel.system_v.semaphores;
+    semaphores.cancel_undo(id, members.clone());
+    for (member, &value) in members.zip(values) {
+        semaphores.members[(id, member)] = Semaphore { value, last_user: cx.pid };
+    }
+    cx.kernel.notify(cx.kernel.system_v.resources[id].channel, FOR_INCREASE | FOR_ZERO);
+    Ok(())
+}

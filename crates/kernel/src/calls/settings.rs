@@ -1,0 +1,105 @@
+//! A process's limits and odd settings.
+
+use abi::{Errno, GuestAddr, Signal, USER_TOP, UserPtr};
+use linux_raw_sys::general::{RLIM_NLIMITS, RLIMIT_NOFILE};
+use linux_raw_sys::prctl::*;
+
+use super::calls;
+use crate::Pid;
+use crate::call::{Call, Outcome, fail, require};
+use crate::task::Limit;
+
+calls![
+    getrlimit, setrlimit,
+    prlimit64: "RLIMIT_CPU is not enforced",
+    prctl: "no seccomp, and no changes to capabilities or the memory map",
+    arch_prctl: "only the FS and GS bases",
+    personality: "only Linux's own",
+];
+
+const NAME_SIZE: usize = 16;
+
+fn getrlimit(cx: &mut Call, resource: u32, to: UserPtr<Limit>) -> Outcome {
+    require(!to.is_null(), Errno::EFAULT)?;
+    prlimit64(cx, Pid(0), resource, GuestAddr(0).cast(), to)
+}
+
+fn setrlimit(cx: &mut Call, resource: u32, from: UserPtr<Limit>) -> Outcome {
+    require(!from.is_null(), Errno::EFAULT)?;
+    prlimit64(cx, Pid(0), resource, from, GuestAddr(0).cast())
+}
+
+fn prlimit64(cx: &mut Call, pid: Pid, resource: u32, new: UserPtr<Limit>, old: UserPtr<Limit>) -> Outcome {
+    let (new, pid) = (cx.read_unless_null(new)?, cx.named_process(pid)?);
+    require(resource < RLIM_NLIMITS, Errno::EINVAL)?;
+    let (target, is_privileged) = (&cx.kernel.tasks.processes[pid], cx.credentials().is_privileged());
+    require(is_privileged || target.uid == cx.credentials().user.real, Errno::EPERM)?;
+    let before = target.limits.0[resource as usize];
+    if let Some(new) = new {
+        require(new.soft <= new.hard, Errno::EINVAL)?;
+        require(new.hard <= before.hard || is_privileged, Errno::EPERM)?;
+        require(resource != RLIMIT_NOFILE || new.hard <= Limit::MOST_FILES, Errno::EPERM)?;
+        cx.kernel.tasks.processes[pid].limits.0[resource as usize] = new;
+    }
+    cx.write_unless_null(old, &before)?;
+    Ok(0)
+}
+
+fn prctl(cx: &mut Call, option: u32, argument: u64) -> Outcome {
+    const LAST_CAPABILITY: u64 = 40;
+    const TIMER_SLACK_NANOS: u64 = 50_000;
+    let pointer = GuestAddr(argument);
+    match option {
+        PR_SET_NAME => {
+            cx.thread_mut().name = match cx.read_string(pointer, NAME_SIZE) {
+                Err(Errno::ENAMETOOLONG) => cx.read_array(pointer.cast(), NAME_SIZE - 1)?,
+                name => name?,
+            }
+        }
+        PR_GET_NAME => {
+            let mut name = cx.thread().name.clone();
+            name.resize(NAME_SIZE, 0);
+            cx.write_bytes(pointer, &name)?;
+        }
+        PR_SET_PDEATHSIG => {
+            cx.process_mut().parent_death_signal = (argument != 0).then(|| Signal::new(argument as i32)).transpose()?;
+        }
+        PR_GET_PDEATHSIG => cx.write(pointer.cast(), &cx.process().parent_death_signal.map_or(0, Signal::number))?,
+        PR_SET_CHILD_SUBREAPER => cx.process_mut().is_subreaper = argument != 0,
+        PR_GET_CHILD_SUBREAPER => cx.write(pointer.cast(), &i32::from(cx.process().is_subreaper))?,
+        PR_SET_DUMPABLE if argument <= 1 => cx.process_mut().undumpable = argument == 0,
+        PR_GET_DUMPABLE => return Ok((!cx.process().undumpable).into()),
+        PR_SET_NO_NEW_PRIVS if argument == 1 => cx.process_mut().no_new_privileges = true,
+        PR_GET_NO_NEW_PRIVS => return Ok(cx.process().no_new_privileges.into()),
+        PR_CAPBSET_READ if argument <= LAST_CAPABILITY => return Ok(1),
+        PR_GET_TIMERSLACK => return Ok(TIMER_SLACK_NANOS),
+        // There are no huge pages, tracers or capability sets for these to change.
+        PR_SET_THP_DISABLE | PR_GET_THP_DISABLE | PR_SET_TIMERSLACK | PR_SET_PTRACER | PR_GET_SECCOMP => {}
+        PR_SET_KEEPCAPS | PR_GET_KEEPCAPS | PR_GET_SECUREBITS | PR_CAPBSET_DROP => {}
+        _ => return fail(Errno::EINVAL),
+    }
+    Ok(0)
+}
+
+fn arch_prctl(cx: &mut Call, option: u32, argument: GuestAddr) -> Outcome {
+    const SET_GS: u32 = 0x1001;
+    const SET_FS: u32 = 0x1002;
+    const GET_FS: u32 = 0x1003;
+    const GET_GS: u32 = 0x1004;
+    let registers = *cx.kernel.registers(cx.tid);
+    match option {
+        SET_FS | SET_GS if argument >= USER_TOP => return fail(Errno::EPERM),
+        SET_FS => cx.registers_mut().fs_base = argument.0,
+        SET_GS => cx.registers_mut().gs_base = argument.0,
+        GET_FS => cx.write(argument.cast(), &registers.fs_base)?,
+        GET_GS => cx.write(argument.cast(), &registers.gs_base)?,
+        _ => return fail(Errno::EINVAL),
+    }
+    Ok(0)
+}
+
+fn personality(_: &mut Call, wanted: u32) -> Outcome {
+    const QUERY: u32 = u32::MAX;
+    require(wanted == QUERY || wanted == 0, Errno::EINVAL)?;
+    Ok(0)
+}

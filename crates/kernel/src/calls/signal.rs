@@ -1,0 +1,162 @@
+//! Calls that send, mask, handle and wait for signals.
+
+use abi::{Errno, GuestAddr, SigAction, SigInfo, SigSet, SigStack, Signal, TimeSpec, UserPtr};
+use linux_raw_sys::general::*;
+
+use super::calls;
+use crate::call::{Call, Outcome, fail, require};
+use crate::file::{Body, Fd};
+use crate::signal::{ANY_THREAD, Recipient};
+use crate::wait::{Channel, OnSignal, Wait};
+use crate::{Pid, Tid};
+
+calls![
+    rt_sigaction, rt_sigprocmask, rt_sigpending, rt_sigreturn, rt_sigsuspend, rt_sigtimedwait, pause,
+    sigaltstack, kill, tkill, tgkill, rt_sigqueueinfo, rt_tgsigqueueinfo, pidfd_send_signal,
+];
+
+const SET_SIZE: u64 = size_of::<SigSet>() as u64;
+
+fn rt_sigaction(cx: &mut Call, number: i32, new: UserPtr<SigAction>, old: UserPtr<SigAction>, size: u64) -> Outcome {
+    require(size == SET_SIZE, Errno::EINVAL)?;
+    let signal = Signal::new(number)?;
+    let before = cx.kernel.signals.action(cx.pid, signal);
+    if let Some(action) = cx.read_unless_null(new)? {
+        require(!SigSet::from(signal).blockable().is_empty(), Errno::EINVAL)?;
+        let action = SigAction { mask: action.mask.blockable(), flags: action.flags & 0xffff_ffff, ..action };
+        cx.kernel.signals.set_action(cx.pid, signal, action);
+        if cx.kernel.signals.is_ignored(cx.pid, signal) {
+            cx.kernel.signals.discard(cx.pid, signal.into());
+        }
+    }
+    cx.write_unless_null(old, &before)?;
+    Ok(0)
+}
+
+fn rt_sigprocmask(cx: &mut Call, how: u32, new: UserPtr<SigSet>, old: UserPtr<SigSet>, size: u64) -> Outcome {
+    require(size == SET_SIZE, Errno::EINVAL)?;
+    let before = cx.thread().mask;
+    if let Some(set) = cx.read_unless_null(new)? {
+        cx.set_mask(match how {
+            SIG_BLOCK => before | set,
+            SIG_UNBLOCK => before & !set,
+            SIG_SETMASK => set,
+            _ => return fail(Errno::EINVAL),
+        });
+    }
+    cx.write_unless_null(old, &before)?;
+    Ok(0)
+}
+
+fn rt_sigpending(cx: &mut Call, to: UserPtr<SigSet>, size: u64) -> Outcome {
+    require(size == SET_SIZE, Errno::EINVAL)?;
+    cx.write(to, &(cx.kernel.pending_signals(cx.tid) & cx.thread().mask))?;
+    Ok(0)
+}
+
+fn rt_sigreturn(cx: &mut Call) -> Outcome {
+    Ok(cx.leave_handler())
+}
+
+fn rt_sigsuspend(cx: &mut Call, mask: UserPtr<SigSet>, size: u64) -> Outcome {
+    require(!mask.is_null(), Errno::EFAULT)?;
+    cx.mask_signals_for_call(mask, size)?;
+    pause(cx)
+}
+
+fn pause(_: &mut Call) -> Outcome {
+    Wait::default().on_signal(OnSignal::Interrupt).block()
+}
+
+fn rt_sigtimedwait(cx: &mut Call, set: UserPtr<SigSet>, to: GuestAddr, timeout: UserPtr<TimeSpec>, size: u64) -> Outcome {
+    require(size == SET_SIZE, Errno::EINVAL)?;
+    let wanted = cx.read(set)?.blockable();
+    let timeout = cx.read_unless_null(timeout)?.map(TimeSpec::to_duration).transpose()?;
+    if let Some(info) = cx.kernel.take_signal(cx.tid, wanted) {
+        if !to.is_null() {
+            cx.write_signal_info(to, &info)?;
+        }
+        return Ok(info.number as u64);
+    }
+    let deadline = timeout.map(|timeout| cx.deadline_after(timeout));
+    require(deadline.is_none_or(|deadline| cx.now() < deadline), Errno::EAGAIN)?;
+    Wait::on(Channel::Signals(cx.pid)).until(deadline).on_signal(OnSignal::Interrupt).block()
+}
+
+fn sigaltstack(cx: &mut Call, new: UserPtr<SigStack>, old: UserPtr<SigStack>) -> Outcome {
+    let before = cx.signal_stack();
+    if let Some(stack) = cx.read_unless_null(new)? {
+        cx.set_signal_stack(stack)?;
+    }
+    cx.write_unless_null(old, &before)?;
+    Ok(0)
+}
+
+fn kill(cx: &mut Call, target: i32, number: i32) -> Outcome {
+    let processes = cx.kernel.tasks.processes.iter();
+    let in_group = |group: Pid| processes.clone().filter(move |(_, process)| process.group == group).map(|(pid, _)| *pid);
+    let targets: Vec<Pid> = match target {
+        // The first process's parent takes no signals, as init doesn't.
+        1 => return message(cx, number, SI_USER as i32).map(|_| 0).map_err(Into::into),
+        2.. => vec![cx.kernel.tasks.threads.get(&Tid(target)).map_or(Pid(target), |thread| thread.pid)],
+        0 => in_group(cx.process().group).collect(),
+        -1 => processes.map(|(pid, _)| *pid).filter(|&pid| pid != cx.pid).collect(),
+        _ => in_group(Pid(target.wrapping_neg())).collect(),
+    };
+    let info = message(cx, number, SI_USER as i32)?;
+    let results = targets.into_iter().map(|pid| send(cx, (pid, ANY_THREAD), info));
+    results.fold(fail(Errno::ESRCH), Result::or)
+}
+
+fn tkill(cx: &mut Call, tid: Tid, number: i32) -> Outcome {
+    require(tid.0 > 0, Errno::EINVAL)?;
+    tgkill(cx, cx.kernel.tasks.threads.get(&tid).ok_or(Errno::ESRCH)?.pid, tid, number)
+}
+
+fn tgkill(cx: &mut Call, pid: Pid, tid: Tid, number: i32) -> Outcome {
+    require(pid.0 > 0 && tid.0 > 0, Errno::EINVAL)?;
+    send(cx, (pid, tid), message(cx, number, SI_TKILL)?)
+}
+
+fn rt_sigqueueinfo(cx: &mut Call, pid: Pid, number: i32, info: UserPtr<SigInfo>) -> Outcome {
+    queue(cx, (pid, ANY_THREAD), number, info)
+}
+
+fn rt_tgsigqueueinfo(cx: &mut Call, pid: Pid, tid: Tid, number: i32, info: UserPtr<SigInfo>) -> Outcome {
+    require(pid.0 > 0 && tid.0 > 0, Errno::EINVAL)?;
+    queue(cx, (pid, tid), number, info)
+}
+
+fn pidfd_send_signal(cx: &mut Call, fd: Fd, number: i32, info: UserPtr<SigInfo>, flags: u32) -> Outcome {
+    require(flags == 0, Errno::EINVAL)?;
+    let Body::Process(target) = cx.file(fd)?.body else { return fail(Errno::EBADF) };
+    target.process(&cx.kernel.tasks).ok_or(Errno::ESRCH)?;
+    if info.is_null() { kill(cx, target.pid.0, number) } else { rt_sigqueueinfo(cx, target.pid, number, info) }
+}
+
+fn queue(cx: &mut Call, recipient: Recipient, number: i32, info: UserPtr<SigInfo>) -> Outcome {
+    let info = cx.read(info)?;
+    // Only to itself may a process pretend to be the kernel, or `kill`.
+    require(info.code < 0 && info.code != SI_TKILL || recipient.0 == cx.pid, Errno::EPERM)?;
+    send(cx, recipient, message(cx, number, 0)?.map(|_| SigInfo { number, ..info }))
+}
+
+/// `None` for signal 0, which only asks whether one could be sent.
+fn message(cx: &Call, number: i32, code: i32) -> Result<Option<SigInfo>, Errno> {
+    (number != 0).then(|| Ok(cx.signal_from_caller(Signal::new(number)?, code))).transpose()
+}
+
+fn send(cx: &mut Call, (pid, tid): Recipient, info: Option<SigInfo>) -> Outcome {
+    let tasks = &cx.kernel.tasks;
+    let process = tasks.processes.get(&pid).ok_or(Errno::ESRCH)?;
+    require(tid == ANY_THREAD || tasks.threads.get(&tid).is_some_and(|thread| thread.pid == pid), Errno::ESRCH)?;
+
+    let own = cx.credentials().user;
+    let saved = tasks.leader(pid).map_or(process.uid, |thread| thread.credentials.user.saved);
+    let is_same_user = [own.real, own.effective].iter().any(|uid| [process.uid, saved].contains(uid));
+    let continues = info.is_some_and(|info| info.signal() == Signal::SIGCONT) && process.session == cx.process().session;
+    require(pid == cx.pid || cx.credentials().is_privileged() || is_same_user || continues, Errno::EPERM)?;
+
+    info.map_or(Ok(()), |info| cx.kernel.send_signal((pid, tid), info))?;
+    Ok(0)
+}

@@ -1,0 +1,74 @@
+//! What a program can ask about its machine.
+
+use abi::{Errno, GuestAddr, UserPtr};
+use linux_raw_sys::general::{GRND_INSECURE, GRND_NONBLOCK, GRND_RANDOM};
+use state::Moment;
+
+use super::calls;
+use crate::call::{Call, Outcome, fail, require};
+
+calls![
+    uname, sethostname, sysinfo, getrandom,
+    rseq = absent: "always ENOSYS, which C libraries expect",
+];
+
+const FIELD_SIZE: usize = 65;
+/// `getrandom` may return less than was asked for, if that was more than 256 bytes.
+const MOST_RANDOM_BYTES: usize = 32 << 20;
+
+abi::user_struct! {
+    struct SystemInfo {
+        uptime: u64,
+        loads: [u64; 3],
+        total_memory: u64,
+        free_memory: u64,
+        other_memory: [u64; 4],
+        threads: u64,
+        high_memory: [u64; 2],
+        unit: u64,
+    }
+}
+
+fn uname(cx: &mut Call, to: GuestAddr) -> Outcome {
+    let hostname = &cx.kernel.tasks.system.hostname[..];
+    let fields = [b"Linux", hostname, crate::RELEASE.as_bytes(), b"#1 SMP Understudy", b"x86_64", b"(none)"];
+    let padded = |field: &&[u8]| field.iter().copied().take(FIELD_SIZE - 1).chain(std::iter::repeat(0)).take(FIELD_SIZE).collect::<Vec<_>>();
+    let bytes: Vec<u8> = fields.iter().flat_map(padded).collect();
+    cx.write_bytes(to, &bytes)?;
+    Ok(0)
+}
+
+fn sethostname(cx: &mut Call, from: UserPtr<u8>, len: usize) -> Outcome {
+    require(cx.credentials().is_privileged(), Errno::EPERM)?;
+    require(len < FIELD_SIZE, Errno::EINVAL)?;
+    cx.kernel.tasks.system.hostname = cx.read_array(from, len)?;
+    Ok(0)
+}
+
+fn sysinfo(cx: &mut Call, to: UserPtr<SystemInfo>) -> Outcome {
+    let total_memory = cx.host.machine().memory_limit;
+    let info = SystemInfo {
+        uptime: (cx.now() - Moment(0)).as_secs() + 1,
+        total_memory,
+        free_memory: total_memory.saturating_sub(cx.host.memory_used()),
+        threads: cx.kernel.tasks.threads.len() as u64,
+        unit: 1,
+        ..SystemInfo::default()
+    };
+    cx.write(to, &info)?;
+    Ok(0)
+}
+
+fn getrandom(cx: &mut Call, to: GuestAddr, len: usize, flags: u32) -> Outcome {
+    let exclusive = GRND_RANDOM | GRND_INSECURE;
+    require(flags & !(GRND_NONBLOCK | exclusive) == 0 && flags & exclusive != exclusive, Errno::EINVAL)?;
+    let mut bytes = vec![0; len.min(MOST_RANDOM_BYTES)];
+    cx.host.fill_random(&mut bytes);
+    cx.write_bytes(to, &bytes)?;
+    Ok(bytes.len() as u64)
+}
+
+/// For a call that every program tries and none needs, so that it isn't reported as unsupported.
+fn absent(_: &mut Call) -> Outcome {
+    fail(Errno::ENOSYS)
+}

@@ -1,0 +1,68 @@
+//! Reading clocks, and sleeping.
+
+use std::time::Duration;
+
+use abi::{Errno, TimeSpec, TimeVal, UserPtr};
+use linux_raw_sys::general::{CLOCK_MONOTONIC, TIMER_ABSTIME};
+
+use super::calls;
+use crate::call::{Call, Outcome, fail, require};
+use crate::wait::{OnSignal, Wait};
+
+calls![
+    clock_gettime, clock_getres, gettimeofday, time, nanosleep,
+    clock_nanosleep: "not on CPU clocks",
+    clock_settime = set_clock: "never permitted",
+    settimeofday = set_clock: "never permitted",
+];
+
+fn clock_gettime(cx: &mut Call, clock: i32, to: UserPtr<TimeSpec>) -> Outcome {
+    cx.write(to, &cx.read_clock(cx.clock(clock)?).into())?;
+    Ok(0)
+}
+
+fn clock_getres(cx: &mut Call, clock: i32, to: UserPtr<TimeSpec>) -> Outcome {
+    cx.clock(clock)?;
+    cx.write_unless_null(to, &Duration::from_nanos(1).into())?;
+    Ok(0)
+}
+
+fn gettimeofday(cx: &mut Call, to: UserPtr<TimeVal>, zone: UserPtr<[i32; 2]>) -> Outcome {
+    cx.write_unless_null(to, &cx.wall_time().into())?;
+    cx.write_unless_null(zone, &[0, 0])?;
+    Ok(0)
+}
+
+fn time(cx: &mut Call, to: UserPtr<u64>) -> Outcome {
+    let seconds = cx.wall_time().as_secs();
+    cx.write_unless_null(to, &seconds)?;
+    Ok(seconds)
+}
+
+fn set_clock(_: &mut Call) -> Outcome {
+    fail(Errno::EPERM)
+}
+
+fn nanosleep(cx: &mut Call, span: UserPtr<TimeSpec>, remaining: UserPtr<TimeSpec>) -> Outcome {
+    clock_nanosleep(cx, CLOCK_MONOTONIC as i32, 0, span, remaining)
+}
+
+fn clock_nanosleep(cx: &mut Call, clock: i32, flags: u32, time: UserPtr<TimeSpec>, remaining: UserPtr<TimeSpec>) -> Outcome {
+    let is_absolute = flags & TIMER_ABSTIME != 0;
+    let deadline = match cx.progress.deadline {
+        Some(deadline) => deadline,
+        None => {
+            let (clock, time) = (cx.clock(clock)?, cx.read(time)?.to_duration()?);
+            require(!clock.is_cpu(), Errno::EINVAL)?;
+            *cx.progress.deadline.insert(if is_absolute { cx.moment_at(clock, time) } else { cx.now() + time })
+        }
+    };
+    let left = deadline - cx.now();
+    if left.is_zero() {
+        return Ok(0);
+    }
+    if !is_absolute && cx.is_interrupted() {
+        cx.write_unless_null(remaining, &left.into())?;
+    }
+    Wait::default().until(Some(deadline)).on_signal(OnSignal::Interrupt).block()
+}

@@ -1,0 +1,141 @@
+//! Timers that send signals.
+
+use std::time::Duration;
+
+use abi::{Errno, Signal, TimeSpec, TimeVal, UserPtr};
+use linux_raw_sys::general::*;
+
+use super::calls;
+use crate::Tid;
+use crate::call::{Call, Outcome, fail, require};
+use crate::clock::Clock;
+use crate::signal::{ANY_THREAD, Expiry, Setting, Timer};
+
+calls![alarm, setitimer, getitimer, timer_create, timer_settime, timer_gettime, timer_getoverrun, timer_delete];
+
+const MOST_TIMERS: usize = 65536;
+
+/// The interval, then the time to the next expiration.
+type IntervalSpec = [TimeSpec; 2];
+type IntervalVal = [TimeVal; 2];
+
+abi::user_struct! {
+    /// The start of `sigevent`.
+    struct Event {
+        value: u64,
+        signal: i32,
+        notify: u32,
+        thread: i32,
+        padding: u32,
+    }
+}
+
+impl Setting {
+    fn new(interval: Duration, remaining: Duration) -> Setting {
+        Setting { interval, remaining: (!remaining.is_zero()).then_some(remaining) }
+    }
+
+    fn export<T: From<Duration>>(self) -> [T; 2] {
+        [self.interval.into(), self.remaining.unwrap_or_default().into()]
+    }
+}
+
+/// The id of one of the three timers that every process has, made when first named.
+fn interval_timer(cx: &mut Call, which: u32) -> Result<i32, Errno> {
+    let (clock, signal) = match which {
+        ITIMER_REAL => (Clock::Monotonic, Signal::SIGALRM),
+        ITIMER_VIRTUAL => (Clock::Process(cx.pid), Signal::SIGVTALRM),
+        ITIMER_PROF => (Clock::Process(cx.pid), Signal::SIGPROF),
+        _ => return Err(Errno::EINVAL),
+    };
+    let id = -1 - which as i32;
+    if !cx.kernel.signals.timers.contains_key(&(cx.pid, id)) {
+        let expiry = Expiry { signal, thread: ANY_THREAD, value: 0 };
+        cx.kernel.signals.timers.insert((cx.pid, id), Timer::new(clock, Some(expiry)));
+    }
+    Ok(id)
+}
+
+fn setting(cx: &Call, id: i32) -> Result<Setting, Errno> {
+    cx.kernel.timer_setting(cx.pid, id, cx.now()).ok_or(Errno::EINVAL)
+}
+
+fn replace(cx: &mut Call, id: i32, new: Setting) -> Result<Setting, Errno> {
+    let old = setting(cx, id)?;
+    cx.kernel.set_timer(cx.pid, id, new, cx.host.now());
+    Ok(old)
+}
+
+fn alarm(cx: &mut Call, seconds: u32) -> Outcome {
+    let id = interval_timer(cx, ITIMER_REAL)?;
+    let old = replace(cx, id, Setting::new(Duration::ZERO, Duration::from_secs(seconds.into())))?;
+    Ok(old.remaining.map_or(0, |left| left.saturating_add(Duration::from_millis(500)).as_secs().max(1)))
+}
+
+fn setitimer(cx: &mut Call, which: u32, new: UserPtr<IntervalVal>, old: UserPtr<IntervalVal>) -> Outcome {
+    let [interval, remaining] = cx.read_unless_null(new)?.unwrap_or_default().map(TimeVal::to_duration);
+    let id = interval_timer(cx, which)?;
+    let before = replace(cx, id, Setting::new(interval?, remaining?))?;
+    cx.write_unless_null(old, &before.export())?;
+    Ok(0)
+}
+
+fn getitimer(cx: &mut Call, which: u32, to: UserPtr<IntervalVal>) -> Outcome {
+    let id = interval_timer(cx, which)?;
+    cx.write(to, &setting(cx, id)?.export())?;
+    Ok(0)
+}
+
+fn timer_create(cx: &mut Call, clock: i32, event: UserPtr<Event>, to: UserPtr<i32>) -> Outcome {
+    let clock = cx.clock(clock)?;
+    let timers = &cx.kernel.signals.timers;
+    require(timers.len() < MOST_TIMERS, Errno::EAGAIN)?;
+    let id = timers.range((cx.pid, 0)..=(cx.pid, i32::MAX)).zip(0..).take_while(|(((_, id), _), next)| id == next).count() as i32;
+
+    let usual = Event { value: id as u64, signal: SIGALRM as i32, notify: SIGEV_SIGNAL, ..Event::default() };
+    let event = cx.read_unless_null(event)?.unwrap_or(usual);
+    let is_sibling = cx.kernel.tasks.threads.get(&Tid(event.thread)).is_some_and(|thread| thread.pid == cx.pid);
+    let thread = match event.notify {
+        SIGEV_NONE => None,
+        SIGEV_SIGNAL | SIGEV_THREAD => Some(ANY_THREAD),
+        SIGEV_THREAD_ID if is_sibling => Some(Tid(event.thread)),
+        _ => return fail(Errno::EINVAL),
+    };
+    let expiry = thread.map(|thread| Signal::new(event.signal).map(|signal| Expiry { signal, thread, value: event.value }));
+    let timer = Timer::new(clock, expiry.transpose()?);
+    cx.write(to, &id)?;
+    cx.kernel.signals.timers.insert((cx.pid, id), timer);
+    Ok(0)
+}
+
+fn created(cx: &Call, id: i32) -> Result<Timer, Errno> {
+    cx.kernel.signals.timers.get(&(cx.pid, id)).copied().filter(|_| id >= 0).ok_or(Errno::EINVAL)
+}
+
+fn timer_settime(cx: &mut Call, id: i32, flags: u32, new: UserPtr<IntervalSpec>, old: UserPtr<IntervalSpec>) -> Outcome {
+    let clock = created(cx, id)?.clock;
+    let [interval, remaining] = cx.read_unless_null(new)?.ok_or(Errno::EINVAL)?.map(TimeSpec::to_duration);
+    let mut new = Setting::new(interval?, remaining?);
+    if flags & TIMER_ABSTIME != 0 {
+        new.remaining = new.remaining.map(|reading| reading.saturating_sub(cx.read_clock(clock)));
+    }
+    let before = replace(cx, id, new)?;
+    cx.write_unless_null(old, &before.export())?;
+    Ok(0)
+}
+
+fn timer_gettime(cx: &mut Call, id: i32, to: UserPtr<IntervalSpec>) -> Outcome {
+    created(cx, id)?;
+    cx.write(to, &setting(cx, id)?.export())?;
+    Ok(0)
+}
+
+fn timer_getoverrun(cx: &mut Call, id: i32) -> Outcome {
+    Ok(created(cx, id)?.overrun.into())
+}
+
+fn timer_delete(cx: &mut Call, id: i32) -> Outcome {
+    created(cx, id)?;
+    cx.kernel.delete_timers(cx.pid, id..=id);
+    Ok(0)
+}

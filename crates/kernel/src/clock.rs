@@ -1,0 +1,80 @@
+//! The clocks that a program can name. All but the CPU clocks are the host's one clock, or a fixed
+//! distance from it.
+
+use std::time::Duration;
+
+use abi::Errno;
+use linux_raw_sys::general::*;
+use serde::{Deserialize, Serialize};
+use state::Moment;
+
+use crate::call::Call;
+use crate::task::Tasks;
+use crate::{Pid, Tid};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Clock {
+    Monotonic,
+    Wall,
+    Process(Pid),
+    Thread(Tid),
+}
+
+impl Clock {
+    /// What a CPU clock reads, unless its owner is gone.
+    pub fn run_time(self, tasks: &Tasks) -> Option<Duration> {
+        match self {
+            Clock::Process(pid) => tasks.processes.contains_key(&pid).then(|| tasks.process_run_time(pid)),
+            Clock::Thread(tid) => tasks.run_time.get(&tid).copied(),
+            Clock::Monotonic | Clock::Wall => None,
+        }
+    }
+
+    pub fn is_cpu(self) -> bool {
+        matches!(self, Clock::Process(_) | Clock::Thread(_))
+    }
+}
+
+impl Call<'_> {
+    pub fn clock(&self, id: i32) -> Result<Clock, Errno> {
+        let clock = match id as u32 {
+            CLOCK_REALTIME | CLOCK_REALTIME_COARSE | CLOCK_REALTIME_ALARM | CLOCK_TAI => Clock::Wall,
+            CLOCK_MONOTONIC | CLOCK_MONOTONIC_RAW | CLOCK_MONOTONIC_COARSE => Clock::Monotonic,
+            CLOCK_BOOTTIME | CLOCK_BOOTTIME_ALARM => Clock::Monotonic,
+            CLOCK_PROCESS_CPUTIME_ID => Clock::Process(self.pid),
+            CLOCK_THREAD_CPUTIME_ID => Clock::Thread(self.tid),
+            _ if id >= 0 || id & 3 == 3 => return Err(Errno::EINVAL),
+            // A negative id holds its owner's id, inverted, and a bit that says whether that is a thread.
+            _ => match (!(id >> 3), id & 4 != 0) {
+                (0, true) => Clock::Thread(self.tid),
+                (0, false) => Clock::Process(self.pid),
+                (owner, true) => Clock::Thread(Tid(owner)),
+                (owner, false) => Clock::Process(Pid(owner)),
+            },
+        };
+        if clock.is_cpu() && clock.run_time(&self.kernel.tasks).is_none() {
+            Err(Errno::EINVAL)
+        } else {
+            Ok(clock)
+        }
+    }
+
+    pub fn read_clock(&self, clock: Clock) -> Duration {
+        match clock {
+            Clock::Monotonic => self.now() - Moment(0),
+            Clock::Wall => self.wall_time(),
+            Clock::Process(_) | Clock::Thread(_) => clock.run_time(&self.kernel.tasks).unwrap_or_default(),
+        }
+    }
+
+    /// When a clock will read `reading`. For a CPU clock this assumes one busy CPU.
+    pub fn moment_at(&self, clock: Clock, reading: Duration) -> Moment {
+        match clock {
+            Clock::Monotonic => Moment(0) + reading,
+            Clock::Wall => Moment(0) + reading.saturating_sub(self.host.boot_time()),
+            Clock::Process(_) | Clock::Thread(_) => {
+                self.now() + reading.saturating_sub(self.read_clock(clock))
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! A new program's stack: its arguments, environment and auxiliary vector.
+
+use abi::{Errno, GuestAddr, PAGE_SIZE, Protection, USER_TOP};
+use linux_raw_sys::auxvec::*;
+use linux_raw_sys::general::RLIMIT_STACK;
+use zerocopy::IntoBytes;
+
+use super::Program;
+use super::elf::Loaded;
+use crate::call::{Call, require};
+use crate::memory::Area;
+
+/// A stack doesn't grow: it is mapped whole, and costs only what is touched.
+const STACK_SIZES: std::ops::RangeInclusive<u64> = 256 << 10..=1 << 30;
+/// What a signal frame takes besides the floating-point state.
+const SIGNAL_FRAME: u64 = 1024;
+const PROGRAM_HEADER_SIZE: u64 = 56;
+const TICKS_PER_SECOND: u64 = 100;
+
+/// A random multiple of 2 MiB, below 128 GiB.
+pub(super) fn random_slide(cx: &mut Call) -> u64 {
+    let mut slide = 0u16;
+    cx.host.fill_random(slide.as_mut_bytes());
+    u64::from(slide) << 21
+}
+
+pub(super) fn create(cx: &mut Call) -> Result<(), Errno> {
+    let size = cx.limit(RLIMIT_STACK).clamp(*STACK_SIZES.start(), *STACK_SIZES.end());
+    let top = USER_TOP - (1 << 21) - random_slide(cx);
+    let stack = (top - size).page_floor()..top;
+    cx.kernel.memory.spaces[cx.space].stack = stack.clone();
+    cx.map(Area::anonymous(stack, Protection::READ | Protection::WRITE))
+}
+
+/// Returns the stack pointer.
+pub(super) fn fill(
+    cx: &mut Call,
+    program: &Program,
+    name: &[u8],
+    loaded: &Loaded,
+) -> Result<GuestAddr, Errno> {
+    let stack = cx.kernel.memory.spaces[cx.space].stack.clone();
+    let mut top =
+        Top { next: stack.end - 8, lowest: stack.end - ((stack.end - stack.start) / 4).max(128 << 10) };
+    let name = top.push(cx, &[name, &[0]].concat())?;
+    let (environment, environment_start) = top.push_strings(cx, &program.environment)?;
+    let (arguments, arguments_start) = top.push_strings(cx, &program.arguments)?;
+    let platform = top.push(cx, b"x86_64\0")?;
+    let mut seed = [0; 16];
+    cx.host.fill_random(&mut seed);
+    let seed = top.push(cx, &seed)?;
+
+    let (machine, credentials) = (cx.host.machine(), cx.credentials());
+    let vdso = (!machine.vdso.is_null()).then_some((AT_SYSINFO_EHDR, machine.vdso.0));
+    let facts = vdso.into_iter().chain([
+        (AT_MINSIGSTKSZ, machine.float_state_size as u64 + SIGNAL_FRAME),
+        (AT_HWCAP, machine.capabilities[0]),
+        (AT_HWCAP2, machine.capabilities[1]),
+        (AT_PAGESZ, PAGE_SIZE),
+        (AT_CLKTCK, TICKS_PER_SECOND),
+        (AT_PHDR, loaded.headers.0),
+        (AT_PHENT, PROGRAM_HEADER_SIZE),
+        (AT_PHNUM, loaded.header_count),
+        (AT_BASE, loaded.linker_base.0),
+        (AT_FLAGS, 0),
+        (AT_ENTRY, loaded.entry.0),
+        (AT_UID, credentials.user.real.into()),
+        (AT_EUID, credentials.user.effective.into()),
+        (AT_GID, credentials.group.real.into()),
+        (AT_EGID, credentials.group.effective.into()),
+        (AT_SECURE, 0),
+        (AT_RANDOM, seed.0),
+        (AT_EXECFN, name.0),
+        (AT_PLATFORM, platform.0),
+        (AT_NULL, 0),
+    ]);
+    let facts: Vec<[u64; 2]> = facts.map(|(key, value)| [key.into(), value]).collect();
+
+    let words =
+        [&[arguments.len() as u64][..], &arguments, &[0], &environment, &[0], facts.as_flattened()].concat();
+    top.next = GuestAddr((top.next - words.as_bytes().len() as u64).0 & !15) + words.as_bytes().len() as u64;
+    let pointer = top.push(cx, words.as_bytes())?;
+
+    let space = &mut cx.kernel.memory.spaces[cx.space];
+    space.arguments = arguments_start..environment_start;
+    space.environment = environment_start..name;
+    space.auxiliary_vector = facts;
+    Ok(pointer)
+}
+
+struct Top {
+    next: GuestAddr,
+    lowest: GuestAddr,
+}
+
+impl Top {
+    fn push(&mut self, cx: &mut Call, bytes: &[u8]) -> Result<GuestAddr, Errno> {
+        self.next = self.next - bytes.len() as u64;
+        require(self.next >= self.lowest, Errno::E2BIG)?;
+        cx.write_bytes(self.next, bytes)?;
+        Ok(self.next)
+    }
+
+    /// Returns where each string is, and where they all start.
+    fn push_strings(&mut self, cx: &mut Call, strings: &[Vec<u8>]) -> Result<(Vec<u64>, GuestAddr), Errno> {
+        let block: Vec<u8> = strings.iter().flat_map(|string| string.iter().copied().chain([0])).collect();
+        let start = self.push(cx, &block)?;
+        let places = strings
+            .iter()
+            .scan(start.0, |next, string| Some(std::mem::replace(next, *next + string.len() as u64 + 1)));
+        Ok((places.collect(), start))
+    }
+}

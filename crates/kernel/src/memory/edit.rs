@@ -1,0 +1,241 @@
+//! Changing the caller's memory map. Every range here is of whole pages.
+
+use std::ops::Range;
+
+use abi::{Errno, GuestAddr, PAGE_SIZE, Protection, USER_BOTTOM, USER_TOP};
+use linux_raw_sys::general::RLIMIT_AS;
+
+use super::{Area, Memory, Sharing, SpaceId, View};
+use crate::call::{Call, require};
+
+/// Like `vm.max_map_count`.
+const MOST_AREAS: u32 = 65530;
+/// Kept free below the stack, so that an overflow faults.
+const STACK_GUARD: u64 = 128 << 20;
+/// The addresses that `MAP_32BIT` gives.
+const LOW_MEMORY: Range<GuestAddr> = GuestAddr(0x4000_0000)..GuestAddr(0x8000_0000);
+const COPY_STEP: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Placement {
+    /// At this address if it is free, and else anywhere.
+    Near(GuestAddr),
+    Low,
+    /// At this address, in place of what is there.
+    Over(GuestAddr),
+    /// At this address if it is free, and else not at all.
+    Only(GuestAddr),
+}
+
+/// The pages that `len` bytes from an aligned `start` cover. `ENOMEM` if they leave the program's addresses.
+pub(crate) fn page_range(start: GuestAddr, len: u64) -> Result<Range<GuestAddr>, Errno> {
+    require(start.is_page_aligned(), Errno::EINVAL)?;
+    require(start <= USER_TOP && len <= USER_TOP - start, Errno::ENOMEM)?;
+    Ok(start..(start + len).page_ceil())
+}
+
+impl Area {
+    /// The part of it that lies in `range`.
+    pub fn part(&self, range: &Range<GuestAddr>) -> Area {
+        let (start, end) = (self.start.max(range.start), self.end.min(range.end));
+        let view = self.view.map(|view| View { offset: view.offset + (start - self.start), ..view });
+        Area { start, end, view, ..*self }
+    }
+
+    pub fn is_private_memory(&self) -> bool {
+        self.view.is_none_or(|view| view.sharing == Sharing::Copied)
+    }
+
+    /// The one area that this and the next make, if they differ only in place.
+    fn joined(&self, next: &Area) -> Option<Area> {
+        let whole = Area { end: next.end, ..*self };
+        (self.end == next.start && whole.part(&(next.start..next.end)) == *next).then_some(whole)
+    }
+}
+
+impl Memory {
+    /// The parts of areas that lie in a range.
+    pub fn parts(&self, space: SpaceId, range: &Range<GuestAddr>) -> Vec<Area> {
+        let areas =
+            self.areas_from(space, range.start).take_while(|area| area.start.max(range.start) < range.end);
+        areas.map(|area| area.part(range)).collect()
+    }
+
+    /// Like [`Memory::parts`], but `ENOMEM` if some of the range is not mapped.
+    pub fn covering(&self, space: SpaceId, range: &Range<GuestAddr>) -> Result<Vec<Area>, Errno> {
+        let parts = self.parts(space, range);
+        require(parts.iter().map(Area::len).sum::<u64>() == range.end - range.start, Errno::ENOMEM)?;
+        Ok(parts)
+    }
+
+    pub fn is_free(&self, space: SpaceId, range: &Range<GuestAddr>) -> bool {
+        self.areas_from(space, range.start).next().is_none_or(|area| area.start >= range.end)
+    }
+
+    /// The highest free `len` bytes within `bounds`.
+    fn highest_gap(&self, space: SpaceId, bounds: Range<GuestAddr>, len: u64) -> Option<GuestAddr> {
+        let mut top = bounds.end;
+        for area in self.areas_from(space, bounds.start).rev().skip_while(|area| area.start >= bounds.end) {
+            if top.0.saturating_sub(area.end.0) >= len {
+                break;
+            }
+            top = area.start;
+        }
+        top.0.checked_sub(len).map(GuestAddr).filter(|&start| start >= bounds.start)
+    }
+}
+
+impl Call<'_> {
+    /// Chooses the pages for a new mapping of `len` bytes, and checks the limits.
+    pub fn place(&self, placement: Placement, len: u64) -> Result<Range<GuestAddr>, Errno> {
+        let len = page_range(GuestAddr(0), len)?.end.0;
+        let (memory, space) = (&self.kernel.memory, &self.kernel.memory.spaces[self.space]);
+        let is_free = |start| page_range(start, len).is_ok_and(|range| memory.is_free(self.space, &range));
+        let start = match placement {
+            Placement::Over(start) | Placement::Only(start) => Some(start),
+            Placement::Near(hint) if hint >= USER_BOTTOM && is_free(hint.page_floor()) => {
+                Some(hint.page_floor())
+            }
+            Placement::Near(_) => {
+                memory.highest_gap(self.space, USER_BOTTOM..space.stack.start - STACK_GUARD, len)
+            }
+            Placement::Low => memory.highest_gap(self.space, LOW_MEMORY, len),
+        };
+        let range = page_range(start.ok_or(Errno::ENOMEM)?, len)?;
+        require(range.start >= USER_BOTTOM, Errno::EPERM)?;
+        require(!matches!(placement, Placement::Only(_)) || is_free(range.start), Errno::EEXIST)?;
+        let replaced: u64 = memory.parts(self.space, &range).iter().map(Area::len).sum();
+        require(space.mapped_bytes + len - replaced <= self.limit(RLIMIT_AS), Errno::ENOMEM)?;
+        self.check_area_count()?;
+        Ok(range)
+    }
+
+    pub fn check_area_count(&self) -> Result<(), Errno> {
+        require(self.kernel.memory.spaces[self.space].areas < MOST_AREAS, Errno::ENOMEM)
+    }
+
+    /// Maps an area in place of whatever is there.
+    pub fn map(&mut self, area: Area) -> Result<(), Errno> {
+        let range = area.start..area.end;
+        self.holding_file_of(area, |cx| {
+            cx.unmap(&range);
+            cx.copy_if_written(area).map(|area| cx.add_area(cx.space, area))
+        })
+    }
+
+    /// Keeps an area's file open while the map is briefly without the areas that refer to it.
+    fn holding_file_of<T>(&mut self, area: Area, work: impl FnOnce(&mut Self) -> T) -> T {
+        area.view.inspect(|view| self.retain_file(view.file));
+        let result = work(self);
+        area.view.inspect(|view| self.release_file(view.file));
+        result
+    }
+
+    pub fn unmap(&mut self, range: &Range<GuestAddr>) {
+        let parts = self.kernel.memory.parts(self.space, range);
+        if !parts.is_empty() {
+            self.host.unmap(self.space, range.clone());
+        }
+        for part in parts {
+            if part.is_private_memory() {
+                self.host.zero_object(self.space.object(), part.start.0..part.end.0);
+            }
+            self.replace_part(&part, None);
+        }
+    }
+
+    pub fn protect(&mut self, range: &Range<GuestAddr>, protection: Protection) -> Result<(), Errno> {
+        let parts = self.kernel.memory.covering(self.space, range)?;
+        let read_only =
+            |part: &Area| part.view.is_some_and(|view| view.sharing == Sharing::Shared { may_write: false });
+        require(!protection.contains(Protection::WRITE) || !parts.iter().any(read_only), Errno::EACCES)?;
+        for part in parts.into_iter().filter(|part| part.protection != protection) {
+            self.check_area_count()?;
+            let changed = self.copy_if_written(Area { protection, ..part })?;
+            // The host maps nothing that can't be touched.
+            if !part.protection.is_empty() {
+                self.host.unmap(self.space, part.start..part.end);
+            }
+            self.replace_part(&part, Some(changed));
+        }
+        Ok(())
+    }
+
+    /// Forgets what was written to the private pages of a part, as `MADV_DONTNEED` does.
+    pub fn discard_pages(&mut self, part: &Area) -> Result<(), Errno> {
+        if part.is_private_memory() {
+            self.host.zero_object(self.space.object(), part.start.0..part.end.0);
+            self.copy_from_file(part)?;
+        }
+        Ok(())
+    }
+
+    /// Gives a private view of a file its own pages, if it is about to become writable.
+    fn copy_if_written(&mut self, area: Area) -> Result<Area, Errno> {
+        match area.view {
+            Some(view) if view.sharing == Sharing::Private && area.protection.contains(Protection::WRITE) => {
+                self.copy_from_file(&area)?;
+                Ok(Area { view: Some(View { sharing: Sharing::Copied, ..view }), ..area })
+            }
+            _ => Ok(area),
+        }
+    }
+
+    /// Fills the private pages under an area, which are zero, from its file if it has one.
+    pub(super) fn copy_from_file(&mut self, area: &Area) -> Result<(), Errno> {
+        let Some(view) = area.view else { return Ok(()) };
+        let original = Area { view: Some(View { sharing: Sharing::Private, ..view }), ..*area };
+        let (backing, offset) = original.locate(self.space, area.start);
+        let len = area.len().min(self.kernel.file_size(view.file).saturating_sub(offset));
+        let mut buffer = vec![0; COPY_STEP.min(len as usize)];
+        let copied = (0..len).step_by(COPY_STEP).try_for_each(|done| {
+            let bytes = &mut buffer[..COPY_STEP.min((len - done) as usize)];
+            backing.read(self.host, offset + done, bytes)?;
+            let pages =
+                bytes.chunks(PAGE_SIZE as usize).zip((area.start.0 + done..).step_by(PAGE_SIZE as usize));
+            pages.filter(|(page, _)| page.iter().any(|&byte| byte != 0)).try_for_each(|(page, at)| {
+                self.host.write_object(self.space.object(), at, page).map_err(|_| Errno::ENOMEM)
+            })
+        });
+        copied.inspect_err(|_| self.host.zero_object(self.space.object(), area.start.0..area.end.0))
+    }
+
+    /// Takes a part out of the area that holds it, and puts `new`, which may lie anywhere free, in the map.
+    pub fn replace_part(&mut self, part: &Area, new: Option<Area>) {
+        let whole = *self.kernel.memory.area_at(self.space, part.start).expect("the part is mapped");
+        let rest = [whole.part(&(whole.start..part.start)), whole.part(&(part.end..whole.end))];
+        self.holding_file_of(whole, |cx| {
+            cx.remove_area(cx.space, &whole);
+            for area in rest.into_iter().filter(|area| area.start < area.end).chain(new) {
+                cx.add_area(cx.space, area);
+            }
+        });
+    }
+
+    /// Records an area in a free range, joined to its neighbours where it can be.
+    pub(super) fn add_area(&mut self, space: SpaceId, mut area: Area) {
+        area.view.inspect(|view| self.retain_file(view.file));
+        let before = self.kernel.memory.area_at(space, area.start - 1).copied();
+        if let Some((before, whole)) = before.and_then(|before| Some((before, before.joined(&area)?))) {
+            self.remove_area(space, &before);
+            area = whole;
+        }
+        let after = self.kernel.memory.area_at(space, area.end).copied();
+        if let Some((after, whole)) = after.and_then(|after| Some((after, area.joined(&after)?))) {
+            self.remove_area(space, &after);
+            area = whole;
+        }
+        self.kernel.memory.areas.insert((space, area.end.0), area);
+        let totals = &mut self.kernel.memory.spaces[space];
+        totals.areas += 1;
+        totals.mapped_bytes += area.len();
+    }
+
+    fn remove_area(&mut self, space: SpaceId, area: &Area) {
+        self.kernel.memory.areas.remove(&(space, area.end.0));
+        let totals = &mut self.kernel.memory.spaces[space];
+        totals.areas -= 1;
+        totals.mapped_bytes -= area.len();
+        area.view.inspect(|view| self.release_file(view.file));
+    }
+}

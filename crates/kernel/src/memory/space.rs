@@ -1,0 +1,64 @@
+//! The life of an address space.
+
+use abi::GuestAddr;
+
+use super::{Area, Memory, OnFork, Space, SpaceId};
+use crate::call::Call;
+
+/// Bounds the areas of all spaces together, since each fork copies a map.
+const MOST_AREAS_IN_ALL: usize = 1 << 20;
+
+impl Memory {
+    pub fn has_room_to_fork(&self) -> bool {
+        self.areas.len() < MOST_AREAS_IN_ALL
+    }
+}
+
+impl Call<'_> {
+    /// An empty space with one user.
+    pub fn create_space(&mut self) -> SpaceId {
+        let space = SpaceId(self.create_object().0);
+        self.kernel.memory.spaces.insert(space, Space { users: 1, ..Space::default() });
+        space
+    }
+
+    /// A space for a new thread: the caller's own with one more user, or a copy.
+    pub fn inherit_space(&mut self, share: bool) -> SpaceId {
+        if share {
+            self.kernel.memory.spaces[self.space].users += 1;
+            return self.space;
+        }
+        let copy = SpaceId(self.kernel.fresh_id());
+        self.host.clone_object(self.space.object(), copy.object());
+        let space =
+            Space { users: 1, areas: 0, mapped_bytes: 0, ..self.kernel.memory.spaces[self.space].clone() };
+        space.executable.inspect(|&file| self.retain_file(file));
+        self.kernel.memory.spaces.insert(copy, space);
+
+        let areas: Vec<Area> = self.kernel.memory.areas_from(self.space, GuestAddr(0)).copied().collect();
+        for area in areas {
+            if area.on_fork != OnFork::Keep {
+                self.host.zero_object(copy.object(), area.start.0..area.end.0);
+            }
+            if area.on_fork != OnFork::Omit {
+                self.add_area(copy, area);
+            }
+        }
+        copy
+    }
+
+    /// The last thread to leave a space takes it down.
+    pub fn leave_space(&mut self, space: SpaceId) {
+        self.kernel.memory.spaces[space].users -= 1;
+        if self.kernel.memory.spaces[space].users > 0 {
+            return;
+        }
+        self.host.drop_space(space);
+        self.host.drop_object(space.object());
+        let executable = self.kernel.memory.spaces.remove(&space).and_then(|space| space.executable);
+        let areas = self.kernel.memory.areas.remove_range((space, 0)..=(space, u64::MAX));
+        for file in areas.iter().filter_map(|(_, area)| Some(area.view?.file)).chain(executable) {
+            self.release_file(file);
+        }
+    }
+}

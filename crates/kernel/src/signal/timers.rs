@@ -1,0 +1,133 @@
+//! Timers that send signals: those of `timer_create`, and, under negative ids, those of `setitimer`.
+
+use std::time::Duration;
+
+use abi::{SigInfo, Signal};
+use linux_raw_sys::general::SI_TIMER;
+use serde::{Deserialize, Serialize};
+use state::Moment;
+
+use crate::alarm::Alarm;
+use crate::clock::Clock;
+use crate::{Kernel, Pid, Tid};
+
+/// How often, at most, a timer on a CPU clock is looked at.
+const CPU_TICK: Duration = Duration::from_millis(1);
+/// A shorter interval is still counted in overruns, but doesn't get to keep the kernel busy.
+const SHORTEST_SLEEP: Duration = Duration::from_micros(50);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Timer {
+    pub clock: Clock,
+    pub expiry: Option<Expiry>,
+    interval: Duration,
+    /// When it next expires: on its CPU clock, or else on the monotonic one.
+    due: Option<Duration>,
+    /// Expirations since its pending signal was sent, and before the last one was taken.
+    missed: u32,
+    pub overrun: u32,
+}
+
+/// Whom a timer tells, and how.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Expiry {
+    pub signal: Signal,
+    pub thread: Tid,
+    pub value: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Setting {
+    /// Until the next expiration; `None` if disarmed.
+    pub remaining: Option<Duration>,
+    pub interval: Duration,
+}
+
+impl Timer {
+    pub fn new(clock: Clock, expiry: Option<Expiry>) -> Timer {
+        Timer { clock, expiry, interval: Duration::ZERO, due: None, missed: 0, overrun: 0 }
+    }
+}
+
+impl Kernel {
+    fn timer_reading(&self, timer: &Timer, now: Moment) -> Duration {
+        if timer.clock.is_cpu() {
+            timer.clock.run_time(&self.tasks).unwrap_or_default()
+        } else {
+            now - Moment(0)
+        }
+    }
+
+    pub(crate) fn timer_setting(&self, pid: Pid, id: i32, now: Moment) -> Option<Setting> {
+        let timer = self.signals.timers.get(&(pid, id))?;
+        // An armed timer never reads as zero, which would mean disarmed.
+        let left =
+            |due: Duration| due.saturating_sub(self.timer_reading(timer, now)).max(Duration::from_micros(1));
+        Some(Setting { remaining: timer.due.map(left), interval: timer.interval })
+    }
+
+    pub(crate) fn set_timer(&mut self, pid: Pid, id: i32, setting: Setting, now: Moment) {
+        let reading = self.timer_reading(&self.signals.timers[(pid, id)], now);
+        let timer = &mut self.signals.timers[(pid, id)];
+        timer.due = setting.remaining.map(|remaining| reading.saturating_add(remaining));
+        timer.interval = if timer.due.is_some() { setting.interval } else { Duration::ZERO };
+        self.alarms.set(Alarm::Timer(pid, id), setting.remaining.map(|remaining| now + remaining));
+    }
+
+    pub(crate) fn delete_timers(&mut self, pid: Pid, ids: std::ops::RangeInclusive<i32>) {
+        for ((_, id), _) in self.signals.timers.remove_range((pid, *ids.start())..=(pid, *ids.end())) {
+            self.alarms.set(Alarm::Timer(pid, id), None);
+        }
+    }
+
+    pub(crate) fn expire_timer(&mut self, pid: Pid, id: i32, now: Moment) {
+        let mut timer = self.signals.timers[(pid, id)];
+        let Some(due) = timer.due else { return };
+        let reading = self.timer_reading(&timer, now);
+        let mut least_sleep = SHORTEST_SLEEP;
+        if timer.clock.is_cpu() {
+            // Run time is only counted at traps.
+            self.tasks.threads_of(pid).for_each(|tid| self.scheduler.interrupt(tid));
+            least_sleep = CPU_TICK;
+        }
+        if let Some(late) = reading.checked_sub(due) {
+            let missed = late.as_nanos().checked_div(timer.interval.as_nanos());
+            let missed = missed.map(|missed| u32::try_from(missed).unwrap_or(u32::MAX));
+            timer.due = missed
+                .map(|missed| due.saturating_add(timer.interval.saturating_mul(missed.saturating_add(1))));
+            let merged = !self.signal_expiry(pid, id, &timer);
+            timer.missed = timer.missed.saturating_add(missed.unwrap_or(0)).saturating_add(merged.into());
+        }
+        self.alarms.set(
+            Alarm::Timer(pid, id),
+            timer.due.map(|due| now + due.saturating_sub(reading).max(least_sleep)),
+        );
+        self.signals.timers[(pid, id)] = timer;
+    }
+
+    /// Returns false if the timer's last signal is still pending.
+    fn signal_expiry(&mut self, pid: Pid, id: i32, timer: &Timer) -> bool {
+        let Some(Expiry { signal, thread, value }) = timer.expiry else { return true };
+        let info = if id < 0 {
+            SigInfo::from_kernel(signal)
+        } else {
+            SigInfo::new(signal, SI_TIMER, id as u64, value)
+        };
+        let mut pending = self.signals.pending.get(&(pid, thread)).into_iter().flatten();
+        if pending.any(|other| other.code == SI_TIMER && other.fields[0] == id as u64) {
+            return false;
+        }
+        self.post_signal((pid, thread), info);
+        true
+    }
+
+    /// Completes a timer's signal as it is taken.
+    pub(super) fn collect_overrun(&mut self, pid: Pid, info: &mut SigInfo) {
+        if info.code == SI_TIMER
+            && let Some(timer) = self.signals.timers.get_mut(&(pid, info.fields[0] as i32))
+        {
+            timer.overrun = std::mem::take(&mut timer.missed).min(i32::MAX as u32);
+            info.fields[0] |= u64::from(timer.overrun) << 32;
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! Message queues. Each message is a record of its own.
+
+use serde::{Deserialize, Serialize};
+use state::Table;
+
+use super::IpcId;
+use crate::Pid;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Queue {
+    pub bytes: u64,
+    pub count: u64,
+    /// When, in seconds since 1970, and by whom.
+    pub last_send: (u64, Pid),
+    pub last_receive: (u64, Pid),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Message {
+    pub kind: i64,
+    pub text: Vec<u8>,
+}
+
+state::saved! {
+    #[derive(Default)]
+    pub(crate) struct Messages {
+        pub queues: Table<IpcId, Queue, 28>,
+        /// In the order in which they were sent.
+        pub waiting: Table<(IpcId, u64), Message, 29>,
+    }
+}

@@ -1,0 +1,160 @@
+//! Ending threads and processes, and telling their parents.
+
+use abi::{Registers, SigInfo, SigSet, Signal};
+use linux_raw_sys::general::*;
+
+use super::{ExitStatus, Life, Pid, Thread, Tid};
+use crate::alarm::Alarm;
+use crate::call::Call;
+use crate::file::Ready;
+use crate::signal::{ANY_THREAD, IGNORING_HANDLER};
+use crate::wait::Channel;
+use crate::{Kernel, fs};
+
+impl ExitStatus {
+    /// The `si_code` and `si_status` that report it.
+    pub(crate) fn report(self) -> (u32, i32) {
+        match self {
+            ExitStatus::Exited(code) => (CLD_EXITED, code.into()),
+            ExitStatus::Killed(signal) => (CLD_KILLED, signal.number()),
+        }
+    }
+}
+
+impl Call<'_> {
+    /// Ends the calling thread, and its process with `status` if it was the last.
+    pub fn end_thread(&mut self, status: ExitStatus) {
+        self.dismantle_thread();
+        if self.kernel.tasks.threads_of(self.pid).next().is_some() {
+            self.kernel.offer_signals(self.pid, !SigSet::EMPTY);
+        } else {
+            self.kernel.bury(self.pid, status);
+        }
+    }
+
+    pub fn end_process(&mut self, status: ExitStatus) {
+        self.end_other_threads();
+        self.end_thread(status);
+    }
+
+    pub fn end_other_threads(&mut self) {
+        let others: Vec<Tid> =
+            self.kernel.tasks.threads_of(self.pid).filter(|&tid| tid != self.tid).collect();
+        // None of them may run on and see what the end of another does.
+        others.iter().for_each(|&tid| self.host.drop_thread(tid));
+        for tid in others {
+            Call::new(self.kernel, self.host, tid).dismantle_thread();
+        }
+    }
+
+    /// Makes the only thread of a process its first thread, with fresh registers, as `execve` does.
+    pub fn start_afresh(&mut self, registers: Registers) {
+        self.host.drop_thread(self.tid);
+        let thread = self.kernel.remove_thread(self.tid);
+        self.tid = self.pid.first_thread();
+        self.kernel.add_thread(self.tid, thread, registers);
+    }
+
+    fn dismantle_thread(&mut self) {
+        self.host.drop_thread(self.tid);
+        self.release_futexes();
+        self.leave_table();
+        // A first process that fails to start may have none.
+        if self.thread().fs != fs::ContextId::default() {
+            fs::release_context(self, self.thread().fs);
+        }
+        self.leave_space(self.space);
+        self.kernel.signals.forget_thread(self.pid, self.tid);
+        self.kernel.remove_thread(self.tid);
+    }
+}
+
+impl Kernel {
+    fn remove_thread(&mut self, tid: Tid) -> Thread {
+        self.scheduler.forget(tid);
+        self.waits.take_unfinished(tid);
+        self.alarms.set(Alarm::Wake(tid), None);
+        let thread = self.tasks.threads.remove(&tid).expect("the thread exists");
+        self.tasks.members.remove(&(thread.pid, tid));
+        self.tasks.registers.remove(&tid);
+        self.tasks.processes[thread.pid].past_run_time +=
+            self.tasks.run_time.remove(&tid).unwrap_or_default();
+        thread
+    }
+
+    /// Turns a process without threads into a zombie.
+    fn bury(&mut self, pid: Pid, status: ExitStatus) {
+        self.delete_timers(pid, i32::MIN..=i32::MAX);
+        self.signals.forget_process(pid);
+        self.undo_semaphores(pid);
+        self.tasks.processes[pid].life = Life::Zombie(status);
+        self.hand_on_children(pid);
+        self.notify(Channel::Departure(pid), Ready::READ);
+        self.report_end(pid, status);
+
+        if pid == Pid::FIRST {
+            self.tasks.system.first_exit = Some(status);
+            if status != ExitStatus::Exited(0) {
+                for other in self.tasks.processes.keys().copied().collect::<Vec<_>>() {
+                    self.post_signal((other, ANY_THREAD), SigInfo::from_kernel(Signal::SIGKILL));
+                }
+            }
+        }
+    }
+
+    fn hand_on_children(&mut self, pid: Pid) {
+        let mut heir = self.tasks.processes[pid].parent;
+        while let Some(ancestor) = self.tasks.processes.get(&heir).filter(|ancestor| !ancestor.is_subreaper) {
+            heir = ancestor.parent;
+        }
+        for ((_, orphan), ()) in self.tasks.children.remove_range((pid, Pid(0))..=(pid, Pid(i32::MAX))) {
+            self.tasks.children.insert((heir, orphan), ());
+            let process = &mut self.tasks.processes[orphan];
+            (process.parent, process.exit_signal) = (heir, Some(Signal::SIGCHLD));
+            match (process.life, process.parent_death_signal) {
+                (Life::Zombie(status), _) => self.report_end(orphan, status),
+                (_, Some(signal)) => self.post_signal((orphan, ANY_THREAD), SigInfo::from_kernel(signal)),
+                (_, None) => {}
+            }
+        }
+    }
+
+    fn report_end(&mut self, pid: Pid, status: ExitStatus) {
+        let process = &self.tasks.processes[pid];
+        let (parent, signal) = (process.parent, process.exit_signal);
+        let action = self.signals.action(parent, Signal::SIGCHLD);
+        let refused = signal == Some(Signal::SIGCHLD) && action.handler == IGNORING_HANDLER;
+        if let Some(signal) = signal.filter(|_| !refused) {
+            let (code, status) = status.report();
+            self.post_signal((parent, ANY_THREAD), self.child_info(pid, signal, code, status));
+        }
+        self.notify(Channel::Children(parent), Ready::READ);
+        if parent == Pid::INIT || refused || action.flags & u64::from(SA_NOCLDWAIT) != 0 {
+            self.reap(pid);
+        }
+    }
+
+    /// Reports that a process stopped or continued.
+    pub(crate) fn report_to_parent(&mut self, pid: Pid, code: u32, status: i32) {
+        let process = &mut self.tasks.processes[pid];
+        process.unreported = Some((code, status));
+        let parent = process.parent;
+        if self.signals.action(parent, Signal::SIGCHLD).flags & u64::from(SA_NOCLDSTOP) == 0 {
+            self.post_signal((parent, ANY_THREAD), self.child_info(pid, Signal::SIGCHLD, code, status));
+        }
+        self.notify(Channel::Children(parent), Ready::READ);
+    }
+
+    pub(crate) fn child_info(&self, pid: Pid, signal: Signal, code: u32, status: i32) -> SigInfo {
+        SigInfo::from_process(signal, code as i32, pid.0, self.tasks.processes[pid].uid, status as u64)
+    }
+
+    /// Forgets a zombie.
+    pub(crate) fn reap(&mut self, pid: Pid) {
+        let Some(child) = self.tasks.processes.remove(&pid) else { return };
+        self.tasks.children.remove(&(child.parent, pid));
+        if let Some(parent) = self.tasks.processes.get_mut(&child.parent) {
+            parent.children_run_time += child.past_run_time + child.children_run_time;
+        }
+    }
+}

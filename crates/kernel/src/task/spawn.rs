@@ -1,0 +1,168 @@
+//! Making threads and processes.
+
+use std::time::Duration;
+
+use abi::{Errno, GuestAddr, Registers, SigStack, Signal};
+use linux_raw_sys::general::*;
+
+use super::{Credentials, Pid, Process, Thread, Tid};
+use crate::call::{Call, require};
+use crate::file::MOST_DESCRIPTORS;
+use crate::{Host, Kernel, fs};
+
+/// Like `kernel.pid_max`.
+const PID_LIMIT: i32 = 1 << 22;
+/// Where ids start again after that.
+const FIRST_REUSED_PID: i32 = 300;
+/// Each process is a host process with page tables, which the memory limit has to cover too.
+const MEMORY_FOR_EACH_PROCESS: u64 = 2 << 20;
+const MOST_THREADS: usize = 32768;
+
+/// What `clone` was asked for.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Spawn {
+    pub flags: u64,
+    pub exit_signal: Option<Signal>,
+    pub stack_pointer: GuestAddr,
+    pub thread_pointer: u64,
+    pub child_tid: GuestAddr,
+}
+
+impl Spawn {
+    pub fn has(&self, flag: impl Into<u64>) -> bool {
+        self.flags & flag.into() != 0
+    }
+}
+
+impl Kernel {
+    pub(crate) fn create_first_process<'a>(
+        &'a mut self,
+        host: &'a mut dyn Host,
+        credentials: Credentials,
+    ) -> Call<'a> {
+        let (pid, tid) = (Pid::FIRST, Pid::FIRST.first_thread());
+        self.tasks.system.last_pid = pid.0;
+        self.tasks.system.first_exit = None;
+        let (uid, started) = (credentials.user.real, host.now());
+        self.add_process(
+            pid,
+            Process { parent: Pid::INIT, group: pid, session: Pid::INIT, uid, started, ..Process::default() },
+        );
+        self.add_thread(tid, Thread { pid, credentials, ..Thread::default() }, Registers::default());
+
+        let mut cx = Call::new(self, host, tid);
+        cx.space = cx.create_space();
+        cx.thread_mut().space = cx.space;
+        cx.thread_mut().files = cx.create_table();
+        cx
+    }
+
+    fn add_process(&mut self, pid: Pid, process: Process) {
+        self.tasks.children.insert((process.parent, pid), ());
+        self.tasks.processes.insert(pid, process);
+    }
+
+    pub(super) fn add_thread(&mut self, tid: Tid, thread: Thread, registers: Registers) {
+        self.tasks.members.insert((thread.pid, tid), ());
+        self.tasks.threads.insert(tid, thread);
+        self.tasks.registers.insert(tid, registers);
+        self.tasks.run_time.insert(tid, Duration::ZERO);
+        self.scheduler.make_ready(tid);
+    }
+
+    fn fresh_tid(&mut self) -> Tid {
+        loop {
+            let last = &mut self.tasks.system.last_pid;
+            *last = if *last + 1 < PID_LIMIT { *last + 1 } else { FIRST_REUSED_PID };
+            let id = *last;
+            let names_others = |process: &Process| process.group.0 == id || process.session.0 == id;
+            let is_taken = self.tasks.threads.contains_key(&Tid(id))
+                || self.tasks.processes.contains_key(&Pid(id))
+                || self.tasks.processes.values().any(names_others);
+            if !is_taken {
+                return Tid(id);
+            }
+        }
+    }
+}
+
+impl Call<'_> {
+    /// Makes a thread, in this process or a new one, that returns 0 from the caller's call.
+    pub fn spawn(&mut self, how: &Spawn) -> Result<Tid, Errno> {
+        self.check_room_for(how)?;
+        let tid = self.kernel.fresh_tid();
+        let pid = if how.has(CLONE_THREAD) { self.pid } else { self.copy_process(Pid(tid.0), how) };
+
+        let parent = self.thread().clone();
+        let shares_stack = how.has(CLONE_VM) && !how.has(CLONE_VFORK);
+        let thread = Thread {
+            pid,
+            space: self.inherit_space(how.has(CLONE_VM)),
+            files: self.inherit_table(how.has(CLONE_FILES)),
+            fs: fs::inherit_context(self, parent.fs, how.has(CLONE_FS)),
+            signal_stack: if shares_stack { SigStack::default() } else { parent.signal_stack },
+            clear_on_exit: if how.has(CLONE_CHILD_CLEARTID) { how.child_tid } else { GuestAddr(0) },
+            robust_list: GuestAddr(0),
+            ..parent
+        };
+        let mut registers = Registers { rax: 0, ..*self.kernel.registers(self.tid) };
+        if !how.stack_pointer.is_null() {
+            registers.rsp = how.stack_pointer.0;
+        }
+        if how.has(CLONE_SETTLS) {
+            registers.fs_base = how.thread_pointer;
+        }
+        self.kernel.add_thread(tid, thread, registers);
+        let floats = self.host.float_state(self.tid);
+        self.host.set_float_state(tid, Some(&floats));
+
+        if how.has(CLONE_CHILD_SETTID) {
+            // clone(2) reports no error from this.
+            let _ = Call::new(self.kernel, self.host, tid).write(how.child_tid.cast(), &tid.0);
+        }
+        Ok(tid)
+    }
+
+    fn check_room_for(&self, how: &Spawn) -> Result<(), Errno> {
+        let tasks = &self.kernel.tasks;
+        require(tasks.threads.len() < MOST_THREADS, Errno::EAGAIN)?;
+        if !self.credentials().is_privileged() && tasks.threads.len() as u64 >= self.limit(RLIMIT_NPROC) {
+            let uid = self.credentials().user.real;
+            let own = tasks.threads.values().filter(|thread| thread.credentials.user.real == uid).count();
+            require((own as u64) < self.limit(RLIMIT_NPROC), Errno::EAGAIN)?;
+        }
+        if !how.has(CLONE_THREAD) {
+            let most = (self.host.machine().memory_limit / MEMORY_FOR_EACH_PROCESS).clamp(32, 4096);
+            require((tasks.processes.len() as u64) < most, Errno::EAGAIN)?;
+        }
+        require(
+            how.has(CLONE_FILES) || self.kernel.files.descriptors.entries.len() < MOST_DESCRIPTORS / 2,
+            Errno::ENOMEM,
+        )?;
+        require(how.has(CLONE_VM) || self.kernel.memory.has_room_to_fork(), Errno::ENOMEM)
+    }
+
+    fn copy_process(&mut self, pid: Pid, how: &Spawn) -> Pid {
+        let own = self.process();
+        let process = Process {
+            parent: if how.has(CLONE_PARENT) { own.parent } else { self.pid },
+            group: own.group,
+            session: own.session,
+            exit_signal: if how.has(CLONE_PARENT) { own.exit_signal } else { how.exit_signal },
+            no_new_privileges: own.no_new_privileges,
+            undumpable: own.undumpable,
+            limits: own.limits.clone(),
+            started: self.now(),
+            uid: self.credentials().user.real,
+            ..Process::default()
+        };
+        self.kernel.add_process(pid, process);
+        for (signal, action) in self.kernel.signals.actions_of(self.pid) {
+            self.kernel.signals.set_action(pid, signal, action);
+        }
+        if how.has(CLONE_CLEAR_SIGHAND) {
+            self.kernel.signals.reset_handlers(pid);
+        }
+        pid
+    }
+}

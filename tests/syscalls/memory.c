@@ -1,0 +1,144 @@
+/* The memory map. */
+#include "check.h"
+#include <setjmp.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+
+#define PAGE 4096L
+#define RW (PROT_READ | PROT_WRITE)
+
+static char *anonymous(size_t len, int flags) {
+    char *memory = mmap(NULL, len, RW, flags | MAP_ANONYMOUS, -1, 0);
+    CHECK(memory != MAP_FAILED);
+    return memory;
+}
+
+static int file_of(char fill, size_t len) {
+    int fd = open("file", O_RDWR | O_CREAT, 0600);
+    CHECK_EQ(write(fd, memset(malloc(len), fill, len), len), len);
+    return fd;
+}
+
+static int store_to(volatile char *byte) {
+    return outcome_of(IN_CHILD(*byte = 1));
+}
+
+TEST(bad_arguments_are_refused) {
+    char *page = anonymous(PAGE, MAP_PRIVATE);
+    int flags = MAP_PRIVATE | MAP_ANONYMOUS;
+    CHECK_ERRNO(mmap(NULL, 0, RW, flags, -1, 0), EINVAL);
+    CHECK_ERRNO(mmap(NULL, -PAGE, RW, flags, -1, 0), ENOMEM);
+    CHECK_ERRNO(mmap(NULL, PAGE, RW, MAP_ANONYMOUS, -1, 0), EINVAL);
+    CHECK_ERRNO(mmap(NULL, PAGE, RW, MAP_PRIVATE, 99, 0), EBADF);
+    CHECK_ERRNO(mmap(page + 1, PAGE, RW, flags | MAP_FIXED, -1, 0), EINVAL);
+    CHECK_ERRNO(mmap(page, PAGE, RW, flags | MAP_FIXED_NOREPLACE, -1, 0), EEXIST);
+    CHECK_ERRNO(munmap(page + 1, PAGE), EINVAL);
+    CHECK_ERRNO(madvise(page, PAGE, 999), EINVAL);
+    CHECK_EQ(munmap(page, PAGE), 0);
+    CHECK_ERRNO(mprotect(page, PAGE, RW), ENOMEM);
+    CHECK_ERRNO(mremap(page, PAGE, 2 * PAGE, MREMAP_MAYMOVE), EFAULT);
+}
+
+TEST(a_hole_faults_and_comes_back_as_zeros) {
+    char *memory = memset(anonymous(3 * PAGE, MAP_PRIVATE), 9, 3 * PAGE);
+    CHECK_EQ(munmap(memory + PAGE, PAGE), 0);
+    CHECK_EQ(store_to(memory + PAGE), -SIGSEGV);
+    CHECK_EQ(mmap(memory + PAGE, PAGE, RW, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0), memory + PAGE);
+    CHECK(memory[PAGE - 1] == 9 && memory[PAGE] == 0 && memory[2 * PAGE] == 9);
+}
+
+TEST(protection_binds_the_program_and_the_kernel) {
+    char *page = memset(anonymous(PAGE, MAP_PRIVATE), 9, PAGE);
+    CHECK_EQ(mprotect(page, PAGE, PROT_READ), 0);
+    CHECK_EQ(store_to(page), -SIGSEGV);
+    CHECK_ERRNO(syscall(SYS_getrandom, page, 8, 0), EFAULT);
+    CHECK_EQ(mprotect(page, PAGE, PROT_NONE), 0);
+    CHECK_EQ(mprotect(page, PAGE, RW), 0);
+    CHECK_EQ(++page[0], 10);
+}
+
+TEST(written_code_can_run) {
+    char *code = memcpy(anonymous(PAGE, MAP_PRIVATE), "\xb8\x2a\0\0\0\xc3", 6);
+    CHECK_EQ(outcome_of(IN_CHILD(((int (*)(void))code)())), -SIGSEGV);
+    CHECK_EQ(mprotect(code, PAGE, PROT_READ | PROT_EXEC), 0);
+    CHECK_EQ(((int (*)(void))code)(), 42);
+}
+
+TEST(shared_memory_is_seen_across_a_fork) {
+    char *shared = anonymous(PAGE, MAP_SHARED), *private = anonymous(PAGE, MAP_PRIVATE);
+    CHECK_EQ(store_to(shared) + store_to(private), 0);
+    CHECK(shared[0] == 1 && private[0] == 0);
+}
+
+TEST(advice_decides_what_a_child_gets) {
+    char *memory = memset(anonymous(3 * PAGE, MAP_PRIVATE), 9, 3 * PAGE);
+    CHECK_EQ(madvise(memory, PAGE, MADV_WIPEONFORK) + madvise(memory + PAGE, PAGE, MADV_DONTFORK), 0);
+    CHECK_EQ(outcome_of(IN_CHILD(_exit(memory[0] + memory[2 * PAGE]))), 9);
+    CHECK_EQ(store_to(memory + PAGE), -SIGSEGV);
+    CHECK_EQ(memory[0], 9);
+}
+
+TEST(discarded_pages_go_back_to_zeros_or_to_their_file) {
+    char *private = anonymous(PAGE, MAP_PRIVATE), *shared = anonymous(PAGE, MAP_SHARED);
+    char *file = mmap(NULL, PAGE, RW, MAP_PRIVATE, file_of('f', PAGE), 0);
+    *private = *shared = *file = 9;
+    CHECK_EQ(madvise(private, PAGE, MADV_DONTNEED) + madvise(shared, PAGE, MADV_DONTNEED), 0);
+    CHECK_EQ(madvise(file, PAGE, MADV_DONTNEED), 0);
+    CHECK(*private == 0 && *shared == 9 && *file == 'f');
+}
+
+TEST(a_mapping_keeps_its_contents_when_it_moves) {
+    size_t len = 5 << 20;
+    char *old = anonymous(len + PAGE, MAP_PRIVATE);
+    for (size_t at = 0; at < len; at += PAGE) old[at] = at / PAGE;
+    CHECK_EQ(mprotect(old + len, PAGE, PROT_NONE), 0);
+    CHECK_ERRNO(mremap(old, len, 2 * len, 0), ENOMEM);
+    char *new = mremap(old, len, 2 * len, MREMAP_MAYMOVE);
+    CHECK(new != MAP_FAILED && new != old);
+    for (size_t at = 0; at < 2 * len; at += PAGE) CHECK_EQ(new[at], at < len ? (char)(at / PAGE) : 0);
+    CHECK_EQ(store_to(old), -SIGSEGV);
+    CHECK_EQ(mremap(new, 2 * len, 2 * PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, old), old);
+    CHECK_EQ(old[PAGE], 1);
+}
+
+TEST(private_and_shared_views_of_a_file_differ) {
+    char byte;
+    int fd = file_of('f', PAGE + 10);
+    char *private = mmap(NULL, 2 * PAGE, PROT_READ, MAP_PRIVATE, fd, 0), *shared = mmap(NULL, 3 * PAGE, RW, MAP_SHARED, fd, 0);
+    CHECK_EQ(mprotect(private, PAGE, RW), 0);
+    private[0] = 'p';
+    shared[1] = 's';
+    CHECK(shared[0] == 'f' && private[1] == 'f' && private[PAGE + 9] == 'f' && private[PAGE + 10] == 0);
+    CHECK(pread(fd, &byte, 1, 1) == 1 && byte == 's');
+    CHECK_EQ(store_to(shared + 2 * PAGE), -SIGBUS);
+    CHECK_EQ(msync(shared, PAGE, MS_SYNC), 0);
+}
+
+TEST(a_read_only_file_is_not_written_through_a_mapping) {
+    close(file_of('f', PAGE));
+    int fd = open("file", O_RDONLY);
+    CHECK_ERRNO(mmap(NULL, PAGE, RW, MAP_SHARED, fd, 0), EACCES);
+    char *view = mmap(NULL, PAGE, PROT_READ, MAP_SHARED, fd, 0);
+    CHECK_EQ(close(fd) + unlink("file"), 0);
+    CHECK_ERRNO(mprotect(view, PAGE, RW), EACCES);
+    CHECK_EQ(view[0], 'f');
+}
+
+TEST(the_heap_shrinks_and_grows_clean) {
+    char *start = sbrk(3 * PAGE);
+    start[2 * PAGE] = 9;
+    sbrk(-3 * PAGE);
+    CHECK_EQ(sbrk(3 * PAGE), start);
+    CHECK_EQ(start[2 * PAGE], 0);
+}
+
+TEST(a_huge_reservation_costs_only_what_is_touched) {
+    size_t len = 64L << 30;
+    char *memory = mmap(NULL, len, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    CHECK_EQ(mprotect(memory + len / 2, 1L << 30, RW), 0);
+    memory[len / 2 + 12345] = 1;
+    CHECK_EQ(outcome_of(IN_CHILD(_exit(memory[len / 2 + 12345]))), 1);
+    CHECK_EQ(munmap(memory, len), 0);
+    CHECK_EQ(setrlimit(RLIMIT_AS, &(struct rlimit){1L << 30, 1L << 30}), 0);
+    CHECK_ERRNO(mmap(NULL, len, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), ENOMEM);
+}

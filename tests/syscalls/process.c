@@ -1,0 +1,208 @@
+/* fork, exec, wait, process groups and limits. */
+#include "check.h"
+#include <poll.h>
+#include <pthread.h>
+#include <spawn.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/utsname.h>
+
+extern char **environ;
+
+static void write_program(const char *path, const char *text) {
+    int fd = open(path, O_WRONLY | O_CREAT, 0755);
+    CHECK_EQ(write(fd, text, strlen(text)), strlen(text));
+    close(fd);
+}
+
+TEST(a_child_has_its_own_id_and_memory) {
+    static volatile int value = 1;
+    pid_t parent = getpid();
+    pid_t child = IN_CHILD(CHECK_EQ(getppid(), parent); CHECK(getpid() != parent); value = 2; _exit(7));
+    CHECK_EQ(outcome_of(child), 7);
+    CHECK_EQ(value, 1);
+    CHECK_ERRNO(wait(NULL), ECHILD);
+}
+
+TEST(a_child_keeps_memory_as_it_was_at_the_fork) {
+    static volatile int value = 1;
+    int go[2];
+    char byte;
+    CHECK_EQ(pipe(go), 0);
+    pid_t child = IN_CHILD(CHECK_EQ(read(go[0], &byte, 1), 1); _exit(value));
+    value = 2;
+    CHECK_EQ(write(go[1], "", 1), 1);
+    CHECK_EQ(outcome_of(child), 1);
+}
+
+TEST(vfork_shares_memory_and_holds_the_parent) {
+    static volatile int value;
+    pid_t child = vfork();
+    if (child == 0) {
+        usleep(20000);
+        value = 5;
+        _exit(0);
+    }
+    CHECK_EQ(value, 5);
+    CHECK_EQ(outcome_of(child), 0);
+}
+
+TEST(posix_spawn_reports_a_missing_program) {
+    pid_t child;
+    char *arguments[] = {"sh", "-c", "exit 3", NULL};
+    CHECK_EQ(posix_spawn(&child, "/no/such", NULL, NULL, arguments, environ), ENOENT);
+    CHECK_EQ(posix_spawn(&child, "/bin/sh", NULL, NULL, arguments, environ), 0);
+    CHECK_EQ(outcome_of(child), 3);
+}
+
+TEST(a_script_gets_its_interpreter_argument_and_path) {
+    write_program("script", "#! /bin/sh  -e \n[ \"$0 $1 $X\" = './script one y' ]\nexit 4\n");
+    CHECK_EQ(outcome_of(IN_CHILD(execle("./script", "ignored", "one", NULL, (char *[]){"X=y", NULL}))), 4);
+}
+
+TEST(a_failed_exec_leaves_the_caller_whole) {
+    write_program("garbage", "\177ELF and nothing more");
+    write_program("loop", "#!./loop\n");
+    CHECK_ERRNO(execl("./garbage", "x", NULL), ENOEXEC);
+    CHECK_ERRNO(execl("./loop", "x", NULL), ELOOP);
+    CHECK_ERRNO(execl("./missing", "x", NULL), ENOENT);
+    CHECK_ERRNO(execl("/tmp", "x", NULL), EACCES);
+    CHECK_ERRNO(syscall(SYS_execve, "/bin/sh", 8, 0), EFAULT);
+    char *huge = calloc(1, 200000);
+    memset(huge, 'x', 199999);
+    CHECK_ERRNO(execl("/bin/sh", "sh", huge, NULL), E2BIG);
+}
+
+TEST(exec_closes_only_marked_descriptors) {
+    CHECK_EQ(dup3(1, 8, O_CLOEXEC), 8);
+    CHECK_EQ(dup3(1, 9, 0), 9);
+    const char *script = "exec 2>/dev/null; true >&9 && ! true >&8";
+    CHECK_EQ(outcome_of(IN_CHILD(execl("/bin/sh", "sh", "-c", script, NULL))), 0);
+}
+
+static void *exec_a_shell(void *script) {
+    execl("/bin/sh", "sh", "-c", script, NULL);
+    return NULL;
+}
+
+TEST(exec_from_a_second_thread_takes_over_the_process) {
+    pid_t child = IN_CHILD({
+        char script[64];
+        pthread_t thread;
+        sprintf(script, "[ $$ = %d ] && exit 6", getpid());
+        pthread_create(&thread, NULL, exec_a_shell, script);
+        for (;;) {}
+    });
+    CHECK_EQ(outcome_of(child), 6);
+}
+
+static void *exit_later(void *first) {
+    pthread_join((pthread_t)first, NULL);
+    exit(9);
+}
+
+TEST(a_process_outlives_its_first_thread) {
+    pthread_t thread;
+    pid_t child = IN_CHILD(pthread_create(&thread, NULL, exit_later, (void *)pthread_self()); syscall(SYS_exit, 0));
+    CHECK_EQ(outcome_of(child), 9);
+}
+
+TEST(stops_and_continuations_are_reported) {
+    int status;
+    pid_t child = IN_CHILD(for (;;) {});
+    CHECK_EQ(waitpid(child, &status, WNOHANG), 0);
+    kill(child, SIGSTOP);
+    CHECK_EQ(waitpid(child, &status, WUNTRACED), child);
+    CHECK(WIFSTOPPED(status) && WSTOPSIG(status) == SIGSTOP);
+    kill(child, SIGCONT);
+    CHECK_EQ(waitpid(child, &status, WCONTINUED), child);
+    CHECK(WIFCONTINUED(status));
+    kill(child, SIGSTOP);
+    CHECK_EQ(waitpid(child, &status, WUNTRACED), child);
+    kill(child, SIGKILL);
+    CHECK_EQ(outcome_of(child), -SIGKILL);
+}
+
+TEST(waitid_can_leave_the_zombie) {
+    siginfo_t info;
+    pid_t child = IN_CHILD(_exit(2));
+    CHECK_EQ(waitid(P_PID, child, &info, WEXITED | WNOWAIT), 0);
+    CHECK(info.si_pid == child && info.si_code == CLD_EXITED && info.si_status == 2);
+    CHECK_EQ(kill(child, 0), 0);
+    CHECK_EQ(outcome_of(child), 2);
+    CHECK_ERRNO(kill(child, 0), ESRCH);
+    CHECK_ERRNO(waitid(P_ALL, 0, &info, 0), EINVAL);
+}
+
+TEST(ignoring_sigchld_leaves_no_zombies) {
+    signal(SIGCHLD, SIG_IGN);
+    IN_CHILD();
+    CHECK_ERRNO(wait(NULL), ECHILD);
+}
+
+TEST(orphans_go_to_the_subreaper) {
+    pid_t reaper = getpid();
+    int status;
+    CHECK_EQ(prctl(PR_SET_CHILD_SUBREAPER, 1), 0);
+    CHECK_EQ(outcome_of(IN_CHILD(IN_CHILD(while (getppid() != reaper) usleep(1000); _exit(5)))), 0);
+    CHECK(wait(&status) > 0);
+    CHECK_EQ(WEXITSTATUS(status), 5);
+}
+
+TEST(a_process_group_is_signalled_together) {
+    pid_t first = IN_CHILD(pause()), second = IN_CHILD(pause());
+    CHECK_EQ(setpgid(first, 0), 0);
+    CHECK_EQ(setpgid(second, first), 0);
+    CHECK_EQ(getpgid(second), first);
+    CHECK_EQ(kill(-first, SIGTERM), 0);
+    CHECK_EQ(outcome_of(first), -SIGTERM);
+    CHECK_EQ(outcome_of(second), -SIGTERM);
+    CHECK_EQ(outcome_of(IN_CHILD(CHECK_EQ(setsid(), getpid()); CHECK_ERRNO(setsid(), EPERM))), 0);
+}
+
+TEST(a_pidfd_becomes_readable_at_exit) {
+    pid_t child = IN_CHILD(pause());
+    struct pollfd watched = {syscall(SYS_pidfd_open, child, 0), POLLIN, 0};
+    CHECK_EQ(poll(&watched, 1, 0), 0);
+    CHECK_EQ(syscall(SYS_pidfd_send_signal, watched.fd, SIGTERM, NULL, 0), 0);
+    CHECK_EQ(poll(&watched, 1, -1), 1);
+    CHECK_EQ(outcome_of(child), -SIGTERM);
+}
+
+TEST(descriptors_are_the_lowest_free_and_bounded) {
+    int first = dup(1), second = dup(1);
+    close(first);
+    CHECK_EQ(fcntl(1, F_DUPFD, 20), 20);
+    CHECK_EQ(dup(1), first);
+    CHECK_EQ(setrlimit(RLIMIT_NOFILE, &(struct rlimit){second + 1, second + 1}), 0);
+    CHECK_ERRNO(dup(1), EMFILE);
+    CHECK_ERRNO(dup2(1, second + 1), EBADF);
+    CHECK_ERRNO(setrlimit(RLIMIT_NOFILE, &(struct rlimit){2, 1}), EINVAL);
+    CHECK_EQ(close_range(first, ~0u, 0), 0);
+    CHECK_ERRNO(close(20), EBADF);
+}
+
+TEST(root_once_given_up_is_gone) {
+    if (geteuid() != 0) return;
+    pid_t parent = getpid();
+    CHECK_EQ(outcome_of(IN_CHILD({
+        CHECK_EQ(seteuid(4321), 0);
+        CHECK_EQ(seteuid(0), 0);
+        CHECK_EQ(setuid(4321), 0);
+        CHECK_ERRNO(setuid(0), EPERM);
+        CHECK_ERRNO(kill(parent, SIGTERM), EPERM);
+        CHECK_EQ(setrlimit(RLIMIT_NPROC, &(struct rlimit){1, 1}), 0);
+        CHECK_ERRNO(fork(), EAGAIN);
+    })), 0);
+}
+
+TEST(bad_numbers_and_pointers_get_errors) {
+    char name[16];
+    CHECK_ERRNO(syscall(999), ENOSYS);
+    CHECK_ERRNO(syscall(SYS_uname, 8), EFAULT);
+    CHECK_ERRNO(syscall(SYS_getrandom, name, 1, 0x80), EINVAL);
+    CHECK_EQ(prctl(PR_SET_NAME, "a name that is far too long"), 0);
+    CHECK_EQ(prctl(PR_GET_NAME, name), 0);
+    CHECK_EQ(strcmp(name, "a name that is "), 0);
+}

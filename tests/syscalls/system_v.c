@@ -1,0 +1,70 @@
+/* System V shared memory, semaphores and message queues. */
+#include "check.h"
+#include <sys/msg.h>
+#include <sys/sem.h>
+#include <sys/shm.h>
+#include <time.h>
+
+TEST(a_segment_lasts_until_its_last_detach) {
+    struct shmid_ds status;
+    int id = shmget(IPC_PRIVATE, 5000, 0600);
+    char *memory = shmat(id, NULL, 0);
+    CHECK_EQ(shmctl(id, IPC_RMID, NULL), 0);
+    CHECK_EQ(outcome_of(IN_CHILD(memory[4999] = 7; shmctl(id, IPC_STAT, &status); _exit(status.shm_nattch))), 2);
+    CHECK_EQ(shmctl(id, IPC_STAT, &status), 0);
+    CHECK(memory[4999] == 7 && status.shm_segsz == 5000 && status.shm_nattch == 1 && status.shm_cpid == getpid());
+    CHECK_ERRNO(shmdt(memory + 4096), EINVAL);
+    CHECK_EQ(shmdt(memory), 0);
+    CHECK_ERRNO(shmctl(id, IPC_STAT, &status), EINVAL);
+}
+
+TEST(a_key_names_one_segment) {
+    key_t key = 0x55000000 + getpid();
+    CHECK_ERRNO(shmget(key, 4096, 0600), ENOENT);
+    int id = shmget(key, 4096, IPC_CREAT | 0600);
+    CHECK_EQ(shmget(key, 0, 0), id);
+    CHECK_ERRNO(shmget(key, 8192, 0), EINVAL);
+    CHECK_ERRNO(shmget(key, 4096, IPC_CREAT | IPC_EXCL | 0600), EEXIST);
+    char *read_only = shmat(id, NULL, SHM_RDONLY);
+    CHECK_EQ(shmctl(id, IPC_RMID, NULL), 0);
+    CHECK_ERRNO(shmget(key, 0, 0), ENOENT);
+    CHECK_EQ(outcome_of(IN_CHILD(*(volatile char *)read_only = 1)), -SIGSEGV);
+}
+
+TEST(semaphore_operations_apply_together_or_wait) {
+    int id = semget(IPC_PRIVATE, 2, 0600);
+    CHECK_EQ(semctl(id, 0, SETVAL, 1), 0);
+    CHECK_ERRNO(semop(id, (struct sembuf[]){{0, -1, 0}, {1, -1, IPC_NOWAIT}}, 2), EAGAIN);
+    CHECK_ERRNO(semtimedop(id, &(struct sembuf){0, 0, 0}, 1, &(struct timespec){0, 1000000}), EAGAIN);
+    CHECK_ERRNO(semop(id, &(struct sembuf){2, 1, 0}, 1), EFBIG);
+    pid_t child = IN_CHILD(CHECK_EQ(semop(id, (struct sembuf[]){{0, -1, SEM_UNDO}, {1, -1, 0}}, 2), 0));
+    CHECK_EQ(semop(id, &(struct sembuf){1, 1, 0}, 1), 0);
+    CHECK_EQ(outcome_of(child), 0);
+    CHECK(semctl(id, 0, GETVAL) == 1 && semctl(id, 1, GETVAL) == 0);
+    CHECK_EQ(semctl(id, 0, IPC_RMID), 0);
+}
+
+TEST(removing_a_semaphore_wakes_its_waiters) {
+    int id = semget(IPC_PRIVATE, 1, 0600);
+    pid_t child = IN_CHILD(CHECK_ERRNO(semop(id, &(struct sembuf){0, -1, 0}, 1), EIDRM));
+    while (semctl(id, 0, GETNCNT) != 1) usleep(1000);
+    CHECK_EQ(semctl(id, 0, IPC_RMID), 0);
+    CHECK_EQ(outcome_of(child), 0);
+}
+
+TEST(messages_are_chosen_by_type) {
+    struct message {
+        long type;
+        char text[8];
+    } got;
+    int id = msgget(IPC_PRIVATE, 0600);
+    pid_t child = IN_CHILD(CHECK_EQ(msgrcv(id, &got, 8, 9, 0), 5));
+    CHECK_EQ(msgsnd(id, &(struct message){3, "three"}, 6, 0) + msgsnd(id, &(struct message){2, "two"}, 4, 0), 0);
+    CHECK_EQ(msgsnd(id, &(struct message){9, "nine"}, 5, 0), 0);
+    CHECK_EQ(outcome_of(child), 0);
+    CHECK(msgrcv(id, &got, 8, -5, 0) == 4 && got.type == 2);
+    CHECK_ERRNO(msgrcv(id, &got, 2, 0, 0), E2BIG);
+    CHECK(msgrcv(id, &got, 2, 0, MSG_NOERROR) == 2 && got.type == 3);
+    CHECK_ERRNO(msgrcv(id, &got, 8, 0, IPC_NOWAIT), ENOMSG);
+    CHECK_EQ(msgctl(id, IPC_RMID, NULL), 0);
+}

@@ -1,0 +1,141 @@
+/* Threads, futexes and clocks. */
+#include "check.h"
+#include <linux/futex.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <sys/mman.h>
+#include <time.h>
+#include <x86intrin.h>
+
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+static pthread_barrier_t barrier;
+static long total;
+static __thread long own;
+
+static void in_threads(int count, void *(*body)(void *)) {
+    pthread_t threads[count];
+    for (long i = 0; i < count; i++) CHECK_EQ(pthread_create(&threads[i], NULL, body, (void *)i), 0);
+    for (long i = 0; i < count; i++) CHECK_EQ(pthread_join(threads[i], NULL), 0);
+}
+
+static long futex(void *word, int operation, int value, long fourth, void *other, int last) {
+    return syscall(SYS_futex, word, operation, value, fourth, other, last);
+}
+
+static int64_t nanos(clockid_t clock) {
+    struct timespec now;
+    CHECK_EQ(clock_gettime(clock, &now), 0);
+    return now.tv_sec * 1000000000 + now.tv_nsec;
+}
+
+static void *add_under_lock(void *index) {
+    own = (long)index;
+    pthread_barrier_wait(&barrier);
+    for (int i = 0; i < 10; i++) {
+        CHECK_EQ(pthread_mutex_lock(&lock), 0);
+        long before = total;
+        sched_yield();
+        total = before + 1;
+        CHECK_EQ(pthread_mutex_unlock(&lock), 0);
+    }
+    CHECK_EQ(own, index);
+    return NULL;
+}
+
+static void count_to_eighty(void) {
+    pthread_barrier_init(&barrier, NULL, 8);
+    in_threads(8, add_under_lock);
+    CHECK_EQ(total, 80);
+}
+
+TEST(a_mutex_excludes) {
+    count_to_eighty();
+}
+
+TEST(a_priority_inheriting_mutex_excludes) {
+    pthread_mutexattr_t kind;
+    pthread_mutexattr_init(&kind);
+    pthread_mutexattr_setprotocol(&kind, PTHREAD_PRIO_INHERIT);
+    CHECK_EQ(pthread_mutex_init(&lock, &kind), 0);
+    count_to_eighty();
+}
+
+static void *spin_until_all_arrive(void *unused) {
+    __atomic_fetch_add(&total, 1, __ATOMIC_SEQ_CST);
+    while (__atomic_load_n(&total, __ATOMIC_SEQ_CST) < 40) {}
+    return NULL;
+}
+
+TEST(more_spinning_threads_than_cpus_all_get_to_run) {
+    in_threads(40, spin_until_all_arrive);
+}
+
+TEST(a_futex_checks_its_word_and_times_out) {
+    int word = 1;
+    CHECK_ERRNO(futex(&word, FUTEX_WAIT, 2, 0, NULL, 0), EAGAIN);
+    CHECK_ERRNO(futex((char *)&word + 1, FUTEX_WAIT, 1, 0, NULL, 0), EINVAL);
+    CHECK_ERRNO(futex(NULL, FUTEX_WAIT, 1, 0, NULL, 0), EFAULT);
+    int64_t start = nanos(CLOCK_MONOTONIC);
+    CHECK_ERRNO(futex(&word, FUTEX_WAIT, 1, (long)&(struct timespec){0, 20000000}, NULL, 0), ETIMEDOUT);
+    CHECK(nanos(CLOCK_MONOTONIC) - start >= 20000000);
+    CHECK_EQ(futex(&total, FUTEX_WAKE_OP, 1, 1, &word, FUTEX_OP(FUTEX_OP_ADD, 4, FUTEX_OP_CMP_EQ, 1)), 0);
+    CHECK_EQ(word, 5);
+}
+
+static void *wait_on(void *word) {
+    return (void *)futex(word, FUTEX_WAIT_BITSET, 0, 0, NULL, 0x2);
+}
+
+TEST(a_requeued_waiter_wakes_from_its_new_word) {
+    int first = 0, second = 0;
+    pthread_t thread;
+    void *result;
+    pthread_create(&thread, NULL, wait_on, &first);
+    while (futex(&first, FUTEX_CMP_REQUEUE, 0, 1, &second, 0) != 1) usleep(1000);
+    CHECK_EQ(futex(&first, FUTEX_WAKE, 1, 0, NULL, 0), 0);
+    CHECK_EQ(futex(&second, FUTEX_WAKE_BITSET, 1, 0, NULL, 0x1), 0);
+    CHECK_EQ(futex(&second, FUTEX_WAKE_BITSET, 1, 0, NULL, 0x2), 1);
+    pthread_join(thread, &result);
+    CHECK_EQ(result, 0);
+}
+
+TEST(a_robust_lock_survives_its_owner_in_another_process) {
+    struct {
+        pthread_mutex_t lock;
+        sem_t held;
+    } *shared = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    pthread_mutexattr_t kind;
+    pthread_mutexattr_init(&kind);
+    pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST);
+    pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED);
+    pthread_mutex_init(&shared->lock, &kind);
+    sem_init(&shared->held, 1, 0);
+    pid_t child = IN_CHILD(pthread_mutex_lock(&shared->lock); sem_post(&shared->held); usleep(20000));
+    CHECK_EQ(sem_wait(&shared->held), 0);
+    CHECK_EQ(pthread_mutex_lock(&shared->lock), EOWNERDEAD);
+    CHECK_EQ(outcome_of(child), 0);
+}
+
+TEST(no_clock_goes_back) {
+    clockid_t clocks[] = {CLOCK_MONOTONIC, CLOCK_BOOTTIME, CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID};
+    int64_t before[4] = {0};
+    uint64_t cycles = 0;
+    for (int round = 0; round < 20; round++) {
+        for (int i = 0; i < 4; i++) {
+            struct timespec trapped;
+            CHECK(nanos(clocks[i]) >= before[i]);
+            CHECK_EQ(syscall(SYS_clock_gettime, clocks[i], &trapped), 0);
+            before[i] = trapped.tv_sec * 1000000000 + trapped.tv_nsec;
+        }
+        CHECK(__rdtsc() >= cycles);
+        cycles = __rdtsc();
+    }
+    CHECK_ERRNO(clock_gettime(99, &(struct timespec){0}), EINVAL);
+}
+
+TEST(an_absolute_sleep_ends_at_its_time) {
+    int64_t until = nanos(CLOCK_REALTIME) + 20000000;
+    CHECK_EQ(clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &(struct timespec){until / 1000000000, until % 1000000000}, NULL), 0);
+    CHECK(nanos(CLOCK_REALTIME) >= until);
+    CHECK_ERRNO(nanosleep(&(struct timespec){0, 1000000000}, NULL), EINVAL);
+}
