@@ -26,6 +26,8 @@ pub enum Trap {
     Fault { signal: Signal, code: i32, address: GuestAddr, trap_number: u64, error: u64 },
     /// It touched a page that would pass the memory limit.
     OutOfMemory,
+    /// Its process interfered with what runs it, and can't go on.
+    Wrecked,
     /// The host stopped it: for a cut, a time slice, or [`Kernel::poll_interrupt`].
     Interrupted,
 }
@@ -118,6 +120,10 @@ impl Kernel {
             Trap::Fault { signal, code, address, trap_number, error } => {
                 cx.raise_fault(signal, code, address, [trap_number, error]);
                 cx.return_to_program()
+            }
+            Trap::Wrecked => {
+                cx.end_process(ExitStatus::Killed(Signal::SIGKILL));
+                Next::Leave
             }
             Trap::OutOfMemory => {
                 cx.host.write_console(

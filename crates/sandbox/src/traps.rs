@@ -66,7 +66,7 @@ impl Sandbox {
                     for tid in self.host.take_wreck(process)? {
                         // Killing one thread drops its siblings.
                         if self.host.queue.end_turn(tid).is_some() {
-                            self.report_in_place(tid, Trap::OutOfMemory);
+                            self.report_in_place(tid, Trap::Wrecked);
                         }
                     }
                 }
@@ -110,7 +110,7 @@ impl Sandbox {
             Some(carrier) => {
                 self.host.queue.running.push(Turn { tid, carrier, began, unreported_since, is_kicked: false })
             }
-            None => self.report_in_place(tid, Trap::OutOfMemory),
+            None => self.report_in_place(tid, Trap::Wrecked),
         }
         self.was_busy = true;
         Ok(())

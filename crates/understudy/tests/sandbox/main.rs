@@ -1,7 +1,9 @@
 //! Real programs in the real sandbox. Run one with `cargo test -p understudy --test sandbox -- NAME`.
 
 mod command;
+mod confinement;
 mod files;
+mod increments;
 mod programs;
 mod syscalls;
 
@@ -24,6 +26,6 @@ fn trial(module: &str, name: &str, test: impl FnOnce() + Send + 'static) -> Tria
 }
 
 fn main() {
-    let trials = [command::all(), files::all(), syscalls::all()];
+    let trials = [command::all(), confinement::all(), files::all(), increments::all(), syscalls::all()];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit();
 }

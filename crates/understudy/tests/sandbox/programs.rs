@@ -139,7 +139,7 @@ impl Finished {
     }
 }
 
-fn within_patience<T>(mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
+pub fn within_patience<T>(mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
     let start = Instant::now();
     loop {
         match attempt() {

@@ -1,0 +1,102 @@
+//! The program can't get out, and its host processes hold nothing of value.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use libtest_mimic::Trial;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::programs::{Running, cases_of, compile, folder, sandbox, sandbox_with, within_patience};
+
+pub fn all() -> Vec<Trial> {
+    let mut trials = crate::trials![
+        host_processes_have_no_privileges_files_or_network,
+        a_kill_from_outside_is_not_the_programs_exit,
+        host_processes_die_with_their_supervisor,
+    ];
+    let escapes = compile(&folder("sandbox/escapes.c"));
+    for case in cases_of(&escapes) {
+        let (name, escapes) = (format!("no_escape_by::{case}"), escapes.clone());
+        trials.push(crate::trial(module_path!(), &name, move || attempt(&escapes, &case)));
+    }
+    trials
+}
+
+fn attempt(escapes: &Path, case: &str) {
+    let host = tempfile::tempdir().unwrap();
+    fs::set_permissions(host.path(), Permissions::from_mode(0o777)).unwrap();
+    fs::write(host.path().join("secret"), "untouched").unwrap();
+    let mut victim = Running::start(Command::new("sleep").arg("1000"));
+    let folder = format!("HOST_FOLDER={}", host.path().display());
+    let pid = format!("HOST_PID={}", victim.child.id());
+
+    Running::start(sandbox_with(&["--env", &folder, "--env", &pid], escapes).arg(case))
+        .finish()
+        .expect_success();
+
+    assert_eq!(host.path().read_dir().unwrap().count(), 1);
+    assert_eq!(fs::read_to_string(host.path().join("secret")).unwrap(), "untouched");
+    assert_eq!(victim.child.try_wait().unwrap(), None);
+    assert!(field(victim.pid(), "TracerPid") == "0");
+}
+
+fn about(pid: Pid, name: &str) -> PathBuf {
+    format!("/proc/{}/{name}", pid.as_raw_pid()).into()
+}
+
+/// From `/proc/PID/status`. It is empty if the process is gone.
+fn field(pid: Pid, name: &str) -> String {
+    let status = fs::read_to_string(about(pid, "status")).unwrap_or_default();
+    status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(":\t")).unwrap_or_default().into()
+}
+
+/// A sandbox whose program waits for ever, and its host processes: the template and then the program's.
+fn waiting_program() -> (Running, Vec<Pid>) {
+    let mut running = Running::start(&mut sandbox(&["--", "bash", "-c", "echo ready; kill -STOP $$"]));
+    running.wait_for("the program", |running| running.stdout().contains("ready").then_some(()));
+    let children = format!("task/{}/children", running.child.id());
+    let children = fs::read_to_string(about(running.pid(), &children)).unwrap();
+    let children: Vec<_> =
+        children.split_whitespace().flat_map(|pid| Pid::from_raw(pid.parse().unwrap())).collect();
+    assert_eq!(children.len(), 2);
+    (running, children)
+}
+
+fn host_processes_have_no_privileges_files_or_network() {
+    let (running, processes) = waiting_program();
+    for pid in processes {
+        assert!(field(pid, "Uid").split('\t').all(|user| user != "0"));
+        assert_eq!([field(pid, "CapPrm"), field(pid, "CapEff")], ["0000000000000000"; 2]);
+        assert_eq!([field(pid, "NoNewPrivs"), field(pid, "Seccomp")], ["1", "2"]);
+        assert_eq!(about(pid, "root").read_dir().map_or(0, Iterator::count), 0);
+        assert_ne!(
+            about(pid, "ns/net").read_link().unwrap(),
+            about(running.pid(), "ns/net").read_link().unwrap()
+        );
+        for mapping in fs::read_to_string(about(pid, "maps")).unwrap().lines() {
+            let is_ours = mapping.contains("/memfd:") || mapping.contains("/blobs/");
+            assert!(is_ours || mapping.ends_with("[vsyscall]"), "{mapping}");
+        }
+        for descriptor in about(pid, "fd").read_dir().unwrap() {
+            let target = descriptor.unwrap().path().read_link().unwrap().display().to_string();
+            assert!(target.starts_with("/memfd:") || target.contains("/blobs/"), "{target}");
+        }
+    }
+}
+
+fn a_kill_from_outside_is_not_the_programs_exit() {
+    let (running, processes) = waiting_program();
+    kill_process(processes[1], Signal::KILL).unwrap();
+    let finished = running.finish();
+    assert_eq!(finished.status.code(), Some(1));
+    assert!(finished.stderr.contains("killed from outside"), "{}", finished.stderr);
+}
+
+fn host_processes_die_with_their_supervisor() {
+    let (running, processes) = waiting_program();
+    kill_process(running.pid(), Signal::KILL).unwrap();
+    let is_dead = |pid| matches!(field(pid, "State").chars().next(), None | Some('Z' | 'X'));
+    assert!(within_patience(|| processes.iter().copied().all(is_dead).then_some(())).is_some());
+}

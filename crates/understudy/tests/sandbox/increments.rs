@@ -1,0 +1,112 @@
+//! Images that are built from increments hold what the program sees, byte for byte.
+
+use std::net::Ipv4Addr;
+use std::os::fd::AsFd;
+use std::time::{Duration, Instant};
+
+use abi::GuestAddr;
+use image::{BlobStore, Image};
+use kernel::{Backing, Kernel, Tid};
+use libtest_mimic::Trial;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use sandbox::{ExitStatus, Sandbox, Setup, Stream};
+use wire::ProgramSpec;
+
+use crate::programs::{PATIENCE, compile, folder};
+
+const ROUNDS: usize = 12;
+
+pub fn all() -> Vec<Trial> {
+    let trial = |seed| {
+        crate::trial(module_path!(), &format!("match_live_memory::seed_{seed}"), move || compare(seed))
+    };
+    (1..=6).map(trial).collect()
+}
+
+/// What `shuffle_memory.c` printed.
+struct Showing<'a> {
+    thread: Tid,
+    regions: Vec<(GuestAddr, &'a [u8])>,
+}
+
+impl<'a> Showing<'a> {
+    /// Gives nothing until it is complete.
+    fn parse(mut bytes: &'a [u8]) -> Option<Self> {
+        let number = |bytes: &mut &[u8]| Some(u64::from_le_bytes(bytes.split_off(..8)?.try_into().ok()?));
+        let thread = Tid(number(&mut bytes)? as i32);
+        let mut regions = Vec::new();
+        for _ in 0..number(&mut bytes)? {
+            let (address, length) = (number(&mut bytes)?, number(&mut bytes)?);
+            regions.push((GuestAddr(address), bytes.split_off(..length as usize)?));
+        }
+        Some(Self { thread, regions })
+    }
+
+    fn assert_matches(&self, image: &Image, which: &str) {
+        let kernel = Kernel::restore(image).unwrap();
+        let mut saved = [0; abi::PAGE_SIZE as usize];
+        for (start, bytes) in &self.regions {
+            for (index, seen) in bytes.chunks(saved.len()).enumerate() {
+                let address = *start + (index * saved.len()) as u64;
+                let mapping =
+                    kernel.mapping_at(kernel.space_of(self.thread), address).expect("the page is mapped");
+                let Backing::Object(object) = mapping.backing else { panic!("a writable page is in a blob") };
+                image.read(object, mapping.offset + (address - mapping.range.start), &mut saved).unwrap();
+                assert!(seen == saved, "the image built from {which} differs at {address:?}");
+            }
+        }
+    }
+}
+
+fn compare(seed: u64) {
+    let blobs = tempfile::tempdir().unwrap();
+    let blobs = BlobStore::open(blobs.path()).unwrap();
+    let command = vec!["/shuffle".into(), seed.to_string(), ROUNDS.to_string()];
+    let mut program = ProgramSpec { command, memory: 1 << 30, ..ProgramSpec::default() };
+    let copy = format!("{}:/shuffle", compile(&folder("sandbox/shuffle_memory.c")).display());
+    sandbox::base::add_copy(&mut program, &copy.parse().unwrap(), &blobs).unwrap();
+    let setup =
+        Setup { program, blobs, hostname: "test".into(), address: Ipv4Addr::new(10, 0, 0, 1), mtu: 1500 };
+
+    let mut sandbox = Sandbox::start(setup, Image::new().unwrap()).map_err(|failure| failure.error).unwrap();
+    let [mut from_epochs, mut from_exports] = [(); 2].map(|()| Image::new().unwrap());
+    let (silent, _writer) = std::io::pipe().unwrap();
+    let mut random = StdRng::seed_from_u64(seed);
+    let (mut printed, mut showings) = (Vec::new(), 0);
+    let start = Instant::now();
+    let exit = loop {
+        assert!(start.elapsed() < PATIENCE);
+        let deadline = Instant::now() + Duration::from_micros(random.random_range(0..2000));
+        sandbox.run(Some(deadline), silent.as_fd()).unwrap();
+        let index = sandbox.image().index() + 1;
+        let cut = sandbox.cut(index).unwrap();
+        sandbox.image_mut().settle(index);
+        from_epochs.apply(index, &cut.epoch).unwrap();
+        for (stream, bytes) in cut.console {
+            assert_eq!(stream, Stream::Output, "{}", String::from_utf8_lossy(&bytes));
+            printed.extend(bytes);
+        }
+        if let Some(showing) = Showing::parse(&printed) {
+            for chunk in sandbox.image().export(from_exports.index()) {
+                from_exports.import(&chunk).unwrap();
+            }
+            showing.assert_matches(&from_epochs, "epochs");
+            showing.assert_matches(&from_exports, "exports");
+            (printed, showings) = (Vec::new(), showings + 1);
+            sandbox.give_input(b".");
+        } else if random.random_ratio(1, 50) {
+            // Fail over: the backup becomes the primary, and the primary its backup.
+            let exchange = |mut demoted: Image| {
+                demoted.roll_back();
+                Ok(std::mem::replace(&mut from_epochs, demoted))
+            };
+            sandbox = sandbox.replace_image(exchange).unwrap();
+        }
+        if let Some(exit) = cut.exit {
+            break exit;
+        }
+    };
+    assert_eq!(exit, ExitStatus::Exited(0));
+    assert!(showings >= ROUNDS);
+}

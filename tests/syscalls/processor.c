@@ -1,0 +1,168 @@
+/* What a program sees of the processor: registers, clocks that need no call, and faults. */
+#include "check.h"
+
+#include <cpuid.h>
+#include <pthread.h>
+#include <setjmp.h>
+#include <sys/auxv.h>
+#include <sys/mman.h>
+#include <sys/time.h>
+#include <time.h>
+#include <ucontext.h>
+#include <x86intrin.h>
+
+enum { THREADS = 12 };
+
+static __thread long own_number;
+
+static long long nanoseconds(clockid_t clock, int by_call) {
+    struct timespec now;
+    CHECK_EQ(by_call ? syscall(SYS_clock_gettime, clock, &now) : clock_gettime(clock, &now), 0);
+    return now.tv_sec * 1000000000LL + now.tv_nsec;
+}
+
+static void in_threads(void *(*work)(void *)) {
+    pthread_t threads[THREADS];
+    for (long i = 0; i < THREADS; i++) CHECK_EQ(pthread_create(&threads[i], NULL, work, (void *)i), 0);
+    for (long i = 0; i < THREADS; i++) CHECK_EQ(pthread_join(threads[i], NULL), 0);
+}
+
+/* Loads a vector register, yields, computes for a while, and stores the register again. */
+#define ROUND_TRIP(move, vector, in, out)                                                     \
+    __asm__ volatile(move " (%0), %%" vector "; mov $24, %%eax; syscall; mov $3000000, %%ecx;" \
+                          "1: dec %%ecx; jnz 1b;" move " %%" vector ", (%1)"                   \
+                     : : "r"(in), "r"(out) : "rax", "rcx", "r11", "xmm7", "memory")
+
+static void *keep_registers(void *argument) {
+    own_number = (long)argument;
+    unsigned rounding = (own_number % 4) << 13;
+    _mm_setcsr((_mm_getcsr() & ~0x6000) | rounding);
+    volatile long double extended = own_number + 0.25L;
+    unsigned char in[64], out[64];
+    for (int i = 0; i < 64; i++) in[i] = own_number * 64 + i + 1;
+
+    ROUND_TRIP("movdqu", "xmm7", in, out);
+    CHECK_EQ(memcmp(in, out, 16), 0);
+    if (__builtin_cpu_supports("avx")) {
+        ROUND_TRIP("vmovdqu", "ymm7", in, out);
+        CHECK_EQ(memcmp(in, out, 32), 0);
+    }
+    if (__builtin_cpu_supports("avx512f")) {
+        ROUND_TRIP("vmovdqu64", "zmm7", in, out);
+        CHECK_EQ(memcmp(in, out, 64), 0);
+        ROUND_TRIP("vmovdqu64", "zmm30", in, out);
+        CHECK_EQ(memcmp(in, out, 64), 0);
+    }
+    CHECK_EQ(_mm_getcsr() & 0x6000, rounding);
+    CHECK(extended * 4 == own_number * 4 + 1);
+    CHECK_EQ(own_number, (long)argument);
+    return NULL;
+}
+
+TEST(each_thread_keeps_its_own_registers) { in_threads(keep_registers); }
+
+static _Atomic int arrived;
+
+static void *spin_until_all_arrive(void *unused) {
+    arrived++;
+    while (arrived < THREADS) _mm_pause();
+    return unused;
+}
+
+TEST(threads_that_make_no_calls_take_turns) { in_threads(spin_until_all_arrive); }
+
+TEST(clocks_agree_with_and_without_a_call_and_never_go_back) {
+    CHECK(getauxval(AT_SYSINFO_EHDR));
+    clockid_t clocks[] = {CLOCK_MONOTONIC, CLOCK_REALTIME, CLOCK_BOOTTIME, CLOCK_PROCESS_CPUTIME_ID};
+    for (int which = 0; which < 4; which++) {
+        long long last = 0;
+        for (int i = 0; i < 8; i++) {
+            long long now = nanoseconds(clocks[which], i % 2);
+            CHECK(now >= last);
+            last = now;
+        }
+    }
+    long long before = nanoseconds(CLOCK_REALTIME, 1);
+    struct timeval day;
+    CHECK_EQ(gettimeofday(&day, NULL), 0);
+    time_t seconds = time(NULL);
+    long long after = nanoseconds(CLOCK_REALTIME, 1), micros = day.tv_sec * 1000000LL + day.tv_usec;
+    CHECK(before / 1000 <= micros && micros <= after / 1000);
+    CHECK(before / 1000000000 - 1 <= seconds && seconds <= after / 1000000000);
+}
+
+TEST(the_time_stamp_counter_goes_forward) {
+    unsigned long long last = __rdtsc();
+    for (int i = 0; i < 10; i++) {
+        unsigned core;
+        getppid();
+        unsigned long long now = i % 2 ? __rdtsc() : __rdtscp(&core);
+        CHECK(now > last);
+        last = now;
+    }
+}
+
+TEST(cpuid_gives_the_same_features_each_time) {
+    unsigned a, b, features, again, d;
+    __cpuid(1, a, b, features, d);
+    getppid();
+    __cpuid(1, a, b, again, d);
+    CHECK(features & bit_SSE3);
+    CHECK_EQ(again, features);
+}
+
+TEST(the_old_vsyscall_page_tells_the_time) {
+    int outcome = outcome_of(IN_CHILD({
+        time_t before = time(NULL), now = ((time_t(*)(time_t *))0xffffffffff600400)(NULL);
+        CHECK(before - 1 <= now && now <= time(NULL) + 1);
+    }));
+    CHECK(outcome == 0 || outcome == -SIGSEGV); /* A machine may have turned it off. */
+}
+
+static sigjmp_buf escape;
+static siginfo_t caught;
+
+static void note_and_escape(int signal, siginfo_t *information, void *context) {
+    (void)signal, (void)context;
+    caught = *information;
+    siglongjmp(escape, 1);
+}
+
+#define CHECK_RAISES(statement, signal, code)                                                \
+    do {                                                                                     \
+        struct sigaction action = {.sa_sigaction = note_and_escape, .sa_flags = SA_SIGINFO}; \
+        CHECK_EQ(sigaction(signal, &action, NULL), 0);                                       \
+        if (!sigsetjmp(escape, 1)) {                                                         \
+            statement;                                                                       \
+            FAIL("%s raised nothing", #statement);                                           \
+        }                                                                                    \
+        CHECK_EQ(caught.si_code, code);                                                      \
+    } while (0)
+
+TEST(exceptions_become_their_signals) {
+    CHECK_RAISES(__asm__ volatile("ud2"), SIGILL, ILL_ILLOPN);
+    CHECK_RAISES(__asm__ volatile("int3"), SIGTRAP, SI_KERNEL);
+    CHECK_RAISES(__asm__ volatile("hlt"), SIGSEGV, SI_KERNEL);
+    CHECK_RAISES(__asm__ volatile("xor %%ecx, %%ecx; div %%ecx" ::: "rax", "rcx", "rdx"), SIGFPE, FPE_INTDIV);
+
+    volatile char *page = mmap(NULL, 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    CHECK_RAISES(page[5] = 1, SIGSEGV, SEGV_ACCERR);
+    CHECK(caught.si_addr == page + 5);
+    CHECK_RAISES(((void (*)(void))page)(), SIGSEGV, SEGV_ACCERR);
+    CHECK_EQ(munmap((void *)page, 4096), 0);
+    CHECK_RAISES((void)page[0], SIGSEGV, SEGV_MAPERR);
+}
+
+static void change_saved_xmm7(int signal, siginfo_t *information, void *context) {
+    (void)signal, (void)information;
+    ((ucontext_t *)context)->uc_mcontext.fpregs->_xmm[7].element[0] += 1;
+    ((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP] += 2;
+}
+
+TEST(a_handler_sees_and_changes_the_vector_registers) {
+    struct sigaction action = {.sa_sigaction = change_saved_xmm7, .sa_flags = SA_SIGINFO};
+    CHECK_EQ(sigaction(SIGILL, &action, NULL), 0);
+    int value = 41;
+    __asm__ volatile("movd %0, %%xmm7; ud2; movd %%xmm7, %0" : "+r"(value) : : "xmm7");
+    CHECK_EQ(value, 42);
+}
