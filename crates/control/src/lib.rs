@@ -1,1 +1,26 @@
-//! What should run where: placement, drains and the API.
+//! What should run where: placement, drains and the API. None of it is on the path of a request or of
+//! a failover.
+//!
+//! ```text
+//!  client ──► daemon: API, controller ◄──► etcd ◄──► agent, in each node
+//!    │                                       └─────► routes, in each gateway
+//!    └── files, logs and fresh status ─────────────► agent
+//! ```
+//!
+//! [`fleet`] is the data, [`placement`] and [`health`] are pure functions of it, and the rest moves it about.
+
+#![forbid(unsafe_code)]
+
+pub mod agent;
+pub mod client;
+pub mod daemon;
+pub mod fleet;
+pub mod health;
+pub mod home;
+mod https;
+pub mod placement;
+pub mod routes;
+pub mod status;
+mod store;
+
+pub use store::{LARGEST_VALUE, readmit_etcd_member};

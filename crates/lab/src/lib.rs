@@ -1,1 +1,3 @@
 //! A cluster on one machine, with faults, workloads and checkers.
+
+pub mod dev;

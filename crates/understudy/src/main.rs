@@ -1,26 +1,124 @@
 //! The `understudy` command. Each subcommand lives in the module of its name.
 
+mod apply;
+mod control;
+mod cp;
+mod daemon;
+mod dev;
+mod drain;
+mod etcd;
+mod gateway;
+mod init;
+mod issue;
+mod logs;
+mod node;
+mod nodes;
+mod operator;
 mod program;
+mod publish;
+mod recover;
+mod rm;
+mod run;
 mod sandbox;
+mod status;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::Parser;
+use ::control::home::Home;
+use anyhow::{Context, Result};
+use clap::{Parser, Subcommand};
 
 /// Runs unmodified Linux servers as fault-tolerant services.
 #[derive(Parser)]
-#[command(version)]
+#[command(
+    version,
+    after_help = "\
+Try it on one machine:
+  understudy dev up
+  understudy run kv -- redis-server --protected-mode no
+  understudy dev exec -- redis-cli -h 10.200.0.1 ping"
+)]
+struct Arguments {
+    /// The folder with a cluster's settings and credentials [default: ~/.understudy]
+    #[arg(long, env = "UNDERSTUDY_HOME", global = true, value_name = "FOLDER", hide_env_values = true)]
+    home: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
 enum Command {
+    Run(run::Arguments),
+    Apply(apply::Arguments),
+    Status(status::Arguments),
+    Logs(logs::Arguments),
+    Cp(cp::Arguments),
+    Rm(rm::Arguments),
+    Recover(recover::Arguments),
+    Nodes(nodes::Arguments),
+    /// Move every replica off some nodes, and return when they hold nothing
+    Drain(drain::Arguments),
+    /// Let drained nodes hold replicas again
+    Undrain(drain::Arguments),
     /// Run a program in the sandbox, with no cluster
     Sandbox(sandbox::Arguments),
+    Dev(dev::Arguments),
+    Init(init::Arguments),
+    Issue(issue::Arguments),
+    Node(node::Arguments),
+    Gateway(gateway::Arguments),
+    Control(control::Arguments),
+    Etcd(etcd::Arguments),
+    #[command(hide = true)]
+    Publish(publish::Arguments),
+    #[command(hide = true, name = ::node::REPLICA_SUBCOMMAND)]
+    Replica,
 }
 
 fn main() -> ExitCode {
-    let result = match Command::parse() {
-        Command::Sandbox(arguments) => sandbox::run(arguments),
+    match dispatch(Arguments::parse()) {
+        Ok(code) => code,
+        // Whoever was reading, such as `head`, has seen enough.
+        Err(error) if error.to_string() == std::io::Error::from(rustix::io::Errno::PIPE).to_string() => {
+            ExitCode::SUCCESS
+        }
+        Err(error) => {
+            eprintln!("understudy: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
+    let home = || {
+        let folder = home.or_else(|| Some(std::env::home_dir()?.join(".understudy")));
+        Home::new(folder.context("set UNDERSTUDY_HOME to the cluster's folder")?)
     };
-    result.unwrap_or_else(|error| {
-        eprintln!("understudy: {error:#}");
-        ExitCode::FAILURE
-    })
+    let outcome = match command {
+        Command::Sandbox(arguments) => return sandbox::run(arguments),
+        Command::Run(arguments) => run::main(&home()?, arguments),
+        Command::Apply(arguments) => apply::main(&home()?, arguments),
+        Command::Status(arguments) => status::main(&home()?, arguments),
+        Command::Logs(arguments) => logs::main(&home()?, arguments),
+        Command::Cp(arguments) => cp::main(&home()?, arguments),
+        Command::Rm(arguments) => rm::main(&home()?, arguments),
+        Command::Recover(arguments) => recover::main(&home()?, arguments),
+        Command::Nodes(arguments) => nodes::main(&home()?, arguments),
+        Command::Drain(arguments) => drain::main(&home()?, arguments),
+        Command::Undrain(arguments) => drain::undo(&home()?, arguments),
+        Command::Dev(arguments) => dev::main(&home()?, arguments),
+        Command::Init(arguments) => init::main(&home()?, arguments),
+        Command::Issue(arguments) => issue::main(&home()?, arguments),
+        Command::Node(arguments) => node::main(&home()?, arguments),
+        Command::Gateway(arguments) => gateway::main(&home()?, arguments),
+        Command::Control(arguments) => control::main(&home()?, arguments),
+        Command::Etcd(arguments) => etcd::main(&home()?, arguments),
+        Command::Publish(arguments) => publish::main(&home()?, arguments),
+        Command::Replica => {
+            daemon::start_logging();
+            ::node::run_replica()
+        }
+    };
+    outcome.map(|()| ExitCode::SUCCESS)
 }

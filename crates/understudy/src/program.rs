@@ -2,12 +2,13 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use image::BlobStore;
 use sandbox::base::{self, CopySpec};
+use tempfile::TempDir;
 use wire::ProgramSpec;
 
-#[derive(clap::Args, Debug)]
+#[derive(clap::Args, Clone, Debug, PartialEq)]
 #[command(next_help_heading = "Program options")]
 pub struct ProgramOptions {
     /// Set an environment variable
@@ -46,6 +47,14 @@ impl ProgramOptions {
         }
         Ok(spec)
     }
+}
+
+/// A private blob store that lasts as long as the folder beside it.
+pub fn scratch_blobs() -> Result<(BlobStore, TempDir)> {
+    let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
+    let folder = tempfile::Builder::new().prefix("understudy-").permissions(private).tempdir();
+    let folder = folder.context("can't make a temporary folder: set TMPDIR to one that has room")?;
+    Ok((BlobStore::open(folder.path())?, folder))
 }
 
 fn parse_variable(text: &str) -> Result<String, &'static str> {

@@ -1,0 +1,112 @@
+//! What operators ask of a node directly. None of it needs etcd or a control daemon.
+
+use anyhow::{Result, ensure};
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use futures::TryStreamExt;
+use node::{Logs, Surviving};
+use serde::{Deserialize, Serialize};
+use state::ContentHash;
+use tokio_util::io::{ReaderStream, StreamReader, SyncIoBridge};
+use wire::{ServiceId, ServiceSpec};
+
+use super::{Agent, assignments, reports};
+use crate::fleet::{Reports, Service};
+use crate::https::Failure;
+
+/// What a node holds at this moment.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Holdings {
+    pub services: Vec<Service>,
+    pub reports: Reports,
+}
+
+/// The order to start a service's program. It must be given only once.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Founding {
+    pub service: Service,
+    pub spec: ServiceSpec,
+}
+
+type Answer<T> = Result<Json<T>, Failure>;
+
+pub fn routes(agent: Agent) -> Router {
+    Router::new()
+        .route("/v1/holdings", get(holdings))
+        .route("/v1/blobs", post(upload))
+        .route("/v1/blobs/missing", post(missing))
+        .route("/v1/replicas", post(found))
+        .route("/v1/replicas/{id}/logs/{from}", get(logs))
+        .route("/v1/replicas/{id}/files", post(files))
+        .route("/v1/replicas/{id}/surviving", get(surviving))
+        .route("/v1/replicas/{id}/recover", post(recover))
+        .with_state(agent)
+}
+
+impl Agent {
+    async fn answer<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&node::Node) -> Result<T> + Send + 'static,
+    ) -> Answer<T> {
+        self.ask(call).await.map(Json).map_err(Failure::refused)
+    }
+}
+
+async fn holdings(State(agent): State<Agent>) -> Answer<Holdings> {
+    let services =
+        |node: &node::Node| node.assignments().into_iter().filter_map(assignments::remembered).collect();
+    agent.answer(move |node| Ok(Holdings { services: services(node), reports: reports::gather(node) })).await
+}
+
+async fn missing(
+    State(agent): State<Agent>,
+    Json(blobs): Json<Vec<ContentHash>>,
+) -> Answer<Vec<ContentHash>> {
+    agent.answer(|node| Ok(blobs.into_iter().filter(|blob| !node.blobs().contains(*blob)).collect())).await
+}
+
+async fn upload(State(agent): State<Agent>, body: Body) -> Answer<ContentHash> {
+    let contents =
+        SyncIoBridge::new(StreamReader::new(body.into_data_stream().map_err(std::io::Error::other)));
+    agent.answer(|node| Ok(node.blobs().ingest(contents, None)?.0)).await
+}
+
+async fn found(State(agent): State<Agent>, Json(Founding { service, spec }): Json<Founding>) -> Answer<()> {
+    let founded = agent.founded.clone();
+    let create = move |node: &node::Node| {
+        ensure!(
+            service.founder() == Some(node.name()),
+            "{} is not to start on {}",
+            service.name,
+            node.name()
+        );
+        ensure!(spec.program.blobs().all(|blob| node.blobs().contains(blob)), "a copied file did not arrive");
+        node.create(assignments::assignment(&service, spec)).map(|()| founded.notify_one())
+    };
+    agent.answer(create).await
+}
+
+async fn logs(State(agent): State<Agent>, Path((id, from)): Path<(String, u64)>) -> Answer<Logs> {
+    agent.answer(move |node| node.logs(id.parse()?, from)).await
+}
+
+/// Sends a tar archive.
+async fn files(
+    State(agent): State<Agent>,
+    Path(id): Path<String>,
+    Json(path): Json<String>,
+) -> Result<Body, Failure> {
+    let Json(mut archive) = agent.answer(move |node| node.read_files(id.parse()?, &path)).await?;
+    std::io::Seek::rewind(&mut archive).map_err(Failure::refused)?;
+    Ok(Body::from_stream(ReaderStream::with_capacity(tokio::fs::File::from_std(archive), 1 << 18)))
+}
+
+async fn surviving(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<Option<Surviving>> {
+    agent.answer(move |node| node.surviving(id.parse()?)).await
+}
+
+async fn recover(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<()> {
+    agent.answer(move |node| node.recover(id.parse::<ServiceId>()?)).await
+}

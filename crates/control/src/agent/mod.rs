@@ -1,0 +1,81 @@
+//! The control plane's end inside each node daemon. It passes the node its assignments, publishes the
+//! node's reports, and answers operators.
+//!
+//! The node doesn't depend on it: it remembers its assignments, and starts and fails over without etcd.
+
+mod api;
+mod assignments;
+mod reports;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+pub use api::{Founding, Holdings};
+use tokio::sync::Notify;
+use wire::{Credentials, NodeId};
+
+use crate::fleet;
+use crate::home::{ClusterConfig, second_port};
+use crate::https;
+use crate::store::{Store, keys};
+
+pub struct Config {
+    pub cluster: ClusterConfig,
+    pub credentials: Credentials,
+    pub node: node::Config,
+    pub rack: String,
+    /// What to offer to replicas, in bytes. By default, all but an eighth of the machine's memory.
+    pub memory: Option<u64>,
+}
+
+/// Starts the node, and looks after it.
+pub async fn run(config: Config) -> Result<Infallible> {
+    let address = config.node.listen;
+    let listener = https::bind(second_port(address)).await?;
+    let reports_changed = Arc::new(Notify::new());
+    let notify = reports_changed.clone();
+    let node = node::Node::start(config.node, move |_| notify.notify_one())?;
+    let record = fleet::Node {
+        rack: config.rack,
+        address,
+        agent: second_port(address),
+        memory: config.memory.unwrap_or_else(|| node.usage().memory_bytes / 8 * 7),
+        cpu: node::cpu_features().iter().map(String::as_str).collect(),
+    };
+    let agent = Agent { name: node.name(), node, reports_changed, founded: Arc::default() };
+
+    let store = Store::new(&config.cluster.etcd, &config.credentials);
+    let (agent, record) = (&agent, &record);
+    let follow = store.while_connected(|session| async move {
+        session.register(&keys::NODES.key(agent.name), record).await?;
+        tokio::select! {
+            outcome = reports::publish(agent, &session) => outcome,
+            outcome = assignments::follow(agent, &session) => outcome,
+        }
+    });
+    tokio::select! {
+        never = follow => Ok(never),
+        never = https::serve(listener, &config.credentials, api::routes(agent.clone())) => Ok(never),
+    }
+}
+
+#[derive(Clone)]
+struct Agent {
+    name: NodeId,
+    node: node::Node,
+    reports_changed: Arc<Notify>,
+    /// An operator has started a service here, behind the back of [`assignments::follow`].
+    founded: Arc<Notify>,
+}
+
+impl Agent {
+    /// The node's calls block, and must not hold up the renewal of its lease.
+    async fn ask<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&node::Node) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let node = self.node.clone();
+        tokio::task::spawn_blocking(move || call(&node)).await.context("the node failed")?
+    }
+}

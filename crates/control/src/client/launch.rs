@@ -1,0 +1,197 @@
+//! Starting services: have them placed, send each first primary its files, tell it once to start the
+//! program, and wait for three copies.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use axum::body::Body;
+use axum::http::Method;
+use futures::{StreamExt, stream};
+use image::BlobStore;
+use node::{Exit, ProgramState};
+use state::ContentHash;
+use tokio::time::{Instant, sleep};
+use tokio_util::io::ReaderStream;
+use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
+
+use super::{CALL_TIMEOUT, Cluster, POLL, within};
+use crate::agent::Founding;
+use crate::daemon::{Admission, Wanted};
+use crate::fleet::{Fleet, Scope, Service, SpecDigest};
+use crate::health::State;
+use crate::https::{Connection, Failure};
+use crate::status::ServiceStatus;
+
+const NODES_AT_ONCE: usize = 16;
+/// A node that has just died is still given services, until its lease runs out.
+const ATTEMPTS: usize = 6;
+/// How long a program must have run before it counts as started. One with a bad flag is gone by then.
+const PROBATION: Duration = Duration::from_millis(500);
+/// How long to wait while no service gets any further.
+const STUCK_AFTER: Duration = Duration::from_secs(120);
+/// The slowest upload that is taken for progress, in bytes a second.
+const SLOWEST_UPLOAD: u64 = 1 << 20;
+
+pub struct Launch<'a> {
+    pub name: ServiceName,
+    pub spec: &'a ServiceSpec,
+    pub reserve: u64,
+}
+
+/// What became of one service. One that failed has been removed again.
+pub type Launched = (ServiceName, Result<ServiceStatus>);
+
+impl Cluster {
+    /// Starts services whose copied files are in `blobs`, and calls `done` for each. An error means that
+    /// the cluster refused them all, or could not be reached.
+    pub async fn launch(
+        &self,
+        launches: &[Launch<'_>],
+        blobs: &BlobStore,
+        mut done: impl FnMut(Launched),
+    ) -> Result<()> {
+        let mut admission = Admission::default();
+        for Launch { name, spec, reserve } in launches {
+            let digest = SpecDigest::of(spec);
+            admission.specs.entry(digest.clone()).or_insert_with(|| (*spec).clone());
+            admission.services.push(Wanted {
+                id: ServiceId(0),
+                name: *name,
+                spec: digest,
+                reserve: *reserve,
+            });
+        }
+        let mut founded = Vec::new();
+        for attempt in 1..=ATTEMPTS {
+            // A service whose founding may have failed is never founded again: it starts over under a new id.
+            admission.services.iter_mut().for_each(|wanted| wanted.id = ServiceId(rand::random()));
+            let admitted = self.decide(Method::POST, "/v1/services", &admission).await?;
+            for (service, outcome) in self.found_all(admitted, &admission.specs, blobs).await? {
+                if outcome.is_err() {
+                    self.remove(service.id).await?;
+                }
+                let name = service.name;
+                match outcome {
+                    Ok(()) => founded.push(service),
+                    Err(Failure::Unavailable(_)) if attempt < ATTEMPTS => continue,
+                    Err(failure) => done((name, Err(anyhow!("{name} could not be started: {failure}")))),
+                }
+                admission.services.retain(|wanted| wanted.name != name);
+            }
+            if admission.services.is_empty() {
+                break;
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+        self.await_protection(founded, done).await
+    }
+
+    async fn found_all(
+        &self,
+        services: Vec<Service>,
+        specs: &BTreeMap<SpecDigest, ServiceSpec>,
+        blobs: &BlobStore,
+    ) -> Result<Vec<(Service, Result<(), Failure>)>> {
+        let fleet = &self.fleet(Scope::All).await?;
+        let mut by_founder = BTreeMap::<NodeId, Vec<Service>>::new();
+        for service in services {
+            by_founder.entry(service.placement.members[0]).or_default().push(service);
+        }
+        let found_on = |(node, services): (NodeId, Vec<Service>)| async move {
+            let mut outcomes = Vec::new();
+            let mut agent = self.agent(fleet, node).await.map_err(|failure| failure.to_string());
+            for service in services {
+                let outcome = match &mut agent {
+                    Ok(agent) => found(agent, &service, &specs[&service.spec], blobs).await,
+                    Err(cause) => Err(anyhow!("{cause}").into()),
+                };
+                if let Err(Failure::Unavailable(cause)) = &outcome {
+                    agent = Err(format!("{cause:#}"));
+                }
+                outcomes.push((service, outcome));
+            }
+            outcomes
+        };
+        Ok(stream::iter(by_founder).map(found_on).buffer_unordered(NODES_AT_ONCE).concat().await)
+    }
+
+    async fn await_protection(
+        &self,
+        mut waiting: Vec<Service>,
+        mut done: impl FnMut(Launched),
+    ) -> Result<()> {
+        let mut running_since = BTreeMap::new();
+        let mut last_progress = Instant::now();
+        while let Some(first) = waiting.first() {
+            let scope = if waiting.len() == 1 { Scope::Service(first.name) } else { Scope::All };
+            let fleet = self.survey(scope).await?.fleet;
+            let stuck = last_progress.elapsed() > STUCK_AFTER;
+            for asked in std::mem::take(&mut waiting) {
+                let Some(service) = fleet.services.get(&asked.id) else {
+                    done((asked.name, Err(anyhow!("{} was removed while it was starting", asked.name))));
+                    continue;
+                };
+                let (status, program) = (ServiceStatus::of(&fleet, service), fleet.health(service).program());
+                let has_run = *program != ProgramState::Starting
+                    && running_since.entry(service.id).or_insert_with(Instant::now).elapsed() >= PROBATION;
+                let outcome = match program {
+                    ProgramState::Exited(Exit { status: 0, .. }) => Ok(status),
+                    ProgramState::Exited(exit) => Err(self.give_up(&fleet, service, &exit.reason).await),
+                    _ if has_run && status.state == State::Protected => Ok(status),
+                    _ if stuck => {
+                        let reason = format!(
+                            "is not protected after {STUCK_AFTER:?} ({})",
+                            status.reason.unwrap_or_default()
+                        );
+                        Err(self.give_up(&fleet, service, &reason).await)
+                    }
+                    _ => {
+                        waiting.push(asked);
+                        continue;
+                    }
+                };
+                last_progress = Instant::now();
+                done((asked.name, outcome));
+            }
+            if !waiting.is_empty() {
+                sleep(POLL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes a service that did not start, and explains, with the program's own words.
+    async fn give_up(&self, fleet: &Fleet, service: &Service, reason: &str) -> anyhow::Error {
+        let name = service.name;
+        let output = self.logs(fleet, service, 0).await.map(|logs| logs.bytes).unwrap_or_default();
+        let advice = match self.remove(service.id).await {
+            Ok(()) => "mend that, and run it again".to_owned(),
+            Err(_) => format!("mend that, `understudy rm {name}`, and run it again"),
+        };
+        match String::from_utf8_lossy(&output).trim_end() {
+            "" => anyhow!("{name} {reason}: {advice}"),
+            output => anyhow!("{name} {reason}: {advice}. Its output was:\n{output}"),
+        }
+    }
+}
+
+async fn found(
+    agent: &mut Connection,
+    service: &Service,
+    spec: &ServiceSpec,
+    blobs: &BlobStore,
+) -> Result<(), Failure> {
+    let needed: BTreeSet<_> = spec.program.blobs().collect();
+    let missing: Vec<ContentHash> =
+        within(CALL_TIMEOUT, agent.call(Method::POST, "/v1/blobs/missing", &needed)).await?;
+    for blob in missing {
+        let file = blobs.open_blob(blob).context("can't read a copied file").map_err(Failure::refused)?;
+        let limit =
+            CALL_TIMEOUT + Duration::from_secs(file.metadata().map_or(0, |it| it.len()) / SLOWEST_UPLOAD);
+        let body = Body::from_stream(ReaderStream::with_capacity(tokio::fs::File::from_std(file), 1 << 18));
+        within(limit, agent.upload::<ContentHash>("/v1/blobs", body)).await?;
+    }
+    let founding = Founding { service: service.clone(), spec: spec.clone() };
+    within(CALL_TIMEOUT, agent.call(Method::POST, "/v1/replicas", &founding)).await
+}

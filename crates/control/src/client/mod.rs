@@ -1,0 +1,129 @@
+//! The operator's side: what the `understudy` command does with a cluster.
+//!
+//! Decisions go to a control daemon. Files, logs and questions about the present go straight to the
+//! nodes, and so work without the control plane.
+
+mod launch;
+mod replicas;
+mod survey;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use axum::http::Method;
+use futures::future::select_ok;
+pub use launch::{Launch, Launched};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+pub use survey::Survey;
+use tokio::time::{Instant, sleep, timeout};
+use wire::{Credentials, Identity, NodeId, Role, ServiceId};
+
+use crate::fleet::{Fleet, Scope};
+use crate::home::{ClusterConfig, Home};
+use crate::https::{Connection, Failure};
+
+/// How long one control daemon has before the next is tried beside it.
+const HEAD_START: Duration = Duration::from_millis(100);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// Long enough for etcd to elect a leader, and for the control daemons to find it.
+const RETRY_FOR: Duration = Duration::from_secs(10);
+/// How often a command that waits for something looks again.
+pub const POLL: Duration = Duration::from_millis(100);
+
+pub struct Cluster {
+    home: Home,
+    config: ClusterConfig,
+    credentials: Credentials,
+}
+
+impl Cluster {
+    pub fn open(home: &Home) -> Result<Self> {
+        Ok(Self { config: home.cluster()?, credentials: home.credentials(Role::Admin)?, home: home.clone() })
+    }
+
+    /// Only begins the drains: they go on in the control plane, whatever becomes of the caller.
+    pub async fn drain(&self, nodes: &[NodeId]) -> Result<()> {
+        self.decide(Method::POST, "/v1/drains", &nodes).await
+    }
+
+    pub async fn undrain(&self, nodes: &[NodeId]) -> Result<()> {
+        self.decide(Method::DELETE, "/v1/drains", &nodes).await
+    }
+
+    pub async fn remove(&self, service: ServiceId) -> Result<()> {
+        self.decide(Method::DELETE, &format!("/v1/services/{service}"), &()).await
+    }
+
+    /// The fleet as the control plane has it, which is what its decisions go by.
+    pub async fn fleet(&self, scope: Scope) -> Result<Fleet> {
+        let fleet = self.decide(Method::POST, "/v1/fleet", &scope).await?;
+        self.remember_nodes(&fleet);
+        Ok(fleet)
+    }
+
+    /// Makes a call to the control plane, again and again if need be.
+    async fn decide<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        request: &impl Serialize,
+    ) -> Result<T> {
+        let mut deadline = None;
+        loop {
+            match self.call(method.clone(), path, request).await {
+                Ok(answer) => return Ok(answer),
+                Err(Failure::Refused(reason)) => return Err(anyhow!(reason)),
+                Err(error) if Instant::now() > *deadline.get_or_insert(Instant::now() + RETRY_FOR) => {
+                    return Err(unreachable(error));
+                }
+                Err(_) => sleep(POLL).await,
+            }
+        }
+    }
+
+    async fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        request: &impl Serialize,
+    ) -> Result<T, Failure> {
+        let attempts = self.config.control.iter().zip(0..).map(|(&address, place)| {
+            Box::pin(async move {
+                sleep(HEAD_START * place).await;
+                let connect = async {
+                    let mut control =
+                        Connection::open(&self.credentials, address, Role::Control.dns_name()).await?;
+                    control.get::<()>("/v1/ready").await.map(|()| control)
+                };
+                within(CONNECT_TIMEOUT, connect)
+                    .await
+                    .with_context(|| format!("the control daemon at {address}"))
+            })
+        });
+        let (mut control, _) = select_ok(attempts).await?;
+        within(CALL_TIMEOUT, control.call(method, path, request)).await
+    }
+
+    async fn agent(&self, fleet: &Fleet, node: NodeId) -> Result<Connection, Failure> {
+        let address = fleet.nodes.get(&node).with_context(|| format!("{node} is not in the cluster"))?.agent;
+        let connect = async {
+            Ok(Connection::open(&self.credentials, address, Identity::from(node).dns_name()).await?)
+        };
+        Ok(within(CONNECT_TIMEOUT, connect)
+            .await
+            .with_context(|| format!("can't reach {node} at {address}"))?)
+    }
+}
+
+async fn within<T>(limit: Duration, call: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+    timeout(limit, call).await.unwrap_or_else(|_| Err(anyhow!("no answer in {limit:?}").into()))
+}
+
+fn unreachable(cause: Failure) -> anyhow::Error {
+    anyhow!(
+        "can't reach the control plane ({cause}). Running services don't need it. \
+         Check that a control daemon and two etcd members are up, and try again"
+    )
+}

@@ -1,0 +1,120 @@
+//! Finding out how things are now.
+//!
+//! The control plane's picture can be seconds behind a death, until a lease runs out or the survivors
+//! report. So when few nodes are concerned they are asked too, and one that doesn't answer counts for
+//! nothing. With the control plane down, all of them are.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::http::Method;
+use futures::future::join_all;
+use wire::{NodeId, ServiceName};
+
+use super::{Cluster, unreachable, within};
+use crate::agent::Holdings;
+use crate::fleet::{Fleet, Scope, Service};
+use crate::home::replace_file;
+
+const MOST_TO_ASK: usize = 32;
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(600);
+/// For a node whose lease has run out, and which has most likely died.
+const BRIEF_TIMEOUT: Duration = Duration::from_millis(100);
+
+pub struct Survey {
+    pub fleet: Fleet,
+    /// Why the control plane had no part in this, if it had none.
+    pub control_plane_trouble: Option<String>,
+}
+
+impl Survey {
+    pub fn service(&self, name: ServiceName) -> Result<&Service> {
+        self.fleet.service_named(name).with_context(|| match &self.control_plane_trouble {
+            None => format!("there is no service named {name}: `understudy status` lists them"),
+            Some(trouble) => format!(
+                "no node that answers holds {name}, and the control plane is down ({trouble}): bring it back"
+            ),
+        })
+    }
+}
+
+impl Cluster {
+    pub async fn survey(&self, scope: Scope) -> Result<Survey> {
+        match self.call::<Fleet>(Method::POST, "/v1/fleet", &scope).await {
+            Ok(mut fleet) => {
+                self.remember_nodes(&fleet);
+                let concerned: BTreeSet<_> = match scope {
+                    Scope::All => fleet.nodes.keys().copied().collect(),
+                    _ => fleet.services.values().flat_map(Service::holders).collect(),
+                };
+                if concerned.len() <= MOST_TO_ASK {
+                    let patience = |node| if fleet.is_alive(node) { ANSWER_TIMEOUT } else { BRIEF_TIMEOUT };
+                    let answers = self.ask(&fleet, concerned, patience).await;
+                    fleet.reports =
+                        answers.into_iter().map(|(node, holdings)| (node, holdings.reports)).collect();
+                }
+                Ok(Survey { fleet, control_plane_trouble: None })
+            }
+            Err(trouble) => match self.survey_nodes().await {
+                Some(fleet) => Ok(Survey {
+                    fleet: fleet.narrowed_to(scope),
+                    control_plane_trouble: Some(trouble.to_string()),
+                }),
+                None => Err(unreachable(trouble)),
+            },
+        }
+    }
+
+    /// Whether any of a service's nodes answers that it has a replica.
+    pub async fn is_hosted(&self, fleet: &Fleet, service: &Service) -> bool {
+        let alive = service.holders().filter(|node| fleet.is_alive(*node)).collect();
+        let answers = self.ask(fleet, alive, |_| ANSWER_TIMEOUT).await;
+        answers.values().any(|holdings| holdings.reports.contains_key(&service.id))
+    }
+
+    /// Pieces the fleet together from the nodes that an earlier command heard of, if any of them answers.
+    async fn survey_nodes(&self) -> Option<Fleet> {
+        let mut fleet: Fleet = serde_json::from_slice(&std::fs::read(self.roster_file()).ok()?).ok()?;
+        for (node, holdings) in
+            self.ask(&fleet, fleet.nodes.keys().copied().collect(), |_| ANSWER_TIMEOUT).await
+        {
+            fleet.reports.insert(node, holdings.reports);
+            for service in holdings.services {
+                let known = fleet.services.get(&service.id);
+                if known.is_none_or(|known| known.placement.generation < service.placement.generation) {
+                    fleet.services.insert(service.id, service);
+                }
+            }
+        }
+        (!fleet.reports.is_empty()).then_some(fleet)
+    }
+
+    async fn ask(
+        &self,
+        fleet: &Fleet,
+        nodes: BTreeSet<NodeId>,
+        patience: impl Fn(NodeId) -> Duration,
+    ) -> BTreeMap<NodeId, Holdings> {
+        let ask_one = async |node| {
+            let holdings = async { self.agent(fleet, node).await?.get("/v1/holdings").await };
+            Some((node, within(patience(node), holdings).await.ok()?))
+        };
+        join_all(nodes.into_iter().map(ask_one)).await.into_iter().flatten().collect()
+    }
+
+    pub(super) fn remember_nodes(&self, fleet: &Fleet) {
+        let roster =
+            Fleet { nodes: fleet.nodes.clone(), draining: fleet.draining.clone(), ..Fleet::default() };
+        let roster = serde_json::to_vec(&roster).expect("a fleet is plain data");
+        if std::fs::read(self.roster_file()).ok().as_ref() != Some(&roster) {
+            // A home that is read-only loses nothing but the fallback.
+            let _ = replace_file(&self.roster_file(), &roster);
+        }
+    }
+
+    fn roster_file(&self) -> PathBuf {
+        self.home.cache_folder().join("nodes.json")
+    }
+}

@@ -1,0 +1,174 @@
+//! What operators can ask of the control plane. Every call may safely be made twice.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
+use std::sync::{Arc, Mutex, Weak};
+
+use anyhow::Context;
+use axum::extract::{Path, State};
+use axum::routing::{delete, get, post};
+use axum::{Json, Router};
+use ipnet::Ipv4Net;
+use serde::{Deserialize, Serialize};
+use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
+
+use super::changes::Changes;
+use super::view::{Mirror, View};
+use crate::fleet::{Fleet, Scope, Service, SpecDigest};
+use crate::https::Failure;
+use crate::placement::Planner;
+
+/// New services. If one of them is refused, none is admitted.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Admission {
+    pub specs: BTreeMap<SpecDigest, ServiceSpec>,
+    pub services: Vec<Wanted>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Wanted {
+    /// Chosen by the caller, so that a repeated call is known for what it is.
+    pub id: ServiceId,
+    pub name: ServiceName,
+    pub spec: SpecDigest,
+    pub reserve: u64,
+}
+
+#[derive(Clone)]
+struct Api {
+    view: Arc<Mutex<Weak<View>>>,
+    service_network: Ipv4Net,
+}
+
+impl Api {
+    async fn view(&self) -> Result<Arc<View>, Failure> {
+        let view = self.view.lock().expect("nothing panics while holding it").upgrade();
+        let view = view.filter(|view| view.mirror.has_changed().is_ok()).context("it can't reach etcd")?;
+        view.catch_up().await?;
+        Ok(view)
+    }
+}
+
+pub fn routes(view: Arc<Mutex<Weak<View>>>, service_network: Ipv4Net) -> Router {
+    Router::new()
+        .route("/v1/ready", get(async |State(api): State<Api>| api.view().await.map(|_| Json(()))))
+        .route("/v1/fleet", get(fleet).post(fleet))
+        .route("/v1/services", post(admit))
+        .route("/v1/services/{id}", delete(remove))
+        .route("/v1/drains", post(drain).delete(undrain))
+        .with_state(Api { view, service_network })
+}
+
+async fn fleet(State(api): State<Api>, scope: Option<Json<Scope>>) -> Result<Json<Fleet>, Failure> {
+    let view = api.view().await?;
+    let fleet = view.mirror.borrow().fleet.narrowed_to(scope.map_or(Scope::All, |scope| scope.0));
+    Ok(Json(fleet))
+}
+
+async fn admit(
+    State(api): State<Api>,
+    Json(admission): Json<Admission>,
+) -> Result<Json<Vec<Service>>, Failure> {
+    let view = api.view().await?;
+    let admitted =
+        view.change(None, |mirror, changes| place(&admission, &mirror.fleet, api.service_network, changes));
+    admitted.await.map(Json)
+}
+
+fn place(
+    admission: &Admission,
+    fleet: &Fleet,
+    network: Ipv4Net,
+    changes: &mut Changes,
+) -> Result<Vec<Service>, Failure> {
+    let mut planner = Planner::new(fleet);
+    let mut names: BTreeSet<_> = fleet.services.values().map(|service| service.name).collect();
+    let mut specs: BTreeSet<_> = fleet.services.values().map(|service| &service.spec).collect();
+    let mut addresses = free_addresses(fleet, network, changes.plan.last_address);
+    let mut admit_one = |Wanted { id, name, spec, reserve }: &'_ Wanted| {
+        if let Some(earlier) = fleet.services.get(id) {
+            return Ok(earlier.clone());
+        }
+        if !names.insert(*name) {
+            let advice = format!("choose another name, or remove it with `understudy rm {name}`");
+            return Err(Failure::Refused(format!("a service named {name} already exists: {advice}")));
+        }
+        let (digest, contents) =
+            admission.specs.get_key_value(spec).ok_or(Failure::refused("a spec is missing"))?;
+        let cpu = fleet.cpu_for(contents.program.cpu_features.as_deref());
+        let placement = planner
+            .admit(*id, *reserve, &cpu)
+            .map_err(|why| Failure::Refused(format!("{name} doesn't fit: {why}")))?;
+        let address = addresses.next().ok_or_else(|| {
+            Failure::Refused(format!(
+                "every address in {network} is taken: remove a service, or widen service_network"
+            ))
+        })?;
+        if specs.insert(digest) {
+            changes.put_spec(digest, contents).map_err(Failure::refused)?;
+        }
+        let (id, name, spec, reserve) = (*id, *name, spec.clone(), *reserve);
+        let service = Service { id, name, address, spec, reserve, cpu, started: false, placement };
+        changes.plan.last_address = Some(address);
+        changes.put_service(fleet, &service);
+        Ok(service)
+    };
+    admission.services.iter().map(&mut admit_one).collect()
+}
+
+/// Goes round the network, so that a removed service's address rests for as long as it can.
+fn free_addresses(
+    fleet: &Fleet,
+    network: Ipv4Net,
+    last: Option<Ipv4Addr>,
+) -> impl Iterator<Item = Ipv4Addr> + use<> {
+    let taken: BTreeSet<_> = fleet.services.values().map(|service| service.address).collect();
+    let later = network.hosts().filter(move |address| Some(*address) > last);
+    let earlier = network.hosts().take_while(move |address| Some(*address) <= last);
+    later.chain(earlier).filter(move |address| !taken.contains(address))
+}
+
+async fn remove(State(api): State<Api>, Path(id): Path<String>) -> Result<Json<()>, Failure> {
+    let id: ServiceId = id.parse().map_err(Failure::refused)?;
+    let view = api.view().await?;
+    let removed = view.change(None, |mirror, changes| {
+        if let Some(service) = mirror.fleet.services.get(&id) {
+            changes.remove_service(&mirror.fleet, service);
+        }
+        Ok(())
+    });
+    removed.await.map(Json)
+}
+
+async fn drain(State(api): State<Api>, Json(nodes): Json<BTreeSet<NodeId>>) -> Result<Json<()>, Failure> {
+    let view = api.view().await?;
+    let begun = view.change(None, |Mirror { fleet, .. }, changes| {
+        check_names(fleet, &nodes)?;
+        let new: Vec<_> = nodes.iter().copied().filter(|node| !fleet.draining.contains(node)).collect();
+        Planner::new(fleet)
+            .check_drain(&new)
+            .map_err(|why| Failure::Refused(format!("can't drain: {why}")))?;
+        new.iter().for_each(|node| changes.set_draining(*node, true));
+        Ok(())
+    });
+    begun.await.map(Json)
+}
+
+async fn undrain(State(api): State<Api>, Json(nodes): Json<BTreeSet<NodeId>>) -> Result<Json<()>, Failure> {
+    let view = api.view().await?;
+    let ended = view.change(None, |mirror, changes| {
+        check_names(&mirror.fleet, &nodes)?;
+        nodes.iter().for_each(|node| changes.set_draining(*node, false));
+        Ok(())
+    });
+    ended.await.map(Json)
+}
+
+fn check_names(fleet: &Fleet, nodes: &BTreeSet<NodeId>) -> Result<(), Failure> {
+    match nodes.iter().find(|node| !fleet.nodes.contains_key(node)) {
+        Some(node) => {
+            Err(Failure::Refused(format!("there is no node named {node}: `understudy nodes` lists them")))
+        }
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,71 @@
+//! The writes that one decision comes to.
+
+use anyhow::Result;
+use etcd_client::TxnOp;
+use wire::{NodeId, ServiceSpec};
+
+use super::view::Plan;
+use crate::fleet::{Fleet, Service, SpecDigest};
+use crate::store::{self, keys};
+
+/// etcd takes 128 operations in a transaction, and one is the plan's.
+const MOST_WRITES: usize = 127;
+
+/// Steps, each of which is written whole and leaves the fleet consistent. Only some may be written.
+pub struct Changes {
+    pub plan: Plan,
+    transactions: Vec<Vec<TxnOp>>,
+}
+
+impl Changes {
+    pub fn new(plan: Plan) -> Self {
+        Self { plan, transactions: Vec::new() }
+    }
+
+    pub fn put_spec(&mut self, digest: &SpecDigest, spec: &ServiceSpec) -> Result<()> {
+        // It may be all that a transaction can hold.
+        self.transactions.push(vec![store::put_spec(digest, spec)?]);
+        Ok(())
+    }
+
+    /// Writes a service's record, and the copies of it that its nodes watch.
+    pub fn put_service(&mut self, fleet: &Fleet, service: &Service) {
+        let mut writes = vec![store::put(&keys::SERVICES.key(service.id), service)];
+        writes.extend(service.holders().map(|node| store::put(&keys::assignment(node, service.id), service)));
+        let earlier = fleet.services.get(&service.id).into_iter().flat_map(Service::holders);
+        let released = earlier.filter(|node| !service.is_held_by(*node));
+        writes.extend(released.map(|node| store::delete(&keys::assignment(node, service.id))));
+        self.step(writes);
+    }
+
+    pub fn remove_service(&mut self, fleet: &Fleet, service: &Service) {
+        let mut writes = vec![
+            store::delete(&keys::SERVICES.key(service.id)),
+            store::put(&keys::REMOVED.key(service.id), &service.name),
+        ];
+        writes.extend(service.holders().map(|node| store::delete(&keys::assignment(node, service.id))));
+        if fleet.services.values().all(|other| other.id == service.id || other.spec != service.spec) {
+            writes.push(store::delete(&keys::spec(&service.spec)));
+        }
+        self.step(writes);
+    }
+
+    pub fn set_draining(&mut self, node: NodeId, draining: bool) {
+        let key = keys::DRAINS.key(node);
+        self.step(vec![if draining { store::put(&key, &()) } else { store::delete(&key) }]);
+    }
+
+    pub fn into_transactions(self) -> impl Iterator<Item = Vec<TxnOp>> {
+        self.transactions.into_iter().map(move |mut writes| {
+            writes.push(store::put(keys::PLAN, &self.plan));
+            writes
+        })
+    }
+
+    fn step(&mut self, writes: Vec<TxnOp>) {
+        match self.transactions.last_mut() {
+            Some(last) if last.len() + writes.len() <= MOST_WRITES => last.extend(writes),
+            _ => self.transactions.push(writes),
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! The election, and the loop that the winner runs: look at the fleet, write what should change.
+
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tokio::time::{sleep, timeout};
+
+use super::view::{Mirror, View};
+use crate::placement::{Patience, Timers, reconcile};
+use crate::store::{self, keys};
+
+/// Lets the reports of one event gather, and bounds the controller's share of a core.
+const BETWEEN_PASSES: Duration = Duration::from_millis(50);
+/// How often the timers are looked at when nothing changes. A pass that decides nothing writes nothing.
+const TICK: Duration = Duration::from_secs(1);
+
+pub async fn stand(view: &View, name: &str, patience: Patience) -> Result<Infallible> {
+    let (session, mut mirror) = (&view.session, view.mirror.clone());
+    let is_elected = |mirror: &Mirror| mirror.controllers_lease == Some(session.lease());
+    loop {
+        if mirror.borrow_and_update().controllers_lease.is_none() {
+            let claim = session.put_while_alive(keys::CONTROLLER, &name);
+            session.transact(vec![store::unchanged(keys::CONTROLLER, 0)], vec![claim]).await?;
+        }
+        if !is_elected(&mirror.borrow()) {
+            mirror.changed().await?;
+            continue;
+        }
+
+        tracing::info!("elected controller");
+        let mut timers = Timers::new(patience, Instant::now());
+        while is_elected(&mirror.borrow_and_update()) {
+            let decided = view.change(Some(session.holds(keys::CONTROLLER)), |mirror, changes| {
+                timers.observe(&mirror.fleet, Instant::now());
+                let services =
+                    if is_elected(mirror) { reconcile(&mirror.fleet, &timers) } else { Vec::new() };
+                services.iter().for_each(|service| changes.put_service(&mirror.fleet, service));
+                Ok(services)
+            });
+            for service in decided.await? {
+                let placement = service.placement;
+                tracing::info!(service = %service.name, ?placement.members, ?placement.leaving, ?placement.hand_to, "placed");
+            }
+            sleep(BETWEEN_PASSES).await;
+            timeout(TICK, mirror.changed()).await.unwrap_or(Ok(()))?;
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! A control daemon's copy of the fleet, and the one way in which it changes the real one.
+
+use std::convert::Infallible;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use etcd_client::Compare;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex, watch};
+use tokio::time::timeout;
+
+use super::changes::Changes;
+use crate::fleet::Fleet;
+use crate::https::Failure;
+use crate::store::{self, Change, Revision, Session, keys};
+
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The value at [`keys::PLAN`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Plan {
+    /// The service address that was given out last.
+    pub last_address: Option<Ipv4Addr>,
+}
+
+#[derive(Default)]
+pub struct Mirror {
+    pub fleet: Fleet,
+    pub plan: Plan,
+    plan_revision: Revision,
+    pub controllers_lease: Option<i64>,
+}
+
+impl Mirror {
+    fn apply(&mut self, change: &Change) -> Result<()> {
+        let fleet = &mut self.fleet;
+        change.apply(keys::NODES.0, &mut fleet.nodes)?;
+        change.apply(keys::REPORTS.0, &mut fleet.reports)?;
+        change.apply(keys::GATEWAYS.0, &mut fleet.gateways)?;
+        change.apply(keys::SERVICES.0, &mut fleet.services)?;
+        if let Some(node) = change.name(keys::DRAINS.0) {
+            match change.value()? {
+                Some(()) => fleet.draining.insert(node),
+                None => fleet.draining.remove(&node),
+            };
+        } else if change.key() == keys::PLAN {
+            (self.plan, self.plan_revision) = (change.value()?.unwrap_or_default(), change.revision());
+        } else if change.key() == keys::CONTROLLER {
+            (fleet.controller, self.controllers_lease) = (change.value()?, change.lease());
+        }
+        Ok(())
+    }
+}
+
+pub struct View {
+    pub session: Session,
+    pub mirror: watch::Receiver<Mirror>,
+    /// Saves this daemon's own decisions from losing to each other.
+    deciding: Mutex<()>,
+}
+
+impl View {
+    /// The view is up to date for as long as the future beside it runs.
+    pub async fn load(session: Session) -> Result<(Arc<Self>, impl Future<Output = Result<Infallible>>)> {
+        let mut changes = session.watch(keys::FLEET).await?;
+        let mut mirror = Mirror::default();
+        changes.next().await?.iter().try_for_each(|change| mirror.apply(change))?;
+        let (feeder, mirror) = watch::channel(mirror);
+        let feed = async move {
+            loop {
+                let batch = changes.next().await?;
+                let mut outcome = Ok(());
+                feeder
+                    .send_modify(|mirror| outcome = batch.iter().try_for_each(|change| mirror.apply(change)));
+                outcome?;
+            }
+        };
+        Ok((Arc::new(Self { session, mirror, deciding: Mutex::new(()) }), feed))
+    }
+
+    /// Waits until the view holds every decision made so far, by any daemon.
+    pub async fn catch_up(&self) -> Result<()> {
+        let latest = timeout(CATCH_UP_TIMEOUT, self.session.revision_of(keys::PLAN)).await;
+        self.reach(latest.context("etcd is not answering")??).await
+    }
+
+    /// Carries out what `decide` asks for, provided that `guard` holds and the plan is still the one that
+    /// it saw. If another daemon got in first, `decide` is asked again.
+    pub async fn change<T>(
+        &self,
+        guard: Option<Compare>,
+        mut decide: impl FnMut(&Mirror, &mut Changes) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let _turn = self.deciding.lock().await;
+        loop {
+            let (changes, seen, outcome) = tokio::task::block_in_place(|| {
+                let mirror = self.mirror.borrow();
+                let mut changes = Changes::new(mirror.plan);
+                decide(&mirror, &mut changes).map(|outcome| (changes, mirror.plan_revision, outcome))
+            })?;
+            if self.commit(changes, seen, guard.clone()).await? {
+                return Ok(outcome);
+            }
+            self.catch_up().await?;
+        }
+    }
+
+    async fn commit(&self, changes: Changes, mut revision: Revision, guard: Option<Compare>) -> Result<bool> {
+        for writes in changes.into_transactions() {
+            let guards = guard.iter().cloned().chain([store::unchanged(keys::PLAN, revision)]).collect();
+            match self.session.transact(guards, writes).await? {
+                Some(written) => revision = written,
+                None => return Ok(false),
+            }
+        }
+        self.reach(revision).await.map(|()| true)
+    }
+
+    async fn reach(&self, revision: Revision) -> Result<()> {
+        let mut mirror = self.mirror.clone();
+        let reached =
+            timeout(CATCH_UP_TIMEOUT, mirror.wait_for(|mirror| mirror.plan_revision >= revision)).await;
+        reached.ok().and_then(Result::ok).map(drop).context("this control daemon has fallen behind etcd")
+    }
+}

@@ -1,0 +1,207 @@
+//! Everything that etcd holds, as plain data: what should run where, and what the nodes say does.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr};
+
+use serde::{Deserialize, Serialize};
+use wire::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec, Term};
+
+use crate::health::{Health, Report};
+
+/// How many replicas each service has.
+pub const COPIES: usize = 3;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Fleet {
+    pub nodes: BTreeMap<NodeId, Node>,
+    /// The nodes that are to hold nothing.
+    pub draining: BTreeSet<NodeId>,
+    pub gateways: BTreeMap<GatewayId, SocketAddr>,
+    pub services: BTreeMap<ServiceId, Service>,
+    /// Of the nodes that are alive. A node's reports vanish with its lease.
+    pub reports: BTreeMap<NodeId, Reports>,
+    /// The name of the control daemon that is elected.
+    pub controller: Option<String>,
+}
+
+/// What one node says of its replicas.
+pub type Reports = BTreeMap<ServiceId, Report>;
+
+/// Which services a question is about.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Scope {
+    All,
+    Service(ServiceName),
+    /// Those with a replica there.
+    Node(NodeId),
+}
+
+impl Fleet {
+    pub fn is_alive(&self, node: NodeId) -> bool {
+        self.reports.contains_key(&node)
+    }
+
+    pub fn service_named(&self, name: ServiceName) -> Option<&Service> {
+        self.services.values().find(|service| service.name == name)
+    }
+
+    /// The same fleet, without the services that are outside `scope`.
+    pub fn narrowed_to(&self, scope: Scope) -> Self {
+        let services = self.services.iter().filter(|(_, service)| match scope {
+            Scope::All => true,
+            Scope::Service(name) => service.name == name,
+            Scope::Node(node) => service.is_held_by(node),
+        });
+        let services: BTreeMap<_, _> = services.map(|(id, service)| (*id, service.clone())).collect();
+        let narrow = |(&node, reports): (&NodeId, &Reports)| {
+            let whole = scope == Scope::All || scope == Scope::Node(node);
+            let kept = reports.iter().filter(|(id, _)| whole || services.contains_key(id));
+            (node, kept.map(|(id, report)| (*id, report.clone())).collect())
+        };
+        Self {
+            nodes: self.nodes.clone(),
+            draining: self.draining.clone(),
+            gateways: self.gateways.clone(),
+            reports: self.reports.iter().map(narrow).collect(),
+            services,
+            controller: self.controller.clone(),
+        }
+    }
+
+    /// The features for a new service: those asked for that some node has, or else those that all have.
+    pub fn cpu_for(&self, asked: Option<&[String]>) -> CpuFeatures {
+        let kinds: BTreeSet<_> = self.nodes.values().map(|node| &node.cpu).collect();
+        let is_offered = |name: &&str| match asked {
+            Some(asked) => asked.iter().any(|wanted| wanted == name),
+            None => kinds.iter().all(|kind| kind.has(name)),
+        };
+        kinds.iter().flat_map(|kind| kind.names()).filter(is_offered).collect()
+    }
+
+    pub fn racks_among(&self, nodes: impl IntoIterator<Item = NodeId>) -> usize {
+        let racks = nodes.into_iter().filter_map(|node| Some(&self.nodes.get(&node)?.rack));
+        racks.collect::<BTreeSet<_>>().len()
+    }
+
+    pub fn health(&self, service: &Service) -> Health<'_> {
+        service
+            .holders()
+            .filter_map(|node| Some((node, self.reports.get(&node)?.get(&service.id)?)))
+            .collect()
+    }
+
+    /// How many replicas a node should keep, or has yet to delete.
+    pub fn replicas_on(&self, node: NodeId) -> usize {
+        let assigned = self.services.values().filter(|service| service.is_held_by(node)).count();
+        assigned.max(self.reports.get(&node).map_or(0, Reports::len))
+    }
+
+    /// Whether a service has been placed, and its nodes all say that its program was never started.
+    pub fn awaits_founding(&self, service: &Service) -> bool {
+        let founder_has_nothing =
+            |node| self.reports.get(&node).is_some_and(|it| !it.contains_key(&service.id));
+        service.founder().is_some_and(founder_has_nothing)
+            && service.holders().all(|node| self.is_alive(node))
+            && self.health(service).term() == Term::default()
+    }
+
+    /// Where each of `nodes` listens.
+    pub fn addresses(&self, nodes: impl Iterator<Item = NodeId>) -> BTreeMap<NodeId, SocketAddr> {
+        nodes.filter_map(|node| Some((node, self.nodes.get(&node)?.address))).collect()
+    }
+}
+
+/// What a node says of itself when it starts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Node {
+    pub rack: String,
+    /// Where other nodes and the gateways reach it.
+    pub address: SocketAddr,
+    /// Where its agent answers the operator's commands.
+    pub agent: SocketAddr,
+    /// The bytes that replicas may use.
+    pub memory: u64,
+    pub cpu: CpuFeatures,
+}
+
+/// Names of processor features, sorted and joined by spaces: like machines compare equal in one step.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CpuFeatures(String);
+
+impl CpuFeatures {
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.0.split_whitespace()
+    }
+
+    pub fn includes(&self, needed: &Self) -> bool {
+        let mut own = self.names();
+        self == needed || needed.names().all(|name| own.any(|it| it == name))
+    }
+
+    fn has(&self, name: &str) -> bool {
+        self.names().any(|own| own == name)
+    }
+}
+
+impl<'a> FromIterator<&'a str> for CpuFeatures {
+    fn from_iter<I: IntoIterator<Item = &'a str>>(names: I) -> Self {
+        Self(Vec::from_iter(BTreeSet::from_iter(names)).join(" "))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Service {
+    pub id: ServiceId,
+    pub name: ServiceName,
+    pub address: Ipv4Addr,
+    pub spec: SpecDigest,
+    /// The least memory to set aside for each replica, in bytes.
+    pub reserve: u64,
+    /// All that the program is shown, wherever it runs.
+    pub cpu: CpuFeatures,
+    /// Whether it has ever served.
+    pub started: bool,
+    pub placement: Placement,
+}
+
+impl Service {
+    /// Every node that should keep its replica.
+    pub fn holders(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.placement.members.iter().chain(&self.placement.leaving).copied()
+    }
+
+    /// The node on which the program is to start, while the service is still as it was first placed.
+    pub fn founder(&self) -> Option<NodeId> {
+        (self.placement.generation == 1).then_some(self.placement.members[0])
+    }
+
+    pub fn is_held_by(&self, node: NodeId) -> bool {
+        self.holders().any(|holder| holder == node)
+    }
+}
+
+/// Where a service should be. Its own primary takes the steps that lead there, in a safe order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Placement {
+    /// Grows with each change.
+    pub generation: u64,
+    pub members: [NodeId; COPIES],
+    /// Former members, which keep their replicas until all of `members` are current.
+    pub leaving: BTreeSet<NodeId>,
+    /// A member to hand over to. It is forgotten once that is done, so that a primary that fails over
+    /// is not handed back to a machine that has only just returned.
+    pub hand_to: Option<NodeId>,
+    /// Of `members` and `leaving`, so that a node or gateway needs no list of the whole fleet.
+    pub addresses: BTreeMap<NodeId, SocketAddr>,
+}
+
+/// Names a [`ServiceSpec`] by its contents. Specs can be large, so services that run the same one share it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SpecDigest(pub String);
+
+impl SpecDigest {
+    pub fn of(spec: &ServiceSpec) -> Self {
+        Self(blake3::hash(&serde_json::to_vec(spec).expect("a spec is plain data")).to_string())
+    }
+}

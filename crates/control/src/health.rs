@@ -1,0 +1,206 @@
+//! How a service is doing, judged from what its replicas report.
+
+use std::fmt;
+
+use node::{MemberReport, ProgramState, ReplicaRole};
+use serde::{Deserialize, Serialize};
+use wire::{NodeId, Term};
+
+use crate::fleet::COPIES;
+
+/// What a node says of one replica. Nothing in it changes under steady load, since a change is a write to etcd.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub replica: node::Report,
+    /// The image's size in bytes, roughly.
+    pub memory: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    Starting,
+    /// Three current copies.
+    Protected,
+    /// Two.
+    Degraded,
+    /// No majority, so no output.
+    Holding,
+    Exited,
+}
+
+impl fmt::Display for State {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.serialize(out)
+    }
+}
+
+/// The reports of one service's replicas, from nodes that are known to be alive.
+#[derive(Clone, Debug, Default)]
+pub struct Health<'a> {
+    reports: Vec<(NodeId, &'a Report)>,
+}
+
+impl<'a> FromIterator<(NodeId, &'a Report)> for Health<'a> {
+    fn from_iter<I: IntoIterator<Item = (NodeId, &'a Report)>>(reports: I) -> Self {
+        Self { reports: reports.into_iter().collect() }
+    }
+}
+
+impl<'a> Health<'a> {
+    /// The newest term that has had a primary.
+    pub fn term(&self) -> Term {
+        let led = self.replicas().filter(|(_, it)| it.primary.is_some() || it.role == ReplicaRole::Primary);
+        led.map(|(_, replica)| replica.term).max().unwrap_or_default()
+    }
+
+    /// A replica that still believes it leads an earlier term is not the primary.
+    pub fn primary(&self) -> Option<NodeId> {
+        self.leader().map(|(node, _)| node)
+    }
+
+    /// What the primary says of the replica on `node`, if that is in its group.
+    pub fn member(&self, node: NodeId) -> Option<&'a MemberReport> {
+        self.leader()?.1.members.iter().find(|member| member.node == node)
+    }
+
+    pub fn is_vouched_for(&self, node: NodeId) -> bool {
+        self.member(node).is_some_and(|member| member.voter && member.current)
+    }
+
+    /// The current copies: those that the primary vouches for, and that answer for themselves too.
+    pub fn copies(&self) -> Vec<NodeId> {
+        let voting =
+            self.replicas().filter(|(_, it)| matches!(it.role, ReplicaRole::Primary | ReplicaRole::Backup));
+        voting.map(|(node, _)| node).filter(|node| self.is_vouched_for(*node)).collect()
+    }
+
+    /// Whether the group could take in a new member. A lone founder or recovered copy can.
+    pub fn can_change(&self) -> bool {
+        let voters = |primary: &node::Report| primary.members.iter().filter(|member| member.voter).count();
+        self.leader().is_some_and(|(_, primary)| self.copies().len() > voters(primary) / 2)
+    }
+
+    /// Whether output is being released.
+    pub fn is_serving(&self) -> bool {
+        self.leader().is_some_and(|(_, primary)| primary.holding.is_none())
+            && self.copies().len() > COPIES / 2
+    }
+
+    /// As the replica that is furthest on has it.
+    pub fn program(&self) -> &'a ProgramState {
+        let knowing = self.replicas().map(|(_, it)| it).filter(|it| it.program != ProgramState::Starting);
+        let best = knowing.max_by_key(|it| (it.term, it.role == ReplicaRole::Primary));
+        best.map_or(&ProgramState::Starting, |replica| &replica.program)
+    }
+
+    pub fn throttled(&self) -> Option<&'a str> {
+        self.leader()?.1.throttled.as_deref()
+    }
+
+    pub fn memory(&self) -> u64 {
+        self.reports.iter().map(|(_, report)| report.memory).max().unwrap_or(0)
+    }
+
+    /// `started` says whether the service has ever served.
+    pub fn state(&self, started: bool) -> State {
+        match self.program() {
+            ProgramState::Exited(_) => State::Exited,
+            ProgramState::Starting if !started => State::Starting,
+            _ if self.is_serving() && self.copies().len() >= COPIES => State::Protected,
+            _ if self.is_serving() => State::Degraded,
+            _ if started => State::Holding,
+            _ => State::Starting,
+        }
+    }
+
+    /// What keeps each of `members` from being a current copy, or the primary from releasing output.
+    pub fn troubles(&self, members: &[NodeId]) -> Vec<String> {
+        let copies = self.copies();
+        let explain = |node: NodeId| {
+            let Some((_, replica)) = self.replicas().find(|(from, _)| *from == node) else {
+                return Some(format!("no word from {node}"));
+            };
+            let copied = self.member(node).and_then(|member| member.copied_percent);
+            match (copied, &replica.holding, self.primary()) {
+                (Some(percent), ..) => Some(format!("copying to {node} ({percent}%)")),
+                (_, Some(reason), _) => Some(format!("{node}: {reason}")),
+                _ if copies.contains(&node) => None,
+                (.., Some(primary)) => Some(format!("{node} is behind, or out of reach of {primary}")),
+                (.., None) => Some(format!("{node} is waiting for a primary")),
+            }
+        };
+        members.iter().copied().filter_map(explain).collect()
+    }
+
+    fn replicas(&self) -> impl Iterator<Item = (NodeId, &'a node::Report)> {
+        self.reports.iter().map(|(node, report)| (*node, &report.replica))
+    }
+
+    fn leader(&self) -> Option<(NodeId, &'a node::Report)> {
+        let term = self.term();
+        self.replicas().find(|(_, replica)| replica.role == ReplicaRole::Primary && replica.term == term)
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    pub fn node(number: usize) -> NodeId {
+        format!("n{number}").parse().unwrap()
+    }
+
+    /// What `from` reports in a running group of `members`, of which those in `current` keep up.
+    pub fn report(
+        from: NodeId,
+        term: u64,
+        primary: NodeId,
+        members: &[NodeId],
+        current: &[NodeId],
+    ) -> Report {
+        let member = |&node| MemberReport {
+            node,
+            voter: true,
+            current: current.contains(&node),
+            copied_percent: None,
+        };
+        let replica = node::Report {
+            role: if from == primary { ReplicaRole::Primary } else { ReplicaRole::Backup },
+            term: Term(term),
+            primary: Some(primary),
+            members: members.iter().filter(|_| from == primary).map(member).collect(),
+            program: ProgramState::Running { restarts: 0 },
+            ..node::Report::default()
+        };
+        Report { replica, memory: 0 }
+    }
+
+    /// Judges the reports of n1, n2 and so on, each given as a term, its primary, and who is current.
+    fn judge(views: &[(u64, usize, &[usize])]) -> (State, Option<NodeId>) {
+        let members = [1, 2, 3].map(node);
+        let reports = members.iter().zip(views).map(|(from, (term, primary, current))| {
+            let current: Vec<_> = current.iter().copied().map(node).collect();
+            report(*from, *term, node(*primary), &members, &current)
+        });
+        let reports: Vec<_> = reports.collect();
+        let health: Health = members.into_iter().zip(&reports).collect();
+        (health.state(true), health.primary())
+    }
+
+    #[test]
+    fn a_silent_node_is_no_copy_whatever_the_primary_believes() {
+        let views = [(1, 1, &[1, 2, 3][..]); 3];
+        assert_eq!(judge(&views).0, State::Protected);
+        assert_eq!(judge(&views[..2]).0, State::Degraded);
+        assert_eq!(judge(&views[..1]).0, State::Holding);
+        assert_eq!(judge(&[]).0, State::Holding);
+    }
+
+    #[test]
+    fn a_zombie_is_not_the_primary() {
+        let (zombie, successor) = ((1, 1, &[1, 2, 3][..]), (2, 3, &[2, 3][..]));
+        assert_eq!(judge(&[zombie, successor, successor]), (State::Degraded, Some(node(3))));
+        assert_eq!(judge(&[zombie, successor]), (State::Holding, None));
+    }
+}

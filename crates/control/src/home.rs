@@ -1,0 +1,196 @@
+//! The folder that `UNDERSTUDY_HOME` names: how to find a cluster, and who its holder is there.
+//!
+//! Every home has `cluster.toml` and `credentials/`. The one that made the cluster also has `authority/`,
+//! and issues the others; those that it issues for daemons also have `machine.toml`.
+
+use std::fs::{self, DirBuilder};
+use std::io::Write;
+use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use ipnet::Ipv4Net;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use wire::{Authority, Credentials, Identity, Role};
+
+pub const DEFAULT_SERVICE_NETWORK: Ipv4Net = Ipv4Net::new_assert(std::net::Ipv4Addr::new(10, 200, 0, 0), 16);
+
+const CLUSTER_FILE: &str = "cluster.toml";
+const MACHINE_FILE: &str = "machine.toml";
+const AUTHORITY_FOLDER: &str = "authority";
+
+/// Where a daemon listens unless it is told otherwise.
+pub fn default_port(role: Role) -> u16 {
+    match role {
+        Role::Etcd => 2379,
+        Role::Node => 7400,
+        Role::Gateway => 7410,
+        Role::Control | Role::Admin => 7420,
+    }
+}
+
+/// The port after a daemon's own: a node's agent, a gateway's health check, or etcd's peers.
+pub fn second_port(address: SocketAddr) -> SocketAddr {
+    SocketAddr::new(address.ip(), address.port().saturating_add(1))
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    pub etcd: Vec<SocketAddr>,
+    pub control: Vec<SocketAddr>,
+    /// Where services get their addresses from. Clients route it to the gateways.
+    pub service_network: Ipv4Net,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MachineConfig {
+    /// Where the daemon listens, which must also be how the others reach it.
+    pub listen: SocketAddr,
+    /// The daemon's disk folder. A relative one is inside the home.
+    pub data: Option<PathBuf>,
+    /// A node's: machines that can fail together share one.
+    pub rack: Option<String>,
+    /// What a node offers to replicas.
+    pub memory: Option<ByteSize>,
+    /// What a node's rebuilds may send in a second, and what they may receive.
+    pub rebuild_rate: Option<ByteSize>,
+    /// The networks that a gateway delivers to, besides its own machine. By default, all.
+    pub clients: Option<Vec<Ipv4Net>>,
+}
+
+impl MachineConfig {
+    pub fn at(listen: SocketAddr) -> Self {
+        Self { listen, data: None, rack: None, memory: None, rebuild_rate: None, clients: None }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Home(PathBuf);
+
+impl Home {
+    pub fn new(folder: impl AsRef<Path>) -> Result<Self> {
+        let folder = folder.as_ref();
+        Ok(Self(
+            std::path::absolute(folder).with_context(|| format!("{folder:?} can't be a cluster's folder"))?,
+        ))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn holds_a_cluster(&self) -> bool {
+        self.0.join(CLUSTER_FILE).exists()
+    }
+
+    /// Makes a new cluster's authority, with an operator's credentials beside it.
+    pub fn found(&self, cluster: &ClusterConfig) -> Result<()> {
+        ensure!(
+            !self.holds_a_cluster(),
+            "{} already holds a cluster: set UNDERSTUDY_HOME to another folder",
+            self.0.display()
+        );
+        self.create()?;
+        let authority = Authority::open(&self.0.join(AUTHORITY_FOLDER))?;
+        authority.issue(Identity::new(Role::Admin, "admin")?, &[])?.save(&self.credentials_folder())?;
+        self.write(CLUSTER_FILE, cluster)
+    }
+
+    /// Fills `into` with all that one daemon or operator needs. Issuing again renews the certificate.
+    pub fn issue(&self, holder: Identity, machine: Option<&MachineConfig>, into: &Home) -> Result<()> {
+        let cluster = self.cluster()?;
+        let authority = self.0.join(AUTHORITY_FOLDER);
+        ensure!(
+            authority.exists(),
+            "{} has no authority: run this where `understudy init` was run",
+            self.0.display()
+        );
+        let addresses: Vec<IpAddr> = machine.iter().map(|machine| machine.listen.ip()).collect();
+        into.create()?;
+        Authority::open(&authority)?.issue(holder, &addresses)?.save(&into.credentials_folder())?;
+        into.write(CLUSTER_FILE, &cluster)?;
+        machine.map_or(Ok(()), |machine| into.write(MACHINE_FILE, machine))
+    }
+
+    /// Deletes the cluster's keys and settings, and nothing else in the folder.
+    pub fn disband(&self) -> std::io::Result<()> {
+        let folders = [self.0.join(AUTHORITY_FOLDER), self.credentials_folder(), self.cache_folder()];
+        folders.iter().filter(|folder| folder.exists()).try_for_each(fs::remove_dir_all)?;
+        if self.holds_a_cluster() { fs::remove_file(self.0.join(CLUSTER_FILE)) } else { Ok(()) }
+    }
+
+    pub fn cluster(&self) -> Result<ClusterConfig> {
+        ensure!(
+            self.holds_a_cluster(),
+            "there is no cluster in {}: start one with `understudy dev up`, or set UNDERSTUDY_HOME to a cluster's folder",
+            self.0.display()
+        );
+        let cluster: ClusterConfig = self.read(CLUSTER_FILE)?;
+        ensure!(!cluster.etcd.is_empty(), "{CLUSTER_FILE} lists no etcd member: add their addresses");
+        ensure!(!cluster.control.is_empty(), "{CLUSTER_FILE} lists no control daemon: add their addresses");
+        Ok(cluster)
+    }
+
+    pub fn machine(&self) -> Result<MachineConfig> {
+        self.read(MACHINE_FILE)
+    }
+
+    /// The holder's credentials, which must be for `role`.
+    pub fn credentials(&self, role: Role) -> Result<Credentials> {
+        let credentials = Credentials::load(&self.credentials_folder())?;
+        ensure!(
+            credentials.identity().role() == role,
+            "{} belongs to {}: make a folder for this with `understudy issue {role}`, and set UNDERSTUDY_HOME to it",
+            self.0.display(),
+            credentials.identity()
+        );
+        Ok(credentials)
+    }
+
+    pub fn credentials_folder(&self) -> PathBuf {
+        self.0.join("credentials")
+    }
+
+    /// For what can be fetched again.
+    pub fn cache_folder(&self) -> PathBuf {
+        self.0.join("cache")
+    }
+
+    fn create(&self) -> Result<()> {
+        create_private_folder(&self.0)
+    }
+
+    fn read<T: DeserializeOwned>(&self, file: &str) -> Result<T> {
+        let path = self.0.join(file);
+        let text = fs::read_to_string(&path).with_context(|| format!("can't read {}", path.display()))?;
+        toml::from_str(&text).with_context(|| format!("correct {}", path.display()))
+    }
+
+    fn write(&self, file: &str, value: &impl Serialize) -> Result<()> {
+        replace_file(&self.0.join(file), toml::to_string(value)?.as_bytes())
+    }
+}
+
+pub fn create_private_folder(folder: &Path) -> Result<()> {
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(folder);
+    created.with_context(|| format!("can't make the folder {}", folder.display()))
+}
+
+/// Leaves either the old contents or the new, whenever the power is cut.
+pub fn replace_file(path: &Path, contents: &[u8]) -> Result<()> {
+    let folder = path.parent().context("a file is in a folder")?;
+    create_private_folder(folder)?;
+    let write = || -> std::io::Result<()> {
+        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        draft.write_all(contents)?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        fs::File::open(folder)?.sync_all()
+    };
+    write().with_context(|| format!("can't write {}", path.display()))
+}

@@ -1,0 +1,162 @@
+//! JSON over HTTP over mutual TLS, as control daemons and agents serve it to the cluster's operators.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use axum::Router;
+use axum::body::Body;
+use axum::extract::DefaultBodyLimit;
+use axum::http::{Method, Request, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use hyper::client::conn::http1::SendRequest;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use wire::{Credentials, Identity, Role};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const LARGEST_JSON: usize = 256 << 20;
+
+/// Connections that this process has turned away.
+static REJECTED: AtomicU64 = AtomicU64::new(0);
+
+/// Why a call did not succeed.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// It was understood, and asking again won't help.
+    #[error("{0}")]
+    Refused(String),
+    /// It may or may not have been carried out.
+    #[error("{0:#}")]
+    Unavailable(#[from] anyhow::Error),
+}
+
+impl Failure {
+    pub fn refused(reason: impl std::fmt::Display) -> Self {
+        Self::Refused(format!("{reason:#}"))
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let status = match self {
+            Self::Refused(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        (status, self.to_string()).into_response()
+    }
+}
+
+pub async fn bind(address: SocketAddr) -> Result<TcpListener> {
+    let listener = TcpListener::bind(address).await;
+    listener.with_context(|| format!("can't listen on {address}: is that this machine's address, and free?"))
+}
+
+/// Serves `routes` to the holders of an operator's credentials, and to nobody else.
+pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Router) -> Infallible {
+    let acceptor = TlsAcceptor::from(credentials.server_config());
+    let routes = routes.layer(DefaultBodyLimit::max(LARGEST_JSON));
+    loop {
+        let Ok((stream, peer)) = listener.accept().await else {
+            // Out of descriptors, until some connections time out.
+            sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        let (acceptor, routes) = (acceptor.clone(), routes.clone());
+        tokio::spawn(async move {
+            match admit(&acceptor, stream).await {
+                Ok(stream) => {
+                    let connection = hyper::server::conn::http1::Builder::new();
+                    let _ = connection
+                        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes))
+                        .await;
+                }
+                Err(error) => {
+                    let rejected = REJECTED.fetch_add(1, Ordering::Relaxed) + 1;
+                    if rejected.is_power_of_two() {
+                        tracing::warn!(%peer, rejected, "turned a connection away: {error:#}");
+                    }
+                }
+            }
+        });
+    }
+}
+
+async fn admit(
+    acceptor: &TlsAcceptor,
+    stream: TcpStream,
+) -> Result<tokio_rustls::server::TlsStream<TcpStream>> {
+    stream.set_nodelay(true)?;
+    let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    let peer = certificate.and_then(Identity::of).context("its certificate names no role")?;
+    ensure!(peer.role() == Role::Admin, "{peer} is not an operator");
+    Ok(stream)
+}
+
+/// The client's end. It has no timeouts of its own: only the caller knows how long a call should take.
+pub struct Connection(SendRequest<Body>);
+
+impl Connection {
+    /// `name` is one that the server's certificate must hold.
+    pub async fn open(credentials: &Credentials, address: SocketAddr, name: String) -> Result<Self> {
+        let stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        let stream =
+            TlsConnector::from(credentials.client_config()).connect(name.try_into()?, stream).await?;
+        let (sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+        tokio::spawn(connection);
+        Ok(Self(sender))
+    }
+
+    pub async fn get<T: DeserializeOwned>(&mut self, path: &str) -> Result<T, Failure> {
+        read_json(self.send(Method::GET, path, Body::empty()).await?).await
+    }
+
+    pub async fn call<T: DeserializeOwned>(
+        &mut self,
+        method: Method,
+        path: &str,
+        request: &impl Serialize,
+    ) -> Result<T, Failure> {
+        let body = serde_json::to_vec(request).map_err(Failure::refused)?;
+        read_json(self.send(method, path, body.into()).await?).await
+    }
+
+    pub async fn upload<T: DeserializeOwned>(&mut self, path: &str, contents: Body) -> Result<T, Failure> {
+        read_json(self.send(Method::POST, path, contents).await?).await
+    }
+
+    pub async fn send(&mut self, method: Method, path: &str, body: Body) -> Result<Body, Failure> {
+        let request = Request::builder().method(method).uri(path).header(header::HOST, "understudy");
+        let request =
+            request.header(header::CONTENT_TYPE, "application/json").body(body).map_err(Failure::refused)?;
+        self.0.ready().await.context("the connection was lost")?;
+        let response = self.0.send_request(request).await.context("the connection was lost")?;
+        let (status, body) = (response.status(), Body::new(response.into_body()));
+        if status.is_success() {
+            return Ok(body);
+        }
+        let text = String::from_utf8_lossy(&read_bytes(body).await?).into_owned();
+        Err(if status.is_client_error() { Failure::Refused(text) } else { anyhow::Error::msg(text).into() })
+    }
+}
+
+async fn read_bytes(body: Body) -> Result<axum::body::Bytes> {
+    axum::body::to_bytes(body, LARGEST_JSON).await.context("the connection was lost")
+}
+
+async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Failure> {
+    serde_json::from_slice(&read_bytes(body).await?).map_err(|error| {
+        Failure::Refused(format!(
+            "the answer is unreadable ({error}): use the cluster's version of this command"
+        ))
+    })
+}

@@ -1,0 +1,80 @@
+//! What one node carries, and whether it can take more.
+
+use std::collections::BTreeMap;
+
+use wire::{NodeId, ServiceId};
+
+use super::{Need, Obstacle};
+use crate::fleet::{Fleet, Node};
+
+/// What a replica costs beyond its image: its process, its log, and epochs in flight.
+const OVERHEAD: u64 = 64 << 20;
+
+/// The memory to set aside for one replica: what it uses and a quarter more, or else its reservation.
+pub fn demand(reserve: u64, measured: u64) -> u64 {
+    reserve.max(measured + measured / 4 + OVERHEAD)
+}
+
+pub struct Load<'a> {
+    pub id: NodeId,
+    pub node: &'a Node,
+    pub alive: bool,
+    pub draining: bool,
+    pub memory: u64,
+    pub replicas: i32,
+    pub primaries: i32,
+    /// How many services it shares with each other node.
+    partners: BTreeMap<NodeId, i32>,
+}
+
+impl<'a> Load<'a> {
+    pub fn new(fleet: &Fleet, id: NodeId, node: &'a Node) -> Self {
+        let (alive, draining) = (fleet.is_alive(id), fleet.draining.contains(&id));
+        Self { id, node, alive, draining, memory: 0, replicas: 0, primaries: 0, partners: BTreeMap::new() }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.alive && !self.draining
+    }
+
+    pub fn is_overfull(&self) -> bool {
+        self.memory > self.node.memory
+    }
+
+    pub fn obstacle(&self, need: Need) -> Option<Obstacle> {
+        if need.beside.contains(&self.id) || need.instead_of == Some(self.id) {
+            Some(Obstacle::Member)
+        } else if !self.alive {
+            Some(Obstacle::Down)
+        } else if self.draining {
+            Some(Obstacle::Draining)
+        } else if self.memory.saturating_add(need.memory) > self.node.memory {
+            Some(Obstacle::Memory)
+        } else if !self.node.cpu.includes(need.cpu) {
+            Some(Obstacle::Cpu)
+        } else {
+            None
+        }
+    }
+
+    pub fn shared_with(&self, nodes: &[NodeId]) -> i32 {
+        nodes.iter().filter_map(|node| self.partners.get(node)).sum()
+    }
+
+    /// Breaks ties differently for each service, so that equal nodes don't pair up by name.
+    pub fn lot(&self, service: ServiceId) -> u64 {
+        xxhash_rust::xxh3::xxh3_64_with_seed(self.id.as_str().as_bytes(), service.0)
+    }
+
+    pub fn count_member(&mut self, beside: &[NodeId], is_primary: bool, sign: i32) {
+        self.replicas += sign;
+        self.primaries += sign * i32::from(is_primary);
+        for partner in beside {
+            *self.partners.entry(*partner).or_default() += sign;
+        }
+    }
+
+    pub fn count_memory(&mut self, memory: u64, sign: i32) {
+        self.memory = self.memory.saturating_add_signed(i64::from(sign) * memory as i64);
+    }
+}

@@ -1,0 +1,239 @@
+//! Which nodes should hold each service. Pure functions of a [`Fleet`]: no I/O, and no clock.
+//!
+//! [`Planner`] places new services and vets drains; [`reconcile`] decides what should move.
+
+mod load;
+mod reconcile;
+#[cfg(test)]
+mod tests;
+mod timers;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use bytesize::ByteSize;
+use wire::{NodeId, ServiceId, ServiceName};
+
+use crate::fleet::{COPIES, CpuFeatures, Fleet, Placement, Service};
+use load::{Load, demand};
+pub use reconcile::reconcile;
+pub use timers::{Patience, Timers};
+
+/// Why something can't be placed.
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum Refusal {
+    #[error(
+        "there is no room for three replicas of {0} each ({1}): add or undrain nodes, or lower --reserve"
+    )]
+    NoRoom(ByteSize, Obstacles),
+    #[error("the other racks could no longer take over if rack {0} were lost: add nodes, or lower --reserve")]
+    NoSpareRack(String),
+    #[error("the replica of {0} has nowhere to go ({1}): add or undrain a node first")]
+    NowhereToGo(ServiceName, Obstacles),
+}
+
+/// What rules a node out for a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Obstacle {
+    Member,
+    Down,
+    Draining,
+    Memory,
+    Cpu,
+}
+
+/// How many nodes each obstacle rules out.
+#[derive(Debug, PartialEq)]
+pub struct Obstacles {
+    nodes: usize,
+    counts: BTreeMap<Obstacle, usize>,
+}
+
+impl fmt::Display for Obstacles {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "nodes: {}", self.nodes)?;
+        self.counts.iter().try_for_each(|(obstacle, count)| {
+            let words = match obstacle {
+                Obstacle::Member => "already holding one",
+                Obstacle::Down => "down",
+                Obstacle::Draining => "drained",
+                Obstacle::Memory => "short of memory",
+                Obstacle::Cpu => "lacking CPU features",
+            };
+            write!(out, "; {words}: {count}")
+        })
+    }
+}
+
+/// One more replica, looking for a node.
+#[derive(Clone, Copy)]
+struct Need<'a> {
+    service: ServiceId,
+    memory: u64,
+    cpu: &'a CpuFeatures,
+    /// The members that it joins.
+    beside: &'a [NodeId],
+    /// The member that it replaces.
+    instead_of: Option<NodeId>,
+}
+
+/// The load on every node, which each decision adds to, so that a series of decisions spreads out.
+pub struct Planner<'a> {
+    fleet: &'a Fleet,
+    loads: BTreeMap<NodeId, Load<'a>>,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(fleet: &'a Fleet) -> Self {
+        let loads = fleet.nodes.iter().map(|(id, node)| (*id, Load::new(fleet, *id, node))).collect();
+        let mut planner = Self { fleet, loads };
+        for service in fleet.services.values() {
+            let health = fleet.health(service);
+            let primary = service.placement.hand_to.or(health.primary());
+            planner.count(&service.placement, primary, demand(service.reserve, health.memory()), 1);
+        }
+        planner
+    }
+
+    /// Places a new service. The first member is to be its primary.
+    pub fn admit(
+        &mut self,
+        service: ServiceId,
+        reserve: u64,
+        cpu: &CpuFeatures,
+    ) -> Result<Placement, Refusal> {
+        let memory = demand(reserve, 0);
+        let need = Need { service, memory, cpu, beside: &[], instead_of: None };
+        let no_room = || Refusal::NoRoom(ByteSize(memory), self.obstacles(need));
+        let primary =
+            self.candidates(need).min_by_key(|load| (load.primaries, load.replicas)).ok_or_else(no_room)?.id;
+        let mut members = [primary; COPIES];
+        for chosen in 1..COPIES {
+            members[chosen] =
+                self.choose(Need { beside: &members[..chosen], ..need }, |_| true).ok_or_else(no_room)?;
+        }
+        self.keep_room_for_a_lost_rack(memory)?;
+
+        let addresses = self.fleet.addresses(members.into_iter());
+        let placement =
+            Placement { generation: 1, members, leaving: [].into(), hand_to: Some(primary), addresses };
+        self.count(&placement, Some(primary), memory, 1);
+        Ok(placement)
+    }
+
+    /// Tries every move that draining `nodes` needs, together with those of the drains under way.
+    pub fn check_drain(mut self, nodes: &[NodeId]) -> Result<(), Refusal> {
+        self.loads.values_mut().for_each(|load| load.draining |= nodes.contains(&load.id));
+        for service in self.fleet.services.values() {
+            let mut moved = service.clone();
+            for member in service.placement.members {
+                if self.loads.get(&member).is_some_and(|load| load.draining) {
+                    let beside = others(&moved.placement, member);
+                    let need = self.need(service, &beside, member);
+                    match self.choose(need, |_| true) {
+                        Some(target) => self.replace(&mut moved, member, target),
+                        None if service.placement.members.iter().any(|node| nodes.contains(node)) => {
+                            return Err(Refusal::NowhereToGo(service.name, self.obstacles(need)));
+                        }
+                        None => {}
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The best node for a replica: in a rack of its own, then lightly loaded and sharing few services
+    /// with the other members, so that a machine's failovers and rebuilds fall on many others.
+    fn choose(&self, need: Need, allowed: impl Fn(&Load) -> bool) -> Option<NodeId> {
+        let racks: Vec<_> = need.beside.iter().filter_map(|node| self.rack_of(*node)).collect();
+        let best = self.candidates(need).filter(|load| allowed(load)).min_by_key(|load| {
+            let rack_mates = racks.iter().filter(|rack| **rack == load.node.rack).count();
+            let shared = load.shared_with(need.beside);
+            (rack_mates, load.replicas + shared, shared, load.memory, load.lot(need.service))
+        });
+        best.map(|load| load.id)
+    }
+
+    fn candidates(&self, need: Need) -> impl Iterator<Item = &Load<'a>> {
+        self.loads.values().filter(move |load| load.obstacle(need).is_none())
+    }
+
+    fn obstacles(&self, need: Need) -> Obstacles {
+        let mut counts = BTreeMap::new();
+        for obstacle in self.loads.values().filter_map(|load| load.obstacle(need)) {
+            *counts.entry(obstacle).or_default() += 1;
+        }
+        Obstacles { nodes: self.loads.len(), counts }
+    }
+
+    fn need<'n>(&self, service: &'n Service, beside: &'n [NodeId], instead_of: NodeId) -> Need<'n> {
+        let memory = demand(service.reserve, self.fleet.health(service).memory());
+        Need { service: service.id, memory, cpu: &service.cpu, beside, instead_of: Some(instead_of) }
+    }
+
+    /// Refuses a service that would leave no room to rebuild a lost rack's replicas. A fleet that could
+    /// not have three copies without that rack has nothing to keep room for.
+    fn keep_room_for_a_lost_rack(&self, memory: u64) -> Result<(), Refusal> {
+        let used: u64 = self.loads.values().map(|load| load.memory).sum();
+        let wanted = used.saturating_add(memory.saturating_mul(COPIES as u64));
+        let mut racks = BTreeMap::<&str, (usize, u64)>::new();
+        for load in self.loads.values().filter(|load| load.is_open()) {
+            let (nodes, room) = racks.entry(&load.node.rack).or_default();
+            *nodes += 1;
+            *room += load.node.memory;
+        }
+        let (all_nodes, all_room) = racks.values().fold((0, 0), |sum, rack| (sum.0 + rack.0, sum.1 + rack.1));
+        match racks.iter().find(|(_, (nodes, room))| all_nodes - nodes >= COPIES && all_room - room < wanted)
+        {
+            Some((rack, _)) => Err(Refusal::NoSpareRack(rack.to_string())),
+            None => Ok(()),
+        }
+    }
+
+    /// Puts `new` in the place of `old`, and picks a successor if `old` is the primary.
+    fn replace(&mut self, service: &mut Service, old: NodeId, new: NodeId) {
+        let health = self.fleet.health(service);
+        let memory = demand(service.reserve, health.memory());
+        let placement = &mut service.placement;
+        let mut primary = placement.hand_to.or(health.primary());
+        self.count(placement, primary, memory, -1);
+        placement.members = placement.members.map(|member| if member == old { new } else { member });
+        placement.leaving.remove(&new);
+        placement.leaving.insert(old);
+        if primary == Some(old) {
+            primary = self.least_busy(&placement.members, |_| true);
+            placement.hand_to = primary;
+        }
+        self.count(placement, primary, memory, 1);
+    }
+
+    /// The member with the fewest primaries.
+    fn least_busy(&self, members: &[NodeId], allowed: impl Fn(&Load) -> bool) -> Option<NodeId> {
+        let loads = members.iter().filter_map(|member| self.loads.get(member));
+        loads
+            .filter(|load| load.is_open() && allowed(load))
+            .min_by_key(|load| load.primaries)
+            .map(|load| load.id)
+    }
+
+    /// Adds a service to its nodes' loads, or with a `sign` of -1 takes it off.
+    fn count(&mut self, placement: &Placement, primary: Option<NodeId>, memory: u64, sign: i32) {
+        for member in placement.members {
+            if let Some(load) = self.loads.get_mut(&member) {
+                load.count_member(&others(placement, member), primary == Some(member), sign);
+            }
+        }
+        for holder in placement.members.iter().chain(&placement.leaving) {
+            self.loads.entry(*holder).and_modify(|load| load.count_memory(memory, sign));
+        }
+    }
+
+    fn rack_of(&self, node: NodeId) -> Option<&'a str> {
+        self.fleet.nodes.get(&node).map(|node| node.rack.as_str())
+    }
+}
+
+fn others(placement: &Placement, member: NodeId) -> Vec<NodeId> {
+    placement.members.into_iter().filter(|other| *other != member).collect()
+}

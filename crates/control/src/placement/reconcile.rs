@@ -1,0 +1,184 @@
+//! The controller's one decision: given the fleet as it is, which placements should change now.
+//!
+//! It keeps no plan from one call to the next, so a controller may die at any step.
+
+use std::collections::BTreeMap;
+
+use wire::NodeId;
+
+use super::load::Load;
+use super::{Planner, Timers, others};
+use crate::fleet::{COPIES, Fleet, Service};
+use crate::health::Health;
+
+/// How many copies one node may take part in at once, as a possible sender or as the receiver. The
+/// rest wait here, where they can be put in order of urgency, or dropped when their node returns.
+const COPIES_AT_ONCE: usize = 4;
+/// Balance is never urgent, and leaves most of that for repairs.
+const BALANCING_COPIES_AT_ONCE: usize = 1;
+
+/// The services whose records should change, most urgent first.
+pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
+    let mut cases: Vec<_> =
+        fleet.services.values().map(|service| (service.clone(), fleet.health(service))).collect();
+    cases.sort_by_cached_key(|(service, health)| exposure(fleet, service, health));
+    // Without a majority a group can't change, and each replica that it has may hold the last good copy.
+    let (mut cases, stuck): (Vec<_>, Vec<_>) = cases.into_iter().partition(|(_, health)| health.can_change());
+
+    let mut pass = Pass { planner: Planner::new(fleet), timers, copying: BTreeMap::new() };
+    for (service, health) in &mut cases {
+        record_progress(fleet, service, health);
+        if !service.placement.leaving.is_empty() {
+            pass.count_copy(&service.placement.members);
+        }
+    }
+    let mut urgent_moves_wait = false;
+    for (service, health) in &mut cases {
+        if let Some(member) = pass.member_to_replace(service, health) {
+            urgent_moves_wait |= pass.try_move(service, member, COPIES_AT_ONCE, |_| true) == Outcome::Busy;
+        }
+    }
+    for (service, health) in &mut cases {
+        if !urgent_moves_wait && is_at_rest(service, health) {
+            pass.balance(service, health);
+        }
+    }
+
+    cases.into_iter().chain(stuck).filter_map(|(service, _)| next_generation(fleet, service)).collect()
+}
+
+fn next_generation(fleet: &Fleet, mut service: Service) -> Option<Service> {
+    service.placement.addresses = fleet.addresses(service.holders());
+    (service != fleet.services[&service.id]).then(|| {
+        service.placement.generation += 1;
+        service
+    })
+}
+
+/// Sorts first the services that the next failure is likeliest to stop: few copies, in few racks, and
+/// then the small ones, which are safe again soonest.
+fn exposure(fleet: &Fleet, service: &Service, health: &Health) -> impl Ord + use<> {
+    let copies = health.copies();
+    (copies.len(), fleet.racks_among(copies), health.memory(), service.id)
+}
+
+/// Takes note of what the service's primary has finished.
+fn record_progress(fleet: &Fleet, service: &mut Service, health: &Health) {
+    service.started |= health.is_serving();
+    let placement = &mut service.placement;
+    placement.hand_to.take_if(|heir| health.primary() == Some(*heir) || !fleet.is_alive(*heir));
+    if all_are_current(&placement.members, health) {
+        placement.leaving.retain(|node| health.member(*node).is_some());
+    }
+}
+
+fn all_are_current(members: &[NodeId], health: &Health) -> bool {
+    let copies = health.copies();
+    members.iter().all(|member| copies.contains(member))
+}
+
+fn is_at_rest(service: &Service, health: &Health) -> bool {
+    let placement = &service.placement;
+    placement.leaving.is_empty() && placement.hand_to.is_none() && all_are_current(&placement.members, health)
+}
+
+#[derive(PartialEq)]
+enum Outcome {
+    Moved,
+    /// There is somewhere to go, once other copies have finished.
+    Busy,
+    Nowhere,
+}
+
+struct Pass<'a> {
+    planner: Planner<'a>,
+    timers: &'a Timers,
+    /// How many copies each node takes part in.
+    copying: BTreeMap<NodeId, usize>,
+}
+
+impl Pass<'_> {
+    /// A member that is lost; or else one that is being drained, unless a move is already under way.
+    fn member_to_replace(&self, service: &Service, health: &Health) -> Option<NodeId> {
+        let members = service.placement.members;
+        // A node that has lost only etcd is still a good backup, and its primary knows it.
+        let is_lost = |node: &NodeId| self.timers.is_lost(service.id, *node) && !health.is_vouched_for(*node);
+        let is_draining = |node: &NodeId| self.planner.fleet.draining.contains(node);
+        let may_leave = |node: &NodeId| service.placement.leaving.is_empty() || !health.is_vouched_for(*node);
+        members.into_iter().find(is_lost).or(members.into_iter().filter(is_draining).find(may_leave))
+    }
+
+    /// Makes at most one change for the better: to more racks, off a full node, or towards even load.
+    fn balance(&mut self, service: &mut Service, health: &Health) {
+        let members = service.placement.members;
+        let timers = self.timers;
+        if members.into_iter().any(|member| self.try_balancing_move(service, member) == Outcome::Moved) {
+            return;
+        }
+        let Some(primary) = health.primary() else { return };
+        let Some(heir) = self.planner.least_busy(&members, |load| timers.has_settled(load.id)) else {
+            return;
+        };
+        let loads = &mut self.planner.loads;
+        if loads.get(&primary).is_some_and(|load| load.primaries >= loads[&heir].primaries + 2) {
+            service.placement.hand_to = Some(heir);
+            loads.entry(primary).and_modify(|load| load.primaries -= 1);
+            loads.entry(heir).and_modify(|load| load.primaries += 1);
+        }
+    }
+
+    fn try_balancing_move(&mut self, service: &mut Service, member: NodeId) -> Outcome {
+        let Some(source) = self.planner.loads.get(&member) else { return Outcome::Nowhere };
+        let (timers, fleet) = (self.timers, self.planner.fleet);
+        let (replicas, overfull) = (source.replicas, source.is_overfull());
+        let racks = fleet.racks_among(service.placement.members);
+        let beside = others(&service.placement, member);
+        let is_better = |target: &Load| {
+            let evens_out = overfull || target.replicas + 2 <= replicas;
+            if !evens_out && racks == COPIES {
+                return false;
+            }
+            let racks_after = fleet.racks_among(beside.iter().copied().chain([target.id]));
+            (racks_after > racks || (racks_after == racks && evens_out)) && timers.has_settled(target.id)
+        };
+        if !self.planner.loads.values().any(is_better) {
+            return Outcome::Nowhere;
+        }
+        self.try_move(service, member, BALANCING_COPIES_AT_ONCE, is_better)
+    }
+
+    fn try_move(
+        &mut self,
+        service: &mut Service,
+        member: NodeId,
+        limit: usize,
+        allowed: impl Fn(&Load) -> bool,
+    ) -> Outcome {
+        let beside = others(&service.placement, member);
+        let need = self.planner.need(service, &beside, member);
+        let Some(ideal) = self.planner.choose(need, &allowed) else { return Outcome::Nowhere };
+
+        // A busy node is worth waiting for if the idle ones would cost the service a rack.
+        let racks_with = |node| self.planner.fleet.racks_among(beside.iter().copied().chain([node]));
+        let is_free = |node: &NodeId| self.copying.get(node).is_none_or(|copies| *copies < limit);
+        let target = self.planner.choose(need, |load| allowed(load) && is_free(&load.id));
+        let already_counted = !service.placement.leaving.is_empty();
+        match target {
+            Some(target)
+                if racks_with(target) == racks_with(ideal)
+                    && (already_counted || beside.iter().all(is_free)) =>
+            {
+                self.planner.replace(service, member, target);
+                self.count_copy(&service.placement.members);
+                Outcome::Moved
+            }
+            _ => Outcome::Busy,
+        }
+    }
+
+    fn count_copy(&mut self, members: &[NodeId]) {
+        for member in members {
+            *self.copying.entry(*member).or_default() += 1;
+        }
+    }
+}

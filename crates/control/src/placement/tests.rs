@@ -1,0 +1,280 @@
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
+
+use super::*;
+use crate::fleet::{Node, Reports, SpecDigest};
+use crate::health::tests::{node, report};
+
+const GIB: u64 = 1 << 30;
+
+/// A fleet whose replicas do as they are told within one step of a second.
+struct World {
+    fleet: Fleet,
+    timers: Timers,
+    now: Instant,
+    copies_made: usize,
+    /// What new services need.
+    cpu: CpuFeatures,
+}
+
+impl World {
+    fn new(nodes: usize, racks: usize) -> Self {
+        let address = "127.0.0.1:1".parse().unwrap();
+        let mut fleet = Fleet::default();
+        for number in 1..=nodes {
+            let rack = format!("r{}", (number - 1) % racks + 1);
+            let record =
+                Node { rack, address, agent: address, memory: 64 * GIB, cpu: CpuFeatures::default() };
+            fleet.nodes.insert(node(number), record);
+            fleet.reports.insert(node(number), Reports::new());
+        }
+        let now = Instant::now();
+        Self {
+            fleet,
+            timers: Timers::new(Patience::default(), now),
+            now,
+            copies_made: 0,
+            cpu: CpuFeatures::default(),
+        }
+    }
+
+    fn with_services(mut self, count: usize) -> Self {
+        self.run(count, GIB).unwrap();
+        self
+    }
+
+    fn run(&mut self, count: usize, reserve: u64) -> Result<(), Refusal> {
+        let mut planner = Planner::new(&self.fleet);
+        let ids = (self.fleet.services.len() as u64..).take(count).map(ServiceId);
+        let placed: Vec<_> =
+            ids.map(|id| Ok((id, planner.admit(id, reserve, &self.cpu)?))).collect::<Result<_, _>>()?;
+        for (id, placement) in placed {
+            let cpu = self.cpu.clone();
+            let (name, address) = (format!("s{}", id.0).parse().unwrap(), Ipv4Addr::UNSPECIFIED);
+            self.fleet.services.insert(
+                id,
+                Service {
+                    id,
+                    name,
+                    address,
+                    spec: SpecDigest::default(),
+                    reserve,
+                    cpu,
+                    started: false,
+                    placement,
+                },
+            );
+        }
+        self.pass(1);
+        Ok(())
+    }
+
+    fn pass(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.now += Duration::from_secs(1);
+            self.obey();
+            for service in self.decide() {
+                let before = &self.fleet.services[&service.id].placement.members;
+                self.copies_made +=
+                    service.placement.members.iter().filter(|new| !before.contains(new)).count();
+                self.fleet.services.insert(service.id, service);
+            }
+        }
+    }
+
+    fn decide(&mut self) -> Vec<Service> {
+        self.timers.observe(&self.fleet, self.now);
+        reconcile(&self.fleet, &self.timers)
+    }
+
+    fn obey(&mut self) {
+        let mut reports: BTreeMap<_, _> =
+            self.fleet.reports.keys().map(|node| (*node, Reports::new())).collect();
+        for service in self.fleet.services.values() {
+            let Placement { members, hand_to, .. } = service.placement;
+            let current: Vec<_> = members.into_iter().filter(|node| self.fleet.is_alive(*node)).collect();
+            let incumbent = self.fleet.health(service).primary();
+            let primary = hand_to.into_iter().chain(incumbent).chain(members).find(|n| current.contains(n));
+            for node in &current {
+                let report = report(*node, 1, primary.unwrap(), &members, &current);
+                reports.get_mut(node).unwrap().insert(service.id, report);
+            }
+        }
+        self.fleet.reports = reports;
+    }
+
+    fn set_rack(&mut self, rack: &str, alive: bool) {
+        for (id, _) in self.fleet.nodes.iter().filter(|(_, node)| node.rack == rack) {
+            self.fleet.reports.remove(id);
+            self.fleet.reports.extend(alive.then(|| (*id, Reports::new())));
+        }
+    }
+
+    fn members(&self) -> [NodeId; COPIES] {
+        self.fleet.services[&ServiceId(0)].placement.members
+    }
+
+    fn all_are_protected_in(&self, racks: usize) -> bool {
+        self.fleet.services.values().all(|service| {
+            let copies = self.fleet.health(service).copies();
+            copies.len() == COPIES && self.fleet.racks_among(copies) == racks
+        })
+    }
+
+    /// The least and the most of something, over the nodes.
+    fn range(&self, measure: impl Fn(&Load) -> i32) -> (i32, i32) {
+        let values: BTreeSet<_> = Planner::new(&self.fleet).loads.values().map(measure).collect();
+        (*values.first().unwrap(), *values.last().unwrap())
+    }
+}
+
+#[test]
+fn a_fleet_is_spread_evenly_and_heals_and_evens_out_after_a_lost_rack() {
+    let mut world = World::new(300, 8).with_services(2400);
+    assert!(world.all_are_protected_in(3));
+    assert_eq!(world.range(|load| load.primaries), (8, 8));
+    let (fewest, most) = world.range(|load| load.replicas);
+    assert!(fewest >= 22 && most <= 26, "{fewest} to {most} replicas a node");
+    let everyone: Vec<_> = world.fleet.nodes.keys().copied().collect();
+    let (partners, _) =
+        world.range(|load| everyone.iter().filter(|n| load.shared_with(&[**n]) > 0).count() as i32);
+    assert!(partners >= 40, "a node shares its services with only {partners} others");
+
+    world.set_rack("r1", false);
+    world.pass(20);
+    assert!(world.all_are_protected_in(3));
+
+    world.set_rack("r1", true);
+    world.pass(80);
+    assert!(world.all_are_protected_in(3));
+    let (replicas, primaries) = (world.range(|load| load.replicas), world.range(|load| load.primaries));
+    assert!(replicas.0 >= 23 && replicas.1 <= 25, "{replicas:?}");
+    assert!(primaries.0 >= 6 && primaries.1 <= 10, "{primaries:?}");
+    assert_eq!(world.decide(), [], "balancing comes to an end");
+}
+
+#[test]
+fn a_service_doubles_up_in_a_rack_only_until_a_third_has_room() {
+    let mut world = World::new(6, 3).with_services(1);
+    world.set_rack("r2", false);
+    world.pass(15);
+    assert!(world.all_are_protected_in(2));
+    world.set_rack("r2", true);
+    world.pass(35);
+    assert!(world.all_are_protected_in(3));
+}
+
+#[test]
+fn a_rack_that_flaps_causes_no_storm() {
+    let flap = |down, up| {
+        let mut world = World::new(12, 4).with_services(24);
+        world.pass(60);
+        world.copies_made = 0;
+        let mut copies = Vec::new();
+        for _ in 0..6 {
+            world.set_rack("r1", false);
+            world.pass(down);
+            world.set_rack("r1", true);
+            world.pass(up);
+            copies.push(std::mem::take(&mut world.copies_made));
+        }
+        copies
+    };
+    assert_eq!(flap(8, 8), [0; 6]);
+    assert_eq!(flap(20, 50)[2..], [0; 4]);
+}
+
+#[test]
+fn a_service_without_a_majority_is_left_as_it_is() {
+    let mut world = World::new(6, 3).with_services(1);
+    let members = world.members();
+    world.fleet.reports.retain(|node, _| !members[1..].contains(node));
+    world.pass(120);
+    assert_eq!(world.members(), members);
+}
+
+#[test]
+fn a_backup_that_has_lost_only_etcd_is_kept() {
+    let mut world = World::new(6, 3).with_services(1);
+    let backup = world.members()[2];
+    world.fleet.reports.remove(&backup);
+    world.decide();
+    world.now += Duration::from_secs(600);
+    assert_eq!(world.decide(), []);
+}
+
+#[test]
+fn a_leaving_replica_is_kept_until_its_replacement_is_current() {
+    let mut world = World::new(6, 3).with_services(1);
+    let drained = world.members()[0];
+    world.fleet.draining.insert(drained);
+    let moved = world.decide().remove(0);
+    assert_eq!(moved.placement.leaving, [drained].into());
+    assert!(moved.placement.hand_to.is_some_and(|heir| moved.placement.members.contains(&heir)));
+    world.fleet.services.insert(moved.id, moved);
+    assert_eq!(world.decide(), []);
+    world.pass(1);
+    assert!(!world.fleet.services[&ServiceId(0)].is_held_by(drained));
+}
+
+#[test]
+fn repairs_go_before_drains_and_are_rationed() {
+    let mut world = World::new(5, 5).with_services(40);
+    world.fleet.reports.remove(&node(1));
+    world.pass(10);
+    world.fleet.draining.insert(node(2));
+    world.now += Duration::from_secs(1);
+    let moves = world.decide();
+    assert!(moves[0].placement.leaving.contains(&node(1)));
+    for busy in 2..=5 {
+        assert!(moves.iter().filter(|service| service.placement.members.contains(&node(busy))).count() <= 4);
+    }
+}
+
+#[test]
+fn a_drain_with_nowhere_to_go_is_refused() {
+    let mut world = World::new(4, 3).with_services(4);
+    assert_eq!(Planner::new(&world.fleet).check_drain(&[node(1)]), Ok(()));
+    world.fleet.draining.insert(node(1));
+    let refusal = Planner::new(&world.fleet).check_drain(&[node(2)]).unwrap_err().to_string();
+    assert!(refusal.contains("nowhere to go") && refusal.contains("drained: 1"), "{refusal}");
+}
+
+#[test]
+fn room_is_kept_for_a_lost_rack() {
+    let mut world = World::new(6, 3);
+    assert!(matches!(world.run(1, 65 * GIB), Err(Refusal::NoRoom(..))));
+    assert_eq!(world.run(5, 16 * GIB), Ok(()));
+    assert!(matches!(world.run(1, 16 * GIB), Err(Refusal::NoSpareRack(_))));
+}
+
+#[test]
+fn survivors_that_lack_room_are_not_overfilled() {
+    let mut world = World::new(6, 3);
+    world.run(2, 40 * GIB).unwrap();
+    world.set_rack("r1", false);
+    world.pass(60);
+    assert_eq!(world.copies_made, 0);
+}
+
+#[test]
+fn replicas_go_only_where_the_cpu_can_run_them() {
+    let mut world = World::new(6, 3);
+    for (id, record) in &mut world.fleet.nodes {
+        record.cpu = if *id <= node(3) { ["avx", "avx512f", "sse2"] } else { ["avx", "sha_ni", "sse2"] }
+            .into_iter()
+            .collect();
+    }
+    assert_eq!(world.fleet.cpu_for(None), ["avx", "sse2"].into_iter().collect());
+    world.cpu = world.fleet.cpu_for(Some(&["avx512f".to_owned(), "sse2".to_owned()]));
+    world.run(6, GIB).unwrap();
+    assert!(world.fleet.services.values().flat_map(Service::holders).all(|holder| holder <= node(3)));
+    assert!(
+        Planner::new(&world.fleet)
+            .check_drain(&[node(1)])
+            .unwrap_err()
+            .to_string()
+            .contains("CPU features: 3")
+    );
+}

@@ -1,0 +1,97 @@
+//! How long nodes and replicas have been as they are, which is all that the controller remembers.
+//!
+//! A new controller starts with none of it, and so does one that lost sight of etcd. Forgetting only
+//! delays a move: no node is blamed for a time during which nobody could have heard from it.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use wire::{NodeId, ServiceId};
+
+use crate::fleet::Fleet;
+
+/// A node that was lost this many times or more waits the longest before it is trusted again.
+const MOST_DOUBLINGS: u32 = 6;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Patience {
+    /// How long after its lease has run out a node's replicas are replaced. A node that is back
+    /// sooner catches up by what changed, which costs far less than a copy.
+    pub grace: Duration,
+    /// How long a node must have been up before load is moved to it for balance alone. This doubles
+    /// each time that the node is lost, so a rack that flaps is left alone.
+    pub settle: Duration,
+    /// How long a replica on a live node may be neither current nor receiving a copy.
+    pub lag: Duration,
+}
+
+impl Default for Patience {
+    fn default() -> Self {
+        Self { grace: Duration::from_secs(10), settle: Duration::from_secs(30), lag: Duration::from_secs(45) }
+    }
+}
+
+#[derive(Debug)]
+pub struct Timers {
+    patience: Patience,
+    now: Instant,
+    nodes: BTreeMap<NodeId, Spell>,
+    lagging_since: BTreeMap<(ServiceId, NodeId), Instant>,
+}
+
+/// A stretch of time in which a node's state has not changed.
+#[derive(Debug)]
+struct Spell {
+    alive: bool,
+    draining: bool,
+    since: Instant,
+    losses: u32,
+}
+
+impl Timers {
+    pub fn new(patience: Patience, now: Instant) -> Self {
+        Self { patience, now, nodes: BTreeMap::new(), lagging_since: BTreeMap::new() }
+    }
+
+    pub fn observe(&mut self, fleet: &Fleet, now: Instant) {
+        self.now = now;
+        for node in fleet.nodes.keys() {
+            let (alive, draining) = (fleet.is_alive(*node), fleet.draining.contains(node));
+            let spell = self.nodes.entry(*node).or_insert(Spell { alive, draining, since: now, losses: 0 });
+            let lasted = now - spell.since;
+            if (spell.alive, spell.draining) != (alive, draining) {
+                let losses = spell.losses + u32::from(!spell.alive && lasted >= self.patience.grace);
+                *spell = Spell { alive, draining, since: now, losses };
+            } else if alive && lasted >= self.patience.settle * (2 << MOST_DOUBLINGS) {
+                spell.losses = 0;
+            }
+        }
+
+        let earlier = std::mem::take(&mut self.lagging_since);
+        for service in fleet.services.values() {
+            let health = fleet.health(service);
+            for member in service.placement.members {
+                let progressing =
+                    health.member(member).is_some_and(|it| it.current || it.copied_percent.is_some());
+                if !progressing && health.primary().is_some() && fleet.is_alive(member) {
+                    let replica = (service.id, member);
+                    self.lagging_since.insert(replica, earlier.get(&replica).copied().unwrap_or(now));
+                }
+            }
+        }
+    }
+
+    /// Whether it is time to give up on a service's replica on `node`.
+    pub(super) fn is_lost(&self, service: ServiceId, node: NodeId) -> bool {
+        let gone = |spell: &Spell| !spell.alive && self.now - spell.since >= self.patience.grace;
+        let stuck = |since: &Instant| self.now - *since >= self.patience.lag;
+        self.nodes.get(&node).is_some_and(gone) || self.lagging_since.get(&(service, node)).is_some_and(stuck)
+    }
+
+    pub(super) fn has_settled(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|spell| {
+            let doublings = spell.losses.saturating_sub(1).min(MOST_DOUBLINGS);
+            spell.alive && self.now - spell.since >= self.patience.settle * (1 << doublings)
+        })
+    }
+}

@@ -1,0 +1,125 @@
+//! The control plane's end inside each gateway: which nodes hold the service at each address.
+//!
+//! The table is kept on disk, so a gateway starts and forwards without etcd.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use axum::Router;
+use axum::http::StatusCode;
+use axum::routing::get;
+use gateway::{Handle, Update};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use wire::{Credentials, ServiceId, ServiceName};
+
+use crate::fleet::Service;
+use crate::home::{ClusterConfig, replace_file, second_port};
+use crate::https;
+use crate::store::{Session, Store, keys};
+
+/// Bounds the work that a stream of changes makes, since each hands over and saves the whole table.
+const BETWEEN_UPDATES: Duration = Duration::from_millis(20);
+const BETWEEN_SAVES: Duration = Duration::from_millis(200);
+const HEALTH_TIMEOUT: Duration = Duration::from_millis(250);
+
+type Table = BTreeMap<ServiceId, Service>;
+
+pub struct Config {
+    pub cluster: ClusterConfig,
+    pub credentials: Credentials,
+    /// The gateway's tunnel. Its health check is at the next port.
+    pub listen: SocketAddr,
+    pub data: PathBuf,
+}
+
+/// Keeps a gateway's table up to date, and answers `GET /health` for routers: with success once there is
+/// a table, and while the forwarding thread answers.
+pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
+    let health = https::bind(second_port(config.listen)).await?;
+    let file = config.data.join("routes.json");
+    let (table, _) = watch::channel(Table::new());
+    let (mut to_install, to_save) = (table.subscribe(), table.subscribe());
+    if let Some(saved) = std::fs::read(&file).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()) {
+        table.send_replace(saved);
+    }
+
+    let ready = Arc::new(AtomicBool::new(false));
+    let keep_installed = async {
+        loop {
+            to_install.changed().await?;
+            gateway.update(Update::Replace(to_install.borrow_and_update().values().map(route).collect()));
+            ready.store(true, Ordering::Relaxed);
+            tokio::time::sleep(BETWEEN_UPDATES).await;
+        }
+    };
+    let store = Store::new(&config.cluster.etcd, &config.credentials);
+    let (table, key) = (&table, &keys::GATEWAYS.key(config.credentials.identity().name()));
+    let follow = store.while_connected(|session| async move {
+        session.register(key, &config.listen).await?;
+        follow(&session, table).await
+    });
+    tokio::select! {
+        never = follow => Ok(never),
+        outcome = keep_installed => outcome,
+        outcome = keep_saved(to_save, file) => outcome,
+        outcome = serve_health(health, gateway.clone(), ready.clone()) => outcome,
+    }
+}
+
+async fn follow(session: &Session, table: &watch::Sender<Table>) -> Result<Infallible> {
+    let mut changes = session.watch(keys::SERVICES.0).await?;
+    let mut listed = Table::new();
+    changes.next().await?.iter().try_for_each(|change| change.apply(keys::SERVICES.0, &mut listed))?;
+
+    // A service that etcd has forgotten, and not removed, is still running.
+    let unlisted: Vec<_> =
+        table.borrow().values().filter(|it| !listed.contains_key(&it.id)).cloned().collect();
+    for service in unlisted {
+        let removed = session.get::<ServiceName>(&keys::REMOVED.key(service.id)).await?.is_some();
+        if !removed && listed.values().all(|other| other.address != service.address) {
+            listed.insert(service.id, service);
+        }
+    }
+    table.send_replace(listed);
+    loop {
+        let (batch, mut outcome) = (changes.next().await?, Ok(()));
+        table
+            .send_modify(|table| outcome = batch.iter().try_for_each(|it| it.apply(keys::SERVICES.0, table)));
+        outcome?;
+    }
+}
+
+async fn keep_saved(mut table: watch::Receiver<Table>, file: PathBuf) -> Result<Infallible> {
+    loop {
+        table.changed().await?;
+        let (contents, file) = (serde_json::to_vec(&*table.borrow_and_update())?, file.clone());
+        if let Err(error) = tokio::task::spawn_blocking(move || replace_file(&file, &contents)).await? {
+            tracing::warn!("a restart would need etcd: {error:#}");
+        }
+        tokio::time::sleep(BETWEEN_SAVES).await;
+    }
+}
+
+fn route(service: &Service) -> gateway::Service {
+    let nodes = service.placement.addresses.values().copied().collect();
+    gateway::Service { id: service.id, address: service.address, nodes }
+}
+
+async fn serve_health(listener: TcpListener, gateway: Handle, ready: Arc<AtomicBool>) -> Result<Infallible> {
+    let check = move || async move {
+        let answer = tokio::task::spawn_blocking(move || gateway.counters(HEALTH_TIMEOUT)).await;
+        match answer {
+            Ok(Some(_)) if ready.load(Ordering::Relaxed) => StatusCode::OK,
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    };
+    axum::serve(listener, Router::new().route("/health", get(check))).await?;
+    anyhow::bail!("the health check stopped")
+}

@@ -1,0 +1,156 @@
+//! What `status` and `nodes` show. Scripts depend on these fields: add to them, and change none.
+
+use std::fmt;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use node::ProgramState;
+use serde::{Deserialize, Serialize};
+use wire::{NodeId, ServiceName, Term};
+
+use crate::fleet::{COPIES, Fleet, Service};
+use crate::health::State;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ServiceStatus {
+    pub name: ServiceName,
+    pub address: Ipv4Addr,
+    pub state: State,
+    pub primary: Option<NodeId>,
+    /// The current copies other than the primary.
+    pub backups: Vec<NodeId>,
+    pub term: Term,
+    /// Where its replicas should be.
+    pub members: [NodeId; COPIES],
+    /// Where it still has replicas that are on their way out.
+    pub leaving: Vec<NodeId>,
+    /// How many racks `members` are in.
+    pub racks: usize,
+    /// In bytes.
+    pub memory: u64,
+    pub restarts: u32,
+    pub exit_status: Option<i32>,
+    /// Whatever is amiss, in words.
+    pub reason: Option<String>,
+    /// Why the program is being slowed down.
+    pub throttled: Option<String>,
+}
+
+impl ServiceStatus {
+    pub fn of(fleet: &Fleet, service: &Service) -> Self {
+        let (health, members) = (fleet.health(service), service.placement.members);
+        let (state, primary, racks) =
+            (health.state(service.started), health.primary(), fleet.racks_among(members));
+        let mut backups = health.copies();
+        backups.retain(|node| Some(*node) != primary);
+        backups.sort_by_key(|node| natural_order(node.as_str()));
+
+        let mut reasons = health.troubles(&members);
+        if racks < COPIES {
+            reasons.push(format!("in only {racks} of {COPIES} racks"));
+        }
+        let (mut restarts, mut exit_status) = (0, None);
+        match health.program() {
+            ProgramState::Starting => {}
+            ProgramState::Running { restarts: count } => restarts = *count,
+            ProgramState::Exited(exit) => {
+                (exit_status, reasons) = (Some(exit.status), vec![exit.reason.clone()])
+            }
+        }
+        Self {
+            name: service.name,
+            address: service.address,
+            state,
+            primary,
+            backups,
+            term: health.term(),
+            members,
+            leaving: service.placement.leaving.iter().copied().collect(),
+            racks,
+            memory: health.memory(),
+            restarts,
+            exit_status,
+            reason: (!reasons.is_empty()).then(|| reasons.join("; ")),
+            throttled: health.throttled().map(str::to_owned),
+        }
+    }
+
+    pub fn all(fleet: &Fleet) -> Vec<Self> {
+        let mut all: Vec<_> = fleet.services.values().map(|service| Self::of(fleet, service)).collect();
+        all.sort_by_cached_key(|service| natural_order(service.name.as_str()));
+        all
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    Up,
+    Down,
+    Draining,
+    Drained,
+}
+
+impl fmt::Display for NodeState {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.serialize(out)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: NodeId,
+    pub rack: String,
+    pub state: NodeState,
+    pub address: SocketAddr,
+    /// Whether it is to hold nothing, even if it is down.
+    pub cordoned: bool,
+    pub primaries: usize,
+    /// Those that it holds or should hold, primaries included.
+    pub replicas: usize,
+    /// In bytes, as measured.
+    pub memory_used: u64,
+    pub memory_offered: u64,
+}
+
+impl NodeStatus {
+    pub fn all(fleet: &Fleet) -> Vec<Self> {
+        let mut held = std::collections::BTreeMap::<NodeId, Vec<&Service>>::new();
+        for service in fleet.services.values() {
+            service.holders().for_each(|node| held.entry(node).or_default().push(service));
+        }
+        let status = |(&name, node): (&NodeId, &crate::fleet::Node)| {
+            let (held, reports) = (held.remove(&name).unwrap_or_default(), fleet.reports.get(&name));
+            let replicas = held.len().max(reports.map_or(0, |reports| reports.len()));
+            let cordoned = fleet.draining.contains(&name);
+            let state = match (reports, cordoned, replicas) {
+                (None, ..) => NodeState::Down,
+                (_, false, _) => NodeState::Up,
+                (_, true, 0) => NodeState::Drained,
+                (_, true, _) => NodeState::Draining,
+            };
+            Self {
+                name,
+                rack: node.rack.clone(),
+                state,
+                address: node.address,
+                cordoned,
+                primaries: held
+                    .iter()
+                    .filter(|service| fleet.health(service).primary() == Some(name))
+                    .count(),
+                replicas,
+                memory_used: reports.into_iter().flatten().map(|(_, report)| report.memory).sum(),
+                memory_offered: node.memory,
+            }
+        };
+        let mut all: Vec<_> = fleet.nodes.iter().map(status).collect();
+        all.sort_by_cached_key(|node| natural_order(node.name.as_str()));
+        all
+    }
+}
+
+/// Puts `n2` before `n10`.
+fn natural_order(name: &str) -> (String, usize, String) {
+    let stem = name.trim_end_matches(|letter: char| letter.is_ascii_digit());
+    (stem.to_owned(), name.len(), name.to_owned())
+}

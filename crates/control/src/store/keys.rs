@@ -1,0 +1,50 @@
+//! Where things are in etcd. Values are JSON.
+//!
+//! Control daemons watch all of `fleet/`. A gateway watches `fleet/services/`, and a node only
+//! `fleet/gateways/` and its own assignments.
+
+use std::fmt::Display;
+
+use wire::{NodeId, ServiceId};
+
+use crate::fleet::SpecDigest;
+
+pub const FLEET: &str = "understudy/fleet/";
+/// Written with every change to services and drains, each of which is guarded by its revision: so no
+/// decision is ever carried out against another plan than the one it was made from.
+pub const PLAN: &str = "understudy/fleet/plan";
+/// The elected control daemon's name, under its lease.
+pub const CONTROLLER: &str = "understudy/fleet/controller";
+
+pub const NODES: Folder = Folder("understudy/fleet/nodes/");
+/// Each node's reports, under its lease.
+pub const REPORTS: Folder = Folder("understudy/fleet/reports/");
+pub const DRAINS: Folder = Folder("understudy/fleet/drains/");
+pub const GATEWAYS: Folder = Folder("understudy/fleet/gateways/");
+/// By id.
+pub const SERVICES: Folder = Folder("understudy/fleet/services/");
+/// The ids of services that were removed. A replica is deleted only on such evidence, and never because
+/// a record is missing: etcd may have been wiped, or restored from a backup.
+pub const REMOVED: Folder = Folder("understudy/removed/");
+
+/// Keys that differ only in a name at the end.
+pub struct Folder(pub &'static str);
+
+impl Folder {
+    pub fn key(&self, name: impl Display) -> String {
+        format!("{}{name}", self.0)
+    }
+}
+
+/// The prefix of a node's copies of the services that it holds.
+pub fn assignments(node: NodeId) -> String {
+    format!("understudy/assignments/{node}/")
+}
+
+pub fn assignment(node: NodeId, service: ServiceId) -> String {
+    format!("{}{service}", assignments(node))
+}
+
+pub fn spec(digest: &SpecDigest) -> String {
+    format!("understudy/specs/{}", digest.0)
+}

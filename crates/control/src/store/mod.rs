@@ -1,0 +1,231 @@
+//! The link to etcd. A daemon talks to one member at a time and holds a lease, whose renewals also
+//! tell it when to try the next member.
+
+pub mod keys;
+mod watch;
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use etcd_client::{
+    Certificate, Client, Compare, CompareOp, ConnectOptions, Identity, KeyValue, KvClient, PutOptions,
+    TlsOptions, Txn, TxnOp,
+};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{sleep, timeout};
+use wire::{Credentials, Role, ServiceSpec};
+
+use crate::fleet::SpecDigest;
+use crate::home::ClusterConfig;
+pub use watch::Change;
+
+/// Long enough to give up on a dead member and renew through the next.
+const LEASE_SECONDS: i64 = 5;
+const RENEW_EVERY: Duration = Duration::from_secs(1);
+const RENEW_TIMEOUT: Duration = Duration::from_millis(1500);
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The largest value that etcd is set to take: the spec of an image with some 50,000 files.
+pub const LARGEST_VALUE: usize = 10 << 20;
+
+pub type Revision = i64;
+
+pub struct Store {
+    members: Vec<SocketAddr>,
+    options: ConnectOptions,
+}
+
+impl Store {
+    pub fn new(members: &[SocketAddr], credentials: &Credentials) -> Self {
+        let tls = TlsOptions::new()
+            .domain_name(Role::Etcd.dns_name())
+            .ca_certificate(Certificate::from_pem(credentials.authority_pem()))
+            .identity(Identity::from_pem(credentials.certificate_pem(), credentials.key_pem()));
+        let options =
+            ConnectOptions::new().with_tls(tls).with_timeout(CALL_TIMEOUT).with_require_leader(true);
+        Self { members: members.to_vec(), options }
+    }
+
+    /// Runs `work` whenever etcd is in reach. It is dropped when contact is lost, and begun afresh, so
+    /// it must read again all that it relies on. The lease outlives a short break.
+    pub async fn while_connected<F>(&self, mut work: impl FnMut(Session) -> F) -> Infallible
+    where
+        F: Future<Output = Result<Infallible>>,
+    {
+        let mut lease = None;
+        let mut next = rand::random_range(0..self.members.len());
+        let mut failures = 0;
+        loop {
+            let member = self.members[next];
+            next = (next + 1) % self.members.len();
+            match timeout(RENEW_TIMEOUT, self.connect(member, &mut lease))
+                .await
+                .unwrap_or_else(|late| Err(late.into()))
+            {
+                Ok(session) => {
+                    tracing::info!(%member, "connected to etcd");
+                    failures = 0;
+                    let Err(error) = tokio::select! {
+                        outcome = session.keep_lease() => outcome,
+                        outcome = work(session.clone()) => outcome,
+                    };
+                    tracing::warn!(%member, "lost etcd: {error:#}");
+                }
+                Err(error) => {
+                    failures += 1;
+                    if failures == 10 * self.members.len() {
+                        tracing::warn!("no etcd member answers, and services carry on without it: {error:#}");
+                    }
+                }
+            }
+            // Spread out, so that a fleet doesn't come back to etcd all at once.
+            sleep(Duration::from_millis(rand::random_range(20..=50 + 25 * failures.min(30) as u64))).await;
+        }
+    }
+
+    async fn connect(&self, member: SocketAddr, lease: &mut Option<i64>) -> Result<Session> {
+        let mut client = Client::connect([format!("https://{member}")], Some(self.options.clone())).await?;
+        if let Some(held) = *lease {
+            match client.lease_keep_alive(held).await {
+                Ok(_) => return Ok(Session { client, lease: held }),
+                Err(etcd_client::Error::LeaseKeepAliveError(_)) => *lease = None,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let granted = client.lease_grant(LEASE_SECONDS, None).await?.id();
+        *lease = Some(granted);
+        Ok(Session { client, lease: granted })
+    }
+}
+
+/// One spell of contact with one member.
+#[derive(Clone)]
+pub struct Session {
+    client: Client,
+    lease: i64,
+}
+
+impl Session {
+    pub async fn get<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
+        self.entry(key).await?.map(|entry| decode(key, entry.value())).transpose()
+    }
+
+    /// When `key` was last written, or 0 if it doesn't exist.
+    pub async fn revision_of(&self, key: &str) -> Result<Revision> {
+        Ok(self.entry(key).await?.map_or(0, |entry| entry.mod_revision()))
+    }
+
+    pub async fn spec(&self, digest: &SpecDigest) -> Result<Option<ServiceSpec>> {
+        let key = keys::spec(digest);
+        let Some(entry) = self.entry(&key).await? else { return Ok(None) };
+        decode(&key, &lz4_flex::decompress_size_prepended(entry.value())?).map(Some)
+    }
+
+    /// Makes all of `writes` if all of `guards` hold, and says at which revision.
+    pub async fn transact(&self, guards: Vec<Compare>, writes: Vec<TxnOp>) -> Result<Option<Revision>> {
+        let response = self.kv().txn(Txn::new().when(guards).and_then(writes)).await?;
+        let revision = response.header().context("etcd sent no revision")?.revision();
+        Ok(response.succeeded().then_some(revision))
+    }
+
+    /// Sets a key that only this daemon writes, unless it has that value already.
+    pub async fn register(&self, key: &str, value: &impl Serialize) -> Result<()> {
+        let entry = self.entry(key).await?;
+        if entry.as_ref().is_none_or(|entry| entry.value() != encode(value)) {
+            let guard = unchanged(key, entry.map_or(0, |entry| entry.mod_revision()));
+            self.transact(vec![guard], vec![put(key, value)]).await?.with_context(|| contested(key))?;
+        }
+        Ok(())
+    }
+
+    /// A write of a key that vanishes with this daemon's lease.
+    pub fn put_while_alive(&self, key: &str, value: &impl Serialize) -> TxnOp {
+        TxnOp::put(key, encode(value), Some(PutOptions::new().with_lease(self.lease)))
+    }
+
+    /// A guard that `key` was written by [`Self::put_while_alive`], under a lease that has not run out.
+    pub fn holds(&self, key: &str) -> Compare {
+        Compare::lease(key, CompareOp::Equal, self.lease)
+    }
+
+    pub fn lease(&self) -> i64 {
+        self.lease
+    }
+
+    async fn entry(&self, key: &str) -> Result<Option<KeyValue>> {
+        Ok(self.kv().get(key, None).await?.take_kvs().pop())
+    }
+
+    fn kv(&self) -> KvClient {
+        self.client.kv_client().max_decoding_message_size(usize::MAX)
+    }
+
+    async fn keep_lease(&self) -> Result<Infallible> {
+        let mut leases = self.client.lease_client();
+        let (mut keeper, mut answers) = timeout(RENEW_TIMEOUT, leases.keep_alive(self.lease)).await??;
+        loop {
+            sleep(RENEW_EVERY).await;
+            keeper.keep_alive().await?;
+            let answer =
+                timeout(RENEW_TIMEOUT, answers.message()).await.context("it stopped answering")??;
+            ensure!(answer.is_some_and(|answer| answer.ttl() > 0), "the lease ran out");
+        }
+    }
+}
+
+pub fn put(key: &str, value: &impl Serialize) -> TxnOp {
+    TxnOp::put(key, encode(value), None)
+}
+
+pub fn put_spec(digest: &SpecDigest, spec: &ServiceSpec) -> Result<TxnOp> {
+    let packed = lz4_flex::compress_prepend_size(&encode(spec));
+    ensure!(packed.len() < LARGEST_VALUE, "too many files are copied in: pack them into fewer");
+    Ok(TxnOp::put(keys::spec(digest), packed, None))
+}
+
+pub fn delete(key: &str) -> TxnOp {
+    TxnOp::delete(key, None)
+}
+
+/// A guard that `key` was last written at `revision`, or with 0 that it doesn't exist.
+pub fn unchanged(key: &str, revision: Revision) -> Compare {
+    Compare::mod_revision(key, CompareOp::Equal, revision)
+}
+
+pub fn contested(key: &str) -> String {
+    format!("{key} was written by someone else: do two machines have the same name?")
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("records are plain data")
+}
+
+fn decode<T: DeserializeOwned>(key: &str, value: &[u8]) -> Result<T> {
+    serde_json::from_slice(value).with_context(|| format!("{key} is unreadable: is it from a newer version?"))
+}
+
+/// Has etcd forget the member at `peer_url`, which has lost its disk, and expect a new one there. Waits
+/// for as long as it takes the others to have a majority.
+pub async fn readmit_etcd_member(cluster: &ClusterConfig, credentials: &Credentials, peer_url: &str) {
+    let readmit = |mut session: Session| async move {
+        let members = session.client.member_list().await?;
+        match members.members().iter().find(|member| member.peer_urls() == [peer_url]) {
+            // A member has no name until it first starts.
+            Some(member) if member.name().is_empty() => return Ok(()),
+            Some(member) => drop(session.client.member_remove(member.id()).await?),
+            None => {}
+        }
+        anyhow::Ok(drop(session.client.member_add([peer_url], None).await?))
+    };
+    let store = Store::new(&cluster.etcd, credentials);
+    for &member in store.members.iter().cycle() {
+        match timeout(CALL_TIMEOUT, async { readmit(store.connect(member, &mut None).await?).await }).await {
+            Ok(Ok(())) => return,
+            Ok(Err(error)) => tracing::info!(%member, "not taken in yet: {error:#}"),
+            Err(_) => tracing::info!(%member, "not taken in yet: no answer"),
+        }
+        sleep(RENEW_EVERY).await;
+    }
+}

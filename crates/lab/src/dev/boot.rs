@@ -1,0 +1,155 @@
+//! Starting machines: all of them at first, and one at a time after faults.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::process::Command;
+use std::sync::Mutex;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
+use control::client::{Cluster, POLL};
+use control::fleet::Scope;
+use control::home::{ClusterConfig, DEFAULT_SERVICE_NETWORK, Home, MachineConfig, default_port, second_port};
+use ipnet::Ipv4Net;
+use wire::{Identity, Role};
+
+use super::namespace::Tool;
+use super::switch::Switch;
+use super::{Lab, Machine, Target, router};
+
+/// Starting a machine is mostly waiting for the kernel, so this needn't follow the number of cores.
+const MACHINES_AT_ONCE: usize = 16;
+const READY_TIMEOUT: Duration = Duration::from_secs(180);
+
+impl Lab {
+    pub(super) fn start(&self) -> Result<()> {
+        self.home.found(&ClusterConfig {
+            etcd: self.listeners(Target::Etcd)?,
+            control: self.listeners(Target::Control)?,
+            service_network: DEFAULT_SERVICE_NETWORK,
+        })?;
+        let switch = Switch::create()?;
+        let (anchor, log) = (self.cgroup.child("switch"), self.state_folder().join("switch.log"));
+        switch.0.within(|| anchor.spawn(Command::new("sleep").arg("infinity"), &log))?;
+
+        let machines = [vec![Machine::Clients], self.layout().machines()].concat();
+        for_each_at_once(&machines, |machine| {
+            self.issue(machine)?;
+            self.boot(&switch, machine)
+        })?;
+        self.network(Machine::Clients)?.within(|| {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(self.await_ready(&machines))
+        })
+    }
+
+    /// Starts a machine that is off and unplugged.
+    pub(super) fn boot(&self, switch: &Switch, machine: Machine) -> Result<()> {
+        let is_capped = matches!(machine, Machine::Node(_) | Machine::Gateway(_));
+        let network = switch.plug_in(machine, self.layout().link_mbit.filter(|_| is_capped))?;
+        let mut daemon = Command::new(&self.settings.program);
+        daemon.env("UNDERSTUDY_HOME", self.folder(machine)).args(role(machine).map(Role::as_str));
+        match machine {
+            Machine::Clients => {
+                let gateways = self.listeners(Target::Gateways)?;
+                let hops: Vec<_> = gateways.iter().map(SocketAddr::ip).collect();
+                // Hashing on ports as well spreads one client's connections over the gateways.
+                network.tune(&[("ipv4/fib_multipath_hash_policy", "1")])?;
+                network.run(Tool::Ip, &router::route(DEFAULT_SERVICE_NETWORK, &hops))?;
+                daemon.args(["dev", "router"]).arg(DEFAULT_SERVICE_NETWORK.to_string());
+                daemon.args(gateways.into_iter().map(|gateway| second_port(gateway).to_string()));
+            }
+            Machine::Gateway(_) => {
+                network.tune(&[("ipv4/ip_forward", "1")])?;
+                // Until the gateway's own route is there, clients must hear nothing, and not "unreachable".
+                network
+                    .run(Tool::Ip, &format!("route add blackhole {DEFAULT_SERVICE_NETWORK} metric 1000"))?;
+            }
+            Machine::Node(_) if self.layout().volatile_disks => {
+                daemon.arg("--disk-faults").arg(self.disk_fault_file(machine));
+            }
+            Machine::Node(_) | Machine::Etcd(_) | Machine::Control(_) => {}
+        }
+        if matches!(machine, Machine::Etcd(_)) && self.rejoin_marker(machine).exists() {
+            daemon.arg("--rejoin");
+        }
+        network.within(|| self.cgroup.child(machine).spawn(&daemon, &self.log(machine)))
+    }
+
+    fn issue(&self, machine: Machine) -> Result<()> {
+        let Some(role) = role(machine) else { return Ok(fs::create_dir_all(self.folder(machine))?) };
+        let mut config = MachineConfig::at(listener(machine));
+        if role == Role::Node {
+            config.rack = self.layout().rack_of(machine).map(|rack| format!("r{rack}"));
+            config.memory = self.layout().node_memory.map(ByteSize);
+            // Two fifths of the link.
+            config.rebuild_rate = self.layout().link_mbit.map(|mbit| ByteSize(u64::from(mbit) * 50_000));
+        }
+        if role == Role::Gateway {
+            config.clients = Some(vec![Ipv4Net::from(Machine::Clients.address())]);
+        }
+        self.home.issue(
+            Identity::new(role, &machine.to_string())?,
+            Some(&config),
+            &Home::new(self.folder(machine))?,
+        )
+    }
+
+    async fn await_ready(&self, machines: &[Machine]) -> Result<()> {
+        let cluster = Cluster::open(&self.home)?;
+        let gateways = self.listeners(Target::Gateways)?;
+        let deadline = Instant::now() + READY_TIMEOUT;
+        loop {
+            if let Some(dead) = machines.iter().find(|machine| !self.is_running(**machine)) {
+                bail!("{dead} did not start: {}", fs::read_to_string(self.log(*dead))?.trim_end());
+            }
+            let fleet = tokio::time::timeout(Duration::from_secs(2), cluster.fleet(Scope::All)).await;
+            let fleet = fleet.ok().and_then(Result::ok).unwrap_or_default();
+            let (nodes, all_nodes) = (fleet.reports.len(), usize::from(self.layout().nodes));
+            let healthy = gateways.iter().filter(|gateway| router::is_healthy(second_port(**gateway)));
+            if nodes == all_nodes && fleet.controller.is_some() && healthy.count() == gateways.len() {
+                return Ok(());
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "the cluster is not ready after {READY_TIMEOUT:?}, with {nodes} of {all_nodes} nodes up: try fewer"
+            );
+            tokio::time::sleep(POLL).await;
+        }
+    }
+
+    pub(super) fn listeners(&self, target: Target) -> Result<Vec<SocketAddr>> {
+        Ok(self.layout().resolve(target)?.into_iter().map(listener).collect())
+    }
+}
+
+fn role(machine: Machine) -> Option<Role> {
+    match machine {
+        Machine::Node(_) => Some(Role::Node),
+        Machine::Gateway(_) => Some(Role::Gateway),
+        Machine::Etcd(_) => Some(Role::Etcd),
+        Machine::Control(_) => Some(Role::Control),
+        Machine::Clients => None,
+    }
+}
+
+fn listener(machine: Machine) -> SocketAddr {
+    SocketAddr::new(machine.address().into(), role(machine).map_or(0, default_port))
+}
+
+pub(super) fn for_each_at_once(
+    machines: &[Machine],
+    work: impl Fn(Machine) -> Result<()> + Sync,
+) -> Result<()> {
+    let queue = Mutex::new(machines.iter().copied());
+    let next = || queue.lock().expect("nothing panics while holding it").next();
+    let worker = || {
+        std::iter::from_fn(next).try_for_each(|machine| work(machine).with_context(|| machine.to_string()))
+    };
+    thread::scope(|scope| {
+        let workers: Vec<_> = machines.iter().take(MACHINES_AT_ONCE).map(|_| scope.spawn(worker)).collect();
+        workers.into_iter().try_for_each(|worker| worker.join().expect("a worker panicked"))
+    })
+}

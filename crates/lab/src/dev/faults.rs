@@ -1,0 +1,173 @@
+//! What can be done to a local cluster's machines, links and disks.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use control::home::replace_file;
+
+use super::boot::for_each_at_once;
+use super::cgroup::allow_missing;
+use super::switch::Cut;
+use super::{Lab, Machine, Target};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Action {
+    /// Cut the power: no goodbye reaches anyone, and writes that were not synced are lost
+    Kill,
+    /// Start again, after a power cut if it is running
+    Restart,
+    /// Restart with an empty disk
+    Wipe,
+    /// Freeze every process
+    Pause,
+    /// Wake them
+    Resume,
+    /// Drop all packets to and from each target. The machines of a rack still reach each other
+    Isolate,
+    /// End every cut and loss that touches the target
+    Heal,
+}
+
+impl Lab {
+    /// Strikes all targets at the same moment, and returns when the fault is in force.
+    pub fn fault(&self, action: Action, targets: &[Target]) -> Result<()> {
+        let machines = Vec::from_iter(self.machines_of(targets)?);
+        let _lock = self.lock()?;
+        match action {
+            Action::Kill => self.cut_power(&machines),
+            Action::Restart => self.cut_power(&machines).and_then(|()| self.power_on(&machines)),
+            Action::Wipe => {
+                self.cut_power(&machines)?;
+                self.wipe(&machines)?;
+                self.power_on(&machines)
+            }
+            Action::Pause => {
+                self.set_frozen(&machines, true)?;
+                machines.iter().try_for_each(|machine| self.cgroup.child(machine).wait_until_frozen())
+            }
+            Action::Resume => self.set_frozen(&machines, false),
+            Action::Isolate => self.isolate(targets),
+            Action::Heal => self.change_cuts(|cuts| cuts.iter_mut().for_each(|cut| cut.release(&machines))),
+        }
+    }
+
+    /// Drops a share of the packets that go from some machines to others, in that direction only.
+    pub fn drop_packets(&self, from: &[Target], to: &[Target], percent: u8) -> Result<()> {
+        let cut = Cut::Loss { from: self.machines_of(from)?, to: self.machines_of(to)?, percent };
+        let _lock = self.lock()?;
+        self.change_cuts(|cuts| cuts.push(cut))
+    }
+
+    /// Cuts two sides off from each other. Both still reach everyone else.
+    pub fn partition(&self, one: &[Target], other: &[Target]) -> Result<()> {
+        self.drop_packets(one, other, 100).and_then(|()| self.drop_packets(other, one, 100))
+    }
+
+    pub fn heal_all(&self) -> Result<()> {
+        let _lock = self.lock()?;
+        self.change_cuts(Vec::clear)
+    }
+
+    /// Copies a machine's disk as it is at one moment, for [`Lab::restart_from_old_disk`].
+    pub fn save_disk(&self, machine: Machine) -> Result<()> {
+        let _lock = self.lock()?;
+        let cgroup = self.cgroup.child(machine);
+        let was_paused = cgroup.is_frozen();
+        cgroup.set_frozen(true)?;
+        let copied = cgroup
+            .wait_until_frozen()
+            .and_then(|()| copy_folder(&self.disk(machine), &self.old_disk(machine)));
+        cgroup.set_frozen(was_paused).and(copied)
+    }
+
+    pub fn restart_from_old_disk(&self, machine: Machine) -> Result<()> {
+        let _lock = self.lock()?;
+        self.cut_power(&[machine])?;
+        copy_folder(&self.old_disk(machine), &self.disk(machine))?;
+        self.power_on(&[machine])
+    }
+
+    /// The file that switches the faults of a node's disk: see `image::store`.
+    pub fn disk_fault_file(&self, machine: Machine) -> PathBuf {
+        self.folder(machine).join("disk-faults")
+    }
+
+    /// Marks an etcd member whose disk was wiped while the others kept theirs.
+    pub(super) fn rejoin_marker(&self, machine: Machine) -> PathBuf {
+        self.folder(machine).join("rejoin")
+    }
+
+    fn cut_power(&self, machines: &[Machine]) -> Result<()> {
+        // Frozen first, so that all stop at once; unplugged next, so that the resets of their dying
+        // sockets go nowhere.
+        self.set_frozen(machines, true)?;
+        self.switch()?.unplug(machines)?;
+        for_each_at_once(machines, |machine| self.cgroup.child(machine).destroy())
+    }
+
+    fn power_on(&self, machines: &[Machine]) -> Result<()> {
+        let switch = self.switch()?;
+        for_each_at_once(machines, |machine| self.boot(&switch, machine))
+    }
+
+    fn wipe(&self, machines: &[Machine]) -> Result<()> {
+        let etcd = self.layout().resolve(Target::Etcd)?;
+        let etcd_survives = etcd.iter().any(|member| !machines.contains(member));
+        for &machine in machines {
+            allow_missing(fs::remove_dir_all(self.disk(machine)))?;
+            allow_missing(fs::remove_file(self.rejoin_marker(machine)))?;
+            if etcd_survives && etcd.contains(&machine) {
+                fs::write(self.rejoin_marker(machine), "")?;
+            }
+        }
+        Ok(())
+    }
+
+    fn set_frozen(&self, machines: &[Machine], frozen: bool) -> Result<()> {
+        machines.iter().try_for_each(|machine| self.cgroup.child(machine).set_frozen(frozen))
+    }
+
+    fn isolate(&self, targets: &[Target]) -> Result<()> {
+        let mut islands = Vec::new();
+        for &target in targets {
+            let machines = self.machines_of(&[target])?;
+            match target {
+                Target::Rack(_) => islands.push(machines),
+                _ => islands.extend(machines.into_iter().map(|machine| BTreeSet::from([machine]))),
+            }
+        }
+        self.change_cuts(|cuts| cuts.extend(islands.into_iter().map(Cut::Island)))
+    }
+
+    fn change_cuts(&self, change: impl FnOnce(&mut Vec<Cut>)) -> Result<()> {
+        let file = self.state_folder().join("cuts.json");
+        let mut cuts = fs::read(&file).map_or(Ok(Vec::new()), |bytes| serde_json::from_slice(&bytes))?;
+        change(&mut cuts);
+        cuts.retain(|cut| !cut.is_empty());
+        self.switch()?.enforce(&cuts)?;
+        replace_file(&file, &serde_json::to_vec(&cuts)?)
+    }
+
+    fn machines_of(&self, targets: &[Target]) -> Result<BTreeSet<Machine>> {
+        let machines: Result<Vec<_>> = targets.iter().map(|target| self.layout().resolve(*target)).collect();
+        Ok(machines?.into_iter().flatten().collect())
+    }
+
+    fn old_disk(&self, machine: Machine) -> PathBuf {
+        self.folder(machine).join("old-data")
+    }
+}
+
+fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    ensure!(from.exists(), "there is no {}", from.display());
+    allow_missing(fs::remove_dir_all(to))?;
+    ensure!(
+        Command::new("cp").arg("-a").args([from, to]).status()?.success(),
+        "can't copy {}",
+        from.display()
+    );
+    Ok(())
+}

@@ -1,0 +1,205 @@
+//! Which machines a local cluster has, and their names, racks and addresses.
+
+use std::fmt;
+use std::net::Ipv4Addr;
+use std::str::FromStr;
+
+use anyhow::{Result, anyhow, ensure};
+use serde::{Deserialize, Serialize};
+
+/// How many etcd members there are, and as many control daemons.
+const QUORUM_SIZE: u16 = 3;
+/// A Linux bridge has 1,023 ports.
+const MOST_NODES: u16 = 960;
+const MOST_GATEWAYS: u16 = 32;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Layout {
+    pub nodes: u16,
+    pub racks: u16,
+    pub gateways: u16,
+    /// Caps the link of each node and gateway, in each direction.
+    pub link_mbit: Option<u32>,
+    /// The memory that each node offers, in bytes. By default each offers the whole machine's.
+    pub node_memory: Option<u64>,
+    /// Whether `kill` drops what a node wrote but had not synced.
+    pub volatile_disks: bool,
+}
+
+impl Default for Layout {
+    fn default() -> Self {
+        Self { nodes: 6, racks: 3, gateways: 2, link_mbit: None, node_memory: None, volatile_disks: true }
+    }
+}
+
+impl Layout {
+    pub(super) fn check(&self) -> Result<()> {
+        ensure!((3..=MOST_NODES).contains(&self.nodes), "give --nodes from 3 to {MOST_NODES}");
+        ensure!((1..=self.nodes).contains(&self.racks), "give --racks from 1 to the number of nodes");
+        ensure!((1..=MOST_GATEWAYS).contains(&self.gateways), "give --gateways from 1 to {MOST_GATEWAYS}");
+        ensure!(self.link_mbit != Some(0), "give a --link-mbit of at least 1");
+        Ok(())
+    }
+
+    /// Every machine that runs a daemon, in the order in which they start.
+    pub fn machines(&self) -> Vec<Machine> {
+        let numbered = |kind: fn(u16) -> Machine, count| (1..=count).map(kind);
+        numbered(Machine::Etcd, QUORUM_SIZE)
+            .chain(numbered(Machine::Control, QUORUM_SIZE))
+            .chain(numbered(Machine::Gateway, self.gateways))
+            .chain(numbered(Machine::Node, self.nodes))
+            .collect()
+    }
+
+    /// Machines of each kind are dealt out over the racks: `n1`, `g1`, `e1` and `c1` are in `r1`.
+    pub fn rack_of(&self, machine: Machine) -> Option<u16> {
+        let (Machine::Node(number)
+        | Machine::Gateway(number)
+        | Machine::Etcd(number)
+        | Machine::Control(number)) = machine
+        else {
+            return None;
+        };
+        Some((number - 1) % self.racks + 1)
+    }
+
+    /// The machines that a target names; an error if there are none.
+    pub fn resolve(&self, target: Target) -> Result<Vec<Machine>> {
+        if target == Machine::Clients.into() {
+            return Ok(vec![Machine::Clients]);
+        }
+        let mut machines = self.machines();
+        machines.retain(|&machine| match target {
+            Target::Machine(named) => machine == named,
+            Target::Rack(rack) => self.rack_of(machine) == Some(rack),
+            Target::Etcd => matches!(machine, Machine::Etcd(_)),
+            Target::Control => matches!(machine, Machine::Control(_)),
+            Target::Nodes => matches!(machine, Machine::Node(_)),
+            Target::Gateways => matches!(machine, Machine::Gateway(_)),
+        });
+        ensure!(
+            !machines.is_empty(),
+            "this cluster has no such target: name one of n1..n{}, r1..r{}, g1..g{}, e1..e3 or c1..c3",
+            self.nodes,
+            self.racks,
+            self.gateways
+        );
+        Ok(machines)
+    }
+}
+
+/// One network namespace and the processes in it. Each kind is numbered from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Machine {
+    Node(u16),
+    Gateway(u16),
+    Etcd(u16),
+    Control(u16),
+    /// Where clients and the operator's commands run.
+    Clients,
+}
+
+impl Machine {
+    pub(super) const PREFIX_LENGTH: u8 = 16;
+
+    pub fn address(self) -> Ipv4Addr {
+        let host = match self {
+            Self::Clients => 1,
+            Self::Gateway(number) => 0x100 + number,
+            Self::Etcd(number) => 0x200 + number,
+            Self::Control(number) => 0x300 + number,
+            Self::Node(number) => 0x1000 + number,
+        };
+        let [high, low] = host.to_be_bytes();
+        Ipv4Addr::new(10, 100, high, low)
+    }
+
+    /// Fixed, so that what its neighbours remember of a machine is still right after it restarts.
+    pub(super) fn hardware_address(self) -> String {
+        let [.., high, low] = self.address().octets();
+        format!("02:00:00:00:{high:02x}:{low:02x}")
+    }
+}
+
+impl fmt::Display for Machine {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Node(number) => write!(out, "n{number}"),
+            Self::Gateway(number) => write!(out, "g{number}"),
+            Self::Etcd(number) => write!(out, "e{number}"),
+            Self::Control(number) => write!(out, "c{number}"),
+            Self::Clients => out.write_str("clients"),
+        }
+    }
+}
+
+impl FromStr for Machine {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text.parse()? {
+            Target::Machine(machine) => Ok(machine),
+            _ => Err(anyhow!("{text} is more than one machine")),
+        }
+    }
+}
+
+/// What a fault can strike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    Machine(Machine),
+    /// Its nodes, gateways, etcd members and control daemons.
+    Rack(u16),
+    Etcd,
+    Control,
+    Nodes,
+    Gateways,
+}
+
+impl From<Machine> for Target {
+    fn from(machine: Machine) -> Self {
+        Self::Machine(machine)
+    }
+}
+
+impl FromStr for Target {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let digits = text.find(|letter: char| letter.is_ascii_digit()).unwrap_or(text.len());
+        Ok(match (&text[..digits], text[digits..].parse()) {
+            ("n", Ok(number)) => Machine::Node(number).into(),
+            ("g", Ok(number)) => Machine::Gateway(number).into(),
+            ("e", Ok(number)) => Machine::Etcd(number).into(),
+            ("c", Ok(number)) => Machine::Control(number).into(),
+            ("r", Ok(number)) => Self::Rack(number),
+            _ if text == "etcd" => Self::Etcd,
+            _ if text == "control" => Self::Control,
+            _ if text == "nodes" => Self::Nodes,
+            _ if text == "gateways" => Self::Gateways,
+            _ => anyhow::bail!(
+                "name a node (n1), rack (r1), gateway (g1), etcd member (e1) or control daemon (c1), \
+                 or all of a kind: etcd, control, nodes, gateways"
+            ),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rack_holds_machines_of_every_kind() {
+        let machines = Layout::default().resolve("r2".parse().unwrap()).unwrap();
+        let names: Vec<_> = machines.iter().map(Machine::to_string).collect();
+        assert_eq!(names, ["e2", "c2", "g2", "n2", "n5"]);
+    }
+
+    #[test]
+    fn targets_outside_the_cluster_are_refused() {
+        for name in ["n0", "n7", "r4", "g3"] {
+            assert!(Layout::default().resolve(name.parse().unwrap()).is_err(), "{name}");
+        }
+    }
+}

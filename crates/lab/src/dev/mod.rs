@@ -1,0 +1,184 @@
+//! A whole cluster on one machine: the real daemons, each with its own network namespace, control group
+//! and folder, on one bridge with no way out.
+//!
+//! Nothing supervises it. What is running is read from the control groups, so any process can pick up a
+//! cluster from its home, and taking one down is the same after a crash as at any other time.
+//!
+//! ```text
+//! $UNDERSTUDY_HOME/dev/n1/    the home that was issued to n1
+//!                      n1/data, n1/log
+//! ```
+
+mod boot;
+mod cgroup;
+mod faults;
+mod layout;
+mod namespace;
+mod router;
+mod switch;
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use control::home::{Home, replace_file};
+pub use faults::Action;
+pub use layout::{Layout, Machine, Target};
+pub use namespace::Namespace;
+pub use router::route_through_healthy_gateways;
+use serde::{Deserialize, Serialize};
+
+use self::cgroup::{Cgroup, allow_missing};
+use self::switch::Switch;
+
+const FOLDER: &str = "dev";
+const SETTINGS_FILE: &str = "settings.json";
+
+#[derive(Serialize, Deserialize)]
+struct Settings {
+    layout: Layout,
+    /// The `understudy` command, which every machine runs.
+    program: PathBuf,
+}
+
+pub struct Lab {
+    home: Home,
+    settings: Settings,
+    cgroup: Cgroup,
+}
+
+impl Lab {
+    /// Starts a cluster, and returns when it is ready for services. If that fails, nothing is left.
+    pub fn up(home: &Home, layout: Layout, program: &Path) -> Result<Self> {
+        layout.check()?;
+        let folder = home.path().display();
+        ensure!(
+            rustix::process::geteuid().is_root(),
+            "a local cluster needs network namespaces: run this as root, or with sudo"
+        );
+        ensure!(
+            !Self::is_in(home),
+            "{folder} already has a local cluster: `understudy dev down` removes it, or set UNDERSTUDY_HOME to another folder"
+        );
+        ensure!(
+            !home.holds_a_cluster() && !home.path().join(FOLDER).exists(),
+            "{folder} is in use: set UNDERSTUDY_HOME to another folder"
+        );
+        let settings = Settings { layout, program: program.to_owned() };
+        replace_file(&settings_file(home), &serde_json::to_vec(&settings)?)?;
+        let started = Self::open(home).and_then(|lab| lab.start().map(|()| lab));
+        if started.is_err() {
+            Self::down(home)?;
+        }
+        started
+    }
+
+    pub fn is_in(home: &Home) -> bool {
+        settings_file(home).exists()
+    }
+
+    pub fn open(home: &Home) -> Result<Self> {
+        let settings = fs::read(settings_file(home)).with_context(|| {
+            format!("no local cluster in {}: start one with `understudy dev up`", home.path().display())
+        })?;
+        Ok(Self {
+            home: home.clone(),
+            settings: serde_json::from_slice(&settings)?,
+            cgroup: cgroup_of(home)?,
+        })
+    }
+
+    /// Ends every process of the local cluster in `home`, if there is one, and deletes its files. The
+    /// namespaces go with the processes.
+    pub fn down(home: &Home) -> Result<()> {
+        cgroup_of(home)?.destroy()?;
+        if Self::is_in(home) {
+            home.disband()?;
+            // The settings mark the rest as ours to delete, so they go last.
+            for entry in fs::read_dir(home.path().join(FOLDER))? {
+                let path = entry?.path();
+                if path.is_dir() {
+                    allow_missing(fs::remove_dir_all(path))?;
+                }
+            }
+            fs::remove_dir_all(home.path().join(FOLDER))?;
+        }
+        Ok(())
+    }
+
+    pub fn home(&self) -> &Home {
+        &self.home
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.settings.layout
+    }
+
+    /// The network of a machine that is running. From [`Machine::Clients`] the services are in reach.
+    pub fn network(&self, machine: Machine) -> Result<Namespace> {
+        namespace_of(&self.cgroup.child(machine)).with_context(|| match machine {
+            Machine::Clients => BROKEN.to_owned(),
+            _ => format!("{machine} is not running: `understudy dev fault restart {machine}`"),
+        })
+    }
+
+    pub fn is_running(&self, machine: Machine) -> bool {
+        self.cgroup.child(machine).is_populated()
+    }
+
+    /// The host's ids of all of a machine's processes.
+    pub fn processes(&self, machine: Machine) -> Vec<u32> {
+        self.cgroup.child(machine).processes()
+    }
+
+    /// Has `dev down` end a process too.
+    pub fn adopt(&self, pid: u32) -> Result<()> {
+        self.cgroup.child("helpers").adopt(pid)
+    }
+
+    /// A machine's own home.
+    pub fn folder(&self, machine: Machine) -> PathBuf {
+        self.state_folder().join(machine.to_string())
+    }
+
+    pub fn disk(&self, machine: Machine) -> PathBuf {
+        self.folder(machine).join("data")
+    }
+
+    pub fn log(&self, machine: Machine) -> PathBuf {
+        self.folder(machine).join("log")
+    }
+
+    fn state_folder(&self) -> PathBuf {
+        self.home.path().join(FOLDER)
+    }
+
+    fn switch(&self) -> Result<Switch> {
+        namespace_of(&self.cgroup.child("switch")).map(Switch).context(BROKEN)
+    }
+
+    /// Keeps faults from different processes apart, until the file is dropped.
+    fn lock(&self) -> Result<File> {
+        let file = File::open(settings_file(&self.home))?;
+        file.lock()?;
+        Ok(file)
+    }
+}
+
+const BROKEN: &str = "the local cluster is not running: `understudy dev down`, and then `understudy dev up`";
+
+fn settings_file(home: &Home) -> PathBuf {
+    home.path().join(FOLDER).join(SETTINGS_FILE)
+}
+
+/// Named after the home, so that it can be found even if the folder has been deleted.
+fn cgroup_of(home: &Home) -> Result<Cgroup> {
+    let path = fs::canonicalize(home.path()).unwrap_or_else(|_| home.path().components().collect());
+    let hash = xxhash_rust::xxh3::xxh3_64(path.as_os_str().as_encoded_bytes());
+    Cgroup::top_level(&format!("understudy-{hash:016x}"))
+}
+
+/// That of the group's oldest process, since a daemon may give those that it starts other namespaces.
+fn namespace_of(cgroup: &Cgroup) -> Option<Namespace> {
+    Namespace::of_process(*cgroup.processes().first()?).ok()
+}

@@ -1,0 +1,98 @@
+//! Network namespaces that have no name and no mount: each lasts as long as the processes in it.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::fd::{AsFd, AsRawFd};
+use std::process::{Command, Stdio};
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
+
+#[derive(Debug)]
+pub struct Namespace(File);
+
+impl Namespace {
+    pub(super) fn create() -> Result<Self> {
+        on_a_new_thread(|| {
+            // SAFETY: only `FILES` can invalidate descriptors that other threads hold, and it is not set.
+            unsafe { unshare_unsafe(UnshareFlags::NEWNET) }
+                .context("can't make a network namespace: run this as root, or with sudo")?;
+            Self::current()
+        })
+    }
+
+    /// The calling thread's.
+    pub fn current() -> Result<Self> {
+        Ok(Self(File::open("/proc/thread-self/ns/net")?))
+    }
+
+    pub(super) fn of_process(pid: u32) -> Result<Self> {
+        Ok(Self(File::open(format!("/proc/{pid}/ns/net"))?))
+    }
+
+    /// Moves the calling thread here, and so the threads and processes that it starts afterwards.
+    pub fn enter(&self) -> Result<()> {
+        move_into_link_name_space(self.0.as_fd(), Some(LinkNameSpaceType::Network))
+            .context("can't enter the cluster's network: run this as root, or with sudo")
+    }
+
+    /// Does `work` here, and leaves the caller where it is. Sockets and processes that it makes stay here.
+    pub fn within<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+        on_a_new_thread(|| self.enter().and_then(|()| work()))
+    }
+
+    /// A path by which another program can open this namespace.
+    pub(super) fn path(&self) -> String {
+        format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd())
+    }
+
+    /// Sets parameters under `/proc/sys/net`. One that this kernel lacks has nothing to turn off.
+    pub(super) fn tune(&self, settings: &[(&str, &str)]) -> Result<()> {
+        self.within(|| {
+            settings.iter().try_for_each(|(key, value)| {
+                super::cgroup::allow_missing(fs::write(format!("/proc/sys/net/{key}"), value))
+                    .with_context(|| format!("can't set {key}"))
+            })
+        })
+    }
+
+    pub(super) fn run(&self, tool: Tool, script: &str) -> Result<()> {
+        self.within(|| tool.run(script))
+    }
+}
+
+/// The programs that configure a network, each of which reads a script.
+#[derive(Clone, Copy)]
+pub(super) enum Tool {
+    Ip,
+    Tc,
+    Nft,
+}
+
+impl Tool {
+    pub fn run(self, script: &str) -> Result<()> {
+        let (program, flag, package) = match self {
+            Self::Ip => ("ip", "-batch", "iproute2"),
+            Self::Tc => ("tc", "-batch", "iproute2"),
+            Self::Nft => ("nft", "-f", "nftables"),
+        };
+        let path = std::env::var("PATH").unwrap_or_default() + ":/usr/sbin:/sbin";
+        let mut child = Command::new(program)
+            .args([flag, "-"])
+            .env("PATH", path)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped())
+            .spawn()
+            .with_context(|| format!("can't run {program}: install the package {package}"))?;
+        let written = writeln!(child.stdin.take().expect("it is piped"), "{script}");
+        let output = child.wait_with_output()?;
+        ensure!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr).trim());
+        Ok(written?)
+    }
+}
+
+fn on_a_new_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    thread::scope(|scope| scope.spawn(work).join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+}

@@ -1,0 +1,128 @@
+//! The network: one bridge, in a namespace of its own, with a port for each machine and no way out.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+
+use super::layout::Machine;
+use super::namespace::{Namespace, Tool};
+
+/// IPv6 would only have every machine announce itself to every other.
+const NO_IPV6: (&str, &str) = ("ipv6/conf/default/disable_ipv6", "1");
+
+pub(super) struct Switch(pub Namespace);
+
+impl Switch {
+    pub fn create() -> Result<Self> {
+        let namespace = Namespace::create()?;
+        namespace.tune(&[
+            NO_IPV6,
+            ("bridge/bridge-nf-call-iptables", "0"),
+            ("bridge/bridge-nf-call-arptables", "0"),
+        ])?;
+        namespace.run(Tool::Ip, "link add switch up type bridge mcast_snooping 0")?;
+        Ok(Self(namespace))
+    }
+
+    /// Makes a fresh namespace for `machine`, as a boot would, and cables it to a port of the same name.
+    pub fn plug_in(&self, machine: Machine, link_mbit: Option<u32>) -> Result<Namespace> {
+        let namespace = Namespace::create()?;
+        namespace.tune(&[NO_IPV6, ("ipv4/conf/all/rp_filter", "0"), ("ipv4/conf/default/rp_filter", "0")])?;
+        let (hardware, peer) = (machine.hardware_address(), namespace.path());
+        self.0.run(
+            Tool::Ip,
+            &format!(
+                "link add {machine} master switch up type veth peer name eth0 address {hardware} netns {peer}"
+            ),
+        )?;
+        let (address, length) = (machine.address(), Machine::PREFIX_LENGTH);
+        namespace.run(
+            Tool::Ip,
+            &format!("link set lo up\naddress add {address}/{length} dev eth0\nlink set eth0 up"),
+        )?;
+        if let Some(mbit) = link_mbit {
+            self.0.run(Tool::Tc, &rate_limit(&machine.to_string(), mbit))?;
+            namespace.run(Tool::Tc, &rate_limit("eth0", mbit))?;
+        }
+        Ok(namespace)
+    }
+
+    /// Pulls the cables of those of `machines` that have one.
+    pub fn unplug(&self, machines: &[Machine]) -> Result<()> {
+        let devices = self.0.within(|| Ok(std::fs::read_to_string("/proc/thread-self/net/dev")?))?;
+        let ports: BTreeSet<_> =
+            devices.lines().filter_map(|line| Some(line.split_once(':')?.0.trim())).collect();
+        let plugged = machines.iter().map(Machine::to_string).filter(|port| ports.contains(port.as_str()));
+        let grouping: String = plugged.map(|port| format!("link set {port} group 1\n")).collect();
+        if grouping.is_empty() {
+            return Ok(());
+        }
+        // Deleting a group takes as long as deleting one link.
+        self.0.run(Tool::Ip, &(grouping + "link delete group 1"))
+    }
+
+    /// Replaces all earlier cuts, in one step.
+    pub fn enforce(&self, cuts: &[Cut]) -> Result<()> {
+        let rules: String = cuts.iter().map(Cut::rules).collect();
+        let chain = format!("chain cuts {{\ntype filter hook forward priority 0;\n{rules}}}");
+        self.0.run(Tool::Nft, &format!("flush ruleset\ntable bridge faults {{\n{chain}\n}}"))
+    }
+}
+
+/// Packets that vanish in the switch. Nobody sees a link go down.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Cut {
+    /// These reach only each other.
+    Island(BTreeSet<Machine>),
+    Loss {
+        from: BTreeSet<Machine>,
+        to: BTreeSet<Machine>,
+        percent: u8,
+    },
+}
+
+impl Cut {
+    pub fn release(&mut self, machines: &[Machine]) {
+        let release = |side: &mut BTreeSet<Machine>| side.retain(|machine| !machines.contains(machine));
+        match self {
+            Self::Island(island) => release(island),
+            Self::Loss { from, to, .. } => [from, to].into_iter().for_each(release),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        match self {
+            Self::Island(island) => island.is_empty(),
+            Self::Loss { from, to, .. } => from.is_empty() || to.is_empty(),
+        }
+    }
+
+    fn rules(&self) -> String {
+        match self {
+            Self::Island(island) => {
+                let island = port_set(island);
+                format!(
+                    "iifname {island} oifname != {island} drop\niifname != {island} oifname {island} drop\n"
+                )
+            }
+            Self::Loss { from, to, percent } => {
+                let (from, to) = (port_set(from), port_set(to));
+                let sometimes =
+                    if *percent < 100 { format!("numgen random mod 100 < {percent}") } else { String::new() };
+                format!("iifname {from} oifname {to} {sometimes} drop\n")
+            }
+        }
+    }
+}
+
+fn port_set(machines: &BTreeSet<Machine>) -> String {
+    let names: Vec<_> = machines.iter().map(|machine| format!("\"{machine}\"")).collect();
+    format!("{{ {} }}", names.join(", "))
+}
+
+fn rate_limit(device: &str, mbit: u32) -> String {
+    // The bucket holds two milliseconds of traffic, and at least one offloaded segment.
+    let burst = (u64::from(mbit) * 250).max(96 * 1024);
+    format!("qdisc add dev {device} root tbf rate {mbit}mbit burst {burst} latency 20ms")
+}

@@ -1,0 +1,38 @@
+//! `understudy control`
+
+use std::time::Duration;
+
+use anyhow::Result;
+use control::home::Home;
+use control::placement::Patience;
+use wire::Role;
+
+use crate::daemon::{DaemonOptions, Setup};
+
+const THREADS: usize = 4;
+
+/// Run a control daemon: the API, and the controller when it is elected
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    daemon: DaemonOptions,
+    /// How long a node may be down, after its five-second lease, before its replicas are replaced [default: 10s]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    grace: Option<Duration>,
+    /// How long a node must be up before load is moved to it for balance [default: 30s]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    settle: Option<Duration>,
+}
+
+pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
+    let Setup { cluster, credentials, machine, .. } = arguments.daemon.set_up(home, Role::Control)?;
+    let usual = Patience::default();
+    let patience = Patience {
+        grace: arguments.grace.unwrap_or(usual.grace),
+        settle: arguments.settle.unwrap_or(usual.settle),
+        ..usual
+    };
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
+    let Err(error) = runtime.block_on(control::daemon::run(cluster, credentials, machine.listen, patience));
+    Err(error)
+}

@@ -1,0 +1,70 @@
+//! What the daemons share: their settings, their logs and their limits.
+
+use std::io::IsTerminal;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use control::home::{ClusterConfig, Home, MachineConfig, create_private_folder};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing_subscriber::EnvFilter;
+use wire::{Credentials, Role};
+
+/// Each overrides the key of the same name in the home's `machine.toml`.
+#[derive(clap::Args)]
+pub struct DaemonOptions {
+    /// Where to listen, which must also be how the others reach this machine
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// The daemon's disk folder [default: `data` in its home]
+    #[arg(long, value_name = "FOLDER")]
+    data: Option<PathBuf>,
+}
+
+pub struct Setup {
+    pub cluster: ClusterConfig,
+    pub credentials: Credentials,
+    pub machine: MachineConfig,
+    pub data: PathBuf,
+}
+
+impl DaemonOptions {
+    /// Reads a daemon's home, and makes this process fit to be that daemon.
+    pub fn set_up(self, home: &Home, role: Role) -> Result<Setup> {
+        let (cluster, credentials) = (home.cluster()?, home.credentials(role)?);
+        let mut machine = home.machine()?;
+        machine.listen = self.listen.unwrap_or(machine.listen);
+        ensure!(
+            !machine.listen.ip().is_unspecified(),
+            "listen on the address by which the others reach this machine"
+        );
+        let data = match self.data {
+            Some(data) => std::path::absolute(data)?,
+            None => home.path().join(machine.data.as_deref().unwrap_or("data".as_ref())),
+        };
+        create_private_folder(&data)?;
+
+        let most_files = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files })?;
+        start_logging();
+        Ok(Setup { cluster, credentials, machine, data })
+    }
+}
+
+/// Logs to standard error. `UNDERSTUDY_LOG` filters, and `UNDERSTUDY_LOG_FORMAT=json` makes each line an object.
+pub fn start_logging() {
+    let filter = EnvFilter::try_from_env("UNDERSTUDY_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    let _already_started = match std::env::var("UNDERSTUDY_LOG_FORMAT").as_deref() {
+        Ok("json") => logs.json().try_init(),
+        _ => logs.with_ansi(std::io::stderr().is_terminal()).try_init(),
+    };
+}
+
+/// Runs a daemon's control work on this thread, until it fails.
+pub fn serve(work: impl Future<Output = Result<std::convert::Infallible>>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let Err(error) = runtime.block_on(work);
+    runtime.shutdown_background();
+    Err(error)
+}

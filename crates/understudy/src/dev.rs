@@ -1,0 +1,88 @@
+//! `understudy dev`
+
+use std::ffi::OsString;
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+
+use anyhow::{Context, Result};
+use control::home::Home;
+use ipnet::Ipv4Net;
+use lab::dev::{Action, Lab, Layout, Machine, Target, route_through_healthy_gateways};
+
+use crate::daemon;
+use crate::program::parse_size;
+
+/// Run a whole cluster on this machine, and break it
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Start a cluster, and return when it is ready
+    Up {
+        #[arg(long, default_value_t = Layout::default().nodes)]
+        nodes: u16,
+        #[arg(long, default_value_t = Layout::default().racks)]
+        racks: u16,
+        #[arg(long, default_value_t = Layout::default().gateways)]
+        gateways: u16,
+        /// Cap the link of each node and gateway
+        #[arg(long, value_name = "N")]
+        link_mbit: Option<u32>,
+        /// The memory that each node offers [default: most of this machine's]
+        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        node_memory: Option<u64>,
+        /// Write straight to this machine's disk, so that `kill` loses no unsynced writes
+        #[arg(long)]
+        plain_disks: bool,
+    },
+    /// Run a command where it can reach the services
+    Exec {
+        /// Use the network of a machine, such as g1, in place of the clients'
+        #[arg(long, value_name = "MACHINE")]
+        on: Option<Machine>,
+        #[arg(required = true, trailing_var_arg = true)]
+        command: Vec<OsString>,
+    },
+    /// Kill, pause or cut off machines, or bring them back
+    Fault {
+        action: Action,
+        /// A node n1.., rack r1.., gateway g1.., etcd member e1.. or control daemon c1..; or all of a
+        /// kind: nodes, gateways, etcd, control. A rack includes every kind of machine in it
+        #[arg(required = true)]
+        targets: Vec<Target>,
+    },
+    /// Stop the cluster, and delete all that it kept
+    Down,
+    #[command(hide = true)]
+    Router { services: Ipv4Net, gateways: Vec<SocketAddr> },
+}
+
+pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
+    match arguments.command {
+        Command::Up { nodes, racks, gateways, link_mbit, node_memory, plain_disks } => {
+            let layout =
+                Layout { nodes, racks, gateways, link_mbit, node_memory, volatile_disks: !plain_disks };
+            Lab::up(home, layout, &std::env::current_exe()?)?;
+            println!(
+                "The cluster in {} is up. Nodes: {nodes}, racks: {racks}, gateways: {gateways}.",
+                home.path().display()
+            );
+            Ok(())
+        }
+        Command::Exec { on, command } => {
+            Lab::open(home)?.network(on.unwrap_or(Machine::Clients))?.enter()?;
+            let error = std::process::Command::new(&command[0]).args(&command[1..]).exec();
+            Err(error).with_context(|| format!("can't run {}", command[0].display()))
+        }
+        Command::Fault { action, targets } => Lab::open(home)?.fault(action, &targets),
+        Command::Down => Lab::down(home),
+        Command::Router { services, gateways } => {
+            daemon::start_logging();
+            route_through_healthy_gateways(services, &gateways)
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! `understudy drain` and `understudy undrain`
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use control::client::{Cluster, POLL};
+use control::fleet::{Fleet, Scope, Service};
+use control::home::Home;
+use control::status::ServiceStatus;
+use indicatif::{MultiProgress, ProgressBar};
+use tokio::time::{Instant, sleep};
+use wire::NodeId;
+
+use crate::operator::{progress_bar, with_cluster};
+
+/// How often to say what a drain is waiting for, where there is no terminal to draw on.
+const REMIND_EVERY: Duration = Duration::from_secs(10);
+/// How many times in a row the control plane may be out of reach, each time for several seconds.
+const MOST_OUTAGES: u32 = 10;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[arg(required = true, value_name = "NODE")]
+    nodes: Vec<NodeId>,
+}
+
+pub fn main(home: &Home, Arguments { nodes }: Arguments) -> Result<()> {
+    with_cluster(home, async |cluster| {
+        cluster.drain(&nodes).await?;
+        let bars = MultiProgress::new();
+        let follow = async |node: &NodeId| {
+            let bar = bars.add(progress_bar(format!("draining {node}"), 0));
+            follow(cluster, *node, &bar).await?;
+            bar.finish_and_clear();
+            bars.suspend(|| println!("{node} is drained"));
+            Ok(())
+        };
+        futures::future::try_join_all(nodes.iter().map(follow)).await.map(drop)
+    })
+}
+
+pub fn undo(home: &Home, Arguments { nodes }: Arguments) -> Result<()> {
+    with_cluster(home, async |cluster| cluster.undrain(&nodes).await)?;
+    nodes.iter().for_each(|node| println!("{node} can hold replicas again"));
+    Ok(())
+}
+
+async fn follow(cluster: &Cluster, node: NodeId, bar: &ProgressBar) -> Result<()> {
+    let (mut at_first, mut outages, mut reminded) = (0, 0, Instant::now());
+    loop {
+        let fleet = match cluster.fleet(Scope::Node(node)).await {
+            Ok(fleet) => fleet,
+            Err(_) if outages < MOST_OUTAGES => {
+                outages += 1;
+                continue;
+            }
+            Err(error) => return Err(error).context("the drain will go on once the control plane is back"),
+        };
+        outages = 0;
+        ensure!(
+            fleet.draining.contains(&node),
+            "{node} was undrained meanwhile: drain it again if that was a mistake"
+        );
+        let left = fleet.replicas_on(node) as u64;
+        if left == 0 {
+            return Ok(());
+        }
+
+        at_first = at_first.max(left);
+        let copied: u64 = fleet.services.values().map(|service| copied_percent(&fleet, service)).sum();
+        bar.set_length(at_first * 100);
+        bar.set_position((at_first - left) * 100 + copied);
+        bar.set_message(format!("{left} of {at_first} replicas left{}", holdup(&fleet, node)));
+        if bar.is_hidden() && reminded.elapsed() >= REMIND_EVERY {
+            eprintln!("draining {node}: {}", bar.message());
+            reminded = Instant::now();
+        }
+        sleep(POLL).await;
+    }
+}
+
+/// How far the slowest of a moving service's new copies has come.
+fn copied_percent(fleet: &Fleet, service: &Service) -> u64 {
+    let health = fleet.health(service);
+    let percent = |node: &NodeId| match health.member(*node) {
+        Some(member) if member.current => 100,
+        member => member.and_then(|member| member.copied_percent).map_or(0, u64::from),
+    };
+    let is_moving = !service.placement.leaving.is_empty();
+    service.placement.members.iter().map(percent).min().filter(|_| is_moving).unwrap_or(0)
+}
+
+/// Names a service that is still on the node, and says what it is waiting for.
+fn holdup(fleet: &Fleet, node: NodeId) -> String {
+    let Some(service) = fleet.services.values().min_by_key(|it| it.placement.leaving.is_empty()) else {
+        return String::new();
+    };
+    let waiting = if service.placement.leaving.contains(&node) {
+        "handing over"
+    } else {
+        "waiting for a node to go to"
+    };
+    format!(" ({}: {})", service.name, ServiceStatus::of(fleet, service).reason.unwrap_or(waiting.to_owned()))
+}

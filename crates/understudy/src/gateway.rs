@@ -1,0 +1,45 @@
+//! `understudy gateway`
+
+use anyhow::{Context, Result, anyhow};
+use control::home::Home;
+use control::routes;
+use ipnet::Ipv4Net;
+use wire::Role;
+
+use crate::daemon::{self, DaemonOptions, Setup};
+
+/// Run a gateway, which carries clients' packets to the services and back
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    daemon: DaemonOptions,
+    /// The networks of the clients that route through this gateway [default: all]
+    #[arg(long, value_name = "NETWORK", value_delimiter = ',')]
+    clients: Option<Vec<Ipv4Net>>,
+    /// Serve only the clients on this machine
+    #[arg(long, conflicts_with = "clients")]
+    local: bool,
+    /// The name of the TUN device to make
+    #[arg(long, default_value = "understudy0")]
+    device: String,
+}
+
+pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
+    let Setup { cluster, credentials, machine, data } = arguments.daemon.set_up(home, Role::Gateway)?;
+    let clients = arguments.local.then(Vec::new).or(arguments.clients).or(machine.clients);
+    let (forwarder, handle) = gateway::Daemon::start(gateway::Config {
+        credentials: home.credentials_folder(),
+        listen: machine.listen,
+        device: arguments.device,
+        services: cluster.service_network,
+        clients: clients.unwrap_or_else(|| vec![Ipv4Net::default()]),
+        table_file: None,
+    })?;
+    daemon::serve(async {
+        let forwarding = tokio::task::spawn_blocking(|| forwarder.run());
+        tokio::select! {
+            outcome = routes::feed(routes::Config { cluster, credentials, listen: machine.listen, data }, handle) => outcome,
+            outcome = forwarding => outcome?.context("forwarding failed").and(Err(anyhow!("forwarding stopped"))),
+        }
+    })
+}

@@ -1,0 +1,48 @@
+//! `understudy init`
+
+use anyhow::Result;
+use control::home::{ClusterConfig, DEFAULT_SERVICE_NETWORK, Home, MachineConfig, default_port};
+use ipnet::Ipv4Net;
+use wire::{Identity, Role};
+
+use crate::issue::{self, Address};
+
+/// Make a cluster for real machines: its authority, your credentials, and its control plane's
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  understudy init --etcd 192.0.2.1,192.0.2.2,192.0.2.3
+  understudy issue node n1 --address 192.0.2.1 --rack r1
+  understudy issue gateway g1 --address 192.0.2.9")]
+pub struct Arguments {
+    /// The addresses of the etcd members: three, in different racks
+    #[arg(long, required = true, value_name = "IP[:PORT]", value_delimiter = ',')]
+    etcd: Vec<Address>,
+    /// The addresses of the control daemons [default: one beside each etcd member]
+    #[arg(long, value_name = "IP[:PORT]", value_delimiter = ',')]
+    control: Vec<Address>,
+    /// Where services get their addresses from
+    #[arg(long, value_name = "NETWORK", default_value_t = DEFAULT_SERVICE_NETWORK)]
+    service_network: Ipv4Net,
+}
+
+pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
+    let etcd: Vec<_> = arguments.etcd.iter().map(|address| address.of(Role::Etcd)).collect();
+    let mut control: Vec<_> = arguments.control.iter().map(|address| address.of(Role::Control)).collect();
+    if control.is_empty() {
+        control = etcd.iter().map(|member| (member.ip(), default_port(Role::Control)).into()).collect();
+    }
+    let cluster = ClusterConfig { etcd, control, service_network: arguments.service_network.trunc() };
+    home.found(&cluster)?;
+
+    println!("Made a cluster in {}. Keep its `authority` folder private.", home.path().display());
+    for (role, initial, addresses) in [(Role::Etcd, 'e', cluster.etcd), (Role::Control, 'c', cluster.control)]
+    {
+        for (number, address) in (1..).zip(addresses) {
+            let holder = Identity::new(role, &format!("{initial}{number}"))?;
+            issue::issue(home, holder, Some(MachineConfig::at(address)), None)?;
+        }
+    }
+    println!("Then add three nodes or more, and gateways, with `understudy issue`.");
+    Ok(())
+}

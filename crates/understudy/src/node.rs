@@ -1,0 +1,45 @@
+//! `understudy node`
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use control::agent;
+use control::home::Home;
+use wire::Role;
+
+use crate::daemon::{self, DaemonOptions, Setup};
+use crate::program::parse_size;
+
+/// Run the daemon that hosts replicas on this machine
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    daemon: DaemonOptions,
+    /// Machines that can fail together share a rack
+    #[arg(long)]
+    rack: Option<String>,
+    /// The memory to offer to replicas [default: seven eighths of the machine's]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    memory: Option<u64>,
+    /// What rebuilds may send from this node in a second, and what they may receive
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    rebuild_rate: Option<u64>,
+    /// For tests: lose unsynced writes when killed, and take disk faults from this file
+    #[arg(long, hide = true)]
+    disk_faults: Option<PathBuf>,
+    /// For tests: record what each primary commits and releases, in this folder of the node's home
+    #[arg(long, hide = true)]
+    commit_traces: Option<PathBuf>,
+}
+
+pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
+    let Setup { cluster, credentials, machine, data } = arguments.daemon.set_up(home, Role::Node)?;
+    let rack = arguments.rack.or(machine.rack).context("say which rack this node is in, with --rack")?;
+    let mut node = node::Config::new(home.credentials_folder(), data, machine.listen);
+    node.rebuild_rate =
+        arguments.rebuild_rate.or(machine.rebuild_rate.map(|rate| rate.0)).unwrap_or(node.rebuild_rate);
+    node.disk_faults = arguments.disk_faults;
+    node.commit_traces = arguments.commit_traces.map(|folder| home.path().join(folder));
+    let memory = arguments.memory.or(machine.memory.map(|memory| memory.0));
+    daemon::serve(agent::run(agent::Config { cluster, credentials, node, rack, memory }))
+}

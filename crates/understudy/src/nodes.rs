@@ -1,0 +1,42 @@
+//! `understudy nodes`
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use control::fleet::Scope;
+use control::home::Home;
+use control::status::NodeStatus;
+
+use crate::operator::{print_json, print_table, warn_if_partial, with_cluster};
+
+/// List the nodes, and what each holds
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Print an array of objects
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
+    let survey = with_cluster(home, async |cluster| cluster.survey(Scope::All).await)?;
+    let nodes = NodeStatus::all(&survey.fleet);
+    if arguments.json {
+        return print_json(&nodes);
+    }
+    warn_if_partial(&survey);
+    print_table(
+        ["NAME", "RACK", "STATE", "ADDRESS", "PRIMARIES", "REPLICAS", "MEMORY"],
+        nodes.into_iter().map(row),
+    )
+}
+
+fn row(node: NodeStatus) -> [String; 7] {
+    [
+        node.name.to_string(),
+        node.rack,
+        node.state.to_string(),
+        node.address.to_string(),
+        node.primaries.to_string(),
+        node.replicas.to_string(),
+        format!("{} of {}", ByteSize(node.memory_used), ByteSize(node.memory_offered)),
+    ]
+}

@@ -1,0 +1,46 @@
+//! `understudy rm`
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use control::client::POLL;
+use control::fleet::Scope;
+use control::home::Home;
+use tokio::time::{Instant, sleep};
+use wire::ServiceName;
+
+use crate::operator::with_cluster;
+
+/// A node that takes longer deletes its replica when it can.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// End services, and delete all that they kept
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[arg(required = true, value_name = "NAME")]
+    names: Vec<ServiceName>,
+}
+
+pub fn main(home: &Home, Arguments { names }: Arguments) -> Result<()> {
+    with_cluster(home, async |cluster| {
+        let fleet =
+            cluster.fleet(if let [name] = names[..] { Scope::Service(name) } else { Scope::All }).await?;
+        let services = names.iter().map(|name| {
+            let service = fleet.service_named(*name);
+            service
+                .with_context(|| format!("there is no service named {name}: `understudy status` lists them"))
+        });
+        let services = services.collect::<Result<Vec<_>>>()?;
+        for service in &services {
+            cluster.remove(service.id).await?;
+        }
+        let deadline = Instant::now() + PATIENCE;
+        for service in services {
+            while Instant::now() < deadline && cluster.is_hosted(&fleet, service).await {
+                sleep(POLL).await;
+            }
+            println!("{} is removed", service.name);
+        }
+        Ok(())
+    })
+}

@@ -1,0 +1,94 @@
+//! `understudy run`
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use control::client::Launch;
+use control::health::State;
+use control::home::Home;
+use wire::{Durability, ProgramSpec, RestartPolicy, ServiceName, ServiceSpec};
+
+use crate::operator::{cell, with_cluster};
+use crate::program::{ProgramOptions, parse_size, scratch_blobs};
+use crate::publish::{self, Ports};
+
+/// Run a program as a service, and return once three replicas hold it
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  understudy run kv -- redis-server --protected-mode no
+  understudy run web --copy ./site:/srv --workdir /srv -- python3 -m http.server 80")]
+pub struct Arguments {
+    /// Forward a port on 127.0.0.1 to the service, for trying things by hand; repeatable
+    #[arg(long, short, value_name = "[LOCAL_PORT:]PORT")]
+    publish: Vec<Ports>,
+    #[command(flatten)]
+    service: ServiceOptions,
+}
+
+#[derive(clap::Args)]
+pub struct ServiceOptions {
+    pub name: ServiceName,
+    /// Fix the length of an epoch, such as 25ms; without it, epochs adapt
+    #[arg(long, value_name = "DURATION", value_parser = parse_epoch)]
+    epoch: Option<Duration>,
+    /// Where an epoch must be before its output is released: in two machines' `memory`, or on their `disk`
+    #[arg(long, default_value_t)]
+    durability: Durability,
+    /// What to do when the program ends by itself: never, on-failure or always
+    #[arg(long, value_name = "POLICY", default_value_t)]
+    restart: RestartPolicy,
+    /// A limit on CPU time, in cores, such as 0.5
+    #[arg(long, value_name = "CORES", value_parser = parse_millicores)]
+    cpus: Option<u32>,
+    /// Set this much memory aside for each replica; without it, placement goes by measured use
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub reserve: Option<u64>,
+    #[command(flatten)]
+    pub program: ProgramOptions,
+}
+
+impl ServiceOptions {
+    pub fn to_spec(&self, program: ProgramSpec) -> ServiceSpec {
+        let Self { epoch, durability, restart, cpus: millicores, .. } = *self;
+        ServiceSpec { program, epoch, durability, restart, millicores }
+    }
+}
+
+pub fn main(home: &Home, Arguments { publish, service }: Arguments) -> Result<()> {
+    let listeners = publish.iter().map(Ports::listen).collect::<Result<Vec<_>>>()?;
+    let (blobs, _folder) = scratch_blobs()?;
+    let spec = service.to_spec(service.program.clone().into_spec(&blobs)?);
+    let launch = Launch { name: service.name, spec: &spec, reserve: service.reserve.unwrap_or(0) };
+    let status = with_cluster(home, async |cluster| {
+        let mut outcome = None;
+        cluster.launch(&[launch], &blobs, |(_, status)| outcome = Some(status)).await?;
+        outcome.context("nothing was started")?
+    })?;
+
+    let (name, address) = (status.name, status.address);
+    if status.state == State::Exited {
+        println!("{name} has already finished: `understudy logs {name}` shows its output");
+        return Ok(());
+    }
+    println!(
+        "{name} is protected at {address}: primary {}, backups {}",
+        cell(status.primary),
+        cell(status.backups)
+    );
+    publish
+        .iter()
+        .zip(listeners)
+        .try_for_each(|(ports, listener)| publish::spawn(home, name, *ports, listener))
+}
+
+fn parse_epoch(text: &str) -> Result<Duration, &'static str> {
+    let sensible = Duration::from_micros(100)..=Duration::from_secs(10);
+    let epoch = humantime::parse_duration(text).ok().filter(|epoch| sensible.contains(epoch));
+    epoch.ok_or("give a duration from 100us to 10s, such as 25ms")
+}
+
+fn parse_millicores(text: &str) -> Result<u32, &'static str> {
+    let cores = text.parse::<f64>().ok().filter(|cores| (0.01..=4096.0).contains(cores));
+    cores.map(|cores| (cores * 1000.0).round() as u32).ok_or("give a number of cores, such as 0.5 or 2")
+}
