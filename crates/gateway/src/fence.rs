@@ -1,0 +1,60 @@
+//! The fence: a service's packets get out only in the latest term, and only under a running lease.
+
+use std::cmp::Ordering;
+use std::time::Duration;
+
+use state::Moment;
+use wire::Term;
+use wire::traffic::{LONGEST_LEASE, SHORTEST_LEASE, Stamp};
+
+/// A lease is cut short by this fraction, since this clock may run slower than the replicas'.
+const DRIFT: u32 = 50;
+
+pub(crate) struct Fence {
+    session: u64,
+    term: Term,
+    open_until: Moment,
+    /// The lease to ask for. It must outlast the time that a grant takes to come.
+    lease: Duration,
+}
+
+impl Fence {
+    pub fn new(session: u64) -> Self {
+        Self { session, term: Term::default(), open_until: Moment::default(), lease: SHORTEST_LEASE }
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    pub fn is_open(&self, now: Moment) -> bool {
+        now < self.open_until || wire::sabotage::is("gateway-ignores-terms")
+    }
+
+    pub fn stamp(&self, now: Moment) -> Stamp {
+        Stamp { session: self.session, nanos: now.0, lease_millis: self.lease.as_millis() as u16 }
+    }
+
+    /// Compares a message's term with the latest. A later one ends the lease.
+    pub fn observe(&mut self, term: Term) -> Ordering {
+        let order = term.cmp(&self.term);
+        if order == Ordering::Greater {
+            (self.term, self.open_until) = (term, Moment::default());
+        }
+        if wire::sabotage::is("gateway-ignores-terms") { order.max(Ordering::Equal) } else { order }
+    }
+
+    /// Takes a grant of the latest term. If it still runs, returns when its stamp was made.
+    pub fn grant(&mut self, now: Moment, stamp: Stamp, was_asked_for: bool) -> Option<Moment> {
+        let made = Some(Moment(stamp.nanos)).filter(|made| stamp.session == self.session && *made <= now)?;
+        let age = now - made;
+        if was_asked_for && age > self.lease / 2 {
+            self.lease = (age * 3).min(LONGEST_LEASE);
+        } else if age < self.lease / 8 {
+            self.lease = (self.lease / 2).max(SHORTEST_LEASE);
+        }
+        let end = made + (stamp.lease() - stamp.lease() / DRIFT);
+        self.open_until = self.open_until.max(end);
+        (now < end).then_some(made)
+    }
+}

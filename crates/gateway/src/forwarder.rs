@@ -1,0 +1,281 @@
+//! One service at one gateway: where its packets go, and the search for its primary when nothing comes back.
+
+use std::cmp::Ordering;
+use std::collections::VecDeque;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use bytes::Bytes;
+use state::Moment;
+use wire::packet::Headers;
+use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody};
+
+use crate::Service;
+use crate::fence::Fence;
+use crate::gateway::Shared;
+use crate::replay::{KEPT_FOR, Replay};
+
+/// With no grant for this long, the primary is asked for one. After as long again, all replicas are.
+const FIRST_ASK: Duration = Duration::from_millis(100);
+const LAST_ASK: Duration = Duration::from_millis(400);
+/// After a silence this long, clients are backing off, so what they sent is replayed.
+const OUTAGE: Duration = Duration::from_millis(600);
+/// A way that was chosen or used this recently isn't left just because another works too.
+const STICKY: Duration = Duration::from_millis(300);
+/// How often the direct way is tried while a backup relays.
+const DIRECT_RETRY: Duration = Duration::from_secs(1);
+/// Output that waits for a lease. TCP sends again what is dropped.
+const HELD_FOR: Duration = Duration::from_secs(2);
+const MAX_HELD: usize = 4096;
+/// Packets that can't be replayed, kept only until a first primary is found.
+const MAX_EARLY: usize = 64;
+const MAX_REPLAY_BYTES: usize = 16 << 20;
+
+pub(crate) struct Forwarder {
+    pub service: Service,
+    fence: Fence,
+    hop: Option<Hop>,
+    heard: u64,
+    held: VecDeque<(Moment, Headers, Bytes)>,
+    early: Vec<Bytes>,
+    pub replay: Replay,
+    wait: Option<Wait>,
+    /// When the gateway will next call `advance`.
+    pub timer: Option<Moment>,
+}
+
+/// The replica that packets are sent to.
+#[derive(Clone, Copy)]
+struct Hop {
+    address: SocketAddr,
+    /// Whether it is a backup that passes them on.
+    relays: bool,
+    chosen: Moment,
+    last_direct: Moment,
+}
+
+/// Something needs the primary, and no grant has shown since that there is one.
+#[derive(Clone, Copy)]
+struct Wait {
+    first_need: Moment,
+    last_need: Moment,
+    next_ask: Moment,
+    asks: u32,
+}
+
+impl Forwarder {
+    pub fn new(service: Service, session: u64) -> Self {
+        Self {
+            service,
+            fence: Fence::new(session),
+            hop: None,
+            heard: 0,
+            held: VecDeque::new(),
+            early: Vec::new(),
+            replay: Replay::default(),
+            wait: None,
+            timer: None,
+        }
+    }
+
+    pub fn on_client_packet(&mut self, now: Moment, shared: &mut Shared, headers: &Headers, packet: Bytes) {
+        let is_kept = self.replay.note_inbound(now, headers, &packet);
+        self.replay.trim(now, MAX_REPLAY_BYTES.min(shared.replay_room));
+        let Some(hop) = &mut self.hop else {
+            if !is_kept && self.early.len() < MAX_EARLY {
+                self.early.push(packet);
+            }
+            return self.need_at_once(now, shared);
+        };
+        let address = hop.address;
+        if hop.relays && now >= hop.chosen + DIRECT_RETRY {
+            hop.chosen = now;
+            self.ask_everyone(now, shared);
+        }
+        self.send(now, shared, address, InboundBody::Packet(packet));
+        if headers.matters() {
+            self.need(now);
+        }
+    }
+
+    pub fn on_replica_message(
+        &mut self,
+        now: Moment,
+        shared: &mut Shared,
+        from: SocketAddr,
+        message: Outbound,
+    ) {
+        let is_answer = message.body == OutboundBody::Answer;
+        let mut must_replay = match self.fence.observe(message.term) {
+            Ordering::Less => {
+                shared.counters.fenced += 1;
+                return;
+            }
+            Ordering::Equal => self.choose_hop(now, from, message.relayed, is_answer),
+            Ordering::Greater => {
+                shared.counters.fenced += self.held.len() as u64;
+                shared.counters.new_terms += 1;
+                (self.hop, self.heard) = (None, 0);
+                self.held.clear();
+                self.choose_hop(now, from, message.relayed, is_answer)
+            }
+        };
+        if let Some(made) = message.grant.and_then(|stamp| self.fence.grant(now, stamp, is_answer)) {
+            must_replay |= self.note_granted(now, made);
+        }
+        if must_replay {
+            self.send_again(now, shared);
+        }
+
+        match message.body {
+            OutboundBody::Packet { serial, packet } => {
+                self.heard = self.heard.max(serial);
+                self.hold(now, shared, packet);
+            }
+            OutboundBody::Locate(mut clients) => {
+                clients.retain(|client| shared.reaches(*client));
+                if !clients.is_empty() {
+                    self.claim(now, shared, from, clients);
+                }
+            }
+            OutboundBody::Probe => self.claim(now, shared, from, Vec::new()),
+            OutboundBody::Answer => {}
+        }
+    }
+
+    pub fn has_output(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    /// The next packet that may go to a client at `now`. Without a lease, one is asked for.
+    pub fn admit(&mut self, now: Moment, shared: &mut Shared) -> Option<Bytes> {
+        self.held.front()?;
+        if !self.fence.is_open(now) {
+            self.need_at_once(now, shared);
+            return None;
+        }
+        let (_, headers, packet) = self.held.pop_front()?;
+        self.replay.note_outbound(&headers);
+        Some(packet)
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.wait.map(|wait| wait.next_ask).into_iter().chain(self.replay.next_expiry()).min()
+    }
+
+    pub fn advance(&mut self, now: Moment, shared: &mut Shared) {
+        self.replay.trim(now, MAX_REPLAY_BYTES);
+        while self.held.pop_front_if(|(since, ..)| now >= *since + HELD_FOR).is_some() {
+            shared.counters.unleased += 1;
+        }
+        self.wait.take_if(|wait| now >= wait.last_need + KEPT_FOR);
+        if self.wait.is_some_and(|wait| now >= wait.next_ask) {
+            self.ask(now, shared);
+        }
+    }
+
+    /// Prefers the direct way, and takes a relay only when that has gone quiet. Returns whether the hop changed.
+    fn choose_hop(&mut self, now: Moment, address: SocketAddr, relays: bool, is_answer: bool) -> bool {
+        let mut offered =
+            Hop { address, relays, chosen: now, last_direct: if relays { Moment::default() } else { now } };
+        let Some(hop) = &mut self.hop else {
+            self.hop = Some(offered);
+            return true;
+        };
+        offered.last_direct = offered.last_direct.max(hop.last_direct);
+        hop.last_direct = offered.last_direct;
+        let is_better = if relays {
+            (is_answer && self.wait.is_some_and(|wait| wait.asks > 1))
+                || now >= hop.chosen.max(hop.last_direct) + STICKY
+        } else {
+            // Only an answer shows that the direct way works in both directions.
+            is_answer
+        };
+        let changes = is_better && hop.address != address;
+        if changes {
+            *hop = offered;
+        }
+        changes && relays
+    }
+
+    fn need(&mut self, now: Moment) -> &mut Wait {
+        let wait = self.wait.get_or_insert(Wait {
+            first_need: now,
+            last_need: now,
+            next_ask: now + FIRST_ASK,
+            asks: 0,
+        });
+        wait.last_need = now;
+        wait
+    }
+
+    fn need_at_once(&mut self, now: Moment, shared: &mut Shared) {
+        if self.need(now).asks == 0 {
+            self.ask(now, shared);
+        }
+    }
+
+    /// A lease runs from `made`. Returns whether it ends an outage.
+    fn note_granted(&mut self, now: Moment, made: Moment) -> bool {
+        let Some(wait) = self.wait.take_if(|wait| made >= wait.first_need) else { return false };
+        if made < wait.last_need {
+            self.need(wait.last_need).next_ask = now + FIRST_ASK;
+        }
+        wait.asks > 1 && now >= wait.first_need + OUTAGE
+    }
+
+    fn ask(&mut self, now: Moment, shared: &mut Shared) {
+        let Some(wait) = &mut self.wait else { return };
+        wait.asks = wait.asks.saturating_add(1);
+        wait.next_ask = now + (FIRST_ASK * wait.asks.div_ceil(4)).min(LAST_ASK);
+        if wait.asks > 1 || self.hop.is_none() {
+            self.ask_everyone(now, shared);
+        }
+        if let Some(hop) = self.hop {
+            shared.counters.asks += 1;
+            self.send(now, shared, hop.address, InboundBody::Ask);
+        }
+    }
+
+    fn ask_everyone(&self, now: Moment, shared: &mut Shared) {
+        shared.counters.searches += 1;
+        self.service.nodes.iter().for_each(|node| self.send(now, shared, *node, InboundBody::Ask));
+    }
+
+    fn send_again(&mut self, now: Moment, shared: &mut Shared) {
+        let Some(hop) = self.hop else { return };
+        let packets: Vec<_> = self.replay.packets().cloned().chain(std::mem::take(&mut self.early)).collect();
+        if !packets.is_empty() {
+            self.need(now);
+        }
+        shared.counters.replayed += packets.len() as u64;
+        packets
+            .into_iter()
+            .for_each(|packet| self.send(now, shared, hop.address, InboundBody::Packet(packet)));
+    }
+
+    fn hold(&mut self, now: Moment, shared: &mut Shared, packet: Bytes) {
+        match Headers::of(&packet) {
+            Some(headers) if *headers.source.ip() == self.service.address => {
+                self.held.push_back((now, headers, packet))
+            }
+            _ => shared.counters.wrong_source += 1,
+        }
+        if self.held.len() > MAX_HELD {
+            self.held.pop_front();
+            shared.counters.unleased += 1;
+        }
+    }
+
+    /// Goes back the way that the question came.
+    fn claim(&self, now: Moment, shared: &mut Shared, to: SocketAddr, clients: Vec<Ipv4Addr>) {
+        self.send(now, shared, to, InboundBody::Claim(clients));
+    }
+
+    fn send(&self, now: Moment, shared: &mut Shared, to: SocketAddr, body: InboundBody) {
+        let (term, stamp) = (self.fence.term(), self.fence.stamp(now));
+        shared
+            .outbox
+            .push_back((to, Inbound { service: self.service.id, term, stamp, heard: self.heard, body }));
+    }
+}

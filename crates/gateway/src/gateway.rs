@@ -1,0 +1,227 @@
+//! The table of services, and what they share.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::net::{Ipv4Addr, SocketAddr};
+
+use bytes::Bytes;
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+use state::Moment;
+use wire::ServiceId;
+use wire::packet::Headers;
+use wire::traffic::{Inbound, MTU, Outbound};
+
+use crate::forwarder::Forwarder;
+
+/// For all services together.
+const MAX_REPLAY_BYTES: usize = 512 << 20;
+const MAX_KNOWN_CLIENTS: usize = 1 << 17;
+
+/// A line of the gateway's table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Service {
+    pub id: ServiceId,
+    pub address: Ipv4Addr,
+    /// The daemons of the nodes that may have a replica, leaving ones included.
+    pub nodes: Vec<SocketAddr>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Update {
+    /// The whole table.
+    Replace(Vec<Service>),
+    Put(Service),
+    Remove(ServiceId),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    pub packets_in: u64,
+    pub packets_out: u64,
+    /// Messages and packets of an old term.
+    pub fenced: u64,
+    /// Packets dropped because no lease came.
+    pub unleased: u64,
+    /// Packets from a service with a source address that isn't its own.
+    pub wrong_source: u64,
+    /// Packets and messages for no service in the table.
+    pub unknown_service: u64,
+    /// Datagrams that were forged or garbled, and packets that were malformed or too large.
+    pub rejected: u64,
+    pub replayed: u64,
+    pub new_terms: u64,
+    /// Leases that had to be asked for, because none came with output.
+    pub asks: u64,
+    /// Times that all of a service's nodes were asked.
+    pub searches: u64,
+}
+
+pub(crate) struct Shared {
+    pub outbox: VecDeque<(SocketAddr, Inbound)>,
+    pub counters: Counters,
+    /// What the service at hand may keep for replay, given what the others keep.
+    pub replay_room: usize,
+    known_clients: FxHashSet<Ipv4Addr>,
+    is_own_client: Box<dyn Fn(Ipv4Addr) -> bool + Send>,
+}
+
+impl Shared {
+    pub fn reaches(&self, client: Ipv4Addr) -> bool {
+        self.known_clients.contains(&client) || (self.is_own_client)(client)
+    }
+}
+
+/// After any input, drain [`admit`](Self::admit) and then [`poll_tunnel`](Self::poll_tunnel).
+/// Time must come from a clock that also runs while the process is stopped.
+pub struct Gateway {
+    session: u64,
+    forwarders: FxHashMap<ServiceId, Forwarder>,
+    addresses: FxHashMap<Ipv4Addr, ServiceId>,
+    /// At most one for each service, and never later than it needs.
+    timers: BTreeSet<(Moment, ServiceId)>,
+    /// Services that may have a packet to admit.
+    ready: VecDeque<ServiceId>,
+    shared: Shared,
+}
+
+impl Gateway {
+    /// `session` must be random. `is_own_client` says whom this gateway reaches, beyond those it has heard from.
+    pub fn new(session: u64, is_own_client: impl Fn(Ipv4Addr) -> bool + Send + 'static) -> Self {
+        let shared = Shared {
+            outbox: VecDeque::new(),
+            counters: Counters::default(),
+            replay_room: MAX_REPLAY_BYTES,
+            known_clients: FxHashSet::default(),
+            is_own_client: Box::new(is_own_client),
+        };
+        let (forwarders, addresses, timers, ready) = Default::default();
+        Self { session, forwarders, addresses, timers, ready, shared }
+    }
+
+    pub fn update(&mut self, update: Update) {
+        match update {
+            Update::Put(service) => self.put(service),
+            Update::Remove(id) => self.remove(id),
+            Update::Replace(services) => {
+                let mut stale: FxHashSet<_> = self.forwarders.keys().copied().collect();
+                for service in services {
+                    stale.remove(&service.id);
+                    self.put(service);
+                }
+                stale.into_iter().for_each(|id| self.remove(id));
+            }
+        }
+    }
+
+    pub fn services(&self) -> impl Iterator<Item = &Service> {
+        self.forwarders.values().map(|forwarder| &forwarder.service)
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.shared.counters
+    }
+
+    pub fn handle_client(&mut self, now: Moment, packet: Bytes) {
+        let Some(headers) = Headers::of(&packet).filter(|_| packet.len() <= MTU.into()) else {
+            self.shared.counters.rejected += 1;
+            return;
+        };
+        let Some(id) = self.addresses.get(headers.destination.ip()).copied() else {
+            self.shared.counters.unknown_service += 1;
+            return;
+        };
+        if self.shared.known_clients.len() == MAX_KNOWN_CLIENTS {
+            self.shared.known_clients.clear();
+        }
+        self.shared.known_clients.insert(*headers.source.ip());
+        self.shared.counters.packets_in += 1;
+        self.with(id, |forwarder, shared| forwarder.on_client_packet(now, shared, &headers, packet));
+    }
+
+    /// `from` is the replica's own address, which packets will be sent to.
+    pub fn handle_replica(&mut self, now: Moment, from: SocketAddr, message: Outbound) {
+        let id = message.service;
+        let has_output = self.with(id, |forwarder, shared| {
+            forwarder.on_replica_message(now, shared, from, message);
+            forwarder.has_output()
+        });
+        match has_output {
+            Some(true) if self.ready.back() != Some(&id) => self.ready.push_back(id),
+            Some(_) => {}
+            None => self.shared.counters.unknown_service += 1,
+        }
+    }
+
+    /// A packet that has passed the fence. Read the clock just before each call, and write the packet just after.
+    pub fn admit(&mut self, now: Moment) -> Option<Bytes> {
+        loop {
+            let id = *self.ready.front()?;
+            if let Some(packet) = self.with(id, |forwarder, shared| forwarder.admit(now, shared)).flatten() {
+                self.shared.counters.packets_out += 1;
+                return Some(packet);
+            }
+            self.ready.pop_front();
+        }
+    }
+
+    pub fn poll_tunnel(&mut self) -> Option<(SocketAddr, Inbound)> {
+        self.shared.outbox.pop_front()
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.timers.first().map(|(at, _)| *at)
+    }
+
+    pub fn advance(&mut self, now: Moment) {
+        while let Some(&(at, id)) = self.timers.first().filter(|(at, _)| now >= *at) {
+            self.timers.remove(&(at, id));
+            self.with(id, |forwarder, shared| {
+                forwarder.timer = None;
+                forwarder.advance(now, shared);
+            });
+        }
+    }
+
+    /// Works on one service, and then sees to its timer and its share of the replay memory.
+    fn with<T>(&mut self, id: ServiceId, work: impl FnOnce(&mut Forwarder, &mut Shared) -> T) -> Option<T> {
+        let forwarder = self.forwarders.get_mut(&id)?;
+        self.shared.replay_room += forwarder.replay.bytes();
+        let outcome = work(forwarder, &mut self.shared);
+        self.shared.replay_room -= forwarder.replay.bytes();
+        if let Some(deadline) =
+            forwarder.deadline().filter(|deadline| forwarder.timer.is_none_or(|at| *deadline < at))
+        {
+            if let Some(later) = forwarder.timer.replace(deadline) {
+                self.timers.remove(&(later, id));
+            }
+            self.timers.insert((deadline, id));
+        }
+        Some(outcome)
+    }
+
+    fn put(&mut self, service: Service) {
+        if let Some(forwarder) =
+            self.forwarders.get_mut(&service.id).filter(|known| known.service.address == service.address)
+        {
+            forwarder.service = service;
+            return;
+        }
+        self.remove(service.id);
+        if let Some(former) = self.addresses.get(&service.address) {
+            self.remove(*former);
+        }
+        self.addresses.insert(service.address, service.id);
+        self.forwarders.insert(service.id, Forwarder::new(service, self.session));
+    }
+
+    fn remove(&mut self, id: ServiceId) {
+        let Some(forwarder) = self.forwarders.remove(&id) else { return };
+        self.addresses.remove(&forwarder.service.address);
+        self.shared.replay_room += forwarder.replay.bytes();
+        if let Some(at) = forwarder.timer {
+            self.timers.remove(&(at, id));
+        }
+        // Its term is forgotten, so grants for its stamps must be too, in case it is put back.
+        self.session = self.session.wrapping_add(1);
+    }
+}

@@ -1,0 +1,213 @@
+//! Following a primary: taking its entries, acknowledging them, and deciding whether to trust it still.
+
+use std::time::Duration;
+
+use state::Moment;
+use wire::traffic::{Inbound, InboundBody};
+use wire::{GatewayId, Term};
+
+use crate::consensus::Gap;
+use crate::entry::Lineage;
+use crate::message::{Ack, Body, ImageState, Pulse};
+use crate::roster::Member;
+use crate::{Action, Entry, Position, Replica};
+
+/// How long a primary on a living machine may leave a question unanswered.
+const PATIENCE: Duration = Duration::from_millis(1500);
+/// A primary that has just woken thinks itself stranded until its backups answer.
+const STRANDED_GRACE: Duration = Duration::from_millis(300);
+
+pub(crate) struct Following {
+    pub leader: Member,
+    pub term: Term,
+    /// False while the leader is only a candidate that this replica is waiting for.
+    pub confirmed: bool,
+    pub gone: bool,
+    /// Set while someone else has doubts about the leader, and it hasn't spoken since.
+    pub expected_by: Option<Moment>,
+    stranded_since: Option<Moment>,
+    /// This log is the leader's up to here.
+    pub matched: u64,
+    round: u64,
+    floor: u64,
+    gap: Option<u32>,
+    pub ack_due: bool,
+    acknowledged: u64,
+}
+
+impl Following {
+    pub fn awaiting(leader: Member, term: Term, by: Moment) -> Self {
+        Self {
+            leader,
+            term,
+            confirmed: false,
+            gone: false,
+            expected_by: Some(by),
+            stranded_since: None,
+            matched: 0,
+            round: 0,
+            floor: 0,
+            gap: None,
+            ack_due: false,
+            acknowledged: 0,
+        }
+    }
+
+    pub fn doubt(&mut self, now: Moment) {
+        self.expected_by.get_or_insert(now + PATIENCE);
+    }
+
+    fn trust_ends(&self) -> Option<Moment> {
+        self.expected_by.into_iter().chain(self.stranded_since.map(|since| since + STRANDED_GRACE)).min()
+    }
+}
+
+impl Replica {
+    /// A backup that trusts its leader neither campaigns nor encourages anyone else to.
+    pub(crate) fn trusted(&self, now: Moment) -> Option<&Following> {
+        self.following.as_ref().filter(|following| {
+            !following.gone
+                && !self.local.suspects(following.leader.node)
+                && following.trust_ends().is_none_or(|end| now < end)
+        })
+    }
+
+    /// Takes in what every message from a primary says. `None` if the sender is not to be followed.
+    pub(crate) fn on_pulse(&mut self, now: Moment, from: Member, pulse: Pulse) -> Option<&mut Following> {
+        let term = self.local.term();
+        if pulse.term < term {
+            self.local.send(from, Body::Ack(Ack { term, ..Ack::default() }));
+            return None;
+        }
+        if pulse.term == term && self.primary.is_some() {
+            return None;
+        }
+        self.local.consensus.follow(pulse.term, from.id);
+        self.shed_old_roles();
+        let local = &mut self.local;
+        if local.log().last().index == 0 {
+            local.lineage = Lineage::of(pulse.term);
+        }
+        local.note_leases(now, pulse.leases);
+
+        self.following.take_if(|following| following.leader != from || !following.confirmed);
+        let following = self.following.get_or_insert_with(|| Following {
+            confirmed: true,
+            matched: if local.is_foreign() { 0 } else { local.consensus.committed() },
+            ..Following::awaiting(from, pulse.term, now)
+        });
+        (following.gone, following.expected_by) = (false, None);
+        following.stranded_since = pulse.stranded.then(|| following.stranded_since.unwrap_or(now));
+        following.round = following.round.max(pulse.round);
+        following.floor = following.floor.max(pulse.floor);
+        Some(following)
+    }
+
+    pub(crate) fn on_beat(&mut self, now: Moment, from: Member, pulse: Pulse) {
+        if let Some(following) = self.on_pulse(now, from, pulse) {
+            following.ack_due = true;
+            self.commit_matched(pulse.committed);
+        }
+    }
+
+    pub(crate) fn on_append(
+        &mut self,
+        now: Moment,
+        from: Member,
+        pulse: Pulse,
+        attempt: u32,
+        previous: Position,
+        entries: Vec<Entry>,
+    ) {
+        let (is_check, end) = (entries.is_empty(), previous.index + entries.len() as u64);
+        if self.on_pulse(now, from, pulse).is_none() {
+            return;
+        }
+        let outcome = (self.local.image_state() == ImageState::Whole).then(|| self.append(previous, entries));
+        let Some(following) = &mut self.following else { return };
+        match outcome {
+            Some(Ok(())) => following.matched = following.matched.max(end),
+            Some(Err(Gap)) => following.gap = following.gap.max(Some(attempt)),
+            None => {}
+        }
+        // New entries are acknowledged when they are stored, and not before as well.
+        following.ack_due |= is_check || !matches!(outcome, Some(Ok(())));
+        self.commit_matched(pulse.committed);
+    }
+
+    fn append(&mut self, mut previous: Position, mut entries: Vec<Entry>) -> Result<(), Gap> {
+        let local = &mut self.local;
+        let committed = local.consensus.committed();
+        for entry in entries.drain(..entries.partition_point(|entry| entry.index <= committed)) {
+            previous = entry.position();
+        }
+        if previous.index < committed {
+            return Ok(());
+        }
+        if let Some(first_new) = local.consensus.append(previous, entries)? {
+            local.disk.note_dropped_after(first_new - 1);
+            let log = local.consensus.log();
+            (first_new..).map_while(|index| log.get(index)).for_each(|entry| local.disk.note_entry(entry));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn commit_matched(&mut self, committed: u64) {
+        if let Some(following) =
+            self.following.as_ref().filter(|_| self.local.image_state() == ImageState::Whole)
+        {
+            let matched = following.matched.min(self.local.log().last().index);
+            self.local.consensus.commit_to(committed.min(matched));
+        }
+    }
+
+    pub(crate) fn advance_backup(&mut self, now: Moment) {
+        let local = &mut self.local;
+        local.settle(false);
+        let Some(following) = &mut self.following else { return };
+        if let Some(end) = following.trust_ends().filter(|end| now < *end) {
+            local.wake_at(end);
+        }
+        if !following.confirmed {
+            return;
+        }
+        local.compact(local.floor_for(following.floor, local.config.limits.log));
+
+        let stored = following.matched.min(local.disk.stored(local.log().last().index));
+        if (following.ack_due || stored > following.acknowledged) && local.is_vote_saved() {
+            let ack = Ack {
+                term: following.term,
+                round: following.round,
+                received: following.matched,
+                stored,
+                committed: following.matched.min(local.consensus.committed()),
+                gap: following.gap.take(),
+                image: local.image_state(),
+            };
+            (following.ack_due, following.acknowledged) = (false, stored);
+            local.send(following.leader, Body::Ack(ack));
+        }
+    }
+
+    /// A gateway turns to the backups when the primary doesn't answer it. If the primary doesn't answer
+    /// them either, its process is stuck.
+    pub(crate) fn relay_to_primary(&mut self, now: Moment, gateway: GatewayId, message: Inbound) {
+        let trusted = self.trusted(now).is_some();
+        let Some(following) = self.following.as_mut().filter(|_| trusted) else { return };
+        if message.body == InboundBody::Ask {
+            following.doubt(now);
+        }
+        self.local.send_to_node(following.leader.node, Body::FromGateway { gateway, message });
+    }
+
+    pub(crate) fn on_dismiss(&mut self, generation: u64, index: u64) {
+        let local = &mut self.local;
+        let wanted_since = local.desired.as_ref().is_some_and(|desired| {
+            desired.generation >= generation && desired.members.contains(&local.config.node)
+        });
+        let seated_since = local.is_voter() && local.log().roster_index() >= index;
+        if !wanted_since && !seated_since && self.primary.is_none() {
+            local.actions.push_back(Action::Retire);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Catching up by copying an image, for a replica that the primary's log no longer reaches.
+
+use state::Moment;
+use wire::NodeId;
+
+use crate::consensus::Consensus;
+use crate::entry::{Lineage, Summary};
+use crate::log::Log;
+use crate::message::{ImageState, Pulse};
+use crate::roster::Member;
+use crate::{Action, Mark, Position, Replica};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Copying {
+    source: NodeId,
+    from_primary: bool,
+    lineage: Lineage,
+}
+
+impl Replica {
+    pub(crate) fn on_copy_order(
+        &mut self,
+        now: Moment,
+        from: Member,
+        pulse: Pulse,
+        base: Position,
+        source: NodeId,
+    ) {
+        let Some(following) = self.on_pulse(now, from, pulse) else { return };
+        following.ack_due = true;
+        let local = &mut self.local;
+        let has_base = local.log().contains(base) || local.consensus.committed() > base.index;
+        let whole = match local.image_state() {
+            ImageState::Copying => return,
+            ImageState::Whole if has_base => return self.note_matched(base.index),
+            ImageState::Whole => false,
+            ImageState::Foreign => true,
+        };
+        let avoid = self.failed_copies % 2 == 1 || local.suspects(source) || source == local.config.node;
+        let source = if avoid { from.node } else { source };
+        local.settle(false);
+        local.copying =
+            Some(Copying { source, from_primary: source == from.node, lineage: Lineage::of(pulse.term) });
+        local.actions.push_back(Action::Copy { source, whole });
+    }
+
+    pub(crate) fn on_copied(&mut self, mark: &Mark) {
+        let (order, summary) = (self.local.copying.take(), Summary::read(mark));
+        // Until it is shown otherwise, nothing is known about the image.
+        self.local.spoiled = true;
+        self.note_matched(0);
+        let (Some(order), Ok(summary)) = (order, summary) else { return };
+        let position = summary.position;
+        if !order.from_primary && Lineage::of(position.term) != order.lineage {
+            return self.on_copy_failed();
+        }
+        self.observe_term(position.term);
+
+        let local = &mut self.local;
+        let same_history = local.lineage == order.lineage;
+        if same_history && local.log().contains(position) {
+            // The entries after it may have been acknowledged, so they stay.
+            local.consensus.commit_to(position.index);
+        } else if same_history && position.index <= local.consensus.committed() {
+            return self.on_copy_failed();
+        } else {
+            let (term, vote) = (local.term(), local.consensus.vote());
+            local.consensus = Consensus::new(local.config.id, Log::after(&summary), term, vote);
+            local.disk.note_replaced(position.index);
+        }
+        (local.settled, local.lineage, local.spoiled) = (summary, order.lineage, false);
+        self.failed_copies = 0;
+        if !self.local.is_foreign() {
+            self.note_matched(position.index);
+        }
+    }
+
+    pub(crate) fn on_copy_failed(&mut self) {
+        self.local.copying = None;
+        self.failed_copies += 1;
+        self.note_matched(0);
+    }
+
+    pub(crate) fn abort_copy_from(&mut self, node: NodeId) {
+        if self.local.copying.is_some_and(|copying| copying.source == node) {
+            self.abort_copy();
+        }
+    }
+
+    pub(crate) fn abort_copy(&mut self) {
+        if self.local.copying.is_some() {
+            self.local.actions.push_back(Action::AbortCopy);
+            self.on_copy_failed();
+        }
+    }
+
+    /// Tells the primary how things stand, and that the log matches at least up to `index`.
+    fn note_matched(&mut self, index: u64) {
+        if let Some(following) = &mut self.following {
+            following.matched = following.matched.max(index);
+            following.ack_due = true;
+        }
+    }
+}

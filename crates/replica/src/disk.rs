@@ -1,0 +1,164 @@
+//! What has been handed to the disk, and how much of it is durable.
+//!
+//! The disk follows the log at its own pace. One that falls behind the log's base gets the image instead.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use state::Moment;
+use wire::{Durability, Term};
+
+use crate::entry::{Summary, encode};
+use crate::log::Log;
+use crate::{Action, Config, Entry, ReplicaId, SyncId};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ballot {
+    pub term: Term,
+    pub vote: Option<ReplicaId>,
+    /// See [`Testimony::witness`](crate::message::Testimony::witness).
+    pub witness: bool,
+}
+
+struct PendingSync {
+    id: SyncId,
+    asked: Moment,
+    through: u64,
+    bytes: u64,
+    ballot: Ballot,
+}
+
+pub(crate) struct Disk {
+    durability: Durability,
+    backlog_limit: u64,
+    written: u64,
+    durable: u64,
+    written_ballot: Ballot,
+    durable_ballot: Ballot,
+    /// The first and last entry that wait for the disk although the service's durability is `memory`.
+    demanded: Option<(u64, u64)>,
+    needs_image: bool,
+    needs_sync: bool,
+    /// Written since the last sync was asked for.
+    loose_bytes: u64,
+    backlog: u64,
+    syncs: VecDeque<PendingSync>,
+    last_sync: SyncId,
+}
+
+impl Disk {
+    /// What was read at start may have come from the page cache, so it counts only after a sync.
+    pub fn new(config: &Config, ballot: Ballot, last: u64) -> Self {
+        Self {
+            durability: config.durability,
+            backlog_limit: config.limits.disk_backlog,
+            written: last,
+            durable: 0,
+            written_ballot: ballot,
+            durable_ballot: Ballot::default(),
+            demanded: (last > 0).then_some((1, last)),
+            needs_image: false,
+            needs_sync: last > 0 || ballot != Ballot::default(),
+            loose_bytes: 0,
+            backlog: 0,
+            syncs: VecDeque::new(),
+            last_sync: SyncId::default(),
+        }
+    }
+
+    /// How far a log that ends at `last` may be acknowledged.
+    pub fn stored(&self, last: u64) -> u64 {
+        match (self.durability, self.demanded) {
+            (Durability::Disk, _) => self.durable,
+            (Durability::Memory, Some((first, _))) => self.durable.max(first - 1),
+            (Durability::Memory, None) => last,
+        }
+    }
+
+    pub fn holds_vote(&self, term: Term, vote: Option<ReplicaId>) -> bool {
+        (self.durable_ballot.term, self.durable_ballot.vote) == (term, vote)
+    }
+
+    /// How far the disk's log goes, unless it has to be replaced.
+    pub fn written(&self) -> Option<u64> {
+        (!self.needs_image).then_some(self.written)
+    }
+
+    pub fn is_stuck(&self, now: Moment, patience: Duration) -> bool {
+        self.syncs.front().is_some_and(|sync| now >= sync.asked + patience)
+    }
+
+    pub fn note_entry(&mut self, entry: &Entry) {
+        if entry.needs_disk() {
+            self.demanded = Some((self.demanded.map_or(entry.index, |(first, _)| first), entry.index));
+        }
+    }
+
+    pub fn note_dropped_after(&mut self, index: u64) {
+        self.written = self.written.min(index);
+        self.durable = self.durable.min(index);
+        self.syncs
+            .iter_mut()
+            .rev()
+            .take_while(|sync| sync.through > index)
+            .for_each(|sync| sync.through = index);
+        self.demanded =
+            self.demanded.filter(|(first, _)| *first <= index).map(|(first, last)| (first, last.min(index)));
+    }
+
+    /// The log was replaced by an image at `index`.
+    pub fn note_replaced(&mut self, index: u64) {
+        self.note_dropped_after(0);
+        self.demanded = (index > 0).then_some((1, index));
+        self.needs_image = true;
+    }
+
+    pub fn note_synced(&mut self, id: SyncId) {
+        while let Some(sync) = self.syncs.pop_front_if(|sync| sync.id <= id) {
+            self.durable = self.durable.max(sync.through);
+            self.durable_ballot = sync.ballot;
+            self.backlog -= sync.bytes;
+        }
+        self.demanded.take_if(|(_, last)| *last <= self.durable);
+    }
+
+    /// Hands over what the disk has room for. `image` is what the image holds, if it is whole.
+    pub fn write(
+        &mut self,
+        now: Moment,
+        ballot: Ballot,
+        log: &Log,
+        image: Option<&Summary>,
+        actions: &mut VecDeque<Action>,
+    ) {
+        if ballot != self.written_ballot {
+            actions.push_back(Action::SetMeta(encode(&ballot)));
+            (self.written_ballot, self.needs_sync) = (ballot, true);
+        }
+        self.needs_image |= self.written < log.base().index;
+        if let Some(image) = image.filter(|_| self.needs_image && self.syncs.is_empty()) {
+            actions.push_back(Action::Install(image.to_mark()));
+            (self.written, self.needs_image, self.needs_sync) = (image.position.index, false, true);
+        }
+        while let Some(entry) = log.get(self.written + 1) {
+            if self.needs_image || self.backlog >= self.backlog_limit {
+                break;
+            }
+            let bytes = log.bytes_between(self.written, entry.index);
+            actions.push_back(Action::Append(entry.clone()));
+            self.written = entry.index;
+            self.backlog += bytes;
+            self.loose_bytes += bytes;
+            self.needs_sync |= self.durability == Durability::Disk
+                || self.demanded.is_some()
+                || self.loose_bytes >= self.backlog_limit / 16;
+        }
+        if std::mem::take(&mut self.needs_sync) {
+            self.last_sync.0 += 1;
+            let (id, bytes) = (self.last_sync, std::mem::take(&mut self.loose_bytes));
+            self.syncs.push_back(PendingSync { id, asked: now, through: self.written, bytes, ballot });
+            actions.push_back(Action::Sync(id));
+        }
+    }
+}

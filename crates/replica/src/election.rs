@@ -1,0 +1,211 @@
+//! Replacing a primary: by ballot when the backups lose trust in it, or at its own wish.
+//!
+//! There is no election timeout. A voter campaigns as soon as it trusts no primary, first with a trial
+//! ballot, which only voters with the same doubts answer.
+
+use std::time::Duration;
+
+use raft::StateRole;
+use state::Moment;
+use wire::Term;
+
+use crate::backup::Following;
+use crate::message::{Body, Handover, Leases};
+use crate::roster::Member;
+use crate::{Position, Replica, ReplicaId};
+
+/// Voters start this far apart, in an order that they agree on, so that votes rarely split.
+const RANK_GAP: Duration = Duration::from_millis(20);
+const FIRST_RETRY: Duration = Duration::from_millis(40);
+const LAST_RETRY: Duration = Duration::from_millis(250);
+/// How long a candidate is given. Its vote and its voter's must each reach a disk in that time.
+pub(crate) const CANDIDACY: Duration = Duration::from_millis(1200);
+/// How long a primary that hands over gives its successor to ask for its vote.
+const SUCCESSION: Duration = Duration::from_millis(600);
+
+pub(crate) struct Election {
+    next_try: Option<Moment>,
+    tries: u32,
+    /// Until then a candidate keeps asking for votes in its term, and doesn't start another.
+    candidacy_ends: Moment,
+    /// What the last primary said about leases, and the one term that this is good for.
+    handed_over: Option<(Term, Leases)>,
+    noise: u64,
+}
+
+impl Election {
+    pub fn new(id: ReplicaId) -> Self {
+        Self {
+            next_try: None,
+            tries: 0,
+            candidacy_ends: Moment::default(),
+            handed_over: None,
+            noise: id.number(),
+        }
+    }
+
+    /// Grows with each try, and varies, so that two voters don't stay in step.
+    fn pause(&mut self) -> Duration {
+        self.noise = self.noise.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        let longest = (FIRST_RETRY * (1 + self.tries.min(8))).min(LAST_RETRY);
+        longest / 2 + longest * (self.noise >> 56) as u32 / 512
+    }
+}
+
+impl Replica {
+    pub(crate) fn advance_election(&mut self, now: Moment) {
+        if self.primary.is_some() || self.trusted(now).is_some() || !self.may_campaign() {
+            (self.election.next_try, self.election.tries) = (None, 0);
+            return;
+        }
+        let next_try = self.election.next_try.unwrap_or_else(|| now + RANK_GAP * self.rank(self.local.me()));
+        self.election.next_try = Some(next_try);
+        if !self.local.is_vote_saved() || !self.local.is_due(now, next_try) {
+            return;
+        }
+        if !self.is_candidate(now) {
+            self.local.consensus.campaign(true);
+        }
+        self.canvass();
+        let next_try = now + self.election.pause();
+        (self.election.next_try, self.election.tries) = (Some(next_try), self.election.tries + 1);
+        self.local.wake_at(next_try);
+    }
+
+    fn may_campaign(&self) -> bool {
+        let fit = self.local.could_lead() || wire::sabotage::is("promote-half-copied");
+        fit && self.local.is_voter() && !self.regroup.is_rallying()
+    }
+
+    fn is_candidate(&self, now: Moment) -> bool {
+        self.local.consensus.role() == StateRole::Candidate && now < self.election.candidacy_ends
+    }
+
+    /// How many voters should try before this one. The preferred primary goes first, the last one last.
+    fn rank(&self, member: Member) -> u32 {
+        let deposed = self.following.as_ref().map(|following| following.leader.node);
+        let order = |member: &Member| {
+            let lost = Some(member.node) == deposed || self.local.suspects(member.node);
+            (lost, Some(member.node) != self.local.preferred_primary(), member.id)
+        };
+        self.local.roster().members().filter(|other| order(other) < order(&member)).count() as u32
+    }
+
+    fn canvass(&mut self) {
+        let local = &mut self.local;
+        let trial = local.consensus.role() == StateRole::PreCandidate;
+        let (term, mut last) = (Term(local.term().0 + u64::from(trial)), local.log().last());
+        if wire::sabotage::is("promote-stale") {
+            last = Position { term, index: last.index + 1 };
+        }
+        let others: Vec<_> =
+            local.roster().members().filter(|member| member.id != local.config.id).copied().collect();
+        others.into_iter().for_each(|voter| local.send(voter, Body::Canvass { trial, term, last }));
+    }
+
+    pub(crate) fn on_canvass(&mut self, now: Moment, from: Member, trial: bool, term: Term, last: Position) {
+        if trial && !self.shares_doubts(now, from, term) {
+            return;
+        }
+        let my_rank = self.rank(self.local.me());
+        let (answer_term, granted) = self.local.consensus.consider(from.id, trial, term, last);
+        self.shed_old_roles();
+        let leases = self.local.leases_until - now;
+        self.local.send(from, Body::Vote { trial, term: answer_term, granted, leases });
+
+        let own_last = self.local.log().last();
+        if granted && !trial {
+            if self.following.as_ref().is_none_or(|following| !following.confirmed) {
+                self.following = Some(Following::awaiting(from, term, now + CANDIDACY));
+            }
+        } else if self.election.tries < 3 && self.primary.is_none() {
+            // After a few tries, the better candidate has shown that it can't win.
+            if granted && (last > own_last || self.rank(from) < my_rank) {
+                self.local.consensus.step_down(self.local.term());
+                self.election.next_try = Some(now + 2 * FIRST_RETRY);
+                self.election.tries += 1;
+            } else if last < own_last {
+                self.election.next_try = Some(now);
+            }
+        }
+    }
+
+    /// Whether this replica, too, sees no primary and no election under way.
+    fn shares_doubts(&mut self, now: Moment, doubter: Member, term: Term) -> bool {
+        if let Some(primary) = &mut self.primary {
+            primary.meet(now, &self.local, doubter);
+            return false;
+        }
+        if let Some(following) = &mut self.following {
+            following.gone |= following.leader.node == doubter.node && term > following.term;
+            following.doubt(now);
+        }
+        self.trusted(now).is_none() && !self.is_candidate(now) && !self.regroup.is_rallying()
+    }
+
+    pub(crate) fn on_vote(
+        &mut self,
+        now: Moment,
+        from: Member,
+        trial: bool,
+        term: Term,
+        granted: bool,
+        leases: Duration,
+    ) {
+        let before = self.local.consensus.role();
+        // Trust may have returned, or a copy begun, since the votes were asked for.
+        let stale_trial = trial && (term.0 != self.local.term().0 + 1 || self.trusted(now).is_some());
+        if granted && (stale_trial || !self.may_campaign()) {
+            return;
+        }
+        if granted && !trial {
+            self.local.note_leases(now, leases);
+        }
+        self.local.consensus.count(from.id, trial, term, granted);
+        self.shed_old_roles();
+        match (before, self.local.consensus.role()) {
+            (StateRole::PreCandidate, StateRole::Candidate) => self.stand(now),
+            (StateRole::Candidate, StateRole::Leader) => {
+                let handed_over = self.election.handed_over.take().filter(|(good_for, _)| *good_for == term);
+                self.lead(now, &self.local.roster().clone(), handed_over.map(|(_, leases)| leases));
+            }
+            (StateRole::Candidate, StateRole::Candidate)
+                if !granted && !trial && term == self.local.term() =>
+            {
+                self.election.candidacy_ends = now;
+            }
+            _ => {}
+        }
+    }
+
+    /// Raft has begun a term with this replica's vote for itself.
+    fn stand(&mut self, now: Moment) {
+        self.following = None;
+        self.election.candidacy_ends = now + CANDIDACY;
+        self.election.next_try = Some(now + 2 * FIRST_RETRY);
+        self.canvass();
+    }
+
+    /// The primary steps down for good before its successor hears of it, so the leases that it lists are all.
+    pub(crate) fn hand_over(&mut self, now: Moment, successor: Member) {
+        let Some(primary) = &self.primary else { return };
+        let term = self.local.term();
+        let handover = Handover { term, leases: primary.leases(now), desired: self.local.desired.clone() };
+        self.local.send(successor, Body::Handover(Box::new(handover)));
+        self.local.consensus.step_down(term);
+        self.shed_old_roles();
+        self.following = Some(Following::awaiting(successor, term, now + SUCCESSION));
+    }
+
+    pub(crate) fn on_handover(&mut self, now: Moment, from: Member, handover: Handover) {
+        if let Some(desired) = handover.desired {
+            self.local.learn_desired(desired);
+        }
+        let from_leader = |following: &Following| following.leader == from && following.term == handover.term;
+        if self.following.as_ref().is_some_and(from_leader) && self.may_campaign() {
+            self.local.consensus.campaign(false);
+            self.election.handed_over = Some((self.local.term(), handover.leases));
+            self.stand(now);
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! What a replica has in every role: its log, its disk, what it has been told, and its way out.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use state::Moment;
+use wire::traffic::LONGEST_LEASE;
+use wire::{GatewayId, NodeId, Term};
+
+use crate::consensus::Consensus;
+use crate::copy::Copying;
+use crate::disk::{Ballot, Disk};
+use crate::entry::{Kind, Lineage, Summary};
+use crate::log::Log;
+use crate::message::{Body, Hello, ImageState, Testimony};
+use crate::roster::{Member, Roster};
+use crate::{Action, Config, Desired, Entry, Malformed, Message, ReplicaId, Saved};
+
+/// Messages that wait for the disk. Their senders repeat them, so the oldest can go.
+const MAX_WAITING: usize = 32;
+
+pub(crate) struct Local {
+    pub config: Config,
+    pub consensus: Consensus,
+    pub disk: Disk,
+    /// What the image's settled state stands for.
+    pub settled: Summary,
+    /// That of the log and the image.
+    pub lineage: Lineage,
+    pub copying: Option<Copying>,
+    /// An import left the image in a state that the log can't vouch for.
+    pub spoiled: bool,
+    pub witness: bool,
+    /// The last term that this replica led.
+    pub authored: Option<Term>,
+    /// Every lease that this replica helped to grant has run out by then.
+    pub leases_until: Moment,
+
+    pub desired: Option<Desired>,
+    pub suspected: Vec<NodeId>,
+    pub gateways: Vec<GatewayId>,
+
+    pub actions: VecDeque<Action>,
+    waiting_for_disk: VecDeque<Action>,
+    pub deadline: Option<Moment>,
+}
+
+impl Local {
+    pub fn new(config: Config, saved: Saved) -> Result<Self, Malformed> {
+        let read = |meta: Vec<u8>| postcard::from_bytes(&meta).map_err(|_| Malformed("ballot"));
+        let ballot: Ballot = saved.meta.map(read).transpose()?.unwrap_or_default();
+        let settled = Summary::read(&saved.mark)?;
+        Entry::check_all(settled.position, &saved.entries)?;
+        let committed = saved.entries.iter().map(Entry::committed_before).max().unwrap_or(0);
+        let mut log = Log::after(&settled);
+        saved.entries.into_iter().for_each(|entry| log.push(entry));
+        let last = log.last();
+        let vote = ballot.vote.filter(|_| ballot.term >= last.term);
+        let mut consensus = Consensus::new(config.id, log, ballot.term.max(last.term), vote);
+        consensus.commit_to(committed);
+        Ok(Self {
+            disk: Disk::new(&config, ballot, last.index),
+            config,
+            consensus,
+            settled,
+            lineage: Lineage::of(last.term),
+            copying: None,
+            spoiled: false,
+            witness: ballot.witness,
+            authored: None,
+            leases_until: Moment::default(),
+            desired: None,
+            suspected: Vec::new(),
+            gateways: Vec::new(),
+            actions: VecDeque::new(),
+            waiting_for_disk: VecDeque::new(),
+            deadline: None,
+        })
+    }
+
+    pub fn me(&self) -> Member {
+        Member { node: self.config.node, id: self.config.id }
+    }
+
+    pub fn log(&self) -> &Log {
+        self.consensus.log()
+    }
+
+    pub fn roster(&self) -> &Roster {
+        self.log().roster()
+    }
+
+    pub fn term(&self) -> Term {
+        self.consensus.term()
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.roster().has(self.config.id)
+    }
+
+    pub fn suspects(&self, node: NodeId) -> bool {
+        self.suspected.contains(&node)
+    }
+
+    /// The desired placement, unless the roster was made for a later one.
+    pub fn placement(&self) -> Option<&Desired> {
+        self.desired.as_ref().filter(|desired| desired.generation >= self.roster().generation)
+    }
+
+    pub fn wants(&self, node: NodeId) -> bool {
+        self.placement()
+            .map_or_else(|| self.roster().has_node(node), |desired| desired.members.contains(&node))
+    }
+
+    pub fn preferred_primary(&self) -> Option<NodeId> {
+        self.placement()?.preferred_primary
+    }
+
+    /// Whether this placement is news.
+    pub fn learn_desired(&mut self, desired: Desired) -> bool {
+        let is_news = self.desired.as_ref().is_none_or(|known| desired.generation > known.generation);
+        if is_news {
+            self.desired = Some(desired);
+        }
+        is_news
+    }
+
+    /// The other nodes that have a replica, or should.
+    pub fn other_nodes(&self) -> Vec<NodeId> {
+        let mut nodes = self.roster().nodes();
+        nodes.extend(self.desired.iter().flat_map(|desired| &desired.members));
+        nodes.retain(|node| *node != self.config.node);
+        nodes.sort();
+        nodes.dedup();
+        nodes
+    }
+
+    pub fn is_foreign(&self) -> bool {
+        self.log().last().index > 0 && self.lineage != Lineage::of(self.term())
+    }
+
+    pub fn image_state(&self) -> ImageState {
+        match self.copying {
+            Some(_) => ImageState::Copying,
+            None if self.spoiled || self.is_foreign() => ImageState::Foreign,
+            None => ImageState::Whole,
+        }
+    }
+
+    /// Whether the image is exactly what `settled` says.
+    pub fn is_whole(&self) -> bool {
+        self.copying.is_none() && !self.spoiled
+    }
+
+    /// A log that lacks the first entry of the current lineage has an overtaken roster.
+    pub fn could_lead(&self) -> bool {
+        self.is_whole() && Lineage::of(self.log().last().term) == Lineage::of(self.term())
+    }
+
+    pub fn testimony(&self) -> Testimony {
+        let last = self.log().last();
+        let author = self.authored == Some(last.term);
+        Testimony { term: self.term(), last, witness: self.witness, whole: self.is_whole(), author }
+    }
+
+    pub fn note_leases(&mut self, now: Moment, remaining: Duration) {
+        self.leases_until = self.leases_until.max(now + remaining.min(LONGEST_LEASE));
+    }
+
+    pub fn propose(&mut self, kind: Kind, content: Vec<u8>) -> u64 {
+        let entry = self.consensus.propose(kind, content);
+        self.disk.note_entry(entry);
+        entry.index
+    }
+
+    /// Brings the image up to what is committed. A running primary's image has those epochs already.
+    pub fn settle(&mut self, running: bool) {
+        let (first, committed) = (self.settled.position.index + 1, self.consensus.committed());
+        if first > committed || !self.is_whole() {
+            return;
+        }
+        for index in first..=committed {
+            let entry = self.consensus.log().get(index).expect("entries are kept until they are settled");
+            self.settled.include(entry);
+            if !running && let Some(epoch) = entry.epoch() {
+                self.actions.push_back(Action::Apply { index, epoch });
+            }
+        }
+        if running {
+            self.actions.push_back(Action::Settle(committed));
+        }
+    }
+
+    /// How far the log may be dropped for the sake of someone who has it up to `has`, and is owed `bytes`.
+    pub fn floor_for(&self, has: u64, bytes: u64) -> u64 {
+        has.max(self.log().base_keeping(bytes, self.consensus.committed()))
+    }
+
+    pub fn compact(&mut self, floor: u64) {
+        let for_disk = self.floor_for(self.disk.written().unwrap_or(u64::MAX), self.config.limits.log);
+        self.consensus.compact(floor.min(for_disk).min(self.settled.position.index));
+    }
+
+    pub fn write_to_disk(&mut self, now: Moment) {
+        self.witness |= self.is_voter();
+        let ballot = Ballot { term: self.term(), vote: self.consensus.vote(), witness: self.witness };
+        let image = Some(&self.settled).filter(|_| self.copying.is_none() && !self.spoiled);
+        self.disk.write(now, ballot, self.consensus.log(), image, &mut self.actions);
+        if self.is_vote_saved() {
+            self.actions.append(&mut self.waiting_for_disk);
+        }
+    }
+
+    /// Nothing that rests on this replica's term or vote leaves before this holds.
+    pub fn is_vote_saved(&self) -> bool {
+        self.disk.holds_vote(self.term(), self.consensus.vote())
+    }
+
+    pub fn send(&mut self, to: Member, body: Body) {
+        let action = self.addressed(to.node, Some(to.id), body);
+        if self.is_vote_saved() {
+            return self.actions.push_back(action);
+        }
+        if self.waiting_for_disk.len() == MAX_WAITING {
+            self.waiting_for_disk.pop_front();
+        }
+        self.waiting_for_disk.push_back(action);
+    }
+
+    /// For whichever replica runs there. Such messages promise nothing, so they don't wait for the disk.
+    pub fn send_to_node(&mut self, node: NodeId, body: Body) {
+        self.actions.push_back(self.addressed(node, None, body));
+    }
+
+    pub fn greet(&mut self, node: NodeId, wants_answer: bool) {
+        let hello = Hello { testimony: self.testimony(), desired: self.desired.clone(), wants_answer };
+        self.send_to_node(node, Body::Hello(Box::new(hello)));
+    }
+
+    fn addressed(&self, node: NodeId, to: Option<ReplicaId>, body: Body) -> Action {
+        Action::Send { to: node, message: Message { from: self.config.id, to, body } }
+    }
+
+    /// Whether `moment` has come. If not, the replica wakes for it.
+    pub fn is_due(&mut self, now: Moment, moment: Moment) -> bool {
+        if now < moment {
+            self.wake_at(moment);
+        }
+        now >= moment
+    }
+
+    pub fn wake_at(&mut self, moment: Moment) {
+        self.deadline = Some(self.deadline.map_or(moment, |deadline| deadline.min(moment)));
+    }
+}

@@ -1,0 +1,103 @@
+//! The entries that a replica keeps in memory.
+
+use std::collections::VecDeque;
+
+use wire::Term;
+
+use crate::entry::Summary;
+use crate::roster::Roster;
+use crate::{Entry, Position};
+
+/// What keeping an entry costs beyond its bytes, so that a bound on bytes also bounds tiny entries.
+const OVERHEAD: u64 = 128;
+
+pub(crate) struct Log {
+    /// The last entry that is no longer kept.
+    base: Position,
+    base_total: u64,
+    /// Each with the running total of sizes, so that any range is measured at once.
+    entries: VecDeque<(Entry, u64)>,
+    /// By index. The first is the one in force at `base`.
+    rosters: Vec<(u64, Roster)>,
+}
+
+impl Log {
+    pub fn after(summary: &Summary) -> Self {
+        let rosters = vec![(summary.position.index, summary.roster.clone())];
+        Self { base: summary.position, base_total: 0, entries: VecDeque::new(), rosters }
+    }
+
+    pub fn base(&self) -> Position {
+        self.base
+    }
+
+    pub fn last(&self) -> Position {
+        self.entries.back().map_or(self.base, |(entry, _)| entry.position())
+    }
+
+    pub fn get(&self, index: u64) -> Option<&Entry> {
+        self.slot(index).map(|(entry, _)| entry)
+    }
+
+    pub fn term(&self, index: u64) -> Option<Term> {
+        if index == self.base.index { Some(self.base.term) } else { self.get(index).map(|entry| entry.term) }
+    }
+
+    pub fn contains(&self, position: Position) -> bool {
+        self.term(position.index) == Some(position.term)
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.latest_roster().1
+    }
+
+    pub fn roster_index(&self) -> u64 {
+        self.latest_roster().0
+    }
+
+    /// The size of the kept entries after one index, up to and including another.
+    pub fn bytes_between(&self, after: u64, through: u64) -> u64 {
+        self.total(through).saturating_sub(self.total(after))
+    }
+
+    /// The lowest base that leaves at most `bytes` up to `through`.
+    pub fn base_keeping(&self, bytes: u64, through: u64) -> u64 {
+        let excess = self.total(through).saturating_sub(bytes);
+        if excess <= self.base_total {
+            return self.base.index;
+        }
+        self.base.index + 1 + self.entries.partition_point(|(_, total)| *total < excess) as u64
+    }
+
+    pub fn push(&mut self, entry: Entry) {
+        assert_eq!(entry.index, self.last().index + 1, "the log has no holes");
+        self.rosters.extend(entry.roster().map(|roster| (entry.index, roster)));
+        let total = self.total(entry.index - 1) + entry.bytes.len() as u64 + OVERHEAD;
+        self.entries.push_back((entry, total));
+    }
+
+    pub fn drop_after(&mut self, index: u64) {
+        self.entries.truncate((index - self.base.index) as usize);
+        self.rosters.retain(|(at, _)| *at <= index);
+    }
+
+    pub fn drop_through(&mut self, index: u64) {
+        while let Some((entry, total)) = self.entries.pop_front_if(|(entry, _)| entry.index <= index) {
+            (self.base, self.base_total) = (entry.position(), total);
+        }
+        let in_force = self.rosters.partition_point(|(at, _)| *at <= self.base.index) - 1;
+        self.rosters.drain(..in_force);
+    }
+
+    fn slot(&self, index: u64) -> Option<&(Entry, u64)> {
+        self.entries.get(index.checked_sub(self.base.index + 1)? as usize)
+    }
+
+    fn total(&self, through: u64) -> u64 {
+        self.slot(through.min(self.last().index)).map_or(self.base_total, |(_, total)| *total)
+    }
+
+    fn latest_roster(&self) -> &(u64, Roster) {
+        self.rosters.last().expect("the base has a roster")
+    }
+}

@@ -1,0 +1,119 @@
+//! The primary's dealings with one gateway: its lease, the way to it, and whether it is still there.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use state::Moment;
+use wire::traffic::{OutboundBody, Stamp};
+use wire::{GatewayId, NodeId};
+
+use super::held::Released;
+
+/// Stamps that wait for a majority. When there are more, the newest stand in for the others.
+const MAX_STAMPS: usize = 16;
+const MAX_UNCONFIRMED: usize = 1024;
+/// The steps after output that a gateway hasn't confirmed, and when each is taken.
+const ESCALATION: [(Step, Duration); 3] = [
+    (Step::Probe, Duration::from_millis(100)),
+    (Step::ProbeThroughBackups, Duration::from_millis(250)),
+    (Step::GiveUp, Duration::from_millis(500)),
+];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Step {
+    Probe,
+    ProbeThroughBackups,
+    GiveUp,
+}
+
+/// Straight to the gateway, or through the backup on a node.
+pub(super) type Way = Option<NodeId>;
+
+pub(super) struct Link {
+    pub gateway: GatewayId,
+    pub way: Way,
+    /// Each with the round that must be confirmed before it becomes the grant.
+    stamps: VecDeque<(u64, Stamp)>,
+    pub grant: Option<Stamp>,
+    asks: Vec<(u64, Way)>,
+    /// No grant of this term lasts beyond this.
+    pub leased_until: Moment,
+
+    serial: u64,
+    unconfirmed: VecDeque<(u64, Moment, Released)>,
+    steps_taken: usize,
+}
+
+impl Link {
+    pub fn new(gateway: GatewayId) -> Self {
+        Self {
+            gateway,
+            way: None,
+            stamps: VecDeque::new(),
+            grant: None,
+            asks: Vec::new(),
+            leased_until: Moment::default(),
+            serial: 0,
+            unconfirmed: VecDeque::new(),
+            steps_taken: 0,
+        }
+    }
+
+    /// The stamp was made before `now`, so its lease ends before `now` plus its length.
+    pub fn note_stamp(&mut self, now: Moment, round: u64, stamp: Stamp) {
+        if self.stamps.len() == MAX_STAMPS {
+            self.stamps.pop_back();
+        }
+        self.stamps.push_back((round, stamp));
+        self.leased_until = self.leased_until.max(now + stamp.lease());
+    }
+
+    pub fn note_ask(&mut self, round: u64, way: Way) {
+        // An ask that waited long for a majority is answered with the freshest stamp all the same.
+        if self.asks.iter().all(|(_, waiting)| *waiting != way) {
+            self.asks.push((round, way));
+        }
+    }
+
+    /// Grants what a majority has confirmed, and returns the ways by which an answer is due.
+    pub fn confirm_round(&mut self, confirmed: u64) -> Vec<Way> {
+        while let Some((_, stamp)) = self.stamps.pop_front_if(|(round, _)| *round <= confirmed) {
+            self.grant = Some(stamp);
+        }
+        self.asks.extract_if(.., |(round, _)| *round <= confirmed).map(|(_, way)| way).collect()
+    }
+
+    pub fn number(&mut self, now: Moment, packet: Released) -> OutboundBody {
+        self.serial += 1;
+        let body = OutboundBody::Packet { serial: self.serial, packet: packet.bytes().clone() };
+        if packet.headers().matters() && self.unconfirmed.len() < MAX_UNCONFIRMED {
+            self.unconfirmed.push_back((self.serial, now, packet));
+        }
+        body
+    }
+
+    pub fn note_heard(&mut self, heard: u64) {
+        while self.unconfirmed.pop_front_if(|(serial, ..)| *serial <= heard).is_some() {
+            self.steps_taken = 0;
+        }
+    }
+
+    pub fn is_probed(&self) -> bool {
+        self.steps_taken > 0
+    }
+
+    pub fn take_unconfirmed(&mut self) -> Vec<Released> {
+        self.steps_taken = 0;
+        self.unconfirmed.drain(..).map(|(.., packet)| packet).collect()
+    }
+
+    pub fn next_step_at(&self) -> Option<Moment> {
+        Some(self.unconfirmed.front()?.1 + ESCALATION.get(self.steps_taken)?.1)
+    }
+
+    pub fn take_step(&mut self, now: Moment) -> Option<Step> {
+        self.next_step_at().filter(|due| now >= *due)?;
+        self.steps_taken += 1;
+        Some(ESCALATION[self.steps_taken - 1].0)
+    }
+}

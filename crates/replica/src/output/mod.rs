@@ -1,0 +1,237 @@
+//! The primary's side of the gateways. A packet is held until its epoch commits and the fence has passed,
+//! and then goes to a gateway that reaches its client, along with that gateway's lease.
+
+mod fence;
+mod held;
+mod link;
+mod routes;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use state::Moment;
+use wire::packet::Headers;
+use wire::traffic::{Inbound, InboundBody, MAX_CLIENTS, Outbound, OutboundBody, Stamp};
+use wire::{GatewayId, NodeId};
+
+use self::fence::Fence;
+use self::held::{Held, Released};
+use self::link::{Link, Step, Way};
+use self::routes::{LinkId, Routes, Unrouted};
+use crate::Action;
+use crate::local::Local;
+use crate::message::{Body, Leases};
+
+/// How often the holders of old leases are asked to show that they know of this term.
+const FENCE_RETRY: Duration = Duration::from_millis(20);
+
+pub(crate) struct Output {
+    held: Held,
+    fence: Fence,
+    next_fence_probe: Moment,
+    links: Vec<Link>,
+    link_ids: FxHashMap<GatewayId, LinkId>,
+    routes: Routes,
+    unrouted: Unrouted,
+    routes_changed: bool,
+    /// Grows with each stamp, so that a pulse with this number was sent after the stamp came.
+    round: u64,
+    /// No lease of this term lasts beyond this.
+    granted_until: Moment,
+}
+
+impl Output {
+    pub fn new(now: Moment, earlier: Leases) -> Self {
+        Self {
+            held: Held::default(),
+            fence: Fence::new(now, earlier),
+            next_fence_probe: now,
+            links: Vec::new(),
+            link_ids: FxHashMap::default(),
+            routes: Routes::default(),
+            unrouted: Unrouted::default(),
+            routes_changed: false,
+            round: 0,
+            granted_until: now,
+        }
+    }
+
+    pub fn round(&self) -> u64 {
+        self.round
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        self.held.bytes()
+    }
+
+    /// When the last lease ends, of this term or an earlier one.
+    pub fn leases_until(&self) -> Moment {
+        self.granted_until.max(self.fence.passes_at())
+    }
+
+    pub fn leases(&self, now: Moment) -> Leases {
+        let mut leases = self.fence.leases(now);
+        let running = self.links.iter().filter(|link| now < link.leased_until);
+        leases.known.extend(running.map(|link| (link.gateway, link.leased_until - now)));
+        leases
+    }
+
+    pub fn hold(&mut self, index: u64, packets: Vec<Bytes>) {
+        packets.into_iter().for_each(|packet| self.held.hold(index, packet));
+    }
+
+    /// Tells every gateway of this term, which makes those with clients replay what is unacknowledged.
+    pub fn announce(&mut self, local: &mut Local) {
+        send(local, local.gateways.clone(), None, None, OutboundBody::Locate(Vec::new()));
+    }
+
+    pub fn on_gateway(
+        &mut self,
+        now: Moment,
+        local: &mut Local,
+        gateway: GatewayId,
+        way: Way,
+        message: Inbound,
+    ) {
+        if message.term > local.term() {
+            return;
+        }
+        let id = *self.link_ids.entry(gateway).or_insert_with(|| {
+            self.links.push(Link::new(gateway));
+            LinkId(self.links.len() - 1)
+        });
+        let link = &mut self.links[id.0];
+        self.round += 1;
+        link.note_stamp(now, self.round, message.stamp);
+        self.granted_until = self.granted_until.max(link.leased_until);
+        if message.term == local.term() {
+            self.fence.note_current(gateway);
+            link.note_heard(message.heard);
+            if message.body != InboundBody::Ask {
+                link.way = way;
+            }
+        } else if message.body != InboundBody::Ask {
+            send(local, [gateway], way, None, OutboundBody::Locate(Vec::new()));
+        }
+
+        match message.body {
+            InboundBody::Ask => link.note_ask(self.round, way),
+            InboundBody::Packet(packet) => {
+                let Some(headers) = Headers::of(&packet) else { return };
+                self.routes.heard(headers.source, id);
+                self.routes_changed = true;
+                local.actions.push_back(Action::Deliver(packet));
+            }
+            InboundBody::Claim(clients) => {
+                clients.into_iter().for_each(|client| self.routes.claimed(client, id));
+                self.routes_changed = true;
+                // It is there, and yet lacks these: they were lost on the way.
+                if link.is_probed() {
+                    link.take_unconfirmed().into_iter().for_each(|packet| self.route(now, local, packet));
+                }
+            }
+        }
+    }
+
+    /// `confirmed` is the round that a majority has repeated, and `backups` can relay.
+    pub fn advance(
+        &mut self,
+        now: Moment,
+        local: &mut Local,
+        confirmed: u64,
+        backups: impl Iterator<Item = NodeId> + Clone,
+    ) {
+        for link in &mut self.links {
+            for way in link.confirm_round(confirmed) {
+                send(local, [link.gateway], way, link.grant, OutboundBody::Answer);
+            }
+        }
+        if !local.is_due(now, self.fence.passes_at()) && !wire::sabotage::is("ignore-old-leases") {
+            return self.probe_lease_holders(now, local);
+        }
+        for id in (0..self.links.len()).map(LinkId) {
+            self.watch(now, local, id, backups.clone());
+        }
+        if std::mem::take(&mut self.routes_changed) && self.unrouted.next_search().is_some() {
+            self.unrouted
+                .take_routed(&self.routes)
+                .into_iter()
+                .for_each(|packet| self.route(now, local, packet));
+        }
+        while let Some(packet) = self.held.release(&local.consensus) {
+            self.route(now, local, packet);
+        }
+        self.search(now, local, backups);
+        let deadlines = self.links.iter().filter_map(Link::next_step_at).chain(self.unrouted.next_search());
+        deadlines.for_each(|deadline| local.wake_at(deadline));
+    }
+
+    fn probe_lease_holders(&mut self, now: Moment, local: &mut Local) {
+        let holders = self.fence.leases(now).known;
+        if !holders.is_empty() && local.is_due(now, self.next_fence_probe) {
+            send(local, holders.into_iter().map(|(gateway, _)| gateway), None, None, OutboundBody::Probe);
+            self.next_fence_probe = now + FENCE_RETRY;
+            local.wake_at(self.next_fence_probe);
+        }
+    }
+
+    fn route(&mut self, now: Moment, local: &mut Local, packet: Released) {
+        let Some(id) = self.routes.get(packet.headers().destination) else {
+            return self.unrouted.push(now, packet);
+        };
+        let link = &mut self.links[id.0];
+        let body = link.number(now, packet);
+        send(local, [link.gateway], link.way, link.grant, body);
+    }
+
+    /// Follows up output that a gateway hasn't confirmed, and in the end sends it through another.
+    fn watch(&mut self, now: Moment, local: &mut Local, id: LinkId, backups: impl Iterator<Item = NodeId>) {
+        let link = &mut self.links[id.0];
+        match link.take_step(now) {
+            None => {}
+            Some(Step::Probe) => send(local, [link.gateway], link.way, None, OutboundBody::Probe),
+            Some(Step::ProbeThroughBackups) => {
+                for way in backups.map(Some).chain([None]) {
+                    send(local, [link.gateway], way, None, OutboundBody::Probe);
+                }
+            }
+            Some(Step::GiveUp) => {
+                link.way = None;
+                self.routes.forget(id);
+                link.take_unconfirmed().into_iter().for_each(|packet| self.route(now, local, packet));
+            }
+        }
+    }
+
+    fn search(&mut self, now: Moment, local: &mut Local, backups: impl Iterator<Item = NodeId>) {
+        let Some(search) = self.unrouted.search(now) else { return };
+        let mut gateways = local.gateways.clone();
+        gateways.extend(self.links.iter().map(|link| link.gateway));
+        gateways.sort();
+        gateways.dedup();
+        for way in [None].into_iter().chain(backups.filter(|_| search.is_retry).map(Some)) {
+            for clients in search.clients.chunks(MAX_CLIENTS) {
+                send(local, gateways.iter().copied(), way, None, OutboundBody::Locate(clients.to_vec()));
+            }
+        }
+    }
+}
+
+fn send(
+    local: &mut Local,
+    to: impl IntoIterator<Item = GatewayId>,
+    way: Way,
+    grant: Option<Stamp>,
+    body: OutboundBody,
+) {
+    let message = Outbound { service: local.config.service, term: local.term(), relayed: false, grant, body };
+    match way {
+        None => {
+            local.actions.extend(to.into_iter().map(|to| Action::ToGateway { to, message: message.clone() }))
+        }
+        Some(backup) => {
+            local.send_to_node(backup, Body::ForGateways { gateways: to.into_iter().collect(), message })
+        }
+    }
+}

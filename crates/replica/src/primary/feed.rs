@@ -1,0 +1,251 @@
+//! The primary's stream of entries to one other replica.
+//!
+//! While all is well, each epoch takes one append and one acknowledgement. Timers run only while the
+//! replica owes something.
+
+use std::time::Duration;
+
+use state::Moment;
+use wire::NodeId;
+
+use crate::local::Local;
+use crate::message::{Ack, Body, ImageState, Pulse};
+use crate::roster::Member;
+use crate::{MemberStatus, Position, ReplicaId};
+
+/// A replica that owes something and makes no progress is checked on, at these intervals and between.
+const FIRST_CHECK: Duration = Duration::from_millis(100);
+const LAST_CHECK: Duration = Duration::from_millis(400);
+/// A replica on a living machine is unreachable when it has not answered for this long.
+const SILENCE: Duration = Duration::from_millis(1000);
+/// One on a suspected machine is reachable for this long after it did answer.
+const RECENT: Duration = Duration::from_millis(150);
+/// A replica is current while it stores each entry within this time.
+const CURRENT: Duration = Duration::from_secs(1);
+const BATCH_BYTES: u64 = 1 << 20;
+
+pub(super) struct Feed {
+    pub node: NodeId,
+    /// `None` until the node has said who runs there.
+    pub id: Option<ReplicaId>,
+
+    next: u64,
+    /// Where this attempt began. The window counts from here, or from what was received since.
+    start: u64,
+    attempt: u32,
+
+    // What the replica has reported.
+    pub received: u64,
+    pub stored: u64,
+    pub committed: u64,
+    pub round: u64,
+    image: ImageState,
+
+    heard: Option<Moment>,
+    /// When the first message was sent that no acknowledgement has followed.
+    owed_since: Option<Moment>,
+    gone: bool,
+    beat_due: bool,
+    check_due: bool,
+    next_check: Option<Moment>,
+    check_interval: Duration,
+
+    /// The log's end at some moment, to time how long the replica takes to get there.
+    goal: Option<(u64, Moment)>,
+    keeps_up: bool,
+    pub reachable: bool,
+    pub current_since: Option<Moment>,
+}
+
+impl Feed {
+    pub fn new(node: NodeId, id: Option<ReplicaId>, next: u64) -> Self {
+        Self {
+            node,
+            id,
+            next,
+            start: next - 1,
+            attempt: 0,
+            received: 0,
+            stored: 0,
+            committed: 0,
+            round: 0,
+            image: ImageState::Whole,
+            heard: None,
+            owed_since: None,
+            gone: false,
+            beat_due: false,
+            check_due: true,
+            next_check: None,
+            check_interval: FIRST_CHECK,
+            goal: None,
+            keeps_up: false,
+            reachable: true,
+            current_since: None,
+        }
+    }
+
+    pub fn member(&self) -> Option<Member> {
+        self.id.map(|id| Member { node: self.node, id })
+    }
+
+    /// Whether the node has a vote or should have one. Others are fed only until the group is complete.
+    pub fn belongs(&self, local: &Local) -> bool {
+        local.roster().has_node(self.node) || local.wants(self.node)
+    }
+
+    pub fn is_voter(&self, local: &Local) -> bool {
+        self.id.is_some_and(|id| local.roster().has(id))
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.current_since.is_some()
+    }
+
+    pub fn status(&self, local: &Local) -> MemberStatus {
+        let copying = self.image == ImageState::Copying;
+        MemberStatus { node: self.node, voter: self.is_voter(local), current: self.is_current(), copying }
+    }
+
+    pub fn beat_soon(&mut self) {
+        self.beat_due = true;
+    }
+
+    pub fn check_soon(&mut self) {
+        self.check_due = true;
+    }
+
+    pub fn note_gone(&mut self) {
+        (self.gone, self.check_due) = (true, true);
+    }
+
+    pub fn on_greeting(&mut self, now: Moment) {
+        (self.heard, self.gone, self.beat_due) = (Some(now), false, true);
+    }
+
+    pub fn on_ack(&mut self, now: Moment, ack: Ack) {
+        (self.heard, self.owed_since, self.gone) = (Some(now), None, false);
+        if ack.received > self.received || ack.stored > self.stored {
+            (self.next_check, self.check_interval) = (None, FIRST_CHECK);
+        }
+        self.received = self.received.max(ack.received);
+        self.stored = self.stored.max(ack.stored.min(ack.received));
+        self.committed = self.committed.max(ack.committed.min(ack.received));
+        self.round = self.round.max(ack.round);
+
+        let has_gap = ack.gap == Some(self.attempt);
+        if has_gap || (ack.image == ImageState::Whole && self.image != ImageState::Whole) {
+            (self.next, self.start) = (self.received + 1, self.received);
+            self.attempt = self.attempt.wrapping_add(1);
+        }
+        // After a failed copy, the next order waits for the timer.
+        self.check_due |= has_gap || (ack.image == ImageState::Foreign && self.image == ImageState::Whole);
+        self.image = ack.image;
+        self.next = self.next.max(self.received + 1);
+    }
+
+    pub fn judge(&mut self, now: Moment, local: &Local) {
+        let last = local.log().last().index;
+        match self.goal {
+            _ if self.stored >= last => (self.keeps_up, self.goal) = (true, None),
+            Some((goal, set)) if self.stored < goal => self.keeps_up &= now < set + CURRENT,
+            Some((_, set)) => (self.keeps_up, self.goal) = (now < set + CURRENT, Some((last, now))),
+            None => self.goal = Some((last, now)),
+        }
+        let vouched_for = !local.suspects(self.node) || self.heard.is_some_and(|at| now < at + RECENT);
+        self.reachable =
+            vouched_for && !self.gone && self.owed_since.is_none_or(|since| now < since + SILENCE);
+        let current = self.reachable && self.keeps_up && self.image == ImageState::Whole;
+        self.current_since = current.then(|| self.current_since.unwrap_or(now));
+    }
+
+    /// Sends whatever is due. `source` is where a copy should come from.
+    pub fn send(&mut self, now: Moment, local: &mut Local, pulse: Pulse, source: NodeId) {
+        let check = std::mem::take(&mut self.check_due) || self.next_check.is_some_and(|at| now >= at);
+        let beat = std::mem::take(&mut self.beat_due);
+        match self.member() {
+            Some(to) => self.send_to(now, local, to, pulse, source, Urges { check, beat }),
+            None if check => local.greet(self.node, true),
+            None => {}
+        }
+        if check {
+            self.next_check = None;
+            self.check_interval = (self.check_interval * 3 / 2).min(LAST_CHECK);
+        }
+        let is_settled = self.stored == local.log().last().index
+            && self.committed == pulse.committed
+            && self.owed_since.is_none()
+            && !local.suspects(self.node)
+            && !pulse.stranded;
+        if is_settled {
+            (self.next_check, self.check_interval) = (None, FIRST_CHECK);
+        } else {
+            local.wake_at(*self.next_check.get_or_insert(now + self.check_interval));
+        }
+    }
+
+    fn send_to(
+        &mut self,
+        now: Moment,
+        local: &mut Local,
+        to: Member,
+        pulse: Pulse,
+        source: NodeId,
+        urges: Urges,
+    ) {
+        let base = local.log().base();
+        let mut sent = false;
+        let mut send = |local: &mut Local, body| {
+            local.send(to, body);
+            sent = true;
+        };
+        if self.image == ImageState::Whole && self.next > base.index {
+            // A beat overtakes entries that are still on their way, and an append can't.
+            let in_transit = self.next - 1 > self.received.max(self.start);
+            if urges.beat || (urges.check && in_transit) {
+                send(local, Body::Beat(pulse));
+            }
+            let mut must_append = urges.check;
+            while let Some(append) = self.next_append(local, pulse, std::mem::take(&mut must_append)) {
+                send(local, append);
+            }
+        } else if urges.check && self.image != ImageState::Copying && self.belongs(local) {
+            send(local, Body::Copy { pulse, base, source });
+        } else if urges.check || urges.beat {
+            send(local, Body::Beat(pulse));
+        }
+        if sent {
+            self.owed_since.get_or_insert(now);
+        }
+    }
+
+    fn next_append(&mut self, local: &Local, pulse: Pulse, even_if_empty: bool) -> Option<Body> {
+        let log = local.log();
+        // A replica that learned of its removal could no longer campaign, yet might have the longest log.
+        let withhold_roster = log.roster_index() > pulse.committed && !self.is_voter(local);
+        let end = if withhold_roster { log.roster_index() - 1 } else { log.last().index };
+        let previous = Position { term: log.term(self.next - 1)?, index: self.next - 1 };
+        let mut entries = Vec::new();
+        while self.next <= end
+            && log.bytes_between(self.received.max(self.start), self.next - 1) < local.config.limits.window
+            && log.bytes_between(previous.index, self.next - 1) < BATCH_BYTES
+        {
+            entries.extend(log.get(self.next).cloned());
+            self.next += 1;
+        }
+        (even_if_empty || !entries.is_empty()).then_some(Body::Append {
+            pulse,
+            attempt: self.attempt,
+            previous,
+            entries,
+        })
+    }
+}
+
+/// Reasons to send something even though there are no new entries.
+#[derive(Clone, Copy)]
+struct Urges {
+    /// Find out what was lost.
+    check: bool,
+    /// Have the pulse heard and answered at once.
+    beat: bool,
+}

@@ -1,0 +1,121 @@
+//! Moving the group towards the desired placement, one safe step at a time.
+//!
+//! Each step follows from the roster, the placement and the feeds as they are now, so whoever is primary
+//! carries on where the last one stopped. A newcomer is fed until it is current, takes a seat under a joint
+//! roster, and then the seat's old holder is dropped. That one is fed until every voter is current.
+
+use std::time::Duration;
+
+use state::Moment;
+
+use super::Primary;
+use super::feed::Feed;
+use crate::entry::{Kind, encode};
+use crate::local::Local;
+use crate::roster::{Member, Roster};
+
+/// How long epochs may be refused while a successor takes the last of them.
+const HANDOVER_PATIENCE: Duration = Duration::from_millis(200);
+/// The time between two tries, and how long a preferred node must have been current.
+const STEADY: Duration = Duration::from_millis(1000);
+
+#[derive(Default)]
+pub(super) struct Succession {
+    under_way: Option<(Member, Moment)>,
+    not_before: Moment,
+}
+
+impl Succession {
+    pub fn is_under_way(&self) -> bool {
+        self.under_way.is_some()
+    }
+}
+
+impl Primary {
+    /// Takes the next step. Returns a successor that has every entry, once all are committed.
+    pub(super) fn reconcile(&mut self, now: Moment, local: &mut Local) -> Option<Member> {
+        if !self.running || local.log().roster_index() > local.consensus.committed() {
+            return None;
+        }
+        if self.succession.is_under_way() {
+            return self.pursue_handover(now, local);
+        }
+        if let Some(roster) = self.next_roster(local) {
+            local.propose(Kind::Roster, encode(&roster));
+            return None;
+        }
+        let roster = local.roster();
+        let is_complete = |voter: &Member| self.is_current(local, voter);
+        if !roster.is_joint() && roster.voters.iter().all(is_complete) {
+            self.dismiss(local);
+        }
+        self.feeds.retain(|feed| feed.reachable || feed.belongs(local));
+
+        let (successor, not_before) = self.choose_successor(local)?;
+        if local.is_due(now, not_before.max(self.succession.not_before)) {
+            self.succession.under_way = Some((successor, now + HANDOVER_PATIENCE));
+            return self.pursue_handover(now, local);
+        }
+        None
+    }
+
+    fn next_roster(&self, local: &Local) -> Option<Roster> {
+        let roster = local.roster();
+        let generation = local.placement().map_or(roster.generation, |desired| desired.generation);
+        let next = if roster.is_joint() {
+            // A primary that is losing its seat hands over, and leaves this step to its successor.
+            roster.voters.contains(&local.me()).then_some(())?;
+            Roster { voters: roster.voters.clone(), outgoing: Vec::new(), generation }
+        } else {
+            let newcomers = self.feeds.iter().filter(|feed| feed.is_current() && !feed.is_voter(local));
+            let voters =
+                newcomers.filter_map(Feed::member).find_map(|newcomer| self.seat(local, newcomer))?;
+            Roster { voters, outgoing: roster.voters.clone(), generation }
+        };
+        (next.is_valid() && next.is_quorum(|voter| self.is_current(local, voter))).then_some(next)
+    }
+
+    /// The voters with `newcomer` among them, if there is a seat for it.
+    fn seat(&self, local: &Local, newcomer: Member) -> Option<Vec<Member>> {
+        let mut voters = local.roster().voters.clone();
+        let wanted_size = local.placement().map_or(0, |desired| desired.members.len());
+        if let Some(predecessor) = voters.iter_mut().find(|voter| voter.node == newcomer.node) {
+            *predecessor = newcomer;
+        } else if !local.wants(newcomer.node) {
+            return None;
+        } else if voters.len() < wanted_size {
+            voters.push(newcomer);
+        } else {
+            let unwanted = voters.iter_mut().filter(|voter| !local.wants(voter.node));
+            *unwanted.min_by_key(|voter| (self.is_current(local, voter), **voter == local.me()))? = newcomer;
+        }
+        Some(voters)
+    }
+
+    /// Who should be primary instead of this replica, and from when.
+    fn choose_successor(&self, local: &Local) -> Option<(Member, Moment)> {
+        let roster = local.roster();
+        let is_preferred = |member: &Member| Some(member.node) == local.preferred_primary();
+        let mut fit =
+            roster.voters.iter().filter_map(|voter| Some((*voter, self.feed(voter.id)?.current_since?)));
+        if roster.voters.contains(&local.me()) {
+            let (preferred, since) = fit.find(|(voter, _)| is_preferred(voter) && !roster.is_joint())?;
+            return Some((preferred, since + STEADY));
+        }
+        let (best, _) =
+            fit.min_by_key(|(voter, since)| (!is_preferred(voter), !local.wants(voter.node), *since))?;
+        Some((best, Moment::default()))
+    }
+
+    fn pursue_handover(&mut self, now: Moment, local: &mut Local) -> Option<Member> {
+        let (successor, ends) = self.succession.under_way?;
+        if local.is_due(now, ends) {
+            self.succession = Succession { under_way: None, not_before: now + STEADY };
+            local.wake_at(self.succession.not_before);
+            return None;
+        }
+        let last = local.log().last().index;
+        let is_ready = self.feed(successor.id).is_some_and(|feed| feed.is_current() && feed.stored == last);
+        (is_ready && local.consensus.committed() == last).then_some(successor)
+    }
+}

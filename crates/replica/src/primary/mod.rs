@@ -1,0 +1,276 @@
+//! Leading a term: proposing epochs, committing what a quorum has stored, and releasing its output.
+
+mod feed;
+mod membership;
+
+use std::time::Duration;
+
+use state::Moment;
+use wire::traffic::{Inbound, InboundBody};
+use wire::{GatewayId, NodeId};
+
+use self::feed::Feed;
+use self::membership::Succession;
+use crate::entry::{Kind, Lineage};
+use crate::local::Local;
+use crate::message::{Ack, Body, Leases, Pulse};
+use crate::output::Output;
+use crate::roster::Member;
+use crate::{Action, Epoch, Holding, MemberStatus, ReplicaId, Start};
+
+/// A disk that takes this long over a sync is no help to a quorum.
+const DISK_PATIENCE: Duration = Duration::from_millis(1200);
+
+pub(crate) struct Primary {
+    /// The term's first entry. Once it is committed, so is everything that earlier primaries released.
+    opening: u64,
+    running: bool,
+    stranded: bool,
+    feeds: Vec<Feed>,
+    output: Output,
+    succession: Succession,
+}
+
+impl Primary {
+    pub fn new(now: Moment, local: &Local, leases: Leases) -> Self {
+        let opening = local.log().last().index;
+        let mut primary = Self {
+            opening,
+            running: false,
+            stranded: false,
+            feeds: Vec::new(),
+            output: Output::new(now, leases),
+            succession: Succession::default(),
+        };
+        primary.enlist(local, opening);
+        primary
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running
+    }
+
+    pub fn is_stranded(&self) -> bool {
+        self.stranded
+    }
+
+    pub fn takes_epochs(&self, local: &Local) -> bool {
+        let uncommitted = local.log().bytes_between(local.consensus.committed(), local.log().last().index);
+        self.running
+            && !self.succession.is_under_way()
+            && uncommitted + self.output.held_bytes() < local.config.limits.uncommitted
+    }
+
+    pub fn propose(&mut self, local: &mut Local, epoch: Epoch) {
+        assert!(self.running, "only a promoted replica has epochs");
+        let index = local.propose(if epoch.synced { Kind::SyncedEpoch } else { Kind::Epoch }, epoch.payload);
+        self.output.hold(index, epoch.output);
+    }
+
+    pub fn on_ack(&mut self, now: Moment, local: &Local, from: Member, ack: Ack) {
+        if ack.received <= local.log().last().index && ack.round <= self.output.round() {
+            self.feed_for(local, from).on_ack(now, ack);
+        }
+    }
+
+    pub fn on_gateway(
+        &mut self,
+        now: Moment,
+        local: &mut Local,
+        gateway: GatewayId,
+        via: Option<NodeId>,
+        message: Inbound,
+    ) {
+        // Until then the gateway keeps what it sent, and will replay it when it learns of this term.
+        if !self.running {
+            return;
+        }
+        if message.body == InboundBody::Ask {
+            self.feeds.iter_mut().for_each(Feed::beat_soon);
+        }
+        self.output.on_gateway(now, local, gateway, via, message);
+    }
+
+    /// A replica has spoken, and may not know of this primary.
+    pub fn meet(&mut self, now: Moment, local: &Local, member: Member) {
+        self.feed_for(local, member).on_greeting(now);
+    }
+
+    pub fn check_on(&mut self, node: NodeId) {
+        self.feeds.iter_mut().filter(|feed| feed.node == node).for_each(Feed::check_soon);
+    }
+
+    pub fn note_gone(&mut self, node: NodeId) {
+        self.feeds.iter_mut().filter(|feed| feed.node == node).for_each(Feed::note_gone);
+    }
+
+    pub fn leases(&self, now: Moment) -> Leases {
+        self.output.leases(now)
+    }
+
+    /// Output that is still held goes with `self`.
+    pub fn demote(self, local: &mut Local) {
+        local.leases_until = local.leases_until.max(self.output.leases_until());
+        if self.running {
+            local.actions.push_back(Action::Demote);
+        }
+    }
+
+    /// Returns a successor when the time has come to hand over.
+    pub fn advance(&mut self, now: Moment, local: &mut Local) -> Option<Member> {
+        self.enlist(local, local.log().last().index + 1);
+        self.commit(local);
+        self.judge(now, local);
+        let successor = self.reconcile(now, local);
+        if self.running {
+            let confirmed = local
+                .roster()
+                .quorum_reached(|member| self.of(local, member.id, u64::MAX, |feed| feed.round));
+            self.output.advance(
+                now,
+                local,
+                confirmed,
+                self.feeds.iter().filter(|feed| feed.reachable).map(|feed| feed.node),
+            );
+        }
+        let floor = self.floor(local);
+        local.compact(floor);
+        if local.is_vote_saved() {
+            self.feed_all(now, local, floor);
+        }
+        successor.filter(|_| self.output.held_bytes() == 0)
+    }
+
+    fn commit(&mut self, local: &mut Local) {
+        let (me, own) = (local.config.id, local.disk.stored(local.log().last().index));
+        local
+            .consensus
+            .commit_stored(|id| if id == me { own } else { self.feed(id).map_or(0, |feed| feed.stored) });
+        local.settle(self.running);
+        if !self.running && local.consensus.committed() >= self.opening {
+            self.running = true;
+            let start = match local.settled.epoch_term {
+                None => Start::Fresh,
+                Some(term) if Lineage::of(term) == local.lineage => Start::Resume,
+                Some(_) => Start::Recovered,
+            };
+            local.actions.push_back(Action::Promote { term: local.term(), start });
+            self.output.announce(local);
+        }
+    }
+
+    fn judge(&mut self, now: Moment, local: &Local) {
+        self.feeds.iter_mut().for_each(|feed| feed.judge(now, local));
+        let has_disk = !local.disk.is_stuck(now, DISK_PATIENCE);
+        let stranded =
+            !local.roster().is_quorum(|member| self.of(local, member.id, has_disk, |feed| feed.reachable));
+        if stranded != self.stranded {
+            self.stranded = stranded;
+            self.feeds.iter_mut().for_each(Feed::beat_soon);
+        }
+    }
+
+    /// The index up to which no member needs the log, or has the right to.
+    fn floor(&self, local: &Local) -> u64 {
+        let limits = local.config.limits;
+        let floor = |feed: &Feed| {
+            local.floor_for(feed.committed, if feed.reachable { limits.log_for_catch_up } else { limits.log })
+        };
+        self.feeds
+            .iter()
+            .filter(|feed| feed.belongs(local))
+            .map(floor)
+            .fold(local.consensus.committed(), u64::min)
+    }
+
+    fn feed_all(&mut self, now: Moment, local: &mut Local, floor: u64) {
+        let pulse = Pulse {
+            term: local.term(),
+            committed: local.consensus.committed(),
+            floor,
+            round: self.output.round(),
+            leases: self.output.leases_until() - now,
+            stranded: self.stranded,
+        };
+        // Copies come from a backup where they can, to spare the primary's link.
+        let base = local.log().base();
+        let can_give = |feed: &&Feed| {
+            feed.is_current() && feed.committed >= base.index && Lineage::of(base.term) == local.lineage
+        };
+        let source = self.feeds.iter().find(can_give).map_or(local.config.node, |feed| feed.node);
+        self.feeds.iter_mut().for_each(|feed| feed.send(now, local, pulse, source));
+    }
+
+    /// Makes a feed for each node that has a vote or should have one, starting at entry `next`.
+    fn enlist(&mut self, local: &Local, next: u64) {
+        let seated = local.roster().members().map(|member| (member.node, Some(member.id)));
+        let wanted =
+            local.placement().into_iter().flat_map(|desired| &desired.members).map(|node| (*node, None));
+        for (node, id) in seated.chain(wanted) {
+            if node != local.config.node && self.feeds.iter().all(|feed| feed.node != node) {
+                self.feeds.push(Feed::new(node, id, next));
+            }
+        }
+    }
+
+    /// A node has one replica at a time: whichever spoke last.
+    fn feed_for(&mut self, local: &Local, member: Member) -> &mut Feed {
+        self.feeds.retain(|feed| feed.node != member.node || feed.id == Some(member.id));
+        let position = self.feeds.iter().position(|feed| feed.node == member.node).unwrap_or_else(|| {
+            self.feeds.push(Feed::new(member.node, Some(member.id), local.log().last().index + 1));
+            self.feeds.len() - 1
+        });
+        &mut self.feeds[position]
+    }
+
+    fn feed(&self, id: ReplicaId) -> Option<&Feed> {
+        self.feeds.iter().find(|feed| feed.id == Some(id))
+    }
+
+    /// Something about a voter: `own` for this replica, and the default for one that is no more.
+    fn of<T: Default>(&self, local: &Local, id: ReplicaId, own: T, other: impl Fn(&Feed) -> T) -> T {
+        if id == local.config.id { own } else { self.feed(id).map(other).unwrap_or_default() }
+    }
+
+    fn is_current(&self, local: &Local, member: &Member) -> bool {
+        self.of(local, member.id, true, Feed::is_current)
+    }
+
+    fn dismiss(&mut self, local: &mut Local) {
+        let (generation, index) = (local.roster().generation, local.log().roster_index());
+        let generation = local.placement().map_or(generation, |desired| desired.generation);
+        let leavers: Vec<_> = self.feeds.extract_if(.., |feed| !feed.belongs(local)).collect();
+        for member in leavers.iter().filter_map(Feed::member) {
+            local.send(member, Body::Dismiss { generation, index });
+        }
+    }
+
+    pub fn fed_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.feeds.iter().map(|feed| feed.node)
+    }
+
+    pub fn unreachable(&self) -> Vec<NodeId> {
+        let mut nodes: Vec<_> =
+            self.feeds.iter().filter(|feed| !feed.reachable).map(|feed| feed.node).collect();
+        nodes.sort();
+        nodes
+    }
+
+    pub fn lag(&self, local: &Local) -> u64 {
+        self.feeds.iter().map(|feed| local.log().last().index - feed.stored).max().unwrap_or(0)
+    }
+
+    pub fn holding(&self, local: &Local) -> Option<Holding> {
+        if !self.running {
+            return Some(Holding::Electing);
+        }
+        (!local.roster().is_quorum(|member| self.is_current(local, member))).then_some(Holding::CatchingUp)
+    }
+
+    pub fn members(&self, local: &Local) -> Vec<MemberStatus> {
+        let me = MemberStatus { node: local.config.node, voter: true, current: true, copying: false };
+        let mut members: Vec<_> = self.feeds.iter().map(|feed| feed.status(local)).chain([me]).collect();
+        members.sort_by_key(|member| member.node);
+        members
+    }
+}

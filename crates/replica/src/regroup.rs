@@ -1,0 +1,272 @@
+//! Finding the group after a restart, and carrying on when most of its voters have restarted.
+//!
+//! A replica with no place says hello to the nodes that it knows. If there is a primary, that takes it in.
+//! If there can be none, and every voter's node has answered, the best log rallies them all into a new term.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use state::Moment;
+use wire::traffic::LONGEST_LEASE;
+use wire::{Durability, NodeId, Term};
+
+use crate::backup::Following;
+use crate::election::CANDIDACY;
+use crate::entry::Lineage;
+use crate::message::{Body, Hello, Testimony};
+use crate::roster::{Member, Roster};
+use crate::{Holding, Position, Replica, ReplicaId};
+
+const HELLO_INTERVAL: Duration = Duration::from_millis(250);
+/// Of a stream of messages for this replica's predecessor, one in this long is answered.
+const CORRECTION_INTERVAL: Duration = Duration::from_millis(20);
+const TESTIMONY_LASTS: Duration = Duration::from_millis(1500);
+const RALLY_RETRY: Duration = Duration::from_millis(100);
+
+pub(crate) struct Regroup {
+    started: Moment,
+    heard: BTreeMap<NodeId, (Moment, ReplicaId, Testimony)>,
+    corrected: BTreeMap<NodeId, Moment>,
+    pub next_hello: Option<Moment>,
+    rally: Option<Rally>,
+}
+
+struct Rally {
+    term: Term,
+    /// The replicas that were asked, all of which must answer.
+    roster: Roster,
+    /// Whether each that has answered is a witness.
+    answers: BTreeMap<NodeId, bool>,
+    next_try: Moment,
+    ends: Moment,
+}
+
+impl Regroup {
+    pub fn new(now: Moment) -> Self {
+        Self {
+            started: now,
+            heard: BTreeMap::new(),
+            corrected: BTreeMap::new(),
+            next_hello: Some(now),
+            rally: None,
+        }
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.heard.remove(&node);
+    }
+
+    pub fn is_rallying(&self) -> bool {
+        self.rally.is_some()
+    }
+}
+
+impl Replica {
+    /// Who runs on a node and what it has, if that was heard lately.
+    pub(crate) fn testimony_of(&self, now: Moment, node: NodeId) -> Option<(ReplicaId, Testimony)> {
+        if node == self.local.config.node {
+            return Some((self.local.config.id, self.local.testimony()));
+        }
+        let (at, id, testimony) = self.regroup.heard.get(&node)?;
+        (now < *at + TESTIMONY_LASTS).then_some((*id, *testimony))
+    }
+
+    pub(crate) fn answer_for_predecessor(&mut self, now: Moment, node: NodeId) {
+        if self.regroup.corrected.get(&node).is_none_or(|at| now >= *at + CORRECTION_INTERVAL) {
+            self.regroup.corrected.insert(node, now);
+            self.local.greet(node, false);
+        }
+    }
+
+    pub(crate) fn on_hello(&mut self, now: Moment, from: Member, hello: Hello) {
+        self.regroup.heard.insert(from.node, (now, from.id, hello.testimony));
+        if let Some(desired) = hello.desired {
+            self.local.learn_desired(desired);
+        }
+        if let Some(primary) = &mut self.primary {
+            primary.meet(now, &self.local, from);
+        } else if self.following.as_ref().is_some_and(|following| following.leader.id != from.id) {
+            self.note_gone(from.node);
+        }
+        if hello.wants_answer {
+            self.local.greet(from.node, false);
+        }
+    }
+
+    pub(crate) fn is_leaderless(&self, now: Moment) -> bool {
+        self.primary.as_ref().map_or_else(|| self.trusted(now).is_none(), |primary| primary.is_stranded())
+    }
+
+    pub(crate) fn advance_regroup(&mut self, now: Moment) {
+        let term = self.local.term();
+        self.regroup.rally.take_if(|rally| rally.term != term || now >= rally.ends);
+        self.say_hello(now);
+        if self.regroup.rally.is_none()
+            && self.is_leaderless(now)
+            && self.local.is_vote_saved()
+            && self.rightful_leader(now) == Ok(Some(self.local.config.node))
+        {
+            self.start_rally(now);
+        }
+
+        let (Some(rally), local) = (&mut self.regroup.rally, &mut self.local) else { return };
+        if now >= rally.next_try {
+            rally.next_try = now + RALLY_RETRY;
+            for member in rally.roster.members().filter(|member| !rally.answers.contains_key(&member.node)) {
+                local.send(*member, Body::Rally { term: rally.term, last: local.log().last() });
+            }
+        }
+        local.wake_at(rally.next_try);
+    }
+
+    /// A backup that has its place and no doubts is silent, and so is a primary with a majority.
+    fn say_hello(&mut self, now: Moment) {
+        let local = &self.local;
+        let unplaced = self.primary.is_none() && !(local.is_voter() && local.wants(local.config.node));
+        let doubtful = self.following.as_ref().is_some_and(|following| following.expected_by.is_some());
+        if !(unplaced || doubtful || self.founding.is_some() || self.is_leaderless(now)) {
+            self.regroup.next_hello = None;
+            return;
+        }
+        // Most doubts pass within the first interval.
+        let due = *self.regroup.next_hello.get_or_insert(now + HELLO_INTERVAL);
+        if self.local.is_due(now, due) {
+            let nodes = self.peers();
+            nodes.iter().for_each(|node| self.local.greet(*node, true));
+            self.regroup.next_hello = Some(now + HELLO_INTERVAL);
+            self.local.wake_at(now + HELLO_INTERVAL);
+        }
+    }
+
+    /// Which node may rally the others. `None` if an ordinary election may yet succeed.
+    fn rightful_leader(&self, now: Moment) -> Result<Option<NodeId>, Holding> {
+        let roster = self.local.roster();
+        if roster.voters.is_empty() {
+            return Err(Holding::NoGroup);
+        }
+        let may_be_alive =
+            |member: &Member| self.testimony_of(now, member.node).is_none_or(|(id, _)| id == member.id);
+        let absent = self.absent_voters(now);
+        if roster.is_quorum(may_be_alive) && !self.local.is_foreign() {
+            return Ok(None);
+        } else if !absent.is_empty() {
+            return Err(Holding::AwaitingReturn(absent));
+        }
+
+        let testimonies: BTreeMap<_, _> = roster
+            .nodes()
+            .into_iter()
+            .filter_map(|node| Some((node, self.testimony_of(now, node)?.1)))
+            .collect();
+        check_witnesses(roster, |node| testimonies[&node].witness)?;
+        let best = testimonies.values().map(|testimony| testimony.last).max().unwrap_or_default();
+        let latest = testimonies.values().map(|testimony| testimony.term).max().unwrap_or_default();
+        // Epochs that were acknowledged from memory may be on no disk. Their author alone has them for sure.
+        let complete =
+            |testimony: &Testimony| self.local.config.durability == Durability::Disk || testimony.author;
+        let mut fit = testimonies
+            .iter()
+            .filter(|(_, testimony)| testimony.last == best && complete(testimony))
+            .peekable();
+        if fit.peek().is_none() || Lineage::of(best.term) != Lineage::of(latest) {
+            return Err(Holding::MemoryLost);
+        }
+        Ok(fit.find(|(_, testimony)| testimony.whole).map(|(node, _)| *node))
+    }
+
+    fn absent_voters(&self, now: Moment) -> Vec<NodeId> {
+        let mut nodes = self.local.roster().nodes();
+        nodes.retain(|node| self.testimony_of(now, *node).is_none());
+        nodes
+    }
+
+    /// Why neither an election nor a rally can succeed, if that is known.
+    pub(crate) fn obstacle(&self, now: Moment) -> Option<Holding> {
+        match &self.founding {
+            Some(founding) if founding.is_recovery() => Some(Holding::Recovering),
+            _ => self.rightful_leader(now).err(),
+        }
+    }
+
+    pub(crate) fn why_no_primary(&self, now: Moment) -> Holding {
+        let mut lost = self.absent_voters(now);
+        lost.retain(|node| self.local.suspects(*node) || !self.local.is_voter());
+        let present = |member: &Member| {
+            !lost.contains(&member.node)
+                && self.testimony_of(now, member.node).is_none_or(|(id, _)| id == member.id)
+        };
+        if lost.is_empty() || self.local.roster().is_quorum(present) {
+            Holding::Electing
+        } else {
+            Holding::Unreachable(lost)
+        }
+    }
+
+    fn start_rally(&mut self, now: Moment) {
+        let testimony = |node| self.testimony_of(now, node).expect("every voter's node has testified");
+        let roster = self.local.roster().renamed(|node| testimony(node).0);
+        let latest = roster.members().map(|member| testimony(member.node).1.term).max().unwrap_or_default();
+        if !roster.is_valid() || !roster.has(self.local.config.id) {
+            return;
+        }
+        let term = Term(latest.0 + 1);
+        self.pledge(now, term, self.local.me());
+        let answers = BTreeMap::from([(self.local.config.node, self.local.witness)]);
+        self.regroup.rally = Some(Rally { term, roster, answers, next_try: now, ends: now + 2 * CANDIDACY });
+    }
+
+    pub(crate) fn pledge(&mut self, now: Moment, term: Term, candidate: Member) {
+        self.local.consensus.pledge(term, candidate.id);
+        self.shed_old_roles();
+        // This replica's predecessor may have backed a lease just before it ended.
+        self.local.note_leases(now, self.regroup.started + LONGEST_LEASE - now);
+    }
+
+    pub(crate) fn on_rally(&mut self, now: Moment, from: Member, term: Term, last: Position) {
+        if term > self.local.term() && last >= self.local.log().last() {
+            self.pledge(now, term, from);
+            self.following = Some(Following::awaiting(from, term, now + CANDIDACY));
+        }
+        if (self.local.term(), self.local.consensus.vote()) == (term, Some(from.id)) {
+            let (witness, leases) = (self.local.witness, self.local.leases_until - now);
+            self.local.send(from, Body::Rallied { term, witness, leases });
+        }
+    }
+
+    pub(crate) fn on_rallied(
+        &mut self,
+        now: Moment,
+        from: Member,
+        term: Term,
+        witness: bool,
+        leases: Duration,
+    ) {
+        let is_open = term == self.local.term() && self.following.is_none() && self.local.could_lead();
+        let Some(rally) = self.regroup.rally.as_mut().filter(|rally| is_open && rally.term == term) else {
+            return;
+        };
+        if rally.roster.members().any(|member| *member == from) {
+            rally.answers.insert(from.node, witness);
+            self.local.note_leases(now, leases);
+        }
+        let is_won = |rally: &mut Rally| {
+            rally.roster.members().all(|member| rally.answers.contains_key(&member.node))
+                && check_witnesses(&rally.roster, |node| rally.answers[&node]).is_ok()
+        };
+        if let Some(rally) = self.regroup.rally.take_if(is_won) {
+            self.local.consensus.seize(&rally.roster);
+            self.lead(now, &rally.roster, None);
+        }
+    }
+}
+
+/// What was committed is on two disks of each set, so one of them may be lost, and no more.
+fn check_witnesses(roster: &Roster, is_witness: impl Fn(NodeId) -> bool) -> Result<(), Holding> {
+    for set in roster.sets() {
+        let lost: Vec<_> = set.iter().map(|member| member.node).filter(|node| !is_witness(*node)).collect();
+        if lost.len() > 1 {
+            return Err(Holding::DisksLost(lost));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,286 @@
+//! The replica itself: inputs go to the part that they concern, and `advance` acts on what changed.
+
+use raft::StateRole;
+use state::Moment;
+use wire::traffic::{Inbound, Outbound};
+use wire::{GatewayId, NodeId, Term};
+
+use crate::backup::Following;
+use crate::election::Election;
+use crate::founding::Founding;
+use crate::local::Local;
+use crate::message::{Body, Leases};
+use crate::primary::Primary;
+use crate::regroup::Regroup;
+use crate::roster::{Member, Roster};
+use crate::{Action, Config, Epoch, Holding, Input, Malformed, Mark, Message, Position, Role, Saved, Status};
+
+/// Hand in any number of inputs, then `poll` until it gives `None`, and again at `deadline`.
+/// The methods that speak of the image assume that every action has been carried out.
+pub struct Replica {
+    pub(crate) local: Local,
+    pub(crate) primary: Option<Primary>,
+    pub(crate) following: Option<Following>,
+    pub(crate) election: Election,
+    pub(crate) regroup: Regroup,
+    pub(crate) founding: Option<Founding>,
+    /// Copies alternate between sources after a failure.
+    pub(crate) failed_copies: u32,
+    /// Whether something has happened since the last `advance`.
+    pub(crate) stirred: bool,
+    /// The time of that `advance`.
+    latest: Moment,
+}
+
+impl Replica {
+    /// A replica with no vote. It gets one from a primary, or by comparing logs with all the others.
+    pub fn new(now: Moment, config: Config, saved: Saved) -> Result<Self, Malformed> {
+        Ok(Self {
+            election: Election::new(config.id),
+            local: Local::new(config, saved)?,
+            primary: None,
+            following: None,
+            regroup: Regroup::new(now),
+            founding: None,
+            failed_copies: 0,
+            stirred: true,
+            latest: now,
+        })
+    }
+
+    pub fn handle(&mut self, now: Moment, input: Input) {
+        self.stirred = true;
+        match input {
+            Input::Peer { from, message } => self.on_message(now, from, message),
+            Input::Gateway { from, message } => self.on_gateway(now, from, message),
+            Input::Suspected(node) => {
+                if !self.local.suspects(node) {
+                    self.local.suspected.push(node);
+                }
+                self.regroup.forget(node);
+                self.abort_copy_from(node);
+            }
+            Input::Alive(node) => {
+                self.local.suspected.retain(|suspect| *suspect != node);
+                self.check_on(node);
+            }
+            Input::Gone(node) => {
+                self.regroup.forget(node);
+                self.note_gone(node);
+                self.abort_copy_from(node);
+            }
+            Input::Desired(desired) => {
+                if self.local.learn_desired(desired)
+                    && let Some(following) = &self.following
+                {
+                    self.local.greet(following.leader.node, false);
+                }
+            }
+            Input::Gateways(gateways) => self.local.gateways = gateways,
+            Input::Synced(id) => self.local.disk.note_synced(id),
+            Input::Copied(mark) => self.on_copied(&mark),
+            Input::CopyFailed => self.on_copy_failed(),
+        }
+    }
+
+    pub fn poll(&mut self, now: Moment) -> Option<Action> {
+        if self.local.actions.is_empty() && (self.stirred || self.local.deadline.is_some_and(|at| now >= at))
+        {
+            self.advance(now);
+        }
+        self.local.actions.pop_front()
+    }
+
+    /// `None` while the group is idle and well.
+    pub fn deadline(&self) -> Option<Moment> {
+        if self.stirred { Some(self.latest) } else { self.local.deadline }
+    }
+
+    /// The index for the next epoch. `None` on a backup, during a handover, and while too much is uncommitted.
+    pub fn next_epoch(&self) -> Option<u64> {
+        self.primary.as_ref()?.takes_epochs(&self.local).then(|| self.last().index + 1)
+    }
+
+    /// Takes the epoch that was cut as `next_epoch`, with no other call between the two.
+    pub fn propose(&mut self, epoch: Epoch) {
+        self.stirred = true;
+        self.primary.as_mut().expect("`next_epoch` gave an index").propose(&mut self.local, epoch);
+    }
+
+    /// What the image's settled state stands for, to go with an export. `None` if it is not fit to copy.
+    pub fn mark(&self) -> Option<Mark> {
+        (self.local.is_whole() && !self.local.is_foreign()).then(|| self.local.settled.to_mark())
+    }
+
+    /// The same for a checkpoint. Also `None` while the disk's log is behind the image.
+    pub fn checkpoint_mark(&self) -> Option<Mark> {
+        self.mark().filter(|mark| self.local.disk.written() >= Some(mark.index))
+    }
+
+    /// How far this copy's log goes.
+    pub fn last(&self) -> Position {
+        self.local.log().last()
+    }
+
+    pub fn uncommitted_bytes(&self) -> u64 {
+        self.local.log().bytes_between(self.local.consensus.committed(), self.last().index)
+    }
+
+    /// How many entries the slowest backup is behind.
+    pub fn lag(&self) -> u64 {
+        self.primary.as_ref().map_or(0, |primary| primary.lag(&self.local))
+    }
+
+    /// The nodes whose failure this replica must hear of.
+    pub fn peers(&self) -> Vec<NodeId> {
+        let mut nodes = self.local.other_nodes();
+        nodes.extend(self.following.iter().map(|following| following.leader.node));
+        nodes.extend(self.primary.iter().flat_map(Primary::fed_nodes));
+        nodes.sort();
+        nodes.dedup();
+        nodes
+    }
+
+    pub fn status(&self) -> Status {
+        let local = &self.local;
+        let running = self.primary.as_ref().filter(|primary| primary.is_running());
+        let leader = self.trusted(self.latest).filter(|following| following.confirmed);
+        let role = match (running, leader) {
+            (Some(_), _) => Role::Primary,
+            _ if local.is_voter() => Role::Backup,
+            (None, Some(_)) => Role::Learner,
+            (None, None) => Role::Waiting,
+        };
+        let holding = match (&self.primary, leader) {
+            (Some(primary), _) if primary.is_stranded() => Some(
+                self.obstacle(self.latest).unwrap_or_else(|| Holding::Unreachable(primary.unreachable())),
+            ),
+            (Some(primary), _) => primary.holding(local),
+            (None, Some(_)) => None,
+            (None, None) => {
+                Some(self.obstacle(self.latest).unwrap_or_else(|| self.why_no_primary(self.latest)))
+            }
+        };
+        Status {
+            role,
+            term: local.term(),
+            primary: running.map(|_| local.config.node).or(leader.map(|following| following.leader.node)),
+            generation: local.desired.as_ref().map_or(0, |desired| desired.generation),
+            members: running.map_or_else(Vec::new, |primary| primary.members(local)),
+            holding,
+        }
+    }
+
+    fn on_message(&mut self, now: Moment, node: NodeId, message: Message) {
+        let from = Member { node, id: message.from };
+        if node == self.local.config.node || from.id == self.local.config.id {
+            return;
+        }
+        if message.to.is_some_and(|to| to != self.local.config.id) {
+            return self.answer_for_predecessor(now, node);
+        }
+        match message.body {
+            Body::Append { pulse, attempt, previous, entries } => {
+                self.on_append(now, from, pulse, attempt, previous, entries);
+            }
+            Body::Beat(pulse) => self.on_beat(now, from, pulse),
+            Body::Copy { pulse, base, source } => self.on_copy_order(now, from, pulse, base, source),
+            Body::Ack(ack) => {
+                self.observe_term(ack.term);
+                if let Some(primary) = self.primary.as_mut().filter(|_| ack.term == self.local.term()) {
+                    primary.on_ack(now, &self.local, from, ack);
+                }
+            }
+            Body::Canvass { trial, term, last } => self.on_canvass(now, from, trial, term, last),
+            Body::Vote { trial, term, granted, leases } => {
+                self.on_vote(now, from, trial, term, granted, leases)
+            }
+            Body::Handover(handover) => self.on_handover(now, from, *handover),
+            Body::Hello(hello) => self.on_hello(now, from, *hello),
+            Body::Rally { term, last } => self.on_rally(now, from, term, last),
+            Body::Rallied { term, witness, leases } => self.on_rallied(now, from, term, witness, leases),
+            Body::Dismiss { generation, index } => self.on_dismiss(generation, index),
+            Body::FromGateway { gateway, message } => {
+                if let Some(primary) = &mut self.primary {
+                    primary.on_gateway(now, &mut self.local, gateway, Some(node), message);
+                }
+            }
+            Body::ForGateways { gateways, message } => {
+                let message = Outbound { service: self.local.config.service, relayed: true, ..message };
+                let pass_on = |to| Action::ToGateway { to, message: message.clone() };
+                self.local.actions.extend(gateways.into_iter().map(pass_on));
+            }
+        }
+    }
+
+    fn on_gateway(&mut self, now: Moment, gateway: GatewayId, message: Inbound) {
+        match &mut self.primary {
+            _ if message.service != self.local.config.service => {}
+            Some(primary) => primary.on_gateway(now, &mut self.local, gateway, None, message),
+            None => self.relay_to_primary(now, gateway, message),
+        }
+    }
+
+    /// Messages to or from a node may have been lost, and its replica may be another by now.
+    fn check_on(&mut self, node: NodeId) {
+        match &mut self.primary {
+            Some(primary) => primary.check_on(node),
+            None if self.following.as_ref().is_some_and(|following| following.leader.node == node) => {
+                self.local.greet(node, true);
+            }
+            None => {}
+        }
+    }
+
+    pub(crate) fn note_gone(&mut self, node: NodeId) {
+        if let Some(primary) = &mut self.primary {
+            primary.note_gone(node);
+        }
+        if let Some(following) = self.following.as_mut().filter(|following| following.leader.node == node) {
+            following.gone = true;
+        }
+    }
+
+    pub(crate) fn observe_term(&mut self, term: Term) {
+        if term > self.local.term() {
+            self.local.consensus.step_down(term);
+            self.shed_old_roles();
+        }
+    }
+
+    /// Follows anything that may have changed Raft's term or role.
+    pub(crate) fn shed_old_roles(&mut self) {
+        let local = &mut self.local;
+        if let Some(primary) = self.primary.take_if(|_| local.consensus.role() != StateRole::Leader) {
+            primary.demote(local);
+        }
+        self.following.take_if(|following| following.term != local.term());
+    }
+
+    /// Begins the term that Raft has just won or seized.
+    pub(crate) fn lead(&mut self, now: Moment, roster: &Roster, handed_over: Option<Leases>) {
+        let local = &mut self.local;
+        local.disk.note_entry(local.consensus.open_term(roster));
+        local.authored = Some(local.term());
+        let leases = handed_over.unwrap_or(Leases { known: Vec::new(), unknown: local.leases_until - now });
+        self.primary = Some(Primary::new(now, local, leases));
+        self.following = None;
+    }
+
+    /// Everything that a replica does of its own accord follows from its state here.
+    fn advance(&mut self, now: Moment) {
+        (self.stirred, self.latest, self.local.deadline) = (false, now, None);
+        self.advance_founding(now);
+        self.advance_regroup(now);
+        if let Some(successor) =
+            self.primary.as_mut().and_then(|primary| primary.advance(now, &mut self.local))
+        {
+            self.hand_over(now, successor);
+        }
+        if self.primary.is_none() {
+            self.advance_backup(now);
+        }
+        self.advance_election(now);
+        self.local.write_to_disk(now);
+    }
+}
