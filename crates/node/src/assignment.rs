@@ -17,7 +17,7 @@ pub struct Assignment {
 }
 
 /// Where a service should be. Its primary moves the group towards this, one safe step at a time.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Placement {
     /// Grows with each change. An older placement is ignored.
     pub generation: u64,
@@ -25,6 +25,13 @@ pub struct Placement {
     /// Nodes that are no longer wanted, and may still be in the group. They keep their replicas until told.
     pub leaving: Vec<NodeAddress>,
     pub preferred_primary: Option<NodeId>,
+}
+
+impl Placement {
+    /// Every node that may hold a replica.
+    pub fn nodes(&self) -> impl Iterator<Item = &NodeAddress> {
+        self.members.iter().chain(&self.leaving)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

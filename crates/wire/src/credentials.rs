@@ -88,6 +88,7 @@ impl Credentials {
         let roots = Arc::new(roots);
         let identity = verify_certificate(&roots, &certificate)?;
 
+        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without CMake")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
             ..rustls::crypto::ring::default_provider()

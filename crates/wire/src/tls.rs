@@ -154,6 +154,10 @@ impl Connection {
         registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
     }
 
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut self.socket)
+    }
+
     /// Who is at the other end, once both sides have been admitted.
     pub fn peer(&self) -> Option<Identity> {
         self.peer
@@ -180,19 +184,13 @@ impl Connection {
 
     /// Writes as much as the socket takes.
     pub fn flush(&mut self) -> Result<(), Error> {
-        self.flush_at_most(usize::MAX).map(drop)
-    }
-
-    /// Like [`flush`](Self::flush), but starts on no new batch after `allowance` bytes. Returns how many it took.
-    pub fn flush_at_most(&mut self, allowance: usize) -> Result<usize, Error> {
-        let before = self.outgoing_bytes;
-        match self.write_until(before.saturating_sub(allowance)) {
+        match self.write_all() {
             Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error.into()),
-            _ => Ok(before - self.outgoing_bytes),
+            _ => Ok(()),
         }
     }
 
-    fn write_until(&mut self, backlog: usize) -> io::Result<()> {
+    fn write_all(&mut self) -> io::Result<()> {
         while !self.unsent_route.is_empty() {
             let written = self.socket.write(&self.unsent_route)?;
             self.unsent_route.advance(written);
@@ -201,7 +199,7 @@ impl Connection {
             while self.tls.wants_write() {
                 self.tls.write_tls(&mut self.socket)?;
             }
-            if self.outgoing_bytes <= backlog || self.tls.is_handshaking() {
+            if self.outgoing.is_empty() || self.tls.is_handshaking() {
                 return Ok(());
             }
             self.encrypt_batch()?;

@@ -1,0 +1,163 @@
+//! What the daemon and a replica process say to each other, over a socket pair. No request waits on it.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::{
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketFlags, SocketType,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use state::ContentHash;
+use wire::{NodeId, ServiceId};
+
+use crate::{Config, Counters, GatewayAddress, Logs, NodeAddress, Placement, Report, Surviving};
+
+const MAX_MESSAGE: usize = 64 << 10;
+/// The most hashes, and bytes of log, that one message carries.
+pub(crate) const MAX_BLOBS: usize = 1024;
+pub(crate) const MAX_LOG: usize = 48 << 10;
+
+/// One run of one replica process. Chosen at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Life(pub u32);
+
+/// From the daemon.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Order {
+    /// The first message. The assignment, which may be large, is on disk.
+    Start { config: Config, service: ServiceId, life: Life, found_group: bool },
+    Place(Placement),
+    Gateways(Vec<GatewayAddress>),
+    /// The replica on `node` is running in this life, or is suspected of having failed.
+    Peer { node: NodeId, life: Option<Life> },
+    /// Comes with an accepted socket, whose route has been read.
+    Accept,
+    /// Ends a [`Notice::NeedBlobs`], whether or not they came.
+    BlobsFetched,
+    /// This replica's share of the node's budget for rebuilds, in bytes a second.
+    CopyRates { sending: u64, receiving: u64 },
+    Ping,
+    Ask { id: u64, question: Question },
+}
+
+/// From a replica process.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Notice {
+    Report(Report),
+    Pong(Counters),
+    /// A peer knew of a later placement.
+    Learned(Placement),
+    NeedBlobs { from: NodeAddress, blobs: Vec<ContentHash> },
+    Copying(Copying),
+    Answer { id: u64, answer: Result<Answer, String> },
+}
+
+/// A replica's part in rebuilds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Copying {
+    pub sending: bool,
+    pub receiving: bool,
+    /// How many current copies the service has meanwhile.
+    pub copies: u8,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Question {
+    Logs { from: u64 },
+    /// Comes with the file to write the archive to.
+    Files { path: String },
+    Surviving,
+    Recover,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Done,
+    Logs(Logs),
+    Surviving(Option<Surviving>),
+}
+
+pub(crate) struct Channel(OwnedFd);
+
+impl Channel {
+    pub fn pair() -> io::Result<(Self, OwnedFd)> {
+        let (ours, theirs) =
+            rustix::net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        Ok((Self(ours), theirs))
+    }
+
+    pub fn from_standard_input() -> io::Result<Self> {
+        Ok(Self(io::stdin().as_fd().try_clone_to_owned()?))
+    }
+
+    /// Waits while the other end's queue is full.
+    pub fn send(&self, message: &impl Serialize) -> io::Result<()> {
+        self.send_with(message, None, SendFlags::empty())
+    }
+
+    /// Fails if the other end's queue is full.
+    pub fn try_send(&self, message: &impl Serialize, file: Option<BorrowedFd>) -> io::Result<()> {
+        self.send_with(message, file, SendFlags::DONTWAIT)
+    }
+
+    fn send_with(&self, message: &impl Serialize, file: Option<BorrowedFd>, flags: SendFlags) -> io::Result<()> {
+        let bytes = postcard::to_stdvec(message).map_err(io::Error::other)?;
+        if bytes.len() > MAX_MESSAGE {
+            return Err(Errno::MSGSIZE.into());
+        }
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        if file.is_some() {
+            control.push(SendAncillaryMessage::ScmRights(file.as_slice()));
+        }
+        let flags = flags | SendFlags::NOSIGNAL;
+        retry_on_intr(|| rustix::net::sendmsg(&self.0, &[IoSlice::new(&bytes)], &mut control, flags))?;
+        Ok(())
+    }
+
+    /// The next message if one is waiting, and the descriptor that came with it.
+    pub fn try_receive<T: DeserializeOwned>(&self) -> io::Result<Option<(T, Option<OwnedFd>)>> {
+        let peek = RecvFlags::DONTWAIT | RecvFlags::PEEK | RecvFlags::TRUNC;
+        let mut bytes = match rustix::net::recv(&self.0, &mut [0u8; 0], peek) {
+            Ok((_, 0)) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok((_, length)) => vec![0; length],
+            Err(Errno::AGAIN) => return Ok(None),
+            Err(error) => return Err(error.into()),
+        };
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        rustix::net::recvmsg(&self.0, &mut [IoSliceMut::new(&mut bytes)], &mut control, RecvFlags::CMSG_CLOEXEC)?;
+        let file = control.drain().find_map(|message| match message {
+            RecvAncillaryMessage::ScmRights(mut files) => files.next(),
+            _ => None,
+        });
+        Ok(Some((postcard::from_bytes(&bytes).map_err(io::Error::other)?, file)))
+    }
+
+    /// Whether a message arrived, or the other end closed, before the time was up.
+    pub fn wait(&self, timeout: Duration) -> bool {
+        self.poll(PollFlags::IN, timeout)
+    }
+
+    /// Whether the other end's queue is mostly empty.
+    pub fn has_room(&self) -> bool {
+        self.poll(PollFlags::OUT, Duration::ZERO)
+    }
+
+    fn poll(&self, flags: PollFlags, timeout: Duration) -> bool {
+        let timeout = Timespec::try_from(timeout).ok();
+        retry_on_intr(|| rustix::event::poll(&mut [PollFd::new(&self.0, flags)], timeout.as_ref())) == Ok(1)
+    }
+}
+
+impl AsFd for Channel {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}

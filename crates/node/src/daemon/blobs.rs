@@ -1,0 +1,138 @@
+//! Base files on their way between nodes. A node fetches each blob once, however many replicas need it.
+//!
+//! The fetcher sends one frame of hashes. Each blob comes back as frames of bytes, then an empty frame.
+
+use std::collections::{HashSet, VecDeque};
+use std::io::{self, Read};
+use std::net::{Shutdown, TcpStream};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::{Buf, Bytes};
+use image::BlobStore;
+use parking_lot::{Condvar, Mutex};
+use state::ContentHash;
+use wire::tls::{self, Connection, Route};
+use wire::{Credentials, Role};
+
+use super::Daemon;
+use crate::NodeAddress;
+
+const PATIENCE: Duration = Duration::from_secs(3);
+const PIECE: u64 = 256 << 10;
+/// Connections that have not proved who they are. The oldest gives way, so strangers block nobody.
+const MAX_UNPROVEN: usize = 128;
+
+pub(super) struct Blobs {
+    store: BlobStore,
+    fetching: Mutex<HashSet<ContentHash>>,
+    fetched: Condvar,
+    unproven: Mutex<VecDeque<Arc<TcpStream>>>,
+}
+
+impl Blobs {
+    pub fn new(store: BlobStore) -> Self {
+        Self { store, fetching: Mutex::default(), fetched: Condvar::new(), unproven: Mutex::default() }
+    }
+
+    pub fn store(&self) -> &BlobStore {
+        &self.store
+    }
+
+    pub fn fetch(&self, credentials: &Credentials, from: NodeAddress, blobs: &[ContentHash]) -> Result<()> {
+        let mut fetching = self.fetching.lock();
+        self.fetched.wait_while(&mut fetching, |fetching| blobs.iter().any(|blob| fetching.contains(blob)));
+        let missing: Vec<_> = blobs.iter().copied().filter(|blob| !self.store.contains(*blob)).collect();
+        if missing.is_empty() {
+            return Ok(());
+        }
+        fetching.extend(&missing);
+        drop(fetching);
+
+        let outcome = self.download(credentials, from, &missing);
+        self.fetching.lock().retain(|blob| !missing.contains(blob));
+        self.fetched.notify_all();
+        outcome.with_context(|| format!("can't fetch base files from {}", from.node))
+    }
+
+    fn download(&self, credentials: &Credentials, from: NodeAddress, blobs: &[ContentHash]) -> Result<()> {
+        let mut connection = Connection::connect(credentials, from.address, from.node.into(), Route::Daemon)?;
+        connection.send(postcard::to_stdvec(blobs)?.into());
+        for blob in blobs {
+            self.store.ingest(Incoming { connection: &mut connection, piece: Bytes::new(), ended: false }, Some(*blob))?;
+        }
+        Ok(())
+    }
+
+    fn upload(&self, connection: &mut Connection, request: &[u8]) -> Result<()> {
+        for blob in postcard::from_bytes::<Vec<ContentHash>>(request)? {
+            let file = self.store.open_blob(blob).with_context(|| format!("blob {blob}"))?;
+            loop {
+                let mut piece = Vec::with_capacity(PIECE as usize);
+                let length = (&file).take(PIECE).read_to_end(&mut piece)?;
+                connection.send(piece.into());
+                connection.flush_blocking(PATIENCE)?;
+                if length == 0 {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Answers one fetch, on a thread of its own.
+pub(super) fn serve(daemon: Arc<Daemon>, socket: TcpStream) {
+    let Ok(handle) = socket.try_clone().map(Arc::new) else { return };
+    let mut unproven = daemon.blobs.unproven.lock();
+    unproven.push_back(handle.clone());
+    if unproven.len() > MAX_UNPROVEN {
+        let _ = unproven.pop_front().map(|oldest| oldest.shutdown(Shutdown::Both));
+    }
+    drop(unproven);
+
+    let serve = move || {
+        let request = read_request(&daemon.credentials, socket);
+        daemon.blobs.unproven.lock().retain(|other| !Arc::ptr_eq(other, &handle));
+        match request {
+            Ok((mut connection, request)) => {
+                if let Err(error) = daemon.blobs.upload(&mut connection, &request) {
+                    tracing::warn!(peer = ?connection.peer(), "can't send base files: {error:#}");
+                }
+            }
+            Err(error) => {
+                tracing::debug!("turned a connection away: {error}");
+                daemon.count_rejections(1);
+            }
+        }
+    };
+    // Without a thread the socket closes, and the fetcher tries again.
+    let _ = thread::Builder::new().name("blobs".into()).spawn(serve);
+}
+
+fn read_request(credentials: &Credentials, socket: TcpStream) -> Result<(Connection, Bytes), tls::Error> {
+    let mut connection = Connection::accept(credentials, socket, Route::Daemon, &[Role::Node])?;
+    let request = connection.receive_blocking(PATIENCE)?;
+    Ok((connection, request))
+}
+
+/// One blob, as it arrives.
+struct Incoming<'a> {
+    connection: &'a mut Connection,
+    piece: Bytes,
+    ended: bool,
+}
+
+impl Read for Incoming<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        if self.piece.is_empty() && !self.ended {
+            self.piece = self.connection.receive_blocking(PATIENCE).map_err(io::Error::other)?;
+            self.ended = self.piece.is_empty();
+        }
+        let count = into.len().min(self.piece.len());
+        self.piece.copy_to_slice(&mut into[..count]);
+        Ok(count)
+    }
+}

@@ -1,0 +1,145 @@
+//! The daemon's record of one replica, which outlives that replica's processes.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::TcpStream;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::process::Signal;
+use wire::{NodeId, ServiceId};
+
+use super::detector::Pulse;
+use crate::channel::{Answer, Channel, Life, Order, Question};
+use crate::folder::{self, Folder};
+use crate::{Assignment, Counters, Placement, Report};
+
+pub(super) struct Hosted {
+    pub service: ServiceId,
+    /// As it first came. The latest placement is in the status.
+    pub original: Assignment,
+    /// The heartbeat thread takes this lock, so nothing slow happens under it.
+    status: Mutex<Status>,
+    /// Signalled when the replica is ended, and when its process is gone.
+    pub changed: Condvar,
+}
+
+pub(super) struct Status {
+    pub placement: Placement,
+    pub process: Option<Process>,
+    pub report: Report,
+    pub counters: Counters,
+    /// The latest verdict on each peer, for a process that starts later.
+    pub peers: BTreeMap<NodeId, Option<Life>>,
+    pub last_pulse: Option<Pulse>,
+    pub ended: bool,
+}
+
+pub(super) struct Process {
+    pub life: Life,
+    pub channel: Arc<Channel>,
+    pub pidfd: OwnedFd,
+    /// Whether it has started up, and is neither stopped nor stuck.
+    pub responsive: bool,
+    pub questions: HashMap<u64, mpsc::Sender<Result<Answer, String>>>,
+}
+
+impl Process {
+    /// A process that can't be told things would act on stale knowledge, so it is replaced.
+    pub fn tell(&self, order: &Order) {
+        if self.channel.try_send(order, None).is_err() {
+            self.kill();
+        }
+    }
+
+    pub fn kill(&self) {
+        // It may have ended already.
+        let _ = rustix::process::pidfd_send_signal(&self.pidfd, Signal::KILL);
+    }
+
+    /// For what strangers and users can cause any amount of: it must leave room for orders that matter.
+    fn offer(&self, order: &Order, file: Option<BorrowedFd>) -> bool {
+        self.channel.has_room() && self.channel.try_send(order, file).is_ok()
+    }
+}
+
+impl Hosted {
+    pub fn new(assignment: Assignment) -> Self {
+        let status = Status {
+            placement: assignment.placement.clone(),
+            process: None,
+            report: Report { service: assignment.service, ..Report::default() },
+            counters: Counters::default(),
+            peers: BTreeMap::new(),
+            last_pulse: None,
+            ended: false,
+        };
+        Self { service: assignment.service, original: assignment, status: status.into(), changed: Condvar::new() }
+    }
+
+    pub fn status(&self) -> MutexGuard<'_, Status> {
+        self.status.lock()
+    }
+
+    pub fn assignment(&self) -> Assignment {
+        let placement = self.status().placement.clone();
+        Assignment { placement, ..self.original.clone() }
+    }
+
+    /// Remembers a placement, unless a later one is known, and passes it on.
+    pub fn place(&self, folder: &Folder, placement: Placement) -> Result<()> {
+        let known = self.status().placement.clone();
+        if placement.generation < known.generation || placement == known {
+            return Ok(());
+        }
+        let assignment = Assignment { placement: placement.clone(), ..self.original.clone() };
+        folder::save(&folder.assignment(self.service), &assignment)?;
+        self.status().placement = assignment.placement;
+        self.tell(&Order::Place(placement));
+        Ok(())
+    }
+
+    pub fn tell(&self, order: &Order) {
+        if let Some(process) = &self.status().process {
+            process.tell(order);
+        }
+    }
+
+    pub fn judge_peer(&self, node: NodeId, life: Option<Life>) {
+        self.status().peers.insert(node, life);
+        self.tell(&Order::Peer { node, life });
+    }
+
+    /// The socket just closes if there is no process to take it.
+    pub fn hand_over(&self, socket: TcpStream) {
+        if let Some(process) = &self.status().process {
+            process.offer(&Order::Accept, Some(socket.as_fd()));
+        }
+    }
+
+    pub fn ask(&self, question: Question, file: Option<BorrowedFd>) -> Result<Answer> {
+        let patience = Duration::from_secs(if file.is_some() { 600 } else { 10 });
+        let (id, (sender, receiver)) = (rand::random(), mpsc::channel());
+        let unavailable = || format!("this replica of {} is not answering: try again", self.original.name);
+        match &mut self.status().process {
+            Some(process) if process.responsive && process.offer(&Order::Ask { id, question }, file) => {
+                process.questions.insert(id, sender)
+            }
+            _ => return Err(anyhow!(unavailable())),
+        };
+        receiver.recv_timeout(patience).with_context(unavailable)?.map_err(anyhow::Error::msg)
+    }
+
+    /// Returns once the process is gone for good.
+    pub fn end(&self) {
+        let mut status = self.status();
+        status.ended = true;
+        self.changed.notify_all();
+        while let Some(process) = &status.process {
+            process.kill();
+            self.changed.wait(&mut status);
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! The thread that keeps one replica's process running, and listens to it.
+//!
+//! A process that dies, is stopped or gets stuck is a machine fault for its service alone: heartbeats
+//! report it as failed, so its peers take over, and a new process joins them as a backup.
+
+use std::collections::HashMap;
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions};
+
+use super::Daemon;
+use super::cpu_limit::CpuLimit;
+use super::hosted::{Hosted, Process};
+use crate::channel::{Channel, Copying, Life, Notice, Order};
+use crate::{Counters, REPLICA_SUBCOMMAND, ReplicaRole, Report};
+
+/// Only a primary's failure holds up clients, so only primaries are asked often.
+const PING_PRIMARY: Duration = Duration::from_millis(250);
+const PING_OTHERS: Duration = Duration::from_secs(1);
+/// Lateness is counted in these steps, and not by the clock, so a pause of the whole machine is one step.
+const STEP: Duration = Duration::from_millis(100);
+const STEPS_UNTIL_STUCK: u32 = 15;
+/// A process may hold the only other current copy in its memory, so it gets long to come back.
+const STEPS_UNTIL_KILLED: u32 = 300;
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(10);
+
+struct Keeper {
+    daemon: Arc<Daemon>,
+    hosted: Arc<Hosted>,
+}
+
+pub(super) fn start(daemon: Arc<Daemon>, hosted: Arc<Hosted>, found_group: bool) -> io::Result<()> {
+    let keeper = Keeper { daemon, hosted };
+    thread::Builder::new().name("keeper".into()).spawn(move || keeper.keep(found_group)).map(drop)
+}
+
+impl Keeper {
+    fn keep(&self, mut found_group: bool) {
+        let (name, mut backoff) = (self.hosted.original.name, FIRST_BACKOFF);
+        loop {
+            let started = Instant::now();
+            let Err(cause) = self.run_process(std::mem::take(&mut found_group)) else { return };
+            tracing::warn!(service = %name, "restarting the replica: {cause:#}");
+            self.publish(Report { service: self.hosted.service, ..Report::default() });
+            let crashing = started.elapsed() < LONGEST_BACKOFF;
+            backoff = if crashing { (backoff * 2).min(LONGEST_BACKOFF) } else { FIRST_BACKOFF };
+            self.hosted.changed.wait_while_for(&mut self.hosted.status(), |status| !status.ended, backoff);
+        }
+    }
+
+    /// Runs one process to its end, which is a failure unless the replica was ended on purpose.
+    fn run_process(&self, found_group: bool) -> Result<()> {
+        if self.hosted.status().ended {
+            return Ok(());
+        }
+        let (channel, theirs) = Channel::pair()?;
+        // Not the executable's path: after an upgrade in place, that would be another version.
+        let mut child = Command::new("/proc/self/exe")
+            .arg0("understudy")
+            .args([REPLICA_SUBCOMMAND, self.hosted.original.name.as_str()])
+            .stdin(theirs)
+            .spawn()?;
+        let limit = self.limit_cpu(&child);
+        let outcome = self.attend(&child, Arc::new(channel), found_group);
+        let _ = child.kill();
+        let exit = child.wait();
+        drop(limit);
+        self.daemon.rebuilds.update(&self.hosted, Copying::default());
+
+        let mut status = self.hosted.status();
+        (status.process, status.counters) = (None, Counters::default());
+        self.hosted.changed.notify_all();
+        if status.ended {
+            return Ok(());
+        }
+        outcome?;
+        bail!("its process ended ({})", exit?)
+    }
+
+    fn limit_cpu(&self, child: &Child) -> Option<CpuLimit> {
+        let (name, millicores) = (self.hosted.original.name, self.hosted.original.spec.millicores?);
+        CpuLimit::impose(child.id(), millicores)
+            .inspect_err(|error| tracing::warn!(service = %name, "its CPU limit is not enforced: {error:#}"))
+            .ok()
+    }
+
+    /// Returns when the process has closed its channel.
+    fn attend(&self, child: &Child, channel: Arc<Channel>, found_group: bool) -> Result<()> {
+        if !self.introduce(child, channel.clone(), found_group)? {
+            return Ok(());
+        }
+        // Loading a large image from disk takes as long as it takes, so pings start after the first report.
+        channel.wait(Duration::MAX);
+        let (mut due, mut late_steps) = (Instant::now(), None);
+        loop {
+            while channel.wait(due.saturating_duration_since(Instant::now())) {
+                let Ok(Some((notice, _))) = channel.try_receive() else { return Ok(()) };
+                if matches!(notice, Notice::Pong(_)) {
+                    late_steps = None;
+                }
+                self.handle(notice);
+                if late_steps.is_none() {
+                    let primary = self.hosted.status().report.role == ReplicaRole::Primary;
+                    due = next_multiple(if primary { PING_PRIMARY } else { PING_OTHERS });
+                }
+            }
+            match late_steps {
+                None => self.hosted.tell(&Order::Ping),
+                Some(steps) => self.judge_lateness(steps)?,
+            }
+            (due, late_steps) = (Instant::now() + STEP, Some(late_steps.unwrap_or(0) + 1));
+        }
+    }
+
+    /// Tells a new process all that the daemon knows. Returns `false` if it is no longer wanted.
+    fn introduce(&self, child: &Child, channel: Arc<Channel>, found_group: bool) -> Result<bool> {
+        let pidfd = rustix::process::pidfd_open(Pid::from_child(child), PidfdFlags::empty())?;
+        let life = Life(rand::random());
+        let process = Process { life, channel, pidfd, responsive: false, questions: HashMap::new() };
+        let (gateways, mut status) = (self.daemon.gateways.lock(), self.hosted.status());
+        if status.ended {
+            return Ok(false);
+        }
+        let config = self.daemon.config.clone();
+        process.tell(&Order::Start { config, service: self.hosted.service, life, found_group });
+        process.tell(&Order::Gateways(gateways.clone()));
+        process.tell(&Order::Place(status.placement.clone()));
+        status.peers.iter().for_each(|(&node, &life)| process.tell(&Order::Peer { node, life }));
+        status.process = Some(process);
+        Ok(true)
+    }
+
+    fn judge_lateness(&self, steps: u32) -> Result<()> {
+        if steps >= STEPS_UNTIL_KILLED {
+            bail!("its process has not answered for {:?}", STEP * steps);
+        }
+        if let Some(process) = &mut self.hosted.status().process {
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+            let stopped = matches!(rustix::process::waitid(WaitId::PidFd(process.pidfd.as_fd()), options), Ok(Some(_)));
+            process.responsive &= !stopped && steps < STEPS_UNTIL_STUCK;
+        }
+        Ok(())
+    }
+
+    fn handle(&self, notice: Notice) {
+        if let Some(process) = &mut self.hosted.status().process {
+            process.responsive = true;
+        }
+        match notice {
+            Notice::Report(report) => self.publish(report),
+            Notice::Pong(counters) => self.hosted.status().counters = counters,
+            Notice::Copying(copying) => self.daemon.rebuilds.update(&self.hosted, copying),
+            Notice::Learned(placement) => self.aside(move |daemon, hosted| {
+                let _changing = daemon.changing.lock();
+                let ended = hosted.status().ended;
+                if ended { Ok(()) } else { hosted.place(&daemon.folder, placement) }
+            }),
+            Notice::NeedBlobs { from, blobs } => self.aside(move |daemon, hosted| {
+                let fetched = daemon.blobs.fetch(&daemon.credentials, from, &blobs);
+                hosted.tell(&Order::BlobsFetched);
+                fetched
+            }),
+            Notice::Answer { id, answer } => {
+                let asker = self.hosted.status().process.as_mut().and_then(|it| it.questions.remove(&id));
+                // The asker may have given up.
+                let _ = asker.map(|asker| asker.send(answer));
+            }
+        }
+    }
+
+    /// Does slow work on another thread, so that the process stays watched.
+    fn aside(&self, work: impl FnOnce(&Daemon, &Hosted) -> Result<()> + Send + 'static) {
+        let (daemon, hosted) = (self.daemon.clone(), self.hosted.clone());
+        thread::spawn(move || {
+            if let Err(error) = work(&daemon, &hosted) {
+                tracing::warn!(service = %hosted.original.name, "{error:#}");
+            }
+        });
+    }
+
+    fn publish(&self, report: Report) {
+        self.hosted.status().report = report.clone();
+        (self.daemon.on_report.lock())(&report);
+    }
+}
+
+/// The next time at which the clock is a multiple of `period`. Unlike "a period from now", it can't be put off.
+fn next_multiple(period: Duration) -> Instant {
+    static ORIGIN: std::sync::LazyLock<Instant> = std::sync::LazyLock::new(Instant::now);
+    *ORIGIN + period * (ORIGIN.elapsed().div_duration_f64(period) as u32 + 1)
+}

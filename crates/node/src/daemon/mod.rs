@@ -1,0 +1,229 @@
+//! The daemon: it keeps one process running for each assigned replica, and tells each which of its peers
+//! are alive. No request passes through it.
+
+mod blobs;
+mod cpu_limit;
+mod detector;
+mod heartbeat;
+mod hosted;
+mod keeper;
+mod listener;
+mod machine;
+mod rebuilds;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Seek;
+use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::Arc;
+use std::thread;
+
+use anyhow::{Context, Result, bail, ensure};
+use image::BlobStore;
+use parking_lot::Mutex;
+use wire::{Credentials, NodeId, ServiceId};
+
+use self::hosted::Hosted;
+pub use self::machine::cpu_features;
+use crate::channel::{Answer, Order, Question};
+use crate::folder::{self, Folder};
+use crate::{Assignment, Config, GatewayAddress, Logs, Report, Surviving, Usage};
+
+/// A handle on the daemon, whose threads run until the process ends. Calls block, most only briefly.
+#[derive(Clone)]
+pub struct Node(Arc<Daemon>);
+
+struct Daemon {
+    name: NodeId,
+    config: Config,
+    credentials: Credentials,
+    folder: Folder,
+    _claim: File,
+    blobs: blobs::Blobs,
+    rebuilds: rebuilds::Rebuilds,
+    /// The heartbeat thread takes this lock, so nothing slow happens under it.
+    replicas: Mutex<BTreeMap<ServiceId, Arc<Hosted>>>,
+    gateways: Mutex<Vec<GatewayAddress>>,
+    /// Held while assignments and gateways change, on disk and in memory.
+    changing: Mutex<()>,
+    on_report: Mutex<ReportHandler>,
+    rejected: AtomicU64,
+}
+
+type ReportHandler = Box<dyn Fn(&Report) + Send>;
+
+impl Node {
+    /// Starts the daemon, and the replicas that it remembers. `on_report` is called on one of the daemon's
+    /// threads whenever a replica's report changes, and must not block or call the node.
+    pub fn start(config: Config, on_report: impl Fn(&Report) + Send + 'static) -> Result<Self> {
+        let credentials = Credentials::load(&config.credentials)?;
+        let identity = credentials.identity();
+        let name = identity.node().with_context(|| format!("these are the credentials of {identity}, not of a node"))?;
+        let folder = Folder(config.data.clone());
+        let daemon = Arc::new(Daemon {
+            name,
+            credentials,
+            _claim: folder.claim()?,
+            blobs: blobs::Blobs::new(BlobStore::open(&folder.blobs())?),
+            rebuilds: rebuilds::Rebuilds::new(config.rebuild_rate),
+            replicas: Mutex::default(),
+            gateways: Mutex::new(folder::load(&folder.gateways()).unwrap_or_default()),
+            changing: Mutex::default(),
+            on_report: Mutex::new(Box::new(on_report)),
+            rejected: AtomicU64::new(0),
+            folder,
+            config,
+        });
+        let listening = || format!("can't listen on {}", daemon.config.listen);
+        listener::start(daemon.clone()).with_context(listening)?;
+        heartbeat::start(daemon.clone()).with_context(listening)?;
+        for service in daemon.folder.services()? {
+            match folder::load(&daemon.folder.assignment(service)) {
+                Ok(assignment) => daemon.host(assignment, false)?,
+                Err(error) => tracing::warn!("{error:#}; waiting for it to be assigned again"),
+            }
+        }
+        Ok(Self(daemon))
+    }
+
+    pub fn name(&self) -> NodeId {
+        self.0.name
+    }
+
+    /// Hosts a replica, or updates its placement. A new replica waits for the primary to take it in.
+    pub fn assign(&self, assignment: Assignment) -> Result<()> {
+        let _changing = self.0.changing.lock();
+        match self.0.hosted(assignment.service) {
+            Ok(hosted) => hosted.place(&self.0.folder, assignment.placement),
+            Err(_) => {
+                folder::save(&self.0.folder.assignment(assignment.service), &assignment)?;
+                self.0.host(assignment, false)
+            }
+        }
+    }
+
+    /// Like `assign`, and also founds the group and starts the program. Call it once in a service's
+    /// life, on one node, which must hold the spec's blobs. The other members just get `assign`.
+    pub fn create(&self, assignment: Assignment) -> Result<()> {
+        if let Some(blob) = assignment.spec.program.blobs().find(|blob| !self.blobs().contains(*blob)) {
+            bail!("{} lacks the copied file with hash {blob}", self.name());
+        }
+        let _changing = self.0.changing.lock();
+        folder::save(&self.0.folder.assignment(assignment.service), &assignment)?;
+        // The assignment may have come first. A replica that has any state refuses to found a group.
+        self.0.unhost(assignment.service);
+        self.0.host(assignment, true)
+    }
+
+    /// Ends a replica, and deletes all that it kept.
+    pub fn remove(&self, service: ServiceId) -> Result<()> {
+        let _changing = self.0.changing.lock();
+        self.0.unhost(service);
+        let folder = self.0.folder.replica(service);
+        if folder.exists() {
+            // The assignment goes first, so that a crash here can't bring back half a replica.
+            let _ = fs::remove_file(self.0.folder.assignment(service));
+            fs::remove_dir_all(&folder).with_context(|| format!("can't delete {}", folder.display()))?;
+        }
+        Ok(())
+    }
+
+    pub fn set_gateways(&self, gateways: Vec<GatewayAddress>) -> Result<()> {
+        let _changing = self.0.changing.lock();
+        if *self.0.gateways.lock() != gateways {
+            folder::save(&self.0.folder.gateways(), &gateways)?;
+            self.0.gateways.lock().clone_from(&gateways);
+            self.0.all_hosted().iter().for_each(|hosted| hosted.tell(&Order::Gateways(gateways.clone())));
+        }
+        Ok(())
+    }
+
+    pub fn assignments(&self) -> Vec<Assignment> {
+        self.0.all_hosted().iter().map(|hosted| hosted.assignment()).collect()
+    }
+
+    pub fn reports(&self) -> Vec<Report> {
+        self.0.all_hosted().iter().map(|hosted| hosted.status().report.clone()).collect()
+    }
+
+    pub fn usage(&self) -> Usage {
+        let counters = |hosted: &Arc<Hosted>| (hosted.service, hosted.status().counters.clone());
+        Usage {
+            memory_bytes: machine::memory_bytes(),
+            cores: thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
+            rejected: self.0.rejected.load(Ordering::Relaxed),
+            replicas: self.0.all_hosted().iter().map(counters).collect(),
+        }
+    }
+
+    pub fn blobs(&self) -> &BlobStore {
+        self.0.blobs.store()
+    }
+
+    /// Committed output from an offset on. Any replica that is current can answer.
+    pub fn logs(&self, service: ServiceId, from: u64) -> Result<Logs> {
+        let (hosted, mut all) = (self.0.hosted(service)?, Logs { bytes: Vec::new(), next: from });
+        loop {
+            let Answer::Logs(part) = hosted.ask(Question::Logs { from: all.next }, None)? else {
+                bail!("the replica answered another question");
+            };
+            all.bytes.extend(&part.bytes);
+            all.next = part.next;
+            if part.bytes.len() < crate::channel::MAX_LOG || all.bytes.len() >= crate::process::LOG_BYTES {
+                return Ok(all);
+            }
+        }
+    }
+
+    /// A tar archive of a file or folder of the service, from committed state, in an unnamed file.
+    pub fn read_files(&self, service: ServiceId, path: &str) -> Result<File> {
+        ensure!(path.len() <= 4096, "the path is too long");
+        let mut archive = tempfile::tempfile_in(&self.0.folder.0)?;
+        self.0.hosted(service)?.ask(Question::Files { path: path.to_owned() }, Some(archive.as_fd()))?;
+        archive.rewind()?;
+        Ok(archive)
+    }
+
+    /// What this node's copy holds, or `None` if it has nothing usable.
+    pub fn surviving(&self, service: ServiceId) -> Result<Option<Surviving>> {
+        match self.0.hosted(service)?.ask(Question::Surviving, None)? {
+            Answer::Surviving(copy) => Ok(copy),
+            _ => bail!("the replica answered another question"),
+        }
+    }
+
+    /// Goes on from this node's copy, accepting the loss of anything later. Old connections are reset.
+    pub fn recover(&self, service: ServiceId) -> Result<()> {
+        self.0.hosted(service)?.ask(Question::Recover, None).map(drop)
+    }
+}
+
+impl Daemon {
+    fn host(self: &Arc<Self>, assignment: Assignment, found_group: bool) -> Result<()> {
+        let hosted = Arc::new(Hosted::new(assignment));
+        keeper::start(self.clone(), hosted.clone(), found_group)?;
+        self.replicas.lock().insert(hosted.service, hosted);
+        Ok(())
+    }
+
+    fn unhost(&self, service: ServiceId) {
+        let hosted = self.replicas.lock().remove(&service);
+        if let Some(hosted) = hosted {
+            hosted.end();
+        }
+    }
+
+    fn hosted(&self, service: ServiceId) -> Result<Arc<Hosted>> {
+        let hosted = self.replicas.lock().get(&service).cloned();
+        hosted.with_context(|| format!("{} has no replica of that service", self.name))
+    }
+
+    fn all_hosted(&self) -> Vec<Arc<Hosted>> {
+        self.replicas.lock().values().cloned().collect()
+    }
+
+    fn count_rejections(&self, count: u64) {
+        self.rejected.fetch_add(count, Ordering::Relaxed);
+    }
+}

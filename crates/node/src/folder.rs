@@ -1,0 +1,99 @@
+//! What a node keeps on disk, and where.
+//!
+//! ```text
+//! lock
+//! gateways
+//! blobs/
+//! replicas/SERVICE_ID/assignment
+//! replicas/SERVICE_ID/store/
+//! ```
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use wire::ServiceId;
+
+#[derive(Clone)]
+pub(crate) struct Folder(pub PathBuf);
+
+impl Folder {
+    /// Makes the folder private, and this process's own for as long as the returned file is open.
+    pub fn claim(&self) -> Result<File> {
+        let context = || format!("can't use the folder {}", self.0.display());
+        create_private(&self.replicas()).with_context(context)?;
+        fs::set_permissions(&self.0, PermissionsExt::from_mode(0o700)).with_context(context)?;
+        let lock = File::create(self.0.join("lock")).with_context(context)?;
+        lock.try_lock().with_context(|| format!("another node is using {}", self.0.display()))?;
+        Ok(lock)
+    }
+
+    pub fn gateways(&self) -> PathBuf {
+        self.0.join("gateways")
+    }
+
+    pub fn blobs(&self) -> PathBuf {
+        self.0.join("blobs")
+    }
+
+    fn replicas(&self) -> PathBuf {
+        self.0.join("replicas")
+    }
+
+    pub fn replica(&self, service: ServiceId) -> PathBuf {
+        self.replicas().join(service.to_string())
+    }
+
+    pub fn assignment(&self, service: ServiceId) -> PathBuf {
+        self.replica(service).join("assignment")
+    }
+
+    pub fn store(&self, service: ServiceId) -> PathBuf {
+        self.replica(service).join("store")
+    }
+
+    pub fn services(&self) -> io::Result<Vec<ServiceId>> {
+        let names = fs::read_dir(self.replicas())?.filter_map(|entry| Some(entry.ok()?.file_name()));
+        Ok(names.filter_map(|name| name.to_str()?.parse().ok()).collect())
+    }
+}
+
+fn create_private(folder: &Path) -> io::Result<()> {
+    if folder.is_dir() {
+        return Ok(());
+    }
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    File::open(folder.join(".."))?.sync_all()
+}
+
+/// The first line is a checksum of the rest: a flipped bit could otherwise be another valid address.
+pub(crate) fn load<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let read = || -> Result<T> {
+        let text = fs::read_to_string(path)?;
+        let (_, json) = text.split_once('\n').filter(|(sum, json)| *sum == checksum(json)).context("damaged")?;
+        Ok(serde_json::from_str(json)?)
+    };
+    read().with_context(|| format!("can't read {}", path.display()))
+}
+
+/// Replaces a file durably, and as a whole.
+pub(crate) fn save(path: &Path, value: &impl Serialize) -> Result<()> {
+    let write = || -> Result<()> {
+        let (folder, json) = (path.parent().context("no folder")?, serde_json::to_string(value)?);
+        create_private(folder)?;
+        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        draft.write_all(format!("{}\n{json}", checksum(&json)).as_bytes())?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        Ok(File::open(folder)?.sync_all()?)
+    };
+    write().with_context(|| format!("can't write {}", path.display()))
+}
+
+fn checksum(text: &str) -> String {
+    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(text.as_bytes()))
+}

@@ -1,0 +1,279 @@
+//! A replica's connections to the other replicas of its service, one for each.
+//!
+//! Of two nodes, the one with the lesser name dials. A link is replaced as soon as heartbeats show that
+//! its peer is back or has restarted: left to itself, TCP would back off for as long again as the
+//! outage lasted. Frames sent while there is no link are dropped.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{SocketAddr, TcpStream};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use mio::{Registry, Token};
+use rustix::net::sockopt;
+use serde::{Deserialize, Serialize};
+use wire::tls::{self, Connection, Route};
+use wire::{Credentials, NodeId, Role, ServiceId};
+
+use crate::channel::Life;
+use crate::{NodeAddress, Placement};
+
+/// How long a dial has before the next replaces it. It doubles, in case the machines are just slow.
+const FIRST_PATIENCE: Duration = Duration::from_millis(250);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
+/// For faults that heartbeats don't see.
+const UNACKNOWLEDGED_LIMIT_MS: u32 = 3000;
+/// Connections that have not said who they are. The oldest gives way, so strangers block nobody.
+const MAX_ARRIVALS: usize = 32;
+
+/// Starts each frame. In `Message` and `Copy`, the rest of the frame is the payload.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Heading {
+    /// Opens a link, each way.
+    Link(Life, Placement),
+    /// Opens a connection for one copy.
+    Copy,
+    Message,
+    /// Replicas pass placements on, so that all know each other's addresses even if only one was told.
+    Placement(Placement),
+}
+
+impl Heading {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("plain data serializes").into()
+    }
+
+    fn split(frame: Bytes) -> Result<(Self, Bytes)> {
+        let (heading, rest) = postcard::take_from_bytes(&frame)?;
+        Ok((heading, frame.slice(frame.len() - rest.len()..)))
+    }
+}
+
+pub(super) enum Arrived {
+    /// A new link. Anything sent before it may have been lost.
+    Link(NodeId),
+    Message(NodeId, Bytes),
+    Placement(Placement),
+    Copy { from: NodeId, header: Bytes, connection: Box<Connection> },
+}
+
+struct Link {
+    connection: Connection,
+    token: Token,
+    /// Known once the peer has greeted.
+    life: Option<Life>,
+    readable: bool,
+    /// Whether frames are left unread for now.
+    paused: bool,
+}
+
+struct Peer {
+    address: SocketAddr,
+    link: Option<Link>,
+    suspected: bool,
+    /// Set while this end should dial, and has no greeted link.
+    dial_at: Option<Instant>,
+    patience: Duration,
+}
+
+pub(super) struct Links {
+    own: NodeId,
+    life: Life,
+    route: Route,
+    credentials: Credentials,
+    registry: Registry,
+    last_token: Token,
+    placement: Placement,
+    peers: BTreeMap<NodeId, Peer>,
+    arrivals: VecDeque<Link>,
+    pub rejected: u64,
+}
+
+impl Links {
+    /// Uses the tokens above `last_token`.
+    pub fn new(own: NodeId, life: Life, service: ServiceId, credentials: Credentials, registry: Registry, last_token: Token) -> Self {
+        let (placement, peers, arrivals) = Default::default();
+        let route = Route::Replica(service);
+        Self { own, life, route, credentials, registry, last_token, placement, peers, arrivals, rejected: 0 }
+    }
+
+    pub fn place(&mut self, now: Instant, placement: &Placement) {
+        self.peers.retain(|node, _| placement.nodes().any(|it| it.node == *node));
+        for &NodeAddress { node, address } in placement.nodes().filter(|it| it.node != self.own) {
+            let dial_at = (self.own < node).then_some(now);
+            let peer = Peer { address, link: None, suspected: false, dial_at, patience: FIRST_PATIENCE };
+            self.peers.entry(node).or_insert(peer).address = address;
+        }
+        self.placement = placement.clone();
+        for link in self.peers.values_mut().filter_map(|peer| peer.link.as_mut()) {
+            link.connection.send(Heading::Placement(placement.clone()).encode());
+        }
+    }
+
+    pub fn address_of(&self, node: NodeId) -> Option<NodeAddress> {
+        self.peers.get(&node).map(|peer| NodeAddress { node, address: peer.address })
+    }
+
+    /// Takes the heartbeats' verdict on a peer.
+    pub fn judge(&mut self, now: Instant, node: NodeId, life: Option<Life>) {
+        let Some(peer) = self.peers.get_mut(&node) else { return };
+        let was_suspected = std::mem::replace(&mut peer.suspected, life.is_none());
+        let linked_life = peer.link.as_ref().and_then(|link| link.life);
+        if life.is_some() && self.own < node && (was_suspected || linked_life != life) {
+            (peer.link, peer.dial_at, peer.patience) = (None, Some(now), FIRST_PATIENCE);
+        }
+    }
+
+    /// Takes a socket that the daemon accepted.
+    pub fn accept(&mut self, socket: TcpStream) {
+        let accepted = Connection::accept(&self.credentials, socket, self.route, &[Role::Node]);
+        let Ok(link) = accepted.and_then(|connection| self.register(connection)) else { return };
+        self.arrivals.push_back(link);
+        if self.arrivals.len() > MAX_ARRIVALS {
+            self.arrivals.pop_front();
+            self.rejected += 1;
+        }
+    }
+
+    fn register(&mut self, mut connection: Connection) -> Result<Link, tls::Error> {
+        self.last_token.0 += 1;
+        connection.register(&self.registry, self.last_token)?;
+        sockopt::set_tcp_user_timeout(&connection, UNACKNOWLEDGED_LIMIT_MS).map_err(std::io::Error::from)?;
+        Ok(Link { connection, token: self.last_token, life: None, readable: true, paused: false })
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.peers.values().filter_map(|peer| peer.dial_at).min()
+    }
+
+    pub fn dial(&mut self, now: Instant) {
+        while let Some((&node, peer)) = self.peers.iter().find(|(_, peer)| peer.dial_at.is_some_and(|at| at <= now)) {
+            let dialled = Connection::connect(&self.credentials, peer.address, node.into(), self.route);
+            let link = dialled.and_then(|connection| self.register(connection)).ok().map(|link| self.greet(link));
+            let peer = self.peers.get_mut(&node).expect("it was just found");
+            (peer.link, peer.dial_at) = (link, Some(now + peer.patience));
+            peer.patience = (peer.patience * 2).min(LONGEST_PATIENCE);
+        }
+    }
+
+    fn greet(&self, mut link: Link) -> Link {
+        link.connection.send(Heading::Link(self.life, self.placement.clone()).encode());
+        link
+    }
+
+    pub fn mark_readable(&mut self, token: Token) {
+        let links = self.peers.values_mut().filter_map(|peer| peer.link.as_mut()).chain(&mut self.arrivals);
+        links.filter(|link| link.token == token).for_each(|link| link.readable = true);
+    }
+
+    /// Whether [`receive`](Self::receive) may have more.
+    pub fn is_readable(&self) -> bool {
+        let mut links = self.peers.values().filter_map(|peer| peer.link.as_ref()).chain(&self.arrivals);
+        links.any(|link| link.readable && !link.paused)
+    }
+
+    pub fn set_paused(&mut self, node: NodeId, paused: bool) {
+        if let Some(link) = self.link(node) {
+            link.paused = paused;
+        }
+    }
+
+    fn link(&mut self, node: NodeId) -> Option<&mut Link> {
+        self.peers.get_mut(&node)?.link.as_mut()
+    }
+
+    pub fn send(&mut self, to: NodeId, parts: impl IntoIterator<Item = Bytes>) {
+        if let Some(link) = self.link(to).filter(|link| link.life.is_some()) {
+            link.connection.send_parts(&[Heading::Message.encode()].into_iter().chain(parts).collect::<Vec<_>>());
+        }
+    }
+
+    pub fn flush(&mut self, now: Instant) {
+        self.arrivals.retain_mut(|link| link.connection.flush().is_ok());
+        let flush = |(&node, peer): (&NodeId, &mut Peer)| Some((node, peer.link.as_mut()?.connection.flush().err()?));
+        while let Some((node, error)) = self.peers.iter_mut().find_map(flush) {
+            self.hang_up(now, node, &error.into());
+        }
+    }
+
+    /// Ends a link, so that both ends start afresh.
+    pub fn hang_up(&mut self, now: Instant, node: NodeId, cause: &anyhow::Error) {
+        let Some(peer) = self.peers.get_mut(&node) else { return };
+        if peer.link.take().is_some() && self.own < node {
+            peer.dial_at.get_or_insert(now);
+        }
+        self.note_failure(cause);
+    }
+
+    fn note_failure(&mut self, cause: &anyhow::Error) {
+        let cause_in_tls = cause.downcast_ref::<tls::Error>();
+        self.rejected += u64::from(cause_in_tls.is_none_or(tls::Error::is_rejection));
+        if let Some(tls::Error::Version { .. }) = cause_in_tls {
+            tracing::warn!("{cause}");
+        } else {
+            tracing::debug!("a link ended: {cause:#}");
+        }
+    }
+
+    /// Adds what has arrived to `arrived`: at most one frame from each connection.
+    pub fn receive(&mut self, now: Instant, arrived: &mut Vec<Arrived>) {
+        while let Some(place) = self.arrivals.iter().position(|link| link.readable) {
+            let link = self.arrivals.remove(place).expect("it was just found");
+            if let Err(cause) = self.receive_opening(link, arrived) {
+                self.note_failure(&cause);
+            }
+        }
+        let mut failed = Vec::new();
+        for (&node, peer) in &mut self.peers {
+            failed.extend(peer.receive(node, arrived).err().map(|cause| (node, cause)));
+        }
+        failed.into_iter().for_each(|(node, cause)| self.hang_up(now, node, &cause));
+    }
+
+    fn receive_opening(&mut self, mut link: Link, arrived: &mut Vec<Arrived>) -> Result<()> {
+        let Some(frame) = link.connection.receive()? else {
+            self.arrivals.push_back(Link { readable: false, ..link });
+            return Ok(());
+        };
+        let from = link.connection.peer().and_then(|peer| peer.node()).context("only nodes are admitted")?;
+        match Heading::split(frame)? {
+            (Heading::Copy, header) => {
+                link.connection.deregister(&self.registry)?;
+                arrived.push(Arrived::Copy { from, header, connection: Box::new(link.connection) });
+            }
+            (Heading::Link(life, placement), _) => {
+                let link = self.greet(Link { life: Some(life), ..link });
+                // A node that this one has not heard of yet is admitted when it dials again.
+                if let Some(peer) = self.peers.get_mut(&from) {
+                    peer.link = Some(link);
+                    arrived.push(Arrived::Link(from));
+                }
+                arrived.push(Arrived::Placement(placement));
+            }
+            _ => bail!("{from} did not greet"),
+        }
+        Ok(())
+    }
+}
+
+impl Peer {
+    fn receive(&mut self, node: NodeId, arrived: &mut Vec<Arrived>) -> Result<()> {
+        let Some(link) = self.link.as_mut().filter(|link| link.readable && !link.paused) else { return Ok(()) };
+        let Some(frame) = link.connection.receive()? else {
+            link.readable = false;
+            return Ok(());
+        };
+        match Heading::split(frame)? {
+            (Heading::Message, message) => arrived.push(Arrived::Message(node, message)),
+            (Heading::Placement(placement), _) => arrived.push(Arrived::Placement(placement)),
+            (Heading::Link(life, placement), _) => {
+                ensure!(link.life.replace(life).is_none(), "{node} greeted twice");
+                (self.dial_at, self.patience) = (None, FIRST_PATIENCE);
+                arrived.extend([Arrived::Link(node), Arrived::Placement(placement)]);
+            }
+            (Heading::Copy, _) => bail!("{node} offered a copy on its link"),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,92 @@
+//! When to cut an epoch, and when to pause the program because replication can't keep up.
+
+use std::time::{Duration, Instant};
+
+/// The length of an epoch when the service doesn't fix one.
+const DEFAULT_EPOCH: Duration = Duration::from_millis(25);
+/// With no output waiting, less than this is not worth an epoch: nobody can tell if it is lost.
+const WORTH_SHIPPING: u64 = 1 << 20;
+/// An epoch that has grown this large is cut early, which bounds the pause and the size of a frame.
+const LARGEST_EPOCH: u64 = 32 << 20;
+/// The program is paused while this much is cut and not committed.
+const MOST_UNCOMMITTED_BYTES: u64 = 64 << 20;
+const MOST_UNCOMMITTED_EPOCHS: usize = 16;
+
+/// What has built up in the open epoch.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Open {
+    /// Whether anything waits to be released: packets, log lines or an exit.
+    pub output: bool,
+    pub dirty_bytes: u64,
+}
+
+/// What is cut and not yet committed.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Uncommitted {
+    pub epochs: usize,
+    pub bytes: u64,
+}
+
+impl Uncommitted {
+    /// While it is, the program is paused and no epoch is cut.
+    pub fn is_too_much(self) -> bool {
+        self.epochs >= MOST_UNCOMMITTED_EPOCHS || self.bytes >= MOST_UNCOMMITTED_BYTES
+    }
+}
+
+pub(super) struct Pacing {
+    length: Duration,
+    /// Where the grid of epoch boundaries starts.
+    origin: Instant,
+    due: Option<Instant>,
+}
+
+impl Pacing {
+    pub fn new(now: Instant, length: Option<Duration>) -> Self {
+        Self { length: length.unwrap_or(DEFAULT_EPOCH).max(Duration::from_micros(1)), origin: now, due: None }
+    }
+
+    /// When the open epoch should be cut, or `None` while there is no reason to cut it.
+    pub fn next_cut(&mut self, now: Instant, open: Open) -> Option<Instant> {
+        if open.dirty_bytes >= LARGEST_EPOCH {
+            return Some(now);
+        }
+        if self.due.is_none() && (open.output || open.dirty_bytes >= WORTH_SHIPPING) {
+            let into_epoch = (now - self.origin).as_nanos() % self.length.as_nanos();
+            self.due = Some(now + self.length - Duration::from_nanos(into_epoch as u64));
+        }
+        self.due
+    }
+
+    pub fn was_cut(&mut self) {
+        self.due = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+    const OUTPUT: Open = Open { output: true, dirty_bytes: 0 };
+
+    #[test]
+    fn epochs_end_on_a_grid_however_late_the_last_was_cut() {
+        let start = Instant::now();
+        let mut pacing = Pacing::new(start, Some(10 * MS));
+        assert_eq!(pacing.next_cut(start + 3 * MS, OUTPUT), Some(start + 10 * MS));
+        assert_eq!(pacing.next_cut(start + 12 * MS, OUTPUT), Some(start + 10 * MS));
+        pacing.was_cut();
+        assert_eq!(pacing.next_cut(start + 13 * MS, OUTPUT), Some(start + 20 * MS));
+    }
+
+    #[test]
+    fn a_silent_program_gets_an_epoch_only_when_it_has_dirtied_much() {
+        let start = Instant::now();
+        let mut pacing = Pacing::new(start, None);
+        let silent = |dirty_bytes| Open { output: false, dirty_bytes };
+        assert_eq!(pacing.next_cut(start, silent(4096)), None);
+        assert_eq!(pacing.next_cut(start, silent(WORTH_SHIPPING)), Some(start + DEFAULT_EPOCH));
+        assert_eq!(pacing.next_cut(start, silent(LARGEST_EPOCH)), Some(start));
+    }
+}
