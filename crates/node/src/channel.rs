@@ -14,7 +14,7 @@ use rustix::net::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use state::ContentHash;
-use wire::{NodeId, ServiceId};
+use wire::{GatewayId, NodeId, ServiceId};
 
 use crate::{Config, Counters, GatewayAddress, Logs, NodeAddress, Placement, Report, Surviving};
 
@@ -27,23 +27,50 @@ pub(crate) const MAX_LOG: usize = 48 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Life(pub u32);
 
+/// What heartbeats say of the service's replica on another node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Verdict {
+    Alive(Life),
+    /// Its machine is silent, or its process is stopped or stuck.
+    Suspected,
+    /// Its process has ended.
+    Gone(Life),
+}
+
 /// From the daemon.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Order {
     /// The first message. The assignment, which may be large, is on disk.
-    Start { config: Config, service: ServiceId, life: Life, found_group: bool },
+    Start {
+        config: Config,
+        service: ServiceId,
+        life: Life,
+        found_group: bool,
+    },
     Place(Placement),
     Gateways(Vec<GatewayAddress>),
-    /// The replica on `node` is running in this life, or is suspected of having failed.
-    Peer { node: NodeId, life: Option<Life> },
+    Peer {
+        node: NodeId,
+        verdict: Verdict,
+    },
+    /// An encoded message from a gateway that doesn't know this replica's own port.
+    FromGateway(GatewayId, Vec<u8>),
     /// Comes with an accepted socket, whose route has been read.
     Accept,
     /// Ends a [`Notice::NeedBlobs`], whether or not they came.
-    BlobsFetched,
+    BlobsFetched {
+        from: NodeId,
+    },
     /// This replica's share of the node's budget for rebuilds, in bytes a second.
-    CopyRates { sending: u64, receiving: u64 },
+    CopyRates {
+        sending: u64,
+        receiving: u64,
+    },
     Ping,
-    Ask { id: u64, question: Question },
+    Ask {
+        id: u64,
+        question: Question,
+    },
 }
 
 /// From a replica process.
@@ -53,9 +80,15 @@ pub(crate) enum Notice {
     Pong(Counters),
     /// A peer knew of a later placement.
     Learned(Placement),
-    NeedBlobs { from: NodeAddress, blobs: Vec<ContentHash> },
+    NeedBlobs {
+        from: NodeAddress,
+        blobs: Vec<ContentHash>,
+    },
     Copying(Copying),
-    Answer { id: u64, answer: Result<Answer, String> },
+    Answer {
+        id: u64,
+        answer: Result<Answer, String>,
+    },
 }
 
 /// A replica's part in rebuilds.
@@ -69,9 +102,13 @@ pub(crate) struct Copying {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
-    Logs { from: u64 },
+    Logs {
+        from: u64,
+    },
     /// Comes with the file to write the archive to.
-    Files { path: String },
+    Files {
+        path: String,
+    },
     Surviving,
     Recover,
 }
@@ -106,7 +143,12 @@ impl Channel {
         self.send_with(message, file, SendFlags::DONTWAIT)
     }
 
-    fn send_with(&self, message: &impl Serialize, file: Option<BorrowedFd>, flags: SendFlags) -> io::Result<()> {
+    fn send_with(
+        &self,
+        message: &impl Serialize,
+        file: Option<BorrowedFd>,
+        flags: SendFlags,
+    ) -> io::Result<()> {
         let bytes = postcard::to_stdvec(message).map_err(io::Error::other)?;
         if bytes.len() > MAX_MESSAGE {
             return Err(Errno::MSGSIZE.into());
@@ -132,7 +174,12 @@ impl Channel {
         };
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut control = RecvAncillaryBuffer::new(&mut space);
-        rustix::net::recvmsg(&self.0, &mut [IoSliceMut::new(&mut bytes)], &mut control, RecvFlags::CMSG_CLOEXEC)?;
+        rustix::net::recvmsg(
+            &self.0,
+            &mut [IoSliceMut::new(&mut bytes)],
+            &mut control,
+            RecvFlags::CMSG_CLOEXEC,
+        )?;
         let file = control.drain().find_map(|message| match message {
             RecvAncillaryMessage::ScmRights(mut files) => files.next(),
             _ => None,

@@ -74,7 +74,8 @@ fn create_private(folder: &Path) -> io::Result<()> {
 pub(crate) fn load<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let read = || -> Result<T> {
         let text = fs::read_to_string(path)?;
-        let (_, json) = text.split_once('\n').filter(|(sum, json)| *sum == checksum(json)).context("damaged")?;
+        let (_, json) =
+            text.split_once('\n').filter(|(sum, json)| *sum == checksum(json)).context("damaged")?;
         Ok(serde_json::from_str(json)?)
     };
     read().with_context(|| format!("can't read {}", path.display()))

@@ -1,4 +1,4 @@
-//! Base files on their way between nodes. A node fetches each blob once, however many replicas need it.
+//! Base files on their way between nodes. Replicas that need the same blob share one fetch.
 //!
 //! The fetcher sends one frame of hashes. Each blob comes back as frames of bytes, then an empty frame.
 
@@ -15,7 +15,7 @@ use image::BlobStore;
 use parking_lot::{Condvar, Mutex};
 use state::ContentHash;
 use wire::tls::{self, Connection, Route};
-use wire::{Credentials, Role};
+use wire::{Credentials, NodeId, Role};
 
 use super::Daemon;
 use crate::NodeAddress;
@@ -27,7 +27,8 @@ const MAX_UNPROVEN: usize = 128;
 
 pub(super) struct Blobs {
     store: BlobStore,
-    fetching: Mutex<HashSet<ContentHash>>,
+    /// By source, so that a source that has died holds up no fetch from another.
+    fetching: Mutex<HashSet<(NodeId, ContentHash)>>,
     fetched: Condvar,
     unproven: Mutex<VecDeque<Arc<TcpStream>>>,
 }
@@ -43,16 +44,18 @@ impl Blobs {
 
     pub fn fetch(&self, credentials: &Credentials, from: NodeAddress, blobs: &[ContentHash]) -> Result<()> {
         let mut fetching = self.fetching.lock();
-        self.fetched.wait_while(&mut fetching, |fetching| blobs.iter().any(|blob| fetching.contains(blob)));
+        self.fetched.wait_while(&mut fetching, |fetching| {
+            blobs.iter().any(|blob| fetching.contains(&(from.node, *blob)))
+        });
         let missing: Vec<_> = blobs.iter().copied().filter(|blob| !self.store.contains(*blob)).collect();
         if missing.is_empty() {
             return Ok(());
         }
-        fetching.extend(&missing);
+        fetching.extend(missing.iter().map(|blob| (from.node, *blob)));
         drop(fetching);
 
         let outcome = self.download(credentials, from, &missing);
-        self.fetching.lock().retain(|blob| !missing.contains(blob));
+        self.fetching.lock().retain(|(node, blob)| *node != from.node || !missing.contains(blob));
         self.fetched.notify_all();
         outcome.with_context(|| format!("can't fetch base files from {}", from.node))
     }
@@ -61,7 +64,10 @@ impl Blobs {
         let mut connection = Connection::connect(credentials, from.address, from.node.into(), Route::Daemon)?;
         connection.send(postcard::to_stdvec(blobs)?.into());
         for blob in blobs {
-            self.store.ingest(Incoming { connection: &mut connection, piece: Bytes::new(), ended: false }, Some(*blob))?;
+            self.store.ingest(
+                Incoming { connection: &mut connection, piece: Bytes::new(), ended: false },
+                Some(*blob),
+            )?;
         }
         Ok(())
     }

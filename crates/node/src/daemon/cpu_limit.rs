@@ -36,7 +36,8 @@ impl CpuLimit {
             // A version 2 group can't have both processes and limited children, so this one is a sibling.
             let own = own_group(&memberships, "").context("this machine has no CPU controller")?;
             let parent = Path::new(MOUNT).join(Path::new(own).parent().unwrap_or(Path::new("")));
-            fs::write(parent.join("cgroup.subtree_control"), "+cpu").context("can't enable the CPU controller")?;
+            fs::write(parent.join("cgroup.subtree_control"), "+cpu")
+                .context("can't enable the CPU controller")?;
             let group = Self::create(parent.join(name))?;
             group.set("cpu.max", format_args!("{quota} {period}"))?;
             group.set("cgroup.procs", pid).map(|()| group)

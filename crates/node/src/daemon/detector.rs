@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId};
 
-use crate::channel::Life;
+use crate::channel::Verdict;
 
 pub(super) const TICK: Duration = Duration::from_millis(40);
 /// Primaries beat at every tick. Nothing waits on another replica's failure, so those beat this seldom.
@@ -19,16 +19,13 @@ const OTHERS_PATIENCE: u32 = 25;
 
 /// What a node says of one of its replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Pulse {
-    Primary(Life),
-    Other(Life),
-    Failed,
+pub(super) struct Pulse {
+    pub verdict: Verdict,
+    pub primary: bool,
 }
 
 /// The replica of a service on another node.
 pub(super) type Peer = (ServiceId, NodeId);
-/// The life in which a peer is running, or `None` if it is suspected.
-pub(super) type Verdict = Option<Life>;
 
 struct Watch {
     /// `None` until the first beat, or until patience runs out.
@@ -39,91 +36,94 @@ struct Watch {
 #[derive(Default)]
 pub(super) struct Detector {
     watches: BTreeMap<Peer, Watch>,
-    changes: Vec<(Peer, Verdict)>,
+    /// Verdicts that have changed, for the caller to take.
+    pub changes: Vec<(Peer, Verdict)>,
 }
 
 impl Detector {
+    pub fn watch_only(&mut self, peers: impl IntoIterator<Item = Peer>) {
+        let mut before = std::mem::take(&mut self.watches);
+        let new = || Watch { verdict: None, ticks_left: OTHERS_PATIENCE };
+        self.watches =
+            peers.into_iter().map(|peer| (peer, before.remove(&peer).unwrap_or_else(new))).collect();
+    }
+
     pub fn hear(&mut self, peer: Peer, pulse: Pulse) {
         let Some(watch) = self.watches.get_mut(&peer) else { return };
-        let (verdict, patience) = match pulse {
-            Pulse::Primary(life) => (Some(life), PRIMARY_PATIENCE),
-            Pulse::Other(life) => (Some(life), OTHERS_PATIENCE),
-            Pulse::Failed => (None, 0),
-        };
-        watch.ticks_left = patience;
-        if watch.verdict.replace(verdict) != Some(verdict) {
-            self.changes.push((peer, verdict));
+        watch.ticks_left = if pulse.primary { PRIMARY_PATIENCE } else { OTHERS_PATIENCE };
+        if watch.verdict.replace(pulse.verdict) != Some(pulse.verdict) {
+            self.changes.push((peer, pulse.verdict));
         }
     }
 
-    /// Ends a tick in which `peers` are the ones to watch, and returns the verdicts that changed.
-    pub fn tick(&mut self, peers: impl Iterator<Item = Peer>) -> Vec<(Peer, Verdict)> {
-        let mut before = std::mem::take(&mut self.watches);
-        for peer in peers {
-            let mut watch = before.remove(&peer).unwrap_or(Watch { verdict: None, ticks_left: OTHERS_PATIENCE });
+    pub fn tick(&mut self) {
+        for (peer, watch) in &mut self.watches {
             watch.ticks_left = watch.ticks_left.saturating_sub(1);
-            if watch.ticks_left == 0 && watch.verdict.replace(None) != Some(None) {
-                self.changes.push((peer, None));
+            if watch.ticks_left == 0 && watch.verdict.replace(Verdict::Suspected) != Some(Verdict::Suspected)
+            {
+                self.changes.push((*peer, Verdict::Suspected));
             }
-            self.watches.insert(peer, watch);
         }
-        std::mem::take(&mut self.changes)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::channel::Life;
+
+    const PRIMARY: Pulse = Pulse { verdict: Verdict::Alive(Life(1)), primary: true };
+    const BACKUP: Pulse = Pulse { primary: false, ..PRIMARY };
 
     fn peer() -> Peer {
         (ServiceId(1), "n2".parse().unwrap())
     }
 
-    fn tick(detector: &mut Detector) -> Vec<Verdict> {
-        detector.tick([peer()].into_iter()).into_iter().map(|(_, verdict)| verdict).collect()
-    }
-
-    fn after_hearing(pulse: Pulse) -> Detector {
+    fn after_hearing(pulse: Option<Pulse>) -> Detector {
         let mut detector = Detector::default();
-        tick(&mut detector);
-        detector.hear(peer(), pulse);
-        assert_eq!(tick(&mut detector), [Some(Life(1))]);
+        detector.watch_only([peer()]);
+        pulse.into_iter().for_each(|pulse| detector.hear(peer(), pulse));
+        detector.changes.clear();
         detector
     }
 
-    fn time_to_suspect(detector: &mut Detector) -> Duration {
-        TICK * (1..100).find(|_| tick(detector) == [None]).unwrap()
+    fn suspects_at_next_tick(detector: &mut Detector) -> bool {
+        detector.tick();
+        std::mem::take(&mut detector.changes) == [(peer(), Verdict::Suspected)]
+    }
+
+    fn time_to_suspect(detector: &mut Detector) -> u128 {
+        (TICK * (1..100).find(|_| suspects_at_next_tick(detector)).unwrap()).as_millis()
     }
 
     #[test]
     fn a_silent_primary_is_suspected_sooner_than_a_silent_backup() {
-        assert_eq!(time_to_suspect(&mut after_hearing(Pulse::Primary(Life(1)))).as_millis(), 160);
-        assert_eq!(time_to_suspect(&mut after_hearing(Pulse::Other(Life(1)))).as_millis(), 960);
+        assert_eq!(time_to_suspect(&mut after_hearing(Some(PRIMARY))), 200);
+        assert_eq!(time_to_suspect(&mut after_hearing(Some(BACKUP))), 1000);
     }
 
     #[test]
     fn a_peer_that_never_spoke_is_suspected_once() {
-        let mut detector = Detector::default();
+        let mut detector = after_hearing(None);
         time_to_suspect(&mut detector);
-        assert!((0..100).all(|_| tick(&mut detector).is_empty()));
+        assert!((0..100).all(|_| !suspects_at_next_tick(&mut detector)));
     }
 
     #[test]
     fn three_lost_beats_in_a_row_raise_no_suspicion() {
-        let mut detector = after_hearing(Pulse::Primary(Life(1)));
+        let mut detector = after_hearing(Some(PRIMARY));
         for count in 1..100 {
+            assert!(!suspects_at_next_tick(&mut detector));
             if count % 4 == 0 {
-                detector.hear(peer(), Pulse::Primary(Life(1)));
+                detector.hear(peer(), PRIMARY);
             }
-            assert_eq!(tick(&mut detector), []);
         }
     }
 
     #[test]
-    fn a_reported_failure_and_a_new_life_count_at_once() {
-        let mut detector = after_hearing(Pulse::Primary(Life(1)));
-        detector.hear(peer(), Pulse::Other(Life(2)));
-        detector.hear(peer(), Pulse::Failed);
-        assert_eq!(tick(&mut detector), [Some(Life(2)), None]);
+    fn a_reported_failure_counts_at_once() {
+        let mut detector = after_hearing(Some(PRIMARY));
+        detector.hear(peer(), Pulse { verdict: Verdict::Gone(Life(1)), primary: false });
+        assert_eq!(detector.changes, [(peer(), Verdict::Gone(Life(1)))]);
     }
 }

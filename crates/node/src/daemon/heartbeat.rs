@@ -1,25 +1,55 @@
-//! Heartbeats between nodes that share a service: one datagram says how all their shared replicas are.
+//! The node's UDP port. Nodes that share a service send each other heartbeats here: one datagram says how
+//! all their shared replicas are. Gateways write here until they have learned a replica's own port.
 //!
-//! They have their own thread, socket and priority, so that epochs and rebuilds can't delay them. The
-//! thread wakes once a tick, however many peers there are.
+//! It has its own thread and a high priority, so that epochs and rebuilds can't delay a heartbeat.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Instant;
 use std::{io, thread};
 
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec};
+use wire::traffic::Inbound;
 use wire::{Role, ServiceId, tunnel};
 
 use super::Daemon;
-use super::detector::{Detector, Peer, Pulse, TICK, TICKS_PER_SLOW_BEAT};
-use super::hosted::Status;
+use super::detector::{Detector, Pulse, TICK, TICKS_PER_SLOW_BEAT};
+use super::hosted::{Condition, Status};
 use crate::ReplicaRole;
+use crate::channel::Verdict;
 
 type Beat = Vec<(ServiceId, Pulse)>;
 
-/// A service id and a pulse take at most 16 bytes.
-const PULSES_PER_BEAT: usize = tunnel::MAX_MESSAGE / 16 - 1;
+/// A service id and a pulse take at most 17 bytes.
+const PULSES_PER_BEAT: usize = tunnel::MAX_MESSAGE / 17 - 1;
+
+/// Lets other threads have news sent before the next tick.
+pub(super) struct Pacemaker(OwnedFd);
+
+impl Pacemaker {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self(rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))
+    }
+
+    pub fn beat_now(&self) {
+        // If this fails, the news goes with the next tick.
+        let _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
+    }
+
+    fn take(&self) -> bool {
+        rustix::io::read(&self.0, &mut [0; 8]).is_ok()
+    }
+}
+
+/// Which pulses a beat carries. Each includes those before it.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Scope {
+    Changed,
+    Primaries,
+    All,
+}
 
 struct Heart {
     daemon: Arc<Daemon>,
@@ -28,7 +58,8 @@ struct Heart {
 }
 
 pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
-    let socket = tunnel::Socket::bind(daemon.config.listen, daemon.credentials.clone(), &[Role::Node])?;
+    let socket =
+        tunnel::Socket::bind(daemon.config.listen, daemon.credentials.clone(), &[Role::Node, Role::Gateway])?;
     let heart = Heart { daemon, socket, detector: Detector::default() };
     thread::Builder::new().name("heartbeat".into()).spawn(|| heart.run()).map(drop)
 }
@@ -39,33 +70,45 @@ impl Heart {
             tracing::warn!("heartbeats run at ordinary priority: {error}");
         }
         for tick in 0.. {
-            let peers = self.beat(tick % TICKS_PER_SLOW_BEAT == 0);
-            self.listen();
-            for ((service, node), life) in self.detector.tick(peers.into_iter()) {
-                if let Ok(hosted) = self.daemon.hosted(service) {
-                    tracing::debug!(service = %hosted.original.name, %node, alive = life.is_some(), "peer");
-                    hosted.judge_peer(node, life);
+            self.beat(if tick % TICKS_PER_SLOW_BEAT == 0 { Scope::All } else { Scope::Primaries });
+            let next_tick = Instant::now() + TICK;
+            while Instant::now() < next_tick {
+                if self.wait_for_news(next_tick) {
+                    self.beat(Scope::Changed);
                 }
+                self.listen();
             }
-            thread::sleep(TICK);
+            self.detector.tick();
+            self.pass_verdicts();
         }
     }
 
-    /// Sends this tick's beats, and returns all the peers that there are.
-    fn beat(&mut self, slow_beats_too: bool) -> Vec<Peer> {
+    /// Waits for a datagram, the pacemaker or the deadline, and says whether it was the pacemaker.
+    fn wait_for_news(&self, deadline: Instant) -> bool {
+        let timeout = Timespec::try_from(deadline.saturating_duration_since(Instant::now())).ok();
+        let pacemaker = &self.daemon.pacemaker;
+        let mut sources =
+            [PollFd::new(&pacemaker.0, PollFlags::IN), PollFd::new(&self.socket, PollFlags::IN)];
+        rustix::event::poll(&mut sources, timeout.as_ref()).is_ok()
+            && !sources[0].revents().is_empty()
+            && pacemaker.take()
+    }
+
+    fn beat(&mut self, scope: Scope) {
         let (mut beats, mut peers) = (BTreeMap::<SocketAddr, Beat>::new(), Vec::new());
         for hosted in self.daemon.all_hosted() {
             let mut status = hosted.status();
             let pulse = pulse(&status);
-            // A demoted primary's peers expect fast beats until they hear that it is one no more.
-            let changed = status.last_pulse.replace(pulse) != Some(pulse);
+            let changed = std::mem::replace(&mut status.last_pulse, pulse) != pulse;
+            let due = pulse.filter(|pulse| {
+                changed || scope >= if pulse.primary { Scope::Primaries } else { Scope::All }
+            });
             for peer in status.placement.nodes().filter(|peer| peer.node != self.daemon.name) {
                 peers.push((hosted.service, peer.node));
-                if slow_beats_too || changed || !matches!(pulse, Pulse::Other(_)) {
-                    beats.entry(peer.address).or_default().push((hosted.service, pulse));
-                }
+                beats.entry(peer.address).or_default().extend(due.map(|pulse| (hosted.service, pulse)));
             }
         }
+        self.detector.watch_only(peers);
         let now = Instant::now();
         for (address, beat) in beats {
             for part in beat.chunks(PULSES_PER_BEAT) {
@@ -73,32 +116,49 @@ impl Heart {
             }
         }
         self.socket.flush();
-        peers
     }
 
     fn listen(&mut self) {
         let (now, rejected) = (Instant::now(), self.socket.rejected());
-        let mut hear = |sender: &tunnel::Sender, message: &[u8]| {
-            match (sender.identity.node(), postcard::from_bytes::<Beat>(message)) {
-                (Some(node), Ok(beat)) => {
-                    beat.into_iter().for_each(|(service, pulse)| self.detector.hear((service, node), pulse));
-                }
-                _ => self.daemon.count_rejections(1),
+        let mut handle = |sender: &tunnel::Sender, message: &[u8]| {
+            if dispatch(&self.daemon, &mut self.detector, sender, message).is_none() {
+                self.daemon.count_rejections(1);
             }
         };
         // A flood of datagrams must not keep this node from sending its own.
-        while self.socket.receive(now, &mut hear) && now.elapsed() < TICK {}
+        while self.socket.receive(now, &mut handle) && now.elapsed() < TICK {}
         self.socket.flush();
         self.daemon.count_rejections(self.socket.rejected() - rejected);
+        self.pass_verdicts();
+    }
+
+    fn pass_verdicts(&mut self) {
+        for ((service, node), verdict) in self.detector.changes.drain(..) {
+            if let Ok(hosted) = self.daemon.hosted(service) {
+                hosted.judge_peer(node, verdict);
+            }
+        }
     }
 }
 
-fn pulse(status: &Status) -> Pulse {
-    match &status.process {
-        Some(process) if process.responsive && status.report.role == ReplicaRole::Primary => {
-            Pulse::Primary(process.life)
+/// `None` if the message makes no sense.
+fn dispatch(daemon: &Daemon, detector: &mut Detector, sender: &tunnel::Sender, message: &[u8]) -> Option<()> {
+    if let Some(node) = sender.identity.node() {
+        for (service, pulse) in postcard::from_bytes::<Beat>(message).ok()? {
+            detector.hear((service, node), pulse);
         }
-        Some(process) if process.responsive => Pulse::Other(process.life),
-        _ => Pulse::Failed,
+    } else if let Ok(hosted) = daemon.hosted(Inbound::decode(message)?.service) {
+        hosted.forward(sender.identity.gateway()?, message);
     }
+    Some(())
+}
+
+/// `None` while the first process is starting.
+fn pulse(status: &Status) -> Option<Pulse> {
+    let verdict = match status.process.as_ref().map(|process| (process.condition, process.life)) {
+        Some((Condition::Answering, life)) => Verdict::Alive(life),
+        Some((Condition::Stuck, _)) => Verdict::Suspected,
+        Some((Condition::Starting, _)) | None => Verdict::Gone(status.last_life?),
+    };
+    Some(Pulse { verdict, primary: status.report.role == ReplicaRole::Primary })
 }

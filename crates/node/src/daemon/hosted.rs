@@ -9,10 +9,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::process::Signal;
-use wire::{NodeId, ServiceId};
+use wire::{GatewayId, NodeId, ServiceId};
 
 use super::detector::Pulse;
-use crate::channel::{Answer, Channel, Life, Order, Question};
+use crate::channel::{Answer, Channel, Life, Order, Question, Verdict};
 use crate::folder::{self, Folder};
 use crate::{Assignment, Counters, Placement, Report};
 
@@ -32,7 +32,9 @@ pub(super) struct Status {
     pub report: Report,
     pub counters: Counters,
     /// The latest verdict on each peer, for a process that starts later.
-    pub peers: BTreeMap<NodeId, Option<Life>>,
+    pub peers: BTreeMap<NodeId, Verdict>,
+    /// The life of the latest process that has ended.
+    pub last_life: Option<Life>,
     pub last_pulse: Option<Pulse>,
     pub ended: bool,
 }
@@ -41,9 +43,16 @@ pub(super) struct Process {
     pub life: Life,
     pub channel: Arc<Channel>,
     pub pidfd: OwnedFd,
-    /// Whether it has started up, and is neither stopped nor stuck.
-    pub responsive: bool,
+    pub condition: Condition,
     pub questions: HashMap<u64, mpsc::Sender<Result<Answer, String>>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Condition {
+    Starting,
+    Answering,
+    /// Stopped, or long overdue with an answer.
+    Stuck,
 }
 
 impl Process {
@@ -73,10 +82,16 @@ impl Hosted {
             report: Report { service: assignment.service, ..Report::default() },
             counters: Counters::default(),
             peers: BTreeMap::new(),
+            last_life: None,
             last_pulse: None,
             ended: false,
         };
-        Self { service: assignment.service, original: assignment, status: status.into(), changed: Condvar::new() }
+        Self {
+            service: assignment.service,
+            original: assignment,
+            status: status.into(),
+            changed: Condvar::new(),
+        }
     }
 
     pub fn status(&self) -> MutexGuard<'_, Status> {
@@ -107,9 +122,9 @@ impl Hosted {
         }
     }
 
-    pub fn judge_peer(&self, node: NodeId, life: Option<Life>) {
-        self.status().peers.insert(node, life);
-        self.tell(&Order::Peer { node, life });
+    pub fn judge_peer(&self, node: NodeId, verdict: Verdict) {
+        self.status().peers.insert(node, verdict);
+        self.tell(&Order::Peer { node, verdict });
     }
 
     /// The socket just closes if there is no process to take it.
@@ -119,12 +134,21 @@ impl Hosted {
         }
     }
 
+    pub fn forward(&self, from: GatewayId, message: &[u8]) {
+        if let Some(process) = &self.status().process {
+            process.offer(&Order::FromGateway(from, message.to_vec()), None);
+        }
+    }
+
     pub fn ask(&self, question: Question, file: Option<BorrowedFd>) -> Result<Answer> {
         let patience = Duration::from_secs(if file.is_some() { 600 } else { 10 });
         let (id, (sender, receiver)) = (rand::random(), mpsc::channel());
         let unavailable = || format!("this replica of {} is not answering: try again", self.original.name);
         match &mut self.status().process {
-            Some(process) if process.responsive && process.offer(&Order::Ask { id, question }, file) => {
+            Some(process)
+                if process.condition == Condition::Answering
+                    && process.offer(&Order::Ask { id, question }, file) =>
+            {
                 process.questions.insert(id, sender)
             }
             _ => return Err(anyhow!(unavailable())),

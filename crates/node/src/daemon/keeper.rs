@@ -17,7 +17,7 @@ use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions};
 
 use super::Daemon;
 use super::cpu_limit::CpuLimit;
-use super::hosted::{Hosted, Process};
+use super::hosted::{Condition, Hosted, Process};
 use crate::channel::{Channel, Copying, Life, Notice, Order};
 use crate::{Counters, REPLICA_SUBCOMMAND, ReplicaRole, Report};
 
@@ -72,12 +72,16 @@ impl Keeper {
         let limit = self.limit_cpu(&child);
         let outcome = self.attend(&child, Arc::new(channel), found_group);
         let _ = child.kill();
+        // Freeing a large image takes a while, and the peers need not wait for that.
+        self.set_condition(Condition::Stuck);
+        self.daemon.pacemaker.beat_now();
         let exit = child.wait();
         drop(limit);
         self.daemon.rebuilds.update(&self.hosted, Copying::default());
 
         let mut status = self.hosted.status();
-        (status.process, status.counters) = (None, Counters::default());
+        status.last_life = status.process.take().map(|process| process.life);
+        status.counters = Counters::default();
         self.hosted.changed.notify_all();
         if status.ended {
             return Ok(());
@@ -125,7 +129,8 @@ impl Keeper {
     fn introduce(&self, child: &Child, channel: Arc<Channel>, found_group: bool) -> Result<bool> {
         let pidfd = rustix::process::pidfd_open(Pid::from_child(child), PidfdFlags::empty())?;
         let life = Life(rand::random());
-        let process = Process { life, channel, pidfd, responsive: false, questions: HashMap::new() };
+        let process =
+            Process { life, channel, pidfd, condition: Condition::Starting, questions: HashMap::new() };
         let (gateways, mut status) = (self.daemon.gateways.lock(), self.hosted.status());
         if status.ended {
             return Ok(false);
@@ -134,7 +139,7 @@ impl Keeper {
         process.tell(&Order::Start { config, service: self.hosted.service, life, found_group });
         process.tell(&Order::Gateways(gateways.clone()));
         process.tell(&Order::Place(status.placement.clone()));
-        status.peers.iter().for_each(|(&node, &life)| process.tell(&Order::Peer { node, life }));
+        status.peers.iter().for_each(|(&node, &verdict)| process.tell(&Order::Peer { node, verdict }));
         status.process = Some(process);
         Ok(true)
     }
@@ -145,16 +150,23 @@ impl Keeper {
         }
         if let Some(process) = &mut self.hosted.status().process {
             let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-            let stopped = matches!(rustix::process::waitid(WaitId::PidFd(process.pidfd.as_fd()), options), Ok(Some(_)));
-            process.responsive &= !stopped && steps < STEPS_UNTIL_STUCK;
+            let stopped =
+                matches!(rustix::process::waitid(WaitId::PidFd(process.pidfd.as_fd()), options), Ok(Some(_)));
+            if stopped || steps >= STEPS_UNTIL_STUCK {
+                process.condition = Condition::Stuck;
+            }
         }
         Ok(())
     }
 
-    fn handle(&self, notice: Notice) {
+    fn set_condition(&self, condition: Condition) {
         if let Some(process) = &mut self.hosted.status().process {
-            process.responsive = true;
+            process.condition = condition;
         }
+    }
+
+    fn handle(&self, notice: Notice) {
+        self.set_condition(Condition::Answering);
         match notice {
             Notice::Report(report) => self.publish(report),
             Notice::Pong(counters) => self.hosted.status().counters = counters,
@@ -166,7 +178,7 @@ impl Keeper {
             }),
             Notice::NeedBlobs { from, blobs } => self.aside(move |daemon, hosted| {
                 let fetched = daemon.blobs.fetch(&daemon.credentials, from, &blobs);
-                hosted.tell(&Order::BlobsFetched);
+                hosted.tell(&Order::BlobsFetched { from: from.node });
                 fetched
             }),
             Notice::Answer { id, answer } => {
@@ -189,6 +201,7 @@ impl Keeper {
 
     fn publish(&self, report: Report) {
         self.hosted.status().report = report.clone();
+        self.daemon.pacemaker.beat_now();
         (self.daemon.on_report.lock())(&report);
     }
 }

@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Seek;
 use std::os::fd::AsFd;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -42,6 +42,7 @@ struct Daemon {
     _claim: File,
     blobs: blobs::Blobs,
     rebuilds: rebuilds::Rebuilds,
+    pacemaker: heartbeat::Pacemaker,
     /// The heartbeat thread takes this lock, so nothing slow happens under it.
     replicas: Mutex<BTreeMap<ServiceId, Arc<Hosted>>>,
     gateways: Mutex<Vec<GatewayAddress>>,
@@ -59,7 +60,9 @@ impl Node {
     pub fn start(config: Config, on_report: impl Fn(&Report) + Send + 'static) -> Result<Self> {
         let credentials = Credentials::load(&config.credentials)?;
         let identity = credentials.identity();
-        let name = identity.node().with_context(|| format!("these are the credentials of {identity}, not of a node"))?;
+        let name = identity
+            .node()
+            .with_context(|| format!("these are the credentials of {identity}, not of a node"))?;
         let folder = Folder(config.data.clone());
         let daemon = Arc::new(Daemon {
             name,
@@ -67,6 +70,7 @@ impl Node {
             _claim: folder.claim()?,
             blobs: blobs::Blobs::new(BlobStore::open(&folder.blobs())?),
             rebuilds: rebuilds::Rebuilds::new(config.rebuild_rate),
+            pacemaker: heartbeat::Pacemaker::new()?,
             replicas: Mutex::default(),
             gateways: Mutex::new(folder::load(&folder.gateways()).unwrap_or_default()),
             changing: Mutex::default(),

@@ -3,75 +3,179 @@
 //! Each copy has its own connection, and a thread of low priority at both ends that keeps to the rate
 //! that the daemon has granted. So a live epoch never queues behind a copy.
 //!
-//! On the wire: the heading with an [`Offer`], the chunks, and an empty frame.
+//! The receiver dials and sends a [`CopyRequest`]. The source answers with an [`Offer`], and then the chunks.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use image::Image;
+use mio::Waker;
+use replica::Mark;
+use serde::{Deserialize, Serialize};
+use state::ContentHash;
 use wire::tls::{Connection, Route};
-use wire::{Credentials, ServiceId};
+use wire::{Credentials, NodeId, ServiceId};
 
 use super::links::Heading;
+use super::throttle::{Allowance, Throttle};
 use crate::NodeAddress;
+use crate::channel::Copying;
 
-/// Heartbeats end a copy to a failed peer much sooner. This one may be at the back of a long queue.
-const PATIENCE: Duration = Duration::from_secs(60);
-/// Goes at full speed, so that a replica that was only briefly away is not kept waiting.
-const FREE_BYTES: u64 = 4 << 20;
-/// How often a waiting thread looks at its rate, and at whether it is still wanted.
-const RECHECK: Duration = Duration::from_millis(20);
+/// Heartbeats end a copy from a failed source much sooner. This one may be at the back of a long queue.
+const PATIENCE: Duration = Duration::from_secs(20);
 const CHUNKS_AHEAD: usize = 8;
 const NICENESS: i32 = 10;
 
-/// What all of a replica's copies in one direction may use together.
-#[derive(Default)]
-pub(super) struct Allowance {
-    bytes_per_second: AtomicU64,
-    users: AtomicU64,
+#[derive(Serialize, Deserialize)]
+pub(super) struct CopyRequest {
+    /// The index of the receiver's image, or 0 for everything.
+    pub since: u64,
 }
 
-impl Allowance {
-    pub fn set(&self, bytes_per_second: u64) {
-        self.bytes_per_second.store(bytes_per_second, Ordering::Relaxed);
+#[derive(Serialize, Deserialize)]
+struct Offer {
+    mark: Mark,
+    blobs: Vec<ContentHash>,
+    /// At most about this much follows.
+    bytes: u64,
+}
+
+enum Piece {
+    Offer(Offer),
+    Chunk(Bytes),
+}
+
+/// A copy on its way in. Dropping it ends its thread.
+pub(super) struct Import {
+    pub source: NodeId,
+    pieces: mpsc::Receiver<Result<Piece>>,
+    offer: Option<Offer>,
+    received: u64,
+    blobs_lost: bool,
+}
+
+impl Import {
+    /// Makes the next [`advance`](Self::advance) fail.
+    pub fn fail(&mut self) {
+        self.blobs_lost = true;
+    }
+
+    /// Puts the next chunk into the image, if one has arrived and `has_blobs` finds all that the copy needs.
+    pub fn advance(
+        &mut self,
+        image: &mut Image,
+        has_blobs: impl FnOnce(&[ContentHash]) -> bool,
+    ) -> Result<Progress> {
+        ensure!(!self.blobs_lost, "its base files could not be fetched");
+        if self.offer.is_none()
+            && let Some(Piece::Offer(offer)) = self.pieces.try_recv().ok().transpose()?
+        {
+            self.offer = Some(offer);
+        }
+        let Some(offer) = self.offer.as_mut().filter(|offer| has_blobs(&offer.blobs)) else {
+            return Ok(Progress::Waiting);
+        };
+        offer.blobs.clear();
+        let Some(Piece::Chunk(chunk)) = self.pieces.try_recv().ok().transpose()? else {
+            return Ok(Progress::Waiting);
+        };
+        self.received += chunk.len() as u64;
+        Ok(match image.import(&chunk)? {
+            Some(_) => Progress::Whole(offer.mark.clone()),
+            None => Progress::Percent((self.received * 100 / offer.bytes.max(1)).min(99) as u8),
+        })
     }
 }
 
-/// One copy's use of an [`Allowance`].
-struct Throttle {
-    allowance: Arc<Allowance>,
-    abandoned: Arc<AtomicBool>,
-    credit: f64,
-    accrued_at: Instant,
+pub(super) enum Progress {
+    Waiting,
+    Percent(u8),
+    Whole(Mark),
 }
 
-impl Throttle {
-    fn new(allowance: Arc<Allowance>, abandoned: Arc<AtomicBool>) -> Self {
-        allowance.users.fetch_add(1, Ordering::Relaxed);
-        Self { allowance, abandoned, credit: FREE_BYTES as f64, accrued_at: Instant::now() }
-    }
+/// Starts a replica's copies, in both directions.
+pub(super) struct Copies {
+    credentials: Credentials,
+    route: Route,
+    waker: Arc<Waker>,
+    pub sending: Arc<Allowance>,
+    pub receiving: Arc<Allowance>,
+}
 
-    fn spend(&mut self, bytes: usize) -> Result<()> {
-        self.credit -= bytes as f64;
-        loop {
-            ensure!(!self.abandoned.load(Ordering::Relaxed), "the copy was abandoned");
-            let Allowance { bytes_per_second, users } = &*self.allowance;
-            let rate = (bytes_per_second.load(Ordering::Relaxed) / users.load(Ordering::Relaxed)).max(1) as f64;
-            let since = std::mem::replace(&mut self.accrued_at, Instant::now()).elapsed();
-            self.credit = (self.credit + rate * since.as_secs_f64()).min(FREE_BYTES as f64);
-            if self.credit >= 0.0 {
-                return Ok(());
-            }
-            thread::sleep(Duration::from_secs_f64(-self.credit / rate).min(RECHECK));
+impl Copies {
+    pub fn new(credentials: Credentials, service: ServiceId, waker: Arc<Waker>) -> Self {
+        Self {
+            credentials,
+            route: Route::Replica(service),
+            waker,
+            sending: Arc::default(),
+            receiving: Arc::default(),
         }
     }
+
+    pub fn copying(&self, copies: u8) -> Copying {
+        let (sending, receiving) = (self.sending.is_in_use(), self.receiving.is_in_use());
+        if sending || receiving { Copying { sending, receiving, copies } } else { Copying::default() }
+    }
+
+    pub fn request(&self, source: NodeAddress, since: u64) -> Result<Import> {
+        let mut connection =
+            Connection::connect(&self.credentials, source.address, source.node.into(), self.route)?;
+        connection.send(Heading::Copy(CopyRequest { since }).encode());
+        let (sender, pieces) = mpsc::sync_channel(CHUNKS_AHEAD);
+        let (mut throttle, waker) = (Throttle::new(self.receiving.clone()), self.waker.clone());
+        self.in_background(move || {
+            let mut piece = connection.receive_blocking(PATIENCE).map_err(Into::into).and_then(read_offer);
+            while let (true, Ok(())) = (piece.is_ok(), sender.send(piece)) {
+                waker.wake()?;
+                let chunk =
+                    connection.receive_blocking(PATIENCE).inspect(|chunk| throttle.spend(chunk.len()));
+                piece = chunk.map(Piece::Chunk).map_err(Into::into);
+            }
+            Ok(())
+        })?;
+        Ok(Import { source: source.node, pieces, offer: None, received: 0, blobs_lost: false })
+    }
+
+    /// Sends the image's settled state, which `mark` stands for.
+    pub fn serve(
+        &self,
+        mut connection: Box<Connection>,
+        request: CopyRequest,
+        image: &Image,
+        mark: Mark,
+    ) -> Result<()> {
+        ensure!(request.since <= image.settled_index(), "the receiver's image is ahead of this one");
+        let export = image.export(request.since);
+        let offer = Offer { mark, blobs: export.blobs(), bytes: image.touched_bytes() };
+        connection.send(postcard::to_stdvec(&offer)?.into());
+        let mut throttle = Throttle::new(self.sending.clone());
+        self.in_background(move || {
+            for chunk in export {
+                throttle.spend(chunk.len());
+                connection.send(chunk.into());
+                connection.flush_blocking(PATIENCE)?;
+            }
+            Ok(())
+        })
+    }
+
+    fn in_background(&self, work: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
+        let waker = self.waker.clone();
+        thread::Builder::new().name("copy".into()).spawn(move || {
+            let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
+            if let Err(error) = work() {
+                tracing::info!("a copy ended early: {error:#}");
+            }
+            let _ = waker.wake();
+        })?;
+        Ok(())
+    }
 }
 
-impl Drop for Throttle {
-    fn drop(&mut self) {
-        self.allowance.users.fetch_sub(1, Ordering::Relaxed);
-    }
+fn read_offer(frame: Bytes) -> Result<Piece> {
+    Ok(Piece::Offer(postcard::from_bytes(&frame)?))
 }

@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 use wire::tls::{self, Connection, Route};
 use wire::{Credentials, NodeId, Role, ServiceId};
 
-use crate::channel::Life;
+use super::copies::CopyRequest;
+use crate::channel::{Life, Verdict};
 use crate::{NodeAddress, Placement};
 
 /// How long a dial has before the next replaces it. It doubles, in case the machines are just slow.
@@ -26,17 +27,21 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
 const UNACKNOWLEDGED_LIMIT_MS: u32 = 3000;
 /// Connections that have not said who they are. The oldest gives way, so strangers block nobody.
 const MAX_ARRIVALS: usize = 32;
+/// Far above what a primary sends unacknowledged. Only repeats to a stopped peer add up to it.
+const MAX_BACKLOG: usize = 256 << 20;
 
-/// Starts each frame. In `Message` and `Copy`, the rest of the frame is the payload.
+/// Starts each frame. In `Message`, the rest of the frame is the payload.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Heading {
     /// Opens a link, each way.
     Link(Life, Placement),
     /// Opens a connection for one copy.
-    Copy,
+    Copy(CopyRequest),
     Message,
     /// Replicas pass placements on, so that all know each other's addresses even if only one was told.
     Placement(Placement),
+    /// How much of its copy the sender has received, in percent.
+    Copied(u8),
 }
 
 impl Heading {
@@ -51,11 +56,10 @@ impl Heading {
 }
 
 pub(super) enum Arrived {
-    /// A new link. Anything sent before it may have been lost.
-    Link(NodeId),
     Message(NodeId, Bytes),
     Placement(Placement),
-    Copy { from: NodeId, header: Bytes, connection: Box<Connection> },
+    Copied(NodeId, u8),
+    CopyRequest(CopyRequest, Box<Connection>),
 }
 
 struct Link {
@@ -64,8 +68,6 @@ struct Link {
     /// Known once the peer has greeted.
     life: Option<Life>,
     readable: bool,
-    /// Whether frames are left unread for now.
-    paused: bool,
 }
 
 struct Peer {
@@ -92,7 +94,14 @@ pub(super) struct Links {
 
 impl Links {
     /// Uses the tokens above `last_token`.
-    pub fn new(own: NodeId, life: Life, service: ServiceId, credentials: Credentials, registry: Registry, last_token: Token) -> Self {
+    pub fn new(
+        own: NodeId,
+        life: Life,
+        service: ServiceId,
+        credentials: Credentials,
+        registry: Registry,
+        last_token: Token,
+    ) -> Self {
         let (placement, peers, arrivals) = Default::default();
         let route = Route::Replica(service);
         Self { own, life, route, credentials, registry, last_token, placement, peers, arrivals, rejected: 0 }
@@ -116,13 +125,23 @@ impl Links {
     }
 
     /// Takes the heartbeats' verdict on a peer.
-    pub fn judge(&mut self, now: Instant, node: NodeId, life: Option<Life>) {
+    pub fn judge(&mut self, now: Instant, node: NodeId, verdict: Verdict) {
+        let life = if let Verdict::Alive(life) = verdict { Some(life) } else { None };
         let Some(peer) = self.peers.get_mut(&node) else { return };
         let was_suspected = std::mem::replace(&mut peer.suspected, life.is_none());
         let linked_life = peer.link.as_ref().and_then(|link| link.life);
         if life.is_some() && self.own < node && (was_suspected || linked_life != life) {
             (peer.link, peer.dial_at, peer.patience) = (None, Some(now), FIRST_PATIENCE);
         }
+    }
+
+    pub fn count_alive(&self) -> usize {
+        self.peers.values().filter(|peer| !peer.suspected).count()
+    }
+
+    /// The life of the process at the other end of a node's link.
+    pub fn life_of(&self, node: NodeId) -> Option<Life> {
+        self.peers.get(&node)?.link.as_ref()?.life
     }
 
     /// Takes a socket that the daemon accepted.
@@ -140,7 +159,7 @@ impl Links {
         self.last_token.0 += 1;
         connection.register(&self.registry, self.last_token)?;
         sockopt::set_tcp_user_timeout(&connection, UNACKNOWLEDGED_LIMIT_MS).map_err(std::io::Error::from)?;
-        Ok(Link { connection, token: self.last_token, life: None, readable: true, paused: false })
+        Ok(Link { connection, token: self.last_token, life: None, readable: true })
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -148,9 +167,12 @@ impl Links {
     }
 
     pub fn dial(&mut self, now: Instant) {
-        while let Some((&node, peer)) = self.peers.iter().find(|(_, peer)| peer.dial_at.is_some_and(|at| at <= now)) {
+        while let Some((&node, peer)) =
+            self.peers.iter().find(|(_, peer)| peer.dial_at.is_some_and(|at| at <= now))
+        {
             let dialled = Connection::connect(&self.credentials, peer.address, node.into(), self.route);
-            let link = dialled.and_then(|connection| self.register(connection)).ok().map(|link| self.greet(link));
+            let link =
+                dialled.and_then(|connection| self.register(connection)).ok().map(|link| self.greet(link));
             let peer = self.peers.get_mut(&node).expect("it was just found");
             (peer.link, peer.dial_at) = (link, Some(now + peer.patience));
             peer.patience = (peer.patience * 2).min(LONGEST_PATIENCE);
@@ -170,35 +192,31 @@ impl Links {
     /// Whether [`receive`](Self::receive) may have more.
     pub fn is_readable(&self) -> bool {
         let mut links = self.peers.values().filter_map(|peer| peer.link.as_ref()).chain(&self.arrivals);
-        links.any(|link| link.readable && !link.paused)
-    }
-
-    pub fn set_paused(&mut self, node: NodeId, paused: bool) {
-        if let Some(link) = self.link(node) {
-            link.paused = paused;
-        }
+        links.any(|link| link.readable)
     }
 
     fn link(&mut self, node: NodeId) -> Option<&mut Link> {
         self.peers.get_mut(&node)?.link.as_mut()
     }
 
-    pub fn send(&mut self, to: NodeId, parts: impl IntoIterator<Item = Bytes>) {
-        if let Some(link) = self.link(to).filter(|link| link.life.is_some()) {
-            link.connection.send_parts(&[Heading::Message.encode()].into_iter().chain(parts).collect::<Vec<_>>());
+    pub fn send(&mut self, to: NodeId, heading: Heading, mut payload: Vec<Bytes>) {
+        if let Some(link) = self.link(to).filter(|link| link.connection.backlog() < MAX_BACKLOG) {
+            payload.insert(0, heading.encode());
+            link.connection.send_parts(&payload);
         }
     }
 
     pub fn flush(&mut self, now: Instant) {
         self.arrivals.retain_mut(|link| link.connection.flush().is_ok());
-        let flush = |(&node, peer): (&NodeId, &mut Peer)| Some((node, peer.link.as_mut()?.connection.flush().err()?));
+        let flush =
+            |(&node, peer): (&NodeId, &mut Peer)| Some((node, peer.link.as_mut()?.connection.flush().err()?));
         while let Some((node, error)) = self.peers.iter_mut().find_map(flush) {
             self.hang_up(now, node, &error.into());
         }
     }
 
     /// Ends a link, so that both ends start afresh.
-    pub fn hang_up(&mut self, now: Instant, node: NodeId, cause: &anyhow::Error) {
+    fn hang_up(&mut self, now: Instant, node: NodeId, cause: &anyhow::Error) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
         if peer.link.take().is_some() && self.own < node {
             peer.dial_at.get_or_insert(now);
@@ -238,16 +256,15 @@ impl Links {
         };
         let from = link.connection.peer().and_then(|peer| peer.node()).context("only nodes are admitted")?;
         match Heading::split(frame)? {
-            (Heading::Copy, header) => {
+            (Heading::Copy(request), _) => {
                 link.connection.deregister(&self.registry)?;
-                arrived.push(Arrived::Copy { from, header, connection: Box::new(link.connection) });
+                arrived.push(Arrived::CopyRequest(request, Box::new(link.connection)));
             }
             (Heading::Link(life, placement), _) => {
                 let link = self.greet(Link { life: Some(life), ..link });
                 // A node that this one has not heard of yet is admitted when it dials again.
                 if let Some(peer) = self.peers.get_mut(&from) {
                     peer.link = Some(link);
-                    arrived.push(Arrived::Link(from));
                 }
                 arrived.push(Arrived::Placement(placement));
             }
@@ -259,7 +276,7 @@ impl Links {
 
 impl Peer {
     fn receive(&mut self, node: NodeId, arrived: &mut Vec<Arrived>) -> Result<()> {
-        let Some(link) = self.link.as_mut().filter(|link| link.readable && !link.paused) else { return Ok(()) };
+        let Some(link) = self.link.as_mut().filter(|link| link.readable) else { return Ok(()) };
         let Some(frame) = link.connection.receive()? else {
             link.readable = false;
             return Ok(());
@@ -270,9 +287,10 @@ impl Peer {
             (Heading::Link(life, placement), _) => {
                 ensure!(link.life.replace(life).is_none(), "{node} greeted twice");
                 (self.dial_at, self.patience) = (None, FIRST_PATIENCE);
-                arrived.extend([Arrived::Link(node), Arrived::Placement(placement)]);
+                arrived.push(Arrived::Placement(placement));
             }
-            (Heading::Copy, _) => bail!("{node} offered a copy on its link"),
+            (Heading::Copied(percent), _) => arrived.push(Arrived::Copied(node, percent)),
+            (Heading::Copy(_), _) => bail!("{node} asked for a copy on its link"),
         }
         Ok(())
     }

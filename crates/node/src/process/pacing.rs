@@ -1,4 +1,4 @@
-//! When to cut an epoch, and when to pause the program because replication can't keep up.
+//! When to cut an epoch.
 
 use std::time::{Duration, Instant};
 
@@ -8,9 +8,6 @@ const DEFAULT_EPOCH: Duration = Duration::from_millis(25);
 const WORTH_SHIPPING: u64 = 1 << 20;
 /// An epoch that has grown this large is cut early, which bounds the pause and the size of a frame.
 const LARGEST_EPOCH: u64 = 32 << 20;
-/// The program is paused while this much is cut and not committed.
-const MOST_UNCOMMITTED_BYTES: u64 = 64 << 20;
-const MOST_UNCOMMITTED_EPOCHS: usize = 16;
 
 /// What has built up in the open epoch.
 #[derive(Clone, Copy, Debug, Default)]
@@ -18,20 +15,6 @@ pub(super) struct Open {
     /// Whether anything waits to be released: packets, log lines or an exit.
     pub output: bool,
     pub dirty_bytes: u64,
-}
-
-/// What is cut and not yet committed.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Uncommitted {
-    pub epochs: usize,
-    pub bytes: u64,
-}
-
-impl Uncommitted {
-    /// While it is, the program is paused and no epoch is cut.
-    pub fn is_too_much(self) -> bool {
-        self.epochs >= MOST_UNCOMMITTED_EPOCHS || self.bytes >= MOST_UNCOMMITTED_BYTES
-    }
 }
 
 pub(super) struct Pacing {
@@ -56,6 +39,11 @@ impl Pacing {
             self.due = Some(now + self.length - Duration::from_nanos(into_epoch as u64));
         }
         self.due
+    }
+
+    /// The size of the open epoch at which [`next_cut`](Self::next_cut) could next change its mind.
+    pub fn dirty_mark(&self) -> u64 {
+        if self.due.is_some() { LARGEST_EPOCH } else { WORTH_SHIPPING }
     }
 
     pub fn was_cut(&mut self) {

@@ -30,7 +30,8 @@ pub(super) struct LogTail {
 
 impl LogTail {
     pub fn load(records: &dyn RecordSource) -> Self {
-        let (chunk, bytes) = records.records(LOG).last().map(|(key, bytes)| (key.id, bytes.to_vec())).unwrap_or_default();
+        let (chunk, bytes) =
+            records.records(LOG).last().map(|(key, bytes)| (key.id, bytes.to_vec())).unwrap_or_default();
         Self { chunk, bytes }
     }
 
@@ -63,7 +64,8 @@ pub(super) fn read_log(records: &dyn RecordSource, from: u64, end: u64, limit: u
     for (key, bytes) in records.records(LOG) {
         let start = key.id * CHUNK;
         let first = from.max(start);
-        let last = end.min(start + bytes.len() as u64).min(first.saturating_add((limit - logs.bytes.len()) as u64));
+        let last =
+            end.min(start + bytes.len() as u64).min(first.saturating_add((limit - logs.bytes.len()) as u64));
         if first < last {
             logs.bytes.extend_from_slice(&bytes[(first - start) as usize..(last - start) as usize]);
             logs.next = last;

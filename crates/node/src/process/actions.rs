@@ -1,0 +1,103 @@
+//! Carries out what the replica asks for.
+
+use std::time::Instant;
+
+use anyhow::{Result, bail};
+use replica::{Action, Start};
+use wire::traffic::{Outbound, OutboundBody};
+use wire::{GatewayId, Term};
+
+use super::links::Heading;
+use super::program::Program;
+use super::{Part, Process};
+
+impl Process {
+    pub(super) fn act(&mut self) -> Result<()> {
+        loop {
+            let now = Instant::now();
+            let Some(action) = self.replica.poll(self.moment(now)) else { return Ok(()) };
+            match (action, &mut self.part) {
+                (Action::Send { to, message }, _) => self.links.send(to, Heading::Message, message.encode()),
+                (Action::ToGateway { to, message }, _) => self.send_to_gateway(now, to, message)?,
+                (Action::Deliver(packet), Part::Primary(program, _)) => {
+                    self.counters.packets_in += 1;
+                    program.deliver(&packet);
+                }
+
+                (Action::Apply { index, epoch }, Part::Backup(image)) => {
+                    // Acknowledgements of later epochs need not wait for this one to be applied.
+                    self.links.flush(now);
+                    image.apply(index, &epoch)?;
+                }
+                (Action::Settle(index), Part::Primary(program, term)) => {
+                    self.trace.write("commit", *term, Some(index), &[])?;
+                    program.settle(now, index, &mut self.counters);
+                }
+                (Action::Promote { term, start }, _) => self.promote(term, start)?,
+                (Action::Demote, _) => self.demote(),
+                (Action::Copy { source, whole }, _) => self.begin_import(source, whole),
+                (Action::AbortCopy, _) => self.abandon_import(),
+
+                (Action::Append(entry), _) => self.disk.append(entry)?,
+                (Action::SetMeta(meta), _) => self.disk.set_meta(&meta),
+                (Action::Install(mark), part) => self.disk.install(mark, part.image()),
+                (Action::Sync(id), _) => self.disk.sync(id),
+                (Action::Retire, _) => self.retired = true,
+
+                (Action::Deliver(_) | Action::Apply { .. } | Action::Settle(_), _) => {
+                    bail!("the replica is mistaken about whether it is the primary")
+                }
+            }
+        }
+    }
+
+    fn send_to_gateway(&mut self, now: Instant, to: GatewayId, message: Outbound) -> Result<()> {
+        if let OutboundBody::Packet { packet, .. } = &message.body {
+            self.counters.packets_out += 1;
+            self.trace.write("release", message.term, None, std::slice::from_ref(packet))?;
+            #[cfg(feature = "sabotage")]
+            self.last_release.replace((to, message.clone()));
+        }
+        self.gateways.send(now, to, &message);
+        Ok(())
+    }
+
+    fn promote(&mut self, term: Term, start: Start) -> Result<()> {
+        // The gateways and peers can start on the new term while the program is restored.
+        self.flush();
+        let Part::Backup(image) = std::mem::replace(&mut self.part, Part::Changing) else {
+            bail!("a primary was promoted");
+        };
+        let began = Instant::now();
+        let program = Program::promote(began, self.setup(), &self.assignment.spec, *image, start)?;
+        tracing::info!(%term, ?start, took = ?began.elapsed(), "promoted");
+        self.part = Part::Primary(Box::new(program), term);
+        Ok(())
+    }
+
+    fn demote(&mut self) {
+        // A successor need not wait for the program to be ended.
+        self.flush();
+        self.part = match std::mem::replace(&mut self.part, Part::Changing) {
+            Part::Primary(program, term) => {
+                tracing::info!(%term, "demoted");
+                Part::Backup(Box::new(program.demote()))
+            }
+            backup => backup,
+        };
+    }
+
+    /// A deliberate bug: lets bare ACKs out before their epoch is committed.
+    #[cfg(feature = "sabotage")]
+    pub(super) fn leak_bare_acks(&mut self, held: &[bytes::Bytes]) {
+        let Some((to, last)) = self.last_release.as_ref().filter(|_| wire::sabotage::is("early-ack")) else {
+            return;
+        };
+        for packet in
+            held.iter().filter(|packet| wire::packet::Headers::of(packet).is_some_and(|it| !it.matters()))
+        {
+            let body = OutboundBody::Packet { serial: 0, packet: packet.clone() };
+            self.gateways.send(Instant::now(), *to, &Outbound { body, ..last.clone() });
+        }
+    }
+}

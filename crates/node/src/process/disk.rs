@@ -1,0 +1,98 @@
+//! The replica's log and checkpoints, in the terms of [`replica`].
+
+use std::collections::{BTreeSet, VecDeque};
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use image::store::{self, Recovered, Store, StoreError, Ticket};
+use image::{BlobStore, Image};
+use mio::Waker;
+use replica::{Entry, Mark, Saved, SyncId};
+use wire::Term;
+
+pub(super) struct Disk {
+    store: Store,
+    syncs: VecDeque<(Ticket, SyncId)>,
+}
+
+impl Disk {
+    /// Loads what was saved. If that is damaged, it is set aside and this fails: the next process starts
+    /// empty, and is repaired from the other replicas.
+    pub fn open(
+        folder: &Path,
+        options: store::Options,
+        blobs: &BlobStore,
+        waker: Arc<Waker>,
+    ) -> Result<(Self, Image, Saved)> {
+        let wake = move || drop(waker.wake());
+        let (store, Recovered { meta, image, mark, entries }) = match Store::open(folder, options, wake) {
+            Err(damage @ StoreError::Corrupt(_)) => return Err(set_aside(folder, damage.into())),
+            opened => opened?,
+        };
+        let entry = |store::Entry { index, term, bytes }| Entry { index, term: Term(term), bytes };
+        let mark = Mark { index: mark.index, term: Term(mark.term), note: mark.note };
+        let saved = Saved { meta, mark, entries: entries.into_iter().map(entry).collect() };
+        check_blobs(blobs, &image, &saved.entries).map_err(|damage| set_aside(folder, damage))?;
+        Ok((Self { store, syncs: VecDeque::new() }, image, saved))
+    }
+
+    pub fn append(&mut self, entry: Entry) -> Result<()> {
+        if let Some(epoch) = entry.epoch() {
+            image::blobs_needed(&epoch)?.into_iter().for_each(|blob| self.store.need_blob(blob));
+        }
+        self.store.append(store::Entry { index: entry.index, term: entry.term.0, bytes: entry.bytes });
+        Ok(())
+    }
+
+    pub fn set_meta(&mut self, meta: &[u8]) {
+        self.store.set_meta(meta);
+    }
+
+    pub fn install(&mut self, mark: Mark, image: &Image) {
+        self.store.install(stored(mark), image);
+    }
+
+    pub fn checkpoint_if_due(&mut self, image: &Image, mark: impl FnOnce() -> Option<Mark>) {
+        if let Some(mark) = self.store.wants_checkpoint().then(mark).flatten() {
+            self.store.checkpoint(stored(mark), image);
+        }
+    }
+
+    pub fn sync(&mut self, id: SyncId) {
+        self.syncs.push_back((self.store.sync(), id));
+    }
+
+    /// The latest sync that has finished since the last call. An error ends the replica.
+    pub fn synced(&mut self) -> Result<Option<SyncId>> {
+        let durable = self.store.durable()?;
+        let finished = std::iter::from_fn(|| self.syncs.pop_front_if(|(ticket, _)| *ticket <= durable));
+        Ok(finished.last().map(|(_, id)| id))
+    }
+}
+
+fn stored(mark: Mark) -> store::Mark {
+    store::Mark { index: mark.index, term: mark.term.0, note: mark.note }
+}
+
+fn check_blobs(blobs: &BlobStore, image: &Image, entries: &[Entry]) -> Result<()> {
+    let mut needed: BTreeSet<_> = image.blobs().collect();
+    for epoch in entries.iter().filter_map(Entry::epoch) {
+        needed.extend(image::blobs_needed(&epoch)?);
+    }
+    // Each is checked, since that is what removes the damaged ones.
+    let lost = needed.into_iter().filter(|blob| !blobs.verify(*blob).unwrap_or(false)).count();
+    ensure!(lost == 0, "{lost} base files are damaged or missing");
+    Ok(())
+}
+
+/// Keeps the latest damaged folder, in case the other copies are lost too and someone must salvage it.
+pub(super) fn set_aside(folder: &Path, damage: anyhow::Error) -> anyhow::Error {
+    let aside = folder.with_extension("damaged");
+    let _ = fs::remove_dir_all(&aside);
+    match fs::rename(folder, &aside).context("can't set damaged data aside") {
+        Ok(()) => damage.context(format!("moved the replica's data to {}", aside.display())),
+        Err(error) => error,
+    }
+}

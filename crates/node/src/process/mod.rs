@@ -1,0 +1,267 @@
+//! The replica process: one event loop that joins a [`Replica`], its image, its disk and its peers.
+//!
+//! A request's way: [`Gateways`] hands a client's packet to the replica, which asks for it to be
+//! delivered to the [`Program`]. The answer waits for the next cut. The replica sends that epoch over
+//! the [`Links`], and once it is committed, asks for the answer to go to a gateway.
+//!
+//! Any error ends the process, and nothing is committed or released on the way out. The daemon starts another.
+
+mod actions;
+mod blobs;
+mod copies;
+mod disk;
+mod gateways;
+mod links;
+mod orders;
+mod pacing;
+mod peers;
+mod program;
+mod records;
+mod reporting;
+mod throttle;
+mod trace;
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use image::{BlobStore, Image, store};
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token, Waker};
+use replica::{Input, Limits, Replica, ReplicaId};
+use sandbox::{Attention, Setup};
+use state::Moment;
+use wire::{Credentials, NodeId, ServiceId, Term};
+
+use self::blobs::BlobGate;
+use self::copies::{Copies, Import};
+use self::disk::Disk;
+use self::gateways::Gateways;
+use self::links::Links;
+use self::program::Program;
+pub(crate) use self::records::LOG_BYTES;
+use self::reporting::Reporting;
+use self::trace::Trace;
+use crate::channel::{Channel, Life, Order};
+use crate::folder::{self, Folder};
+use crate::{Assignment, Config, Counters};
+
+const WAKER: Token = Token(0);
+const DAEMON: Token = Token(1);
+const TUNNEL: Token = Token(2);
+
+/// Who has the image.
+enum Part {
+    Backup(Box<Image>),
+    Primary(Box<Program>, Term),
+    /// Only within a promotion or a demotion.
+    Changing,
+}
+
+impl Part {
+    fn image(&self) -> &Image {
+        match self {
+            Part::Backup(image) => image,
+            Part::Primary(program, _) => program.image(),
+            Part::Changing => unreachable!("nothing looks at the image while it changes hands"),
+        }
+    }
+}
+
+struct Process {
+    name: NodeId,
+    assignment: Assignment,
+    /// The zero of the replica's clock.
+    origin: Instant,
+    poll: Poll,
+    daemon: Arc<Channel>,
+    orders_waiting: bool,
+
+    replica: Replica,
+    part: Part,
+    /// When the open epoch is to be cut, if it can be.
+    next_cut: Option<Instant>,
+    /// Whether the group has dismissed this replica.
+    retired: bool,
+
+    links: Links,
+    gateways: Gateways,
+    disk: Disk,
+    blobs: BlobStore,
+    blob_gate: BlobGate,
+    copies: Copies,
+    import: Option<Import>,
+    /// Whether the import may have chunks waiting.
+    import_busy: bool,
+
+    reporting: Reporting,
+    counters: Counters,
+    trace: Trace,
+    #[cfg(feature = "sabotage")]
+    last_release: Option<(wire::GatewayId, wire::traffic::Outbound)>,
+}
+
+/// The body of a replica process. The daemon tells it everything through its standard input.
+pub fn run_replica() -> Result<()> {
+    // A daemon that died before this is noticed by its closed channel.
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    let daemon = Channel::from_standard_input()?;
+    daemon.wait(Duration::MAX);
+    let first = daemon.try_receive().context("only a node starts replicas: run `understudy node`")?;
+    let Some((Order::Start { config, service, life, found_group }, _)) = first else {
+        bail!("no order to start")
+    };
+    let mut process = Process::new(daemon, &config, service, life)?;
+    let _span = tracing::info_span!("replica", service = %process.assignment.name).entered();
+    process.obey_daemon(Instant::now())?;
+    if found_group && let Err(refusal) = process.replica.create(process.moment(Instant::now())) {
+        tracing::warn!("not founding a group: {refusal}");
+    }
+    let mut events = Events::with_capacity(64);
+    loop {
+        process.turn()?;
+        process.wait(&mut events)?;
+    }
+}
+
+impl Process {
+    fn new(daemon: Channel, config: &Config, service: ServiceId, life: Life) -> Result<Self> {
+        let (folder, credentials) = (Folder(config.data.clone()), Credentials::load(&config.credentials)?);
+        let name = credentials.identity().node().context("these are not a node's credentials")?;
+        let assignment: Assignment = folder::load(&folder.assignment(service))?;
+        let poll = Poll::new()?;
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
+        poll.registry().register(&mut SourceFd(&daemon.as_fd().as_raw_fd()), DAEMON, Interest::READABLE)?;
+
+        let blobs = BlobStore::open(&folder.blobs())?;
+        let options = store::Options { blobs: Some(blobs.clone()), fault_file: config.disk_faults.clone() };
+        let (disk, image, saved) = Disk::open(&folder.store(service), options, &blobs, waker.clone())?;
+        let (id, durability) = (ReplicaId::new(rand::random()), assignment.spec.durability);
+        let replica_config =
+            replica::Config { service, node: name, id, durability, limits: Limits::default() };
+        let replica = Replica::new(Moment(0), replica_config, saved)
+            .map_err(|damage| disk::set_aside(&folder.store(service), damage.into()))?;
+        Ok(Self {
+            name,
+            origin: Instant::now(),
+            daemon: Arc::new(daemon),
+            orders_waiting: true,
+            replica,
+            part: Part::Backup(Box::new(image)),
+            next_cut: None,
+            retired: false,
+            links: Links::new(name, life, service, credentials.clone(), poll.registry().try_clone()?, TUNNEL),
+            gateways: Gateways::bind(config, &credentials, poll.registry(), TUNNEL)?,
+            disk,
+            blob_gate: BlobGate::new(blobs.clone()),
+            blobs,
+            copies: Copies::new(credentials, service, waker),
+            import: None,
+            import_busy: false,
+            reporting: Reporting::default(),
+            counters: Counters::default(),
+            trace: Trace::open(config.commit_traces.as_deref(), assignment.name, name)?,
+            #[cfg(feature = "sabotage")]
+            last_release: None,
+            assignment,
+            poll,
+        })
+    }
+
+    /// Takes in what has arrived, a bounded amount from each source, and sends what follows from it.
+    fn turn(&mut self) -> Result<()> {
+        let now = Instant::now();
+        self.obey_daemon(now)?;
+        if let Some(sync) = self.disk.synced()? {
+            self.tell(Input::Synced(sync));
+        }
+        self.hear_peers(now)?;
+        for (from, message) in self.gateways.receive(now) {
+            self.tell(Input::Gateway { from, message });
+        }
+        self.act()?;
+        self.advance_import()?;
+        self.cut_if_due()?;
+        self.links.dial(now);
+        self.flush();
+        self.disk.checkpoint_if_due(self.part.image(), || self.replica.checkpoint_mark());
+        self.fetch_blobs()?;
+        self.report()
+    }
+
+    /// Cuts the open epoch when its time has come. If it can't be taken yet, the program waits.
+    fn cut_if_due(&mut self) -> Result<()> {
+        self.next_cut = None;
+        let Part::Primary(program, term) = &mut self.part else { return Ok(()) };
+        let now = Instant::now();
+        let next_cut = program.next_cut(now);
+        let due = next_cut.is_some_and(|at| at <= now);
+        let index = self.replica.next_epoch().filter(|_| program.may_cut());
+        program.set_paused(due && index.is_none());
+        match index {
+            _ if !due => self.next_cut = next_cut,
+            None => self.reporting.note_throttled(now),
+            Some(index) => {
+                let epoch = program.cut(index, &mut self.counters)?;
+                self.trace.write("cut", *term, Some(index), &epoch.output)?;
+                #[cfg(feature = "sabotage")]
+                self.leak_bare_acks(&epoch.output);
+                self.replica.propose(epoch);
+                self.act()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn flush(&mut self) {
+        self.gateways.flush();
+        self.links.flush(Instant::now());
+    }
+
+    /// Sleeps, or runs the program, until there is something for the next turn.
+    fn wait(&mut self, events: &mut Events) -> Result<()> {
+        let busy = self.gateways.readable || self.links.is_readable() || self.import_busy;
+        let replica = self.replica.deadline().map(|at| self.origin + (at - Moment(0)));
+        let deadlines = [busy.then(Instant::now), replica, self.links.deadline(), self.next_cut];
+        let deadline = deadlines.into_iter().flatten().min();
+        let attention = match &mut self.part {
+            Part::Primary(program, _) => program.run(deadline, self.poll.registry().as_fd())?,
+            _ => None,
+        };
+        let timeout = match attention {
+            None => deadline.map(|at| at.saturating_duration_since(Instant::now())),
+            Some(Attention::Interrupt | Attention::Deadline) => Some(Duration::ZERO),
+            Some(Attention::Output | Attention::Idle | Attention::Dirty) => return Ok(()),
+        };
+        match self.poll.poll(events, timeout) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
+            polled => polled?,
+        }
+        for event in events.iter() {
+            match event.token() {
+                WAKER => {}
+                DAEMON => self.orders_waiting = true,
+                TUNNEL => self.gateways.readable = true,
+                link => self.links.mark_readable(link),
+            }
+        }
+        Ok(())
+    }
+
+    fn moment(&self, instant: Instant) -> Moment {
+        Moment(0) + (instant - self.origin)
+    }
+
+    /// Leases are measured from when a message is handled, so the clock is read after it has arrived.
+    fn tell(&mut self, input: Input) {
+        self.replica.handle(self.moment(Instant::now()), input);
+    }
+
+    fn setup(&self) -> Setup {
+        let Assignment { name, address, spec, .. } = &self.assignment;
+        let (program, blobs) = (spec.program.clone(), self.blobs.clone());
+        Setup { program, blobs, hostname: name.to_string(), address: *address, mtu: wire::traffic::MTU }
+    }
+}

@@ -1,0 +1,144 @@
+//! What comes from the daemon.
+
+use std::fs::File;
+use std::io::Seek;
+use std::os::fd::OwnedFd;
+use std::thread;
+use std::time::{Instant, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use image::{Export, Image};
+use replica::{Desired, Input};
+use sandbox::Setup;
+use wire::NodeId;
+use wire::traffic::Inbound;
+
+use super::{Part, Process, records};
+use crate::channel::{Answer, MAX_LOG, Notice, Order, Question, Verdict};
+use crate::{Placement, Surviving};
+
+impl Process {
+    pub(super) fn obey_daemon(&mut self, now: Instant) -> Result<()> {
+        while self.orders_waiting {
+            match self.daemon.try_receive().context("the daemon has gone")? {
+                Some((order, file)) => self.obey(now, order, file)?,
+                None => self.orders_waiting = false,
+            }
+        }
+        Ok(())
+    }
+
+    fn obey(&mut self, now: Instant, order: Order, file: Option<OwnedFd>) -> Result<()> {
+        match order {
+            Order::Start { .. } => bail!("told to start twice"),
+            Order::Place(placement) => self.place(now, placement)?,
+            Order::Gateways(gateways) => {
+                self.gateways.set(now, &gateways);
+                self.tell(Input::Gateways(gateways.iter().map(|it| it.gateway).collect()));
+            }
+            Order::Peer { node, verdict } => self.judge_peer(now, node, verdict),
+            Order::FromGateway(from, bytes) => {
+                Inbound::decode(&bytes)
+                    .into_iter()
+                    .for_each(|message| self.tell(Input::Gateway { from, message }));
+            }
+            Order::Accept => file.into_iter().for_each(|socket| self.links.accept(socket.into())),
+            Order::BlobsFetched { from } => self.blobs_fetched(from),
+            Order::CopyRates { sending, receiving } => {
+                self.copies.sending.set(sending);
+                self.copies.receiving.set(receiving);
+            }
+            Order::Ping => self.daemon.send(&Notice::Pong(self.count()))?,
+            Order::Ask { id, question } => {
+                self.act()?;
+                if let Some(answer) = self.answer(id, question, file).transpose() {
+                    self.daemon.send(&reply(id, answer))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn place(&mut self, now: Instant, placement: Placement) -> Result<()> {
+        let members: Vec<_> = placement.members.iter().map(|member| member.node).collect();
+        ensure!(!(self.retired && members.contains(&self.name)), "a dismissed replica is wanted again");
+        let Placement { generation, preferred_primary, .. } = placement;
+        self.tell(Input::Desired(Desired { generation, members, preferred_primary }));
+        self.links.place(now, &placement);
+        self.assignment.placement = placement;
+        // No heartbeats are expected from these, so no verdict would come.
+        for node in self.replica.peers() {
+            if node != self.name && self.links.address_of(node).is_none() {
+                self.tell(Input::Suspected(node));
+            }
+        }
+        Ok(())
+    }
+
+    fn judge_peer(&mut self, now: Instant, node: NodeId, verdict: Verdict) {
+        tracing::info!(%node, ?verdict, "heartbeats");
+        match verdict {
+            Verdict::Alive(_) => self.tell(Input::Alive(node)),
+            Verdict::Suspected => self.tell(Input::Suspected(node)),
+            // Its successor has been quicker than the news.
+            Verdict::Gone(life) if self.links.life_of(node).is_some_and(|linked| linked != life) => return,
+            Verdict::Gone(_) => self.tell(Input::Gone(node)),
+        }
+        self.links.judge(now, node, verdict);
+    }
+
+    /// `None` if another thread will answer.
+    fn answer(&mut self, id: u64, question: Question, file: Option<OwnedFd>) -> Result<Option<Answer>> {
+        let image = self.part.image();
+        Ok(Some(match question {
+            Question::Logs { from } => {
+                ensure!(!image.is_torn(), "this replica is being copied to: ask another");
+                let end = if let Part::Primary(program, _) = &self.part {
+                    program.committed.log_end
+                } else {
+                    u64::MAX
+                };
+                Answer::Logs(records::read_log(image, from, end, MAX_LOG))
+            }
+            Question::Files { path } => {
+                ensure!(self.replica.mark().is_some(), "this replica is being copied to: ask another");
+                let (setup, export, daemon) = (self.setup(), image.export(0), self.daemon.clone());
+                let into = File::from(file.context("nowhere to write")?);
+                let work = move || {
+                    daemon.send(&reply(id, archive(&setup, export, &path, into).map(|()| Answer::Done)))
+                };
+                thread::Builder::new().name("files".into()).spawn(work)?;
+                return Ok(None);
+            }
+            Question::Surviving => {
+                let last = self.replica.last();
+                Answer::Surviving(
+                    (last.index > 0).then_some(Surviving { term: last.term, index: last.index }),
+                )
+            }
+            Question::Recover => {
+                self.replica
+                    .recover(self.moment(Instant::now()), SystemTime::UNIX_EPOCH.elapsed()?.as_secs())?;
+                Answer::Done
+            }
+        }))
+    }
+}
+
+fn reply(id: u64, answer: Result<Answer>) -> Notice {
+    Notice::Answer { id, answer: answer.map_err(|error| format!("{error:#}")) }
+}
+
+/// Reads from a private copy of the committed state, so that the service goes on meanwhile.
+fn archive(setup: &Setup, export: Export, path: &str, into: File) -> Result<()> {
+    let mut image = Image::new()?;
+    for chunk in export {
+        image.import(&chunk)?;
+    }
+    let mut contents = tempfile::tempfile()?;
+    sandbox::read_file(setup, &image, path, &mut contents).with_context(|| format!("can't read {path}"))?;
+    contents.rewind()?;
+    let mut archive = tar::Builder::new(into);
+    archive.append_file(path.rsplit('/').next().unwrap_or(path), &mut contents)?;
+    Ok(archive.finish()?)
+}

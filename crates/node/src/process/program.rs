@@ -1,0 +1,286 @@
+//! The program, on a primary: runs it, cuts its epochs, and restarts it if its policy says so.
+
+use std::collections::VecDeque;
+use std::os::fd::BorrowedFd;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytes::Bytes;
+use image::{Encoding, Image};
+use replica::{Epoch, Start};
+use sandbox::{Attention, ExitStatus, NotStarted, Sandbox, Setup};
+use wire::{RestartPolicy, ServiceSpec};
+
+use super::pacing::{Open, Pacing};
+use super::records::{self, LogTail};
+use crate::{Counters, Exit, ProgramState};
+
+/// The program waits while this many epochs are uncommitted, as when the service is holding.
+const MOST_UNCOMMITTED: usize = 64;
+const FIRST_RESTART_DELAY: Duration = Duration::from_millis(100);
+const LONGEST_RESTART_DELAY: Duration = Duration::from_secs(30);
+
+enum Run {
+    Sandbox(Box<Sandbox>),
+    /// The program could not start. All that the image holds is the reason.
+    Stillborn(Box<Image>),
+}
+
+/// What users may see of the program.
+#[derive(Clone)]
+pub(super) struct Visible {
+    pub state: ProgramState,
+    pub log_end: u64,
+}
+
+struct Uncommitted {
+    index: u64,
+    /// When it was cut, if it has packets.
+    held_since: Option<Instant>,
+    mark: Option<sandbox::Mark>,
+    visible: Visible,
+}
+
+/// The node's records as they will be after the open epoch.
+struct Ledger {
+    state: ProgramState,
+    state_changed: bool,
+    log: LogTail,
+    policy: RestartPolicy,
+    started_at: Instant,
+    restart_at: Option<Instant>,
+    restart_delay: Duration,
+}
+
+pub(super) struct Program {
+    run: Run,
+    ledger: Ledger,
+    pacing: Pacing,
+    uncommitted: VecDeque<Uncommitted>,
+    pub committed: Visible,
+}
+
+impl Program {
+    pub fn promote(
+        now: Instant,
+        setup: Setup,
+        spec: &ServiceSpec,
+        mut image: Image,
+        start: Start,
+    ) -> Result<Self> {
+        image.set_encoding(Encoding::WholePages);
+        let (state, log) = (records::program_state(&image), LogTail::load(&image));
+        let committed = Visible { state: state.clone(), log_end: log.end() };
+        let mut ledger = Ledger {
+            state,
+            state_changed: false,
+            log,
+            policy: spec.restart,
+            started_at: now,
+            restart_at: None,
+            restart_delay: FIRST_RESTART_DELAY,
+        };
+        let run = if Sandbox::can_restore(&image) {
+            let mut sandbox = Sandbox::restore(setup, image).map_err(|failed| failed.error)?;
+            if start == Start::Recovered {
+                sandbox.reset_connections();
+                ledger.remark(sandbox.image_mut(), "recovered from a copy that may lack the last answers");
+            }
+            Run::Sandbox(Box::new(sandbox))
+        } else if ledger.state == ProgramState::Starting {
+            launch(setup, image, &mut ledger)
+        } else {
+            Run::Stillborn(Box::new(image))
+        };
+        Ok(Self {
+            run,
+            ledger,
+            pacing: Pacing::new(now, spec.epoch),
+            uncommitted: VecDeque::new(),
+            committed,
+        })
+    }
+
+    /// Ends the program, and returns the image as of the last committed epoch.
+    pub fn demote(self) -> Image {
+        let mut image = match self.run {
+            Run::Sandbox(sandbox) => sandbox.into_image(),
+            Run::Stillborn(image) => *image,
+        };
+        image.roll_back();
+        image
+    }
+
+    pub fn image(&self) -> &Image {
+        match &self.run {
+            Run::Sandbox(sandbox) => sandbox.image(),
+            Run::Stillborn(image) => image,
+        }
+    }
+
+    fn sandbox(&mut self) -> Option<&mut Sandbox> {
+        match &mut self.run {
+            Run::Sandbox(sandbox) => Some(sandbox),
+            Run::Stillborn(_) => None,
+        }
+    }
+
+    /// Lets the program run until something needs attention. `None` if there is nothing to run.
+    ///
+    /// An error means that the machine has failed the program, as by killing one of its processes.
+    pub fn run(&mut self, deadline: Option<Instant>, interrupt: BorrowedFd) -> Result<Option<Attention>> {
+        let Run::Sandbox(sandbox) = &mut self.run else { return Ok(None) };
+        if self.ledger.restart_at.take_if(|at| *at <= Instant::now()).is_some() {
+            match sandbox.restart() {
+                Ok(()) => self.ledger.restarted(),
+                Err(sandbox::Error::Launch(cause)) => {
+                    self.ledger.could_not_start(sandbox.image_mut(), &cause)
+                }
+                Err(error) => return Err(error.into()),
+            }
+            return Ok(Some(Attention::Output));
+        }
+        sandbox.set_dirty_mark(self.pacing.dirty_mark());
+        let deadline = deadline.into_iter().chain(self.ledger.restart_at).min();
+        Ok(Some(sandbox.run(deadline, interrupt)?))
+    }
+
+    pub fn deliver(&mut self, packet: &[u8]) {
+        if let Some(sandbox) = self.sandbox() {
+            sandbox.deliver(packet);
+        }
+    }
+
+    /// When the open epoch should be cut, or `None` while there is no reason to.
+    pub fn next_cut(&mut self, now: Instant) -> Option<Instant> {
+        let open = self
+            .sandbox()
+            .map(|sandbox| Open { output: sandbox.has_output(), dirty_bytes: sandbox.dirty_bytes() });
+        let open = open.unwrap_or_default();
+        self.pacing.next_cut(now, Open { output: open.output || self.ledger.state_changed, ..open })
+    }
+
+    pub fn may_cut(&self) -> bool {
+        self.uncommitted.len() < MOST_UNCOMMITTED
+    }
+
+    pub fn set_paused(&mut self, paused: bool) {
+        if let Some(sandbox) = self.sandbox() {
+            sandbox.set_paused(paused);
+        }
+    }
+
+    pub fn cut(&mut self, index: u64, counters: &mut Counters) -> Result<Epoch> {
+        let (began, ledger) = (Instant::now(), &mut self.ledger);
+        let (epoch, mark) = match &mut self.run {
+            Run::Sandbox(sandbox) => {
+                let cut = sandbox.cut_with(index, |image, cut| {
+                    cut.console.iter().for_each(|(_, text)| ledger.log.append(image, text));
+                    cut.exit.into_iter().for_each(|status| ledger.exited(image, status));
+                    ledger.save(image);
+                })?;
+                let output = cut.packets.into_iter().map(Bytes::from).collect();
+                (Epoch { payload: cut.epoch, synced: cut.follows_fsync, output }, Some(cut.mark))
+            }
+            Run::Stillborn(image) => {
+                ledger.save(image);
+                (Epoch { payload: image.cut(index), synced: false, output: Vec::new() }, None)
+            }
+        };
+        self.pacing.was_cut();
+        let visible = Visible { state: ledger.state.clone(), log_end: ledger.log.end() };
+        let held_since = (!epoch.output.is_empty()).then_some(began);
+        self.uncommitted.push_back(Uncommitted { index, held_since, mark, visible });
+        counters.epochs += 1;
+        counters.epoch_bytes += epoch.payload.len() as u64;
+        counters.pause.add(began.elapsed());
+        Ok(epoch)
+    }
+
+    /// Every epoch up to `index` is committed, and its output is on its way.
+    pub fn settle(&mut self, now: Instant, index: u64, counters: &mut Counters) {
+        match &mut self.run {
+            Run::Sandbox(sandbox) => sandbox.image_mut().settle(index),
+            Run::Stillborn(image) => image.settle(index),
+        }
+        while let Some(epoch) = self.uncommitted.pop_front_if(|epoch| epoch.index <= index) {
+            if let (Some(sandbox), Some(mark)) = (self.sandbox(), epoch.mark) {
+                sandbox.released(mark);
+            }
+            epoch.held_since.into_iter().for_each(|since| counters.hold.add(now - since));
+            self.committed = epoch.visible;
+        }
+    }
+}
+
+fn launch(setup: Setup, mut image: Image, ledger: &mut Ledger) -> Run {
+    // Every replica needs the copied files, also those that the program has yet to open.
+    setup.program.blobs().for_each(|blob| image.need_blob(blob));
+    match Sandbox::start(setup, image) {
+        Ok(sandbox) => {
+            ledger.set(ProgramState::Running { restarts: 0 });
+            Run::Sandbox(Box::new(sandbox))
+        }
+        Err(NotStarted { error, mut image }) => {
+            image.roll_back();
+            ledger.could_not_start(&mut image, &error);
+            Run::Stillborn(image)
+        }
+    }
+}
+
+impl Ledger {
+    fn set(&mut self, state: ProgramState) {
+        (self.state, self.state_changed) = (state, true);
+    }
+
+    fn save(&mut self, image: &mut Image) {
+        if std::mem::take(&mut self.state_changed) {
+            records::set_program_state(image, &self.state);
+        }
+    }
+
+    /// Adds a line of our own to the program's log.
+    fn remark(&mut self, image: &mut Image, text: &str) {
+        self.log.append(image, format!("understudy: {text}\n").as_bytes());
+        self.state_changed = true;
+    }
+
+    fn could_not_start(&mut self, image: &mut Image, cause: &dyn std::fmt::Display) {
+        let reason = format!("could not start: {cause}");
+        self.remark(image, &reason);
+        self.set(ProgramState::Exited(Exit { status: 127, reason }));
+    }
+
+    fn exited(&mut self, image: &mut Image, status: ExitStatus) {
+        if matches!(self.state, ProgramState::Exited(_)) || self.restart_at.is_some() {
+            return;
+        }
+        let exit = match status {
+            ExitStatus::Exited(code) => {
+                Exit { status: code.into(), reason: format!("exited with status {code}") }
+            }
+            ExitStatus::Killed(signal) => {
+                Exit { status: 128 + signal.number() as i32, reason: format!("was killed by {signal:?}") }
+            }
+        };
+        if self.policy == RestartPolicy::Never
+            || (self.policy == RestartPolicy::OnFailure && exit.status == 0)
+        {
+            self.remark(image, &format!("the program {}", exit.reason));
+            return self.set(ProgramState::Exited(exit));
+        }
+        if self.started_at.elapsed() > LONGEST_RESTART_DELAY {
+            self.restart_delay = FIRST_RESTART_DELAY;
+        }
+        self.remark(image, &format!("the program {}, and restarts in {:?}", exit.reason, self.restart_delay));
+        self.restart_at = Some(Instant::now() + self.restart_delay);
+        self.restart_delay = (self.restart_delay * 2).min(LONGEST_RESTART_DELAY);
+    }
+
+    fn restarted(&mut self) {
+        let before = if let ProgramState::Running { restarts } = self.state { restarts } else { 0 };
+        self.set(ProgramState::Running { restarts: before + 1 });
+        self.started_at = Instant::now();
+    }
+}
