@@ -76,6 +76,7 @@ impl Sandbox {
     }
 
     pub fn set_dirty_mark(&mut self, bytes: u64) {
+        self.announced.dirty &= bytes <= self.dirty_mark;
         self.dirty_mark = bytes;
     }
 

@@ -78,11 +78,13 @@ pub enum StoreError {
     Corrupt(String),
     #[error("the disk failed: {0}")]
     Disk(String),
+    #[error("the disk is full")]
+    Full,
 }
 
 impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
-        Self::Disk(error.to_string())
+        if error.kind() == io::ErrorKind::StorageFull { Self::Full } else { Self::Disk(error.to_string()) }
     }
 }
 

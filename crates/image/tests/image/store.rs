@@ -175,7 +175,8 @@ fn after_a_disk_fault_nothing_is_acknowledged_even_if_the_disk_recovers() {
         running.sync().unwrap();
         machine.set_fault(fault);
         running.store.append(entry(2, 100));
-        assert!(matches!(running.sync(), Err(StoreError::Disk(_))));
+        let error = running.sync().unwrap_err();
+        assert_eq!(matches!(error, StoreError::Full), fault == "full", "{error}");
         machine.set_fault("");
         running.store.append(entry(3, 100));
         assert!(running.sync().is_err());

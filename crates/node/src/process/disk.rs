@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -12,7 +12,10 @@ use mio::Waker;
 use replica::{Entry, Mark, Saved, SyncId};
 use wire::Term;
 
+const ASIDE: &str = "damaged";
+
 pub(super) struct Disk {
+    folder: PathBuf,
     store: Store,
     syncs: VecDeque<(Ticket, SyncId)>,
 }
@@ -35,7 +38,7 @@ impl Disk {
         let mark = Mark { index: mark.index, term: Term(mark.term), note: mark.note };
         let saved = Saved { meta, mark, entries: entries.into_iter().map(entry).collect() };
         check_blobs(blobs, &image, &saved.entries).map_err(|damage| set_aside(folder, damage))?;
-        Ok((Self { store, syncs: VecDeque::new() }, image, saved))
+        Ok((Self { folder: folder.to_owned(), store, syncs: VecDeque::new() }, image, saved))
     }
 
     pub fn append(&mut self, entry: Entry) -> Result<()> {
@@ -60,13 +63,26 @@ impl Disk {
         }
     }
 
+    /// The replica has its vote again.
+    pub fn repaired(&self) {
+        let aside = self.folder.with_extension(ASIDE);
+        if aside.exists() {
+            std::thread::spawn(|| fs::remove_dir_all(aside));
+        }
+    }
+
     pub fn sync(&mut self, id: SyncId) {
         self.syncs.push_back((self.store.sync(), id));
     }
 
     /// The latest sync that has finished since the last call. An error ends the replica.
     pub fn synced(&mut self) -> Result<Option<SyncId>> {
-        let durable = self.store.durable()?;
+        let durable = self.store.durable().map_err(|error| match error {
+            // What was written is sound, and every replica's disk may fill at the same time.
+            StoreError::Full => error.into(),
+            // After a failed sync, reading gives back bytes that may not be on the disk.
+            _ => set_aside(&self.folder, error.into()),
+        })?;
         let finished = std::iter::from_fn(|| self.syncs.pop_front_if(|(ticket, _)| *ticket <= durable));
         Ok(finished.last().map(|(_, id)| id))
     }
@@ -87,11 +103,12 @@ fn check_blobs(blobs: &BlobStore, image: &Image, entries: &[Entry]) -> Result<()
     Ok(())
 }
 
-/// Keeps the latest damaged folder, in case the other copies are lost too and someone must salvage it.
+/// Damaged data is kept until the replica is repaired, in case the other copies are lost too and someone
+/// must salvage it. If some is kept already, what was written since was never a whole copy.
 pub(super) fn set_aside(folder: &Path, damage: anyhow::Error) -> anyhow::Error {
-    let aside = folder.with_extension("damaged");
-    let _ = fs::remove_dir_all(&aside);
-    match fs::rename(folder, &aside).context("can't set damaged data aside") {
+    let aside = folder.with_extension(ASIDE);
+    let moved = if aside.exists() { fs::remove_dir_all(folder) } else { fs::rename(folder, &aside) };
+    match moved.context("can't set damaged data aside") {
         Ok(()) => damage.context(format!("moved the replica's data to {}", aside.display())),
         Err(error) => error,
     }

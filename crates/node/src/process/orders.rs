@@ -1,7 +1,7 @@
 //! What comes from the daemon.
 
 use std::fs::File;
-use std::io::Seek;
+use std::io::{BufWriter, Write};
 use std::os::fd::OwnedFd;
 use std::thread;
 use std::time::{Instant, SystemTime};
@@ -135,10 +135,7 @@ fn archive(setup: &Setup, export: Export, path: &str, into: File) -> Result<()> 
     for chunk in export {
         image.import(&chunk)?;
     }
-    let mut contents = tempfile::tempfile()?;
-    sandbox::read_file(setup, &image, path, &mut contents).with_context(|| format!("can't read {path}"))?;
-    contents.rewind()?;
-    let mut archive = tar::Builder::new(into);
-    archive.append_file(path.rsplit('/').next().unwrap_or(path), &mut contents)?;
-    Ok(archive.finish()?)
+    let mut into = BufWriter::new(into);
+    sandbox::archive_files(setup, &image, path, &mut into).with_context(|| format!("can't read {path}"))?;
+    Ok(into.flush()?)
 }

@@ -261,7 +261,7 @@ impl Ledger {
                 Exit { status: code.into(), reason: format!("exited with status {code}") }
             }
             ExitStatus::Killed(signal) => {
-                Exit { status: 128 + signal.number() as i32, reason: format!("was killed by {signal:?}") }
+                Exit { status: 128 + signal.number(), reason: format!("was killed by {signal:?}") }
             }
         };
         if self.policy == RestartPolicy::Never

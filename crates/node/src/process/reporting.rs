@@ -87,6 +87,9 @@ impl Process {
         };
         if reporting.last.as_ref() != Some(&report) {
             tracing::debug!(?report);
+            if matches!(status.role, Role::Backup | Role::Primary) {
+                self.disk.repaired();
+            }
             self.daemon.send(&Notice::Report(report.clone()))?;
             reporting.last = Some(report);
         }
