@@ -133,7 +133,7 @@ pub(crate) fn set(cx: &mut Call, open: OpenSocket, option: OptionName, value: &[
         // There is only one way out.
         (SOL_SOCKET, SO_BINDTODEVICE) => {}
         (SOL_SOCKET, SO_SNDBUF | SO_RCVBUF) => {
-            drop(settings.remembered.insert(option, buffer_size(value)? as i32))
+            settings.remembered.insert(option, buffer_size(value)? as i32);
         }
         _ => {
             default_of(option)?;
