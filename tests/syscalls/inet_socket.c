@@ -4,6 +4,7 @@
 #include <ifaddrs.h>
 #include <net/if.h>
 #include <netdb.h>
+#include <pthread.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 
@@ -116,6 +117,29 @@ TEST(shutting_a_listener_down_wakes_accept) {
     usleep(10000);
     CHECK_EQ(shutdown(listener, SHUT_RDWR), 0);
     reap(child);
+}
+
+static void *write_it_all(void *unused) {
+    static char bytes[1 << 20];
+    CHECK_EQ(write(ends[0], bytes, sizeof bytes), sizeof bytes);
+    return unused;
+}
+
+TEST(a_blocked_call_keeps_its_file_when_the_descriptor_is_reused) {
+    int other[2];
+    pthread_t writer;
+    tcp_pair(ends);
+    tcp_pair(other);
+    set_option(ends[0], SOL_SOCKET, SO_SNDBUF, 16384);
+    set_option(ends[1], SOL_SOCKET, SO_RCVBUF, 65536);
+    pthread_create(&writer, NULL, write_it_all, NULL);
+    await_events(ends[1], POLLIN);
+    CHECK_EQ(dup2(other[0], ends[0]), ends[0]);
+    long total = 0, count;
+    while ((count = read(ends[1], buffer, sizeof buffer)) > 0) total += count;
+    CHECK_EQ(total, 1 << 20);
+    CHECK_EQ(events_now(other[1]), POLLOUT);
+    pthread_join(writer, NULL);
 }
 
 TEST(options_are_kept_and_inherited) {

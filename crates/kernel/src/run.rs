@@ -179,6 +179,7 @@ impl Call<'_> {
     }
 
     fn finish(&mut self, result: Result<u64, Errno>) -> Next {
+        self.release_kept_file();
         self.registers_mut().rax = result.unwrap_or_else(Errno::to_register);
         // The handler that interrupted a call runs under that call's mask.
         if result != Err(Errno::EINTR) {
@@ -194,6 +195,7 @@ impl Call<'_> {
                 if self.progress.done > 0 {
                     self.finish(Ok(self.progress.done))
                 } else if wait.on_signal == OnSignal::Restart && action.flags & u64::from(SA_RESTART) != 0 {
+                    self.release_kept_file();
                     let registers = self.registers_mut();
                     registers.rip = registers.rip.wrapping_sub(CALL_INSTRUCTION);
                     self.return_to_program()
@@ -202,6 +204,7 @@ impl Call<'_> {
                 }
             }
             Fate::Handle(..) | Fate::Stopped | Fate::Undisturbed => {
+                self.keep_file();
                 self.kernel.put_to_sleep(self.tid, wait, self.progress);
                 Next::Leave
             }

@@ -77,7 +77,8 @@ impl Call<'_> {
     }
 
     pub fn file_or_path(&self, fd: Fd) -> Result<OpenFile, Errno> {
-        Ok(self.kernel.files.open[self.descriptor(fd)?.file])
+        let file = if let Some(kept) = self.kept_file(fd) { kept } else { self.descriptor(fd)?.file };
+        Ok(self.kernel.files.open[file])
     }
 
     pub fn descriptor(&self, fd: Fd) -> Result<Descriptor, Errno> {

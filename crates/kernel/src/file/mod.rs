@@ -5,6 +5,7 @@
 mod buffer;
 mod console;
 mod descriptors;
+mod kept;
 mod operations;
 
 use abi::{Errno, UserPtr};
@@ -16,6 +17,7 @@ pub(crate) use self::console::Console;
 pub(crate) use self::descriptors::{Descriptor, Descriptors, Fd, MOST_DESCRIPTORS, TableId};
 pub(crate) use self::operations::{Contents, FileOps, Ready, Stat, Transfer};
 use crate::call::{Call, Outcome, require};
+use crate::task::Tid;
 use crate::wait::Wait;
 
 state::id! {
@@ -140,6 +142,7 @@ state::saved! {
         pub open: Table<FileId, OpenFile, 4>,
         pub descriptors: Descriptors,
         console_input: console::Input,
+        kept: Table<Tid, kept::Kept, 80>,
     }
     derived {
         /// References that [`Call::release_files`] is about to give up. Empty between calls.

@@ -58,6 +58,7 @@ impl Call<'_> {
     fn dismantle_thread(&mut self) {
         self.host.drop_thread(self.tid);
         self.release_futexes();
+        self.release_kept_file();
         self.leave_table();
         // A first process that fails to start may have none.
         if self.thread().fs != fs::ContextId::default() {
