@@ -1,3 +1,4 @@
 //! A cluster on one machine, with faults, workloads and checkers.
 
 pub mod dev;
+pub mod load;

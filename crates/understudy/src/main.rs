@@ -64,6 +64,7 @@ enum Command {
     /// Run a program in the sandbox, with no cluster
     Sandbox(sandbox::Arguments),
     Dev(dev::Arguments),
+    Load(Box<lab::load::Arguments>),
     Init(init::Arguments),
     Issue(issue::Arguments),
     Node(node::Arguments),
@@ -107,6 +108,7 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Nodes(arguments) => nodes::main(&home()?, arguments),
         Command::Drain(arguments) => drain::main(&home()?, arguments),
         Command::Undrain(arguments) => drain::undo(&home()?, arguments),
+        Command::Load(arguments) => lab::load::command(*arguments),
         Command::Dev(arguments) => dev::main(&home()?, arguments),
         Command::Init(arguments) => init::main(&home()?, arguments),
         Command::Issue(arguments) => issue::main(&home()?, arguments),

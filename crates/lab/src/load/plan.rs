@@ -1,0 +1,156 @@
+//! Where the load goes, and what it is. The defaults are the reference load.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Parser;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Protocol {
+    Dispatch,
+    Redis,
+}
+
+/// Written `dispatch://ADDRESS:PORT` or `redis://ADDRESS:PORT`, with `?rate=N` for a rate of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Target {
+    pub protocol: Protocol,
+    pub address: SocketAddr,
+    pub rate: Option<u32>,
+}
+
+impl FromStr for Target {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (protocol, rest) = match text.split_once("://") {
+            Some(("dispatch", rest)) => (Protocol::Dispatch, rest),
+            Some(("redis", rest)) => (Protocol::Redis, rest),
+            _ => bail!("write {text:?} as dispatch://ADDRESS:PORT or redis://ADDRESS:PORT"),
+        };
+        let (address, rate) =
+            rest.split_once("?rate=").map_or((rest, None), |(address, rate)| (address, Some(rate)));
+        Ok(Self {
+            protocol,
+            address: address.parse().with_context(|| format!("{address:?} is not an address with a port"))?,
+            rate: rate.map(str::parse).transpose().context("the rate must be a whole number")?,
+        })
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let scheme = match self.protocol {
+            Protocol::Dispatch => "dispatch",
+            Protocol::Redis => "redis",
+        };
+        write!(out, "{scheme}://{}", self.address)?;
+        self.rate.map_or(Ok(()), |rate| write!(out, "?rate={rate}"))
+    }
+}
+
+impl From<Target> for String {
+    fn from(target: Target) -> String {
+        target.to_string()
+    }
+}
+
+impl TryFrom<String> for Target {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+/// Every number is for each target.
+#[derive(Clone, Debug, Parser)]
+pub struct Plan {
+    /// Requests a second, each timed from when it should have been sent
+    #[arg(long, default_value_t = 4000)]
+    pub rate: u32,
+    /// Ignore the rate, and keep this many requests in flight on each connection
+    #[arg(long, value_name = "DEPTH")]
+    pub closed_loop: Option<usize>,
+    /// The main connections, which are long-lived and pipelined
+    #[arg(long, default_value_t = 64)]
+    pub connections: usize,
+    /// The skew of the keys' popularity; 0 is uniform
+    #[arg(long, default_value_t = 0.99)]
+    pub zipf: f64,
+    /// The share of requests that are writes
+    #[arg(long, default_value_t = 0.5)]
+    pub writes: f64,
+    /// The share of requests that append to dispatch's journal and sync it
+    #[arg(long, default_value_t = 0.0)]
+    pub saves: f64,
+    /// Fill Redis to about this much memory first [default: as an earlier run left it, or 16M].
+    /// dispatch fills itself
+    #[arg(long, value_parser = dispatch::parse_size)]
+    pub heap: Option<u64>,
+
+    /// Further connections that are used only at the start and at the end
+    #[arg(long, default_value_t = 0)]
+    pub idle: usize,
+    /// Further clients that keep connecting, asking once and closing
+    #[arg(long, default_value_t = 0)]
+    pub opening: usize,
+    /// Further clients that keep connecting, asking, shutting their side and reading slowly
+    #[arg(long, default_value_t = 0)]
+    pub half_closed: usize,
+    /// Further connections that are always in the middle of a large transfer
+    #[arg(long, default_value_t = 0)]
+    pub transfers: usize,
+
+    /// Leave this much of the start out of the latency figures; it is still checked
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    pub warm_up: Duration,
+    /// Count a longer stall of any connection as a violation
+    #[arg(long, value_parser = humantime::parse_duration)]
+    pub max_stall: Option<Duration>,
+    /// How long to wait for a silent service at the start and at the end
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    pub patience: Duration,
+    /// Record every answer in this file, as lines of JSON
+    #[arg(long, value_name = "FILE")]
+    pub history: Option<PathBuf>,
+    /// Decides the order of keys and operations
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// Threads for all targets together [default: a quarter of the cores]
+    #[arg(long)]
+    pub threads: Option<usize>,
+}
+
+impl Default for Plan {
+    fn default() -> Self {
+        Self::parse_from(["load"])
+    }
+}
+
+impl Plan {
+    pub(super) fn check(&self, targets: &[Target]) -> Result<()> {
+        ensure!(
+            self.connections > 0 && self.closed_loop != Some(0),
+            "--connections and --closed-loop start at 1"
+        );
+        ensure!(self.zipf >= 0.0, "--zipf can't be negative");
+        let shares = [self.writes, self.saves, self.writes + self.saves];
+        ensure!(
+            shares.iter().all(|share| (0.0..=1.0).contains(share)),
+            "--writes and --saves must add up to at most 1"
+        );
+        let mut addresses = std::collections::BTreeSet::new();
+        for target in targets {
+            ensure!(target.rate.unwrap_or(self.rate) > 0, "the rate for {target} must be at least 1");
+            ensure!(addresses.insert(target.address), "{target} is named twice");
+        }
+        Ok(())
+    }
+}
