@@ -74,7 +74,7 @@ impl Alarms {
 impl Kernel {
     /// A timer that sets itself again must choose a time after `now`.
     pub(crate) fn ring_alarms(&mut self, now: Moment) {
-        while let Some(&(due, alarm)) = self.alarms.in_order.first().filter(|(due, _)| *due <= now) {
+        while let Some(&(_, alarm)) = self.alarms.in_order.first().filter(|(due, _)| *due <= now) {
             self.alarms.set(alarm, None);
             match alarm {
                 Alarm::Wake(tid) => drop(self.wake(tid, false)),

@@ -1,0 +1,184 @@
+//! Hostile programs get errors, and never a panic. `FUZZ_SEEDS=A..B` runs other seeds, or one again.
+
+mod arguments;
+mod fake_host;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use abi::{GuestAddr, Registers, Signal};
+use kernel::calls::Support;
+use kernel::{Backing, Kernel, Launch, Next, Objects, Tid, Trap};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use state::{MemoryRecords, Saved};
+use syscalls::x86_64::Sysno;
+
+use crate::arguments::{SCRATCH, SCRATCH_SIZE};
+use crate::fake_host::FakeHost;
+
+/// The calls that have worked at least once, which shows how deep the fuzzing gets.
+static SUCCEEDED: Mutex<BTreeSet<&str>> = Mutex::new(BTreeSet::new());
+
+/// Runs each seed, and reports all that panic.
+fn for_each_seed(usual: Range<u64>, run: fn(StdRng)) {
+    let chosen = std::env::var("FUZZ_SEEDS").ok();
+    let chosen = chosen.as_ref().and_then(|text| text.split_once(".."));
+    let seeds = chosen.map_or(usual, |(from, to)| from.parse().unwrap()..to.parse().unwrap());
+    let failed: Vec<u64> = seeds
+        .filter(|&seed| std::panic::catch_unwind(|| run(StdRng::seed_from_u64(seed))).is_err())
+        .collect();
+    assert_eq!(failed, [], "these seeds failed");
+}
+
+fn supported_calls() -> Vec<Sysno> {
+    let supported = kernel::calls::support().filter(|(_, support)| *support != Support::Refused);
+    supported.map(|(name, _)| name.parse().unwrap()).collect()
+}
+
+fn launch() -> Launch {
+    Launch {
+        command: vec![b"/program".to_vec()],
+        environment: Vec::new(),
+        workdir: b"/tmp".to_vec(),
+        hostname: "fuzz".into(),
+        address: [10, 200, 0, 1].into(),
+        mtu: 1400,
+        uid: 0,
+        gid: 0,
+    }
+}
+
+/// A static ELF file whose one segment is the scratch memory.
+fn program() -> Vec<u8> {
+    let header = [0x01_0102_464c_457f, 0, 0x1_003e_0002, SCRATCH, 64, 0, 0x38_0040_0000_0000, 1];
+    let segment = [0x7_0000_0001, 0, SCRATCH, 0, 120, SCRATCH_SIZE, 4096];
+    header.iter().chain(&segment).flat_map(|word| word.to_le_bytes()).collect()
+}
+
+struct Run {
+    kernel: Kernel,
+    host: FakeHost,
+    records: MemoryRecords,
+    random: StdRng,
+}
+
+impl Run {
+    fn trap(&mut self, tid: Tid, registers: Registers, trap: Trap) {
+        if self.kernel.trap(&mut self.host, tid, &registers, Duration::from_micros(100), trap) == Next::Leave
+        {
+            self.host.running.retain(|&other| other != tid);
+        }
+    }
+
+    /// Hands out threads until the kernel has no more to say.
+    fn schedule(&mut self) {
+        self.kernel.advance(self.host.now);
+        loop {
+            if let Some(tid) = self.kernel.poll_runnable(&mut self.host) {
+                assert!(!self.host.running.contains(&tid), "{tid:?} was handed out twice");
+                self.host.running.push(tid);
+            } else if let Some(tid) = self.kernel.poll_interrupt() {
+                assert!(self.host.running.contains(&tid), "{tid:?} is not running");
+                self.trap(tid, *self.kernel.registers(tid), Trap::Interrupted);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn call(&mut self, tid: Tid, supported: &[Sysno]) {
+        let space = self.kernel.space_of(tid);
+        match self
+            .kernel
+            .mapping_at(space, GuestAddr(arguments::number(&mut self.random)))
+            .map(|mapping| mapping.backing)
+        {
+            Some(Backing::Object(object)) => {
+                assert!(self.host.has_object(object), "a dropped object is mapped")
+            }
+            Some(Backing::Blob(_)) | None => {}
+        }
+        let has_scratch = |addr| {
+            self.kernel
+                .mapping_at(space, GuestAddr(addr))
+                .is_some_and(|mapping| mapping.backing == Backing::Object(space.object()))
+        };
+        if self.random.random_ratio(1, 20) && (0..3).all(|page| has_scratch(SCRATCH + page * 4096)) {
+            let _ = self.host.write_object(space.object(), SCRATCH, &arguments::scratch(&mut self.random));
+        }
+        let (number, [rdi, rsi, rdx, r10, r8, r9]) = if self.random.random_ratio(1, 4) {
+            arguments::useful_call(&mut self.random)
+        } else {
+            (
+                *supported.choose(&mut self.random).unwrap(),
+                [(); 6].map(|()| arguments::number(&mut self.random)),
+            )
+        };
+        let registers =
+            Registers { rax: number.id() as u64, rdi, rsi, rdx, r10, r8, r9, ..*self.kernel.registers(tid) };
+        self.trap(tid, registers, Trap::Call);
+        if self.host.running.contains(&tid) && self.kernel.registers(tid).rax as i64 >= 0 {
+            SUCCEEDED.lock().unwrap().insert(number.name());
+        }
+    }
+
+    fn restore(&mut self) {
+        let mark = self.kernel.transmit(self.host.now, &mut |_| {});
+        self.kernel.released(mark, self.host.now);
+        self.kernel.save_changes(&mut self.records);
+        self.kernel = Kernel::restore(&self.records).expect("what was saved loads");
+        self.host.running.clear();
+    }
+}
+
+#[test]
+fn random_calls_never_panic() {
+    for_each_seed(0..600, |random| {
+        let supported = supported_calls();
+        let mut host = FakeHost::new(program());
+        let kernel = Kernel::start(&mut host, &launch()).expect("the program starts");
+        let mut run = Run { kernel, host, records: MemoryRecords::default(), random };
+        for step in 0..2000 {
+            run.host.now = run.host.now + Duration::from_micros(300);
+            if step % 199 == 0 {
+                run.restore();
+            }
+            run.schedule();
+            match run.host.running.choose(&mut run.random) {
+                Some(&tid) => run.call(tid, &supported),
+                None if run.kernel.exit_status().is_some() => {
+                    drop(run.kernel.restart(&mut run.host, &launch()))
+                }
+                None => run.kernel.signal_program(Signal::SIGKILL),
+            }
+        }
+    });
+    let succeeded = SUCCEEDED.lock().unwrap();
+    let missed: Vec<_> =
+        supported_calls().iter().map(Sysno::name).filter(|name| !succeeded.contains(name)).collect();
+    assert!(succeeded.len() > 4 * missed.len(), "the arguments are too wild: these never worked: {missed:?}");
+}
+
+#[test]
+fn damaged_programs_never_panic() {
+    for_each_seed(0..20_000, |mut random| {
+        let mut program = program();
+        program.extend_from_within(64..);
+        program[56] = 2;
+        for _ in 0..random.random_range(1..5) {
+            let at = random.random_range(0..program.len() - 8);
+            match random.random_range(0..8) {
+                0 => program.truncate(at + 9),
+                1..4 => program[at] = random.random_range(0..8),
+                _ => {
+                    program[at / 8 * 8..][..8].copy_from_slice(&arguments::number(&mut random).to_le_bytes())
+                }
+            }
+        }
+        let _ = Kernel::start(&mut FakeHost::new(program), &launch());
+    });
+}
