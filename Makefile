@@ -12,6 +12,7 @@ lint: packages
 	cargo clippy --locked --workspace --all-targets -- -D warnings
 
 bench: build
+	scripts/as-root cargo bench --locked -p sandbox
 
 packages:
 	@scripts/install-packages

@@ -5,6 +5,7 @@ mod confinement;
 mod files;
 mod increments;
 mod programs;
+mod servers;
 mod syscalls;
 
 use libtest_mimic::{Arguments, Trial};
@@ -26,6 +27,13 @@ fn trial(module: &str, name: &str, test: impl FnOnce() + Send + 'static) -> Tria
 }
 
 fn main() {
-    let trials = [command::all(), confinement::all(), files::all(), increments::all(), syscalls::all()];
+    let trials = [
+        command::all(),
+        confinement::all(),
+        files::all(),
+        increments::all(),
+        servers::all(),
+        syscalls::all(),
+    ];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit();
 }

@@ -1,0 +1,107 @@
+//! What the sandbox costs: calls, faults and forks beside Linux's, idle epochs, and a restore.
+
+use std::net::Ipv4Addr;
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use image::{BlobStore, Image};
+use sandbox::{Attention, Sandbox, Setup};
+use wire::ProgramSpec;
+
+fn main() {
+    let folder = tempfile::tempdir().unwrap();
+    let workloads = compile(folder.path());
+    let setup = |arguments: &[&str]| setup(&workloads, arguments, folder.path());
+
+    let native = Command::new(&workloads).arg("time").output().unwrap().stdout;
+    let sandboxed = run_until_output(&mut start(setup(&["time"])));
+    println!("{:<36}{:>12}{:>12}{:>8}", "microseconds for", "Linux", "sandbox", "ratio");
+    for ((what, native), (_, sandboxed)) in timings(&native).into_iter().zip(timings(&sandboxed)) {
+        println!("{what:<36}{native:>12.2}{sandboxed:>12.2}{:>8.1}", sandboxed / native);
+    }
+
+    println!("\n{:<36}{:>12}{:>12}{:>12}", "threads, connections", "idle epoch", "its bytes", "restore");
+    for (threads, connections) in [("1", "1"), ("500", "10000")] {
+        let setup = setup(&["idle", threads, connections]);
+        let mut sandbox = start(setup.clone());
+        run_until_output(&mut sandbox);
+        let (epoch, bytes) = idle_epoch(&mut sandbox);
+        let mut image = sandbox.into_image();
+        image.roll_back();
+        let began = Instant::now();
+        let _restored = Sandbox::restore(setup, image).map_err(|failure| failure.error).unwrap();
+        println!(
+            "{:<36}{epoch:>12.2?}{bytes:>12}{:>12.2?}",
+            format!("{threads}, {connections}"),
+            began.elapsed()
+        );
+    }
+}
+
+fn compile(folder: &Path) -> PathBuf {
+    let executable = folder.join("workloads");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/benches/workloads.c");
+    assert!(
+        Command::new("cc")
+            .args(["-O2", "-pthread", source, "-o"])
+            .arg(&executable)
+            .status()
+            .unwrap()
+            .success()
+    );
+    executable
+}
+
+fn setup(workloads: &Path, arguments: &[&str], folder: &Path) -> Setup {
+    let blobs = BlobStore::open(&folder.join("blobs")).unwrap();
+    let command = ["/workloads"].iter().chain(arguments).map(|word| word.to_string()).collect();
+    let mut program = ProgramSpec { command, memory: 4 << 30, ..ProgramSpec::default() };
+    let copy = format!("{}:/workloads", workloads.display()).parse().unwrap();
+    sandbox::base::add_copy(&mut program, &copy, &blobs).unwrap();
+    Setup { program, blobs, hostname: "bench".into(), address: Ipv4Addr::new(10, 0, 0, 1), mtu: 1500 }
+}
+
+fn start(setup: Setup) -> Sandbox {
+    Sandbox::start(setup, Image::new().unwrap()).map_err(|failure| failure.error).unwrap()
+}
+
+/// Runs the program until it has printed something and gone idle.
+fn run_until_output(sandbox: &mut Sandbox) -> Vec<u8> {
+    let (silent, _writer) = std::io::pipe().unwrap();
+    sandbox.set_dirty_mark(32 << 20);
+    let mut output = Vec::new();
+    while output.is_empty() || !sandbox.is_idle() {
+        let soon = (!output.is_empty()).then(|| Instant::now() + Duration::from_millis(1));
+        if sandbox.run(soon, silent.as_fd()).unwrap() != Attention::Output {
+            output.extend(cut(sandbox).console.into_iter().flat_map(|(_, bytes)| bytes));
+        }
+    }
+    output
+}
+
+fn cut(sandbox: &mut Sandbox) -> sandbox::Cut {
+    let index = sandbox.image().index() + 1;
+    let cut = sandbox.cut(index).unwrap();
+    sandbox.image_mut().settle(index);
+    sandbox.released(cut.mark);
+    cut
+}
+
+/// The median time and the size of an epoch in which nothing happened.
+fn idle_epoch(sandbox: &mut Sandbox) -> (Duration, usize) {
+    let mut samples = [(); 10_001].map(|()| {
+        let began = Instant::now();
+        let bytes = cut(sandbox).epoch.len();
+        (began.elapsed(), bytes)
+    });
+    samples.sort();
+    samples[samples.len() / 2]
+}
+
+fn timings(output: &[u8]) -> Vec<(&str, f64)> {
+    let lines = str::from_utf8(output).unwrap().lines();
+    let pairs = lines.map(|line| line.split_once('\t').unwrap_or_else(|| panic!("{line}")));
+    pairs.map(|(what, microseconds)| (what, microseconds.parse().unwrap())).collect()
+}

@@ -1,0 +1,69 @@
+/* Programs for the sandbox's benchmark.
+ *
+ *     workloads time                    prints what a call, a clock reading, a fault and a fork cost
+ *     workloads idle THREADS SOCKETS    makes sleeping threads and idle connections, says so, and sleeps */
+#define _GNU_SOURCE
+#include <netinet/in.h>
+#include <pthread.h>
+#include <spawn.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <time.h>
+#include <unistd.h>
+
+#define MUST(condition) ((condition) ? (void)0 : (perror(#condition), _exit(1)))
+
+static double microseconds(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1e6 + now.tv_nsec / 1e3;
+}
+
+#define TIME(what, count, ...)                                     \
+    do {                                                           \
+        double start = microseconds();                             \
+        for (long i = 0; i < (count); i++) { __VA_ARGS__; }        \
+        printf("%s\t%f\n", what, (microseconds() - start) / (count)); \
+    } while (0)
+
+static void measure(void) {
+    enum { PAGES = 1 << 15 };
+    volatile char *memory = mmap(NULL, PAGES * 4096L * 3, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    char *arguments[] = {"/bin/true", NULL};
+    pid_t child;
+    TIME("a null system call", 200000, getppid());
+    TIME("reading the clock", 1000000, microseconds());
+    TIME("fork, exit and wait", 500, fork() ? (void)wait(NULL) : _exit(0));
+    TIME("running /bin/true", 300, MUST(!posix_spawn(&child, *arguments, NULL, NULL, arguments, NULL)); wait(NULL));
+    TIME("first write to a page, in order", PAGES, memory[i * 4096] = 1);
+    TIME("first write to a page, scattered", PAGES, memory[(PAGES + i * 7919 % PAGES * 2) * 4096] = 1);
+}
+
+static void *sleep_for_ever(void *unused) {
+    for (;;) pause();
+    return unused;
+}
+
+static void idle(int threads, int connections) {
+    struct rlimit files = {2 * connections + 16, 2 * connections + 16};
+    struct sockaddr_in address = {AF_INET, htons(7000), {htonl(INADDR_LOOPBACK)}};
+    int listener = socket(AF_INET, SOCK_STREAM, 0);
+    MUST(!setrlimit(RLIMIT_NOFILE, &files) && !bind(listener, &address, sizeof address) && !listen(listener, 16));
+    for (int i = 0; i < connections; i++) {
+        MUST(!connect(socket(AF_INET, SOCK_STREAM, 0), &address, sizeof address));
+        MUST(accept(listener, NULL, NULL) >= 0);
+    }
+    for (int i = 0; i < threads; i++) MUST(!pthread_create(&(pthread_t){0}, NULL, sleep_for_ever, NULL));
+    MUST(write(1, "idle\n", 5) == 5);
+    sleep_for_ever(NULL);
+}
+
+int main(int count, char **arguments) {
+    if (count == 4 && !strcmp(arguments[1], "idle")) idle(atoi(arguments[2]), atoi(arguments[3]));
+    MUST(count == 2 && !strcmp(arguments[1], "time"));
+    measure();
+}
