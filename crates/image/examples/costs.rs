@@ -130,7 +130,7 @@ fn disk(image: &Image) {
         start.elapsed()
     };
     report("log commit, growing log", (0..5000).map(|_| commit(&mut store)).collect());
-    for _ in 0..2 {
+    for _ in 0..3 {
         store.checkpoint(Mark { index: 5000, ..Mark::default() }, image);
         let beside = || std::iter::from_fn(|| store.is_checkpointing().then(|| commit(&mut store))).collect();
         report("log commit, beside it", timed("checkpoint", beside));

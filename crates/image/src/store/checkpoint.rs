@@ -1,4 +1,6 @@
-//! The checkpoint file: a header, and a full export of the image. A new one replaces it by a rename.
+//! The checkpoint file: a header, and a full export of the image.
+//!
+//! A new one is written over the one before last, and then the two files swap names.
 
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind};
@@ -13,7 +15,7 @@ use crate::envelope::{self, Envelope};
 use crate::{Error, Export, Image, snapshot};
 
 pub const NAME: &str = "checkpoint";
-pub const UNFINISHED: &str = "checkpoint.new";
+const SPARE: &str = "checkpoint.spare";
 const HEADER: Envelope<0> = Envelope(b'C');
 /// The most that the log's flush can find ahead of it, when there is no hurry.
 const GENTLE_STEP: usize = 256 << 10;
@@ -43,7 +45,7 @@ pub fn write(
     export: Export,
     pace: impl Fn() -> Pace,
 ) -> io::Result<Option<u64>> {
-    let mut out = Output { file: disk.create(UNFINISHED)?, offset: 0, waiting: Vec::new() };
+    let mut out = Output { file: disk.create(SPARE)?, offset: 0, waiting: Vec::new() };
     let mut sealed = HEADER.begin(0);
     envelope::push(&mut sealed, header);
     for piece in std::iter::once(HEADER.seal(sealed, [])).chain(export) {
@@ -56,12 +58,14 @@ pub fn write(
             }
             Pace::Hurried if out.waiting.len() >= HURRIED_STEP => out.flush(HURRIED_STEP)?,
             Pace::Hurried => {}
-            Pace::Abandon => return disk.remove(UNFINISHED).map(|()| None),
+            Pace::Abandon => return Ok(None),
         }
     }
     out.file.write_at(out.offset, &out.waiting)?;
-    disk.publish(out.file, UNFINISHED, NAME)?;
-    Ok(Some(out.offset + out.waiting.len() as u64))
+    let size = out.offset + out.waiting.len() as u64;
+    out.file.trim(size)?;
+    disk.publish(out.file, SPARE, NAME)?;
+    Ok(Some(size))
 }
 
 struct Output {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
-use rustix::fs::OFlags;
+use rustix::fs::{OFlags, RenameFlags};
 use rustix::io::Errno;
 
 pub const BLOCK: usize = 4096;
@@ -68,9 +68,9 @@ impl Disk {
         fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
-    /// An empty file, whose name is durable.
+    /// Opens a file, or makes one whose name is durable.
     pub fn create(self: &Arc<Self>, name: &str) -> io::Result<DiskFile> {
-        OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(self.path(name))?;
+        OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(self.path(name))?;
         self.folder.sync_all()?;
         self.reopen(name)
     }
@@ -85,10 +85,14 @@ impl Disk {
         Ok(DiskFile { disk: Arc::clone(self), file, aligned: Vec::new(), unsynced: Vec::new() })
     }
 
-    /// Syncs a file, and then gives it another name for good.
+    /// Syncs a file, and then gives it another name for good. A file with that name gets the old one.
     pub fn publish(&self, mut file: DiskFile, name: &str, new_name: &str) -> io::Result<()> {
         file.sync()?;
-        fs::rename(self.path(name), self.path(new_name))?;
+        match rustix::fs::renameat_with(&self.folder, name, &self.folder, new_name, RenameFlags::EXCHANGE) {
+            // There is no such file, or this file system can only replace it.
+            Err(Errno::NOENT | Errno::INVAL) => fs::rename(self.path(name), self.path(new_name))?,
+            exchanged => exchanged?,
+        }
         self.folder.sync_all()
     }
 
@@ -154,6 +158,15 @@ impl DiskFile {
             self.write_through(offset, &bytes[..split])?;
         }
         self.file.sync_data()
+    }
+
+    /// Gives back the room beyond `len`, if that is much: freeing blocks can stall the whole disk.
+    pub fn trim(&mut self, len: u64) -> io::Result<()> {
+        let len = len.next_multiple_of(BLOCK as u64);
+        if self.file.metadata()?.len() > len + len / 4 {
+            self.file.set_len(len)?;
+        }
+        Ok(())
     }
 
     fn write_through(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {

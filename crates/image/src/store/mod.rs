@@ -4,7 +4,7 @@
 //! (`writer`) appends to the `log`, as many entries to a flush as have gathered. Once the log has grown,
 //! another writes a `checkpoint`, and the log before that is reused. All writes go through `disk`.
 //!
-//! The folder levels off at one and a half times the image, and one image more during a checkpoint.
+//! The folder levels off at two checkpoints, and a log of about half the image's size.
 
 mod checkpoint;
 mod disk;

@@ -29,9 +29,6 @@ pub fn recover(disk: &Arc<Disk>, progress: &Progress) -> Result<(Log, Recovered)
         false if files.is_empty() && !has(checkpoint::NAME) => write_format(disk)?,
         false => return Err(corrupt(disk, FORMAT_NAME, "it is missing")),
     };
-    if has(checkpoint::UNFINISHED) {
-        disk.remove(checkpoint::UNFINISHED)?;
-    }
 
     let mut image = Image::new()?;
     let (header, checkpoint_size) = checkpoint::load(disk, &mut image)?;
