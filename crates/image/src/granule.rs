@@ -22,11 +22,21 @@ struct Entry {
 pub struct Table {
     /// Only as long as need be, since most files are a page or two.
     entries: Vec<Entry>,
+    frame_count: usize,
     /// How many granules of the live image have this table.
     charges: AtomicU32,
 }
 
 impl Table {
+    fn new(entries: Vec<Entry>) -> Self {
+        let frame_count = entries.iter().filter(|entry| entry.frame.is_some()).count();
+        Self { entries, frame_count, charges: 0.into() }
+    }
+
+    pub fn frame_count(&self) -> usize {
+        self.frame_count
+    }
+
     pub fn frame(&self, page: usize) -> Option<&Arc<Frame>> {
         self.entries.get(page)?.frame.as_ref()
     }
@@ -40,7 +50,7 @@ impl Table {
         let pages = self.held(pages);
         let mut entries = vec![Entry::default(); pages.start];
         entries.extend_from_slice(&self.entries[pages]);
-        Self { entries, charges: 0.into() }
+        Self::new(entries)
     }
 
     fn held(&self, pages: Range<usize>) -> Range<usize> {
@@ -53,6 +63,13 @@ impl Table {
             self.entries.resize(page + 1, Entry::default());
         }
         &mut self.entries[page]
+    }
+
+    fn replace(&mut self, page: usize, entry: Entry) -> Option<Arc<Frame>> {
+        self.frame_count += usize::from(entry.frame.is_some());
+        let old = std::mem::replace(self.entry(page), entry).frame;
+        self.frame_count -= usize::from(old.is_some());
+        old
     }
 
     fn charge(&self) {
@@ -111,14 +128,14 @@ impl Granule {
     }
 
     pub fn stamp(&mut self, page: usize, stamp: u64) {
-        self.entry(page).changed = stamp;
+        self.table_mut().entry(page).changed = stamp;
     }
 
     /// Returns the frame that the page had. The home is left as it is.
     pub fn set(&mut self, page: usize, frame: Option<Arc<Frame>>, stamp: u64) -> Option<Arc<Frame>> {
         let live = self.role == Role::Live;
         frame.iter().filter(|_| live).for_each(|frame| frame.charge());
-        let old = std::mem::replace(self.entry(page), Entry { frame, changed: stamp }).frame;
+        let old = self.table_mut().replace(page, Entry { frame, changed: stamp });
         old.iter().filter(|_| live).for_each(|frame| frame.discharge());
         old
     }
@@ -127,7 +144,7 @@ impl Granule {
     pub fn own(&mut self, arena: &Arc<Arena>, page: usize, stamp: u64) -> &mut Frame {
         self.find_home(arena);
         let place = self.home.as_ref().map(|home| home.place(page));
-        let owned = self.entry(page).frame.as_mut().and_then(Arc::get_mut);
+        let owned = self.table_mut().entry(page).frame.as_mut().and_then(Arc::get_mut);
         if !owned.is_some_and(|frame| place.is_none_or(|place| frame.place() == place)) {
             let old = self.set(page, None, stamp);
             let frame = match &mut self.home {
@@ -140,7 +157,7 @@ impl Granule {
             };
             self.set(page, Some(Arc::new(frame)), stamp);
         }
-        let entry = self.entry(page);
+        let entry = self.table_mut().entry(page);
         entry.changed = stamp;
         entry.frame.as_mut().and_then(Arc::get_mut).expect("the page has just got a frame of its own")
     }
@@ -190,16 +207,16 @@ impl Granule {
     }
 
     /// Stops sharing the table first.
-    fn entry(&mut self, page: usize) -> &mut Entry {
+    fn table_mut(&mut self) -> &mut Table {
         if Arc::strong_count(&self.table) > 1 {
-            let copy = Arc::new(Table { entries: self.table.entries.clone(), charges: 0.into() });
+            let copy = Arc::new(Table::new(self.table.entries.clone()));
             if self.role == Role::Live {
                 copy.charge();
                 self.table.discharge();
             }
             self.table = copy;
         }
-        Arc::get_mut(&mut self.table).expect("only this thread shares tables out").entry(page)
+        Arc::get_mut(&mut self.table).expect("only this thread shares tables out")
     }
 }
 

@@ -76,9 +76,10 @@ impl Image {
         })
     }
 
-    /// Bytes in an object's pages that were written, shared or not. This costs by the object's size.
+    /// Bytes in an object's pages that were written, shared or not.
     pub fn object_bytes(&self, object: ObjectId) -> u64 {
-        self.touched_pages(object).count() as u64 * PAGE
+        let granules = self.contents.granules.range((object, 0)..(object, u64::MAX));
+        granules.map(|(_, granule)| granule.table().frame_count() as u64 * PAGE).sum()
     }
 
     /// How much `touched_bytes` would grow if these bytes were written.

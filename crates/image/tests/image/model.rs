@@ -49,6 +49,7 @@ impl Model {
     pub fn assert_matches(&self, image: &Image) {
         assert!(image.objects().eq(self.objects.keys().copied()), "other objects");
         for (&object, pages) in &self.objects {
+            assert_eq!(image.object_bytes(object), image.touched_pages(object).count() as u64 * PAGE);
             for offset in image.touched_pages(object).chain(pages.keys().copied()) {
                 let mut page = [0; PAGE as usize];
                 image.read(object, offset, &mut page).unwrap();

@@ -1,0 +1,33 @@
+# The disk log: flushes that change no metadata
+
+**Problem.** In `disk` mode every answer waits for a flush on two machines, so the flush is in the client's p99.
+
+**Options,** 1,500 writes of 4 KiB each, interleaved, two runs, ext4 on a shared virtual disk:
+
+| µs | p50 | p99 | CPU |
+|---|---|---|---|
+| append, `fdatasync` | 303, 355 | 531, 1102 | 107, 104 |
+| `fallocate` first | 235, 272 | 433, 843 | 77, 74 |
+| filled with zeros first | 132, 178 | 304, 665 | 52, 56 |
+| the same, `O_DIRECT` | 121, 158 | 285, 640 | 41, 44 |
+| the same, `O_DIRECT` and `O_DSYNC` | 118, 157 | 274, 633 | 39, 42 |
+
+**Chosen.** Segments filled beforehand and then reused, `O_DIRECT`, and `fdatasync`. Having been written before is
+what counts; `fallocate` gives less than half of the gain. `O_DSYNC` adds nothing worth a second way of syncing.
+Segments are not even renamed when they are reused. From the event loop, with both wake-ups, a commit of 3.5 kB took
+0.16 ms (p99 0.32) in the quietest run. While other work loaded the machine and its disk, p99 was 3-6 ms with or
+without a checkpoint: on a shared disk the tail is not ours to control.
+
+**Torn or damaged?** Each batch is synced before the next is written. So recovery searches every block, and any
+trace of a later batch proves that a bad one had been synced: that is damage, and the folder is refused. Only the
+very last batch is ambiguous, and a folder that was rolled back or cut short can't be told at all, which is why a
+restarted replica must not trust its disk alone.
+
+**Checkpoints are always full,** once the log is half the image's size. Increments would need chains and merging;
+we didn't build them. A checkpoint is written in synced steps of 256 KiB, resting as long as each took: 1 GB takes
+5-6 s, and the log's median commit stays at 0.2-0.3 ms.
+
+**A wrong guess.** A new checkpoint first replaced the old by a rename. In both runs that printed the slow commits,
+three or four in a row took 30-57 ms just as the old 1 GB file went, probably while the disk discarded its
+blocks. Now two files swap names and are overwritten in place; in two more runs that burst was gone. It costs a second
+image's worth of disk all the time, and not only during a checkpoint.
