@@ -187,3 +187,24 @@ TEST(seals_fix_a_memory_file) {
     CHECK_ERRNO((long)mmap(NULL, 4096, PROT_WRITE, MAP_SHARED, fd, 0), EPERM);
     CHECK_EQ(fcntl(fd, F_GET_SEALS), F_SEAL_GROW | F_SEAL_SHRINK | F_SEAL_WRITE | F_SEAL_SEAL);
 }
+
+TEST(a_long_transfer_is_whole) {
+    long size = 9 << 20;
+    char *out = malloc(size), *in = malloc(size + 1);
+    int fd = make_file("f", ""), copy = make_file("copy", "");
+    CHECK_EQ(read(open("/dev/urandom", O_RDONLY), out, size), size);
+    CHECK_EQ(write(fd, out, size), size);
+    CHECK_EQ(lseek(fd, 0, SEEK_CUR), size);
+    CHECK_EQ(sendfile(copy, fd, &(off_t){0}, size), size);
+    CHECK_EQ(pread(copy, in, size + 1, 0), size);
+    CHECK(!memcmp(in, out, size));
+}
+
+TEST(a_mapping_faults_past_the_end_of_a_file_that_shrank) {
+    int fd = make_file("f", "");
+    CHECK_EQ(ftruncate(fd, 8192), 0);
+    volatile char *mapped = mmap(NULL, 8192, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    CHECK_EQ(outcome_of(IN_CHILD(mapped[4096] = 1; CHECK_EQ(ftruncate(fd, 4096), 0); mapped[4096] = 2)), -SIGBUS);
+    CHECK_EQ(ftruncate(fd, 8192), 0);
+    CHECK_EQ(mapped[4096], 0);
+}

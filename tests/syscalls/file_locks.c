@@ -76,3 +76,24 @@ TEST(a_signal_interrupts_the_wait) {
     CHECK_EQ(setitimer(ITIMER_REAL, &(struct itimerval){{0, 20000}, {0, 20000}}, NULL), 0);
     CHECK_ERRNO(flock(other, LOCK_EX), EINTR);
 }
+
+// Whichever process asks second is refused, and gives way.
+static int wait_or_give_way(int fd, long own, long other) {
+    if (lock(fd, F_SETLKW, F_WRLCK, other, 1) == 0) return 0;
+    CHECK_EQ(errno, EDEADLK);
+    CHECK_EQ(lock(fd, F_SETLK, F_UNLCK, own, 1), 0);
+    return 10;
+}
+
+TEST(one_side_of_a_deadlock_is_refused) {
+    int fd = make_file("f", ""), ends[2];
+    CHECK_EQ(pipe(ends) | lock(fd, F_SETLK, F_WRLCK, 0, 1), 0);
+    pid_t other = IN_CHILD({
+        CHECK_EQ(lock(fd, F_SETLK, F_WRLCK, 1, 1), 0);
+        CHECK_EQ(write(ends[1], "x", 1), 1);
+        _exit(wait_or_give_way(fd, 1, 0));
+    });
+    CHECK_EQ(read(ends[0], (char[1]){0}, 1), 1);
+    int refusals = wait_or_give_way(fd, 0, 1);
+    CHECK_EQ(refusals + outcome_of(other), 10);
+}

@@ -5,13 +5,11 @@ use abi::{Errno, UserPtr};
 use super::calls;
 use crate::call::{Call, Outcome, Stop, fail, require};
 use crate::file::{Body, Buffer, Fd, OpenFile, OpenFlags, Ready, Transfer};
+use crate::fs::{self, CHUNK, STEP};
 use crate::wait::Wait;
 
 calls![sendfile, copy_file_range];
 
-const CHUNK: u64 = 64 << 10;
-/// After this much the call pauses, so that epochs and other threads go on meanwhile.
-const STEP: u64 = 4 << 20;
 const LONGEST_COPY: u64 = 0x7fff_f000;
 
 /// One end of a copy. Its offset is kept in the program's memory, or else is the file's position.
@@ -59,7 +57,8 @@ fn copy_file_range(
     require(!sink.flags.contains(OpenFlags::APPEND), Errno::EBADF)?;
     let (from, to) = (End { fd: from, offset: from_offset }, End { fd: to, offset: to_offset });
     let (start, destination) = (from.position(cx)?, to.position(cx)?);
-    if read == written && !cx.progress.resumed {
+    if read == written {
+        // One step at most, since the file may grow beneath the copy.
         let count = count.min(source.body.stat(cx.kernel, &source).size.saturating_sub(start));
         require(start.abs_diff(destination) >= count, Errno::EINVAL)?;
         return copy(cx, from, to, count.min(STEP));
@@ -78,11 +77,11 @@ fn copy(cx: &mut Call, from: End, to: End, count: u64) -> Outcome {
     let sink = cx.file(to.fd)?;
     while cx.progress.done < count {
         if cx.progress.done >= pause_at {
-            return Wait::default().until(Some(cx.now())).block();
+            return fs::pause(cx, cx.progress.done);
         }
         // The read and the write are calls of their own, with no progress yet.
         let progress = std::mem::take(&mut cx.progress);
-        let outcome = copy_chunk(cx, from, to, CHUNK.min(count - progress.done));
+        let outcome = copy_chunk(cx, from, to, (count - progress.done).min(CHUNK as u64));
         cx.progress = progress;
         match (outcome, sink.body.channel(cx.kernel, cx.tid)) {
             (Ok(0), _) => break,

@@ -10,7 +10,7 @@ use crate::file::{Buffer, Descriptor, Fd, OpenFile, OpenFlags, Transfer};
 
 calls![
     read, write, pread64, pwrite64, readv, writev, preadv, pwritev, preadv2, pwritev2, lseek, close,
-    close_range, dup, dup2, dup3, ioctl, fcntl: "O_ASYNC sends no SIGIO; no leases",
+    close_range, dup, dup2, dup3, ioctl, fcntl: "O_ASYNC sends no SIGIO; no leases or F_NOTIFY",
 ];
 
 fn read(cx: &mut Call, fd: Fd, to: GuestAddr, len: u64) -> Outcome {

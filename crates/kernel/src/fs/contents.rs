@@ -9,19 +9,28 @@ use state::ObjectId;
 use super::inode::Data;
 use super::{InodeId, Regular, report};
 use crate::Kernel;
-use crate::call::{Call, require};
+use crate::call::{Call, Outcome, require};
 use crate::file::Contents;
 use crate::memory::{Area, SpaceId};
+use crate::wait::{OnSignal, Wait};
 
 /// Well inside an object, even with a mapping that runs past the end.
 pub(super) const LARGEST_FILE: u64 = 1 << 46;
 /// How much is copied at a time.
-pub(super) const CHUNK: usize = 64 << 10;
+pub(crate) const CHUNK: usize = 64 << 10;
+/// A longer transfer pauses after each step, so that epochs and other threads go on meanwhile.
+pub(crate) const STEP: u64 = 4 << 20;
 /// Files leave this fraction of the memory limit free, so that the program lives to see `ENOSPC`.
 const RESERVED_SHARE: u64 = 32;
 
 fn regular<'a>(cx: &'a Call, id: InodeId) -> &'a Regular {
     cx.kernel.fs.tree.inodes[id].regular()
+}
+
+/// Has the call made again at once, with `done` bytes behind it. No signal cuts it short.
+pub(crate) fn pause(cx: &mut Call, done: u64) -> Outcome {
+    cx.progress.done = done;
+    Wait::default().until(Some(cx.now())).on_signal(OnSignal::Defer).block()
 }
 
 pub(crate) fn free_space(cx: &Call) -> u64 {

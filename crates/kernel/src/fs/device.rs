@@ -3,14 +3,11 @@
 use abi::Errno;
 use serde::{Deserialize, Serialize};
 
-use super::contents::CHUNK;
+use super::contents::{CHUNK, STEP, pause};
 use super::{InodeId, Node, locks};
 use crate::Kernel;
 use crate::call::{Call, Outcome, fail};
 use crate::file::{Buffer, Contents, FileOps, OpenFile, Stat, Transfer};
-
-/// The most that one read gives.
-const LONGEST_READ: u64 = 32 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Device {
@@ -51,8 +48,12 @@ impl FileOps for DeviceFile {
         if self.device == Device::Null {
             return Ok(0);
         }
+        buffer.skip(cx.progress.done as usize);
         let mut chunk = vec![0; buffer.remaining().min(CHUNK)];
-        while buffer.remaining() > 0 && buffer.done() < LONGEST_READ {
+        while buffer.remaining() > 0 {
+            if buffer.done() - cx.progress.done >= STEP {
+                return pause(cx, buffer.done());
+            }
             if self.device == Device::Random {
                 cx.host.fill_random(&mut chunk);
             }

@@ -5,20 +5,31 @@ use std::ops::Range;
 use abi::{Errno, GuestAddr};
 use linux_raw_sys::general::*;
 use serde::{Deserialize, Serialize};
+use state::Table;
 
 use super::InodeId;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::{FileId, OpenFile, Ready};
-use crate::task::Pid;
+use crate::task::{Pid, Tid};
 use crate::wait::{Channel, Wait};
 
 /// A file's locks are one record.
 const MOST_LOCKS_PER_FILE: usize = 4096;
+const MOST_LOCKED_FILES: usize = 16384;
 const END_OF_ANY_FILE: u64 = 1 << 63;
 const EVERYTHING: Range<u64> = 0..END_OF_ANY_FILE;
 
+state::saved! {
+    #[derive(Default)]
+    pub(super) struct Locks {
+        held: Table<InodeId, Vec<Lock>, 39>,
+        /// What threads have waited for on their processes' behalf. A row may outlast its wait.
+        wanted: Table<Tid, (InodeId, Lock), 44>,
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Lock {
+struct Lock {
     owner: Owner,
     bytes: Range<u64>,
     exclusive: bool,
@@ -116,7 +127,7 @@ pub(super) fn drop_file_locks(cx: &mut Call, inode: InodeId, file: FileId) {
 }
 
 fn held<'a>(cx: &'a Call, inode: InodeId) -> &'a [Lock] {
-    cx.kernel.fs.locks.get(&inode).map_or(&[], Vec::as_slice)
+    cx.kernel.fs.locks.held.get(&inode).map_or(&[], Vec::as_slice)
 }
 
 fn first_conflict<'a>(cx: &'a Call, inode: InodeId, lock: &Lock) -> Option<&'a Lock> {
@@ -126,8 +137,14 @@ fn first_conflict<'a>(cx: &'a Call, inode: InodeId, lock: &Lock) -> Option<&'a L
 fn acquire(cx: &mut Call, inode: InodeId, mut lock: Lock, wait: bool) -> Outcome {
     if first_conflict(cx, inode, &lock).is_some() {
         require(wait, Errno::EAGAIN)?;
+        if let Owner::Process(_) = lock.owner {
+            forget_ended_waits(cx);
+            require(!would_deadlock(cx, inode, &lock), Errno::EDEADLK)?;
+            cx.kernel.fs.locks.wanted.insert(cx.tid, (inode, lock));
+        }
         return Wait::on(Channel::Locks(inode)).block();
     }
+    require(cx.kernel.fs.locks.held.len() < MOST_LOCKED_FILES, Errno::ENOLCK)?;
     require(held(cx, inode).len() < MOST_LOCKS_PER_FILE, Errno::ENOLCK)?;
     release(cx, inode, lock.owner, lock.bytes.clone());
     let mut locks = held(cx, inode).to_vec();
@@ -140,8 +157,30 @@ fn acquire(cx: &mut Call, inode: InodeId, mut lock: Lock, wait: bool) -> Outcome
         !merges
     });
     locks.push(lock);
-    cx.kernel.fs.locks.insert(inode, locks);
+    cx.kernel.fs.locks.held.insert(inode, locks);
     Ok(0)
+}
+
+fn forget_ended_waits(cx: &mut Call) {
+    let (wanted, waits) = (&mut cx.kernel.fs.locks.wanted, &cx.kernel.waits);
+    let still_waits = |tid, inode| waits.waiters(Channel::Locks(inode), u32::MAX).any(|waiter| waiter == tid);
+    let ended: Vec<_> =
+        wanted.iter().filter(|&(&tid, &(inode, _))| !still_waits(tid, inode)).map(|(&tid, _)| tid).collect();
+    for tid in ended {
+        wanted.remove(&tid);
+    }
+}
+
+/// Whether the holder of a lock waits, perhaps through others, for the process that wants it.
+/// Like Linux, this follows one holder at each step, and not far.
+fn would_deadlock(cx: &Call, inode: InodeId, lock: &Lock) -> bool {
+    const MOST_STEPS: usize = 10;
+    let holders = std::iter::successors(first_conflict(cx, inode, lock), |held| {
+        let (inode, wanted) =
+            cx.kernel.fs.locks.wanted.values().find(|(_, wanted)| wanted.owner == held.owner)?;
+        first_conflict(cx, *inode, wanted)
+    });
+    holders.take(MOST_STEPS).any(|held| held.owner == lock.owner)
 }
 
 fn release(cx: &mut Call, inode: InodeId, owner: Owner, bytes: Range<u64>) {
@@ -149,7 +188,7 @@ fn release(cx: &mut Call, inode: InodeId, owner: Owner, bytes: Range<u64>) {
         return;
     }
     let mut kept = Vec::new();
-    for lock in cx.kernel.fs.locks.remove(&inode).unwrap_or_default() {
+    for lock in cx.kernel.fs.locks.held.remove(&inode).unwrap_or_default() {
         if lock.owner != owner {
             kept.push(lock);
             continue;
@@ -159,7 +198,7 @@ fn release(cx: &mut Call, inode: InodeId, owner: Owner, bytes: Range<u64>) {
         kept.extend(outside.into_iter().filter(|part| !part.is_empty()).map(|bytes| Lock { bytes, ..lock }));
     }
     if !kept.is_empty() {
-        cx.kernel.fs.locks.insert(inode, kept);
+        cx.kernel.fs.locks.held.insert(inode, kept);
     }
     cx.kernel.notify(Channel::Locks(inode), Ready::WRITE);
 }

@@ -27,7 +27,7 @@ use std::collections::BTreeMap;
 use state::Table;
 
 pub use self::base::{Base, BaseEntry, BaseKind, Blob};
-pub(crate) use self::contents::{allocate, free_space, resize, zero_range};
+pub(crate) use self::contents::{CHUNK, STEP, allocate, free_space, pause, resize, zero_range};
 pub(crate) use self::context::{ContextId, inherit_context, release_context};
 pub(crate) use self::device::{Device, DeviceFile};
 pub(crate) use self::directory::{DirectoryFile, Listed, list};
@@ -43,7 +43,7 @@ pub(crate) use self::proc::ProcFile;
 pub(crate) use self::regular::RegularFile;
 pub use self::start::is_standard_directory;
 pub(crate) use self::start::start;
-pub(crate) use self::walk::{Follow, NAME_MAX, PATH_MAX, Restrictions, Target, Walk};
+pub(crate) use self::walk::{Follow, NAME_MAX, Restrictions, Target, Walk};
 use crate::call::Call;
 use crate::file::{FileId, OpenFile};
 
@@ -57,7 +57,7 @@ state::saved! {
         fifos: Table<FileId, InodeId, 37>,
         /// What each open file of `/proc` held when it was last read from its start.
         snapshots: Table<FileId, Vec<u8>, 38>,
-        locks: Table<InodeId, Vec<locks::Lock>, 39>,
+        locks: locks::Locks,
         inotify: inotify::Watchers,
     }
 }

@@ -5,17 +5,13 @@ use linux_raw_sys::general::*;
 use linux_raw_sys::ioctl::FIONREAD;
 use serde::{Deserialize, Serialize};
 
-use super::contents::{self, CHUNK, LARGEST_FILE};
+use super::contents::{self, CHUNK, LARGEST_FILE, STEP};
 use super::inode::Data;
 use super::{InodeId, Node, locks, report};
 use crate::Kernel;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Buffer, Contents, FileOps, OpenFile, OpenFlags, Stat, Transfer};
 use crate::memory::Sharing;
-use crate::wait::{OnSignal, Wait};
-
-/// A longer transfer pauses after each step, so that epochs and other threads go on meanwhile.
-const STEP: u64 = 4 << 20;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct RegularFile(pub InodeId);
@@ -78,11 +74,7 @@ fn finish_step(
         cx.kernel.files.open[file.id].position = start + moved;
     }
     let done = cx.progress.done + moved;
-    if moved < STEP || buffer.remaining() == 0 {
-        return Ok(done);
-    }
-    cx.progress.done = done;
-    Wait::default().until(Some(cx.now())).on_signal(OnSignal::Defer).block()
+    if moved < STEP || buffer.remaining() == 0 { Ok(done) } else { contents::pause(cx, done) }
 }
 
 impl FileOps for RegularFile {

@@ -10,22 +10,26 @@ use crate::call::Call;
 use crate::file::Fd;
 
 /// Directories that every program finds, whatever its base has, with their permissions.
-const STANDARD_DIRECTORIES: [(&str, u32); 7] = [
+const STANDARD_DIRECTORIES: &[(&str, u32)] = &[
     ("/tmp", 0o1777),
     ("/var/tmp", 0o1777),
     ("/var/log", 0o755),
+    ("/var/lib", 0o755),
+    ("/var/cache", 0o755),
     ("/run", 0o755),
+    ("/run/lock", 0o1777),
     ("/root", 0o700),
     ("/home", 0o755),
     ("/dev/shm", 0o1777),
 ];
 
-const STANDARD_LINKS: [(&str, &str); 5] = [
+const STANDARD_LINKS: &[(&str, &str)] = &[
     ("/dev/fd", "/proc/self/fd"),
     ("/dev/stdin", "/proc/self/fd/0"),
     ("/dev/stdout", "/proc/self/fd/1"),
     ("/dev/stderr", "/proc/self/fd/2"),
     ("/var/run", "../run"),
+    ("/var/lock", "../run/lock"),
 ];
 
 const ROOT_USER: Identity = Identity { uid: 0, gid: 0 };
@@ -57,7 +61,7 @@ fn furnish(cx: &mut Call, launch: &Launch) {
         let mount_point = Inode::new(Kind::EMPTY_DIRECTORY, 0o555, cx.wall_time().into());
         cx.kernel.fs.tree.add_named(InodeId::ROOT, name, mount_point);
     }
-    for (path, permissions) in STANDARD_DIRECTORIES {
+    for &(path, permissions) in STANDARD_DIRECTORIES {
         if let Ok(Node::Inode(id)) =
             ensure(cx, path.as_bytes(), Kind::EMPTY_DIRECTORY, permissions, ROOT_USER)
         {
@@ -68,7 +72,7 @@ fn furnish(cx: &mut Call, launch: &Launch) {
         let _ =
             ensure(cx, format!("/dev/{name}").as_bytes(), Kind::CharacterDevice(number), 0o666, ROOT_USER);
     }
-    for (path, target) in STANDARD_LINKS {
+    for &(path, target) in STANDARD_LINKS {
         let _ = ensure(cx, path.as_bytes(), Kind::Symlink(target.into()), 0o777, ROOT_USER);
     }
     let _ = add_own_name(cx, launch);

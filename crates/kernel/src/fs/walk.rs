@@ -10,7 +10,7 @@ use crate::call::{Call, require};
 use crate::file::Fd;
 
 pub(crate) const NAME_MAX: usize = 255;
-pub(crate) const PATH_MAX: usize = 4096;
+const PATH_MAX: usize = 4096;
 pub(super) const MOST_LINKS: u32 = 40;
 
 /// Whether a symbolic link at the very end of a path is followed.

@@ -2,11 +2,16 @@
 
 use std::fs::{self, Permissions};
 use std::io::Write;
+use std::os::fd::AsFd;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use image::{BlobStore, Image};
 use libtest_mimic::Trial;
+use sandbox::base::{CopySpec, add_copy};
+use sandbox::{Sandbox, Setup, archive_files};
+use wire::ProgramSpec;
 
 use crate::programs::{Running, sandbox};
 
@@ -17,6 +22,8 @@ pub fn all() -> Vec<Trial> {
         no_path_leads_to_a_private_file_of_the_machine,
         a_full_file_system_refuses_writes_until_space_is_freed,
         everyday_tools_give_what_they_give_natively,
+        an_image_supplies_the_files_command_environment_and_user,
+        written_and_copied_files_are_archived_from_an_image,
     ]
 }
 
@@ -109,4 +116,43 @@ fn everyday_tools_give_what_they_give_natively() {
     assert!(native.ends_with("ok\n2000\n"), "{native}");
     let mut command = sandbox(&["--restore-every", "20ms", "--", "bash", "-c", &script]);
     assert_eq!(Running::start(&mut command).finish().expect_success(), native);
+}
+
+fn an_image_supplies_the_files_command_environment_and_user() {
+    let config = r#"{"os": "linux", "architecture": "amd64", "config": {"Entrypoint": ["/bin/busybox", "sh", "-c"],
+        "Cmd": ["echo $WORD $PWD $(id -u) $(id -g) /bin/* /us*"], "Env": ["WORD=set"], "WorkingDir": "/srv", "User": "app"}}"#;
+    let folder = folder_of(&[("config", config), ("root/etc/passwd", "app:x:70:80::/:/bin/sh\n")]);
+    let build = r#"mkdir -p root/bin layout/blobs/sha256; cp /bin/busybox root/bin; tar -C root -czf layer .
+        store() { set -- $1 $(sha256sum $1); mv $1 layout/blobs/sha256/$2; echo "{\"digest\": \"sha256:$2\"}"; }
+        echo "{\"config\": $(store config), \"layers\": [$(store layer)]}" > manifest
+        echo "{\"manifests\": [$(store manifest)]}" > layout/index.json"#;
+    Running::start(Command::new("sh").args(["-ec", build]).current_dir(&folder)).finish().expect_success();
+    let mut command = sandbox(&["--restore-every", "10ms", "--image", "layout"]);
+    let output = Running::start(command.current_dir(&folder)).finish().expect_success();
+    assert_eq!(output, "set /srv 70 80 /bin/busybox /us*\n");
+}
+
+fn written_and_copied_files_are_archived_from_an_image() {
+    let folder = folder_of(&[("data/unopened", "copied")]);
+    let blobs = BlobStore::open(&folder.path().join("blobs")).unwrap();
+    let script = "cd /data; mkdir deep; seq 9999 > deep/written; truncate -s 3 hole; ln -s deep link";
+    let command = ["sh", "-ec", script].map(String::from).to_vec();
+    let mut program = ProgramSpec { command, memory: 1 << 30, ..ProgramSpec::default() };
+    add_copy(&mut program, &CopySpec { host: folder.path().join("data"), guest: "/data".into() }, &blobs)
+        .unwrap();
+    let setup = Setup { program, blobs, hostname: "test".into(), address: [10, 0, 0, 1].into(), mtu: 1500 };
+    let mut sandbox =
+        Sandbox::start(setup.clone(), Image::new().unwrap()).map_err(|failure| failure.error).unwrap();
+    let (never_ready, _writer) = std::io::pipe().unwrap();
+    while sandbox.exit_status().is_none() {
+        sandbox.run(None, never_ready.as_fd()).unwrap();
+    }
+    sandbox.cut(1).unwrap();
+
+    let mut archive = fs::File::create(folder.path().join("archive")).unwrap();
+    archive_files(&setup, sandbox.image(), "/data", &mut archive).unwrap();
+    assert!(archive_files(&setup, sandbox.image(), "/missing", &mut archive).is_err());
+    let unpack = "rm -r data; tar -xf archive; cd data; cat unopened hole; seq 9999 | cmp - link/written";
+    let unpacked = Running::start(Command::new("sh").args(["-ec", unpack]).current_dir(&folder)).finish();
+    assert_eq!(unpacked.expect_success(), "copied\0\0\0");
 }

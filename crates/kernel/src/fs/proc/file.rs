@@ -11,6 +11,8 @@ use crate::call::{Call, Outcome, fail, guest, require};
 use crate::file::{Buffer, FileOps, OpenFile, Stat, Transfer};
 use crate::fs::directory::seek_without_end;
 
+/// Snapshots live in the host's memory. A file that loses its own is generated again.
+const MOST_SNAPSHOTS: usize = 16;
 const LONGEST_THREAD_NAME: usize = 15;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -42,7 +44,11 @@ impl FileOps for ProcFile {
         let start = how.offset.unwrap_or(file.position);
         if start == 0 || !cx.kernel.fs.snapshots.contains_key(&file.id) {
             let text = self.generate(cx)?;
-            cx.kernel.fs.snapshots.insert(file.id, text);
+            let snapshots = &mut cx.kernel.fs.snapshots;
+            if let Some(&oldest) = snapshots.keys().rev().nth(MOST_SNAPSHOTS) {
+                snapshots.remove(&oldest);
+            }
+            snapshots.insert(file.id, text);
         }
         let rest = cx.kernel.fs.snapshots[file.id].get(start as usize..).unwrap_or_default();
         let count = buffer.put(&mut guest!(cx), rest)? as u64;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use state::Moment;
 
 use self::Item::{Computed, Directory, Link, Text};
+use crate::RELEASE;
 use crate::call::Call;
 
 #[derive(Clone, Copy)]
@@ -54,7 +55,7 @@ pub(super) const ITEMS: &[(&str, Item)] = &[
     ("/proc/sys/kernel/osrelease", Computed(|_| format!("{RELEASE}\n"))),
     ("/proc/sys/kernel/ostype", Text("Linux\n")),
     ("/proc/sys/kernel/pid_max", Text("4194304\n")),
-    ("/proc/sys/kernel/threads-max", Text("16384\n")),
+    ("/proc/sys/kernel/threads-max", Text("32768\n")),
     ("/proc/sys/kernel/random", Directory),
     ("/proc/sys/kernel/random/entropy_avail", Text("256\n")),
     ("/proc/sys/kernel/random/uuid", Computed(random_uuid)),
@@ -83,8 +84,6 @@ pub(super) const ITEMS: &[(&str, Item)] = &[
     ("/sys/kernel/mm/transparent_hugepage/enabled", Text("always madvise [never]\n")),
     ("/sys/kernel/mm/transparent_hugepage/hpage_pmd_size", Text("2097152\n")),
 ];
-
-const RELEASE: &str = "6.1.0";
 
 /// A time in the unit of `USER_HZ`.
 pub(super) fn ticks(time: Duration) -> u128 {

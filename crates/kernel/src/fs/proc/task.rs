@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use abi::{GuestAddr, PAGE_SIZE, Protection};
+use abi::{GuestAddr, PAGE_SIZE, Protection, SigSet};
 use serde::{Deserialize, Serialize};
 use state::Moment;
 use zerocopy::IntoBytes;
@@ -235,6 +235,7 @@ fn statm(cx: &mut Call, task: Task) -> Vec<u8> {
 }
 
 fn status(cx: &mut Call, task: Task) -> Vec<u8> {
+    const IGNORE: u64 = 1;
     let cpus = cpu_list(cx);
     let kernel = &*cx.kernel;
     let process = &kernel.tasks.processes[task.pid];
@@ -249,6 +250,12 @@ fn status(cx: &mut Call, task: Task) -> Vec<u8> {
     if let Some(tid) = task.speaking_thread(kernel) {
         let Thread { credentials, fs, mask, .. } = &kernel.tasks.threads[tid];
         let ids = |ids: Ids| format!("{}\t{}\t{}\t{}", ids.real, ids.effective, ids.saved, ids.file_system);
+        let signals_with = |wanted: fn(u64) -> bool| {
+            let actions = kernel.signals.actions_of(task.pid).into_iter();
+            let signals: Vec<_> =
+                actions.filter(|(_, action)| wanted(action.handler)).map(|(signal, _)| signal).collect();
+            format!("{:016x}", SigSet::of(&signals).bits)
+        };
         let kilobytes = |bytes: u64| format!("{:>8} kB", bytes >> 10);
         let (mapped, resident) = task.memory(cx);
         rows.extend([
@@ -265,6 +272,8 @@ fn status(cx: &mut Call, task: Task) -> Vec<u8> {
             ("Threads", kernel.tasks.threads_of(task.pid).count().to_string()),
             ("SigPnd", format!("{:016x}", kernel.pending_signals(tid).bits)),
             ("SigBlk", format!("{:016x}", mask.bits)),
+            ("SigIgn", signals_with(|handler| handler == IGNORE)),
+            ("SigCgt", signals_with(|handler| handler > IGNORE)),
             ("NoNewPrivs", u8::from(process.no_new_privileges).to_string()),
             ("Cpus_allowed_list", cpus.trim_end().to_owned()),
         ]);
