@@ -74,7 +74,10 @@ enum Command {
     #[command(hide = true)]
     Publish(publish::Arguments),
     #[command(hide = true, name = ::node::REPLICA_SUBCOMMAND)]
-    Replica,
+    Replica {
+        /// Only so that `ps` shows it
+        service: String,
+    },
 }
 
 fn main() -> ExitCode {
@@ -117,7 +120,7 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Control(arguments) => control::main(&home()?, arguments),
         Command::Etcd(arguments) => etcd::main(&home()?, arguments),
         Command::Publish(arguments) => publish::main(&home()?, arguments),
-        Command::Replica => {
+        Command::Replica { service: _ } => {
             daemon::start_logging();
             ::node::run_replica()
         }
