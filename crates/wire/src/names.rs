@@ -1,5 +1,6 @@
 //! What machines and services are called.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 
@@ -40,7 +41,7 @@ impl fmt::Display for Term {
 pub struct BadName(String);
 
 /// A DNS label, so that it fits a certificate. Held inline and padded with zeros, so that it is `Copy`.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Label {
     bytes: [u8; Self::LONGEST],
     length: u8,
@@ -62,6 +63,22 @@ impl Label {
 
     pub(crate) fn as_str(&self) -> &str {
         str::from_utf8(&self.bytes[..usize::from(self.length)]).expect("labels are ASCII")
+    }
+}
+
+/// Alphabetical. Labels key many maps, and most differ within their first word.
+impl Ord for Label {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let first_word = |label: &Self| label.bytes.first_chunk().copied().map(u64::from_be_bytes);
+        first_word(self).cmp(&first_word(other)).then_with(|| self.bytes.cmp(&other.bytes))
+    }
+}
+
+impl PartialOrd for Label {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 

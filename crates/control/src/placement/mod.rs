@@ -147,12 +147,21 @@ impl<'a> Planner<'a> {
     /// with the other members, so that a machine's failovers and rebuilds fall on many others.
     fn choose(&self, need: Need, allowed: impl Fn(&Load) -> bool) -> Option<NodeId> {
         let racks: Vec<_> = need.beside.iter().filter_map(|node| self.rack_of(*node)).collect();
-        let best = self.candidates(need).filter(|load| allowed(load)).min_by_key(|load| {
+        let mut best = None;
+        for load in self.loads.values() {
+            // This is the controller's inner loop, and most nodes have lost before their partners are counted.
             let rack_mates = racks.iter().filter(|rack| **rack == load.node.rack).count();
-            let shared = load.shared_with(need.beside);
-            (rack_mates, load.replicas + shared, shared, load.memory, load.lot(need.service))
-        });
-        best.map(|load| load.id)
+            if best.is_some_and(|(to_beat, _, _)| to_beat < (rack_mates, load.replicas)) {
+                continue;
+            }
+            if load.obstacle(need).is_none() && allowed(load) {
+                let shared = load.shared_with(need.beside);
+                let ties = (shared, load.memory, load.lot(need.service));
+                let rank = ((rack_mates, load.replicas + shared), ties, load.id);
+                best = Some(best.map_or(rank, |best| rank.min(best)));
+            }
+        }
+        best.map(|(.., node)| node)
     }
 
     fn candidates(&self, need: Need) -> impl Iterator<Item = &Load<'a>> {

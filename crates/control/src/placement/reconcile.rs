@@ -2,7 +2,7 @@
 //!
 //! It keeps no plan from one call to the next, so a controller may die at any step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use wire::NodeId;
 
@@ -38,9 +38,10 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
             urgent_moves_wait |= pass.try_move(service, member, COPIES_AT_ONCE, |_| true) == Outcome::Busy;
         }
     }
-    for (service, health) in &mut cases {
-        if !urgent_moves_wait && is_at_rest(service, health) {
-            pass.balance(service, health);
+    let settled = pass.planner.loads.values().filter(|load| load.is_open() && timers.has_settled(load.id));
+    if !urgent_moves_wait && let Some(lightest) = settled.map(|load| load.replicas).min() {
+        for (service, health) in cases.iter_mut().filter(|(service, health)| is_at_rest(service, health)) {
+            pass.balance(service, health, lightest);
         }
     }
 
@@ -109,10 +110,16 @@ impl Pass<'_> {
     }
 
     /// Makes at most one change for the better: to more racks, off a full node, or towards even load.
-    fn balance(&mut self, service: &mut Service, health: &Health) {
+    /// `lightest` is the fewest replicas on any node that could take more.
+    fn balance(&mut self, service: &mut Service, health: &Health, lightest: i32) {
         let members = service.placement.members;
         let timers = self.timers;
-        if members.into_iter().any(|member| self.try_balancing_move(service, member) == Outcome::Moved) {
+        let is_free = members.iter().all(|node| self.is_free(*node, BALANCING_COPIES_AT_ONCE));
+        if is_free
+            && members
+                .into_iter()
+                .any(|member| self.try_balancing_move(service, member, lightest) == Outcome::Moved)
+        {
             return;
         }
         let Some(primary) = health.primary() else { return };
@@ -127,23 +134,23 @@ impl Pass<'_> {
         }
     }
 
-    fn try_balancing_move(&mut self, service: &mut Service, member: NodeId) -> Outcome {
+    fn try_balancing_move(&mut self, service: &mut Service, member: NodeId, lightest: i32) -> Outcome {
         let Some(source) = self.planner.loads.get(&member) else { return Outcome::Nowhere };
         let (timers, fleet) = (self.timers, self.planner.fleet);
         let (replicas, overfull) = (source.replicas, source.is_overfull());
         let racks = fleet.racks_among(service.placement.members);
-        let beside = others(&service.placement, member);
-        let is_better = |target: &Load| {
-            let evens_out = overfull || target.replicas + 2 <= replicas;
-            if !evens_out && racks == COPIES {
-                return false;
-            }
-            let racks_after = fleet.racks_among(beside.iter().copied().chain([target.id]));
-            (racks_after > racks || (racks_after == racks && evens_out)) && timers.has_settled(target.id)
-        };
-        if !self.planner.loads.values().any(is_better) {
+        if racks == COPIES && !overfull && replicas < lightest + 2 {
             return Outcome::Nowhere;
         }
+        let beside = others(&service.placement, member);
+        let racks_beside: BTreeSet<_> =
+            beside.iter().filter_map(|node| self.planner.rack_of(*node)).collect();
+        let is_better = |target: &Load| {
+            let evens_out = overfull || target.replicas + 2 <= replicas;
+            let racks_after =
+                racks_beside.len() + usize::from(!racks_beside.contains(target.node.rack.as_str()));
+            (racks_after > racks || (racks_after == racks && evens_out)) && timers.has_settled(target.id)
+        };
         self.try_move(service, member, BALANCING_COPIES_AT_ONCE, is_better)
     }
 
@@ -160,7 +167,7 @@ impl Pass<'_> {
 
         // A busy node is worth waiting for if the idle ones would cost the service a rack.
         let racks_with = |node| self.planner.fleet.racks_among(beside.iter().copied().chain([node]));
-        let is_free = |node: &NodeId| self.copying.get(node).is_none_or(|copies| *copies < limit);
+        let is_free = |node: &NodeId| self.is_free(*node, limit);
         let target = self.planner.choose(need, |load| allowed(load) && is_free(&load.id));
         let already_counted = !service.placement.leaving.is_empty();
         match target {
@@ -174,6 +181,10 @@ impl Pass<'_> {
             }
             _ => Outcome::Busy,
         }
+    }
+
+    fn is_free(&self, node: NodeId, limit: usize) -> bool {
+        self.copying.get(&node).is_none_or(|copies| *copies < limit)
     }
 
     fn count_copy(&mut self, members: &[NodeId]) {

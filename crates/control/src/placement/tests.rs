@@ -25,7 +25,7 @@ impl World {
         for number in 1..=nodes {
             let rack = format!("r{}", (number - 1) % racks + 1);
             let record =
-                Node { rack, address, agent: address, memory: 64 * GIB, cpu: CpuFeatures::default() };
+                Node { rack, address, agent: address, memory: 64 * GIB, cpu: ["sse2"].into_iter().collect() };
             fleet.nodes.insert(node(number), record);
             fleet.reports.insert(node(number), Reports::new());
         }
@@ -35,7 +35,7 @@ impl World {
             timers: Timers::new(Patience::default(), now),
             now,
             copies_made: 0,
-            cpu: CpuFeatures::default(),
+            cpu: ["sse2"].into_iter().collect(),
         }
     }
 
