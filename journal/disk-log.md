@@ -15,7 +15,7 @@
 **Chosen.** Segments filled beforehand and then reused, `O_DIRECT`, and `fdatasync`. Having been written before is
 what counts; `fallocate` gives less than half of the gain. `O_DSYNC` adds nothing worth a second way of syncing.
 Segments are not even renamed when they are reused. From the event loop, with both wake-ups, a commit of 3.5 kB took
-0.16 ms (p99 0.32) in the quietest run. While other work loaded the machine and its disk, p99 was 3-6 ms with or
+0.16 ms (p99 0.32) in the quietest run. While other work loaded the machine and its disk, p99 reached 3-6 ms with or
 without a checkpoint: on a shared disk the tail is not ours to control.
 
 **Torn or damaged?** Each batch is synced before the next is written. So recovery searches every block, and any

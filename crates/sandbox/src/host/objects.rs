@@ -48,6 +48,7 @@ impl Objects for Host {
 
     fn move_pages(&mut self, object: ObjectId, from: Range<u64>, to: u64) {
         self.attempt(|host| {
+            host.halt_users(object, from.clone())?;
             host.image.move_range(object, from, to)?;
             host.revoke()
         });
