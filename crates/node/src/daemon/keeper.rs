@@ -50,7 +50,8 @@ impl Keeper {
             let started = Instant::now();
             let Err(cause) = self.run_process(std::mem::take(&mut found_group)) else { return };
             tracing::warn!(service = %name, "restarting the replica: {cause:#}");
-            self.publish(Report { service: self.hosted.service, ..Report::default() });
+            let holding = Some(format!("the replica on {} is restarting: {cause:#}", self.daemon.name));
+            self.publish(Report { service: self.hosted.service, holding, ..Report::default() });
             let crashing = started.elapsed() < LONGEST_BACKOFF;
             backoff = if crashing { (backoff * 2).min(LONGEST_BACKOFF) } else { FIRST_BACKOFF };
             self.hosted.changed.wait_while_for(&mut self.hosted.status(), |status| !status.ended, backoff);

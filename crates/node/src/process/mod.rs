@@ -107,6 +107,7 @@ struct Process {
 pub fn run_replica() -> Result<()> {
     // A daemon that died before this is noticed by its closed channel.
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    rustix::thread::set_name(c"replica")?;
     let daemon = Channel::from_standard_input()?;
     daemon.wait(Duration::MAX);
     let first = daemon.try_receive().context("only a node starts replicas: run `understudy node`")?;
@@ -227,7 +228,9 @@ impl Process {
         let deadlines = [busy.then(Instant::now), replica, self.links.deadline(), self.next_cut];
         let deadline = deadlines.into_iter().flatten().min();
         let attention = match &mut self.part {
-            Part::Primary(program, _) => program.run(deadline, self.poll.registry().as_fd())?,
+            Part::Primary(program, _) => {
+                program.run(deadline, self.poll.registry().as_fd(), &mut self.counters)?
+            }
             _ => None,
         };
         let timeout = match attention {

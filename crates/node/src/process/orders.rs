@@ -48,7 +48,11 @@ impl Process {
                 self.copies.sending.set(sending);
                 self.copies.receiving.set(receiving);
             }
-            Order::Ping => self.daemon.send(&Notice::Pong(self.count()))?,
+            Order::Ping => {
+                let counters = self.count();
+                tracing::trace!(?counters);
+                self.daemon.send(&Notice::Pong(counters))?;
+            }
             Order::Ask { id, question } => {
                 self.act()?;
                 if let Some(answer) = self.answer(id, question, file).transpose() {

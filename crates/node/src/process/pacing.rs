@@ -8,6 +8,8 @@ const DEFAULT_EPOCH: Duration = Duration::from_millis(25);
 const WORTH_SHIPPING: u64 = 1 << 20;
 /// An epoch that has grown this large is cut early, which bounds the pause and the size of a frame.
 const LARGEST_EPOCH: u64 = 32 << 20;
+/// A pause longer than this was the machine's, and not the cut's.
+const LONGEST_RESPITE: Duration = Duration::from_millis(100);
 
 /// What has built up in the open epoch.
 #[derive(Clone, Copy, Debug, Default)]
@@ -22,11 +24,18 @@ pub(super) struct Pacing {
     /// Where the grid of epoch boundaries starts.
     origin: Instant,
     due: Option<Instant>,
+    /// The program runs for at least as long as the last cut stopped it, or slow cuts would starve it.
+    not_before: Instant,
 }
 
 impl Pacing {
     pub fn new(now: Instant, length: Option<Duration>) -> Self {
-        Self { length: length.unwrap_or(DEFAULT_EPOCH).max(Duration::from_micros(1)), origin: now, due: None }
+        Self {
+            length: length.unwrap_or(DEFAULT_EPOCH).max(Duration::from_micros(1)),
+            origin: now,
+            due: None,
+            not_before: now,
+        }
     }
 
     /// When the open epoch should be cut, or `None` while there is no reason to cut it.
@@ -35,8 +44,9 @@ impl Pacing {
             return Some(now);
         }
         if self.due.is_none() && (open.output || open.dirty_bytes >= WORTH_SHIPPING) {
-            let into_epoch = (now - self.origin).as_nanos() % self.length.as_nanos();
-            self.due = Some(now + self.length - Duration::from_nanos(into_epoch as u64));
+            let from = now.max(self.not_before);
+            let into_epoch = (from - self.origin).as_nanos() % self.length.as_nanos();
+            self.due = Some(from + self.length - Duration::from_nanos(into_epoch as u64));
         }
         self.due
     }
@@ -48,6 +58,11 @@ impl Pacing {
 
     pub fn was_cut(&mut self) {
         self.due = None;
+    }
+
+    /// The program goes on, after a cut that stopped it for `pause`.
+    pub fn resumed(&mut self, now: Instant, pause: Duration) {
+        self.not_before = now + pause.min(LONGEST_RESPITE);
     }
 }
 
@@ -66,6 +81,14 @@ mod tests {
         assert_eq!(pacing.next_cut(start + 12 * MS, OUTPUT), Some(start + 10 * MS));
         pacing.was_cut();
         assert_eq!(pacing.next_cut(start + 13 * MS, OUTPUT), Some(start + 20 * MS));
+    }
+
+    #[test]
+    fn the_program_is_stopped_for_at_most_half_the_time() {
+        let start = Instant::now();
+        let mut pacing = Pacing::new(start, Some(10 * MS));
+        pacing.resumed(start + 28 * MS, 18 * MS);
+        assert_eq!(pacing.next_cut(start + 29 * MS, OUTPUT), Some(start + 50 * MS));
     }
 
     #[test]

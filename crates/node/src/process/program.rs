@@ -56,6 +56,8 @@ pub(super) struct Program {
     run: Run,
     ledger: Ledger,
     pacing: Pacing,
+    /// When the cut began that the program has not yet resumed from.
+    stopped_at: Option<Instant>,
     uncommitted: VecDeque<Uncommitted>,
     pub committed: Visible,
 }
@@ -96,6 +98,7 @@ impl Program {
             run,
             ledger,
             pacing: Pacing::new(now, spec.epoch),
+            stopped_at: None,
             uncommitted: VecDeque::new(),
             committed,
         })
@@ -128,7 +131,16 @@ impl Program {
     /// Lets the program run until something needs attention. `None` if there is nothing to run.
     ///
     /// An error means that the machine has failed the program, as by killing one of its processes.
-    pub fn run(&mut self, deadline: Option<Instant>, interrupt: BorrowedFd) -> Result<Option<Attention>> {
+    pub fn run(
+        &mut self,
+        deadline: Option<Instant>,
+        interrupt: BorrowedFd,
+        counters: &mut Counters,
+    ) -> Result<Option<Attention>> {
+        if let Some(pause) = self.stopped_at.take().map(|at| at.elapsed()) {
+            self.pacing.resumed(Instant::now(), pause);
+            counters.pause.add(pause);
+        }
         let Run::Sandbox(sandbox) = &mut self.run else { return Ok(None) };
         if self.ledger.restart_at.take_if(|at| *at <= Instant::now()).is_some() {
             match sandbox.restart() {
@@ -188,12 +200,12 @@ impl Program {
             }
         };
         self.pacing.was_cut();
+        self.stopped_at = Some(began);
         let visible = Visible { state: ledger.state.clone(), log_end: ledger.log.end() };
         let held_since = (!epoch.output.is_empty()).then_some(began);
         self.uncommitted.push_back(Uncommitted { index, held_since, mark, visible });
         counters.epochs += 1;
         counters.epoch_bytes += epoch.payload.len() as u64;
-        counters.pause.add(began.elapsed());
         Ok(epoch)
     }
 
