@@ -19,15 +19,13 @@ use tun_rs::SyncDevice;
 use wire::traffic::{MTU, Outbound};
 use wire::{Credentials, Role, tunnel};
 
-use crate::{Counters, Gateway, Service, Update, device, table_file};
+use crate::{Counters, Gateway, Update, device};
 
 const DEVICE: Token = Token(0);
 const TUNNEL: Token = Token(1);
 const REQUESTS: Token = Token(2);
 /// How much is read from one side before the other has its turn. Small packets of a batch share datagrams.
 const BATCH: usize = 64;
-/// A burst of updates is saved once.
-const SAVE_DELAY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Config {
@@ -41,8 +39,6 @@ pub struct Config {
     pub services: Ipv4Net,
     /// Clients on other machines that this gateway can deliver to. It always serves its own machine.
     pub clients: Vec<Ipv4Net>,
-    /// Where the table is kept, so that a gateway can start with etcd down.
-    pub table_file: Option<PathBuf>,
 }
 
 enum Request {
@@ -86,14 +82,12 @@ pub struct Daemon {
     tunnel: tunnel::Socket,
     poll: Poll,
     requests: mpsc::Receiver<Request>,
-    saver: Option<mpsc::Sender<Vec<Service>>>,
-    save_at: Option<Moment>,
     garbled: u64,
     buffer: Vec<u8>,
 }
 
 impl Daemon {
-    /// Makes the device and its route, binds the tunnel, and loads the table's file.
+    /// Makes the device and its route, and binds the tunnel. The table starts empty.
     pub fn start(config: Config) -> anyhow::Result<(Daemon, Handle)> {
         let credentials = Credentials::load(&config.credentials)?;
         let mut tunnel = tunnel::Socket::bind(config.listen, credentials, &[Role::Node])
@@ -107,23 +101,10 @@ impl Daemon {
         let clients = config.clients;
         let is_own_client =
             move |client| clients.iter().any(|range| range.contains(&client)) || is_local(client);
-        let mut gateway = Gateway::new(rand::random(), is_own_client);
-        gateway
-            .update(Update::Replace(config.table_file.as_deref().map(table_file::load).unwrap_or_default()));
-        let saver = config.table_file.map(table_file::saver);
+        let gateway = Gateway::new(rand::random(), is_own_client);
 
         let (sender, requests) = mpsc::channel();
-        let daemon = Self {
-            gateway,
-            device,
-            tunnel,
-            poll,
-            requests,
-            saver,
-            save_at: None,
-            garbled: 0,
-            buffer: Vec::new(),
-        };
+        let daemon = Self { gateway, device, tunnel, poll, requests, garbled: 0, buffer: Vec::new() };
         Ok((daemon, Handle { requests: sender, waker }))
     }
 
@@ -137,9 +118,8 @@ impl Daemon {
             self.gateway.advance(now());
             self.write_device();
             self.write_tunnel();
-            self.save_table();
 
-            let deadline = self.gateway.deadline().into_iter().chain(self.save_at).min();
+            let deadline = self.gateway.deadline();
             let timeout = if from_clients || from_replicas {
                 Some(Duration::ZERO)
             } else {
@@ -159,10 +139,7 @@ impl Daemon {
     fn serve_requests(&mut self) -> bool {
         while let Ok(request) = self.requests.try_recv() {
             match request {
-                Request::Update(update) => {
-                    self.gateway.update(update);
-                    self.save_at.get_or_insert_with(|| now() + SAVE_DELAY);
-                }
+                Request::Update(update) => self.gateway.update(update),
                 Request::Counters(reply) => {
                     let mut counters = self.gateway.counters();
                     counters.rejected += self.garbled + self.tunnel.rejected();
@@ -222,16 +199,6 @@ impl Daemon {
             self.tunnel.send(instant, to, &self.buffer);
         }
         self.tunnel.flush();
-    }
-
-    fn save_table(&mut self) {
-        if self.save_at.take_if(|at| now() >= *at).is_some()
-            && let Some(saver) = &self.saver
-        {
-            saver
-                .send(self.gateway.services().cloned().collect())
-                .expect("the saver runs while it has a sender");
-        }
     }
 }
 

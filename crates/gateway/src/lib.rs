@@ -11,7 +11,6 @@ mod fence;
 mod forwarder;
 mod gateway;
 mod replay;
-mod table_file;
 
 pub use daemon::{Config, Daemon, Handle};
 pub use gateway::{Counters, Gateway, Service, Update};

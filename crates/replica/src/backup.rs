@@ -8,6 +8,7 @@ use wire::{GatewayId, Term};
 
 use crate::consensus::Gap;
 use crate::entry::Lineage;
+use crate::gone::Gone;
 use crate::message::{Ack, Body, ImageState, Pulse};
 use crate::roster::Member;
 use crate::{Action, Entry, Position, Replica};
@@ -22,7 +23,7 @@ pub(crate) struct Following {
     pub term: Term,
     /// False while the leader is only a candidate that this replica is waiting for.
     pub confirmed: bool,
-    pub gone: bool,
+    pub gone: Gone,
     /// Set while someone else has doubts about the leader, and it hasn't spoken since.
     pub expected_by: Option<Moment>,
     stranded_since: Option<Moment>,
@@ -41,7 +42,7 @@ impl Following {
             leader,
             term,
             confirmed: false,
-            gone: false,
+            gone: Gone::default(),
             expected_by: Some(by),
             stranded_since: None,
             matched: 0,
@@ -66,7 +67,7 @@ impl Replica {
     /// A backup that trusts its leader neither campaigns nor encourages anyone else to.
     pub(crate) fn trusted(&self, now: Moment) -> Option<&Following> {
         self.following.as_ref().filter(|following| {
-            !following.gone
+            !following.gone.is_believed()
                 && !self.local.suspects(following.leader.node)
                 && following.trust_ends().is_none_or(|end| now < end)
         })
@@ -96,7 +97,8 @@ impl Replica {
             matched: if local.is_foreign() { 0 } else { local.consensus.committed() },
             ..Following::awaiting(from, pulse.term, now)
         });
-        (following.gone, following.expected_by) = (false, None);
+        following.gone.note_heard(now);
+        following.expected_by = None;
         following.stranded_since = pulse.stranded.then(|| following.stranded_since.unwrap_or(now));
         following.round = following.round.max(pulse.round);
         following.floor = following.floor.max(pulse.floor);

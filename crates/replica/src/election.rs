@@ -95,7 +95,9 @@ impl Replica {
         let local = &mut self.local;
         let trial = local.consensus.role() == StateRole::PreCandidate;
         let (term, mut last) = (Term(local.term().0 + u64::from(trial)), local.log().last());
-        if wire::sabotage::is("promote-stale") {
+        if wire::sabotage::is("promote-stale")
+            || (wire::sabotage::is("promote-half-copied") && !local.is_whole())
+        {
             last = Position { term, index: last.index + 1 };
         }
         let others: Vec<_> =
@@ -137,7 +139,9 @@ impl Replica {
             return false;
         }
         if let Some(following) = &mut self.following {
-            following.gone |= following.leader.node == doubter.node && term > following.term;
+            if following.leader.node == doubter.node && term > following.term {
+                following.gone.report(now);
+            }
             following.doubt(now);
         }
         self.trusted(now).is_none() && !self.is_candidate(now) && !self.regroup.is_rallying()

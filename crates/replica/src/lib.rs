@@ -20,6 +20,7 @@ mod disk;
 mod election;
 mod entry;
 mod founding;
+mod gone;
 mod interface;
 mod local;
 mod log;

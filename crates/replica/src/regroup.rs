@@ -86,7 +86,7 @@ impl Replica {
         if let Some(primary) = &mut self.primary {
             primary.meet(now, &self.local, from);
         } else if self.following.as_ref().is_some_and(|following| following.leader.id != from.id) {
-            self.note_gone(from.node);
+            self.note_gone(now, from.node);
         }
         if hello.wants_answer {
             self.local.greet(from.node, false);

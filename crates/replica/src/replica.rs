@@ -66,7 +66,7 @@ impl Replica {
             }
             Input::Gone(node) => {
                 self.regroup.forget(node);
-                self.note_gone(node);
+                self.note_gone(now, node);
                 self.abort_copy_from(node);
             }
             Input::Desired(desired) => {
@@ -232,12 +232,12 @@ impl Replica {
         }
     }
 
-    pub(crate) fn note_gone(&mut self, node: NodeId) {
+    pub(crate) fn note_gone(&mut self, now: Moment, node: NodeId) {
         if let Some(primary) = &mut self.primary {
-            primary.note_gone(node);
+            primary.note_gone(now, node);
         }
         if let Some(following) = self.following.as_mut().filter(|following| following.leader.node == node) {
-            following.gone = true;
+            following.gone.report(now);
         }
     }
 

@@ -33,7 +33,6 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         device: arguments.device,
         services: cluster.service_network,
         clients: clients.unwrap_or_else(|| vec![Ipv4Net::default()]),
-        table_file: None,
     })?;
     daemon::serve(async {
         let forwarding = tokio::task::spawn_blocking(|| forwarder.run());

@@ -8,6 +8,7 @@ use std::time::Duration;
 use state::Moment;
 use wire::NodeId;
 
+use crate::gone::Gone;
 use crate::local::Local;
 use crate::message::{Ack, Body, ImageState, Pulse};
 use crate::roster::Member;
@@ -44,7 +45,7 @@ pub(super) struct Feed {
     heard: Option<Moment>,
     /// When the first message was sent that no acknowledgement has followed.
     owed_since: Option<Moment>,
-    gone: bool,
+    gone: Gone,
     beat_due: bool,
     check_due: bool,
     next_check: Option<Moment>,
@@ -72,7 +73,7 @@ impl Feed {
             image: ImageState::Whole,
             heard: None,
             owed_since: None,
-            gone: false,
+            gone: Gone::default(),
             beat_due: false,
             check_due: true,
             next_check: None,
@@ -114,16 +115,19 @@ impl Feed {
         self.check_due = true;
     }
 
-    pub fn note_gone(&mut self) {
-        (self.gone, self.check_due) = (true, true);
+    pub fn note_gone(&mut self, now: Moment) {
+        self.gone.report(now);
+        self.check_due = true;
     }
 
     pub fn on_greeting(&mut self, now: Moment) {
-        (self.heard, self.gone, self.beat_due) = (Some(now), false, true);
+        self.gone.note_heard(now);
+        (self.heard, self.beat_due) = (Some(now), true);
     }
 
     pub fn on_ack(&mut self, now: Moment, ack: Ack) {
-        (self.heard, self.owed_since, self.gone) = (Some(now), None, false);
+        self.gone.note_heard(now);
+        (self.heard, self.owed_since) = (Some(now), None);
         if ack.received > self.received || ack.stored > self.stored {
             (self.next_check, self.check_interval) = (None, FIRST_CHECK);
         }
@@ -152,8 +156,9 @@ impl Feed {
             None => self.goal = Some((last, now)),
         }
         let vouched_for = !local.suspects(self.node) || self.heard.is_some_and(|at| now < at + RECENT);
-        self.reachable =
-            vouched_for && !self.gone && self.owed_since.is_none_or(|since| now < since + SILENCE);
+        self.reachable = vouched_for
+            && !self.gone.is_believed()
+            && self.owed_since.is_none_or(|since| now < since + SILENCE);
         let current = self.reachable && self.keeps_up && self.image == ImageState::Whole;
         self.current_since = current.then(|| self.current_since.unwrap_or(now));
     }
@@ -175,6 +180,7 @@ impl Feed {
             && self.committed == pulse.committed
             && self.owed_since.is_none()
             && !local.suspects(self.node)
+            && !self.gone.is_believed()
             && !pulse.stranded;
         if is_settled {
             (self.next_check, self.check_interval) = (None, FIRST_CHECK);

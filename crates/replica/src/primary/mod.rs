@@ -100,8 +100,8 @@ impl Primary {
         self.feeds.iter_mut().filter(|feed| feed.node == node).for_each(Feed::check_soon);
     }
 
-    pub fn note_gone(&mut self, node: NodeId) {
-        self.feeds.iter_mut().filter(|feed| feed.node == node).for_each(Feed::note_gone);
+    pub fn note_gone(&mut self, now: Moment, node: NodeId) {
+        self.feeds.iter_mut().filter(|feed| feed.node == node).for_each(|feed| feed.note_gone(now));
     }
 
     pub fn leases(&self, now: Moment) -> Leases {

@@ -1,0 +1,128 @@
+//! The gateways' hosts, and the way from each client to one of them.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use gateway::{Gateway, Service, Update};
+use rand::Rng;
+use state::Moment;
+use wire::traffic::Outbound;
+use wire::{GatewayId, ServiceId};
+
+use crate::client::CLIENTS;
+use crate::machine::MACHINES;
+use crate::network::Datagram;
+use crate::oracle::EpochId;
+use crate::segment::{SERVICE, Segment, client_address};
+use crate::world::{Clock, Event, World};
+
+pub const GATEWAYS: usize = 2;
+pub const SERVICE_ID: ServiceId = ServiceId(7);
+const CLIENT_LATENCY: Duration = Duration::from_micros(100);
+/// How long a shared pair's router takes to notice that a gateway has stopped.
+const REROUTE: Duration = Duration::from_millis(700);
+
+pub struct Edge {
+    pub id: GatewayId,
+    pub gateway: Option<Gateway>,
+    pub stopped_since: Option<Moment>,
+    /// The machines in its table, which survives a restart.
+    pub table: Vec<usize>,
+    clock: Clock,
+    wake_at: Option<Moment>,
+}
+
+impl Edge {
+    pub fn new(index: usize) -> Self {
+        let id = format!("g{index}").parse().expect("a valid name");
+        Self {
+            id,
+            gateway: None,
+            stopped_since: None,
+            table: Vec::new(),
+            clock: Clock::default(),
+            wake_at: None,
+        }
+    }
+}
+
+/// A machine's daemon and its replica have addresses that differ in their ports.
+fn address(machine: usize, port: u16) -> SocketAddr {
+    (Ipv4Addr::new(10, 0, 0, machine as u8), port).into()
+}
+
+pub fn home_gateway(client: usize) -> usize {
+    client % GATEWAYS
+}
+
+impl World {
+    pub fn start_gateway(&mut self, index: usize) {
+        let shared = self.setup.shared_gateways;
+        let is_own = move |address| {
+            (0..CLIENTS)
+                .any(|client| client_address(client) == address && (shared || home_gateway(client) == index))
+        };
+        self.edges[index].gateway = Some(Gateway::new(self.random.random(), is_own));
+        self.edges[index].clock = Clock::boot(self.now, &mut self.random);
+        self.edges[index].stopped_since = None;
+        self.set_table(index, self.edges[index].table.clone());
+    }
+
+    pub fn set_table(&mut self, index: usize, machines: Vec<usize>) {
+        let nodes = machines.iter().map(|machine| address(*machine, 1)).collect();
+        self.edges[index].table = machines;
+        if let Some(gateway) = &mut self.edges[index].gateway {
+            gateway.update(Update::Put(Service { id: SERVICE_ID, address: *SERVICE.ip(), nodes }));
+        }
+    }
+
+    pub fn send_from_client(&mut self, segment: Segment) {
+        let home = home_gateway(segment.client);
+        let is_dropped = self.edges[home].stopped_since.is_some_and(|since| self.now >= since + REROUTE);
+        let gateway = if self.setup.shared_gateways && is_dropped { (home + 1) % GATEWAYS } else { home };
+        self.after(CLIENT_LATENCY, Event::FromClient(gateway, segment));
+    }
+
+    pub fn gateway_hears_client(&mut self, index: usize, segment: Segment) {
+        self.drive_gateway(index, |gateway, now| gateway.handle_client(now, segment.to_service()));
+    }
+
+    pub fn gateway_receives(&mut self, index: usize, datagram: Datagram) {
+        if let Some(message) = Outbound::decode(&datagram.bytes) {
+            self.trace_traffic(datagram.from, datagram.to, &message);
+            self.drive_gateway(index, |gateway, now| {
+                gateway.handle_replica(now, address(datagram.from, 2), message)
+            });
+        }
+    }
+
+    pub fn wake_gateway(&mut self, index: usize) {
+        if self.edges[index].wake_at.take_if(|at| self.now >= *at).is_some() {
+            self.drive_gateway(index, |_, _| {});
+        }
+    }
+
+    fn drive_gateway(&mut self, index: usize, input: impl FnOnce(&mut Gateway, Moment)) {
+        let Some(mut gateway) = self.edges[index].gateway.take() else { return };
+        let clock = self.edges[index].clock;
+        let now = clock.read(self.now);
+        input(&mut gateway, now);
+        gateway.advance(now);
+        while let Some(packet) = gateway.admit(now) {
+            let Some(segment) = Segment::decode(&packet) else { continue };
+            self.oracle.check_admission(EpochId(segment.epoch));
+            if self.setup.shared_gateways || home_gateway(segment.client) == index {
+                self.after(CLIENT_LATENCY, Event::ToClient(segment));
+            }
+        }
+        while let Some((to, message)) = gateway.poll_tunnel() {
+            let SocketAddr::V4(to) = to else { unreachable!("machines have IPv4 addresses") };
+            let mut bytes = Vec::new();
+            message.encode(&mut bytes);
+            self.transmit(MACHINES + index, to.ip().octets()[3].into(), bytes);
+        }
+        let (deadline, wake_at) = (gateway.deadline().map(|at| clock.when(at)), self.edges[index].wake_at);
+        self.edges[index].wake_at = self.wake_earlier(wake_at, deadline, Event::WakeGateway(index));
+        self.edges[index].gateway = Some(gateway);
+    }
+}

@@ -1,0 +1,297 @@
+//! What can go wrong, how it is put right, and what control does meanwhile.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use replica::{Input, Role};
+
+use crate::edge::GATEWAYS;
+use crate::machine::{Happening, MACHINES};
+use crate::network::{HOSTS, Weather};
+use crate::world::{Clock, Event, World};
+
+/// Numbers are hosts: machines, and then gateways.
+#[derive(Clone, Debug)]
+pub enum Fault {
+    PowerCut(usize),
+    /// A power cut after which the disk is empty.
+    Wipe(usize),
+    /// A power cut after which the disk is an old copy of itself.
+    RollBack(usize),
+    KillProcess(usize),
+    /// Any host. Its clock jumps when it wakes.
+    Pause(usize),
+    /// The replica's process is paused, and its machine is not.
+    Stick(usize),
+    SlowDisk(usize, Duration),
+    /// One way each.
+    Cut(Vec<(usize, usize)>),
+    Weather(Weather),
+    FalseAlarm {
+        observer: usize,
+        about: usize,
+        gone: bool,
+    },
+    KillGateway(usize),
+    EtcdOutage,
+    /// Control moves the replica on this machine elsewhere.
+    Drain(usize),
+    Prefer(usize),
+}
+
+/// What a fault leaves to be put right.
+#[derive(Clone, Debug)]
+pub enum Damage {
+    Down(usize),
+    Paused(usize),
+    SlowDisk(usize),
+    Cut(Vec<(usize, usize)>),
+    Weather,
+    GatewayDown(usize),
+    EtcdDown,
+}
+
+pub fn isolation(host: usize, inbound: bool, outbound: bool) -> Fault {
+    let links = |other| [inbound.then_some((other, host)), outbound.then_some((host, other))];
+    Fault::Cut((0..HOSTS).flat_map(links).flatten().collect())
+}
+
+impl World {
+    pub fn inflict(&mut self, fault: Fault) -> Option<Damage> {
+        self.trace(format_args!("FAULT {fault:?}"));
+        match fault {
+            Fault::PowerCut(index) => Some(self.cut_power(index)),
+            Fault::Wipe(index) => self.ruin_disk(index, true),
+            Fault::RollBack(index) => self.ruin_disk(index, false),
+            Fault::KillProcess(index) => {
+                self.lost_memory = true;
+                self.end_process(index, self.machines[index].disk.pending.len());
+                if self.machines[index].is_on {
+                    self.tell_others(index, Input::Gone);
+                }
+                Some(Damage::Down(index))
+            }
+            Fault::Pause(host) => Some(self.pause(host, false)),
+            Fault::Stick(index) => Some(self.pause(index, true)),
+            Fault::SlowDisk(index, slowness) => {
+                self.machines[index].disk.slowness = slowness;
+                Some(Damage::SlowDisk(index))
+            }
+            Fault::Cut(links) => {
+                links.iter().for_each(|(from, to)| self.network.cut[*from][*to] = true);
+                Some(Damage::Cut(links))
+            }
+            Fault::Weather(weather) => {
+                self.network.weather = weather;
+                Some(Damage::Weather)
+            }
+            Fault::FalseAlarm { observer, about, gone } => {
+                let node = self.machines[about].node;
+                self.machines[observer].suspects[about] |= !gone && observer != about;
+                let input =
+                    if gone || observer == about { Input::Gone(node) } else { Input::Suspected(node) };
+                self.happen_after(Duration::ZERO, observer, Happening::Input(input));
+                None
+            }
+            Fault::KillGateway(index) => {
+                self.resume(MACHINES + index);
+                self.lost_a_gateway = true;
+                self.edges[index].gateway = None;
+                self.edges[index].stopped_since.get_or_insert(self.now);
+                Some(Damage::GatewayDown(index))
+            }
+            Fault::EtcdOutage => {
+                self.etcd_is_down = true;
+                Some(Damage::EtcdDown)
+            }
+            Fault::Drain(index) => {
+                self.drain(index);
+                None
+            }
+            Fault::Prefer(index) => {
+                let node = Some(self.machines[index].node).filter(|node| self.desired.members.contains(node));
+                self.place(self.desired.members.clone(), node);
+                None
+            }
+        }
+    }
+
+    pub fn repair(&mut self, damage: Damage) {
+        self.trace(format_args!("REPAIR {damage:?}"));
+        match damage {
+            Damage::Down(index) => self.boot(index),
+            Damage::Paused(host) => self.resume(host),
+            Damage::SlowDisk(index) => self.machines[index].disk.slowness = Duration::ZERO,
+            Damage::Cut(links) => links.iter().for_each(|(from, to)| self.network.cut[*from][*to] = false),
+            Damage::Weather => self.network.weather = Weather::default(),
+            Damage::GatewayDown(index) if self.edges[index].gateway.is_none() => {
+                self.resume(MACHINES + index);
+                self.start_gateway(index);
+            }
+            Damage::GatewayDown(_) => {}
+            Damage::EtcdDown => {
+                self.etcd_is_down = false;
+                self.spread_placement();
+            }
+        }
+    }
+
+    /// Any fault at all, more often than not at the primary.
+    pub fn draw_fault(&mut self) -> Vec<Fault> {
+        let any = self.random.random_range(0..MACHINES);
+        let member = self.members().choose(&mut self.random).copied().unwrap_or(any);
+        let victim =
+            *[self.primary().unwrap_or(member), member, any].choose(&mut self.random).expect("three choices");
+        let gateway = self.random.random_range(0..GATEWAYS);
+        let fault = match self.random.random_range(0..24) {
+            0 | 1 => Fault::PowerCut(victim),
+            2 => {
+                return (0..MACHINES).filter(|_| self.random.random_bool(0.8)).map(Fault::PowerCut).collect();
+            }
+            3 => Fault::Wipe(victim),
+            4 => Fault::RollBack(victim),
+            5 => Fault::KillProcess(victim),
+            6 | 7 => Fault::Pause(victim),
+            8 => Fault::Stick(victim),
+            9 => Fault::SlowDisk(victim, self.up_to(Duration::from_millis(900))),
+            10 | 11 => isolation(victim, true, true),
+            12 => isolation(victim, any % 2 == 0, any % 2 == 1),
+            13 | 14 => Fault::Cut(self.draw_links(0.3)),
+            15 | 16 => Fault::Weather(Weather {
+                loss: self.random.random_range(0.0..0.3),
+                duplication: self.random.random_range(0.0..0.3),
+                lateness: self.random.random_range(0.0..0.5),
+                delay: Duration::from_millis([20, 300, 3000][any % 3]),
+            }),
+            17 => {
+                let (gone, observers) = (self.random.random(), 0..MACHINES);
+                return observers
+                    .map(|observer| Fault::FalseAlarm { observer, about: victim, gone })
+                    .collect();
+            }
+            18 => Fault::KillGateway(gateway),
+            19 => Fault::Pause(MACHINES + gateway),
+            20 => Fault::EtcdOutage,
+            21 | 22 => Fault::Drain(victim),
+            _ => Fault::Prefer(member),
+        };
+        vec![fault]
+    }
+
+    pub fn draw_links(&mut self, share: f64) -> Vec<(usize, usize)> {
+        let links = (0..HOSTS).flat_map(|from| (0..HOSTS).map(move |to| (from, to)));
+        links.filter(|_| self.random.random_bool(share)).collect()
+    }
+
+    /// The machine with the primary of the latest term.
+    pub fn primary(&self) -> Option<usize> {
+        let primaries = (0..MACHINES).filter_map(|index| Some((self.machines[index].status()?, index)));
+        primaries
+            .filter(|(status, _)| status.role == Role::Primary)
+            .max_by_key(|(status, _)| status.term)
+            .map(|(_, index)| index)
+    }
+
+    pub fn members(&self) -> Vec<usize> {
+        self.desired.members.iter().filter_map(|node| self.index_of(*node)).collect()
+    }
+
+    pub fn place(&mut self, members: Vec<wire::NodeId>, preferred_primary: Option<wire::NodeId>) {
+        if !self.etcd_is_down {
+            self.desired =
+                replica::Desired { generation: self.desired.generation + 1, members, preferred_primary };
+            self.spread_placement();
+        }
+    }
+
+    pub fn learn_placement(&mut self, host: usize) {
+        if self.etcd_is_down {
+            return;
+        }
+        let is_member =
+            |world: &Self, index: usize| world.desired.members.contains(&world.machines[index].node);
+        if let Some(gateway) = host.checked_sub(MACHINES) {
+            let table =
+                (0..MACHINES).filter(|index| is_member(self, *index) || self.machines[*index].is_assigned);
+            self.set_table(gateway, table.collect());
+        } else if self.machines[host].is_on {
+            self.machines[host].desired = Some(self.desired.clone());
+            if is_member(self, host) && !self.machines[host].is_assigned {
+                self.spawn(host);
+            }
+            self.happen(host, Happening::Input(Input::Desired(self.desired.clone())));
+        }
+    }
+
+    pub fn spread_placement(&mut self) {
+        for host in 0..HOSTS {
+            let delay = self.up_to(Duration::from_millis(100));
+            self.after(delay, Event::Placement(host));
+        }
+    }
+
+    fn drain(&mut self, index: usize) {
+        let (source, mut members) = (self.machines[index].node, self.desired.members.clone());
+        let spare = self.machines.iter().map(|machine| machine.node).filter(|node| !members.contains(node));
+        let target = spare.choose(&mut self.random).expect("there are more machines than replicas");
+        members.iter_mut().filter(|node| **node == source).for_each(|node| *node = target);
+        let preferred = self.desired.preferred_primary.map(|node| if node == source { target } else { node });
+        self.place(members, preferred);
+    }
+
+    fn cut_power(&mut self, index: usize) -> Damage {
+        let kept = self.random.random_range(0..=self.machines[index].disk.pending.len());
+        self.end_process(index, kept);
+        (self.machines[index].is_on, self.lost_memory) = (false, true);
+        Damage::Down(index)
+    }
+
+    /// One ruined disk must be survived, and any number of empty ones noticed. Nothing can notice an old
+    /// copy if the other disk that had the data is gone too, so that is not tried.
+    fn ruin_disk(&mut self, index: usize, wipe: bool) -> Option<Damage> {
+        let others_are_wiped = self.ruined_disks.iter().all(|other| self.machines[*other].was_wiped);
+        if !self.ruined_disks.is_empty() && !(wipe && others_are_wiped) {
+            return None;
+        }
+        let damage = self.cut_power(index);
+        self.ruined_disks.push(index);
+        self.oracle.saved_data_may_be_lost |= self.ruined_disks.len() > 1;
+        let machine = &mut self.machines[index];
+        machine.was_wiped = wipe;
+        if wipe {
+            (machine.disk.contents, machine.desired, machine.is_assigned) = (Default::default(), None, false);
+        } else {
+            machine.disk.contents = machine.disk.backup.clone();
+        }
+        Some(damage)
+    }
+
+    fn boot(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        if !std::mem::replace(&mut machine.is_on, true) {
+            (machine.clock, machine.suspects) = (Clock::boot(self.now, &mut self.random), Default::default());
+        }
+        if machine.is_assigned && machine.process.is_none() {
+            self.resume(index);
+            self.spawn(index);
+        }
+        self.after(Duration::from_millis(50), Event::Placement(index));
+    }
+
+    fn pause(&mut self, host: usize, only_the_process: bool) -> Damage {
+        self.backlogs[host].get_or_insert_default();
+        match host.checked_sub(MACHINES) {
+            Some(gateway) => _ = self.edges[gateway].stopped_since.get_or_insert(self.now),
+            None => self.stuck[host] = only_the_process,
+        }
+        Damage::Paused(host)
+    }
+
+    fn resume(&mut self, host: usize) {
+        self.backlogs[host].take().into_iter().flatten().for_each(|event| self.after(Duration::ZERO, event));
+        if let Some(edge) = host.checked_sub(MACHINES).map(|gateway| &mut self.edges[gateway]) {
+            edge.stopped_since.take_if(|_| edge.gateway.is_some());
+        }
+    }
+}

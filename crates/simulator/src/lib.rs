@@ -1,0 +1,73 @@
+//! Runs the real replica and gateway logic under a fake network, disk and clock. A seed replays a run.
+//!
+//! One service lives on five machines, behind two gateways, with three clients. `scenario` says what happens
+//! to it and how soon it must serve again, and `oracle` checks the safety promises at every step.
+
+#![forbid(unsafe_code)]
+
+mod client;
+mod disk;
+mod edge;
+mod faults;
+mod machine;
+mod network;
+mod oracle;
+mod program;
+mod scenario;
+mod segment;
+mod world;
+
+use std::ops::Range;
+use std::panic;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// Print what happens.
+    pub trace: bool,
+    /// Damage messages after they have been authenticated. No promise holds then, but nothing may panic.
+    pub garble: bool,
+}
+
+/// What a run that passed went through.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub answers: u64,
+    pub promotions: u64,
+    pub copies: u64,
+    pub recoveries: u64,
+    /// The longest stall under each fault that came alone, by the fault's name.
+    pub stalls: Vec<(&'static str, Duration)>,
+}
+
+/// A promise that was broken, or a panic.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Failure(pub String);
+
+pub fn run(seed: u64, options: Options) -> Result<Summary, Failure> {
+    panic::catch_unwind(|| scenario::play(seed, options)).unwrap_or_else(|panic| {
+        let text =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(Failure(format!("panic: {}", text.unwrap_or("no message"))))
+    })
+}
+
+/// Runs each seed, on every core. The outcomes are in the order of their seeds.
+pub fn run_all(seeds: Range<u64>, options: Options) -> Vec<(u64, Result<Summary, Failure>)> {
+    let next = AtomicU64::new(seeds.start);
+    let work = || {
+        let claimed = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        claimed
+            .take_while(|seed| *seed < seeds.end)
+            .map(|seed| (seed, run(seed, options)))
+            .collect::<Vec<_>>()
+    };
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut outcomes: Vec<_> = std::thread::scope(|scope| {
+        let workers: Vec<_> = (0..cores).map(|_| scope.spawn(work)).collect();
+        workers.into_iter().flat_map(|worker| worker.join().expect("runs catch their panics")).collect()
+    });
+    outcomes.sort_by_key(|(seed, _)| *seed);
+    outcomes
+}

@@ -1,0 +1,400 @@
+//! A machine: the host's part around one real replica, and its view of the other machines.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::Rng;
+use replica::{Action, Config, Desired, Epoch, Input, Mark, Message, Replica, ReplicaId, Start, Status};
+use state::Moment;
+use wire::traffic::{Inbound, OutboundBody};
+use wire::{NodeId, Term};
+
+use crate::disk::{Disk, Write};
+use crate::edge::SERVICE_ID;
+use crate::network::Datagram;
+use crate::oracle::EpochId;
+use crate::program::{Program, TICK};
+use crate::segment::Segment;
+use crate::world::{Clock, Event, World};
+
+pub const MACHINES: usize = 5;
+/// How long a silent machine takes to be suspected, if it has the primary and if not.
+const DETECTION: [Duration; 2] = [Duration::from_millis(180), Duration::from_millis(1000)];
+
+pub struct Machine {
+    pub node: NodeId,
+    pub is_on: bool,
+    pub disk: Disk,
+    pub process: Option<Process>,
+    /// What etcd last told it.
+    pub desired: Option<Desired>,
+    /// Whether it starts a replica by itself. One that was wiped does so when a peer asks.
+    pub is_assigned: bool,
+    pub was_wiped: bool,
+    pub clock: Clock,
+    pub last_heard: [Moment; MACHINES],
+    pub suspects: [bool; MACHINES],
+    /// Counts processes, so that events meant for an earlier one are dropped.
+    pub life: u32,
+}
+
+pub struct Process {
+    pub replica: Replica,
+    /// The settled image. `None` is garbage, from an increment on the wrong basis.
+    image: Option<EpochId>,
+    /// The number of the copy that is under way, during which the image is torn.
+    copy: Option<u64>,
+    running: Option<Running>,
+    wake_at: Option<Moment>,
+    status: Option<Status>,
+}
+
+struct Running {
+    term: Term,
+    program: Program,
+    unsettled: VecDeque<(u64, EpochId)>,
+}
+
+/// What happens to one process.
+pub enum Happening {
+    Input(Input),
+    Wake,
+    Tick(Term),
+    SyncDone(usize),
+    Export { copy: u64, source: usize, whole: bool },
+    Imported { copy: u64, outcome: Option<(Mark, Option<EpochId>)> },
+}
+
+impl Machine {
+    pub fn new(index: usize) -> Self {
+        Self {
+            node: format!("n{index}").parse().expect("a valid name"),
+            is_on: true,
+            disk: Disk::default(),
+            process: None,
+            desired: None,
+            is_assigned: false,
+            was_wiped: false,
+            clock: Clock::default(),
+            last_heard: Default::default(),
+            suspects: Default::default(),
+            life: 0,
+        }
+    }
+
+    pub fn status(&self) -> Option<Status> {
+        self.process.as_ref().map(|process| process.replica.status())
+    }
+}
+
+impl Process {
+    fn whole_image(&self) -> Option<EpochId> {
+        self.image.filter(|_| self.copy.is_none())
+    }
+}
+
+impl World {
+    pub fn index_of(&self, node: NodeId) -> Option<usize> {
+        self.machines.iter().position(|machine| machine.node == node)
+    }
+
+    pub fn spawn(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        if !machine.is_on || machine.process.is_some() || self.backlogs[index].is_some() {
+            return;
+        }
+        let (durability, limits) = (self.setup.durability, self.setup.limits);
+        let id = ReplicaId::new(self.random.random());
+        let config = Config { service: SERVICE_ID, node: machine.node, id, durability, limits };
+        let (now, contents) = (machine.clock.read(self.now), machine.disk.contents.clone());
+        let Ok(mut replica) = Replica::new(now, config, contents.saved) else {
+            return self.oracle.fail("a replica can't read what it wrote");
+        };
+        let mut inputs = vec![Input::Gateways(self.edges.iter().map(|edge| edge.id).collect())];
+        inputs.extend(machine.desired.clone().map(Input::Desired));
+        machine.is_assigned = true;
+        let suspects =
+            self.machines.iter().zip(self.machines[index].suspects).filter(|(_, suspected)| *suspected);
+        inputs.extend(suspects.map(|(other, _)| Input::Suspected(other.node)));
+        inputs.into_iter().for_each(|input| replica.handle(now, input));
+        let process = Process {
+            replica,
+            image: Some(contents.image),
+            copy: None,
+            running: None,
+            wake_at: None,
+            status: None,
+        };
+        self.machines[index].process = Some(process);
+        self.drive(index);
+        // The others reconnect to it.
+        self.tell_others(index, Input::Alive);
+    }
+
+    /// Ends the process. `kept` of its pending writes reach the disk all the same.
+    pub fn end_process(&mut self, index: usize, kept: usize) {
+        let machine = &mut self.machines[index];
+        machine.disk.persist(kept, index, &mut self.oracle);
+        machine.disk.pending.clear();
+        (machine.process, machine.disk.is_syncing) = (None, false);
+        machine.life += 1;
+        self.backlogs[index] = None;
+    }
+
+    pub fn tell_others(&mut self, about: usize, input: fn(NodeId) -> Input) {
+        for other in (0..MACHINES).filter(|other| *other != about) {
+            if !self.network.cut[about][other] && !self.machines[other].suspects[about] {
+                self.happen_after(
+                    self.setup.latency,
+                    other,
+                    Happening::Input(input(self.machines[about].node)),
+                );
+            }
+        }
+    }
+
+    pub fn happen_after(&mut self, delay: Duration, index: usize, happening: Happening) {
+        self.after(delay, Event::Process { machine: index, life: self.machines[index].life, happening });
+    }
+
+    /// One round of the daemons' heartbeats.
+    pub fn detect_failures(&mut self) {
+        for (observer, other) in
+            (0..MACHINES).flat_map(|observer| (0..MACHINES).map(move |other| (observer, other)))
+        {
+            let cut = &self.network.cut;
+            let is_cut = cut[other][observer] || (self.setup.two_way_heartbeats && cut[observer][other]);
+            let is_heard = self.is_awake(other) && !is_cut;
+            let has_primary =
+                self.machines[other].process.as_ref().is_none_or(|process| process.running.is_some());
+            let (node, is_awake) = (self.machines[other].node, self.is_awake(observer));
+            let machine = &mut self.machines[observer];
+            // A daemon that has just woken blames nobody for its own absence.
+            if is_heard || !is_awake {
+                machine.last_heard[other] = self.now;
+            }
+            let is_overdue = self.now >= machine.last_heard[other] + DETECTION[usize::from(!has_primary)];
+            let suspects = !is_heard && (is_overdue || machine.suspects[other]);
+            if is_awake && observer != other && suspects != machine.suspects[other] {
+                machine.suspects[other] = suspects;
+                let input = if suspects { Input::Suspected(node) } else { Input::Alive(node) };
+                self.happen_after(Duration::ZERO, observer, Happening::Input(input));
+            }
+        }
+    }
+
+    /// Whether its daemon runs, though its replica's process may be stuck.
+    pub fn is_awake(&self, index: usize) -> bool {
+        self.machines[index].is_on && (self.backlogs[index].is_none() || self.stuck[index])
+    }
+
+    pub fn machine_receives(&mut self, Datagram { from, to, bytes }: Datagram) {
+        let input = if let Some(edge) = from.checked_sub(MACHINES) {
+            let Some(message) = Inbound::decode(&bytes) else { return };
+            self.trace_traffic(from, to, &message);
+            Input::Gateway { from: self.edges[edge].id, message }
+        } else {
+            let Ok(message) = Message::decode(bytes) else { return };
+            self.trace_traffic(from, to, &message);
+            if self.machines[to].was_wiped {
+                self.spawn(to);
+            }
+            if self.machines[to].process.is_some() {
+                message.epochs().for_each(|payload| self.oracle.note_in_memory(EpochId::of(&payload), to));
+            }
+            Input::Peer { from: self.machines[from].node, message }
+        };
+        self.happen(to, Happening::Input(input));
+    }
+
+    pub fn happen(&mut self, index: usize, happening: Happening) {
+        let machine = &mut self.machines[index];
+        let (now, Some(process)) = (machine.clock.read(self.now), &mut machine.process) else { return };
+        match happening {
+            Happening::Input(input) => process.replica.handle(now, input),
+            Happening::Wake => _ = process.wake_at.take_if(|at| self.now >= *at),
+            Happening::Tick(term) => {
+                let Some(running) = process.running.as_mut().filter(|running| running.term == term) else {
+                    return;
+                };
+                running.program.tick(now, self.is_loaded, &mut self.random);
+                self.happen_after(TICK, index, Happening::Tick(term));
+            }
+            Happening::SyncDone(count) => {
+                machine.disk.is_syncing = false;
+                if let Some(id) = machine.disk.persist(count, index, &mut self.oracle) {
+                    process.replica.handle(now, Input::Synced(id));
+                }
+            }
+            Happening::Export { copy, source, whole } => self.export(index, copy, source, whole),
+            Happening::Imported { copy, outcome } => {
+                if process.copy.take_if(|current| *current == copy).is_some() {
+                    process.image = outcome.as_ref().map_or(process.image, |(_, image)| *image);
+                    process
+                        .replica
+                        .handle(now, outcome.map_or(Input::CopyFailed, |(mark, _)| Input::Copied(mark)));
+                }
+            }
+        }
+        // Sometimes inputs come in a batch.
+        if self.random.random_bool(0.1) {
+            self.happen_after(Duration::from_micros(50), index, Happening::Wake);
+        } else {
+            self.drive(index);
+        }
+    }
+
+    fn export(&mut self, index: usize, copy: u64, source: usize, whole: bool) {
+        let is_linked = !self.network.cut[index][source] && !self.network.cut[source][index];
+        let is_there = is_linked && self.backlogs[source].is_none();
+        self.drive(source);
+        let basis = self.machines[index].process.as_ref().and_then(|process| process.image);
+        let outcome = self.machines[source].process.as_ref().filter(|_| is_there).and_then(|process| {
+            let (mark, image) = (process.replica.mark()?, process.whole_image()?);
+            let is_behind =
+                !whole && basis.is_some_and(|basis| basis != image && self.oracle.descends(basis, image));
+            let fits = whole || basis.is_some_and(|basis| self.oracle.descends(image, basis));
+            (!is_behind).then_some((mark, fits.then_some(image)))
+        });
+        let duration = self.up_to(self.setup.copy_time);
+        self.happen_after(duration, index, Happening::Imported { copy, outcome });
+    }
+
+    /// Carries out the replica's actions, and cuts epochs, until there is nothing more to do.
+    pub fn drive(&mut self, index: usize) {
+        if self.backlogs[index].is_some() {
+            return;
+        }
+        let Some(mut process) = self.machines[index].process.take() else { return };
+        let clock = self.machines[index].clock;
+        let now = clock.read(self.now);
+        loop {
+            match process.replica.poll(now) {
+                Some(Action::Retire) => return self.retire(index),
+                Some(action) => self.perform(index, &mut process, action),
+                None if self.cut_epoch(index, &mut process) => {}
+                None => break,
+            }
+        }
+        if self.random.random_bool(0.01)
+            && let (Some(mark), Some(image)) = (process.replica.checkpoint_mark(), process.whole_image())
+        {
+            self.machines[index].disk.pending.push_back(Write::Checkpoint(mark, image));
+        }
+        self.start_sync(index);
+        let wake =
+            Event::Process { machine: index, life: self.machines[index].life, happening: Happening::Wake };
+        process.wake_at =
+            self.wake_earlier(process.wake_at, process.replica.deadline().map(|at| clock.when(at)), wake);
+        if self.options.trace && process.status.replace(process.replica.status()) != process.status {
+            self.trace(format_args!("n{index} {:?} {:?}", process.replica.last(), process.replica.status()));
+        }
+        self.machines[index].process = Some(process);
+    }
+
+    fn perform(&mut self, index: usize, process: &mut Process, action: Action) {
+        let now = self.machines[index].clock.read(self.now);
+        let pending = &mut self.machines[index].disk.pending;
+        match action {
+            Action::Append(entry) => pending.push_back(Write::Append(entry)),
+            Action::SetMeta(meta) => pending.push_back(Write::Meta(meta)),
+            Action::Sync(id) => pending.push_back(Write::Sync(id)),
+            Action::Install(mark) => match process.whole_image() {
+                Some(image) => pending.push_back(Write::Install(mark, image)),
+                None => self.oracle.fail("a torn image was saved"),
+            },
+            Action::Send { to, message } => {
+                if let Some(to) = self.index_of(to) {
+                    self.transmit(index, to, message.encode().concat());
+                }
+            }
+            Action::ToGateway { to, message } => {
+                if let OutboundBody::Packet { packet, .. } = &message.body {
+                    self.oracle
+                        .check_release(EpochId(Segment::decode(packet).map_or(0, |segment| segment.epoch)));
+                }
+                if let Some(edge) = self.edges.iter().position(|edge| edge.id == to) {
+                    let mut bytes = Vec::new();
+                    message.encode(&mut bytes);
+                    self.transmit(index, MACHINES + edge, bytes);
+                }
+            }
+            Action::Deliver(packet) => match (&mut process.running, Segment::decode(&packet)) {
+                (Some(running), Some(segment)) => running.program.deliver(now, segment, &mut self.random),
+                _ => self.oracle.fail("a packet was delivered to no program"),
+            },
+            Action::Apply { epoch, .. } => {
+                self.oracle.require(process.running.is_none(), "an epoch was applied to a primary");
+                self.oracle.check_apply(process.whole_image(), EpochId::of(&epoch));
+                process.image = Some(EpochId::of(&epoch));
+            }
+            Action::Promote { term, start } => self.promote(index, process, term, start),
+            Action::Settle(settled) => {
+                let unsettled = &mut process.running.as_mut().expect("only a primary settles").unsettled;
+                while let Some((_, epoch)) = unsettled.pop_front_if(|(index, _)| *index <= settled) {
+                    process.image = Some(epoch);
+                }
+            }
+            Action::Demote => process.running = None,
+            Action::Copy { source, whole } => {
+                self.summary.copies += 1;
+                let copy = *process.copy.insert(self.summary.copies);
+                let source = self.index_of(source).unwrap_or(index);
+                self.happen_after(self.setup.latency, index, Happening::Export { copy, source, whole });
+            }
+            Action::AbortCopy => process.copy = None,
+            Action::Retire => unreachable!("the caller ends the process"),
+        }
+    }
+
+    fn promote(&mut self, index: usize, process: &mut Process, term: Term, start: Start) {
+        self.summary.promotions += 1;
+        self.oracle.check_promotion(term, start, process.whole_image());
+        if start != Start::Resume {
+            self.clients.iter_mut().for_each(|client| client.reconnect());
+        }
+        let (now, state) =
+            (self.machines[index].clock.read(self.now), self.oracle.state(process.image.unwrap_or_default()));
+        let program = Program::restore(now, state, start == Start::Recovered);
+        process.running = Some(Running { term, program, unsettled: VecDeque::new() });
+        self.happen_after(TICK, index, Happening::Tick(term));
+    }
+
+    /// Returns whether there was an epoch to cut, and room for it.
+    fn cut_epoch(&mut self, machine: usize, process: &mut Process) -> bool {
+        let running = process.running.as_mut().filter(|running| running.program.is_dirty);
+        let (Some(running), Some(index)) = (running, process.replica.next_epoch()) else { return false };
+        let parent = running.unsettled.back().map(|(_, epoch)| *epoch).or(process.image).unwrap_or_default();
+        let synced = self.random.random_bool(self.setup.fsync_share);
+        let id = self.oracle.cut(machine, running.term, parent, running.program.state.clone(), synced);
+        running.unsettled.push_back((index, id));
+        running.program.is_dirty = false;
+        let packets =
+            running.program.output.drain(..).map(|segment| Segment { epoch: id.0, ..segment }.to_client());
+        let output: Vec<Bytes> = packets.collect();
+        process.replica.propose(Epoch { payload: id.0.to_le_bytes().into(), synced, output });
+        true
+    }
+
+    fn start_sync(&mut self, index: usize) {
+        let disk = &mut self.machines[index].disk;
+        if !disk.is_syncing && disk.due() > 0 {
+            disk.is_syncing = true;
+            let (count, slowness) = (disk.due(), disk.slowness);
+            let duration = slowness + self.up_to(self.setup.sync_time);
+            self.happen_after(duration, index, Happening::SyncDone(count));
+        }
+    }
+
+    fn retire(&mut self, index: usize) {
+        self.trace(format_args!("n{index} retires"));
+        self.end_process(index, 0);
+        let machine = &mut self.machines[index];
+        (machine.disk.contents, machine.is_assigned, machine.was_wiped) = (Default::default(), false, false);
+        let copies =
+            self.machines.iter().filter(|machine| machine.disk.contents.saved.meta.is_some()).count();
+        self.oracle
+            .require(copies + self.ruined_disks.len() >= 3, "a replica left fewer than three copies behind");
+    }
+}

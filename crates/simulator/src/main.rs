@@ -1,0 +1,68 @@
+//! Runs a range of seeds, and prints the failures and the stalls.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use clap::Parser;
+use simulator::{Options, Summary};
+
+const FAILURES_SHOWN: usize = 30;
+
+/// Runs the real replica and gateway logic under a fake network, disk and clock.
+#[derive(Parser)]
+struct Arguments {
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// The first of them.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// Replay one seed, and print what happens.
+    #[arg(long, conflicts_with_all = ["seeds", "from"])]
+    replay: Option<u64>,
+    /// Damage messages, and look only for panics.
+    #[arg(long)]
+    garble: bool,
+}
+
+fn main() -> ExitCode {
+    let Arguments { seeds, from, replay, garble } = Arguments::parse();
+    let seeds = replay.map_or(from..from + seeds, |seed| seed..seed + 1);
+    let (mut passed, mut failed) = (Vec::new(), 0);
+    for (seed, outcome) in simulator::run_all(seeds, Options { trace: replay.is_some(), garble }) {
+        match outcome {
+            Ok(summary) => passed.push(summary),
+            Err(failure) => {
+                failed += 1;
+                if failed <= FAILURES_SHOWN {
+                    println!("seed {seed}: {}", failure.0);
+                }
+            }
+        }
+    }
+    print_stalls(&passed);
+    let total = |count: fn(&Summary) -> u64| passed.iter().map(count).sum::<u64>();
+    println!(
+        "{} seeds passed, with {} answers, {} promotions, {} copies and {} recoveries; {failed} failed",
+        passed.len(),
+        total(|run| run.answers),
+        total(|run| run.promotions),
+        total(|run| run.copies),
+        total(|run| run.recoveries),
+    );
+    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn print_stalls(runs: &[Summary]) {
+    let mut by_fault = BTreeMap::<_, Vec<Duration>>::new();
+    for (fault, stall) in runs.iter().flat_map(|run| &run.stalls) {
+        by_fault.entry(*fault).or_default().push(*stall);
+    }
+    println!("{:<24}{:>8}{:>8}{:>8}{:>8}   simulated stall, ms", "fault", "count", "p50", "p99", "max");
+    for (fault, mut stalls) in by_fault {
+        stalls.sort();
+        let at = |percent: usize| stalls[(stalls.len() - 1) * percent / 100].as_millis();
+        println!("{fault:<24}{:>8}{:>8}{:>8}{:>8}", stalls.len(), at(50), at(99), at(100));
+    }
+}

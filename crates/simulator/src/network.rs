@@ -1,0 +1,86 @@
+//! Links between machines and gateways. In fair weather they are quick and keep order.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::Rng;
+use state::Moment;
+
+use crate::edge::GATEWAYS;
+use crate::machine::MACHINES;
+use crate::world::{Event, World};
+
+/// Machines, and then gateways.
+pub const HOSTS: usize = MACHINES + GATEWAYS;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub loss: f64,
+    pub duplication: f64,
+    /// The share of messages that are late, each by up to `delay`.
+    pub lateness: f64,
+    pub delay: Duration,
+}
+
+#[derive(Default)]
+pub struct Network {
+    /// By sender and receiver.
+    pub cut: [[bool; HOSTS]; HOSTS],
+    pub weather: Weather,
+    busy_until: [[Moment; HOSTS]; HOSTS],
+    pub messages: u64,
+}
+
+#[derive(Clone)]
+pub struct Datagram {
+    pub from: usize,
+    pub to: usize,
+    pub bytes: Bytes,
+}
+
+impl World {
+    pub fn transmit(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
+        self.network.messages += 1;
+        let weather = self.network.weather;
+        if self.network.cut[from][to] || self.random.random_bool(weather.loss) {
+            return;
+        }
+        for _ in 0..=usize::from(self.random.random_bool(weather.duplication)) {
+            let latency = self.setup.latency + self.up_to(self.setup.latency);
+            let busy_until = &mut self.network.busy_until[from][to];
+            *busy_until = (self.now + latency).max(*busy_until);
+            let mut delay = *busy_until - self.now;
+            if self.random.random_bool(weather.lateness) {
+                delay += self.up_to(weather.delay);
+            }
+            let bytes = self.perhaps_garbled(bytes.clone()).into();
+            self.after(delay, Event::Arrival(Datagram { from, to, bytes }));
+        }
+    }
+
+    pub fn arrive(&mut self, datagram: Datagram) {
+        // A host that is paused was in the middle of sending these, and finishes when it wakes.
+        if let Some(backlog) = &mut self.backlogs[datagram.from] {
+            return backlog.push(Event::Arrival(datagram));
+        }
+        match datagram.to.checked_sub(MACHINES) {
+            None => self.machine_receives(datagram),
+            Some(gateway) => self.gateway_receives(gateway, datagram),
+        }
+    }
+
+    fn perhaps_garbled(&mut self, mut bytes: Vec<u8>) -> Vec<u8> {
+        if self.options.garble && self.random.random_bool(0.02) {
+            let at = self.random.random_range(0..bytes.len());
+            match self.random.random_range(0..5) {
+                0 => bytes.truncate(at),
+                1 => {
+                    drop(bytes.splice(at..=at, [0xff; 9].into_iter().chain([self.random.random_range(0..2)])))
+                }
+                2 => bytes[at] = self.random.random(),
+                _ => bytes[at] = bytes[at].wrapping_add_signed(self.random.random_range(-3..=3)),
+            }
+        }
+        bytes
+    }
+}

@@ -1,0 +1,162 @@
+//! Knows every epoch that was ever cut, and checks the safety promises against what really happened.
+
+use std::collections::BTreeSet;
+
+use replica::Start;
+use wire::{Durability, Term};
+
+use crate::Failure;
+use crate::program::State;
+
+/// An epoch's payload is just its id. The first stands for the empty image.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EpochId(pub u32);
+
+impl EpochId {
+    pub fn of(payload: &[u8]) -> Self {
+        Self(payload.first_chunk().copied().map_or(0, u32::from_le_bytes))
+    }
+}
+
+#[derive(Default)]
+struct Epoch {
+    parent: EpochId,
+    term: Term,
+    state: State,
+    /// The latest epoch up to this one that followed an `fsync`.
+    synced: EpochId,
+    /// The machines that have had it, one bit each.
+    memories: u8,
+    disks: u8,
+}
+
+pub struct Oracle {
+    durability: Durability,
+    epochs: Vec<Epoch>,
+    /// The latest epoch whose output a client may have seen.
+    visible: EpochId,
+    promoted: BTreeSet<Term>,
+    /// The latest term in which a primary has released output.
+    releasing: Term,
+    /// Set once more disks were destroyed than anything can survive.
+    pub saved_data_may_be_lost: bool,
+    pub failure: Option<Failure>,
+}
+
+impl Oracle {
+    pub fn new(durability: Durability) -> Self {
+        Self {
+            durability,
+            epochs: vec![Epoch::default()],
+            visible: EpochId::default(),
+            promoted: BTreeSet::new(),
+            releasing: Term::default(),
+            saved_data_may_be_lost: false,
+            failure: None,
+        }
+    }
+
+    pub fn fail(&mut self, what: impl Into<String>) {
+        self.failure.get_or_insert(Failure(what.into()));
+    }
+
+    pub fn require(&mut self, holds: bool, otherwise: &str) {
+        if !holds {
+            self.fail(otherwise);
+        }
+    }
+
+    pub fn state(&self, id: EpochId) -> State {
+        self.epoch(id).state.clone()
+    }
+
+    pub fn cut(
+        &mut self,
+        machine: usize,
+        term: Term,
+        parent: EpochId,
+        state: State,
+        synced: bool,
+    ) -> EpochId {
+        let id = EpochId(self.epochs.len() as u32);
+        let synced = if synced { id } else { self.epoch(parent).synced };
+        self.epochs.push(Epoch { parent, term, state, synced, memories: 1 << machine, disks: 0 });
+        id
+    }
+
+    pub fn note_in_memory(&mut self, id: EpochId, machine: usize) {
+        if let Some(epoch) = self.epochs.get_mut(id.0 as usize) {
+            epoch.memories |= 1 << machine;
+        }
+    }
+
+    /// An epoch on a disk stands for all before it: they are in that log, or in its checkpoint.
+    pub fn note_on_disk(&mut self, mut id: EpochId, machine: usize) {
+        while let Some(epoch) =
+            self.epochs.get_mut(id.0 as usize).filter(|epoch| epoch.disks & 1 << machine == 0)
+        {
+            epoch.disks |= 1 << machine;
+            id = epoch.parent;
+        }
+    }
+
+    pub fn descends(&self, mut id: EpochId, ancestor: EpochId) -> bool {
+        while id.0 > ancestor.0 {
+            id = self.epoch(id).parent;
+        }
+        id == ancestor
+    }
+
+    pub fn check_apply(&mut self, image: Option<EpochId>, epoch: EpochId) {
+        self.require(image == Some(self.epoch(epoch).parent), "an epoch was applied to the wrong image");
+    }
+
+    /// `image` is `None` if it is torn.
+    pub fn check_promotion(&mut self, term: Term, start: Start, image: Option<EpochId>) {
+        let is_latest = self.promoted.last().is_none_or(|latest| term > *latest);
+        let is_first = self.promoted.insert(term);
+        self.require(is_first, "two primaries in one term");
+        let Some(image) = image else { return self.fail("a half-copied replica was promoted") };
+        if !is_latest {
+            return;
+        }
+        if start == Start::Resume || (start == Start::Fresh && !self.saved_data_may_be_lost) {
+            return self.require(self.descends(image, self.visible), "a stale replica was promoted");
+        }
+        let saved = self.must_be_on_disk(self.visible);
+        self.require(self.saved_data_may_be_lost || self.descends(image, saved), "recovery lost saved data");
+        while !self.descends(image, self.visible) {
+            self.visible = self.epoch(self.visible).parent;
+        }
+    }
+
+    /// A packet of this epoch leaves a replica.
+    pub fn check_release(&mut self, id: EpochId) {
+        self.releasing = self.releasing.max(self.epoch(id).term);
+        self.require(
+            self.epoch(id).memories.count_ones() >= 2,
+            "output was released before two machines had it",
+        );
+        let saved = self.must_be_on_disk(id);
+        let is_saved = saved == EpochId::default() || self.epoch(saved).disks.count_ones() >= 2;
+        self.require(is_saved, "output was released before two disks had it");
+    }
+
+    /// A packet of this epoch passes a gateway.
+    pub fn check_admission(&mut self, id: EpochId) {
+        self.require(self.epoch(id).term >= self.releasing, "a gateway admitted zombie output");
+        if self.descends(id, self.visible) {
+            self.visible = id;
+        }
+        self.require(self.descends(self.visible, id), "clients saw two histories");
+    }
+
+    fn must_be_on_disk(&self, id: EpochId) -> EpochId {
+        if self.durability == Durability::Disk { id } else { self.epoch(id).synced }
+    }
+
+    /// An id from a garbled message stands for the empty image.
+    fn epoch(&self, id: EpochId) -> &Epoch {
+        self.epochs.get(id.0 as usize).unwrap_or(&self.epochs[0])
+    }
+}

@@ -1,0 +1,248 @@
+//! One run: a fault that comes alone, which must cost less than 3 s, and then storms of them, each of which
+//! must leave a service that serves again, is protected again, and in the end falls silent.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use replica::Holding;
+use wire::Durability;
+
+use crate::edge::GATEWAYS;
+use crate::faults::{Damage, Fault, isolation};
+use crate::machine::MACHINES;
+use crate::world::{Event, World};
+use crate::{Failure, Options, Summary};
+
+const STALL_LIMIT: Duration = Duration::from_secs(3);
+const PROTECTION_LIMIT: Duration = Duration::from_secs(15);
+const LOOK: Duration = Duration::from_millis(100);
+const STORMS: usize = 2;
+
+pub fn play(seed: u64, options: Options) -> Result<Summary, Failure> {
+    let mut world = World::new(seed, options);
+    let outcome = world.play();
+    if options.garble { Ok(world.summary) } else { outcome.map(|()| world.summary) }
+}
+
+impl World {
+    fn play(&mut self) -> Result<(), Failure> {
+        self.create()?;
+        self.lone_fault()?;
+        for _ in 0..STORMS {
+            self.storm()?;
+        }
+        self.fall_silent()
+    }
+
+    fn create(&mut self) -> Result<(), Failure> {
+        let members: Vec<_> = self.machines[..3].iter().map(|machine| machine.node).collect();
+        let preferred = self.random.random_bool(0.5).then_some(members[0]);
+        self.place(members, preferred);
+        self.learn_placement(0);
+        let now = self.machines[0].clock.read(self.now);
+        let founder = self.machines[0].process.as_mut().expect("it was just assigned");
+        founder.replica.create(now).expect("the replica is new");
+        self.drive(0);
+        self.await_protection()?;
+        self.is_loaded = true;
+        self.run_for(Duration::from_secs(1))
+    }
+
+    fn lone_fault(&mut self) -> Result<(), Failure> {
+        self.back_up_disks();
+        let (name, faults) = self.draw_lone_fault();
+        self.clients.iter_mut().for_each(|client| client.restart_timing(self.now));
+        let damages: Vec<_> = faults.into_iter().filter_map(|fault| self.inflict(fault)).collect();
+        self.run_for(STALL_LIMIT + Duration::from_millis(1500))?;
+        let stall = self.check_stalls(name)?;
+        self.summary.stalls.push((name, stall));
+        damages.into_iter().for_each(|damage| self.repair(damage));
+        self.await_protection()?;
+        self.check_stalls("repairing it").map(drop)
+    }
+
+    /// After each of these, two current voters reach each other and every client's gateway.
+    fn draw_lone_fault(&mut self) -> (&'static str, Vec<Fault>) {
+        let primary = self.primary().expect("the service is protected");
+        let mut members = self.members();
+        members.shuffle(&mut self.random);
+        let backup = *members.iter().find(|member| **member != primary).expect("it has backups");
+        let gateway = self.random.random_range(0..GATEWAYS);
+        let sound: Vec<_> = members[..2].iter().copied().chain(MACHINES..MACHINES + GATEWAYS).collect();
+        let mut partial = self.draw_links(0.5);
+        partial.retain(|(from, to)| !(sound.contains(from) && sound.contains(to)));
+        let from_gateways =
+            (MACHINES..MACHINES + GATEWAYS).flat_map(|gateway| [(gateway, primary), (primary, gateway)]);
+        let slowness = Duration::from_millis(500);
+        let mut choices = vec![
+            ("primary loses power", Fault::PowerCut(primary)),
+            ("primary killed", Fault::KillProcess(primary)),
+            ("primary wiped", Fault::Wipe(primary)),
+            ("primary paused", Fault::Pause(primary)),
+            ("primary stuck", Fault::Stick(primary)),
+            ("primary isolated", isolation(primary, true, true)),
+            ("primary deaf", isolation(primary, true, false)),
+            ("primary mute", isolation(primary, false, true)),
+            ("primary off gateways", Fault::Cut(from_gateways.collect())),
+            ("primary's disk slow", Fault::SlowDisk(primary, slowness)),
+            ("primary drained", Fault::Drain(primary)),
+            ("backup loses power", Fault::PowerCut(backup)),
+            ("backup paused", Fault::Pause(backup)),
+            ("backup rolled back", Fault::RollBack(backup)),
+            ("backup's disk slow", Fault::SlowDisk(backup, slowness)),
+            ("backup drained", Fault::Drain(backup)),
+        ];
+        choices.extend(std::iter::repeat_n(("partial partition", Fault::Cut(partial)), 6));
+        if self.setup.shared_gateways {
+            choices.push(("gateway killed", Fault::KillGateway(gateway)));
+            choices.push(("gateway paused", Fault::Pause(MACHINES + gateway)));
+        }
+        let (name, fault) = choices.choose(&mut self.random).expect("there are choices").clone();
+        // A failover must not need etcd.
+        (
+            name,
+            vec![fault, Fault::EtcdOutage]
+                .into_iter()
+                .take(if name.ends_with("drained") { 1 } else { 2 })
+                .collect(),
+        )
+    }
+
+    fn storm(&mut self) -> Result<(), Failure> {
+        let mean_gap =
+            Duration::from_millis(*[30, 300, 1000].choose(&mut self.random).expect("three choices"));
+        let mut calm_at = self.now;
+        for _ in 0..self.random.random_range(2..12) {
+            if self.random.random_bool(0.2) {
+                self.back_up_disks();
+            }
+            for fault in self.draw_fault() {
+                let longest =
+                    *[50, 500, 2_000, 2_000, 10_000].choose(&mut self.random).expect("five choices");
+                let duration = self.up_to(Duration::from_millis(longest));
+                if let Some(damage) = self.inflict(fault) {
+                    calm_at = calm_at.max(self.now + duration + aftermath(&damage, self));
+                    self.after(duration, Event::Repair(damage));
+                }
+            }
+            let gap = self.up_to(mean_gap * 2);
+            self.run_for(gap)?;
+        }
+        self.run_for(calm_at - self.now)?;
+        self.await_service()
+    }
+
+    /// Everything has been repaired.
+    fn await_service(&mut self) -> Result<(), Failure> {
+        self.trace(format_args!("CALM"));
+        self.spread_placement();
+        for client in &mut self.clients {
+            client.restart_timing(self.now);
+            if self.lost_a_gateway {
+                client.stop_backing_off(self.now);
+            }
+        }
+        self.run_for(STALL_LIMIT + LOOK)?;
+        if self.has_lost_its_state() {
+            self.recover()?;
+            self.clients.iter_mut().for_each(|client| client.restart_timing(self.now));
+        }
+        self.check_stalls("the storm's end")?;
+        self.await_protection()?;
+        self.run_for(Duration::from_millis(500))?;
+        self.check_stalls("the storm's end").map(drop)
+    }
+
+    /// Whether the service says that it can't go on, and has a right to.
+    fn has_lost_its_state(&self) -> bool {
+        let is_excused = |holding| match holding {
+            Holding::MemoryLost => self.lost_memory && self.setup.durability == Durability::Memory,
+            Holding::DisksLost(_) => !self.ruined_disks.is_empty(),
+            _ => false,
+        };
+        let statuses: Vec<_> = self.machines.iter().filter_map(|machine| machine.status()).collect();
+        let has_no_group = statuses.iter().all(|status| status.holding == Some(Holding::NoGroup));
+        statuses.iter().all(|status| status.holding.is_some())
+            && (statuses.into_iter().filter_map(|status| status.holding).any(is_excused)
+                || (has_no_group || self.oracle.saved_data_may_be_lost) && self.ruined_disks.len() > 1)
+    }
+
+    /// Does what an operator would.
+    fn recover(&mut self) -> Result<(), Failure> {
+        let last =
+            |index: &usize| self.machines[*index].process.as_ref().map(|process| process.replica.last());
+        let best = (0..MACHINES).max_by_key(last).expect("there are machines");
+        self.trace(format_args!("RECOVER n{best}"));
+        self.summary.recoveries += 1;
+        let (now, unix_seconds) =
+            (self.machines[best].clock.read(self.now), 1_800_000_000 + self.now.0 / 1_000_000_000);
+        let process = self.machines[best].process.as_mut().expect("some machine has a replica");
+        if let Err(refusal) = process.replica.recover(now, unix_seconds) {
+            return Err(self.failure(&format!("recovery was refused: {refusal}")));
+        }
+        self.drive(best);
+        self.await_protection()?;
+        self.run_for(Duration::from_secs(2))
+    }
+
+    fn check_stalls(&self, cause: &str) -> Result<Duration, Failure> {
+        let (stall, client) =
+            self.clients.iter().map(|client| client.stall(self.now)).zip(0..).max().expect("clients");
+        if stall > STALL_LIMIT {
+            return Err(self.failure(&format!("client {client} stalled for over 3 s after {cause}")));
+        }
+        Ok(stall)
+    }
+
+    fn await_protection(&mut self) -> Result<(), Failure> {
+        let limit = self.now + PROTECTION_LIMIT;
+        while !self.is_protected() {
+            if self.now >= limit {
+                return Err(self.failure("the service was not protected again, on the desired machines"));
+            }
+            self.run_for(LOOK)?;
+        }
+        self.ruined_disks.clear();
+        (self.lost_memory, self.lost_a_gateway, self.oracle.saved_data_may_be_lost) = (false, false, false);
+        Ok(())
+    }
+
+    /// Whether just the desired machines have replicas, all of them current voters, under the preferred primary.
+    fn is_protected(&self) -> bool {
+        let Some(primary) = self.primary().map(|index| &self.machines[index]) else { return false };
+        let status = primary.status().expect("a primary runs");
+        (status.current_voters(), status.members.len(), status.holding) == (3, 3, None)
+            && self.desired.preferred_primary.is_none_or(|node| node == primary.node)
+            && self.machines.iter().all(|machine| {
+                let is_desired = self.desired.members.contains(&machine.node);
+                machine.status().map(|own| own.term) == is_desired.then_some(status.term)
+            })
+    }
+
+    fn fall_silent(&mut self) -> Result<(), Failure> {
+        self.is_loaded = false;
+        self.run_for(Duration::from_secs(4))?;
+        let messages = self.network.messages;
+        self.run_for(Duration::from_secs(2))?;
+        let mut processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        if self.network.messages != messages || processes.any(|process| process.replica.deadline().is_some())
+        {
+            return Err(self.failure("an idle service is not silent"));
+        }
+        Ok(())
+    }
+
+    fn back_up_disks(&mut self) {
+        self.machines.iter_mut().for_each(|machine| machine.disk.backup = machine.disk.contents.clone());
+    }
+}
+
+/// How long a fault goes on having effects after its repair.
+fn aftermath(damage: &Damage, world: &World) -> Duration {
+    match damage {
+        Damage::SlowDisk(index) => world.machines[*index].disk.slowness,
+        Damage::Weather => world.network.weather.delay,
+        _ => Duration::ZERO,
+    }
+}

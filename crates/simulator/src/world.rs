@@ -1,0 +1,272 @@
+//! Everything that is simulated, and the queue of events that moves it.
+
+use std::collections::BTreeMap;
+use std::fmt::{Arguments, Debug};
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use replica::{Desired, Limits};
+use state::Moment;
+use wire::Durability;
+
+use crate::client::{CLIENTS, Client};
+use crate::edge::{Edge, GATEWAYS};
+use crate::faults::Damage;
+use crate::machine::{Happening, MACHINES, Machine};
+use crate::network::{Datagram, HOSTS, Network};
+use crate::oracle::Oracle;
+use crate::segment::Segment;
+use crate::{Failure, Options, Summary};
+
+const HEARTBEAT: Duration = Duration::from_millis(40);
+/// What a paused host's buffers hold.
+const MAX_BACKLOG: usize = 2000;
+
+/// What a seed fixes for its whole run.
+#[derive(Clone, Copy, Debug)]
+pub struct Setup {
+    pub durability: Durability,
+    pub fsync_share: f64,
+    /// Small, so that short faults reach the bounds.
+    pub limits: Limits,
+    /// A pair behind one route, or else each client has only one.
+    pub shared_gateways: bool,
+    /// Whether a machine also suspects one that can't hear it.
+    pub two_way_heartbeats: bool,
+    pub latency: Duration,
+    pub sync_time: Duration,
+    pub copy_time: Duration,
+    pub think_time: Duration,
+}
+
+impl Setup {
+    fn draw(random: &mut StdRng) -> Self {
+        let mut pick = |choices: &[u64]| *choices.choose(random).expect("there are choices");
+        Self {
+            durability: if pick(&[0, 1]) == 0 { Durability::Disk } else { Durability::Memory },
+            fsync_share: pick(&[0, 5, 50]) as f64 / 100.0,
+            limits: Limits {
+                uncommitted: pick(&[1_000, 1 << 20]),
+                window: pick(&[500, 1 << 20]),
+                log: pick(&[0, 2_000, 1 << 20]),
+                log_for_catch_up: pick(&[8_000, 1 << 20]),
+                disk_backlog: pick(&[4_000, 1 << 20]),
+            },
+            shared_gateways: pick(&[0, 1]) == 0,
+            two_way_heartbeats: pick(&[0, 1]) == 0,
+            latency: Duration::from_micros(pick(&[50, 300, 1_500])),
+            sync_time: Duration::from_micros(pick(&[500, 5_000])),
+            copy_time: Duration::from_millis(pick(&[20, 600])),
+            think_time: Duration::from_millis(pick(&[40, 100, 300])),
+        }
+    }
+}
+
+/// A host's monotonic clock, which starts anywhere and runs up to half a percent fast or slow.
+#[derive(Clone, Copy, Default)]
+pub struct Clock {
+    booted: Moment,
+    first_reading: u64,
+    drift_per_mille: i64,
+}
+
+impl Clock {
+    pub fn boot(now: Moment, random: &mut StdRng) -> Self {
+        Self {
+            booted: now,
+            first_reading: random.random_range(0..1 << 36),
+            drift_per_mille: random.random_range(-5..=5),
+        }
+    }
+
+    pub fn read(self, now: Moment) -> Moment {
+        Moment(self.first_reading + (now.0 - self.booted.0) * self.rate() / 1000)
+    }
+
+    /// The true time at which the clock shows `reading`.
+    pub fn when(self, reading: Moment) -> Moment {
+        Moment(self.booted.0 + (reading.0.saturating_sub(self.first_reading) * 1000).div_ceil(self.rate()))
+    }
+
+    fn rate(self) -> u64 {
+        (1000 + self.drift_per_mille) as u64
+    }
+}
+
+pub enum Event {
+    Arrival(Datagram),
+    Process {
+        machine: usize,
+        life: u32,
+        happening: Happening,
+    },
+    FromClient(usize, Segment),
+    WakeGateway(usize),
+    ToClient(Segment),
+    ClientTurn(usize),
+    Heartbeats,
+    /// Control's news reaches a host.
+    Placement(usize),
+    Repair(Damage),
+}
+
+impl Event {
+    /// The host that must be awake for it.
+    fn host(&self) -> Option<usize> {
+        match self {
+            Self::Arrival(Datagram { to: host, .. })
+            | Self::Process { machine: host, .. }
+            | Self::Placement(host) => Some(*host),
+            Self::FromClient(gateway, _) | Self::WakeGateway(gateway) => Some(MACHINES + gateway),
+            Self::ToClient(_) | Self::ClientTurn(_) | Self::Heartbeats | Self::Repair(_) => None,
+        }
+    }
+}
+
+pub struct World {
+    pub options: Options,
+    pub setup: Setup,
+    pub random: StdRng,
+    pub now: Moment,
+    events: BTreeMap<(Moment, u64), Event>,
+    scheduled: u64,
+
+    pub machines: [Machine; MACHINES],
+    pub edges: [Edge; GATEWAYS],
+    pub clients: [Client; CLIENTS],
+    pub network: Network,
+    /// What waits for each host that is paused.
+    pub backlogs: [Option<Vec<Event>>; HOSTS],
+    /// Paused machines on which only the replica's process is.
+    pub stuck: [bool; MACHINES],
+    pub is_loaded: bool,
+
+    pub desired: Desired,
+    pub etcd_is_down: bool,
+    /// Machines whose disks were wiped or rolled back since the service was last protected.
+    pub ruined_disks: Vec<usize>,
+    pub lost_memory: bool,
+    pub lost_a_gateway: bool,
+
+    pub oracle: Oracle,
+    pub summary: Summary,
+}
+
+impl World {
+    pub fn new(seed: u64, options: Options) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let setup = Setup::draw(&mut random);
+        let mut world = Self {
+            options,
+            setup,
+            random,
+            now: Moment::default(),
+            events: BTreeMap::new(),
+            scheduled: 0,
+            machines: std::array::from_fn(Machine::new),
+            edges: std::array::from_fn(Edge::new),
+            clients: Default::default(),
+            network: Network::default(),
+            backlogs: Default::default(),
+            stuck: Default::default(),
+            is_loaded: false,
+            desired: Desired { generation: 0, members: Vec::new(), preferred_primary: None },
+            etcd_is_down: false,
+            ruined_disks: Vec::new(),
+            lost_memory: false,
+            lost_a_gateway: false,
+            oracle: Oracle::new(setup.durability),
+            summary: Summary::default(),
+        };
+        world.trace(format_args!("{setup:?}"));
+        world
+            .machines
+            .iter_mut()
+            .for_each(|machine| machine.clock = Clock::boot(Moment::default(), &mut world.random));
+        (0..GATEWAYS).for_each(|index| world.start_gateway(index));
+        (0..CLIENTS).for_each(|index| world.after(Duration::ZERO, Event::ClientTurn(index)));
+        world.after(HEARTBEAT, Event::Heartbeats);
+        world
+    }
+
+    pub fn after(&mut self, delay: Duration, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((self.now + delay, self.scheduled), event);
+    }
+
+    /// Schedules `wake` for `deadline`, unless one is due before it. Returns when the next is due.
+    pub fn wake_earlier(
+        &mut self,
+        due: Option<Moment>,
+        deadline: Option<Moment>,
+        wake: Event,
+    ) -> Option<Moment> {
+        let Some(deadline) = deadline.filter(|deadline| due.is_none_or(|due| *deadline < due)) else {
+            return due;
+        };
+        self.oracle.require(deadline > self.now, "a deadline is in the past, so the host would spin");
+        self.after((deadline - self.now).max(Duration::from_micros(1)), wake);
+        Some(deadline)
+    }
+
+    pub fn up_to(&mut self, longest: Duration) -> Duration {
+        Duration::from_nanos(self.random.random_range(0..=longest.as_nanos() as u64))
+    }
+
+    /// Lets time pass, unless a promise is broken first.
+    pub fn run_for(&mut self, span: Duration) -> Result<(), Failure> {
+        let end = self.now + span;
+        while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
+            let ((at, _), event) = next.remove_entry();
+            self.now = at;
+            self.dispatch(event);
+            if let Some(failure) = self.oracle.failure.take().filter(|_| !self.options.garble) {
+                return Err(self.failure(&failure.0));
+            }
+        }
+        self.now = end;
+        Ok(())
+    }
+
+    fn dispatch(&mut self, event: Event) {
+        if let Some(backlog) = event.host().and_then(|host| self.backlogs[host].as_mut()) {
+            if backlog.len() < MAX_BACKLOG || !matches!(event, Event::Arrival(_) | Event::FromClient(..)) {
+                backlog.push(event);
+            }
+            return;
+        }
+        match event {
+            Event::Arrival(datagram) => self.arrive(datagram),
+            Event::Process { machine, life, happening } if life == self.machines[machine].life => {
+                self.happen(machine, happening)
+            }
+            Event::Process { .. } => {}
+            Event::FromClient(gateway, segment) => self.gateway_hears_client(gateway, segment),
+            Event::WakeGateway(gateway) => self.wake_gateway(gateway),
+            Event::ToClient(segment) => self.client_receives(segment),
+            Event::ClientTurn(client) => self.client_turn(client),
+            Event::Heartbeats => {
+                self.detect_failures();
+                self.after(HEARTBEAT, Event::Heartbeats);
+            }
+            Event::Placement(host) => self.learn_placement(host),
+            Event::Repair(damage) => self.repair(damage),
+        }
+    }
+
+    pub fn failure(&self, what: &str) -> Failure {
+        Failure(format!("{what}, at {:.3} s", self.now.0 as f64 / 1e9))
+    }
+
+    pub fn trace(&self, what: Arguments) {
+        if self.options.trace {
+            println!("{:9.4} {what}", self.now.0 as f64 / 1e9);
+        }
+    }
+
+    pub fn trace_traffic(&self, from: usize, to: usize, message: &impl Debug) {
+        self.trace(format_args!("    {from} > {to} {message:?}"));
+    }
+}
