@@ -1,7 +1,10 @@
-.PHONY: build test lint bench packages
+.PHONY: build demo test lint bench packages
 
 build: packages
 	cargo build --release --locked --workspace
+
+demo: build
+	@scripts/as-root scripts/demo
 
 test: lint
 	cargo build --locked --workspace

@@ -35,7 +35,13 @@ pub enum Failure {
     Refused(String),
     /// It may or may not have been carried out.
     #[error("{0:#}")]
-    Unavailable(#[from] anyhow::Error),
+    Unavailable(anyhow::Error),
+}
+
+impl From<anyhow::Error> for Failure {
+    fn from(cause: anyhow::Error) -> Self {
+        Self::Unavailable(cause)
+    }
 }
 
 impl Failure {

@@ -55,13 +55,22 @@ pub fn main(home: &Home, Arguments { file }: Arguments) -> Result<()> {
             progress.inc(1);
             failures.extend(outcome.err().map(|error| (name, error)));
         });
-        launched.await?;
+        let place_of = |name: &str| {
+            entries.iter().find(|it| it.options.name.as_str() == name).map(|it| it.place.clone())
+        };
+        launched.await.map_err(|refusal| {
+            // A refusal that is about one service begins with its name.
+            match refusal.to_string().split(' ').next().and_then(place_of) {
+                Some(place) => refusal.context(place),
+                None => refusal,
+            }
+        })?;
         progress.finish_and_clear();
 
         let (started, unchanged) = (launches.len() - failures.len(), entries.len() - launches.len());
         println!("{started} started, {unchanged} unchanged");
         let Some((name, error)) = failures.first() else { return Ok(()) };
-        let place = entries.iter().find(|entry| entry.options.name == *name).map_or("", |entry| &entry.place);
+        let place = place_of(name.as_str()).unwrap_or_default();
         bail!("{} failed. The first was {place}: {error:#}", failures.len())
     })
 }

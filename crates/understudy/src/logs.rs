@@ -36,13 +36,8 @@ pub fn main(home: &Home, Arguments { name, follow }: Arguments) -> Result<()> {
                 _ => return Ok(()),
             };
             followed = Some(service.id);
-            let program = fleet.health(service).program();
-            if !follow || matches!(program, ProgramState::Exited(_)) {
-                print_new(cluster, fleet, service, &mut offset).await??;
-                if let ProgramState::Exited(exit) = program {
-                    eprintln!("{name} {}", exit.reason);
-                }
-                return Ok(());
+            if !follow || matches!(fleet.health(service).program(), ProgramState::Exited(_)) {
+                return print_new(cluster, fleet, service, &mut offset).await?;
             }
             let next_look = Instant::now() + LOOK_EVERY;
             while Instant::now() < next_look {

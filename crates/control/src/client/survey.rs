@@ -97,11 +97,18 @@ impl Cluster {
         nodes: BTreeSet<NodeId>,
         patience: impl Fn(NodeId) -> Duration,
     ) -> BTreeMap<NodeId, Holdings> {
-        let ask_one = async |node| {
+        let ask_one = async |&node: &NodeId| {
             let holdings = async { self.agent(fleet, node).await?.get("/v1/holdings").await };
             Some((node, within(patience(node), holdings).await.ok()?))
         };
-        join_all(nodes.into_iter().map(ask_one)).await.into_iter().flatten().collect()
+        let mut answers: BTreeMap<_, _> =
+            join_all(nodes.iter().map(ask_one)).await.into_iter().flatten().collect();
+        if answers.len() < nodes.len() {
+            // These answers have aged while the silent were waited for, by about as long as a failover takes.
+            let newer = join_all(answers.keys().map(ask_one)).await;
+            answers.extend(newer.into_iter().flatten());
+        }
+        answers
     }
 
     pub(super) fn remember_nodes(&self, fleet: &Fleet) {

@@ -91,7 +91,7 @@ fn place(
         }
         if !names.insert(*name) {
             let advice = format!("choose another name, or remove it with `understudy rm {name}`");
-            return Err(Failure::Refused(format!("a service named {name} already exists: {advice}")));
+            return Err(Failure::Refused(format!("{name} already exists: {advice}")));
         }
         let (digest, contents) =
             admission.specs.get_key_value(spec).ok_or(Failure::refused("a spec is missing"))?;

@@ -66,7 +66,15 @@ impl View {
     pub async fn load(session: Session) -> Result<(Arc<Self>, impl Future<Output = Result<Infallible>>)> {
         let mut changes = session.watch(keys::FLEET).await?;
         let mut mirror = Mirror::default();
-        changes.next().await?.iter().try_for_each(|change| mirror.apply(change))?;
+        // A new watch can be a tenth of a second behind, in which a whole cluster may have come up.
+        let echo = session.transact(Vec::new(), vec![store::put(keys::ECHO, &())]).await?.unwrap_or_default();
+        let mut seen = 0;
+        while seen < echo {
+            for change in changes.next().await? {
+                mirror.apply(&change)?;
+                seen = seen.max(change.revision());
+            }
+        }
         let (feeder, mirror) = watch::channel(mirror);
         let feed = async move {
             loop {

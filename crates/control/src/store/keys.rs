@@ -16,6 +16,9 @@ pub const PLAN: &str = "understudy/fleet/plan";
 /// The elected control daemon's name, under its lease.
 pub const CONTROLLER: &str = "understudy/fleet/controller";
 
+/// Written by a control daemon that has begun to watch, which is up to date once it sees this come back.
+pub const ECHO: &str = "understudy/fleet/echo";
+
 pub const NODES: Folder = Folder("understudy/fleet/nodes/");
 /// Each node's reports, under its lease.
 pub const REPORTS: Folder = Folder("understudy/fleet/reports/");

@@ -217,7 +217,8 @@ pub async fn readmit_etcd_member(cluster: &ClusterConfig, credentials: &Credenti
             Some(member) => drop(session.client.member_remove(member.id()).await?),
             None => {}
         }
-        anyhow::Ok(drop(session.client.member_add([peer_url], None).await?))
+        session.client.member_add([peer_url], None).await?;
+        anyhow::Ok(())
     };
     let store = Store::new(&cluster.etcd, credentials);
     for &member in store.members.iter().cycle() {

@@ -107,10 +107,11 @@ impl Cut {
                 )
             }
             Self::Loss { from, to, percent } => {
+                // ARP gets through, or a loss in one direction would soon be one in both.
                 let (from, to) = (port_set(from), port_set(to));
                 let sometimes =
                     if *percent < 100 { format!("numgen random mod 100 < {percent}") } else { String::new() };
-                format!("iifname {from} oifname {to} {sometimes} drop\n")
+                format!("iifname {from} oifname {to} ether type ip {sometimes} drop\n")
             }
         }
     }

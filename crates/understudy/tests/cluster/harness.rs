@@ -1,0 +1,216 @@
+//! A local cluster for one test, driven through the `understudy` command.
+//!
+//! A test that fails prints the end of each machine's log. With `UNDERSTUDY_KEEP_LOGS=FOLDER` it also
+//! leaves the whole of them there.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::{Condvar, Mutex, PoisonError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use control::health::State;
+use control::home::Home;
+use control::status::{NodeStatus, ServiceStatus};
+use lab::dev::{Lab, Layout, Machine};
+use lab::load::{Load, Plan, Protocol, Report, Target};
+use tempfile::TempDir;
+use wire::NodeId;
+
+pub const UNDERSTUDY: &str = env!("CARGO_BIN_EXE_understudy");
+/// The longest that any connection may stall, whatever fails.
+pub const PROMISED_STALL: Duration = Duration::from_secs(3);
+/// How long a condition may take to come about before it is taken never to.
+const PATIENCE: Duration = Duration::from_secs(90);
+const CORES_FOR_A_CLUSTER: usize = 4;
+const LOG_LINES_SHOWN: usize = 25;
+
+pub struct TestCluster {
+    pub lab: Lab,
+    /// Takes the cluster down when its standard input closes, so also if this process is killed.
+    undertaker: Child,
+    folder: TempDir,
+    _turn: Turn,
+}
+
+impl TestCluster {
+    /// Six nodes in three racks, and two gateways.
+    pub fn start() -> Self {
+        Self::with(Layout::default())
+    }
+
+    pub fn with(layout: Layout) -> Self {
+        let turn = Turn::wait();
+        let folder = tempfile::tempdir().unwrap();
+        let home = Home::new(folder.path().join("home")).unwrap();
+        let undertaker = Command::new("sh")
+            .args(["-c", r#"read -r _; exec "$0" dev down"#, UNDERSTUDY])
+            .env("UNDERSTUDY_HOME", home.path())
+            .stdin(Stdio::piped())
+            .process_group(0)
+            .spawn()
+            .unwrap();
+        Self { lab: Lab::up(&home, layout, UNDERSTUDY.as_ref()).unwrap(), undertaker, folder, _turn: turn }
+    }
+
+    /// A path for the test's own files.
+    pub fn scratch(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    /// `understudy`, with arguments that are quoted as for a shell.
+    pub fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(UNDERSTUDY);
+        command.args(shlex::split(arguments).unwrap()).env("UNDERSTUDY_HOME", self.lab.home().path());
+        command.current_dir(self.folder.path());
+        command
+    }
+
+    /// Runs a command that must succeed, and returns its standard output.
+    #[track_caller]
+    pub fn ok(&self, arguments: &str) -> String {
+        let Output { status, stdout, stderr } = self.command(arguments).output().unwrap();
+        assert!(status.success(), "`{arguments}` failed: {}", String::from_utf8_lossy(&stderr));
+        String::from_utf8(stdout).unwrap()
+    }
+
+    /// Runs a command that must fail with a message that includes `expected`.
+    #[track_caller]
+    pub fn refused(&self, arguments: &str, expected: &str) {
+        let output = self.command(arguments).output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && message.contains(expected),
+            "`{arguments}`: {}: {message}",
+            output.status
+        );
+    }
+
+    /// `options` are those of `run`.
+    pub fn run_redis(&self, name: &str, options: &str) -> Target {
+        self.ok(&format!("run {name} {options} -- redis-server --protected-mode no --save ''"));
+        self.target(name, Protocol::Redis, 6379)
+    }
+
+    /// `options` are those of `run`, and `flags` are the program's.
+    pub fn run_dispatch(&self, name: &str, options: &str, flags: &str) -> Target {
+        let program = Path::new(UNDERSTUDY).with_file_name("dispatch");
+        assert!(program.exists(), "build it first: cargo build --workspace");
+        self.ok(&format!(
+            "run {name} {options} --copy '{}:/dispatch' -- /dispatch --port 7000 {flags}",
+            program.display()
+        ));
+        self.target(name, Protocol::Dispatch, 7000)
+    }
+
+    #[track_caller]
+    pub fn status(&self, name: &str) -> ServiceStatus {
+        serde_json::from_str(&self.ok(&format!("status {name} --json"))).unwrap()
+    }
+
+    pub fn services(&self) -> Vec<ServiceStatus> {
+        serde_json::from_str(&self.ok("status --json")).unwrap()
+    }
+
+    pub fn node(&self, name: NodeId) -> NodeStatus {
+        let nodes: Vec<NodeStatus> = serde_json::from_str(&self.ok("nodes --json")).unwrap();
+        nodes.into_iter().find(|node| node.name == name).unwrap()
+    }
+
+    #[track_caller]
+    pub fn await_state(&self, name: &str, state: State) -> ServiceStatus {
+        await_value(|| self.status(name), |status| status.state == state)
+    }
+
+    /// Starts a checked load from the clients' network, and returns once it flows.
+    pub fn load(&self, targets: &[Target], plan: Plan) -> Load {
+        self.lab.network(Machine::Clients).unwrap().within(|| Load::start(targets, &plan)).unwrap()
+    }
+
+    fn target(&self, name: &str, protocol: Protocol, port: u16) -> Target {
+        Target { protocol, address: SocketAddr::new(self.status(name).address.into(), port), rate: None }
+    }
+
+    fn show_logs(&self) {
+        let test = thread::current().name().unwrap_or_default().replace("::", "-");
+        let keep = std::env::var_os("UNDERSTUDY_KEEP_LOGS").map(|folder| Path::new(&folder).join(test));
+        for machine in self.lab.layout().machines() {
+            let log = fs::read_to_string(self.lab.log(machine)).unwrap_or_default();
+            if let Some(folder) = &keep {
+                let _ = fs::create_dir_all(folder)
+                    .and_then(|()| fs::write(folder.join(machine.to_string()), &log));
+            }
+            if !matches!(machine, Machine::Etcd(_)) {
+                let lines: Vec<_> = log.lines().collect();
+                eprintln!(
+                    "--- {machine}\n{}",
+                    lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n")
+                );
+            }
+        }
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.show_logs();
+        }
+        let went_down = self.undertaker.wait().is_ok_and(|status| status.success());
+        assert!(went_down || thread::panicking(), "`dev down` failed");
+    }
+}
+
+/// A load for tests in which it matters what clients see, and not how many there are.
+pub fn light_load() -> Plan {
+    Plan { rate: 200, connections: 8, max_stall: Some(PROMISED_STALL), ..Plan::default() }
+}
+
+/// Checks that a load still flows, and that it never saw a reset, a wrong answer or too long a stall.
+#[track_caller]
+pub fn assert_unharmed(load: Load) -> Report {
+    let flows = load.wait_for_answers(50);
+    let report = load.finish().unwrap();
+    assert!(report.ok && flows.is_ok(), "{flows:?}\n{report}");
+    report
+}
+
+/// Looks until it sees what is wanted, and returns that.
+#[track_caller]
+pub fn await_value<T: std::fmt::Debug>(mut look: impl FnMut() -> T, is_wanted: impl Fn(&T) -> bool) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let seen = look();
+        if is_wanted(&seen) {
+            return seen;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting, at {seen:#?}");
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// The right to run one of the few clusters that this machine has cores for.
+struct Turn;
+
+static RUNNING: Mutex<usize> = Mutex::new(0);
+static ONE_ENDED: Condvar = Condvar::new();
+
+impl Turn {
+    fn wait() -> Self {
+        let most = thread::available_parallelism().map_or(1, usize::from).div_ceil(CORES_FOR_A_CLUSTER);
+        let running = RUNNING.lock().unwrap_or_else(PoisonError::into_inner);
+        *ONE_ENDED.wait_while(running, |running| *running >= most).unwrap_or_else(PoisonError::into_inner) +=
+            1;
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *RUNNING.lock().unwrap_or_else(PoisonError::into_inner) -= 1;
+        ONE_ENDED.notify_one();
+    }
+}

@@ -1,0 +1,107 @@
+//! The local cluster itself, since every fault test relies on its faults being what they are said to be.
+
+use std::fs;
+use std::io::{ErrorKind, Read};
+use std::net::{TcpStream, UdpSocket};
+use std::path::Path;
+use std::time::Duration;
+
+use control::status::NodeState;
+use lab::dev::{Action, Lab, Layout, Machine, Target};
+
+use crate::harness::{TestCluster, await_value};
+
+fn small() -> TestCluster {
+    TestCluster::with(Layout { nodes: 4, ..Layout::default() })
+}
+
+/// Whether a datagram gets from one machine to another.
+fn reaches(lab: &Lab, from: Machine, to: Machine) -> bool {
+    let socket = |machine: Machine| {
+        lab.network(machine).unwrap().within(|| Ok(UdpSocket::bind((machine.address(), 0))?)).unwrap()
+    };
+    let (sender, receiver) = (socket(from), socket(to));
+    receiver.set_read_timeout(Some(Duration::from_millis(1500))).unwrap();
+    sender.send_to(b"hello", receiver.local_addr().unwrap()).unwrap();
+    receiver.recv(&mut [0; 8]).is_ok()
+}
+
+#[test]
+fn no_machine_has_a_way_out_and_down_leaves_nothing() {
+    let routes = || fs::read_to_string("/proc/thread-self/net/route").unwrap();
+    let routes_before = routes();
+    let cluster = small();
+    assert_eq!(routes(), routes_before);
+    let machines = [cluster.lab.layout().machines(), vec![Machine::Clients]].concat();
+    for machine in &machines {
+        let table = cluster.lab.network(*machine).unwrap().within(|| Ok(routes())).unwrap();
+        assert!(
+            table.lines().all(|route| route.split('\t').nth(1) != Some("00000000")),
+            "{machine}: {table}"
+        );
+    }
+    cluster.refused("dev up", "already has a local cluster");
+    cluster.refused("dev fault kill n5", "n1..n4");
+
+    let processes: Vec<_> = machines.iter().flat_map(|machine| cluster.lab.processes(*machine)).collect();
+    assert!(processes.len() >= machines.len());
+    cluster.ok("dev fault pause r1");
+    cluster.ok("dev down");
+    assert!(processes.iter().all(|pid| !Path::new(&format!("/proc/{pid}/exe")).exists()));
+    assert_eq!(fs::read_dir(cluster.lab.home().path()).unwrap().count(), 0);
+}
+
+#[test]
+fn a_killed_machine_says_no_goodbye() {
+    let cluster = small();
+    let clients = cluster.lab.network(Machine::Clients).unwrap();
+    let mut stream =
+        clients.within(|| Ok(TcpStream::connect((Machine::Gateway(1).address(), 7411))?)).unwrap();
+    cluster.ok("dev fault kill g1");
+    assert_eq!(cluster.lab.processes(Machine::Gateway(1)), [0; 0]);
+    cluster.ok("dev fault restart g1");
+    stream.set_nonblocking(true).unwrap();
+    assert_eq!(stream.read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+}
+
+#[test]
+fn the_clients_route_leaves_out_a_gateway_that_is_paused_cut_off_or_dead() {
+    let cluster = small();
+    let await_route_via = |gateways: &[u16]| {
+        let is_used =
+            |route: &str, number| route.contains(&format!("via {} ", Machine::Gateway(number).address()));
+        let look = || cluster.ok("dev exec -- ip route");
+        await_value(look, |route| (1..=2).all(|number| is_used(route, number) == gateways.contains(&number)));
+    };
+    for (fault, cure) in [("pause", "resume"), ("isolate", "heal"), ("kill", "restart")] {
+        await_route_via(&[1, 2]);
+        cluster.ok(&format!("dev fault {fault} g1"));
+        await_route_via(&[2]);
+        cluster.ok(&format!("dev fault {cure} g1"));
+    }
+}
+
+#[test]
+fn cuts_drop_what_they_say_and_nothing_else() {
+    let cluster = small();
+    let (lab, [n1, n2, n3, n4]) = (&cluster.lab, [1, 2, 3, 4].map(Machine::Node));
+    lab.drop_packets(&[n1.into()], &[n2.into()], 100).unwrap();
+    assert!(!reaches(lab, n1, n2) && reaches(lab, n2, n1) && reaches(lab, n1, n3));
+    lab.heal_all().unwrap();
+
+    lab.fault(Action::Isolate, &[Target::Rack(1), n3.into()]).unwrap();
+    assert!(reaches(lab, n1, n4) && !reaches(lab, n2, n1));
+    lab.fault(Action::Heal, &[Target::Rack(1)]).unwrap();
+    assert!(reaches(lab, n1, n2) && !reaches(lab, n1, n3));
+}
+
+#[test]
+fn a_wiped_rack_rejoins_with_its_etcd_member() {
+    let cluster = small();
+    cluster.ok("dev fault wipe r1");
+    await_value(|| cluster.lab.disk(Machine::Etcd(1)).join("member/wal").exists(), |joined| *joined);
+    // From here on etcd has a majority only with the member that was wiped.
+    cluster.ok("dev fault kill e2");
+    await_value(|| cluster.command("drain n1").output().unwrap(), |drain| drain.status.success());
+    await_value(|| cluster.node("n1".parse().unwrap()), |node| node.state == NodeState::Drained);
+}
