@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use state::Moment;
 use wire::packet::Headers;
-use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody};
+use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody};
 
 use crate::Service;
 use crate::fence::Fence;
@@ -24,24 +24,32 @@ const OUTAGE: Duration = Duration::from_millis(600);
 const STICKY: Duration = Duration::from_millis(300);
 /// How often the direct way is tried while a backup relays.
 const DIRECT_RETRY: Duration = Duration::from_secs(1);
-/// Output that waits for a lease. TCP sends again what is dropped.
+/// The primary sends again what is dropped for want of a lease.
 const HELD_FOR: Duration = Duration::from_secs(2);
 const MAX_HELD: usize = 4096;
-/// Packets that can't be replayed, kept only until a first primary is found.
-const MAX_EARLY: usize = 64;
+const MAX_STRAGGLERS: usize = 256;
 const MAX_REPLAY_BYTES: usize = 16 << 20;
 
 pub(crate) struct Forwarder {
     pub service: Service,
     fence: Fence,
     hop: Option<Hop>,
-    heard: u64,
-    held: VecDeque<(Moment, Headers, Bytes)>,
-    early: Vec<Bytes>,
+    admitted: Admitted,
+    held: VecDeque<Held>,
+    /// Bare ACKs that came while the primary was being sought, and datagrams that came before one was known.
+    stragglers: VecDeque<Bytes>,
     pub replay: Replay,
     wait: Option<Wait>,
     /// When the gateway will next call `advance`.
     pub timer: Option<Moment>,
+}
+
+/// Output that waits for a lease.
+struct Held {
+    since: Moment,
+    serial: u64,
+    headers: Headers,
+    packet: Bytes,
 }
 
 /// The replica that packets are sent to.
@@ -69,9 +77,9 @@ impl Forwarder {
             service,
             fence: Fence::new(session),
             hop: None,
-            heard: 0,
+            admitted: Admitted::default(),
             held: VecDeque::new(),
-            early: Vec::new(),
+            stragglers: VecDeque::new(),
             replay: Replay::default(),
             wait: None,
             timer: None,
@@ -81,10 +89,11 @@ impl Forwarder {
     pub fn on_client_packet(&mut self, now: Moment, shared: &mut Shared, headers: &Headers, packet: Bytes) {
         let is_kept = self.replay.note_inbound(now, headers, &packet);
         self.replay.trim(now, MAX_REPLAY_BYTES.min(shared.replay_room));
+        if !is_kept && (self.hop.is_none() || (headers.tcp.is_some() && self.is_seeking())) {
+            self.stragglers.push_back(packet.clone());
+            self.stragglers.drain(..self.stragglers.len().saturating_sub(MAX_STRAGGLERS));
+        }
         let Some(hop) = &mut self.hop else {
-            if !is_kept && self.early.len() < MAX_EARLY {
-                self.early.push(packet);
-            }
             return self.need_at_once(now, shared);
         };
         let address = hop.address;
@@ -115,23 +124,23 @@ impl Forwarder {
             Ordering::Greater => {
                 shared.counters.fenced += self.held.len() as u64;
                 shared.counters.new_terms += 1;
-                (self.hop, self.heard) = (None, 0);
+                (self.hop, self.admitted) = (None, Admitted::default());
                 self.held.clear();
                 self.choose_hop(now, from, message.relayed, is_answer)
             }
         };
         if let Some(made) = message.grant.and_then(|stamp| self.fence.grant(now, stamp, is_answer)) {
-            must_replay |= self.note_granted(now, made);
+            must_replay |= self.note_granted(now, made, is_answer);
         }
         if must_replay {
             self.send_again(now, shared);
         }
 
         match message.body {
-            OutboundBody::Packet { serial, packet } => {
-                self.heard = self.heard.max(serial);
-                self.hold(now, shared, packet);
-            }
+            OutboundBody::Packet { serial, packet } => self.hold(now, shared, serial, packet),
+            // A gateway that can't get a lease is no way to a client.
+            OutboundBody::Locate(_) | OutboundBody::Probe
+                if self.has_output() && !self.fence.is_open(now) => {}
             OutboundBody::Locate(mut clients) => {
                 clients.retain(|client| shared.reaches(*client));
                 if !clients.is_empty() {
@@ -154,23 +163,28 @@ impl Forwarder {
             self.need_at_once(now, shared);
             return None;
         }
-        let (_, headers, packet) = self.held.pop_front()?;
+        let Held { serial, headers, packet, .. } = self.held.pop_front()?;
+        self.admitted.insert(serial);
         self.replay.note_outbound(&headers);
         Some(packet)
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.wait.map(|wait| wait.next_ask).into_iter().chain(self.replay.next_expiry()).min()
+        self.wait.map(|wait| wait.next_ask).into_iter().chain(self.replay.deadline()).min()
     }
 
     pub fn advance(&mut self, now: Moment, shared: &mut Shared) {
         self.replay.trim(now, MAX_REPLAY_BYTES);
-        while self.held.pop_front_if(|(since, ..)| now >= *since + HELD_FOR).is_some() {
+        while self.held.pop_front_if(|held| now >= held.since + HELD_FOR).is_some() {
             shared.counters.unleased += 1;
         }
         self.wait.take_if(|wait| now >= wait.last_need + KEPT_FOR);
         if self.wait.is_some_and(|wait| now >= wait.next_ask) {
             self.ask(now, shared);
+        }
+        let overdue = self.replay.take_overdue(now);
+        if let Some(hop) = self.hop.filter(|_| self.wait.is_none_or(|wait| now < wait.first_need + OUTAGE)) {
+            self.send_packets(now, shared, hop, overdue);
         }
     }
 
@@ -178,6 +192,7 @@ impl Forwarder {
     fn choose_hop(&mut self, now: Moment, address: SocketAddr, relays: bool, is_answer: bool) -> bool {
         let mut offered =
             Hop { address, relays, chosen: now, last_direct: if relays { Moment::default() } else { now } };
+        let is_seeking = self.is_seeking();
         let Some(hop) = &mut self.hop else {
             self.hop = Some(offered);
             return true;
@@ -185,8 +200,7 @@ impl Forwarder {
         offered.last_direct = offered.last_direct.max(hop.last_direct);
         hop.last_direct = offered.last_direct;
         let is_better = if relays {
-            (is_answer && self.wait.is_some_and(|wait| wait.asks > 1))
-                || now >= hop.chosen.max(hop.last_direct) + STICKY
+            (is_answer && is_seeking) || now >= hop.chosen.max(hop.last_direct) + STICKY
         } else {
             // Only an answer shows that the direct way works in both directions.
             is_answer
@@ -195,7 +209,7 @@ impl Forwarder {
         if changes {
             *hop = offered;
         }
-        changes && relays
+        changes
     }
 
     fn need(&mut self, now: Moment) -> &mut Wait {
@@ -216,12 +230,21 @@ impl Forwarder {
     }
 
     /// A lease runs from `made`. Returns whether it ends an outage.
-    fn note_granted(&mut self, now: Moment, made: Moment) -> bool {
+    fn note_granted(&mut self, now: Moment, made: Moment, is_answer: bool) -> bool {
+        // A grant on a packet may be for a stamp that went another way than the hop.
+        if self.is_seeking() && !is_answer {
+            return false;
+        }
         let Some(wait) = self.wait.take_if(|wait| made >= wait.first_need) else { return false };
         if made < wait.last_need {
             self.need(wait.last_need).next_ask = now + FIRST_ASK;
         }
-        wait.asks > 1 && now >= wait.first_need + OUTAGE
+        wait.asks > 1 && (now >= wait.first_need + OUTAGE || !self.stragglers.is_empty())
+    }
+
+    /// Whether the hop has left a question unanswered.
+    fn is_seeking(&self) -> bool {
+        self.wait.is_some_and(|wait| wait.asks > 1)
     }
 
     fn ask(&mut self, now: Moment, shared: &mut Shared) {
@@ -244,7 +267,11 @@ impl Forwarder {
 
     fn send_again(&mut self, now: Moment, shared: &mut Shared) {
         let Some(hop) = self.hop else { return };
-        let packets: Vec<_> = self.replay.packets().cloned().chain(std::mem::take(&mut self.early)).collect();
+        let packets = self.replay.packets().cloned().chain(std::mem::take(&mut self.stragglers)).collect();
+        self.send_packets(now, shared, hop, packets);
+    }
+
+    fn send_packets(&mut self, now: Moment, shared: &mut Shared, hop: Hop, packets: Vec<Bytes>) {
         if !packets.is_empty() {
             self.need(now);
         }
@@ -254,12 +281,16 @@ impl Forwarder {
             .for_each(|packet| self.send(now, shared, hop.address, InboundBody::Packet(packet)));
     }
 
-    fn hold(&mut self, now: Moment, shared: &mut Shared, packet: Bytes) {
+    fn hold(&mut self, now: Moment, shared: &mut Shared, serial: u64, packet: Bytes) {
         match Headers::of(&packet) {
             Some(headers) if *headers.source.ip() == self.service.address => {
-                self.held.push_back((now, headers, packet))
+                self.held.push_back(Held { since: now, serial, headers, packet })
             }
-            _ => shared.counters.wrong_source += 1,
+            _ => {
+                // Or the primary would keep sending it.
+                self.admitted.insert(serial);
+                shared.counters.wrong_source += 1;
+            }
         }
         if self.held.len() > MAX_HELD {
             self.held.pop_front();
@@ -274,8 +305,9 @@ impl Forwarder {
 
     fn send(&self, now: Moment, shared: &mut Shared, to: SocketAddr, body: InboundBody) {
         let (term, stamp) = (self.fence.term(), self.fence.stamp(now));
-        shared
-            .outbox
-            .push_back((to, Inbound { service: self.service.id, term, stamp, heard: self.heard, body }));
+        shared.outbox.push_back((
+            to,
+            Inbound { service: self.service.id, term, stamp, admitted: self.admitted, body },
+        ));
     }
 }

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddrV4;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +14,9 @@ use wire::packet::{Headers, Segment};
 
 /// Longer than a client's longest wait, after which it brings a fresh copy.
 pub(crate) const KEPT_FOR: Duration = Duration::from_secs(150);
+/// A packet of an age in this range may have been lost in the tunnel, and is sent again at this interval.
+const OVERDUE: Range<Duration> = Duration::from_millis(300)..Duration::from_secs(6);
+const MAX_OVERDUE: usize = 256;
 const OVERHEAD: usize = 160;
 
 /// The client's end, and the service's port.
@@ -23,6 +27,7 @@ pub(crate) struct Replay {
     /// By order of arrival.
     packets: BTreeMap<u64, (Moment, Flow, Bytes)>,
     flows: FxHashMap<Flow, VecDeque<(u64, Segment)>>,
+    next_review: Option<Moment>,
     arrivals: u64,
     bytes: usize,
 }
@@ -50,6 +55,7 @@ impl Replay {
         if latest.is_some_and(|(_, latest)| segment.start != latest.end) {
             self.forget(flow, |kept| (kept.start, kept.end) == (segment.start, segment.end));
         }
+        self.next_review.get_or_insert(now + OVERDUE.start);
         self.arrivals += 1;
         self.flows.entry(flow).or_default().push_back((self.arrivals, segment));
         self.packets.insert(self.arrivals, (now, flow, packet.clone()));
@@ -64,7 +70,21 @@ impl Replay {
         }
     }
 
-    pub fn next_expiry(&self) -> Option<Moment> {
+    pub fn deadline(&self) -> Option<Moment> {
+        self.next_review.into_iter().chain(self.next_expiry()).min()
+    }
+
+    pub fn take_overdue(&mut self, now: Moment) -> Vec<Bytes> {
+        if self.next_review.take_if(|due| now >= *due).is_none() {
+            return Vec::new();
+        }
+        let recent = || self.packets.values().skip_while(|(since, ..)| now - *since >= OVERDUE.end);
+        self.next_review = recent().next().map(|_| now + OVERDUE.start);
+        let overdue = recent().take_while(|(since, ..)| OVERDUE.contains(&(now - *since)));
+        overdue.take(MAX_OVERDUE).map(|(.., packet)| packet.clone()).collect()
+    }
+
+    fn next_expiry(&self) -> Option<Moment> {
         self.packets.first_key_value().map(|(_, (since, ..))| *since + KEPT_FOR)
     }
 

@@ -176,7 +176,9 @@ impl Replica {
             (StateRole::Candidate, StateRole::Candidate)
                 if !granted && !trial && term == self.local.term() =>
             {
+                // The vote is split. Both start afresh, at different times.
                 self.election.candidacy_ends = now;
+                self.election.next_try = Some(now + self.election.pause());
             }
             _ => {}
         }
@@ -186,7 +188,7 @@ impl Replica {
     fn stand(&mut self, now: Moment) {
         self.following = None;
         self.election.candidacy_ends = now + CANDIDACY;
-        self.election.next_try = Some(now + 2 * FIRST_RETRY);
+        (self.election.next_try, self.election.tries) = (Some(now + 2 * FIRST_RETRY), 0);
         self.canvass();
     }
 

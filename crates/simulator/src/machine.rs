@@ -114,6 +114,7 @@ impl World {
         let mut inputs = vec![Input::Gateways(self.edges.iter().map(|edge| edge.id).collect())];
         inputs.extend(machine.desired.clone().map(Input::Desired));
         machine.is_assigned = true;
+        machine.life += 1;
         let suspects =
             self.machines.iter().zip(self.machines[index].suspects).filter(|(_, suspected)| *suspected);
         inputs.extend(suspects.map(|(other, _)| Input::Suspected(other.node)));

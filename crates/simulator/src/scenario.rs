@@ -11,6 +11,7 @@ use wire::Durability;
 use crate::edge::GATEWAYS;
 use crate::faults::{Damage, Fault, isolation};
 use crate::machine::MACHINES;
+use crate::network::Weather;
 use crate::world::{Event, World};
 use crate::{Failure, Options, Summary};
 
@@ -51,7 +52,10 @@ impl World {
 
     fn lone_fault(&mut self) -> Result<(), Failure> {
         self.back_up_disks();
-        let (name, faults) = self.draw_lone_fault();
+        let Some(primary) = self.primary() else {
+            return Err(self.failure("the primary was lost for no reason"));
+        };
+        let (name, faults) = self.draw_lone_fault(primary);
         self.clients.iter_mut().for_each(|client| client.restart_timing(self.now));
         let damages: Vec<_> = faults.into_iter().filter_map(|fault| self.inflict(fault)).collect();
         self.run_for(STALL_LIMIT + Duration::from_millis(1500))?;
@@ -63,8 +67,7 @@ impl World {
     }
 
     /// After each of these, two current voters reach each other and every client's gateway.
-    fn draw_lone_fault(&mut self) -> (&'static str, Vec<Fault>) {
-        let primary = self.primary().expect("the service is protected");
+    fn draw_lone_fault(&mut self, primary: usize) -> (&'static str, Vec<Fault>) {
         let mut members = self.members();
         members.shuffle(&mut self.random);
         let backup = *members.iter().find(|member| **member != primary).expect("it has backups");
@@ -92,6 +95,11 @@ impl World {
             ("backup rolled back", Fault::RollBack(backup)),
             ("backup's disk slow", Fault::SlowDisk(backup, slowness)),
             ("backup drained", Fault::Drain(backup)),
+            ("lossy network", Fault::Weather(Weather { loss: 0.1, ..Weather::default() })),
+            (
+                "slow network",
+                Fault::Weather(Weather { lateness: 0.5, delay: slowness / 4, ..Weather::default() }),
+            ),
         ];
         choices.extend(std::iter::repeat_n(("partial partition", Fault::Cut(partial)), 6));
         if self.setup.shared_gateways {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{ServiceId, Term};
 
 /// The largest IP packet that fits one tunnel message, and so one 1500-byte datagram.
-pub const MTU: u16 = 1352;
+pub const MTU: u16 = 1348;
 /// The lease that a gateway asks for, unless its answers are too slow for that.
 pub const SHORTEST_LEASE: Duration = Duration::from_millis(300);
 pub const LONGEST_LEASE: Duration = Duration::from_millis(1200);
@@ -31,6 +31,28 @@ impl Stamp {
     }
 }
 
+/// Which of a term's packets a gateway has let out: the highest serial, and a bit for it and each just before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admitted {
+    pub latest: u64,
+    recent: u32,
+}
+
+impl Admitted {
+    pub fn insert(&mut self, serial: u64) {
+        let steps = |from: u64, to: u64| to.saturating_sub(from).min(u32::BITS.into()) as u32;
+        self.recent = self.recent.unbounded_shl(steps(self.latest, serial));
+        self.latest = self.latest.max(serial);
+        self.recent |= 1u32.unbounded_shl(steps(serial, self.latest));
+    }
+
+    /// `None` if the serial is too old to tell.
+    pub fn contains(self, serial: u64) -> Option<bool> {
+        let Some(age) = self.latest.checked_sub(serial) else { return Some(false) };
+        (age < u32::BITS.into()).then(|| self.recent >> age & 1 == 1)
+    }
+}
+
 /// From a gateway to a replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inbound {
@@ -38,8 +60,7 @@ pub struct Inbound {
     /// The gateway admits nothing from an earlier term.
     pub term: Term,
     pub stamp: Stamp,
-    /// The highest serial of a packet that the gateway has received in `term`.
-    pub heard: u64,
+    pub admitted: Admitted,
     pub body: InboundBody,
 }
 
@@ -106,9 +127,10 @@ mod tests {
         let stamp = Stamp { session: u64::MAX, nanos: u64::MAX, lease_millis: u16::MAX };
         let packet = Bytes::from(vec![0; MTU.into()]);
         let clients = vec![Ipv4Addr::BROADCAST; MAX_CLIENTS];
+        let admitted = Admitted { latest: u64::MAX, recent: u32::MAX };
         let mut buffer = Vec::new();
         for body in [InboundBody::Packet(packet.clone()), InboundBody::Claim(clients.clone())] {
-            let message = Inbound { service, term, stamp, heard: u64::MAX, body };
+            let message = Inbound { service, term, stamp, admitted, body };
             message.encode(&mut buffer);
             assert!(buffer.len() <= MAX_MESSAGE);
             assert_eq!(Inbound::decode(&buffer), Some(message));

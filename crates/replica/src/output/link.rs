@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use state::Moment;
-use wire::traffic::{OutboundBody, Stamp};
+use wire::traffic::{Admitted, OutboundBody, Stamp};
 use wire::{GatewayId, NodeId};
 
 use super::held::Released;
@@ -29,6 +29,14 @@ pub(super) enum Step {
 /// Straight to the gateway, or through the backup on a node.
 pub(super) type Way = Option<NodeId>;
 
+struct Sent {
+    serial: u64,
+    at: Moment,
+    packet: Released,
+    /// The gateway has admitted later packets, and not this one.
+    skipped: bool,
+}
+
 pub(super) struct Link {
     pub gateway: GatewayId,
     pub way: Way,
@@ -40,7 +48,7 @@ pub(super) struct Link {
     pub leased_until: Moment,
 
     serial: u64,
-    unconfirmed: VecDeque<(u64, Moment, Released)>,
+    unconfirmed: VecDeque<Sent>,
     steps_taken: usize,
 }
 
@@ -87,14 +95,23 @@ impl Link {
         self.serial += 1;
         let body = OutboundBody::Packet { serial: self.serial, packet: packet.bytes().clone() };
         if packet.headers().matters() && self.unconfirmed.len() < MAX_UNCONFIRMED {
-            self.unconfirmed.push_back((self.serial, now, packet));
+            self.unconfirmed.push_back(Sent { serial: self.serial, at: now, packet, skipped: false });
         }
         body
     }
 
-    pub fn note_heard(&mut self, heard: u64) {
-        while self.unconfirmed.pop_front_if(|(serial, ..)| *serial <= heard).is_some() {
-            self.steps_taken = 0;
+    pub fn note_admitted(&mut self, admitted: Admitted) {
+        let mut place = 0;
+        while let Some(sent) = self.unconfirmed.get_mut(place).filter(|sent| sent.serial <= admitted.latest) {
+            sent.skipped = admitted.contains(sent.serial).map_or(sent.skipped, |contained| !contained);
+            if sent.skipped {
+                place += 1;
+            } else {
+                self.unconfirmed.remove(place);
+                if place == 0 {
+                    self.steps_taken = 0;
+                }
+            }
         }
     }
 
@@ -104,11 +121,11 @@ impl Link {
 
     pub fn take_unconfirmed(&mut self) -> Vec<Released> {
         self.steps_taken = 0;
-        self.unconfirmed.drain(..).map(|(.., packet)| packet).collect()
+        self.unconfirmed.drain(..).map(|sent| sent.packet).collect()
     }
 
     pub fn next_step_at(&self) -> Option<Moment> {
-        Some(self.unconfirmed.front()?.1 + ESCALATION.get(self.steps_taken)?.1)
+        Some(self.unconfirmed.front()?.at + ESCALATION.get(self.steps_taken)?.1)
     }
 
     pub fn take_step(&mut self, now: Moment) -> Option<Step> {

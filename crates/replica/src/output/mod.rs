@@ -107,7 +107,7 @@ impl Output {
         self.granted_until = self.granted_until.max(link.leased_until);
         if message.term == local.term() {
             self.fence.note_current(gateway);
-            link.note_heard(message.heard);
+            link.note_admitted(message.admitted);
             if message.body != InboundBody::Ask {
                 link.way = way;
             }
@@ -210,7 +210,7 @@ impl Output {
         gateways.extend(self.links.iter().map(|link| link.gateway));
         gateways.sort();
         gateways.dedup();
-        for way in [None].into_iter().chain(backups.filter(|_| search.is_retry).map(Some)) {
+        for way in [None].into_iter().chain(backups.filter(|_| search.through_backups).map(Some)) {
             for clients in search.clients.chunks(MAX_CLIENTS) {
                 send(local, gateways.iter().copied(), way, None, OutboundBody::Locate(clients.to_vec()));
             }

@@ -13,11 +13,12 @@ use super::held::Released;
 const MAX_ROUTES: usize = 1 << 17;
 /// What waits for a route. The oldest give way: TCP sends again what still matters.
 const MAX_UNROUTED_BYTES: usize = 4 << 20;
-const GIVE_UP: Duration = Duration::from_secs(30);
+/// Longer than any wait between two of TCP's tries.
+const GIVE_UP: Duration = Duration::from_secs(130);
 /// New clients are gathered for this long after a search, so that a burst shares a few broadcasts.
 const SEARCH_GAP: Duration = Duration::from_millis(5);
 const FIRST_RETRY: Duration = Duration::from_millis(100);
-const LAST_RETRY: Duration = Duration::from_millis(500);
+const LAST_RETRY: Duration = Duration::from_millis(800);
 
 /// A gateway's place among the primary's links.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,8 +75,8 @@ pub(super) struct Unrouted {
 
 pub(super) struct Search {
     pub clients: Vec<Ipv4Addr>,
-    /// The direct way has failed once, so the backups should ask too.
-    pub is_retry: bool,
+    /// Every second search takes that way too.
+    pub through_backups: bool,
 }
 
 impl Unrouted {
@@ -112,7 +113,10 @@ impl Unrouted {
         self.retries = self.retries.saturating_add(1);
         (self.last_search, self.next_search) =
             (now, Some(now + (FIRST_RETRY * self.retries).min(LAST_RETRY)));
-        Some(Search { clients: self.sought.iter().copied().collect(), is_retry: self.retries > 1 })
+        Some(Search {
+            clients: self.sought.iter().copied().collect(),
+            through_backups: self.retries.is_multiple_of(2),
+        })
     }
 
     fn retain(&mut self, mut keep: impl FnMut(Moment, &Released) -> bool) {
