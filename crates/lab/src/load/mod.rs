@@ -78,8 +78,10 @@ impl Load {
             let share = index % shares.len();
             shares[share].push(service);
         }
-        let workers =
-            shares.into_iter().map(|share| Worker::start(share, progress.clone())).collect::<Result<_>>()?;
+        let workers = shares
+            .into_iter()
+            .map(|share| Worker::start(share, progress.clone(), plan.closed_loop.is_none()))
+            .collect::<Result<_>>()?;
         let load = Self { progress, answers, patience: plan.patience, workers, recorder };
         while load.progress.started.load(Ordering::Relaxed) < targets.len() && !load.has_ended() {
             thread::sleep(GLANCE);

@@ -331,7 +331,8 @@ impl Service {
         let (client, now) = (&mut self.clients[index], Instant::now());
         self.last_heard = now;
         let Some(connection) = &mut client.connection else { return };
-        if self.phase != Phase::Connecting {
+        // The waits in the other phases come from the generator's own bursts.
+        if matches!(self.phase, Phase::Running | Phase::Draining) {
             self.tally.stalled(connection.waiting_since);
         }
         client.resting_until = match reading {

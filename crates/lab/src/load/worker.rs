@@ -12,6 +12,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
+use rustix::process::setpriority_process;
+use rustix::thread::gettid;
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
 };
@@ -22,6 +24,7 @@ use super::service::{Io, SIP, Service};
 
 /// A client's token is its service's index, shifted by this, plus its own.
 const SERVICE_SHIFT: u32 = 32;
+const HIGHEST_PRIORITY: i32 = -20;
 const WAKE: Token = Token(usize::MAX);
 
 pub(super) struct Worker {
@@ -30,11 +33,16 @@ pub(super) struct Worker {
 }
 
 impl Worker {
-    pub fn start(services: Vec<Service>, progress: Arc<Progress>) -> Result<Self> {
+    pub fn start(services: Vec<Service>, progress: Arc<Progress>, punctual: bool) -> Result<Self> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), WAKE)?;
-        let thread =
-            thread::Builder::new().name("load".into()).spawn(move || run(poll, services, &progress))?;
+        let thread = thread::Builder::new().name("load".into()).spawn(move || {
+            if punctual {
+                // Waiting for a core would pass for the service's latency. Only root may do this.
+                setpriority_process(Some(gettid()), HIGHEST_PRIORITY).ok();
+            }
+            run(poll, services, &progress)
+        })?;
         Ok(Self { waker, thread })
     }
 

@@ -56,14 +56,13 @@ fn linux_client() {
     });
 }
 
-fn exchange_with_linux(mtu: u16, bad_share: f64, between_epochs: Duration) {
-    const TAKEOVER_EVERY: Duration = Duration::from_millis(300);
+fn exchange_with_linux(mtu: u16, bad_share: f64, between_epochs: Duration, between_takeovers: Duration) {
     let mut device = isolated_device(mtu);
     let mut service = Endpoint::server(mtu, LENGTH, Options::default());
     let [mut inward, mut outward] = [1, 2].map(|seed| Link::new(seed, bad_share, Duration::from_micros(20)));
     let client = thread::spawn(linux_client);
     let (start, mut buffer) = (Instant::now(), vec![0; CHUNK]);
-    let (mut next_epoch, mut next_takeover) = (Moment(0), Moment(0) + TAKEOVER_EVERY);
+    let (mut next_epoch, mut next_takeover) = (Moment(0), Moment(0) + between_takeovers);
     while !(client.is_finished() && service.is_done()) {
         assert!(start.elapsed() < Duration::from_secs(600), "the transfer is stuck");
         let now = Moment(0) + start.elapsed();
@@ -78,7 +77,7 @@ fn exchange_with_linux(mtu: u16, bad_share: f64, between_epochs: Duration) {
             service.step(now, Duration::from_micros(20));
         }
         if now >= next_takeover {
-            next_takeover = now + TAKEOVER_EVERY;
+            next_takeover = now + between_takeovers;
             service.take_over(now);
         }
         service.release(now).into_iter().for_each(|packet| outward.send(now, packet));
@@ -93,10 +92,10 @@ fn exchange_with_linux(mtu: u16, bad_share: f64, between_epochs: Duration) {
 
 #[test]
 fn a_hundred_megabytes_cross_each_way_under_loss_reordering_duplication_and_takeovers() {
-    exchange_with_linux(9000, 0.05, Duration::ZERO);
+    exchange_with_linux(9000, 0.05, Duration::ZERO, Duration::from_millis(20));
 }
 
 #[test]
 fn a_hundred_megabytes_cross_each_way_with_long_epochs_and_takeovers() {
-    exchange_with_linux(1400, 0.0, Duration::from_millis(25));
+    exchange_with_linux(1400, 0.0, Duration::from_millis(25), Duration::from_millis(300));
 }
