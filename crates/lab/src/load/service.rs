@@ -25,11 +25,13 @@ const PHASE_TICK: Duration = Duration::from_millis(10);
 const READ_BACK_DEPTH: usize = 128;
 /// The rest between one short connection and the next.
 const REOPEN_PAUSE: Duration = Duration::from_millis(20);
-const SMALL_ECHO: usize = 64;
+/// The lengths of the echoes that a side connection asks for.
+const GREETING: [usize; 1] = [64];
 
-/// A slow reader takes one sip at a time from a small buffer, so that most of a large echo is still
+/// A transfer is many echoes at once. As a single one, its upload would count as a stall.
+const TRANSFER: [usize; 32] = [16 << 10; _];
+/// A slow reader takes one sip at a time from a small buffer, so that most of a transfer is still
 /// with the server.
-const LARGE_ECHO: usize = 512 << 10;
 const SLOW_BUFFER: usize = 96 << 10;
 pub(super) const SIP: usize = 32 << 10;
 const SIP_PAUSE: Duration = Duration::from_millis(10);
@@ -161,7 +163,7 @@ impl Service {
     pub fn start(&mut self, io: &mut Io) {
         for index in 0..self.clients.len() {
             if self.clients[index].kind.is_long_lived() {
-                self.open(index, SMALL_ECHO, io);
+                self.open(index, &GREETING, io);
             }
         }
         self.enter(Phase::Connecting, io);
@@ -190,7 +192,7 @@ impl Service {
             }
             Phase::Draining => {
                 for index in self.side_clients().end..self.clients.len() {
-                    self.echo(index, SMALL_ECHO);
+                    self.echo(index, &GREETING);
                 }
             }
             Phase::ReadingBack => {
@@ -289,18 +291,20 @@ impl Service {
         }
     }
 
-    fn echo(&mut self, index: usize, length: usize) {
-        let stamp = self.checker.fresh_stamp();
-        self.ask(index, Request::Echo { stamp, length }, Instant::now());
+    fn echo(&mut self, index: usize, lengths: &[usize]) {
+        for &length in lengths {
+            let stamp = self.checker.fresh_stamp();
+            self.ask(index, Request::Echo { stamp, length }, Instant::now());
+        }
     }
 
-    fn open(&mut self, index: usize, echo_length: usize, io: &mut Io) {
+    fn open(&mut self, index: usize, echoes: &[usize], io: &mut Io) {
         let buffer = self.clients[index].kind.reads_slowly().then_some(SLOW_BUFFER);
         match Connection::open(self.target, buffer, io.registry, Token(io.first_token + index)) {
             Ok(connection) => self.clients[index].connection = Some(connection),
             Err(error) => self.fail(index, &error, io),
         }
-        self.echo(index, echo_length);
+        self.echo(index, echoes);
     }
 
     /// Reads and checks what has come for a client, and lets it go on.
@@ -354,14 +358,14 @@ impl Service {
         match (client.kind, &mut client.connection) {
             (Kind::Main, Some(_)) => self.fill_pipeline(index),
             (Kind::Transfer, Some(connection)) if running && !connection.is_waiting() => {
-                self.echo(index, LARGE_ECHO)
+                self.echo(index, &TRANSFER)
             }
             (Kind::Opening, Some(connection)) if !connection.is_waiting() => connection.close(Instant::now()),
-            (Kind::Opening, None) if running => self.open(index, SMALL_ECHO, io),
+            (Kind::Opening, None) if running => self.open(index, &GREETING, io),
             (Kind::HalfClosed, None) if running => {
                 // Redis drops what it has not yet written when a client shuts its side.
-                let length = if self.target.protocol == Protocol::Redis { SMALL_ECHO } else { LARGE_ECHO };
-                self.open(index, length, io);
+                let echoes = if self.target.protocol == Protocol::Redis { &GREETING[..] } else { &TRANSFER };
+                self.open(index, echoes, io);
                 if let Some(connection) = &mut self.clients[index].connection {
                     connection.close(Instant::now());
                 }
