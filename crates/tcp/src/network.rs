@@ -119,9 +119,10 @@ impl Stack {
                 !self.receive_syn(now, route, segment, ended)
             }
             Some(ended) => {
-                let end = segment.seq.wrapping_add(segment.length() as u32);
-                if segment.control == Control::Fin && ended.last_ack == Some(end) {
-                    self.outbox.push_segment(route, &Segment::bare(Control::None, ended.next_seq, Some(end)));
+                // Our last ACK may be lost, and what comes again need not be the FIN.
+                if ended.last_ack.is_some() && segment.length() > 0 && !opens && !segment.is_reset() {
+                    let ack = Segment::bare(Control::None, ended.next_seq, ended.last_ack);
+                    self.outbox.push_segment(route, &ack);
                 }
                 false
             }

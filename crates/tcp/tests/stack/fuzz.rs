@@ -9,12 +9,7 @@ use smoltcp::wire::{Icmpv4Packet, IpProtocol, Ipv4Packet, TcpPacket};
 use tcp::{Error, Family, Protocol, SocketId};
 
 use crate::script::{Script, ip_packet};
-use crate::{CLIENT, PORT, SERVICE};
-
-/// `UNDERSTUDY_FUZZ_SEEDS` asks for a longer run.
-fn seeds() -> std::ops::Range<u64> {
-    0..std::env::var("UNDERSTUDY_FUZZ_SEEDS").map_or(2000, |count| count.parse().unwrap())
-}
+use crate::{CLIENT, PORT, SERVICE, seeds};
 
 /// A packet that is plausible, given the last that the stack sent.
 fn good_packet(script: &Script, last_sent: &[u8], random: &mut StdRng) -> Vec<u8> {
@@ -94,7 +89,7 @@ fn socket_call(script: &mut Script, open: &mut Vec<SocketId>, random: &mut StdRn
 
 #[test]
 fn no_mix_of_packets_calls_and_restores_panics() {
-    for seed in seeds() {
+    for seed in seeds(2000) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let mut script = Script::listening();

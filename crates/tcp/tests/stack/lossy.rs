@@ -53,7 +53,7 @@ const MILLISECOND: Duration = Duration::from_millis(1);
 
 #[test]
 fn streams_stay_whole_under_loss_held_output_and_takeovers() {
-    for seed in 0..400 {
+    for seed in crate::seeds(400) {
         let mut random = StdRng::seed_from_u64(seed);
         let trial = Trial {
             seed,

@@ -18,6 +18,11 @@ const SERVICE: Ipv4Addr = Ipv4Addr::new(10, 200, 0, 1);
 const CLIENT: Ipv4Addr = Ipv4Addr::new(10, 201, 0, 2);
 const PORT: u16 = 80;
 
+/// `UNDERSTUDY_FUZZ_SEEDS` asks for a longer run than the usual.
+fn seeds(usual: u64) -> std::ops::Range<u64> {
+    0..std::env::var("UNDERSTUDY_FUZZ_SEEDS").map_or(usual, |count| count.parse().unwrap())
+}
+
 fn new_stack(address: Ipv4Addr, mtu: u16) -> Stack {
     Stack::new(Config { address, mtu, secret: [address.octets()[3]; 32] })
 }

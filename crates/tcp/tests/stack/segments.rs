@@ -224,6 +224,19 @@ fn time_wait_acknowledges_a_repeated_fin() {
 }
 
 #[test]
+fn time_wait_acknowledges_repeated_data_from_a_peer_whose_fin_was_sacked() {
+    let (mut script, id) = Script::connected();
+    script.stack.shutdown(script.now, id, Shutdown::Write).unwrap();
+    script.expect(&["F. 1 ack 1"]);
+    script.inject("F. 5:9 ack 2");
+    script.expect(&[". 2 ack 1 sack 5:9"]);
+    for _ in 0..2 {
+        script.inject(". 1:5 ack 2");
+        script.expect(&[". 2 ack 10"]);
+    }
+}
+
+#[test]
 fn closing_with_unread_data_resets_after_what_was_written() {
     let (mut script, id) = Script::connected();
     script.inject(". 1:4 ack 1");
