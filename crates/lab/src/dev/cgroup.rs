@@ -74,7 +74,23 @@ impl Cgroup {
     }
 
     pub fn wait_until_frozen(&self) -> Result<()> {
-        self.wait_for("frozen 1")
+        let deadline = Instant::now() + PATIENCE;
+        while !self.says("frozen 1") && !self.is_still() {
+            ensure!(Instant::now() < deadline, "{} never froze: is a disk stuck?", self.0.display());
+            std::thread::sleep(Duration::from_millis(2));
+        }
+        Ok(())
+    }
+
+    /// Linux never counts a sandboxed thread as frozen while it waits for its supervisor. With the
+    /// supervisor frozen, it is as good as that.
+    fn is_still(&self) -> bool {
+        let is_still = |thread: &str| {
+            let place = fs::read_to_string(format!("/proc/{thread}/wchan"));
+            place.map_or(true, |place| place.contains("freezer") || place.contains("seccomp"))
+        };
+        fs::read_to_string(self.0.join("cgroup.threads"))
+            .map_or(true, |threads| threads.lines().all(is_still))
     }
 
     /// Kills every process in this group and below it, and removes the groups.

@@ -28,7 +28,7 @@ use self::hosted::Hosted;
 pub use self::machine::cpu_features;
 use crate::channel::{Answer, Order, Question};
 use crate::folder::{self, Folder};
-use crate::{Assignment, Config, GatewayAddress, Logs, Report, Surviving, Usage};
+use crate::{Assignment, Config, GatewayAddress, Logs, ReplicaRole, Report, Surviving, Usage};
 
 /// A handle on the daemon, whose threads run until the process ends. Calls block, most only briefly.
 #[derive(Clone)]
@@ -114,8 +114,12 @@ impl Node {
             bail!("{} lacks the copied file with hash {blob}", self.name());
         }
         let _changing = self.0.changing.lock();
+        // The assignment may have come first.
+        if let Ok(hosted) = self.0.hosted(assignment.service) {
+            ensure!(hosted.status().report.role == ReplicaRole::Waiting, "the service already has a group");
+        }
         folder::save(&self.0.folder.assignment(assignment.service), &assignment)?;
-        // The assignment may have come first. A replica that has any state refuses to found a group.
+        // A replica that has any state on disk refuses to found a group.
         self.0.unhost(assignment.service);
         self.0.host(assignment, true)
     }

@@ -10,6 +10,7 @@ mod actions;
 mod blobs;
 mod copies;
 mod disk;
+mod files;
 mod gateways;
 mod links;
 mod orders;
@@ -38,6 +39,7 @@ use wire::{Credentials, NodeId, ServiceId, Term};
 use self::blobs::BlobGate;
 use self::copies::{Copies, Import};
 use self::disk::Disk;
+use self::files::FilesRequest;
 use self::gateways::Gateways;
 use self::links::Links;
 use self::program::Program;
@@ -96,6 +98,7 @@ struct Process {
     /// Whether the import may have chunks waiting.
     import_busy: bool,
 
+    files_requests: Vec<FilesRequest>,
     reporting: Reporting,
     counters: Counters,
     trace: Trace,
@@ -161,6 +164,7 @@ impl Process {
             copies: Copies::new(credentials, service, waker),
             import: None,
             import_busy: false,
+            files_requests: Vec::new(),
             reporting: Reporting::default(),
             counters: Counters::default(),
             trace: Trace::open(config.commit_traces.as_deref(), assignment.name, name)?,
@@ -189,6 +193,7 @@ impl Process {
         self.flush();
         self.disk.checkpoint_if_due(self.part.image(), || self.replica.checkpoint_mark());
         self.fetch_blobs()?;
+        self.serve_files()?;
         self.report()
     }
 

@@ -1,15 +1,10 @@
 //! What comes from the daemon.
 
-use std::fs::File;
-use std::io::{BufWriter, Write};
 use std::os::fd::OwnedFd;
-use std::thread;
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use image::{Export, Image};
 use replica::{Desired, Input};
-use sandbox::Setup;
 use wire::NodeId;
 use wire::traffic::Inbound;
 
@@ -91,7 +86,7 @@ impl Process {
         self.links.judge(now, node, verdict);
     }
 
-    /// `None` if another thread will answer.
+    /// `None` if the answer comes later.
     fn answer(&mut self, id: u64, question: Question, file: Option<OwnedFd>) -> Result<Option<Answer>> {
         let image = self.part.image();
         Ok(Some(match question {
@@ -105,13 +100,7 @@ impl Process {
                 Answer::Logs(records::read_log(image, from, end, MAX_LOG))
             }
             Question::Files { path } => {
-                ensure!(self.replica.mark().is_some(), "this replica is being copied to: ask another");
-                let (setup, export, daemon) = (self.setup(), image.export(0), self.daemon.clone());
-                let into = File::from(file.context("nowhere to write")?);
-                let work = move || {
-                    daemon.send(&reply(id, archive(&setup, export, &path, into).map(|()| Answer::Done)))
-                };
-                thread::Builder::new().name("files".into()).spawn(work)?;
+                self.request_files(id, path, file.context("nowhere to write")?.into());
                 return Ok(None);
             }
             Question::Surviving => {
@@ -129,17 +118,6 @@ impl Process {
     }
 }
 
-fn reply(id: u64, answer: Result<Answer>) -> Notice {
+pub(super) fn reply(id: u64, answer: Result<Answer>) -> Notice {
     Notice::Answer { id, answer: answer.map_err(|error| format!("{error:#}")) }
-}
-
-/// Reads from a private copy of the committed state, so that the service goes on meanwhile.
-fn archive(setup: &Setup, export: Export, path: &str, into: File) -> Result<()> {
-    let mut image = Image::new()?;
-    for chunk in export {
-        image.import(&chunk)?;
-    }
-    let mut into = BufWriter::new(into);
-    sandbox::archive_files(setup, &image, path, &mut into).with_context(|| format!("can't read {path}"))?;
-    Ok(into.flush()?)
 }

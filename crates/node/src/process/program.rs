@@ -44,7 +44,8 @@ struct Uncommitted {
 /// The node's records as they will be after the open epoch.
 struct Ledger {
     state: ProgramState,
-    state_changed: bool,
+    /// Whether the open epoch must be cut for the ledger's sake.
+    changed: bool,
     log: LogTail,
     policy: RestartPolicy,
     started_at: Instant,
@@ -75,7 +76,7 @@ impl Program {
         let committed = Visible { state: state.clone(), log_end: log.end() };
         let mut ledger = Ledger {
             state,
-            state_changed: false,
+            changed: false,
             log,
             policy: spec.restart,
             started_at: now,
@@ -169,7 +170,12 @@ impl Program {
             .sandbox()
             .map(|sandbox| Open { output: sandbox.has_output(), dirty_bytes: sandbox.dirty_bytes() });
         let open = open.unwrap_or_default();
-        self.pacing.next_cut(now, Open { output: open.output || self.ledger.state_changed, ..open })
+        self.pacing.next_cut(now, Open { output: open.output || self.ledger.changed, ..open })
+    }
+
+    /// Has the open epoch cut even if nothing waits for it.
+    pub fn want_epoch(&mut self) {
+        self.ledger.changed = true;
     }
 
     pub fn may_cut(&self) -> bool {
@@ -243,11 +249,11 @@ fn launch(setup: Setup, mut image: Image, ledger: &mut Ledger) -> Run {
 
 impl Ledger {
     fn set(&mut self, state: ProgramState) {
-        (self.state, self.state_changed) = (state, true);
+        (self.state, self.changed) = (state, true);
     }
 
     fn save(&mut self, image: &mut Image) {
-        if std::mem::take(&mut self.state_changed) {
+        if std::mem::take(&mut self.changed) {
             records::set_program_state(image, &self.state);
         }
     }
@@ -255,7 +261,7 @@ impl Ledger {
     /// Adds a line of our own to the program's log.
     fn remark(&mut self, image: &mut Image, text: &str) {
         self.log.append(image, format!("understudy: {text}\n").as_bytes());
-        self.state_changed = true;
+        self.changed = true;
     }
 
     fn could_not_start(&mut self, image: &mut Image, cause: &dyn std::fmt::Display) {
