@@ -4,3 +4,4 @@ mod commands;
 mod fleet;
 mod harness;
 mod local_cluster;
+mod replica_process;

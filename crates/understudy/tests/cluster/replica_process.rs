@@ -1,0 +1,114 @@
+//! What a node does about the processes that it hosts: their failures, restarts, files and visitors.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpStream, UdpSocket};
+
+use control::health::State;
+use control::home::Home;
+use lab::dev::Machine;
+use rand::{Rng, RngCore, SeedableRng};
+use rustix::process::{Pid, Signal, kill_process};
+use wire::NodeId;
+use wire::tls::Route;
+
+use crate::harness::{TestCluster, assert_unharmed, await_value, light_load};
+
+fn machine(node: NodeId) -> Machine {
+    node.as_str().parse().unwrap()
+}
+
+/// The processes of a node whose name starts so.
+fn processes(cluster: &TestCluster, node: NodeId, name: &str) -> Vec<Pid> {
+    let is_named =
+        |pid: &u32| fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it.starts_with(name));
+    let named = cluster.lab.processes(machine(node)).into_iter().filter(is_named);
+    named.filter_map(|pid| Pid::from_raw(pid as i32)).collect()
+}
+
+#[test]
+fn a_process_that_is_killed_or_stopped_from_outside_costs_only_a_failover() {
+    let cluster = TestCluster::start();
+    let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+    for (name, signal) in
+        [("replica", Signal::KILL), ("replica", Signal::STOP), ("understudy-stub", Signal::KILL)]
+    {
+        let before = cluster.await_state("kv", State::Protected);
+        let victims = processes(&cluster, before.primary.unwrap(), name);
+        assert!(victims.iter().filter(|pid| kill_process(**pid, signal).is_ok()).count() > 0);
+        await_value(|| cluster.status("kv"), |now| now.term > before.term && now.primary.is_some());
+        load.wait_for_answers(50).unwrap();
+        if signal == Signal::STOP {
+            victims.iter().for_each(|pid| kill_process(*pid, Signal::CONT).unwrap());
+        }
+    }
+    assert_eq!(cluster.await_state("kv", State::Protected).restarts, 0);
+    assert_unharmed(load);
+}
+
+#[test]
+fn a_program_restarts_with_its_files_until_it_succeeds() {
+    let cluster = TestCluster::start();
+    let script = "echo try >> /tmp/tries; sleep 1; [ $(wc -l < /tmp/tries) = 3 ] && exec sleep 600; exit 1";
+    cluster.ok(&format!("run flaky --restart on-failure -- sh -c '{script}'"));
+    await_value(|| cluster.status("flaky"), |status| status.restarts == 2);
+    await_value(|| cluster.ok("cp flaky:/tmp/tries -"), |archive| archive.contains("try\ntry\ntry\n"));
+    assert_eq!(cluster.ok("logs flaky").matches("exited with status 1").count(), 2);
+}
+
+#[test]
+fn files_that_a_silent_program_wrote_can_be_copied_out() {
+    let cluster = TestCluster::start();
+    cluster.ok("run quiet -- bash -c 'echo old > /tmp/note; sleep 1; echo new > /tmp/note; sleep 600'");
+    await_value(|| cluster.ok("cp quiet:/tmp/note -"), |archive| archive.contains("new\n"));
+}
+
+#[test]
+fn garbage_at_a_nodes_ports_disturbs_no_service() {
+    let cluster = TestCluster::start();
+    let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+    let before = cluster.status("kv");
+    let node = machine(before.primary.unwrap());
+    let address = Home::new(cluster.lab.folder(node)).unwrap().machine().unwrap().listen;
+    let replica = fs::read_dir(cluster.lab.disk(node).join("replicas")).unwrap().next().unwrap().unwrap();
+    let service = replica.file_name().to_str().unwrap().parse().unwrap();
+
+    let attack = || {
+        let (mut random, udp) = (rand::rngs::StdRng::seed_from_u64(3), UdpSocket::bind("0.0.0.0:0")?);
+        let mut silent = Vec::new();
+        for round in 0..300 {
+            let mut garbage = vec![0; random.random_range(32..2000)];
+            random.fill_bytes(&mut garbage);
+            garbage[0] %= 8;
+            udp.send_to(&garbage, address)?;
+
+            let route =
+                [&[][..], &Route::Daemon.encode(), &Route::Replica(service).encode()][round % 3].to_vec();
+            silent.push(TcpStream::connect(address)?);
+            silent[round].write_all(&route)?;
+            let mut rude = TcpStream::connect(address)?;
+            rude.write_all(&[route, garbage].concat())?;
+            // It ends with a close or a reset. At most a TLS alert comes first.
+            assert!(rude.read_to_end(&mut Vec::new()).unwrap_or(0) <= 7);
+        }
+        Ok(silent)
+    };
+    let _silent = cluster.lab.network(node).unwrap().within(attack).unwrap();
+
+    // A restarted backup must get a new link past the silent connections.
+    cluster.ok(&format!("dev fault restart {}", before.backups[0]));
+    assert_eq!(cluster.await_state("kv", State::Protected).term, before.term);
+    assert_unharmed(load);
+}
+
+#[test]
+fn a_paused_primary_is_replaced_and_wakes_as_a_backup() {
+    let cluster = TestCluster::start();
+    let load = cluster.load(&[cluster.run_dispatch("depot", "", "--heap 8M")], light_load());
+    let paused = cluster.status("depot").primary.unwrap();
+    cluster.ok(&format!("dev fault pause {paused}"));
+    load.wait_for_answers(50).unwrap();
+    cluster.ok(&format!("dev fault resume {paused}"));
+    assert_ne!(cluster.await_state("depot", State::Protected).primary, Some(paused));
+    assert_unharmed(load);
+}

@@ -1,0 +1,14 @@
+# Failures found in the node
+
+**Slow cuts starved the program.** Redis with 200 MB at 4,000 requests/s, on a machine busy with other work, reached a median
+latency of 1.8 s, with its replica process using a whole core, most of all in comparing pages. Epochs ended on a fixed grid, so
+nothing kept a long cut from being followed at once by the next. The program now runs for at least as long as the last cut stopped it; the next runs
+gave medians of 51 and 74 ms, though on a less busy machine. Test: `the_program_is_stopped_for_at_most_half_the_time`.
+
+**`cp` returned a folder without a file that had been written.** An epoch is cut only when output waits or much is dirty, and
+`cp` reads committed state, so a silent program's small writes never showed. A primary now commits an epoch before it
+answers. Test: `files_that_a_silent_program_wrote_can_be_copied_out`.
+
+**`dev fault pause` hung on any node with a primary.** A sandboxed thread that waits for its supervisor sleeps killably, and Linux
+never counts it as frozen. The local cluster now accepts such threads as still. They also count towards the load average.
+Test: `a_paused_primary_is_replaced_and_wakes_as_a_backup`.
