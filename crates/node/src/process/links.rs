@@ -23,8 +23,8 @@ use crate::{NodeAddress, Placement};
 /// How long a dial has before the next replaces it. It doubles, in case the machines are just slow.
 const FIRST_PATIENCE: Duration = Duration::from_millis(250);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
-/// For faults that heartbeats don't see.
 const UNACKNOWLEDGED_LIMIT_MS: u32 = 3000;
+const PROBE_AFTER: Duration = Duration::from_secs(2);
 /// Connections that have not said who they are. The oldest gives way, so strangers block nobody.
 const MAX_ARRIVALS: usize = 32;
 /// Far above what a primary sends unacknowledged. Only repeats to a stopped peer add up to it.
@@ -158,7 +158,7 @@ impl Links {
     fn register(&mut self, mut connection: Connection) -> Result<Link, tls::Error> {
         self.last_token.0 += 1;
         connection.register(&self.registry, self.last_token)?;
-        sockopt::set_tcp_user_timeout(&connection, UNACKNOWLEDGED_LIMIT_MS).map_err(std::io::Error::from)?;
+        watch_over(&connection)?;
         Ok(Link { connection, token: self.last_token, life: None, readable: true })
     }
 
@@ -294,4 +294,13 @@ impl Peer {
         }
         Ok(())
     }
+}
+
+/// Has Linux end a dead connection that heartbeats don't show. A machine that was paused suspects nobody,
+/// and would never learn that its peer has given up on an idle link.
+fn watch_over(connection: &Connection) -> std::io::Result<()> {
+    sockopt::set_tcp_user_timeout(connection, UNACKNOWLEDGED_LIMIT_MS)?;
+    sockopt::set_tcp_keepidle(connection, PROBE_AFTER)?;
+    sockopt::set_tcp_keepintvl(connection, Duration::from_secs(1))?;
+    Ok(sockopt::set_socket_keepalive(connection, true)?)
 }
