@@ -1,4 +1,5 @@
 //! A cluster on one machine, with faults, workloads and checkers.
 
+pub mod bench;
 pub mod dev;
 pub mod load;

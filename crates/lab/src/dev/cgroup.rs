@@ -44,6 +44,12 @@ impl Cgroup {
         listed.lines().filter_map(|line| line.parse().ok()).collect()
     }
 
+    pub fn cpu_time(&self) -> Result<Duration> {
+        let figures = fs::read_to_string(self.0.join("cpu.stat"))?;
+        let used = figures.lines().find_map(|line| line.strip_prefix("usage_usec "));
+        Ok(Duration::from_micros(used.context("cpu.stat has no usage_usec")?.parse()?))
+    }
+
     pub fn adopt(&self, pid: u32) -> Result<()> {
         fs::create_dir_all(&self.0)?;
         self.write("cgroup.procs", &pid.to_string())

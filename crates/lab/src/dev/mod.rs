@@ -16,9 +16,12 @@ mod layout;
 mod namespace;
 mod router;
 mod switch;
+mod temporary;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use control::home::{Home, replace_file};
@@ -27,6 +30,7 @@ pub use layout::{Layout, Machine, Target};
 pub use namespace::Namespace;
 pub use router::route_through_healthy_gateways;
 use serde::{Deserialize, Serialize};
+pub use temporary::TemporaryLab;
 
 use self::cgroup::{Cgroup, allow_missing};
 use self::switch::Switch;
@@ -129,6 +133,16 @@ impl Lab {
     /// The host's ids of all of a machine's processes.
     pub fn processes(&self, machine: Machine) -> Vec<u32> {
         self.cgroup.child(machine).processes()
+    }
+
+    /// The processor time that a machine's processes have used since it started.
+    pub fn cpu_time(&self, machine: Machine) -> Result<Duration> {
+        self.cgroup.child(machine).cpu_time()
+    }
+
+    /// Starts a further daemon on a machine. It shares the machine's log and its fate.
+    pub fn spawn(&self, machine: Machine, daemon: &Command) -> Result<()> {
+        self.network(machine)?.within(|| self.cgroup.child(machine).spawn(daemon, &self.log(machine)))
     }
 
     /// Has `dev down` end a process too.

@@ -95,4 +95,14 @@ impl<'a> Reply<'a> {
         };
         Some(Self { length: line_end + 2 + after_line, payload, link: None })
     }
+
+    /// Takes in the answer to `WAIT 1` that follows this reply in `bytes`: how many replicas have the write.
+    pub fn with_wait(self, bytes: &'a [u8]) -> Option<Self> {
+        let wait = Self::parse(Protocol::Redis, &bytes[self.length..])?;
+        let payload = match wait.payload {
+            Err([b':', b'1'..=b'9', ..]) => self.payload,
+            Ok(other) | Err(other) => Err(other),
+        };
+        Some(Self { length: self.length + wait.length, payload, link: None })
+    }
 }

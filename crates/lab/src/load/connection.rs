@@ -10,7 +10,7 @@ use mio::{Interest, Registry, Token};
 use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 
-use super::codec::{Reply, Request};
+use super::codec::{Reply, Request, write_redis_command};
 use super::{Protocol, Target};
 
 pub(super) struct Asked {
@@ -31,6 +31,8 @@ pub(super) enum Reading {
 
 pub(super) struct Connection {
     protocol: Protocol,
+    /// Whether each write is followed by Redis's `WAIT 1`.
+    redis_wait: bool,
     stream: TcpStream,
     output: VecDeque<u8>,
     input: Vec<u8>,
@@ -45,6 +47,7 @@ pub(super) struct Connection {
 impl Connection {
     pub fn open(
         target: Target,
+        redis_wait: bool,
         receive_buffer: Option<usize>,
         registry: &Registry,
         token: Token,
@@ -64,6 +67,7 @@ impl Connection {
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         Ok(Self {
             protocol: target.protocol,
+            redis_wait: redis_wait && target.protocol == Protocol::Redis,
             stream,
             output: VecDeque::new(),
             input: Vec::new(),
@@ -82,9 +86,25 @@ impl Connection {
     pub fn ask(&mut self, request: Request, intended: Instant) {
         let mut bytes = Vec::new();
         let digest = request.write(self.protocol, &mut bytes);
+        if self.is_followed_by_wait(request) {
+            write_redis_command(&[b"WAIT", b"1", b"0"], &mut bytes);
+        }
         self.output.extend(&bytes);
         self.unanswered.push_back(Asked { request, intended, digest });
         self.waiting_since.get_or_insert(intended);
+    }
+
+    fn is_followed_by_wait(&self, request: Request) -> bool {
+        self.redis_wait && matches!(request, Request::Set { .. })
+    }
+
+    /// The reply to the oldest unanswered request, if all of it is at the start of `bytes`.
+    fn next_reply<'a>(&self, bytes: &'a [u8]) -> Option<Reply<'a>> {
+        let reply = Reply::parse(self.protocol, bytes)?;
+        if self.is_followed_by_wait(self.unanswered.front()?.request) {
+            return reply.with_wait(bytes);
+        }
+        Some(reply)
     }
 
     /// Shuts our side after what is queued, and expects the server to follow.
@@ -128,7 +148,7 @@ impl Connection {
             total += count;
             self.input.extend_from_slice(&buffer[..count]);
             let mut rest = &self.input[..];
-            while let Some(reply) = Reply::parse(self.protocol, rest) {
+            while let Some(reply) = self.next_reply(rest) {
                 let Some(asked) = self.unanswered.pop_front() else { break };
                 answered(asked, &reply, now);
                 rest = &rest[reply.length..];

@@ -90,6 +90,9 @@ pub struct Plan {
     /// The share of requests that append to dispatch's journal and sync it
     #[arg(long, default_value_t = 0.0)]
     pub saves: f64,
+    /// Follow each write to Redis with `WAIT 1`, and time both together
+    #[arg(long)]
+    pub redis_wait: bool,
     /// Fill Redis to about this much memory first [default: as an earlier run left it, or 16M].
     /// dispatch fills itself
     #[arg(long, value_parser = dispatch::parse_size)]

@@ -145,5 +145,19 @@ fn prepare_redis(client: &mut Client, heap: Option<u64>) -> Result<u64> {
     for _ in 0..=in_flight {
         client.reply()?.payload?;
     }
+    if loaded < Some(keys) {
+        finish_rehashing(client, keys)?;
+    }
     Ok(keys)
+}
+
+/// Redis moves one bucket of a table that has grown at each lookup. Left to the load, that would go
+/// on for minutes at some sizes of heap, and not at all at others.
+fn finish_rehashing(client: &mut Client, keys: u64) -> Result<()> {
+    let lookups = [&[&b"EXISTS"[..]][..], &[KEY_COUNT; KEYS_PER_COMMAND]].concat();
+    for _ in (0..keys).step_by(KEYS_PER_COMMAND * COMMANDS_IN_FLIGHT) {
+        (0..COMMANDS_IN_FLIGHT).try_for_each(|_| client.tell_redis(&lookups))?;
+        (0..COMMANDS_IN_FLIGHT).try_for_each(|_| client.reply().map(drop))?;
+    }
+    Ok(())
 }

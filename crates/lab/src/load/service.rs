@@ -300,7 +300,13 @@ impl Service {
 
     fn open(&mut self, index: usize, echoes: &[usize], io: &mut Io) {
         let buffer = self.clients[index].kind.reads_slowly().then_some(SLOW_BUFFER);
-        match Connection::open(self.target, buffer, io.registry, Token(io.first_token + index)) {
+        match Connection::open(
+            self.target,
+            self.plan.redis_wait,
+            buffer,
+            io.registry,
+            Token(io.first_token + index),
+        ) {
             Ok(connection) => self.clients[index].connection = Some(connection),
             Err(error) => self.fail(index, &error, io),
         }

@@ -1,0 +1,45 @@
+//! `understudy bench`. Each benchmark starts a cluster of its own, checks every answer, and takes the
+//! cluster down. Figures from different commits are compared, so options are only ever added.
+
+mod failover;
+mod latency;
+mod meter;
+mod native;
+mod service;
+
+use anyhow::Result;
+
+/// Measure a service on a temporary local cluster
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    benchmark: Benchmark,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Benchmark {
+    Latency(latency::Arguments),
+    Failover(failover::Arguments),
+}
+
+pub fn command(arguments: Arguments) -> Result<()> {
+    match arguments.benchmark {
+        Benchmark::Latency(arguments) => latency::run(&arguments),
+        Benchmark::Failover(arguments) => failover::run(&arguments),
+    }
+}
+
+/// Of an even number, the greater of the middle two.
+fn median(values: impl Iterator<Item = f64>) -> f64 {
+    let mut values: Vec<_> = values.collect();
+    values.sort_by(f64::total_cmp);
+    values[values.len() / 2]
+}
+
+fn greatest(values: impl Iterator<Item = f64>) -> f64 {
+    values.fold(0.0, f64::max)
+}
+
+fn mebibytes(bytes: u64) -> u64 {
+    bytes >> 20
+}

@@ -1,0 +1,154 @@
+//! The program that is measured, and the cluster that runs it.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::process::Output;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use control::health::State;
+use control::status::ServiceStatus;
+use serde::Serialize;
+use wire::{Durability, NodeId};
+
+use crate::dev::{Layout, Machine, TemporaryLab};
+use crate::load::{Load, Plan, Protocol, Report, Target};
+
+const NAME: &str = "measured";
+/// Enough to copy a large heap on a slow machine.
+const PATIENCE: Duration = Duration::from_secs(300);
+const GLANCE: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Program {
+    Redis,
+    Dispatch,
+}
+
+impl Program {
+    pub fn port(self) -> u16 {
+        match self {
+            Self::Redis => 6379,
+            Self::Dispatch => 7000,
+        }
+    }
+
+    pub fn target(self, address: Ipv4Addr) -> Target {
+        let protocol = match self {
+            Self::Redis => Protocol::Redis,
+            Self::Dispatch => Protocol::Dispatch,
+        };
+        Target { protocol, address: SocketAddr::new(address.into(), self.port()), rate: None }
+    }
+
+    /// The same inside the sandbox and outside. Redis gets its heap from the load generator.
+    pub fn command_line(self, heap: u64) -> Result<Vec<String>> {
+        let words = |words: &[&str]| Ok(words.iter().map(|word| word.to_string()).collect());
+        if self == Self::Redis {
+            return words(&["redis-server", "--protected-mode", "no", "--save", ""]);
+        }
+        let path = std::env::current_exe()?.with_file_name("dispatch");
+        ensure!(path.exists(), "there is no {}: build it with `make build`", path.display());
+        words(&[&path.to_string_lossy(), "--heap", &heap.to_string()])
+    }
+}
+
+impl std::fmt::Display for Program {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.serialize(out)
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    #[arg(long, default_value_t = Program::Redis)]
+    pub program: Program,
+    /// Requests a second
+    #[arg(long, default_value_t = 4000)]
+    pub rate: u32,
+    /// Fix the length of an epoch, as in `run`
+    #[arg(long, value_name = "DURATION")]
+    pub epoch: Option<humantime::Duration>,
+    /// `memory` or `disk`, as in `run`
+    #[arg(long, default_value_t)]
+    pub durability: Durability,
+    /// How many times to measure
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    pub runs: u32,
+    /// Print the figures as one JSON object
+    #[arg(long)]
+    pub json: bool,
+}
+
+pub struct Cluster(pub TemporaryLab);
+
+impl Cluster {
+    /// One gateway, and disks with nothing between the node and the file system.
+    pub fn start(nodes: u16) -> Result<Self> {
+        let layout = Layout { nodes, gateways: 1, volatile_disks: false, ..Layout::default() };
+        Ok(Self(TemporaryLab::up(layout, &std::env::current_exe()?)?))
+    }
+
+    /// Runs the program as a service.
+    pub fn protect(&self, options: &Options, heap: u64) -> Result<Target> {
+        let command = options.program.command_line(heap)?;
+        let memory = 2 * heap + (1 << 30);
+        let mut words = vec![format!("--memory={memory}"), format!("--durability={}", options.durability)];
+        words.extend(options.epoch.map(|epoch| format!("--epoch={epoch}")));
+        words.extend((options.program == Program::Dispatch).then(|| format!("--copy={0}:{0}", command[0])));
+        let words = words.iter().map(String::as_str).chain(["--"]).chain(command.iter().map(String::as_str));
+        self.order(&["run", NAME].into_iter().chain(words).collect::<Vec<_>>())?;
+        Ok(options.program.target(self.status()?.address))
+    }
+
+    /// Runs an `understudy` command, and returns its output.
+    pub fn order(&self, arguments: &[&str]) -> Result<Vec<u8>> {
+        let Output { status, stdout, stderr } = self.0.command().args(arguments).output()?;
+        ensure!(status.success(), "{}: {}", arguments[0], String::from_utf8_lossy(&stderr).trim_end());
+        Ok(stdout)
+    }
+
+    pub fn status(&self) -> Result<ServiceStatus> {
+        Ok(serde_json::from_slice(&self.order(&["status", NAME, "--json"])?)?)
+    }
+
+    /// Waits for three current copies, with no replica on its way in or out.
+    pub fn await_protection(&self) -> Result<ServiceStatus> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let status = self.status()?;
+            if status.state == State::Protected && status.leaving.is_empty() && status.backups.len() == 2 {
+                return Ok(status);
+            }
+            ensure!(Instant::now() < deadline, "the service did not become protected: {status:?}");
+            thread::sleep(GLANCE);
+        }
+    }
+
+    /// Returns once the heap is loaded and requests flow.
+    pub fn load(&self, target: Target, plan: &Plan) -> Result<Load> {
+        let plan = Plan { patience: PATIENCE, ..plan.clone() };
+        self.0.network(Machine::Clients)?.within(|| Load::start(&[target], &plan))
+    }
+
+    /// Fills the heap ahead of the load that is measured.
+    pub fn preload(&self, target: Target, heap: u64) -> Result<()> {
+        checked(self.load(target, &Plan { heap: Some(heap), ..Plan::default() })?).map(drop)
+    }
+}
+
+/// Ends a load. Figures from one with a reset or a wrong answer mean nothing.
+pub fn checked(load: Load) -> Result<Report> {
+    let report = load.finish()?;
+    ensure!(report.ok, "clients saw violations:\n{report}");
+    Ok(report)
+}
+
+pub fn machine_of(node: NodeId) -> Result<Machine> {
+    node.as_str().parse()
+}
+
+pub fn primary_of(status: &ServiceStatus) -> Result<Machine> {
+    machine_of(status.primary.context("the service has no primary")?)
+}

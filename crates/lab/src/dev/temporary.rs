@@ -1,0 +1,72 @@
+//! A local cluster that lasts as long as one value, for tests and benchmarks.
+
+use std::ops::Deref;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Result, ensure};
+use control::home::Home;
+use tempfile::TempDir;
+
+use super::{Lab, Layout};
+
+pub struct TemporaryLab {
+    lab: Lab,
+    undertaker: Undertaker,
+    folder: TempDir,
+}
+
+impl TemporaryLab {
+    /// `program` is the `understudy` command.
+    pub fn up(layout: Layout, program: &Path) -> Result<Self> {
+        let folder = tempfile::Builder::new().prefix("understudy-").tempdir()?;
+        let home = Home::new(folder.path().join("home"))?;
+        let undertaker = Undertaker::hire(&home, program)?;
+        Ok(Self { lab: Lab::up(&home, layout, program)?, undertaker, folder })
+    }
+
+    /// A folder for the caller's own files, in which [`Self::command`] runs.
+    pub fn scratch(&self) -> &Path {
+        self.folder.path()
+    }
+
+    /// `understudy`, aimed at this cluster.
+    pub fn command(&self) -> Command {
+        let mut command = Command::new(&self.lab.settings.program);
+        command.env("UNDERSTUDY_HOME", self.lab.home().path()).current_dir(self.scratch());
+        command
+    }
+
+    /// Does now what dropping it would do, and says whether that worked.
+    pub fn take_down(&mut self) -> Result<()> {
+        ensure!(self.undertaker.0.wait()?.success(), "`dev down` failed");
+        Ok(())
+    }
+}
+
+impl Deref for TemporaryLab {
+    type Target = Lab;
+
+    fn deref(&self) -> &Lab {
+        &self.lab
+    }
+}
+
+/// Runs `dev down` when its standard input closes, so also if this process is killed.
+struct Undertaker(Child);
+
+impl Undertaker {
+    fn hire(home: &Home, program: &Path) -> Result<Self> {
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"read -r _; exec "$0" dev down"#]).arg(program);
+        Ok(Self(command.env("UNDERSTUDY_HOME", home.path()).stdin(Stdio::piped()).process_group(0).spawn()?))
+    }
+}
+
+impl Drop for Undertaker {
+    fn drop(&mut self) {
+        // Waiting closes its input first. If it fails, it says why itself.
+        let _ = self.0.wait();
+    }
+}
