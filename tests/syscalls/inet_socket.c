@@ -196,6 +196,40 @@ TEST(udp_keeps_boundaries_and_names_the_sender) {
     CHECK_ERRNO(read(sender, buffer, 1), ECONNREFUSED);
 }
 
+TEST(a_datagram_can_say_where_it_came_to) {
+    char control[CMSG_SPACE(sizeof(struct in_pktinfo))] __attribute__((aligned(8)));
+    int fd = bound_socket(SOCK_DGRAM, &address);
+    set_option(fd, SOL_IP, IP_PKTINFO, 1);
+    CHECK_EQ(sendto(fd, "x", 1, 0, ADDRESS(address)), 1);
+    struct msghdr message = {NULL, 0, &(struct iovec){buffer, 2}, 1, control, sizeof control, 0};
+    CHECK_EQ(recvmsg(fd, &message, 0), 1);
+    struct in_pktinfo *info = (struct in_pktinfo *)CMSG_DATA(CMSG_FIRSTHDR(&message));
+    CHECK_EQ(info->ipi_ifindex, 1);
+    CHECK_EQ(info->ipi_addr.s_addr, htonl(INADDR_LOOPBACK));
+}
+
+TEST(an_asynchronous_socket_signals_its_owner) {
+    sigset_t io;
+    sigemptyset(&io);
+    sigaddset(&io, SIGIO);
+    sigprocmask(SIG_BLOCK, &io, NULL);
+    tcp_pair(ends);
+    CHECK_EQ(fcntl(ends[1], F_SETOWN, getpid()), 0);
+    CHECK_EQ(fcntl(ends[1], F_SETFL, O_ASYNC), 0);
+    put(ends[0], "news");
+    CHECK_EQ(sigwaitinfo(&io, NULL), SIGIO);
+    expect(ends[1], "news");
+}
+
+TEST(proc_lists_a_listener) {
+    char wanted[64];
+    tcp_listener(&address);
+    snprintf(wanted, sizeof wanted, "0100007F:%04X 00000000:0000 0A", ntohs(address.sin_port));
+    FILE *table = fopen("/proc/net/tcp", "r");
+    do CHECK(fgets(buffer, sizeof buffer, table));
+    while (!strstr(buffer, wanted));
+}
+
 TEST(bad_arguments_are_refused) {
     int listener = tcp_listener(&address), fd = socket(AF_INET, SOCK_STREAM, 0);
     CHECK_ERRNO(socket(999, SOCK_STREAM, 0), EAFNOSUPPORT);

@@ -208,6 +208,22 @@ TEST(sockets_that_only_hold_each_other_are_collected) {
     while (read(piped[0], buffer, 1) != 0) close(socket(AF_UNIX, SOCK_STREAM, 0)), usleep(1000);
 }
 
+TEST(a_long_chain_of_sockets_in_flight_closes) {
+    int piped[2];
+    CHECK_EQ(pipe(piped), 0);
+    int held = piped[1];
+    for (int i = 0; i < 200; i++) {
+        pair(SOCK_DGRAM);
+        CHECK_EQ(send_fds(ends[0], "x", &held, 1), 1);
+        close(held);
+        close(ends[0]);
+        held = ends[1];
+    }
+    CHECK_EQ(events_now(piped[0]), 0);
+    close(held);
+    expect(piped[0], "");
+}
+
 TEST(credentials_come_to_those_who_ask) {
     pair(SOCK_STREAM);
     set_option(ends[1], SOL_SOCKET, SO_PASSCRED, 1);

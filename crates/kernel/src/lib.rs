@@ -27,6 +27,7 @@ mod run;
 mod signal;
 mod system_v;
 mod task;
+mod terminal;
 mod wait;
 
 use state::{LoadError, Moment, RecordSource, Saved, Single};
@@ -58,6 +59,7 @@ state::saved! {
         events: event::EventFiles,
         epolls: epoll::Epolls,
         net: net::Network,
+        terminals: terminal::Terminals,
     }
     derived {
         scheduler: run::Scheduler,
@@ -73,6 +75,7 @@ impl Kernel {
         kernel.alarms.rebuild_index();
         kernel.epolls.rebuild_index();
         kernel.net.rebuild_index();
+        kernel.rebuild_signal_driven();
         kernel.rebuild_schedule();
         Ok(kernel)
     }

@@ -38,6 +38,8 @@ pub(crate) enum Channel {
     Inet(tcp::SocketId),
     /// The unix socket with this id can take another message or connection.
     UnixRoom(u64),
+    /// One side of a pseudo-terminal.
+    Terminal(crate::terminal::TerminalFile),
 }
 
 /// What a signal handler does to a blocked call. See signal(7).
@@ -171,6 +173,7 @@ impl Kernel {
         for tid in waiters {
             self.wake(tid, true);
         }
+        self.signal_owners(channel, events);
         for epoll in self.epolls.note(channel, events) {
             self.notify(epoll.changes(), Ready::READ);
         }

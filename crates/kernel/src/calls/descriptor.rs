@@ -10,7 +10,7 @@ use crate::file::{Buffer, Descriptor, Fd, OpenFile, OpenFlags, Transfer};
 
 calls![
     read, write, pread64, pwrite64, readv, writev, preadv, pwritev, preadv2, pwritev2, lseek, close,
-    close_range, dup, dup2, dup3, ioctl, fcntl: "O_ASYNC sends no SIGIO; no leases or F_NOTIFY",
+    close_range, dup, dup2, dup3, ioctl, fcntl: "no F_SETSIG or leases or F_NOTIFY",
 ];
 
 fn read(cx: &mut Call, fd: Fd, to: GuestAddr, len: u64) -> Outcome {
@@ -146,7 +146,7 @@ fn fcntl(cx: &mut Call, fd: Fd, command: u32, argument: u64) -> Outcome {
                 | OpenFlags::DIRECT
                 | OpenFlags::NO_ACCESS_TIME;
             let wanted = OpenFlags::from_bits_truncate(argument as u32) & changeable;
-            cx.kernel.files.open[file.id].flags = (file.flags - changeable) | wanted;
+            cx.kernel.set_file_flags(file.id, (file.flags - changeable) | wanted);
         }
         F_GETOWN => return Ok(file.owner as u64),
         F_SETOWN => cx.kernel.files.open[file.id].owner = argument as i32,
@@ -162,7 +162,7 @@ fn ioctl(cx: &mut Call, fd: Fd, request: u32, argument: GuestAddr) -> Outcome {
         FIONBIO | FIOASYNC => {
             let on = cx.read(argument.cast::<i32>())? != 0;
             let flag = if request == FIONBIO { OpenFlags::NONBLOCK } else { OpenFlags::ASYNC };
-            cx.kernel.files.open[file.id].flags.set(flag, on);
+            cx.kernel.set_file_flags(file.id, if on { file.flags | flag } else { file.flags - flag });
         }
         _ => return file.body.ioctl(cx, &file, request, argument),
     }

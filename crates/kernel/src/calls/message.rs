@@ -13,7 +13,7 @@ use crate::net::{Envelope, Flags, Received};
 
 calls![
     sendto: "no urgent data", sendmsg: "no urgent data", sendmmsg: "no urgent data",
-    recvfrom, recvmsg: "no control messages about IP packets", recvmmsg: "no control messages about IP packets",
+    recvfrom, recvmsg: "a datagram's hop limit and class are not kept", recvmmsg: "a datagram's hop limit and class are not kept",
 ];
 
 /// `UIO_MAXIOV`, which also limits a batch.
@@ -102,7 +102,7 @@ fn recvmsg(cx: &mut Call, fd: Fd, message: UserPtr<Header>, flags: Flags) -> Out
     let received = socket.receive(cx, &mut buffer, flags)?;
     let (length, sender) = (reported_length(&received, flags), received.envelope.name.clone());
     let room = if header.control.is_null() { 0 } else { header.control_len };
-    let control = Delivery::new(cx, received.envelope, room, flags);
+    let control = Delivery::new(cx, socket, received.envelope, room, flags);
 
     let mut report = flags & Flags::CLOSE_ON_EXEC;
     report.set(Flags::TRUNCATED, received.length > received.copied);

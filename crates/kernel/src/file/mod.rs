@@ -7,6 +7,9 @@ mod console;
 mod descriptors;
 mod kept;
 mod operations;
+mod signal_driven;
+
+use std::collections::BTreeSet;
 
 use abi::{Errno, UserPtr};
 use serde::{Deserialize, Serialize};
@@ -18,7 +21,7 @@ pub(crate) use self::descriptors::{Descriptor, Descriptors, Fd, MOST_DESCRIPTORS
 pub(crate) use self::operations::{Contents, FileOps, Ready, Stat, Transfer};
 use crate::call::{Call, Outcome, require};
 use crate::task::Tid;
-use crate::wait::Wait;
+use crate::wait::{Channel, Wait};
 
 state::id! {
     pub(crate) struct FileId(u64);
@@ -66,6 +69,7 @@ bodies! {
     Signals(crate::event::SignalFile),
     Epoll(crate::epoll::Epoll),
     Socket(crate::net::Socket),
+    Terminal(crate::terminal::TerminalFile),
 }
 
 bitflags::bitflags! {
@@ -147,6 +151,8 @@ state::saved! {
     derived {
         /// References that [`Call::release_files`] is about to give up. Empty between calls.
         releasing: Vec<FileId>,
+        /// The files with `O_ASYNC`.
+        signal_driven: BTreeSet<(Channel, FileId)>,
     }
 }
 
@@ -227,6 +233,7 @@ impl Call<'_> {
             let open = *open;
             self.kernel.files.open.remove(&file);
             self.kernel.epolls.forget_file(file);
+            self.kernel.forget_signal_driven(&open);
             open.body.close(self, &open);
             crate::fs::file_released(self, &open);
         } else {

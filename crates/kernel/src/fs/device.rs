@@ -5,9 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use super::contents::{CHUNK, STEP, pause};
 use super::{InodeId, Node, locks};
-use crate::Kernel;
 use crate::call::{Call, Outcome, fail};
 use crate::file::{Buffer, Contents, FileOps, OpenFile, Stat, Transfer};
+use crate::{Kernel, terminal};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Device {
@@ -17,14 +17,15 @@ pub(crate) enum Device {
     Random,
 }
 
-/// Each name in `/dev`, with its number. A service has no terminal, so `tty` can't be opened.
-pub(super) const DEVICES: [(&str, u64, Option<Device>); 6] = [
+/// Each name in `/dev`, with its number. The last two lead to terminals.
+pub(super) const DEVICES: [(&str, u64, Option<Device>); 7] = [
     ("null", 0x103, Some(Device::Null)),
     ("zero", 0x105, Some(Device::Zero)),
     ("full", 0x107, Some(Device::Full)),
     ("random", 0x108, Some(Device::Random)),
     ("urandom", 0x109, Some(Device::Random)),
-    ("tty", 0x500, None),
+    ("tty", terminal::OWN_TERMINAL, None),
+    ("ptmx", terminal::MULTIPLEXER, None),
 ];
 
 impl Device {

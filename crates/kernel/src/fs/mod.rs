@@ -19,6 +19,7 @@ mod permission;
 mod proc;
 mod regular;
 mod start;
+mod terminals;
 mod tree;
 mod walk;
 
@@ -43,6 +44,7 @@ pub(crate) use self::proc::ProcFile;
 pub(crate) use self::regular::RegularFile;
 pub use self::start::is_standard_directory;
 pub(crate) use self::start::start;
+pub(crate) use self::terminals::{add_slave_device, remove_slave_device};
 pub(crate) use self::walk::{Follow, NAME_MAX, Restrictions, Target, Walk};
 use crate::call::Call;
 use crate::file::{FileId, OpenFile};
@@ -53,8 +55,8 @@ state::saved! {
         pub tree: tree::Tree,
         pub attributes: Table<InodeId, BTreeMap<Vec<u8>, Vec<u8>>, 35>,
         contexts: Table<ContextId, context::Context, 36>,
-        /// The inodes of open FIFOs, whose bodies are pipes.
-        fifos: Table<FileId, InodeId, 37>,
+        /// The inodes of open FIFOs and terminals, whose bodies know nothing of the file system.
+        special_files: Table<FileId, InodeId, 37>,
         /// What each open file of `/proc` held when it was last read from its start.
         snapshots: Table<FileId, Vec<u8>, 38>,
         locks: locks::Locks,
@@ -79,7 +81,7 @@ pub(crate) fn file_released(cx: &mut Call, file: &OpenFile) {
         locks::drop_file_locks(cx, inode, file.id);
         inotify::report_close(cx, inode, file.flags);
     }
-    cx.kernel.fs.fifos.remove(&file.id);
+    cx.kernel.fs.special_files.remove(&file.id);
     cx.kernel.fs.snapshots.remove(&file.id);
     node.release(cx);
 }

@@ -33,7 +33,11 @@ impl Node {
             Body::Directory(directory) => directory.0,
             Body::Path(path) => path.0,
             Body::Proc(proc) => Node::Proc(proc.0),
-            _ => kernel.fs.fifos.get(&file.id).map_or(Node::Nameless(file.id), |&inode| Node::Inode(inode)),
+            _ => kernel
+                .fs
+                .special_files
+                .get(&file.id)
+                .map_or(Node::Nameless(file.id), |&inode| Node::Inode(inode)),
         }
     }
 

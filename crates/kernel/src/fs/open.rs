@@ -13,6 +13,7 @@ use crate::Kernel;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Body, Fd, FileId, FileOps, OpenFile, OpenFlags, Stat};
 use crate::pipe::Pipe;
+use crate::terminal::TerminalFile;
 
 /// The flags that only say how to open, which `F_GETFL` does not show.
 const ONLY_FOR_OPENING: OpenFlags =
@@ -110,10 +111,13 @@ fn open_existing(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {
             cx.kernel.fs.tree.pin(cx.host.base(), id)?;
             Body::Regular(RegularFile(id))
         }
-        (Node::Inode(inode), S_IFCHR) => Body::Device(DeviceFile {
-            inode,
-            device: Device::numbered(status.special_device).ok_or(Errno::ENXIO)?,
-        }),
+        (Node::Inode(inode), S_IFCHR) => match Device::numbered(status.special_device) {
+            Some(device) => Body::Device(DeviceFile { inode, device }),
+            None => {
+                let terminal = TerminalFile::open(cx, status.special_device, flags)?;
+                return install_special(cx, inode, Body::Terminal(terminal), flags);
+            }
+        },
         (Node::Inode(id), S_IFIFO) => return open_fifo(cx, id, flags),
         (Node::Proc(proc), _) => {
             require(!access.contains(Access::WRITE) || status.mode & S_IWUSR != 0, Errno::EACCES)?;
@@ -128,9 +132,13 @@ fn open_existing(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {
 fn open_fifo(cx: &mut Call, id: InodeId, flags: OpenFlags) -> Outcome<Fd> {
     let Kind::Fifo(pipe) = cx.kernel.fs.tree.inodes[id].kind else { return fail(Errno::ENXIO) };
     let body = Body::Pipe(Pipe::open_named(cx, pipe, flags)?);
+    install_special(cx, id, body, flags)
+}
+
+fn install_special(cx: &mut Call, id: InodeId, body: Body, flags: OpenFlags) -> Outcome<Fd> {
     let fd = cx.install(body, flags - ONLY_FOR_OPENING)?;
     Node::Inode(id).hold(cx);
-    cx.kernel.fs.fifos.insert(cx.descriptor(fd)?.file, id);
+    cx.kernel.fs.special_files.insert(cx.descriptor(fd)?.file, id);
     Ok(fd)
 }
 

@@ -21,6 +21,7 @@ const STANDARD_DIRECTORIES: &[(&str, u32)] = &[
     ("/root", 0o700),
     ("/home", 0o755),
     ("/dev/shm", 0o1777),
+    ("/dev/pts", 0o755),
 ];
 
 const STANDARD_LINKS: &[(&str, &str)] = &[

@@ -4,7 +4,8 @@ use abi::Errno;
 use linux_raw_sys::net::{SCM_CREDENTIALS, SCM_RIGHTS, SOL_SOCKET};
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::transport::{Envelope, Flags, PeerCredentials};
+use super::transport::{Envelope, Flags, OptionName, PeerCredentials};
+use super::{OpenSocket, packet_reports};
 use crate::call::{Call, require};
 use crate::file::{Descriptor, Fd};
 use crate::task::Pid;
@@ -61,10 +62,13 @@ pub(crate) struct Delivery {
 
 impl Delivery {
     /// Gives descriptors to those of the envelope's files that fit, and gives up its references.
-    pub fn new(cx: &mut Call, envelope: Envelope, room: usize, flags: Flags) -> Delivery {
+    pub fn new(cx: &mut Call, open: OpenSocket, envelope: Envelope, room: usize, flags: Flags) -> Delivery {
         let mut delivery = Delivery { bytes: Vec::new(), truncated: false, room };
+        for (name, data) in packet_reports::for_datagram(cx, open, &envelope.name).unwrap_or_default() {
+            delivery.add(name, &data);
+        }
         if let Some(credentials) = envelope.credentials {
-            delivery.add(SCM_CREDENTIALS, credentials.as_bytes());
+            delivery.add((SOL_SOCKET, SCM_CREDENTIALS), credentials.as_bytes());
         }
         let fitting = delivery.room.saturating_sub(size_of::<Header>()) / size_of::<i32>();
         let close_on_exec = flags.contains(Flags::CLOSE_ON_EXEC);
@@ -72,19 +76,19 @@ impl Delivery {
             |&file| cx.add_descriptor(Fd(0), Descriptor { file, close_on_exec }).ok().map(|fd| fd.0);
         let fds: Vec<i32> = envelope.files.iter().take(fitting).map_while(install).collect();
         if !fds.is_empty() {
-            delivery.add(SCM_RIGHTS, fds.as_bytes());
+            delivery.add((SOL_SOCKET, SCM_RIGHTS), fds.as_bytes());
         }
         delivery.truncated |= fds.len() < envelope.files.len();
         cx.release_files(envelope.files);
         delivery
     }
 
-    fn add(&mut self, kind: u32, data: &[u8]) {
+    fn add(&mut self, (level, kind): OptionName, data: &[u8]) {
         let whole = size_of::<Header>() + data.len();
         self.truncated |= self.room < whole;
         if self.room >= size_of::<Header>() {
             let (start, taken) = (self.bytes.len(), whole.next_multiple_of(ALIGNMENT).min(self.room));
-            self.bytes.extend(Header { len: whole.min(self.room), level: SOL_SOCKET, kind }.as_bytes());
+            self.bytes.extend(Header { len: whole.min(self.room), level, kind }.as_bytes());
             self.bytes.extend(data);
             self.bytes.resize(start + taken, 0);
             self.room -= taken;

@@ -18,8 +18,8 @@ use crate::file::Ready;
 pub(super) const DEFAULT_BUFFER: u32 = 212_992;
 const SMALLEST_BUFFER: u32 = 4608;
 
-/// Options that change nothing here, unless a family acts on them, by level and with their defaults.
-/// Most are hints about a network card or a route.
+/// Options that are kept as plain numbers, by level and with their defaults. Some ask for reports on
+/// datagrams. The rest are hints about a network card or a route, and change nothing here.
 #[rustfmt::skip]
 const REMEMBERED: [(u32, &[(u32, i32)]); 5] = [
     (SOL_SOCKET, &[
@@ -56,6 +56,10 @@ pub(super) struct Settings {
 }
 
 impl Settings {
+    pub fn is_on(&self, option: OptionName) -> bool {
+        self.remembered.get(&option).is_some_and(|&value| value != 0)
+    }
+
     pub fn timeout(&self, way: Ready) -> Option<Duration> {
         if way == Ready::READ { self.receive_timeout } else { self.send_timeout }
     }

@@ -4,7 +4,7 @@ use std::ops::Deref;
 
 use abi::{Errno, GuestAddr, Signal};
 use linux_raw_sys::general::S_IFSOCK;
-use linux_raw_sys::ioctl::{FIONREAD, SIOCATMARK, TIOCOUTQ};
+use linux_raw_sys::ioctl::{FIOGETOWN, FIONREAD, FIOSETOWN, SIOCATMARK, SIOCGPGRP, SIOCSPGRP, TIOCOUTQ};
 use serde::{Deserialize, Serialize};
 
 use super::transport::{Envelope, Flags, Kind, Name, Received, Transport};
@@ -186,14 +186,19 @@ impl FileOps for Socket {
         Stat::anonymous(file.id.0, S_IFSOCK | 0o777)
     }
 
-    fn ioctl(&self, cx: &mut Call, _: &OpenFile, request: u32, argument: GuestAddr) -> Outcome {
+    fn ioctl(&self, cx: &mut Call, file: &OpenFile, request: u32, argument: GuestAddr) -> Outcome {
         let answer = match request {
-            FIONREAD => self.queued(cx.kernel).0,
-            TIOCOUTQ => self.queued(cx.kernel).1,
+            FIONREAD => self.queued(cx.kernel).0 as i32,
+            TIOCOUTQ => self.queued(cx.kernel).1 as i32,
+            FIOGETOWN | SIOCGPGRP => file.owner,
+            FIOSETOWN | SIOCSPGRP => {
+                cx.kernel.files.open[file.id].owner = cx.read(argument.cast())?;
+                return Ok(0);
+            }
             SIOCATMARK => 0,
             _ => return interfaces::ioctl(cx, request, argument),
         };
-        cx.write(argument.cast(), &(answer as i32))?;
+        cx.write(argument.cast(), &answer)?;
         Ok(0)
     }
 

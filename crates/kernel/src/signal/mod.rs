@@ -195,6 +195,17 @@ impl Kernel {
         }
     }
 
+    pub(crate) fn signal_process(&mut self, pid: Pid, info: SigInfo) {
+        self.post_signal((pid, ANY_THREAD), info);
+    }
+
+    pub(crate) fn signal_group(&mut self, group: Pid, info: SigInfo) {
+        let members = self.tasks.processes.iter().filter(|(_, process)| process.group == group);
+        for pid in members.map(|(pid, _)| *pid).collect::<Vec<_>>() {
+            self.signal_process(pid, info);
+        }
+    }
+
     /// The signals pending for a thread or its process.
     pub(crate) fn pending_signals(&self, tid: Tid) -> SigSet {
         let Some(&crate::task::Thread { pid, .. }) = self.tasks.threads.get(&tid) else {

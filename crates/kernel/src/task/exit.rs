@@ -89,6 +89,7 @@ impl Kernel {
         self.signals.forget_process(pid);
         self.undo_semaphores(pid);
         self.tasks.processes[pid].life = Life::Zombie(status);
+        self.release_terminal(pid);
         self.hand_on_children(pid);
         self.notify(Channel::Departure(pid), Ready::READ);
         self.report_end(pid, status);

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use state::Moment;
+use tcp::{Family, Protocol};
 
 use self::Item::{Computed, Directory, Link, Text};
 use crate::RELEASE;
 use crate::call::Call;
+use crate::net::listing;
 
 #[derive(Clone, Copy)]
 pub(super) enum Item {
@@ -83,6 +85,12 @@ pub(super) const ITEMS: &[(&str, Item)] = &[
     ("/sys/kernel/mm/transparent_hugepage", Directory),
     ("/sys/kernel/mm/transparent_hugepage/enabled", Text("always madvise [never]\n")),
     ("/sys/kernel/mm/transparent_hugepage/hpage_pmd_size", Text("2097152\n")),
+    ("/proc/net/dev", Computed(|cx| listing::devices(cx.kernel))),
+    ("/proc/net/route", Computed(|cx| listing::routes(cx.kernel))),
+    ("/proc/net/tcp", Computed(|cx| listing::sockets(cx.kernel, Protocol::Tcp, Family::V4))),
+    ("/proc/net/tcp6", Computed(|cx| listing::sockets(cx.kernel, Protocol::Tcp, Family::V6))),
+    ("/proc/net/udp", Computed(|cx| listing::sockets(cx.kernel, Protocol::Udp, Family::V4))),
+    ("/proc/net/udp6", Computed(|cx| listing::sockets(cx.kernel, Protocol::Udp, Family::V6))),
 ];
 
 /// A time in the unit of `USER_HZ`.

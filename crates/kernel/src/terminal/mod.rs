@@ -1,0 +1,275 @@
+//! Pseudo-terminals. What the master writes is typed at the slave, and what the slave writes is shown
+//! to the master. There is no flow control, and background jobs are never stopped for using a terminal.
+
+mod discipline;
+mod requests;
+
+use std::time::Duration;
+
+use abi::{Errno, GuestAddr, SigInfo, Signal};
+use linux_raw_sys::general::{VMIN, VTIME};
+use serde::{Deserialize, Serialize};
+use state::{Queues, Table};
+
+use self::discipline::Discipline;
+use crate::call::{Call, Outcome, fail, guest, require};
+use crate::file::{Buffer, FileOps, OpenFile, OpenFlags, Ready, Transfer};
+use crate::task::{Pid, Tid};
+use crate::wait::{Channel, Wait};
+use crate::{Kernel, fs};
+
+/// The device numbers of `/dev/tty`, `/dev/ptmx` and `/dev/pts/0`.
+pub(crate) const OWN_TERMINAL: u64 = 0x500;
+pub(crate) const MULTIPLEXER: u64 = 0x502;
+pub(crate) const FIRST_SLAVE: u64 = 0x8800;
+
+const INPUT_CAPACITY: usize = 4096;
+const SCREEN_CAPACITY: usize = 64 << 10;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Terminal {
+    discipline: Discipline,
+    /// `struct winsize`.
+    window: [u16; 4],
+    unlocked: bool,
+    master_closed: bool,
+    /// `None` until the first is opened.
+    slaves: Option<u32>,
+    /// The session that it controls, and that session's foreground group.
+    job: Option<(Pid, Pid)>,
+}
+
+state::saved! {
+    #[derive(Default)]
+    pub(crate) struct Terminals {
+        all: Table<u8, Terminal, 81>,
+        /// What the master has yet to read.
+        screens: Queues<u8, 82>,
+    }
+}
+
+impl Terminals {
+    fn controlling(&self, session: Pid) -> Option<u8> {
+        self.all
+            .iter()
+            .find(|(_, it)| it.job.is_some_and(|(own, _)| own == session))
+            .map(|(number, _)| *number)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct TerminalFile {
+    number: u8,
+    is_master: bool,
+}
+
+impl TerminalFile {
+    /// Opens a device by its number.
+    pub fn open(cx: &mut Call, device: u64, flags: OpenFlags) -> Result<TerminalFile, Errno> {
+        let terminals = &cx.kernel.terminals;
+        let number = match device {
+            MULTIPLEXER => return TerminalFile::create(cx),
+            OWN_TERMINAL => terminals.controlling(cx.process().session),
+            _ => device.checked_sub(FIRST_SLAVE).and_then(|number| number.try_into().ok()),
+        };
+        let slave = TerminalFile { number: number.ok_or(Errno::ENXIO)?, is_master: false };
+        let terminal = cx.kernel.terminals.all.get_mut(&slave.number).ok_or(Errno::ENXIO)?;
+        require(terminal.unlocked && !terminal.master_closed, Errno::EIO)?;
+        *terminal.slaves.get_or_insert(0) += 1;
+        if flags.readable() && !flags.contains(OpenFlags::NO_TERMINAL) {
+            // Only a session leader without a terminal gets one by opening it.
+            let _ = slave.take_control(cx);
+        }
+        Ok(slave)
+    }
+
+    fn create(cx: &mut Call) -> Result<TerminalFile, Errno> {
+        let number = (0..=u8::MAX)
+            .find(|number| !cx.kernel.terminals.all.contains_key(number))
+            .ok_or(Errno::ENOSPC)?;
+        fs::add_slave_device(cx, number)?;
+        cx.kernel.terminals.all.insert(number, Terminal::default());
+        Ok(TerminalFile { number, is_master: true })
+    }
+
+    fn take_control(self, cx: &mut Call) -> Result<(), Errno> {
+        let (session, group) = (cx.process().session, cx.process().group);
+        let current = cx.kernel.terminals.controlling(session);
+        require(session == cx.pid, Errno::EPERM)?;
+        if current != Some(self.number) {
+            require(current.is_none() && self.terminal(cx.kernel).job.is_none(), Errno::EPERM)?;
+            self.terminal_mut(cx.kernel).job = Some((session, group));
+        }
+        Ok(())
+    }
+
+    fn terminal(self, kernel: &Kernel) -> &Terminal {
+        &kernel.terminals.all[self.number]
+    }
+
+    fn terminal_mut(self, kernel: &mut Kernel) -> &mut Terminal {
+        &mut kernel.terminals.all[self.number]
+    }
+
+    fn other_side(self) -> Channel {
+        Channel::Terminal(TerminalFile { is_master: !self.is_master, ..self })
+    }
+
+    fn is_hung_up(self, kernel: &Kernel) -> bool {
+        let terminal = self.terminal(kernel);
+        if self.is_master { terminal.slaves == Some(0) } else { terminal.master_closed }
+    }
+
+    fn room(self, kernel: &Kernel) -> usize {
+        match self.is_master {
+            true => INPUT_CAPACITY.saturating_sub(self.terminal(kernel).discipline.load()),
+            false => SCREEN_CAPACITY.saturating_sub(kernel.terminals.screens.get(self.number).len()),
+        }
+    }
+
+    fn wait_for(self, events: Ready, how: Transfer) -> Result<Wait, Errno> {
+        require(!how.nonblocking, Errno::EAGAIN)?;
+        Ok(Wait::default().or(Channel::Terminal(self), events))
+    }
+
+    fn signal_foreground(self, kernel: &mut Kernel, signal: Signal) {
+        if let Some((_, group)) = self.terminal(kernel).job {
+            kernel.signal_group(group, SigInfo::from_kernel(signal));
+        }
+    }
+
+    fn read_screen(self, cx: &mut Call, buffer: &mut Buffer, how: Transfer) -> Outcome<usize> {
+        let screen = cx.kernel.terminals.screens.get(self.number);
+        if screen.is_empty() {
+            require(!self.is_hung_up(cx.kernel), Errno::EIO)?;
+            return self.wait_for(Ready::READ, how)?.block();
+        }
+        let count = buffer.put_both(&mut guest!(cx), screen.slices(0, buffer.remaining()))?;
+        cx.kernel.terminals.screens.get_mut(self.number).consume(count);
+        Ok(count)
+    }
+
+    fn read_input(self, cx: &mut Call, buffer: &mut Buffer, how: Transfer) -> Outcome<usize> {
+        let discipline = &self.terminal(cx.kernel).discipline;
+        let (settings, unread) = (discipline.settings(), discipline.unread());
+        let (least, tenths) = (usize::from(settings.key(VMIN)), u32::from(settings.key(VTIME)));
+        let has_enough = match settings.is_canonical() {
+            true => discipline.next_input().is_some(),
+            false => unread > 0 && (how.nonblocking || unread >= least.min(buffer.remaining())),
+        };
+        if !has_enough && !self.is_hung_up(cx.kernel) {
+            let is_timed = !settings.is_canonical() && (least == 0 || tenths > 0 && unread > 0);
+            let deadline = is_timed.then(|| cx.deadline_after(Duration::from_millis(100) * tenths));
+            if deadline.is_none_or(|deadline| cx.now() < deadline) {
+                return self.wait_for(Ready::READ, how)?.until(deadline).block();
+            }
+        }
+        let Some(input) = cx.kernel.terminals.all[self.number].discipline.next_input() else { return Ok(0) };
+        let count = buffer.put(&mut guest!(cx), input)?;
+        self.terminal_mut(cx.kernel).discipline.consume(count);
+        Ok(count)
+    }
+
+    fn write_some(self, cx: &mut Call, buffer: &mut Buffer, how: Transfer) -> Outcome<()> {
+        require(self.is_master || !self.is_hung_up(cx.kernel), Errno::EIO)?;
+        let mut bytes = vec![0; self.room(cx.kernel).min(buffer.remaining())];
+        if bytes.is_empty() {
+            return self.wait_for(Ready::WRITE, how)?.block();
+        }
+        let count = buffer.take(&mut cx.guest(), &mut bytes)?;
+        let (settings, mut shown) = (self.terminal(cx.kernel).discipline.settings(), Vec::new());
+        for &byte in &bytes[..count] {
+            if !self.is_master {
+                settings.show(byte, &mut shown);
+            } else if let Some(signal) = self.terminal_mut(cx.kernel).discipline.press(byte, &mut shown) {
+                self.signal_foreground(cx.kernel, signal);
+            }
+        }
+        // Echo that nobody reads is lost.
+        if !shown.is_empty() && (TerminalFile { is_master: false, ..self }).room(cx.kernel) > 0 {
+            cx.kernel.terminals.screens.get_mut(self.number).push(&shown);
+            cx.kernel.notify(Channel::Terminal(TerminalFile { is_master: true, ..self }), Ready::READ);
+        }
+        cx.kernel.notify(self.other_side(), Ready::READ);
+        Ok(())
+    }
+}
+
+impl Kernel {
+    /// A session loses its terminal when its leader ends or gives it up.
+    pub(crate) fn release_terminal(&mut self, leader: Pid) {
+        if let Some(number) = self.terminals.controlling(leader) {
+            TerminalFile { number, is_master: false }.signal_foreground(self, Signal::SIGHUP);
+            self.terminals.all[number].job = None;
+        }
+    }
+}
+
+impl FileOps for TerminalFile {
+    fn name(&self, _: &Kernel, _: &OpenFile) -> Vec<u8> {
+        if self.is_master { "/dev/ptmx".into() } else { format!("/dev/pts/{}", self.number).into() }
+    }
+
+    fn read(&self, cx: &mut Call, _: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {
+        let count = match (buffer.remaining(), self.is_master) {
+            (0, _) => return Ok(0),
+            (_, true) => self.read_screen(cx, buffer, how)?,
+            (_, false) => self.read_input(cx, buffer, how)?,
+        };
+        cx.kernel.notify(self.other_side(), Ready::WRITE);
+        Ok(count as u64)
+    }
+
+    fn write(&self, cx: &mut Call, _: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {
+        buffer.skip(cx.progress.done as usize);
+        while buffer.remaining() > 0 {
+            if let Err(stop) = self.write_some(cx, buffer, how) {
+                return cx.stop_after(buffer.done(), stop);
+            }
+        }
+        Ok(buffer.done())
+    }
+
+    fn readiness(&self, kernel: &Kernel, _: &OpenFile, _: Tid) -> Ready {
+        let has_input = match self.is_master {
+            true => !kernel.terminals.screens.get(self.number).is_empty(),
+            false => self.terminal(kernel).discipline.next_input().is_some() || self.is_hung_up(kernel),
+        };
+        let mut ready = Ready::empty();
+        ready.set(Ready::READ, has_input);
+        ready.set(Ready::WRITE, self.room(kernel) > 0);
+        ready.set(Ready::HANG_UP, self.is_hung_up(kernel));
+        ready
+    }
+
+    fn channel(&self, _: &Kernel, _: Tid) -> Option<Channel> {
+        Some(Channel::Terminal(*self))
+    }
+
+    fn ioctl(&self, cx: &mut Call, _: &OpenFile, request: u32, argument: GuestAddr) -> Outcome {
+        if !self.is_master && self.is_hung_up(cx.kernel) {
+            return fail(Errno::EIO);
+        }
+        self.answer(cx, request, argument)?;
+        Ok(0)
+    }
+
+    fn close(&self, cx: &mut Call, _: &OpenFile) {
+        let terminal = self.terminal_mut(cx.kernel);
+        if self.is_master {
+            terminal.master_closed = true;
+            terminal.discipline.discard_input();
+            if let Some((leader, _)) = terminal.job.take() {
+                cx.kernel.signal_process(leader, SigInfo::from_kernel(Signal::SIGHUP));
+            }
+            fs::remove_slave_device(cx, self.number);
+        } else {
+            terminal.slaves = terminal.slaves.map(|slaves| slaves - 1);
+        }
+        cx.kernel.notify(self.other_side(), Ready::HANG_UP);
+        if let Terminal { master_closed: true, slaves: None | Some(0), .. } = self.terminal(cx.kernel) {
+            cx.kernel.terminals.all.remove(&self.number);
+            cx.kernel.terminals.screens.clear(self.number);
+        }
+    }
+}
