@@ -44,5 +44,5 @@ can't swap it. What others can't read is absent rather than refused: even its na
 ## Checked against
 
 CPython 3.11's tests for os, posix, io, fcntl, mmap, shutil, tempfile, pathlib, glob, fileio, stat, largefile, tarfile, zipfile,
-dbm, filecmp, posixpath, genericpath and file: of 2,995 tests, three failed sandboxed on the first run. `openpty` (there are no terminals),
+dbm, filecmp, posixpath, genericpath and file: of 2,995 tests, three failed sandboxed on the first run. `openpty` (terminals came later),
 `F_NOTIFY` (inotify is there instead), and asking for the scheduler of process 1.

@@ -21,6 +21,14 @@ pub fn all() -> Vec<Trial> {
         let (name, escapes) = (format!("no_escape_by::{case}"), escapes.clone());
         trials.push(crate::trial(module_path!(), &name, move || attempt(&escapes, &case)));
     }
+    let hoarding = compile(&folder("sandbox/hoarding.c"));
+    for case in cases_of(&hoarding) {
+        let (name, mut command) =
+            (format!("no_hoarding_of::{case}"), sandbox_with(&["--memory", "64M"], &hoarding));
+        trials.push(crate::trial(module_path!(), &name, move || {
+            Running::start(command.arg(case)).finish().expect_success();
+        }));
+    }
     trials
 }
 

@@ -18,8 +18,13 @@ const CLIENTS: u64 = 8;
 const REQUESTS: u64 = 150;
 
 pub fn all() -> Vec<Trial> {
-    let servers: [(&str, fn(&[&str])); 4] =
-        [("dispatch", dispatch), ("redis", redis), ("memcached", memcached), ("asyncio", asyncio)];
+    let servers: [(&str, fn(&[&str])); 5] = [
+        ("dispatch", dispatch),
+        ("redis", redis),
+        ("memcached", memcached),
+        ("asyncio", asyncio),
+        ("nginx", nginx),
+    ];
     let mut trials = Vec::new();
     for (name, test) in servers {
         for (way, restores) in [("plain", &[][..]), ("restored", &["--restore-every", "20ms"])] {
@@ -181,4 +186,19 @@ fn asyncio(options: &[&str]) {
         count.parse().unwrap()
     });
     assert_each_count_was_given_once(counts);
+}
+
+fn nginx(options: &[&str]) {
+    let copy = format!("{}:/nginx.conf", folder("sandbox/nginx.conf").display());
+    let command = ["--copy", &copy, "--", "nginx", "-e", "stderr", "-c", "/nginx.conf"];
+    let mut server = Running::start(sandbox(options).args(command));
+    let file = std::fs::read("/usr/bin/true").unwrap();
+    with_clients(&mut server, 80, |client, _, turn| {
+        let way = ["", "/tcp", "/unix"][turn as usize % 3];
+        assert_eq!(client.ask(&format!("GET {way}/true HTTP/1.1\r\nHost: service\r\n")), "HTTP/1.1 200 OK");
+        while !client.line().is_empty() {}
+        let mut body = vec![0; file.len()];
+        client.0.read_exact(&mut body).unwrap();
+        assert!(body == file);
+    });
 }
