@@ -15,3 +15,8 @@ And an idle node's work must follow its own replicas, not the fleet.
   and when a whole machine is resumed, the daemon may wake before it.
 - **Links are replaced when heartbeats come back.** TCP's backoff doubles, so after a 10 s partition an old connection could
   stay silent for several seconds more.
+
+**Measured** on the local cluster, one run each, with 25 ms epochs and a machine busy with other work. `dispatch` with 2 GB at
+4,000 requests/s stalled for at most 356 ms when its primary's machine was killed, and 337 ms when it was paused. Restoring the
+sandbox was 3-5 ms of that. With 40 small services on 9 nodes, the loss of a rack failed over 13 and no others, and the longest stall
+was 785 ms. An idle daemon in that cluster used 0.9% of a core, an idle primary 0.05% and a backup 0.01%.
