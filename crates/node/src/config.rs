@@ -18,7 +18,7 @@ pub struct Config {
     pub replica_ports: Range<u16>,
     /// What rebuilds may send from this node, and what they may receive, in bytes a second.
     pub rebuild_rate: u64,
-    /// A folder in which each primary records what it commits and releases, for checking captures.
+    /// A folder in which each replica keeps a [`trace`](crate::trace).
     pub commit_traces: Option<PathBuf>,
     /// Puts replicas on a faulty disk, whose faults this file switches. See `image::store`.
     pub disk_faults: Option<PathBuf>,

@@ -12,6 +12,7 @@ mod daemon;
 mod folder;
 mod process;
 mod report;
+pub mod trace;
 
 pub use assignment::{Assignment, GatewayAddress, NodeAddress, Placement};
 pub use config::Config;

@@ -196,7 +196,7 @@ impl Message {
         !matches!(self.body, Body::Append { .. })
     }
 
-    fn entries(&self) -> &[Entry] {
+    pub fn entries(&self) -> &[Entry] {
         match &self.body {
             Body::Append { entries, .. } => entries,
             _ => &[],

@@ -64,8 +64,15 @@ enum Command {
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     match arguments.command {
         Command::Up { nodes, racks, gateways, link_mbit, node_memory, plain_disks } => {
-            let layout =
-                Layout { nodes, racks, gateways, link_mbit, node_memory, volatile_disks: !plain_disks };
+            let layout = Layout {
+                nodes,
+                racks,
+                gateways,
+                link_mbit,
+                node_memory,
+                volatile_disks: !plain_disks,
+                ..Layout::default()
+            };
             Lab::up(home, layout, &std::env::current_exe()?)?;
             println!(
                 "The cluster in {} is up. Nodes: {nodes}, racks: {racks}, gateways: {gateways}.",

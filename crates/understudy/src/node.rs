@@ -27,7 +27,7 @@ pub struct Arguments {
     /// For tests: lose unsynced writes when killed, and take disk faults from this file
     #[arg(long, hide = true)]
     disk_faults: Option<PathBuf>,
-    /// For tests: record what each primary commits and releases, in this folder of the node's home
+    /// For tests: record what each replica receives, saves and releases, in this folder of the node's home
     #[arg(long, hide = true)]
     commit_traces: Option<PathBuf>,
 }

@@ -30,6 +30,9 @@ impl Lab {
             control: self.listeners(Target::Control)?,
             service_network: DEFAULT_SERVICE_NETWORK,
         })?;
+        if self.layout().instrumented {
+            self.build_clock_library()?;
+        }
         let switch = Switch::create()?;
         let (anchor, log) = (self.cgroup.child("switch"), self.state_folder().join("switch.log"));
         switch.0.within(|| anchor.spawn(Command::new("sleep").arg("infinity"), &log))?;
@@ -66,11 +69,18 @@ impl Lab {
                 // Until the gateway's own route is there, clients must hear nothing, and not "unreachable".
                 network
                     .run(Tool::Ip, &format!("route add blackhole {DEFAULT_SERVICE_NETWORK} metric 1000"))?;
+                // A packet must leave when it is admitted, and not wait for ARP, or captures would mislead.
+                let (clients, hardware) = (Machine::Clients.address(), Machine::Clients.hardware_address());
+                network.run(Tool::Ip, &format!("neighbour add {clients} lladdr {hardware} dev eth0"))?;
             }
             Machine::Node(_) if self.layout().volatile_disks => {
                 daemon.arg("--disk-faults").arg(self.disk_fault_file(machine));
             }
             Machine::Node(_) | Machine::Etcd(_) | Machine::Control(_) => {}
+        }
+        if matches!(machine, Machine::Node(_)) && self.layout().instrumented {
+            daemon.arg("--commit-traces").arg(self.traces());
+            self.give_movable_clock(machine, &mut daemon)?;
         }
         if matches!(machine, Machine::Etcd(_)) && self.rejoin_marker(machine).exists() {
             daemon.arg("--rejoin");

@@ -7,6 +7,7 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use control::home::replace_file;
+use serde::{Deserialize, Serialize};
 
 use super::boot::for_each_at_once;
 use super::cgroup::allow_missing;
@@ -29,6 +30,16 @@ pub enum Action {
     Isolate,
     /// End every cut and loss that touches the target
     Heal,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskFault {
+    /// Each sync takes this many milliseconds longer.
+    Slow(u32),
+    Full,
+    /// Each sync fails, after some of its sectors have landed.
+    Failing,
 }
 
 impl Lab {
@@ -61,6 +72,15 @@ impl Lab {
         self.change_cuts(|cuts| cuts.push(cut))
     }
 
+    /// Undoes [`Lab::drop_packets`] between the same targets, and leaves other cuts alone.
+    pub fn stop_dropping_packets(&self, from: &[Target], to: &[Target]) -> Result<()> {
+        let ends = (self.machines_of(from)?, self.machines_of(to)?);
+        let is_meant =
+            |cut: &Cut| matches!(cut, Cut::Loss { from, to, .. } if (from, to) == (&ends.0, &ends.1));
+        let _lock = self.lock()?;
+        self.change_cuts(|cuts| cuts.retain(|cut| !is_meant(cut)))
+    }
+
     /// Cuts two sides off from each other. Both still reach everyone else.
     pub fn partition(&self, one: &[Target], other: &[Target]) -> Result<()> {
         self.drop_packets(one, other, 100).and_then(|()| self.drop_packets(other, one, 100))
@@ -88,6 +108,17 @@ impl Lab {
         self.cut_power(&[machine])?;
         copy_folder(&self.old_disk(machine), &self.disk(machine))?;
         self.power_on(&[machine])
+    }
+
+    /// Breaks a node's disk, or with `None` mends it.
+    pub fn set_disk_fault(&self, machine: Machine, fault: Option<DiskFault>) -> Result<()> {
+        let text = match fault {
+            None => String::new(),
+            Some(DiskFault::Slow(millis)) => format!("slow {millis}"),
+            Some(DiskFault::Full) => "full".into(),
+            Some(DiskFault::Failing) => "failing".into(),
+        };
+        Ok(fs::write(self.disk_fault_file(machine), text)?)
     }
 
     /// The file that switches the faults of a node's disk: see `image::store`.

@@ -24,11 +24,21 @@ pub struct Layout {
     pub node_memory: Option<u64>,
     /// Whether `kill` drops what a node wrote but had not synced.
     pub volatile_disks: bool,
+    /// Whether nodes keep traces for the checker, and have wall clocks that can be moved.
+    pub instrumented: bool,
 }
 
 impl Default for Layout {
     fn default() -> Self {
-        Self { nodes: 6, racks: 3, gateways: 2, link_mbit: None, node_memory: None, volatile_disks: true }
+        Self {
+            nodes: 6,
+            racks: 3,
+            gateways: 2,
+            link_mbit: None,
+            node_memory: None,
+            volatile_disks: true,
+            instrumented: false,
+        }
     }
 }
 
@@ -90,6 +100,7 @@ impl Layout {
 
 /// One network namespace and the processes in it. Each kind is numbered from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
 pub enum Machine {
     Node(u16),
     Gateway(u16),
@@ -144,6 +155,20 @@ impl FromStr for Machine {
     }
 }
 
+impl From<Machine> for String {
+    fn from(machine: Machine) -> Self {
+        machine.to_string()
+    }
+}
+
+impl TryFrom<String> for Machine {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
 /// What a fault can strike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Target {
@@ -173,6 +198,7 @@ impl FromStr for Target {
             ("e", Ok(number)) => Machine::Etcd(number).into(),
             ("c", Ok(number)) => Machine::Control(number).into(),
             ("r", Ok(number)) => Self::Rack(number),
+            _ if text == "clients" => Machine::Clients.into(),
             _ if text == "etcd" => Self::Etcd,
             _ if text == "control" => Self::Control,
             _ if text == "nodes" => Self::Nodes,

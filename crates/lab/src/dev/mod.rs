@@ -10,10 +10,14 @@
 //! ```
 
 mod boot;
+mod capture;
 mod cgroup;
+mod clock;
 mod faults;
+mod lag;
 mod layout;
 mod namespace;
+mod replicas;
 mod router;
 mod switch;
 mod temporary;
@@ -24,8 +28,10 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+pub use capture::Capture;
 use control::home::{Home, replace_file};
-pub use faults::Action;
+pub use faults::{Action, DiskFault};
+pub use lag::{Lag, Lagging};
 pub use layout::{Layout, Machine, Target};
 pub use namespace::Namespace;
 pub use router::route_through_healthy_gateways;
@@ -161,6 +167,11 @@ impl Lab {
 
     pub fn log(&self, machine: Machine) -> PathBuf {
         self.folder(machine).join("log")
+    }
+
+    /// Where the nodes of an instrumented cluster keep their [traces](node::trace).
+    pub fn traces(&self) -> PathBuf {
+        self.state_folder().join("traces")
     }
 
     fn state_folder(&self) -> PathBuf {

@@ -10,6 +10,7 @@ use wire::{GatewayId, Term};
 use super::links::Heading;
 use super::program::Program;
 use super::{Part, Process};
+use crate::trace::{Event, packet_hash};
 
 impl Process {
     pub(super) fn act(&mut self) -> Result<()> {
@@ -29,8 +30,7 @@ impl Process {
                     self.links.flush(now);
                     image.apply(index, &epoch)?;
                 }
-                (Action::Settle(index), Part::Primary(program, term)) => {
-                    self.trace.write("commit", *term, Some(index), &[])?;
+                (Action::Settle(index), Part::Primary(program, _)) => {
                     program.settle(now, index, &mut self.counters);
                 }
                 (Action::Promote { term, start }, _) => self.promote(term, start)?,
@@ -54,7 +54,7 @@ impl Process {
     fn send_to_gateway(&mut self, now: Instant, to: GatewayId, message: Outbound) -> Result<()> {
         if let OutboundBody::Packet { packet, .. } = &message.body {
             self.counters.packets_out += 1;
-            self.trace.write("release", message.term, None, std::slice::from_ref(packet))?;
+            self.trace.write(|| Event::Released { term: message.term, packet: packet_hash(packet) })?;
             #[cfg(feature = "sabotage")]
             self.last_release.replace((to, message.clone()));
         }

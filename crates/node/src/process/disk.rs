@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use image::store::{self, Recovered, Store, StoreError, Ticket};
 use image::{BlobStore, Image};
 use mio::Waker;
-use replica::{Entry, Mark, Saved, SyncId};
+use replica::{Entry, Mark, Position, Saved, SyncId};
 use wire::Term;
 
 const ASIDE: &str = "damaged";
@@ -17,7 +17,9 @@ const ASIDE: &str = "damaged";
 pub(super) struct Disk {
     folder: PathBuf,
     store: Store,
-    syncs: VecDeque<(Ticket, SyncId)>,
+    /// The last entry that was handed to the store.
+    written: Position,
+    syncs: VecDeque<(Ticket, SyncId, Position)>,
 }
 
 impl Disk {
@@ -38,13 +40,18 @@ impl Disk {
         let mark = Mark { index: mark.index, term: Term(mark.term), note: mark.note };
         let saved = Saved { meta, mark, entries: entries.into_iter().map(entry).collect() };
         check_blobs(blobs, &image, &saved.entries).map_err(|damage| set_aside(folder, damage))?;
-        Ok((Self { folder: folder.to_owned(), store, syncs: VecDeque::new() }, image, saved))
+        Ok((
+            Self { folder: folder.to_owned(), store, written: Position::default(), syncs: VecDeque::new() },
+            image,
+            saved,
+        ))
     }
 
     pub fn append(&mut self, entry: Entry) -> Result<()> {
         if let Some(epoch) = entry.epoch() {
             image::blobs_needed(&epoch)?.into_iter().for_each(|blob| self.store.need_blob(blob));
         }
+        self.written = Position { term: entry.term, index: entry.index };
         self.store.append(store::Entry { index: entry.index, term: entry.term.0, bytes: entry.bytes });
         Ok(())
     }
@@ -54,6 +61,7 @@ impl Disk {
     }
 
     pub fn install(&mut self, mark: Mark, image: &Image) {
+        self.written = Position { term: mark.term, index: mark.index };
         self.store.install(stored(mark), image);
     }
 
@@ -72,19 +80,19 @@ impl Disk {
     }
 
     pub fn sync(&mut self, id: SyncId) {
-        self.syncs.push_back((self.store.sync(), id));
+        self.syncs.push_back((self.store.sync(), id, self.written));
     }
 
-    /// The latest sync that has finished since the last call. An error ends the replica.
-    pub fn synced(&mut self) -> Result<Option<SyncId>> {
+    /// The latest sync that has finished since the last call, and how far it went. An error ends the replica.
+    pub fn synced(&mut self) -> Result<Option<(SyncId, Position)>> {
         let durable = self.store.durable().map_err(|error| match error {
             // What was written is sound, and every replica's disk may fill at the same time.
             StoreError::Full => error.into(),
             // After a failed sync, reading gives back bytes that may not be on the disk.
             _ => set_aside(&self.folder, error.into()),
         })?;
-        let finished = std::iter::from_fn(|| self.syncs.pop_front_if(|(ticket, _)| *ticket <= durable));
-        Ok(finished.last().map(|(_, id)| id))
+        let finished = std::iter::from_fn(|| self.syncs.pop_front_if(|(ticket, ..)| *ticket <= durable));
+        Ok(finished.last().map(|(_, id, written)| (id, written)))
     }
 }
 

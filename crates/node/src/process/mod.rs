@@ -20,7 +20,6 @@ mod program;
 mod records;
 mod reporting;
 mod throttle;
-mod trace;
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
@@ -31,7 +30,7 @@ use anyhow::{Context, Result, bail};
 use image::{BlobStore, Image, store};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
-use replica::{Input, Limits, Replica, ReplicaId};
+use replica::{Input, Limits, Position, Replica, ReplicaId};
 use sandbox::{Attention, Setup};
 use state::Moment;
 use wire::{Credentials, NodeId, ServiceId, Term};
@@ -45,9 +44,9 @@ use self::links::Links;
 use self::program::Program;
 pub(crate) use self::records::LOG_BYTES;
 use self::reporting::Reporting;
-use self::trace::Trace;
 use crate::channel::{Channel, Life, Order};
 use crate::folder::{self, Folder};
+use crate::trace::{Event, Trace, packet_hash};
 use crate::{Assignment, Config, Counters};
 
 const WAKER: Token = Token(0);
@@ -125,8 +124,10 @@ pub fn run_replica() -> Result<()> {
     }
     let mut events = Events::with_capacity(64);
     loop {
-        process.turn()?;
-        process.wait(&mut events)?;
+        if let Err(error) = process.turn().and_then(|()| process.wait(&mut events)) {
+            process.trace.write(|| Event::Failed { error: format!("{error:#}") })?;
+            return Err(error);
+        }
     }
 }
 
@@ -135,6 +136,9 @@ impl Process {
         let (folder, credentials) = (Folder(config.data.clone()), Credentials::load(&config.credentials)?);
         let name = credentials.identity().node().context("these are not a node's credentials")?;
         let assignment: Assignment = folder::load(&folder.assignment(service))?;
+        let (id, durability) = (ReplicaId::new(rand::random()), assignment.spec.durability);
+        let mut trace = Trace::open(config.commit_traces.as_deref(), assignment.name, name)?;
+        trace.write(|| Event::Started { service: assignment.name, node: name, durability })?;
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         poll.registry().register(&mut SourceFd(&daemon.as_fd().as_raw_fd()), DAEMON, Interest::READABLE)?;
@@ -142,7 +146,6 @@ impl Process {
         let blobs = BlobStore::open(&folder.blobs())?;
         let options = store::Options { blobs: Some(blobs.clone()), fault_file: config.disk_faults.clone() };
         let (disk, image, saved) = Disk::open(&folder.store(service), options, &blobs, waker.clone())?;
-        let (id, durability) = (ReplicaId::new(rand::random()), assignment.spec.durability);
         let replica_config =
             replica::Config { service, node: name, id, durability, limits: Limits::default() };
         let replica = Replica::new(Moment(0), replica_config, saved)
@@ -167,7 +170,7 @@ impl Process {
             files_requests: Vec::new(),
             reporting: Reporting::default(),
             counters: Counters::default(),
-            trace: Trace::open(config.commit_traces.as_deref(), assignment.name, name)?,
+            trace,
             #[cfg(feature = "sabotage")]
             last_release: None,
             assignment,
@@ -179,7 +182,8 @@ impl Process {
     fn turn(&mut self) -> Result<()> {
         let now = Instant::now();
         self.obey_daemon(now)?;
-        if let Some(sync) = self.disk.synced()? {
+        if let Some((sync, Position { term, index })) = self.disk.synced()? {
+            self.trace.write(|| Event::Saved { term, index })?;
             self.tell(Input::Synced(sync));
         }
         self.hear_peers(now)?;
@@ -211,7 +215,10 @@ impl Process {
             None => self.reporting.note_throttled(now),
             Some(index) => {
                 let epoch = program.cut(index, &mut self.counters)?;
-                self.trace.write("cut", *term, Some(index), &epoch.output)?;
+                self.trace.write(|| {
+                    let packets = epoch.output.iter().map(|packet| packet_hash(packet)).collect();
+                    Event::Cut { term: *term, index, synced: epoch.synced, packets }
+                })?;
                 #[cfg(feature = "sabotage")]
                 self.leak_bare_acks(&epoch.output);
                 self.replica.propose(epoch);

@@ -11,6 +11,7 @@ use super::copies::Progress;
 use super::links::{Arrived, Heading};
 use super::{Part, Process};
 use crate::channel::Notice;
+use crate::trace::Event;
 
 /// Frames read from each link before the program and the tunnel get their turn.
 const BURST: usize = 64;
@@ -53,7 +54,11 @@ impl Process {
     }
 
     fn hear_message(&mut self, from: NodeId, frame: Bytes) -> Result<()> {
-        if let Some(message) = self.blob_gate.admit(from, Message::decode(frame)?)? {
+        let message = Message::decode(frame)?;
+        for entry in message.entries() {
+            self.trace.write(|| Event::Received { term: entry.term, index: entry.index })?;
+        }
+        if let Some(message) = self.blob_gate.admit(from, message)? {
             self.tell(Input::Peer { from, message });
         }
         Ok(())
@@ -116,6 +121,7 @@ impl Process {
             }
             Ok(Progress::Whole(mark)) => {
                 tracing::info!(index = mark.index, "copied");
+                self.trace.write(|| Event::Copied { term: mark.term, index: mark.index })?;
                 self.import = None;
                 self.tell(Input::Copied(mark));
             }

@@ -9,6 +9,7 @@ use wire::NodeId;
 
 use super::{Part, Process, records};
 use crate::channel::{Copying, Notice};
+use crate::trace::Event;
 use crate::{Counters, MemberReport, ReplicaRole, Report};
 
 /// A program counts as throttled for this long after it last had to wait, so that reports don't flicker.
@@ -87,6 +88,8 @@ impl Process {
         };
         if reporting.last.as_ref() != Some(&report) {
             tracing::debug!(?report);
+            let preferred_primary = self.assignment.placement.preferred_primary;
+            self.trace.write(|| Event::Reported { report: report.clone(), preferred_primary })?;
             if matches!(status.role, Role::Backup | Role::Primary) {
                 self.disk.repaired();
             }

@@ -1,0 +1,216 @@
+//! Draws faults at random. They are aimed by role, such as "the primary of this service", so a seed gives
+//! the same kinds and timings on each run, though not always the same machines.
+
+use std::time::Duration;
+
+use control::status::ServiceStatus;
+use rand::prelude::*;
+
+use super::{Comeback, Fault};
+use crate::dev::{DiskFault, Lag, Layout, Machine, Target};
+
+/// What a fault, or a set piece of several, is drawn from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Kind {
+    Kill,
+    EmptyDisk,
+    OldDisk,
+    Pause,
+    Isolate,
+    OneWay,
+    Partial,
+    Loss,
+    Delay,
+    Duplicate,
+    SlowDisk,
+    BadDisk,
+    Clock,
+    Supervisor,
+    Program,
+    Gateway,
+    ControlPlane,
+    Rack,
+    Drain,
+    /// A primary's packets come so late that it has been replaced by then
+    Zombie,
+    /// A backup is left behind, and is back just as the primary dies
+    Straggler,
+}
+
+/// A fault that begins some time into an episode.
+#[derive(Clone, Debug)]
+pub struct Step {
+    pub fault: Fault,
+    pub after: Duration,
+    pub lasts: Duration,
+}
+
+/// The faults that strike together before the cluster is left to mend. Half of all episodes have a second
+/// fault, aimed at the same service: during the failover or drain, or during the resync.
+pub fn episode(seed: u64, kinds: &[Kind], layout: &Layout, services: &[ServiceStatus]) -> Vec<Step> {
+    let mut random = StdRng::seed_from_u64(seed);
+    let service = services.choose(&mut random).expect("a campaign has services");
+    let mut draw = Draw { random, layout, service };
+    let first = draw.one_of(kinds);
+    let mut steps = draw.steps(first);
+    if steps.len() == 1 && draw.random.random() {
+        let resync = steps[0].lasts * draw.random.random_ratio(1, 3).into();
+        let after = resync + draw.millis(0..700);
+        let second = draw.one_of(kinds);
+        let later = draw.steps(second).into_iter().map(|step| Step { after: after + step.after, ..step });
+        let later: Vec<_> = later.filter(|step| !clash(&steps[0], step)).collect();
+        steps.extend(later);
+    }
+    steps
+}
+
+fn clash(first: &Step, second: &Step) -> bool {
+    let is_rollback = |step: &Step| matches!(step.fault, Fault::Kill { comeback: Comeback::OldDisk, .. });
+    let share_a_machine = first.fault.machines().iter().any(|it| second.fault.machines().contains(it));
+    let are_alike = std::mem::discriminant(&first.fault) == std::mem::discriminant(&second.fault);
+    let overlap = second.after < first.lasts;
+    // If both copies of an epoch are rolled back, nothing is left that could tell.
+    (is_rollback(first) && is_rollback(second)) || (overlap && share_a_machine && are_alike)
+}
+
+struct Draw<'a> {
+    random: StdRng,
+    layout: &'a Layout,
+    service: &'a ServiceStatus,
+}
+
+impl Draw<'_> {
+    fn steps(&mut self, kind: Kind) -> Vec<Step> {
+        let lasts = match self.random.random_range(0..10) {
+            0 => Duration::from_secs(10),
+            1..5 => self.millis(3500..5000),
+            _ => self.millis(50..1500),
+        };
+        let step = |fault, after, lasts| Step { fault, after, lasts };
+        let at_once = |fault| vec![step(fault, Duration::ZERO, lasts)];
+        let instant = |fault| vec![step(fault, Duration::ZERO, Duration::ZERO)];
+        let kill = |machines, comeback| Fault::Kill { machines, comeback };
+        let cut = |from, to, both_ways, percent| Fault::Cut { from, to, both_ways, percent };
+        let (primary, backup, service) = (self.replica(0), self.backup(), self.service.name);
+        let machine = self.one_of(&[primary, primary, backup]);
+        let gateway = Machine::Gateway(self.random.random_range(1..=self.layout.gateways));
+        let linked = self.one_of(&[machine, machine, machine, gateway]);
+        match kind {
+            Kind::Kill => at_once(kill(vec![machine], Comeback::OwnDisk)),
+            Kind::EmptyDisk => at_once(kill(vec![machine], Comeback::EmptyDisk)),
+            Kind::OldDisk => at_once(kill(vec![machine], Comeback::OldDisk)),
+            Kind::Pause => at_once(Fault::Pause { machines: vec![machine] }),
+            Kind::Isolate => at_once(cut(vec![machine], self.all_but(&[machine]), true, 100)),
+            Kind::OneWay => {
+                let others = self.one_of(&[self.all_but(&[machine]), vec![gateway], self.partners(machine)]);
+                let (from, to) = self.one_of(&[(vec![machine], others.clone()), (others, vec![machine])]);
+                at_once(cut(from, to, false, 100))
+            }
+            Kind::Partial => {
+                let gateways = self.resolve(Target::Gateways);
+                let others = self.one_of(&[vec![backup], self.partners(primary), vec![gateway], gateways]);
+                at_once(cut(vec![primary], others, true, 100))
+            }
+            Kind::Loss => at_once(cut(vec![linked], self.all_but(&[linked]), true, self.one_of(&[1, 5, 30]))),
+            Kind::Delay => {
+                let delay_ms = self.one_of(&[5, 40, 200, 600]);
+                let lag = Lag { delay_ms, jitter_ms: self.one_of(&[0, delay_ms / 4]), duplicate_percent: 0 };
+                at_once(Fault::Lag { machine: linked, lag })
+            }
+            Kind::Duplicate => {
+                let lag = Lag { delay_ms: 0, jitter_ms: self.one_of(&[0, 5, 30]), duplicate_percent: 30 };
+                at_once(Fault::Lag { machine: linked, lag })
+            }
+            Kind::SlowDisk => {
+                at_once(Fault::Disk { machine, fault: DiskFault::Slow(self.one_of(&[50, 400, 4000])) })
+            }
+            Kind::BadDisk => {
+                at_once(Fault::Disk { machine, fault: self.one_of(&[DiskFault::Full, DiskFault::Failing]) })
+            }
+            Kind::Clock => {
+                let error_ms = self.one_of(&[-1, 1]) * self.one_of(&[300, 20_000, 3_600_000, 40_000_000]);
+                let jump =
+                    |machine| step(Fault::Clock { machine, error_ms }, Duration::ZERO, lasts.max(SETTLING));
+                // A wrong clock matters most on a new primary.
+                let failover =
+                    step(Fault::KillSupervisor { machine: primary, service }, SETTLING / 2, Duration::ZERO);
+                self.one_of(&[
+                    vec![jump(machine)],
+                    vec![jump(self.replica(1)), jump(self.replica(2)), failover],
+                ])
+            }
+            Kind::Supervisor => self.one_of(&[
+                instant(Fault::KillSupervisor { machine, service }),
+                at_once(Fault::StopSupervisor { machine, service }),
+            ]),
+            Kind::Program => instant(Fault::KillProgram { machine: primary, service }),
+            Kind::Gateway => at_once(self.outage(vec![gateway])),
+            Kind::ControlPlane => {
+                let number = self.random.random_range(1..=3);
+                let one = [Machine::Etcd(number), Machine::Control(number)].map(Target::from);
+                let target = self.one_of(&[one[0], one[1], Target::Etcd, Target::Control]);
+                at_once(self.outage(self.resolve(target)))
+            }
+            Kind::Rack => {
+                let rack = self.layout.rack_of(machine).expect("a node is in a rack");
+                at_once(self.outage(self.resolve(Target::Rack(rack))))
+            }
+            Kind::Drain => instant(Fault::Drain { machine }),
+            Kind::Zombie => {
+                let lag = Lag { delay_ms: self.one_of(&[1000, 2000]), jitter_ms: 0, duplicate_percent: 0 };
+                let lag = step(Fault::Lag { machine: primary, lag }, Duration::ZERO, 2 * SETTLING);
+                // Its backups' acknowledgements of the last epochs must reach it, but nothing of the election.
+                let deafness = cut(self.all_but(&[primary]), vec![primary], false, 100);
+                vec![lag, step(deafness, self.millis(50..150), 2 * SETTLING)]
+            }
+            Kind::Straggler => vec![
+                step(cut(vec![primary], vec![backup], true, 100), Duration::ZERO, SETTLING),
+                step(kill(vec![primary], Comeback::OwnDisk), SETTLING / 2, lasts.min(SETTLING)),
+            ],
+        }
+    }
+
+    fn outage(&mut self, machines: Vec<Machine>) -> Fault {
+        let others = self.all_but(&machines);
+        let clients_too = others.into_iter().chain([Machine::Clients]).collect();
+        self.one_of(&[
+            Fault::Kill { machines: machines.clone(), comeback: Comeback::OwnDisk },
+            Fault::Pause { machines: machines.clone() },
+            Fault::Cut { from: machines, to: clients_too, both_ways: true, percent: 100 },
+        ])
+    }
+
+    /// The primary is the first.
+    fn replica(&self, rank: usize) -> Machine {
+        let mut members = self.service.members;
+        members.sort_by_key(|member| Some(*member) != self.service.primary);
+        members[rank].as_str().parse().expect("a local cluster's nodes are named as its machines")
+    }
+
+    fn backup(&mut self) -> Machine {
+        self.one_of(&[self.replica(1), self.replica(2)])
+    }
+
+    fn partners(&self, machine: Machine) -> Vec<Machine> {
+        (0..3).map(|rank| self.replica(rank)).filter(|member| *member != machine).collect()
+    }
+
+    fn all_but(&self, machines: &[Machine]) -> Vec<Machine> {
+        self.layout.machines().into_iter().filter(|machine| !machines.contains(machine)).collect()
+    }
+
+    fn resolve(&self, target: Target) -> Vec<Machine> {
+        self.layout.resolve(target).expect("every cluster has these")
+    }
+
+    fn one_of<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices.choose(&mut self.random).expect("there is a choice").clone()
+    }
+
+    fn millis(&mut self, range: std::ops::Range<u64>) -> Duration {
+        Duration::from_millis(self.random.random_range(range))
+    }
+}
+
+/// Long enough for a failover to begin and end.
+const SETTLING: Duration = Duration::from_millis(1500);

@@ -1,0 +1,180 @@
+//! One round: a fresh cluster, its services and their load, some episodes of faults, and the record.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use control::home::Home;
+use control::status::ServiceStatus;
+use rand::prelude::*;
+
+use super::cast::Program;
+use super::draw::{Kind, episode};
+use super::stage::{Stage, is_past_mending};
+use super::{Record, Run};
+use crate::dev::{Lab, Layout, Machine, Target};
+use crate::load::{self, Load, Plan};
+
+/// Between episodes, so that each failover has fresh state to carry.
+const CALM: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Settings {
+    #[arg(long, default_value_t = Layout::default().nodes)]
+    nodes: u16,
+    /// They take turns at the programs, and at the two durability modes
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..))]
+    services: u16,
+    /// [default: all]
+    #[arg(long, value_delimiter = ',')]
+    programs: Vec<Program>,
+    /// Draw only these kinds of fault [default: all]
+    #[arg(long, value_delimiter = ',', value_name = "KINDS")]
+    only: Vec<Kind>,
+    /// Requests a second, for each service
+    #[arg(long, default_value_t = 300)]
+    rate: u32,
+    /// The data in each service
+    #[arg(long, default_value = "4M", value_parser = dispatch::parse_size)]
+    heap: u64,
+    /// Fix the length of an epoch
+    #[arg(long, value_name = "DURATION")]
+    epoch: Option<humantime::Duration>,
+}
+
+pub struct Round<'a> {
+    pub settings: &'a Settings,
+    pub seed: u64,
+    pub faults: usize,
+    pub record: &'a Record,
+    /// The `understudy` command.
+    pub understudy: &'a Path,
+    pub interrupted: &'a AtomicBool,
+}
+
+impl Round<'_> {
+    /// Leaves a record, and nothing else.
+    pub fn play(&self) -> Result<()> {
+        let home = Home::new(self.record.0.join("cluster"))?;
+        let layout = Layout { nodes: self.settings.nodes, instrumented: true, ..Layout::default() };
+        let lab = Lab::up(&home, layout, self.understudy)?;
+        let played = lab.network(Machine::Clients).and_then(|clients| clients.within(|| self.play_on(&lab)));
+        let kept = self.keep_testimony(&lab);
+        Lab::down(&home)?;
+        fs::remove_dir_all(home.path())?;
+        played.and(kept)
+    }
+
+    fn play_on(&self, lab: &Lab) -> Result<()> {
+        let output = lab.capture_output(&self.record.path(Record::CAPTURES, "gateways.pcap"))?;
+        let surroundings = lab.capture_surroundings(&self.record.0.join("surroundings.pcap"))?;
+        let numbers: Vec<_> = (0..usize::from(self.settings.services)).collect();
+        let loads = at_once(numbers, |number| self.start_service(lab, number))?;
+
+        let mut stage = Stage::new(lab)?;
+        let mut random = StdRng::seed_from_u64(self.seed);
+        let (mut services, mut mended) = stage.await_mending()?;
+        let mut host_load = 0.0_f64;
+        while mended && stage.strikes.len() < self.faults && !self.interrupted.load(Ordering::Relaxed) {
+            services.retain(|service| !is_past_mending(service));
+            if services.is_empty() {
+                break;
+            }
+            thread::sleep(CALM);
+            stage.play(&episode(random.random(), or_all(&self.settings.only), lab.layout(), &services))?;
+            host_load = host_load.max(load_per_core()?);
+            (services, mended) = stage.await_mending()?;
+        }
+        let services = if mended { stage.await_mending()?.0 } else { services };
+
+        at_once(loads, |(name, load)| {
+            let report = serde_json::to_vec(&load.finish()?)?;
+            Ok(fs::write(self.record.path(Record::LOADS, &format!("{name}.json")), report)?)
+        })?;
+        surroundings.finish()?;
+        self.record.save_run(&Run {
+            gateways: lab.layout().resolve(Target::Gateways)?,
+            strikes: stage.strikes,
+            services,
+            stuck_drains: stage.stuck_drains,
+            clock_error_micros: 0,
+            missed_packets: output.finish()?,
+            host_load,
+        })
+    }
+
+    fn start_service(&self, lab: &Lab, number: usize) -> Result<(String, Load)> {
+        let (settings, programs) = (self.settings, or_all(&self.settings.programs));
+        let program = programs[number % programs.len()];
+        let turn = (number % programs.len() + number / programs.len()) as u64;
+        let durability = if self.seed.wrapping_add(turn).is_multiple_of(2) { "disk" } else { "memory" };
+        let name = format!("{}{number}-{durability}", program.name());
+
+        let scratch = lab.home().path().join(&name);
+        fs::create_dir_all(&scratch)?;
+        let mut arguments = vec!["run".into(), name.clone(), format!("--durability={durability}")];
+        arguments.extend(settings.epoch.map(|epoch| format!("--epoch={epoch}")));
+        arguments.extend(program.arguments(self.understudy, &scratch, settings.heap)?);
+        self.understudy(lab, &arguments)?;
+        let status: ServiceStatus =
+            serde_json::from_slice(&self.understudy(lab, &["status", &name, "--json"])?)?;
+
+        let (protocol, port) = program.protocol();
+        let target =
+            load::Target { protocol, address: SocketAddr::new(status.address.into(), port), rate: None };
+        // Bulk transfers would fill the disk with captures if every service had them.
+        let bulk = usize::from(self.seed % u64::from(settings.services) == number as u64);
+        let plan = Plan {
+            rate: settings.rate,
+            connections: 8,
+            saves: 0.01,
+            heap: Some(settings.heap),
+            idle: 2,
+            opening: 1,
+            half_closed: bulk,
+            transfers: bulk,
+            patience: Duration::from_secs(15),
+            history: Some(self.record.path(Record::HISTORIES, &format!("{name}.jsonl"))),
+            seed: self.seed,
+            ..Plan::default()
+        };
+        Ok((name, Load::start(&[target], &plan)?))
+    }
+
+    fn understudy(&self, lab: &Lab, arguments: &[impl AsRef<std::ffi::OsStr>]) -> Result<Vec<u8>> {
+        let output =
+            Command::new(self.understudy).arg("--home").arg(lab.home().path()).args(arguments).output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+        Ok(output.stdout)
+    }
+
+    fn keep_testimony(&self, lab: &Lab) -> Result<()> {
+        for machine in lab.layout().machines().into_iter().chain([Machine::Clients]) {
+            fs::rename(lab.log(machine), self.record.path(Record::LOGS, &machine.to_string()))?;
+        }
+        fs::rename(lab.traces(), self.record.0.join(Record::TRACES)).context("no replica left a trace")
+    }
+}
+
+fn or_all<T: ValueEnum>(chosen: &[T]) -> &[T] {
+    if chosen.is_empty() { T::value_variants() } else { chosen }
+}
+
+fn at_once<T: Send, U: Send>(items: Vec<T>, work: impl Fn(T) -> Result<U> + Sync) -> Result<Vec<U>> {
+    thread::scope(|scope| {
+        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a service's thread panicked")).collect()
+    })
+}
+
+fn load_per_core() -> Result<f64> {
+    let last_minute =
+        fs::read_to_string("/proc/loadavg")?.split(' ').next().unwrap_or_default().parse::<f64>()?;
+    Ok(last_minute / thread::available_parallelism()?.get() as f64)
+}

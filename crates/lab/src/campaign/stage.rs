@@ -1,0 +1,206 @@
+//! Plays faults on a local cluster, and watches it mend.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use control::client::{Cluster, POLL};
+use control::fleet::Scope;
+use control::health::State;
+use control::status::ServiceStatus;
+use rand::seq::IndexedRandom;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::runtime::Runtime;
+use wire::NodeId;
+
+use super::draw::Step;
+use super::record::now;
+use super::{Comeback, Fault, Strike};
+use crate::dev::{Action, Lab, Lagging, Machine, Target};
+
+/// How long a cluster with no fault in it may take to protect every service, or to finish a drain.
+const MENDING: Duration = Duration::from_secs(60);
+
+/// Must be made and used in the clients' network.
+pub struct Stage<'a> {
+    lab: &'a Lab,
+    cluster: Cluster,
+    runtime: Runtime,
+    pub strikes: Vec<Strike>,
+    pub stuck_drains: Vec<Machine>,
+}
+
+/// What is needed to undo a fault, beyond the fault itself.
+enum Grip {
+    None,
+    Lag(Lagging),
+    Stopped(Pid),
+}
+
+impl<'a> Stage<'a> {
+    pub fn new(lab: &'a Lab) -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let (strikes, stuck_drains) = Default::default();
+        Ok(Self { lab, cluster: Cluster::open(lab.home())?, runtime, strikes, stuck_drains })
+    }
+
+    /// Returns when every fault has been undone. Steps that find nothing to strike are left out.
+    pub fn play(&mut self, steps: &[Step]) -> Result<()> {
+        for step in steps {
+            if let Fault::Kill { machines, comeback: Comeback::OldDisk } = &step.fault {
+                machines.iter().try_for_each(|machine| self.lab.save_disk(*machine))?;
+            }
+        }
+        let played = thread::scope(|scope| {
+            let threads: Vec<_> = steps.iter().map(|step| scope.spawn(|| self.play_step(step))).collect();
+            threads
+                .into_iter()
+                .map(|thread| thread.join().expect("a step panicked"))
+                .collect::<Result<Vec<_>>>()
+        })?;
+        for (strike, is_stuck) in played.into_iter().flatten() {
+            self.stuck_drains.extend(strike.fault.machines().iter().filter(|_| is_stuck));
+            self.strikes.push(strike);
+        }
+        Ok(())
+    }
+
+    /// Waits until each service is protected or past mending, and says whether that came about.
+    pub fn await_mending(&self) -> Result<(Vec<ServiceStatus>, bool)> {
+        let deadline = Instant::now() + MENDING;
+        loop {
+            let late = Instant::now() > deadline;
+            match self.services() {
+                Ok(services) if services.iter().all(is_settled) => return Ok((services, true)),
+                outcome if late => return Ok((outcome?, false)),
+                _ => thread::sleep(POLL),
+            }
+        }
+    }
+
+    fn services(&self) -> Result<Vec<ServiceStatus>> {
+        let survey = self.runtime.block_on(self.cluster.survey(Scope::All))?;
+        match survey.control_plane_trouble {
+            None => Ok(ServiceStatus::all(&survey.fleet)),
+            Some(trouble) => anyhow::bail!("the control plane has not come back: {trouble}"),
+        }
+    }
+
+    /// Also says whether it was a drain that never ended.
+    fn play_step(&self, Step { fault, after, lasts }: &Step) -> Result<Option<(Strike, bool)>> {
+        thread::sleep(*after);
+        let began = now();
+        let Some(grip) = self.inflict(fault)? else { return Ok(None) };
+        thread::sleep(*lasts);
+        let is_stuck = matches!(fault, Fault::Drain { machine } if !self.await_drain(*machine));
+        self.undo(fault, grip)?;
+        Ok(Some((Strike { fault: fault.clone(), micros: began..now() }, is_stuck)))
+    }
+
+    fn inflict(&self, fault: &Fault) -> Result<Option<Grip>> {
+        let lab = self.lab;
+        let signal = |pid: Option<Pid>, signal| pid.filter(|pid| kill_process(*pid, signal).is_ok());
+        match *fault {
+            Fault::Kill { ref machines, .. } => lab.fault(Action::Kill, &targets(machines))?,
+            Fault::Pause { ref machines } => lab.fault(Action::Pause, &targets(machines))?,
+            Fault::Cut { ref from, ref to, both_ways, percent } => {
+                ways(from, to, both_ways).try_for_each(|(from, to)| lab.drop_packets(&from, &to, percent))?;
+            }
+            Fault::Lag { machine, lag } => {
+                return match lab.lag(machine, lag) {
+                    Err(_) if !lab.is_running(machine) => Ok(None),
+                    lagging => Ok(Some(Grip::Lag(lagging?))),
+                };
+            }
+            Fault::Disk { machine, fault } => lab.set_disk_fault(machine, Some(fault))?,
+            Fault::Clock { machine, error_ms } => lab.set_clock_error(machine, error_ms)?,
+            Fault::KillSupervisor { machine, service } => {
+                return Ok(signal(lab.supervisor(machine, service), Signal::KILL).map(|_| Grip::None));
+            }
+            Fault::StopSupervisor { machine, service } => {
+                return Ok(signal(lab.supervisor(machine, service), Signal::STOP).map(Grip::Stopped));
+            }
+            Fault::KillProgram { machine, service } => {
+                let victim = lab.program_processes(machine, service).choose(&mut rand::rng()).copied();
+                return Ok(signal(victim, Signal::KILL).map(|_| Grip::None));
+            }
+            // It may be refused, while other faults leave no room or no control plane.
+            Fault::Drain { machine } => {
+                if self.runtime.block_on(self.cluster.drain(&[node_on(machine)])).is_err() {
+                    return self.undo(fault, Grip::None).map(|()| None);
+                }
+            }
+        }
+        Ok(Some(Grip::None))
+    }
+
+    fn undo(&self, fault: &Fault, grip: Grip) -> Result<()> {
+        let lab = self.lab;
+        match grip {
+            Grip::None => {}
+            Grip::Lag(lagging) => drop(lagging),
+            // Its machine may have been killed meanwhile.
+            Grip::Stopped(supervisor) => drop(kill_process(supervisor, Signal::CONT)),
+        }
+        match *fault {
+            Fault::Kill { ref machines, comeback } => match comeback {
+                Comeback::OwnDisk => lab.fault(Action::Restart, &targets(machines)),
+                Comeback::EmptyDisk => lab.fault(Action::Wipe, &targets(machines)),
+                Comeback::OldDisk => {
+                    machines.iter().try_for_each(|machine| lab.restart_from_old_disk(*machine))
+                }
+            },
+            Fault::Pause { ref machines } => lab.fault(Action::Resume, &targets(machines)),
+            Fault::Cut { ref from, ref to, both_ways, .. } => {
+                ways(from, to, both_ways).try_for_each(|(from, to)| lab.stop_dropping_packets(&from, &to))
+            }
+            Fault::Disk { machine, .. } => lab.set_disk_fault(machine, None),
+            Fault::Clock { machine, .. } => lab.set_clock_error(machine, 0),
+            Fault::Drain { machine } => {
+                let undrain = || self.runtime.block_on(self.cluster.undrain(&[node_on(machine)]));
+                undrain().or_else(|_| undrain())
+            }
+            Fault::Lag { .. }
+            | Fault::KillSupervisor { .. }
+            | Fault::StopSupervisor { .. }
+            | Fault::KillProgram { .. } => Ok(()),
+        }
+    }
+
+    /// A service that has lost its state can't be moved, and keeps its copies for `recover`.
+    fn await_drain(&self, machine: Machine) -> bool {
+        let (node, deadline) = (node_on(machine), Instant::now() + MENDING);
+        let has_left = |service: &ServiceStatus| {
+            is_past_mending(service) || !(service.members.contains(&node) || service.leaving.contains(&node))
+        };
+        while !self.services().is_ok_and(|services| services.iter().all(has_left)) {
+            if Instant::now() > deadline {
+                return false;
+            }
+            thread::sleep(POLL);
+        }
+        true
+    }
+}
+
+fn is_settled(service: &ServiceStatus) -> bool {
+    (service.state == State::Protected && service.leaving.is_empty()) || is_past_mending(service)
+}
+
+/// Whether it waits for an operator. The checker judges whether it has a right to.
+pub fn is_past_mending(service: &ServiceStatus) -> bool {
+    let asks_for_recovery = service.reason.as_ref().is_some_and(|reason| reason.contains("recover"));
+    service.state == State::Exited || (service.state == State::Holding && asks_for_recovery)
+}
+
+fn targets(machines: &[Machine]) -> Vec<Target> {
+    machines.iter().copied().map(Target::from).collect()
+}
+
+fn ways(from: &[Machine], to: &[Machine], both: bool) -> impl Iterator<Item = (Vec<Target>, Vec<Target>)> {
+    [(targets(from), targets(to))].into_iter().chain(both.then(|| (targets(to), targets(from))))
+}
+
+fn node_on(machine: Machine) -> NodeId {
+    machine.to_string().parse().expect("a machine's name is a label")
+}

@@ -1,0 +1,45 @@
+//! Wall clocks that jump. Linux has no namespace for them, so each node gets a library that reads its own.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+
+use super::{Lab, Machine};
+
+impl Lab {
+    /// Puts the wall clock of an instrumented node this far ahead of the true time. It stays so over restarts.
+    pub fn set_clock_error(&self, machine: Machine, millis: i64) -> Result<()> {
+        let file = File::options().write(true).open(self.clock_error_file(machine))?;
+        Ok(file.write_all_at(&(millis * 1_000_000).to_ne_bytes(), 0)?)
+    }
+
+    pub(super) fn build_clock_library(&self) -> Result<()> {
+        let source = self.clock_library().with_extension("c");
+        fs::write(&source, include_str!("clock.c"))?;
+        let built = Command::new("cc")
+            .args(["-O2", "-shared", "-fPIC", "-o"])
+            .args([self.clock_library(), source])
+            .output()
+            .context("can't run cc: install the package build-essential")?;
+        ensure!(built.status.success(), "cc: {}", String::from_utf8_lossy(&built.stderr));
+        Ok(())
+    }
+
+    pub(super) fn give_movable_clock(&self, machine: Machine, daemon: &mut Command) -> Result<()> {
+        let error = self.clock_error_file(machine);
+        File::options().create(true).append(true).open(&error)?.set_len(size_of::<i64>() as u64)?;
+        daemon.env("LD_PRELOAD", self.clock_library()).env("UNDERSTUDY_CLOCK_ERROR", error);
+        Ok(())
+    }
+
+    fn clock_library(&self) -> PathBuf {
+        self.state_folder().join("clock.so")
+    }
+
+    fn clock_error_file(&self, machine: Machine) -> PathBuf {
+        self.folder(machine).join("clock-error")
+    }
+}

@@ -1,0 +1,100 @@
+//! Late, reordered and repeated packets, on kernels without `netem`.
+//!
+//! A machine's packets for nodes and gateways are routed to a TUN device, kept for a while, and then sent
+//! from a raw socket. The device and its routes go when the thread does.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::net::SocketAddrV4;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::mpsc::{self, TryRecvError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use serde::{Deserialize, Serialize};
+use socket2::{Domain, Protocol, Socket, Type};
+use tun_rs::{DeviceBuilder, SyncDevice};
+use wire::packet::Headers;
+
+use super::namespace::Tool;
+use super::{Lab, Machine};
+
+const MTU: u16 = 1500;
+const LONGEST_SLEEP: Duration = Duration::from_millis(20);
+/// Such a socket sends whole IP packets.
+const IPPROTO_RAW: i32 = 255;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lag {
+    pub delay_ms: u32,
+    /// Each packet waits up to this much longer, so that others overtake it.
+    pub jitter_ms: u32,
+    pub duplicate_percent: u8,
+}
+
+/// The lag lasts until this is dropped. Packets that are still waiting then leave at once.
+pub struct Lagging {
+    alive: Option<mpsc::Sender<()>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Lab {
+    /// Holds back what `machine` sends to nodes and gateways.
+    pub fn lag(&self, machine: Machine, lag: Lag) -> Result<Lagging> {
+        let peers = self.layout().machines().into_iter();
+        let peers = peers.filter(|peer| matches!(peer, Machine::Node(_) | Machine::Gateway(_)));
+        let source = machine.address();
+        let route = |peer: Machine| format!("route add {} dev lag src {source}\n", peer.address());
+        let routes: String = peers.filter(|peer| *peer != machine).map(route).collect();
+        let (device, socket) = self.network(machine)?.within(|| {
+            let device = DeviceBuilder::new().name("lag").mtu(MTU).tx_queue_len(10_000).build_sync()?;
+            device.set_nonblocking(true)?;
+            Tool::Ip.run(&routes)?;
+            let socket = Socket::new(Domain::IPV4, Type::RAW, Some(Protocol::from(IPPROTO_RAW)))?;
+            socket.bind_device(Some(b"eth0"))?;
+            Ok((device, socket))
+        })?;
+        let (alive, watched) = mpsc::channel();
+        let thread = thread::spawn(move || relay(lag, &device, &socket, &watched));
+        Ok(Lagging { alive: Some(alive), thread: Some(thread) })
+    }
+}
+
+impl Drop for Lagging {
+    fn drop(&mut self) {
+        self.alive = None;
+        self.thread.take().map(JoinHandle::join);
+    }
+}
+
+/// What can't be read or sent is lost, as on any link.
+fn relay(lag: Lag, device: &SyncDevice, socket: &Socket, alive: &mpsc::Receiver<()>) {
+    let send = |packet: &[u8]| {
+        let to = SocketAddrV4::new(*Headers::of(packet)?.destination.ip(), 0);
+        socket.send_to(packet, &to.into()).ok()
+    };
+    let (mut waiting, mut buffer) = (BinaryHeap::new(), [0; MTU as usize]);
+    while alive.try_recv() == Err(TryRecvError::Empty) {
+        while let Ok(length) = device.recv(&mut buffer) {
+            for _ in 0..=u8::from(rand::random_ratio(lag.duplicate_percent.into(), 100)) {
+                let wait =
+                    Duration::from_millis((lag.delay_ms + rand::random_range(0..=lag.jitter_ms)).into());
+                waiting.push(Reverse((Instant::now() + wait, buffer[..length].to_vec())));
+            }
+        }
+        let now = Instant::now();
+        while let Some(Reverse((_, packet))) = waiting.peek().filter(|Reverse((due, _))| *due <= now) {
+            send(packet);
+            waiting.pop();
+        }
+        let sleep = waiting.peek().map_or(LONGEST_SLEEP, |Reverse((due, _))| LONGEST_SLEEP.min(*due - now));
+        // SAFETY: the device is open for as long as it is borrowed.
+        let descriptor = unsafe { BorrowedFd::borrow_raw(device.as_raw_fd()) };
+        let _ = poll(&mut [PollFd::new(&descriptor, PollFlags::IN)], Timespec::try_from(sleep).ok().as_ref());
+    }
+    while let Some(Reverse((_, packet))) = waiting.pop() {
+        send(&packet);
+    }
+}

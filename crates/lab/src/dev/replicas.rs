@@ -1,0 +1,28 @@
+//! The host processes of one replica, for faults that strike less than a whole machine.
+
+use std::fs;
+
+use rustix::process::Pid;
+use wire::ServiceName;
+
+use super::{Lab, Machine};
+
+impl Lab {
+    /// The replica process of a service on a node, which is also its program's supervisor.
+    pub fn supervisor(&self, machine: Machine, service: ServiceName) -> Option<Pid> {
+        let wanted = format!("understudy\0{}\0{service}\0", node::REPLICA_SUBCOMMAND);
+        let is_wanted =
+            |pid: &u32| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it == wanted.as_bytes());
+        Pid::from_raw(self.processes(machine).into_iter().find(is_wanted)? as i32)
+    }
+
+    /// The processes that hold the program's address spaces, oldest first. Only a primary has any.
+    pub fn program_processes(&self, machine: Machine, service: ServiceName) -> Vec<Pid> {
+        let children = self.supervisor(machine, service).and_then(|supervisor| {
+            fs::read_to_string(format!("/proc/{supervisor}/task/{supervisor}/children")).ok()
+        });
+        // The first child is the template from which the others are forked.
+        let pids = children.iter().flat_map(|children| children.split_whitespace()).skip(1);
+        pids.filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect()
+    }
+}
