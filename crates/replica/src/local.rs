@@ -33,6 +33,8 @@ pub(crate) struct Local {
     pub witness: bool,
     /// The last term that this replica led.
     pub authored: Option<Term>,
+    /// See [`Testimony::electable`].
+    pub electable: bool,
     /// Every lease that this replica helped to grant has run out by then.
     pub leases_until: Moment,
 
@@ -68,6 +70,7 @@ impl Local {
             spoiled: false,
             witness: ballot.witness,
             authored: None,
+            electable: false,
             leases_until: Moment::default(),
             desired: None,
             suspected: Vec::new(),
@@ -159,8 +162,14 @@ impl Local {
 
     pub fn testimony(&self) -> Testimony {
         let last = self.log().last();
-        let author = self.authored == Some(last.term);
-        Testimony { term: self.term(), last, witness: self.witness, whole: self.is_whole(), author }
+        Testimony {
+            term: self.term(),
+            last,
+            witness: self.witness,
+            whole: self.is_whole(),
+            author: self.authored == Some(last.term),
+            electable: self.electable,
+        }
     }
 
     pub fn note_leases(&mut self, now: Moment, remaining: Duration) {

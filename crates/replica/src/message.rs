@@ -153,6 +153,8 @@ pub(crate) struct Testimony {
     pub whole: bool,
     /// Whether it was the primary of its last entry's term, and has not restarted since.
     pub author: bool,
+    /// Whether it could win an ordinary election, for all it knows.
+    pub electable: bool,
 }
 
 impl Message {

@@ -21,6 +21,8 @@ const HELLO_INTERVAL: Duration = Duration::from_millis(250);
 /// Of a stream of messages for this replica's predecessor, one in this long is answered.
 const CORRECTION_INTERVAL: Duration = Duration::from_millis(20);
 const TESTIMONY_LASTS: Duration = Duration::from_millis(1500);
+/// A voter that has been without a primary for this long no longer counts on nodes that are silent.
+const HOPE: Duration = Duration::from_millis(700);
 const RALLY_RETRY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Regroup {
@@ -28,6 +30,7 @@ pub(crate) struct Regroup {
     heard: BTreeMap<NodeId, (Moment, ReplicaId, Testimony)>,
     corrected: BTreeMap<NodeId, Moment>,
     pub next_hello: Option<Moment>,
+    leaderless_since: Option<Moment>,
     rally: Option<Rally>,
 }
 
@@ -48,6 +51,7 @@ impl Regroup {
             heard: BTreeMap::new(),
             corrected: BTreeMap::new(),
             next_hello: Some(now),
+            leaderless_since: None,
             rally: None,
         }
     }
@@ -100,6 +104,9 @@ impl Replica {
     pub(crate) fn advance_regroup(&mut self, now: Moment) {
         let term = self.local.term();
         self.regroup.rally.take_if(|rally| rally.term != term || now >= rally.ends);
+        self.regroup.leaderless_since =
+            self.is_leaderless(now).then(|| self.regroup.leaderless_since.unwrap_or(now));
+        self.local.electable = self.is_electable(now);
         self.say_hello(now);
         if self.regroup.rally.is_none()
             && self.is_leaderless(now)
@@ -138,6 +145,16 @@ impl Replica {
         }
     }
 
+    fn is_electable(&self, now: Moment) -> bool {
+        let is_hopeful = self.regroup.leaderless_since.is_none_or(|since| now < since + HOPE);
+        let last = self.last();
+        let may_vote = |voter: &Member| {
+            self.testimony_of(now, voter.node)
+                .map_or(is_hopeful, |(id, its)| id == voter.id && its.last <= last)
+        };
+        self.local.is_voter() && self.local.could_lead() && self.local.roster().is_quorum(may_vote)
+    }
+
     /// Which node may rally the others. `None` if an ordinary election may yet succeed.
     fn rightful_leader(&self, now: Moment) -> Result<Option<NodeId>, Holding> {
         let roster = self.local.roster();
@@ -147,10 +164,12 @@ impl Replica {
         let may_be_alive =
             |member: &Member| self.testimony_of(now, member.node).is_none_or(|(id, _)| id == member.id);
         let absent = self.absent_voters(now);
-        if roster.is_quorum(may_be_alive) && !self.local.is_foreign() {
-            return Ok(None);
-        } else if !absent.is_empty() {
-            return Err(Holding::AwaitingReturn(absent));
+        if !absent.is_empty() {
+            return if roster.is_quorum(may_be_alive) {
+                Ok(None)
+            } else {
+                Err(Holding::AwaitingReturn(absent))
+            };
         }
 
         let testimonies: BTreeMap<_, _> = roster
@@ -158,6 +177,9 @@ impl Replica {
             .into_iter()
             .filter_map(|node| Some((node, self.testimony_of(now, node)?.1)))
             .collect();
+        if testimonies.values().any(|testimony| testimony.electable) {
+            return Ok(None);
+        }
         check_witnesses(roster, |node| testimonies[&node].witness)?;
         let best = testimonies.values().map(|testimony| testimony.last).max().unwrap_or_default();
         let latest = testimonies.values().map(|testimony| testimony.term).max().unwrap_or_default();
