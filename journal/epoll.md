@@ -22,3 +22,16 @@ some out, which a server with a roomy array never does.
 
 **EPOLLEXCLUSIVE** wakes every epoll, as its manual allows. Waking one would need a saved rotation, and a way to pass
 the wake-up on when that thread is killed before it runs.
+
+**Measured** (development build, busy shared machine, best of 20 runs of 200): one `write`, one wait and one `read` on a
+loopback connection, beside idle connections that are watched too.
+
+| wait | idle connections | sandbox, µs | Linux, µs |
+|---|---|---|---|
+| `epoll_wait` | 0 | 18.4 | 4.3 |
+| `epoll_wait` | 10,000 | 20.2 | not run |
+| `poll` | 64 | 25.4 | 9.6 |
+| `poll` | 1,000 | 239 | 82 |
+
+`poll` and `select` must look at every descriptor, and a sleeping one saves every channel that it waits on. A server
+that polls thousands of connections would gain from keeping that set between calls; we have not built that.

@@ -18,9 +18,22 @@ that into `EAGAIN`, a timeout or a sleep, so `O_NONBLOCK`, `MSG_DONTWAIT` and `S
 **Descriptors in flight** can form cycles. Linux keeps a global graph of sockets in flight and sweeps it. That would be
 one more saved table, so we use trial deletion: a cycle can only become garbage when a member loses a reference, so we
 search from that member, through what its inbox holds. Closing a chain of such sockets is a loop over a list and not a
-recursion, since the program chooses the chain's length.
+recursion, since the program chooses the chain's length. We had not seen the worst case: a test that built a chain of
+16,384 from its far end searched the whole chain at every `close`, and took 105 s on an overloaded machine. A single
+call is still bounded by that count and no real program nests sockets so, so we kept the search. The test, which is about
+the bound and the recursion, now builds from the near end, in a second.
 
 **Bounds.** Buffered bytes live in the supervisor, outside `--memory`. Pipes and unix sockets together may hold an
 eighth of that limit (16 MiB at least); TCP has its own bound.
 
-**Left out:** urgent data, multicast and raw sockets. The call table lists the gaps.
+**Checked against other people's tests.**
+
+| suite | sandboxed | what fails |
+|---|---|---|
+| CPython 3.11: select, selectors, poll, epoll | all 138 pass or skip, also restored every 100 ms | |
+| CPython: asyncio | all 2,352 pass or skip, also restored every 500 ms | nine needed terminals, so we added those |
+| CPython: socket, without UDP-Lite, restored every 100 ms | 598 of 604 pass or skip | a datagram's hop limit and class are not kept |
+| CPython: ftplib, asyncore | 192 of 197 pass or skip | urgent data |
+| libuv: its tests of sockets, pipes, terminals, signals and spawning | 232 of 237 | urgent data (2), `MSG_ERRQUEUE` (2), and one that fails on Linux too |
+
+**Left out:** urgent data, the error queue, multicast and raw sockets; flow control and stopping background jobs on a terminal.

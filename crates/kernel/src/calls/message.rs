@@ -13,7 +13,9 @@ use crate::net::{Envelope, Flags, Received};
 
 calls![
     sendto: "no urgent data", sendmsg: "no urgent data", sendmmsg: "no urgent data",
-    recvfrom, recvmsg: "a datagram's hop limit and class are not kept", recvmmsg: "a datagram's hop limit and class are not kept",
+    recvfrom,
+    recvmsg: "no error queue; a datagram's hop limit and class are not kept",
+    recvmmsg: "no error queue; a datagram's hop limit and class are not kept",
 ];
 
 /// `UIO_MAXIOV`, which also limits a batch.

@@ -17,8 +17,11 @@ const ADDRESS: &str = "10.200.0.1";
 const CLIENTS: u64 = 8;
 const REQUESTS: u64 = 150;
 
+/// Takes the options of the sandbox.
+type Test = fn(&[&str]);
+
 pub fn all() -> Vec<Trial> {
-    let servers: [(&str, fn(&[&str])); 5] = [
+    let servers: [(&str, Test); 5] = [
         ("dispatch", dispatch),
         ("redis", redis),
         ("memcached", memcached),
