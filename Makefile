@@ -1,7 +1,8 @@
-.PHONY: build demo test lint bench packages
+.PHONY: build campaign demo test lint bench packages
 
 build: packages
 	cargo build --release --locked --workspace
+	@! grep -q UNDERSTUDY_SABOTAGE target/release/understudy || { echo "deliberate bugs are in the release build"; exit 1; }
 
 demo: build
 	@scripts/as-root scripts/demo
@@ -25,6 +26,13 @@ bench: build
 	$(UNDERSTUDY) bench failover --program redis
 	$(UNDERSTUDY) bench failover --program dispatch
 	scripts/as-root cargo bench --locked -p sandbox
+
+SEED = 1
+FAULTS = 1000
+
+campaign: build
+	rm -rf target/campaign
+	$(UNDERSTUDY) campaign --seed $(SEED) --faults $(FAULTS) --out target/campaign
 
 packages:
 	@scripts/install-packages

@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
+use sabotage::Bug;
 use state::Moment;
 use wire::Term;
 use wire::traffic::{LONGEST_LEASE, SHORTEST_LEASE, Stamp};
@@ -28,7 +29,7 @@ impl Fence {
     }
 
     pub fn is_open(&self, now: Moment) -> bool {
-        now < self.open_until || wire::sabotage::is("gateway-ignores-terms")
+        now < self.open_until || sabotage::is(Bug::GatewayIgnoresTerms)
     }
 
     pub fn stamp(&self, now: Moment) -> Stamp {
@@ -41,7 +42,7 @@ impl Fence {
         if order == Ordering::Greater {
             (self.term, self.open_until) = (term, Moment::default());
         }
-        if wire::sabotage::is("gateway-ignores-terms") { order.max(Ordering::Equal) } else { order }
+        if sabotage::is(Bug::GatewayIgnoresTerms) { order.max(Ordering::Equal) } else { order }
     }
 
     /// Takes a grant of the latest term. If it still runs, returns when its stamp was made.

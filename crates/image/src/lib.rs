@@ -27,7 +27,6 @@ mod granule;
 mod image;
 mod open;
 mod records;
-mod sabotage;
 pub mod snapshot;
 pub mod store;
 mod undo;

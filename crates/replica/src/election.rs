@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use raft::StateRole;
+use sabotage::Bug;
 use state::Moment;
 use wire::Term;
 
@@ -73,7 +74,7 @@ impl Replica {
     }
 
     fn may_campaign(&self) -> bool {
-        let fit = self.local.could_lead() || wire::sabotage::is("promote-half-copied");
+        let fit = self.local.could_lead() || sabotage::is(Bug::PromoteHalfCopied);
         fit && self.local.is_voter() && !self.regroup.is_rallying()
     }
 
@@ -95,9 +96,7 @@ impl Replica {
         let local = &mut self.local;
         let trial = local.consensus.role() == StateRole::PreCandidate;
         let (term, mut last) = (Term(local.term().0 + u64::from(trial)), local.log().last());
-        if wire::sabotage::is("promote-stale")
-            || (wire::sabotage::is("promote-half-copied") && !local.is_whole())
-        {
+        if sabotage::is(Bug::PromoteStale) || (sabotage::is(Bug::PromoteHalfCopied) && !local.is_whole()) {
             last = Position { term, index: last.index + 1 };
         }
         let others: Vec<_> =

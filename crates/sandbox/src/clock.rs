@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use platform::host_clock;
+use sabotage::Bug;
 use serde::{Deserialize, Serialize};
 use state::Moment;
 
@@ -31,7 +32,7 @@ impl Clock {
 
     /// The time that has passed is judged by the two machines' wall clocks. If this one's is behind, none has.
     pub fn resume(saved: Reading) -> Self {
-        if wire::sabotage::is("clock-goes-back") {
+        if sabotage::is(Bug::ClockGoesBack) {
             return Self::set_to(Moment(saved.now.0.saturating_sub(10_000_000_000)), saved.boot_time);
         }
         let by_wall_clock = Moment(0) + wall_clock().saturating_sub(saved.boot_time);

@@ -7,7 +7,6 @@ mod credentials;
 mod identity;
 mod names;
 pub mod packet;
-pub mod sabotage;
 mod spec;
 pub mod tls;
 pub mod traffic;

@@ -1,5 +1,6 @@
 //! The open epoch's operations so far, and the way back from them.
 
+use sabotage::Bug;
 use state::{ObjectId, RecordKey};
 
 use crate::contents::Contents;
@@ -8,7 +9,7 @@ use crate::envelope;
 use crate::epoch::{EPOCH, Encoding, Op};
 use crate::open::{Keep, OpenPage, PageName};
 use crate::undo::{Undo, UndoLog};
-use crate::{Pages, ZERO_PAGE, sabotage};
+use crate::{Pages, ZERO_PAGE};
 
 /// Room for a typical epoch, so that it is allocated once.
 const USUAL_SIZE: usize = 8 << 10;
@@ -81,7 +82,7 @@ impl Outbox {
             self.new_runs.clear();
             diff::push_run(&mut self.new_runs, now, 0..now.len());
         }
-        if !sabotage::strikes("skip-dirty-page") {
+        if !sabotage::strikes_now_and_then(Bug::SkipDirtyPage) {
             envelope::push(&mut self.bytes, &Op::Patch { object, page, runs: Runs(&self.new_runs) });
         }
         let stamp = contents.stamp;
@@ -91,7 +92,7 @@ impl Outbox {
     }
 
     pub fn ship_record(&mut self, key: RecordKey, before: Option<&[u8]>, value: &[u8]) {
-        if sabotage::strikes("skip-record") {
+        if sabotage::strikes_now_and_then(Bug::SkipRecord) {
             return;
         }
         let patchable = self.encoding == Encoding::Deltas && value.len() <= diff::LONGEST;

@@ -2,12 +2,10 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Mutex, PoisonError};
 use std::thread;
 
 use anyhow::{Result, ensure};
-use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::round::{Round, Settings};
 use super::summary::Summary;
@@ -81,28 +79,23 @@ pub fn command(arguments: Arguments) -> Result<()> {
 
 impl Arguments {
     fn run(&self) -> Result<Summary> {
-        let interrupted = Arc::new(AtomicBool::new(false));
-        for signal in [SIGINT, SIGTERM] {
-            signal_hook::flag::register(signal, interrupted.clone())?;
-        }
         let cores = thread::available_parallelism()?.get();
         let progress = Mutex::new(Progress::default());
         thread::scope(|scope| {
             for _ in 0..self.parallel.unwrap_or(cores.div_ceil(CORES_FOR_A_ROUND)) {
-                scope.spawn(|| self.play_rounds(&progress, &interrupted));
+                scope.spawn(|| self.play_rounds(&progress));
             }
         });
-        ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
         Ok(progress.into_inner().unwrap_or_else(PoisonError::into_inner).summary)
     }
 
-    fn play_rounds(&self, progress: &Mutex<Progress>, interrupted: &AtomicBool) {
+    fn play_rounds(&self, progress: &Mutex<Progress>) {
         let progress = || progress.lock().unwrap_or_else(PoisonError::into_inner);
         let faults = self.faults_per_round.min(self.faults).max(1);
         loop {
             let mut so_far = progress();
             let has_failed = self.fail_fast && !so_far.summary.has_passed();
-            if so_far.faults >= self.faults || has_failed || interrupted.load(Ordering::Relaxed) {
+            if so_far.faults >= self.faults || has_failed {
                 return;
             }
             let seed = self.seed.wrapping_add(so_far.rounds);
@@ -110,7 +103,7 @@ impl Arguments {
             drop(so_far);
 
             let name = format!("round-{seed}");
-            let verdict = self.play_round(&self.out.join(&name), seed, faults, interrupted);
+            let verdict = self.play_round(&self.out.join(&name), seed, faults);
             let mut so_far = progress();
             // A round ends early when all its services have lost their majorities.
             if let Ok(verdict) = &verdict {
@@ -120,16 +113,10 @@ impl Arguments {
         }
     }
 
-    fn play_round(
-        &self,
-        folder: &Path,
-        seed: u64,
-        faults: usize,
-        interrupted: &AtomicBool,
-    ) -> Result<Verdict> {
+    fn play_round(&self, folder: &Path, seed: u64, faults: usize) -> Result<Verdict> {
         ensure!(!folder.exists(), "{} is in the way: remove it, or give another --out", folder.display());
         let (record, understudy) = (&Record::create(folder)?, &std::env::current_exe()?);
-        Round { settings: &self.round, seed, faults, record, understudy, interrupted }.play()?;
+        Round { settings: &self.round, seed, faults, record, understudy }.play()?;
         let verdict = judge(record, &folder.with_extension("svg"))?;
         if verdict.findings.is_empty() && !self.keep {
             fs::remove_dir_all(folder)?;

@@ -4,13 +4,11 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
-use control::home::Home;
 use control::status::ServiceStatus;
 use rand::prelude::*;
 
@@ -18,7 +16,7 @@ use super::cast::Program;
 use super::draw::{Kind, episode};
 use super::stage::{Stage, is_past_mending};
 use super::{Record, Run};
-use crate::dev::{Lab, Layout, Machine, Target};
+use crate::dev::{Layout, Machine, Target, TemporaryLab};
 use crate::load::{self, Load, Plan};
 
 /// Between episodes, so that each failover has fresh state to carry.
@@ -55,23 +53,22 @@ pub struct Round<'a> {
     pub record: &'a Record,
     /// The `understudy` command.
     pub understudy: &'a Path,
-    pub interrupted: &'a AtomicBool,
 }
 
 impl Round<'_> {
     /// Leaves a record, and nothing else.
     pub fn play(&self) -> Result<()> {
-        let home = Home::new(self.record.0.join("cluster"))?;
         let layout = Layout { nodes: self.settings.nodes, instrumented: true, ..Layout::default() };
-        let lab = Lab::up(&home, layout, self.understudy)?;
-        let played = lab.network(Machine::Clients).and_then(|clients| clients.within(|| self.play_on(&lab)));
-        let kept = self.keep_testimony(&lab);
-        Lab::down(&home)?;
-        fs::remove_dir_all(home.path())?;
-        played.and(kept)
+        let lab = TemporaryLab::up(layout, self.understudy)?;
+        std::os::unix::fs::symlink(self.record.0.join(Record::TRACES), lab.traces())?;
+        let played = lab.network(Machine::Clients)?.within(|| self.play_on(&lab));
+        for machine in lab.layout().machines().into_iter().chain([Machine::Clients]) {
+            fs::copy(lab.log(machine), self.record.path(Record::LOGS, &machine.to_string()))?;
+        }
+        played
     }
 
-    fn play_on(&self, lab: &Lab) -> Result<()> {
+    fn play_on(&self, lab: &TemporaryLab) -> Result<()> {
         let output = lab.capture_output(&self.record.path(Record::CAPTURES, "gateways.pcap"))?;
         let surroundings = lab.capture_surroundings(&self.record.0.join("surroundings.pcap"))?;
         let numbers: Vec<_> = (0..usize::from(self.settings.services)).collect();
@@ -81,7 +78,7 @@ impl Round<'_> {
         let mut random = StdRng::seed_from_u64(self.seed);
         let (mut services, mut mended) = stage.await_mending()?;
         let mut host_load = 0.0_f64;
-        while mended && stage.strikes.len() < self.faults && !self.interrupted.load(Ordering::Relaxed) {
+        while mended && stage.strikes.len() < self.faults {
             services.retain(|service| !is_past_mending(service));
             if services.is_empty() {
                 break;
@@ -109,21 +106,21 @@ impl Round<'_> {
         })
     }
 
-    fn start_service(&self, lab: &Lab, number: usize) -> Result<(String, Load)> {
+    fn start_service(&self, lab: &TemporaryLab, number: usize) -> Result<(String, Load)> {
         let (settings, programs) = (self.settings, or_all(&self.settings.programs));
         let program = programs[number % programs.len()];
         let turn = (number % programs.len() + number / programs.len()) as u64;
         let durability = if self.seed.wrapping_add(turn).is_multiple_of(2) { "disk" } else { "memory" };
         let name = format!("{}{number}-{durability}", program.name());
 
-        let scratch = lab.home().path().join(&name);
+        let scratch = lab.scratch().join(&name);
         fs::create_dir_all(&scratch)?;
-        let mut arguments = vec!["run".into(), name.clone(), format!("--durability={durability}")];
-        arguments.extend(settings.epoch.map(|epoch| format!("--epoch={epoch}")));
-        arguments.extend(program.arguments(self.understudy, &scratch, settings.heap)?);
-        self.understudy(lab, &arguments)?;
-        let status: ServiceStatus =
-            serde_json::from_slice(&self.understudy(lab, &["status", &name, "--json"])?)?;
+        let mut run = lab.command();
+        run.args(["run", &name, "--durability", durability]);
+        run.args(settings.epoch.map(|epoch| format!("--epoch={epoch}")));
+        output_of(run.args(program.arguments(self.understudy, &scratch, settings.heap)?))?;
+        let status = output_of(lab.command().args(["status", &name, "--json"]))?;
+        let status: ServiceStatus = serde_json::from_slice(&status)?;
 
         let (protocol, port) = program.protocol();
         let target =
@@ -146,20 +143,12 @@ impl Round<'_> {
         };
         Ok((name, Load::start(&[target], &plan)?))
     }
+}
 
-    fn understudy(&self, lab: &Lab, arguments: &[impl AsRef<std::ffi::OsStr>]) -> Result<Vec<u8>> {
-        let output =
-            Command::new(self.understudy).arg("--home").arg(lab.home().path()).args(arguments).output()?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-        Ok(output.stdout)
-    }
-
-    fn keep_testimony(&self, lab: &Lab) -> Result<()> {
-        for machine in lab.layout().machines().into_iter().chain([Machine::Clients]) {
-            fs::rename(lab.log(machine), self.record.path(Record::LOGS, &machine.to_string()))?;
-        }
-        fs::rename(lab.traces(), self.record.0.join(Record::TRACES)).context("no replica left a trace")
-    }
+fn output_of(command: &mut Command) -> Result<Vec<u8>> {
+    let output = command.output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(output.stdout)
 }
 
 fn or_all<T: ValueEnum>(chosen: &[T]) -> &[T] {

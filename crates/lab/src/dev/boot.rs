@@ -71,7 +71,7 @@ impl Lab {
                     .run(Tool::Ip, &format!("route add blackhole {DEFAULT_SERVICE_NETWORK} metric 1000"))?;
                 // A packet must leave when it is admitted, and not wait for ARP, or captures would mislead.
                 let (clients, hardware) = (Machine::Clients.address(), Machine::Clients.hardware_address());
-                network.run(Tool::Ip, &format!("neighbour add {clients} lladdr {hardware} dev eth0"))?;
+                network.run(Tool::Ip, &format!("neighbour replace {clients} lladdr {hardware} dev eth0"))?;
             }
             Machine::Node(_) if self.layout().volatile_disks => {
                 daemon.arg("--disk-faults").arg(self.disk_fault_file(machine));

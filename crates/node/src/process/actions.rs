@@ -55,8 +55,6 @@ impl Process {
         if let OutboundBody::Packet { packet, .. } = &message.body {
             self.counters.packets_out += 1;
             self.trace.write(|| Event::Released { term: message.term, packet: packet_hash(packet) })?;
-            #[cfg(feature = "sabotage")]
-            self.last_release.replace((to, message.clone()));
         }
         self.gateways.send(now, to, &message);
         Ok(())
@@ -85,19 +83,5 @@ impl Process {
             }
             backup => backup,
         };
-    }
-
-    /// A deliberate bug: lets bare ACKs out before their epoch is committed.
-    #[cfg(feature = "sabotage")]
-    pub(super) fn leak_bare_acks(&mut self, held: &[bytes::Bytes]) {
-        let Some((to, last)) = self.last_release.as_ref().filter(|_| wire::sabotage::is("early-ack")) else {
-            return;
-        };
-        for packet in
-            held.iter().filter(|packet| wire::packet::Headers::of(packet).is_some_and(|it| !it.matters()))
-        {
-            let body = OutboundBody::Packet { serial: 0, packet: packet.clone() };
-            self.gateways.send(Instant::now(), *to, &Outbound { body, ..last.clone() });
-        }
     }
 }

@@ -101,8 +101,6 @@ struct Process {
     reporting: Reporting,
     counters: Counters,
     trace: Trace,
-    #[cfg(feature = "sabotage")]
-    last_release: Option<(wire::GatewayId, wire::traffic::Outbound)>,
 }
 
 /// The body of a replica process. The daemon tells it everything through its standard input.
@@ -171,8 +169,6 @@ impl Process {
             reporting: Reporting::default(),
             counters: Counters::default(),
             trace,
-            #[cfg(feature = "sabotage")]
-            last_release: None,
             assignment,
             poll,
         })
@@ -219,8 +215,6 @@ impl Process {
                     let packets = epoch.output.iter().map(|packet| packet_hash(packet)).collect();
                     Event::Cut { term: *term, index, synced: epoch.synced, packets }
                 })?;
-                #[cfg(feature = "sabotage")]
-                self.leak_bare_acks(&epoch.output);
                 self.replica.propose(epoch);
                 self.act()?;
             }

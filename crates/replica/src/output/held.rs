@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use sabotage::Bug;
 use wire::packet::Headers;
 use wire::traffic::MTU;
 
@@ -39,13 +40,15 @@ impl Held {
 
     pub fn hold(&mut self, index: u64, packet: Bytes) {
         self.bytes += packet.len() as u64;
+        if sabotage::is(Bug::EarlyAck) && Headers::of(&packet).is_some_and(|headers| !headers.matters()) {
+            return self.packets.push_front((0, packet));
+        }
         self.packets.push_back((index, packet));
     }
 
     /// The next committed packet. What no gateway could carry is dropped, as a link would drop it.
     pub fn release(&mut self, consensus: &Consensus) -> Option<Released> {
-        let committed =
-            if wire::sabotage::is("release-before-commit") { u64::MAX } else { consensus.committed() };
+        let committed = if sabotage::is(Bug::ReleaseBeforeCommit) { u64::MAX } else { consensus.committed() };
         loop {
             let (_, bytes) = self.packets.pop_front_if(|(index, _)| *index <= committed)?;
             self.bytes -= bytes.len() as u64;

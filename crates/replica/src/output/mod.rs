@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use sabotage::Bug;
 use state::Moment;
 use wire::packet::Headers;
 use wire::traffic::{Inbound, InboundBody, MAX_CLIENTS, Outbound, OutboundBody, Stamp};
@@ -147,7 +148,7 @@ impl Output {
                 send(local, [link.gateway], way, link.grant, OutboundBody::Answer);
             }
         }
-        if !local.is_due(now, self.fence.passes_at()) && !wire::sabotage::is("ignore-old-leases") {
+        if !local.is_due(now, self.fence.passes_at()) && !sabotage::is(Bug::IgnoreOldLeases) {
             return self.probe_lease_holders(now, local);
         }
         for id in (0..self.links.len()).map(LinkId) {

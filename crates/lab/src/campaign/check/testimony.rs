@@ -164,7 +164,7 @@ impl Testimony {
                 packets.into_iter().for_each(|packet| self.origins.entry(packet).or_default().push(origin));
             }
             Event::Received { term, index } => {
-                drop(witness.received.entry(EpochId { term, index }).or_insert(micros))
+                witness.received.entry(EpochId { term, index }).or_insert(micros);
             }
             Event::Copied { term, index } => witness.copied.note(term, index, micros),
             Event::Saved { term, index } => witness.saved.note(term, index, micros),

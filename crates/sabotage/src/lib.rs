@@ -1,0 +1,80 @@
+//! Deliberate bugs, which prove that the checks can fail.
+//!
+//! Only test builds have the feature `sabotage`. There the variable `UNDERSTUDY_SABOTAGE` names a [`Bug`].
+//! In any other build [`is`] is constantly false, so the compiler drops every hook; `make build` checks that.
+
+#![forbid(unsafe_code)]
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    ReleaseBeforeCommit,
+    /// Only bare ACKs are released before their epoch is committed.
+    EarlyAck,
+    GatewayIgnoresTerms,
+    /// A new primary releases while a gateway may still have a lease from the old one.
+    IgnoreOldLeases,
+    SkipDirtyPage,
+    /// A changed kernel object is left out of an epoch.
+    SkipRecord,
+    PromoteStale,
+    PromoteHalfCopied,
+    ClockGoesBack,
+}
+
+#[cfg(not(feature = "sabotage"))]
+pub const fn is(_bug: Bug) -> bool {
+    false
+}
+
+#[cfg(feature = "sabotage")]
+pub use chosen::{VARIABLE, choose, is};
+
+/// Like [`is`], for a bug that would show too soon if it struck at every chance.
+#[inline]
+pub fn strikes_now_and_then(bug: Bug) -> bool {
+    use std::sync::atomic::{AtomicU64, Ordering};
+
+    static CHANCES: AtomicU64 = AtomicU64::new(1);
+    is(bug) && CHANCES.fetch_add(1, Ordering::Relaxed).is_multiple_of(17)
+}
+
+#[cfg(feature = "sabotage")]
+mod chosen {
+    use std::cell::Cell;
+
+    use super::Bug::{self, *};
+
+    pub const VARIABLE: &str = "UNDERSTUDY_SABOTAGE";
+
+    const ALL: [Bug; 9] = [
+        ReleaseBeforeCommit,
+        EarlyAck,
+        GatewayIgnoresTerms,
+        IgnoreOldLeases,
+        SkipDirtyPage,
+        SkipRecord,
+        PromoteStale,
+        PromoteHalfCopied,
+        ClockGoesBack,
+    ];
+
+    thread_local! {
+        static CHOSEN: Cell<Option<Bug>> = std::env::var(VARIABLE).ok().map(named).into();
+    }
+
+    /// A misspelt name must not pass for a bug that nothing caught.
+    fn named(name: String) -> Bug {
+        let found =
+            ALL.into_iter().find(|bug| format!("{bug:?}").eq_ignore_ascii_case(&name.replace('-', "")));
+        found.unwrap_or_else(|| panic!("{VARIABLE} must be one of {ALL:?}"))
+    }
+
+    pub fn is(bug: Bug) -> bool {
+        CHOSEN.get() == Some(bug)
+    }
+
+    /// Overrides the variable, for this thread.
+    pub fn choose(bug: Bug) {
+        CHOSEN.set(Some(bug));
+    }
+}
