@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
+use node::ProgramState;
 use serde::{Deserialize, Serialize};
-use wire::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec, Term};
+use wire::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec};
 
 use crate::health::{Health, Report};
 
@@ -103,7 +104,7 @@ impl Fleet {
             |node| self.reports.get(&node).is_some_and(|it| !it.contains_key(&service.id));
         service.founder().is_some_and(founder_has_nothing)
             && service.holders().all(|node| self.is_alive(node))
-            && self.health(service).term() == Term::default()
+            && *self.health(service).program() == ProgramState::Starting
     }
 
     /// Where each of `nodes` listens.

@@ -48,10 +48,11 @@ impl<'a> FromIterator<(NodeId, &'a Report)> for Health<'a> {
 }
 
 impl<'a> Health<'a> {
-    /// The newest term that has had a primary.
+    /// The newest term in which a replica knows of a primary; or if none does, the newest of all.
     pub fn term(&self) -> Term {
         let led = self.replicas().filter(|(_, it)| it.primary.is_some() || it.role == ReplicaRole::Primary);
-        led.map(|(_, replica)| replica.term).max().unwrap_or_default()
+        let of_all = || self.replicas().map(|(_, replica)| replica.term).max();
+        led.map(|(_, replica)| replica.term).max().or_else(of_all).unwrap_or_default()
     }
 
     /// A replica that still believes it leads an earlier term is not the primary.
@@ -124,13 +125,16 @@ impl<'a> Health<'a> {
             let copied = self.member(node).and_then(|member| member.copied_percent);
             match (copied, &replica.holding, self.primary()) {
                 (Some(percent), ..) => Some(format!("copying to {node} ({percent}%)")),
-                (_, Some(reason), _) => Some(format!("{node}: {reason}")),
+                (_, Some(reason), _) => Some(reason.clone()),
                 _ if copies.contains(&node) => None,
                 (.., Some(primary)) => Some(format!("{node} is behind, or out of reach of {primary}")),
                 (.., None) => Some(format!("{node} is waiting for a primary")),
             }
         };
-        members.iter().copied().filter_map(explain).collect()
+        let mut troubles: Vec<_> = members.iter().copied().filter_map(explain).collect();
+        troubles.sort();
+        troubles.dedup();
+        troubles
     }
 
     fn replicas(&self) -> impl Iterator<Item = (NodeId, &'a node::Report)> {

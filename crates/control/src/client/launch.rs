@@ -166,12 +166,15 @@ impl Cluster {
         let name = service.name;
         let output = self.logs(fleet, service, 0).await.map(|logs| logs.bytes).unwrap_or_default();
         let advice = match self.remove(service.id).await {
-            Ok(()) => "mend that, and run it again".to_owned(),
-            Err(_) => format!("mend that, `understudy rm {name}`, and run it again"),
+            Ok(()) => "Mend that, and run it again.".to_owned(),
+            Err(_) => format!("Mend that, remove it with `understudy rm {name}`, and run it again."),
         };
-        match String::from_utf8_lossy(&output).trim_end() {
-            "" => anyhow!("{name} {reason}: {advice}"),
-            output => anyhow!("{name} {reason}: {advice}. Its output was:\n{output}"),
+        // The node ends the log with a line of its own, which only repeats the reason.
+        let output = String::from_utf8_lossy(&output);
+        let lines = output.trim().lines().filter(|line| !line.ends_with(reason));
+        match lines.map(|line| format!("\n  {line}")).collect::<String>().as_str() {
+            "" => anyhow!("{name} {reason}. {advice}"),
+            output => anyhow!("{name} {reason}. {advice} Its output was:{output}"),
         }
     }
 }
