@@ -45,9 +45,10 @@ pub(crate) enum Order {
         config: Config,
         service: ServiceId,
         life: Life,
-        found_group: bool,
     },
     Place(Placement),
+    /// Start the service's group, on the nodes of the placement that came before.
+    Found,
     Gateways(Vec<GatewayAddress>),
     Peer {
         node: NodeId,

@@ -48,6 +48,8 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
                 .map(|kind| format!("--{kind}-urls={}", url(second_port(own)))),
         )
         .arg(format!("--peer-cert-allowed-hostname={}", Role::Etcd.dns_name()))
+        // Peers are known by that name, so a machine may send from another address than it listens on.
+        .arg("--experimental-peer-skip-client-san-verification")
         .arg(format!("--max-request-bytes={}", control::LARGEST_VALUE))
         .args(["--auto-compaction-mode=revision", "--auto-compaction-retention=1000"])
         .args(["--pre-vote", "--enable-grpc-gateway=false", "--logger=zap", "--log-level=warn"]);

@@ -11,17 +11,21 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use axum::http::Method;
 use futures::future::join_all;
+use tokio::time::{Instant, sleep};
 use wire::{NodeId, ServiceName};
 
 use super::{Cluster, unreachable, within};
 use crate::agent::Holdings;
 use crate::fleet::{Fleet, Scope, Service};
+use crate::health::State;
 use crate::home::replace_file;
 
 const MOST_TO_ASK: usize = 32;
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(600);
 /// For a node whose lease has run out, and which has most likely died.
 const BRIEF_TIMEOUT: Duration = Duration::from_millis(100);
+/// More than a handover takes, with its reports.
+const HANDOVER: Duration = Duration::from_millis(400);
 
 pub struct Survey {
     pub fleet: Fleet,
@@ -30,6 +34,13 @@ pub struct Survey {
 }
 
 impl Survey {
+    fn is_doubtful(&self) -> bool {
+        self.fleet.services.values().any(|service| {
+            matches!(self.fleet.health(service).state(service.started), State::Degraded | State::Holding)
+                && service.holders().all(|node| self.fleet.is_alive(node))
+        })
+    }
+
     pub fn service(&self, name: ServiceName) -> Result<&Service> {
         self.fleet.service_named(name).with_context(|| match &self.control_plane_trouble {
             None => format!("there is no service named {name}: `understudy status` lists them"),
@@ -41,7 +52,19 @@ impl Survey {
 }
 
 impl Cluster {
+    /// In the milliseconds of a handover, replicas' reports don't add up to a primary and two backups.
+    /// So a service that looks short of copies although all its nodes are there gets a second look.
     pub async fn survey(&self, scope: Scope) -> Result<Survey> {
+        let mut survey = self.survey_once(scope).await?;
+        let deadline = Instant::now() + HANDOVER;
+        while survey.is_doubtful() && Instant::now() < deadline {
+            sleep(HANDOVER / 20).await;
+            survey = self.survey_once(scope).await?;
+        }
+        Ok(survey)
+    }
+
+    async fn survey_once(&self, scope: Scope) -> Result<Survey> {
         match self.call::<Fleet>(Method::POST, "/v1/fleet", &scope).await {
             Ok(mut fleet) => {
                 self.remember_nodes(&fleet);

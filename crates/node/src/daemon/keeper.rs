@@ -137,10 +137,13 @@ impl Keeper {
             return Ok(false);
         }
         let config = self.daemon.config.clone();
-        process.tell(&Order::Start { config, service: self.hosted.service, life, found_group });
+        process.tell(&Order::Start { config, service: self.hosted.service, life });
         process.tell(&Order::Gateways(gateways.clone()));
         process.tell(&Order::Place(status.placement.clone()));
         status.peers.iter().for_each(|(&node, &verdict)| process.tell(&Order::Peer { node, verdict }));
+        if found_group {
+            process.tell(&Order::Found);
+        }
         status.process = Some(process);
         Ok(true)
     }

@@ -111,15 +111,10 @@ pub fn run_replica() -> Result<()> {
     let daemon = Channel::from_standard_input()?;
     daemon.wait(Duration::MAX);
     let first = daemon.try_receive().context("only a node starts replicas: run `understudy node`")?;
-    let Some((Order::Start { config, service, life, found_group }, _)) = first else {
-        bail!("no order to start")
-    };
+    let Some((Order::Start { config, service, life }, _)) = first else { bail!("no order to start") };
     let mut process = Process::new(daemon, &config, service, life)?;
     let _span = tracing::info_span!("replica", service = %process.assignment.name).entered();
     process.obey_daemon(Instant::now())?;
-    if found_group && let Err(refusal) = process.replica.create(process.moment(Instant::now())) {
-        tracing::warn!("not founding a group: {refusal}");
-    }
     let mut events = Events::with_capacity(64);
     loop {
         if let Err(error) = process.turn().and_then(|()| process.wait(&mut events)) {

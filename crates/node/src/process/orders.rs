@@ -26,6 +26,11 @@ impl Process {
     fn obey(&mut self, now: Instant, order: Order, file: Option<OwnedFd>) -> Result<()> {
         match order {
             Order::Start { .. } => bail!("told to start twice"),
+            Order::Found => {
+                if let Err(refusal) = self.replica.create(self.moment(now)) {
+                    tracing::warn!("not founding a group: {refusal}");
+                }
+            }
             Order::Place(placement) => self.place(now, placement)?,
             Order::Gateways(gateways) => {
                 self.gateways.set(now, &gateways);

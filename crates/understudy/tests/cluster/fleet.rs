@@ -1,5 +1,7 @@
 //! The control plane at work: drains, re-protection, and what `status` says meanwhile.
 
+use std::process::Stdio;
+
 use control::health::State;
 use control::status::NodeState;
 use lab::dev::Layout;
@@ -73,5 +75,25 @@ fn a_wiped_etcd_removes_no_replica_and_no_route() {
         |it| it.status.success(),
     );
     assert_eq!(cluster.node(primary).replicas, 1);
+    assert_unharmed(load);
+}
+
+#[test]
+fn status_never_shows_fewer_than_three_copies_during_drains() {
+    let cluster = TestCluster::start();
+    let targets = ["a", "b"].map(|name| cluster.run_dispatch(name, "", "--heap 8M"));
+    let load = cluster.load(&targets, light_load());
+    for _ in 0..5 {
+        let node = cluster.status("a").primary.unwrap();
+        let mut drain = cluster.command(&format!("drain {node}")).stdout(Stdio::null()).spawn().unwrap();
+        let look = || {
+            for status in cluster.services() {
+                assert_eq!(status.state, State::Protected, "{status:?}");
+            }
+            drain.try_wait().unwrap()
+        };
+        assert!(await_value(look, Option::is_some).unwrap().success());
+        cluster.ok(&format!("undrain {node}"));
+    }
     assert_unharmed(load);
 }

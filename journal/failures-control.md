@@ -1,0 +1,11 @@
+# Failures found in the control plane
+
+**Two of 2,400 services never started** (`apply` on 300 nodes). Their founders logged "a group needs this node and
+at least one other". The wish to found a group came with a replica process's first order, and the placement two
+orders later; a process that was quick enough tried to found before it had read the placement. Founding is now an
+order of its own, sent after the placement. No small test provokes the race: the check was the same run again.
+
+**`status` showed 26 services as `holding` while nothing was down,** for one look, as primaries were handed over for
+balance. The old primary had reported stepping down, and the new one had not reported yet. A service that looks short
+of copies while all its nodes are alive is now looked at again for up to 0.4 s. Test:
+`status_never_shows_fewer_than_three_copies_during_drains`.
