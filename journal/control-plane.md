@@ -34,3 +34,10 @@ service that had failed over meanwhile. They are now asked again at the end.
 run of 13 clusters side by side, one `run` straight after `dev up` was refused with "nodes: 0": the daemon had
 listed an empty fleet, and its watch had not delivered yet. A daemon now writes a key and serves only after its
 watch has brought that back.
+
+**At size,** on one 32-core machine that was busy with other work, with the lab in `/dev/shm` and each service an idle
+`sleep` (so this measures the control plane, and no copying worth the name). `dev up` of 300 nodes took 2.2 s. With 2,400
+services, `status` of all took 0.08 s and the idle controller used 2% of a core. After a rack of 38 nodes was killed, with
+a gateway, an etcd member and a control daemon in it, all 912 degraded services were protected again within 23 s, of which
+15 s are lease and grace. The first planner was slow: a simulated rack loss and return at that size took 29 s, with 62% of
+the time in `memcmp`. Skipping nodes that have already lost, and comparing names by their first word, made it 7 s.

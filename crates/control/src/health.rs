@@ -131,7 +131,8 @@ impl<'a> Health<'a> {
                 (.., None) => Some(format!("{node} is waiting for a primary")),
             }
         };
-        let mut troubles: Vec<_> = members.iter().copied().filter_map(explain).collect();
+        let mut troubles: Vec<_> =
+            members.iter().copied().chain(self.primary()).filter_map(explain).collect();
         troubles.sort();
         troubles.dedup();
         troubles
