@@ -1,11 +1,13 @@
 //! Carriers: the host threads that run the program's threads.
 
 use abi::Registers;
+use rustix::process::Pid;
 
+use crate::cores::Habit;
 use crate::error::Result;
 use crate::events::Event;
 use crate::fpu::Fpu;
-use crate::frame::{Frame, KICK, Stack};
+use crate::frame::{Frame, KICK, Stack, Stop};
 use crate::layout::{MAX_CARRIERS, STACKS_SIZE};
 use crate::listener::{Notification, Ticket};
 use crate::platform::{Platform, ProcessId, Thread};
@@ -18,8 +20,9 @@ pub struct CarrierId {
 }
 
 pub(crate) struct Carrier {
-    pub thread: i32,
+    pub thread: Pid,
     stack: Stack,
+    habit: Habit,
     state: State,
 }
 
@@ -51,9 +54,14 @@ impl Platform {
         let Some(thread) = self.demand(process, "start a thread", libc::SYS_clone, &arguments)? else {
             return Ok(None);
         };
-        let thread = thread as i32;
-        self.process_mut(process).carriers.push(Carrier { thread, stack, state: State::Starting });
-        self.introduce(thread, Thread::Carrier(id))?;
+        let thread = Pid::from_raw(thread as i32).expect("clone gave a thread's id");
+        self.process_mut(process).carriers.push(Carrier {
+            thread,
+            stack,
+            habit: Habit::default(),
+            state: State::Starting,
+        });
+        self.introduce(thread.as_raw_pid(), Thread::Carrier(id))?;
         self.wait_until(process, |platform| !platform.carrier(id).is_running())?;
         Ok((!self.process(process).is_ended).then_some(id))
     }
@@ -78,8 +86,11 @@ impl Platform {
         if self.process(id.process).is_ended {
             return Ok(());
         }
+        self.rouse(id.process);
         frame.set_registers(&self.stacks, registers);
-        self.carrier_mut(id).state = State::Running { is_kicked: false };
+        let carrier = self.carrier_mut(id);
+        carrier.state = State::Running { is_kicked: false };
+        carrier.habit.steer(carrier.thread);
         self.listener.wake(ticket)
     }
 
@@ -90,7 +101,9 @@ impl Platform {
         if matches!(carrier.state, State::Running { is_kicked: false }) && !process.is_ended {
             carrier.state = State::Running { is_kicked: true };
             // SAFETY: no memory is involved. The process is our unreaped child, so its id is still its own.
-            unsafe { libc::syscall(libc::SYS_tgkill, process.pid.as_raw_pid(), carrier.thread, KICK) };
+            unsafe {
+                libc::syscall(libc::SYS_tgkill, process.pid.as_raw_pid(), carrier.thread.as_raw_pid(), KICK)
+            };
         }
     }
 
@@ -99,9 +112,7 @@ impl Platform {
         for index in 0..self.process(process).carriers.len() {
             self.kick(CarrierId { process, index });
         }
-        self.wait_until(process, |platform| {
-            !platform.process(process).carriers.iter().any(Carrier::is_running)
-        })
+        self.wait_until(process, |platform| !platform.process(process).is_running())
     }
 
     /// Returns when the carrier is not running. Its stop is queued as usual.
@@ -115,6 +126,22 @@ impl Platform {
         !self.carrier(id).is_running()
     }
 
+    /// In clock ticks: how long the carriers that ought to have stopped have spent outside the host's kernel.
+    pub(crate) fn user_time_of_overdue_carriers(&self, id: ProcessId) -> u64 {
+        const USER_TIME_AFTER_NAME: usize = 11;
+        let process = self.process(id);
+        let user_time = |carrier: &Carrier| -> Option<u64> {
+            let path =
+                format!("/proc/{}/task/{}/stat", process.pid.as_raw_pid(), carrier.thread.as_raw_pid());
+            let stat = std::fs::read_to_string(path).ok()?;
+            stat.rsplit_once(") ")?.1.split(' ').nth(USER_TIME_AFTER_NAME)?.parse().ok()
+        };
+        let is_overdue = |carrier: &&Carrier| {
+            matches!(carrier.state, State::Starting | State::Running { is_kicked: true })
+        };
+        process.carriers.iter().filter(is_overdue).filter_map(user_time).sum()
+    }
+
     pub(crate) fn hear_carrier(&mut self, id: CarrierId, heard: &Notification) -> Result<()> {
         let carrier = self.carrier(id);
         let is_waiting = heard.address == LABELS.carrier_waits && heard.call[0] == WAIT as u64;
@@ -125,7 +152,13 @@ impl Platform {
         if let State::Running { .. } = carrier.state {
             self.events.push_back(Event::Stopped(id, stop));
         }
-        self.carrier_mut(id).state = State::Stopped { ticket: heard.ticket, frame };
+        let process = self.process(id.process).pid;
+        let carrier = self.carrier_mut(id);
+        carrier.state = State::Stopped { ticket: heard.ticket, frame };
+        match stop {
+            Stop::Kicked => carrier.habit.note_kick(process, carrier.thread),
+            _ => carrier.habit.note_stop(),
+        }
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, epoll};
-use rustix::process::{Pid, WaitId, WaitIdOptions};
+use rustix::process::{WaitId, WaitIdOptions};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags};
 
 use crate::carriers::CarrierId;
@@ -20,9 +20,10 @@ use crate::stub::LABELS;
 
 /// How often we look at a process that is keeping us waiting.
 const GLANCE: Duration = Duration::from_millis(50);
-/// A process that computes for this long and doesn't answer has disabled its stub.
-const MOST_DEFIANCE: Duration = Duration::from_millis(500);
-/// One that is given no processor for this many glances has been stopped from outside.
+/// A carrier that was asked to stop, and is seen computing this many times, has disabled its stub.
+/// Time alone proves nothing: the host may be overloaded, or the whole machine paused.
+const MOST_DEFIANCE: u32 = 10;
+/// A process that makes no progress for this many glances has been stopped from outside.
 const MOST_GLANCES: u32 = 200;
 
 const TIMER: u64 = u64::MAX;
@@ -100,26 +101,24 @@ impl Platform {
         } else if let Some(deadline) = deadline {
             self.watcher.wake_by(deadline)?;
         }
-        Ok(self.poll(Some(interrupt), timeout)?.unwrap_or_default())
+        self.poll(Some(interrupt), timeout)
     }
 
     /// Serves notifications until a condition holds, or the process that it depends on is gone.
     pub(crate) fn wait_until(&mut self, id: ProcessId, condition: impl Fn(&Self) -> bool) -> Result<()> {
-        let mut glances = 0;
-        let mut next_glance = None;
-        let mut cpu_time_at_first = None;
+        let (mut glances, mut defiance) = (0, 0);
+        let (mut next_glance, mut computed) = (None, None);
         while !condition(self) && !self.process(id).is_reaped {
             // Other threads' notifications may keep `poll` from ever timing out.
             let now = host_clock();
             if now >= *next_glance.get_or_insert(now + GLANCE.as_nanos() as u64) {
                 (glances, next_glance) = (glances + 1, None);
-                let used = cpu_time(self.process(id).pid);
-                let awaits_control = !matches!(self.process(id).control, Control::Waiting { .. });
-                if used.saturating_sub(*cpu_time_at_first.get_or_insert(used)) > MOST_DEFIANCE
-                    && !awaits_control
-                {
+                let now_computed = self.user_time_of_overdue_carriers(id);
+                defiance +=
+                    u32::from(computed.replace(now_computed).is_some_and(|before| before < now_computed));
+                if defiance == MOST_DEFIANCE {
                     return self.wreck(id);
-                } else if glances > MOST_GLANCES {
+                } else if glances == MOST_GLANCES {
                     return Err(Error::Unresponsive);
                 }
             }
@@ -128,14 +127,13 @@ impl Platform {
         Ok(())
     }
 
-    /// Gives nothing if the time ran out.
-    fn poll(&mut self, interrupt: Option<BorrowedFd>, timeout: Option<Duration>) -> Result<Option<Woken>> {
+    fn poll(&mut self, interrupt: Option<BorrowedFd>, timeout: Option<Duration>) -> Result<Woken> {
         let third = interrupt.unwrap_or(self.listener.as_fd());
         let all = [self.listener.as_fd(), self.watcher.epoll.as_fd(), third];
         let mut all = all.map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
         let count = 2 + usize::from(interrupt.is_some());
         match rustix::event::poll(&mut all[..count], timeout.map(timespec).as_ref()) {
-            Ok(0) | Err(rustix::io::Errno::INTR) => return Ok(None),
+            Err(rustix::io::Errno::INTR) => return Ok(Woken::default()),
             result => result.doing("wait")?,
         };
         let [notified, watched, interrupted] = all.map(|polled| polled.revents().contains(PollFlags::IN));
@@ -145,7 +143,7 @@ impl Platform {
         if notified && let Some(heard) = self.listener.receive()? {
             self.hear(heard)?;
         }
-        Ok(Some(Woken { interrupted }))
+        Ok(Woken { interrupted })
     }
 
     fn serve_watcher(&mut self) -> Result<()> {
@@ -172,7 +170,7 @@ impl Platform {
         process.is_reaped = true;
         self.threads.remove(&process.pid.as_raw_pid());
         for carrier in &process.carriers {
-            self.threads.remove(&carrier.thread);
+            self.threads.remove(&carrier.thread.as_raw_pid());
         }
         if !std::mem::replace(&mut process.is_ended, true) {
             // The program can make its process crash or exit, but has no way to raise SIGKILL.
@@ -217,8 +215,13 @@ impl Platform {
     fn hear_control(&mut self, id: ProcessId, heard: &Notification) -> Result<()> {
         let control = &mut self.process_mut(id).control;
         match (*control, heard.address == LABELS.control_calls) {
-            (Control::Asked(call), true) if call == heard.call => self.listener.approve(heard.ticket),
+            (Control::Asked(call) | Control::Approved(call), true) if call == heard.call => {
+                *control = Control::Approved(call);
+                self.listener.approve(heard.ticket)
+            }
             (_, true) => self.wreck(id),
+            // It missed being woken.
+            (Control::Asked(_), false) => self.listener.wake(heard.ticket),
             (_, false) => {
                 *control = Control::Waiting { ticket: heard.ticket, result: heard.call[1] as i64 };
                 Ok(())
@@ -229,16 +232,4 @@ impl Platform {
 
 fn timespec(span: Duration) -> Timespec {
     Timespec { tv_sec: span.as_secs() as i64, tv_nsec: span.subsec_nanos().into() }
-}
-
-fn cpu_time(pid: Pid) -> Duration {
-    let mut clock = 0;
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: both calls write only through the pointers that they are given.
-    unsafe {
-        if libc::clock_getcpuclockid(pid.as_raw_pid(), &mut clock) == 0 {
-            libc::clock_gettime(clock, &mut time);
-        }
-    }
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

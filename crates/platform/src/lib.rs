@@ -13,6 +13,7 @@
 //! [`Platform`] is the supervisor's side. It is used from one thread, and its processes die with that thread.
 
 mod carriers;
+mod cores;
 mod cpu;
 mod error;
 mod events;
@@ -22,6 +23,7 @@ mod frame;
 mod layout;
 mod listener;
 mod memory;
+mod parking;
 mod platform;
 mod shared;
 mod stub;

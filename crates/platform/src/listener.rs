@@ -1,4 +1,7 @@
 //! Seccomp notifications: how a thread of a host process waits for the supervisor.
+//!
+//! When a thread is stopped or frozen from outside, the host withdraws its notification, and the thread
+//! makes a new one when it goes on. So an answer may be lost, and the same question be heard twice.
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -35,7 +38,7 @@ impl Listener {
         Self(descriptor)
     }
 
-    /// Call this only when the listener is readable. Gives nothing if the thread has died meanwhile.
+    /// Call this only when the listener is readable. Gives nothing if it has been withdrawn meanwhile.
     pub fn receive(&self) -> Result<Option<Notification>> {
         let data = libc::seccomp_data { nr: 0, arch: 0, instruction_pointer: 0, args: [0; 6] };
         let mut raw = libc::seccomp_notif { id: 0, pid: 0, flags: 0, data };
@@ -74,7 +77,7 @@ impl Listener {
         unsafe { self.request(libc::SECCOMP_IOCTL_NOTIF_ADDFD, &mut loan) }.doing("lend a descriptor")
     }
 
-    /// Gives nothing if the thread in question is dead, which its process's descriptor will report.
+    /// Gives nothing if the notification has been withdrawn, or its thread is dead.
     ///
     /// # Safety
     /// `T` must be the type that `request` takes.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::os::fd::BorrowedFd;
 
 use crate::error::{Doing, Error, Result};
-use crate::platform::{Platform, ProcessId, TEMPLATE};
+use crate::platform::{Control, Platform, ProcessId, TEMPLATE};
 use crate::userfault::Userfault;
 
 /// A descriptor in the table that the host processes share. The program can make no call that uses it.
@@ -30,8 +30,13 @@ pub struct Mapping {
 
 impl Platform {
     pub fn lend(&mut self, file: BorrowedFd) -> Result<LentFile> {
-        let (ticket, _) = self.await_control(TEMPLATE)?.ok_or(Error::Killed)?;
-        self.listener.lend(ticket, file)?.map(LentFile).ok_or(Error::Killed)
+        loop {
+            let (ticket, _) = self.await_control(TEMPLATE)?.ok_or(Error::Killed)?;
+            match self.listener.lend(ticket, file)? {
+                Some(descriptor) => return Ok(LentFile(descriptor)),
+                None => self.process_mut(TEMPLATE).control = Control::Due,
+            }
+        }
     }
 
     /// Mappings of the file stay.
@@ -49,8 +54,7 @@ impl Platform {
         let protection = (libc::PROT_READ | write | execute) as u64;
 
         // A running thread must not get at the pages before they are tracked.
-        let in_two_steps =
-            *is_tracked && self.process(id).carriers.iter().any(|carrier| carrier.is_running());
+        let in_two_steps = *is_tracked && self.process(id).is_running();
         let at_first = if in_two_steps { libc::PROT_NONE as u64 } else { protection };
         let flags = (libc::MAP_SHARED | libc::MAP_FIXED) as u64;
         self.demand(

@@ -5,7 +5,9 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 
 use rustc_hash::FxHashMap;
-use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, WaitId, WaitIdOptions};
+use rustix::process::{
+    Pid, PidfdFlags, PidfdGetfdFlags, Resource, Rlimit, Signal, WaitId, WaitIdOptions, getrlimit, setrlimit,
+};
 use rustix::time::ClockId;
 
 use crate::carriers::{Carrier, CarrierId};
@@ -38,6 +40,12 @@ pub(crate) struct Process {
     pub is_reaped: bool,
 }
 
+impl Process {
+    pub fn is_running(&self) -> bool {
+        self.carriers.iter().any(Carrier::is_running)
+    }
+}
+
 /// Where a control thread is in its loop.
 #[derive(Clone, Copy)]
 pub(crate) enum Control {
@@ -47,7 +55,9 @@ pub(crate) enum Control {
     },
     /// Woken to make this call, which is the only one that we will approve.
     Asked(HostCall),
-    Busy,
+    Approved(HostCall),
+    /// About to wait.
+    Due,
 }
 
 /// A thread of a host process, as the host names it in notifications.
@@ -69,6 +79,9 @@ pub struct Platform {
     /// From a new thread that spoke before `clone` told us its name.
     pub(crate) early: Vec<Notification>,
     pub(crate) events: VecDeque<Event>,
+    /// The processes that we have not stopped, least recently used first.
+    pub(crate) awake: VecDeque<ProcessId>,
+    most_processes: usize,
 }
 
 /// The host clock that the vDSO reads, in nanoseconds.
@@ -99,6 +112,8 @@ impl Platform {
             threads: FxHashMap::default(),
             early: Vec::new(),
             events: VecDeque::new(),
+            awake: VecDeque::new(),
+            most_processes: make_room_for_processes(),
         };
         platform.adopt(TEMPLATE, pid, pidfd)?;
         platform.take_back(LentFile(template::LISTENER))?;
@@ -113,6 +128,11 @@ impl Platform {
     pub fn set_clock_offsets(&mut self, monotonic: u64, wall: u64) {
         self.board.write(layout::BOARD_MONOTONIC, &monotonic);
         self.board.write(layout::BOARD_WALL, &wall);
+    }
+
+    /// How many processes may exist at once.
+    pub fn most_processes(&self) -> usize {
+        self.most_processes
     }
 
     /// Makes a process with no memory and no carriers.
@@ -148,6 +168,7 @@ impl Platform {
         self.halt(id)?;
         self.kill(id);
         self.events.retain(|event| event.process() != id);
+        self.awake.retain(|&awake| awake != id);
         self.process_mut(id).is_wanted = false;
         self.forget_if_done(id)
     }
@@ -165,7 +186,7 @@ impl Platform {
         self.processes[id.0] = Some(Process {
             pid,
             pidfd,
-            control: Control::Busy,
+            control: Control::Due,
             carriers: Vec::new(),
             userfault: None,
             is_wanted: true,
@@ -186,9 +207,8 @@ impl Platform {
     }
 
     pub(crate) fn kill(&mut self, id: ProcessId) {
-        let process = self.process_mut(id);
-        if !std::mem::replace(&mut process.is_ended, true) {
-            let _ = rustix::process::pidfd_send_signal(&process.pidfd, Signal::KILL);
+        if !std::mem::replace(&mut self.process_mut(id).is_ended, true) {
+            self.signal(id, Signal::KILL);
         }
     }
 
@@ -201,6 +221,7 @@ impl Platform {
 
     /// Gives the control thread's ticket and last result, or nothing if the process has ended.
     pub(crate) fn await_control(&mut self, id: ProcessId) -> Result<Option<(Ticket, i64)>> {
+        self.rouse(id);
         self.wait_until(id, |platform| matches!(platform.process(id).control, Control::Waiting { .. }))?;
         Ok(match self.process(id) {
             &Process { is_ended: false, control: Control::Waiting { ticket, result }, .. } => {
@@ -241,7 +262,7 @@ impl Drop for Platform {
         let mut dying = Vec::new();
         for process in self.processes.drain(..).flatten().filter(|process| !process.is_reaped) {
             let _ = rustix::process::pidfd_send_signal(&process.pidfd, Signal::KILL);
-            if process.carriers.iter().any(Carrier::is_running) {
+            if process.is_running() {
                 reap(process.pidfd);
             } else {
                 dying.push(process.pidfd);
@@ -256,6 +277,14 @@ fn reap(pidfd: OwnedFd) {
     let _ = rustix::io::retry_on_intr(|| {
         rustix::process::waitid(WaitId::PidFd(pidfd.as_fd()), WaitIdOptions::EXITED)
     });
+}
+
+/// Raises our limit on descriptors as far as it goes, and says how many processes that allows.
+fn make_room_for_processes() -> usize {
+    let most = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
+    // A process takes two descriptors, and half are left for other uses. The template takes one place.
+    (most.unwrap_or(u64::MAX) as usize / 4).min(MAX_PROCESSES - 1)
 }
 
 fn check_release(release: &str) -> Result<()> {

@@ -149,6 +149,14 @@ impl Script {
             self.call("change group", libc::SYS_setresgid, &[user; 3]);
             self.call("change user", libc::SYS_setresuid, &[user; 3]);
         }
+        // A thread of this class doesn't take the core from the supervisor that wakes it.
+        self.call(
+            "yield to the supervisor",
+            libc::SYS_sched_setscheduler,
+            &[0, libc::SCHED_BATCH as u64, zeros],
+        );
+        // We stop idle processes, and a group with stopped members gets SIGHUP when its shell exits.
+        self.call("leave the supervisor's process group", libc::SYS_setpgid, &[0, 0]);
         let header = self.constant(&[CAPABILITIES_VERSION_3, 0]);
         self.call("drop capabilities", libc::SYS_capset, &[header, zeros]);
         self.call("forbid new privileges", libc::SYS_prctl, &[libc::PR_SET_NO_NEW_PRIVS as u64, 1]);
@@ -166,8 +174,8 @@ impl Script {
         let filter = filter::program();
         let instructions = self.constant(filter.as_slice());
         let program = self.constant(&[filter.len() as u64, instructions]);
-        let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
-        let arguments = [libc::SECCOMP_SET_MODE_FILTER.into(), flags, program];
+        let arguments =
+            [libc::SECCOMP_SET_MODE_FILTER.into(), libc::SECCOMP_FILTER_FLAG_NEW_LISTENER, program];
         self.call("install a seccomp filter", libc::SYS_seccomp, &arguments);
     }
 

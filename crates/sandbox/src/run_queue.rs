@@ -8,14 +8,17 @@ use platform::CarrierId;
 use state::Moment;
 
 /// How long a thread keeps its CPU while others wait for one.
-const TIME_SLICE: Duration = Duration::from_millis(2);
+pub(crate) const TIME_SLICE: Duration = Duration::from_millis(2);
+/// In a new host process a thread first has to fault its memory in, and must get further than that.
+pub(crate) const FIRST_TIME_SLICE: Duration = Duration::from_millis(20);
 
 /// A thread's hold on a CPU. It lasts through the calls and faults that don't block it.
 #[derive(Clone, Copy)]
 pub(crate) struct Turn {
     pub tid: Tid,
     pub carrier: CarrierId,
-    pub began: Moment,
+    /// If others are waiting by then.
+    pub ends: Moment,
     /// Since when it has run without the kernel being told.
     pub unreported_since: Moment,
     /// Whether it has been asked to stop, so that the kernel must hear of its next stop.
@@ -60,7 +63,7 @@ impl RunQueue {
 
     /// When a turn must end, if anyone is waiting for it to.
     pub fn end_of(&self, turn: &Turn) -> Option<Moment> {
-        (!self.waiting.is_empty()).then_some(turn.began + TIME_SLICE)
+        (!self.waiting.is_empty()).then_some(turn.ends)
     }
 
     /// When the next running thread is due for a kick.

@@ -8,7 +8,7 @@ use platform::{CarrierId, Event, Fault, Stop};
 use state::Moment;
 
 use crate::host::Resolution;
-use crate::run_queue::Turn;
+use crate::run_queue::{FIRST_TIME_SLICE, TIME_SLICE, Turn};
 use crate::{Error, Sandbox};
 
 /// `si_code` for an access that the program's own protection keys forbid.
@@ -29,7 +29,8 @@ impl Sandbox {
             && let Some(tid) = self.host.queue.next()
         {
             let registers = *self.kernel.registers(tid);
-            self.resume(tid, &registers, now, now)?;
+            let is_cold = !self.host.has_process(self.kernel.space_of(tid));
+            self.resume(tid, &registers, now + if is_cold { FIRST_TIME_SLICE } else { TIME_SLICE }, now)?;
         }
         while let Some(carrier) = self.host.queue.take_overdue(now) {
             self.host.platform.kick(carrier);
@@ -103,12 +104,12 @@ impl Sandbox {
         &mut self,
         tid: Tid,
         registers: &Registers,
-        began: Moment,
+        ends: Moment,
         unreported_since: Moment,
     ) -> Result<(), Error> {
         match self.host.run_thread(tid, self.kernel.space_of(tid), registers)? {
             Some(carrier) => {
-                self.host.queue.running.push(Turn { tid, carrier, began, unreported_since, is_kicked: false })
+                self.host.queue.running.push(Turn { tid, carrier, ends, unreported_since, is_kicked: false })
             }
             None => self.report_in_place(tid, Trap::Wrecked),
         }
@@ -132,7 +133,7 @@ impl Sandbox {
         };
         let keeps_turn = !self.is_held() && self.host.queue.end_of(&turn).is_none_or(|end| now < end);
         if trap.is_none() && keeps_turn && !turn.is_kicked {
-            return self.resume(tid, &registers, turn.began, turn.unreported_since);
+            return self.resume(tid, &registers, turn.ends, turn.unreported_since);
         }
 
         let ran = now - turn.unreported_since;
@@ -145,7 +146,7 @@ impl Sandbox {
         match next {
             Next::Resume if keeps_turn && !self.host.queue.benched.contains(&tid) => {
                 let registers = *self.kernel.registers(tid);
-                self.resume(tid, &registers, turn.began, now)?;
+                self.resume(tid, &registers, turn.ends, now)?;
             }
             Next::Resume => self.host.queue.waiting.push_back(tid),
             Next::Leave => {}

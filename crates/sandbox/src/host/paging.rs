@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
 
 use abi::{GuestAddr, Protection, Signal, USER_TOP};
 use image::{GRANULE, PAGE, Revocation};
@@ -103,9 +104,10 @@ impl Host {
                 self.platform.set_write_protected(self.spaces[&space].process, pages, false)?;
             }
             (None, Backing::Blob(blob)) if fault.signal == Signal::SIGBUS.number() => {
-                // The disk may have failed, which a read will tell.
+                // The disk may have failed, or the file been cut short, which a read will tell.
                 let offset = mapping.offset + (page - mapping.range.start.0);
-                self.base.read(blob, offset, &mut [0]).map_err(|cause| Error::Blob(blob, cause))?;
+                let read = self.base.blob_file(blob).and_then(|file| file.read_exact_at(&mut [0], offset));
+                read.map_err(|cause| Error::Blob(blob, cause))?;
             }
             (None, _) => {}
         }

@@ -14,9 +14,6 @@ use super::Host;
 use super::paging::EVERYWHERE;
 use crate::Error;
 
-/// Beyond this, the process that has been idle longest is destroyed. It holds nothing that can't be made again.
-const MOST_PROCESSES: usize = 256;
-
 pub(super) struct Space {
     pub process: ProcessId,
     carriers: Vec<Carrier>,
@@ -119,11 +116,16 @@ impl Host {
         }
     }
 
+    pub fn has_process(&self, space: SpaceId) -> bool {
+        self.spaces.contains_key(&space)
+    }
+
     fn process_for(&mut self, space: SpaceId) -> Result<ProcessId, Error> {
         if let Some(space) = self.spaces.get(&space) {
             return Ok(space.process);
         }
-        if self.spaces.len() >= MOST_PROCESSES {
+        // A host process holds nothing that can't be made again, so an idle one can give way.
+        if self.spaces.len() >= self.platform.most_processes() {
             let idle =
                 self.spaces.iter().filter(|(_, space)| space.carriers.iter().all(|carrier| !carrier.is_busy));
             if let Some((&oldest, _)) = idle.min_by_key(|(_, space)| space.last_used) {

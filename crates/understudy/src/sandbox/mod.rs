@@ -23,6 +23,8 @@ use crate::program::ProgramOptions;
 
 /// How long output may wait for the program to go idle.
 const LONGEST_HOLD: Duration = Duration::from_millis(1);
+/// After a cut, the next waits this many times as long as it took, so that cuts don't crowd out the program.
+const REST: u32 = 3;
 /// A cut frees the twins of the pages that were written, so they never take more than this.
 const DIRTY_MARK: u64 = 32 << 20;
 
@@ -90,6 +92,7 @@ fn serve(
     sandbox.set_dirty_mark(DIRTY_MARK);
     let mut restore_at = None;
     let mut cut_at = None;
+    let mut rested_at = Instant::now();
     loop {
         outside.feed(sandbox);
         // The interval starts once the program runs, so that it gets on however short that is.
@@ -100,6 +103,9 @@ fn serve(
         if sandbox.has_output() {
             cut_at.get_or_insert_with(|| Instant::now() + LONGEST_HOLD);
         }
+        if sandbox.has_output() && sandbox.is_idle() {
+            cut_at = Some(rested_at);
+        }
         let deadline = [restore_at, cut_at].into_iter().flatten().min();
         let attention = match restores {
             Some(Restores::AtEveryCall) => sandbox.step(deadline, outside.descriptor())?,
@@ -108,10 +114,11 @@ fn serve(
 
         let is_due = |moment: Option<Instant>| moment.is_some_and(|moment| moment <= Instant::now());
         let restore_is_due = attention.is_none() || is_due(restore_at);
-        let is_good_moment = sandbox.is_idle() && sandbox.has_output();
-        if restore_is_due || is_good_moment || is_due(cut_at) || attention == Some(Attention::Dirty) {
+        if restore_is_due || is_due(cut_at) || attention == Some(Attention::Dirty) {
             cut_at = None;
+            let began = Instant::now();
             let exit = cut_and_release(sandbox, outside)?;
+            rested_at = Instant::now() + (REST * began.elapsed()).min(LONGEST_HOLD);
             if exit.is_some() || restore_is_due {
                 return Ok(exit);
             }

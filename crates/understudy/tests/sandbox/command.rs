@@ -1,6 +1,7 @@
 //! `understudy sandbox` as its user sees it.
 
 use std::io::{Seek, Write};
+use std::process::{Command, Stdio};
 
 use libtest_mimic::Trial;
 use rustix::process::{Signal, kill_process};
@@ -17,6 +18,7 @@ pub fn all() -> Vec<Trial> {
         a_pipeline_gives_what_it_gives_natively,
         a_program_that_passes_its_memory_limit_is_killed,
         a_program_that_makes_no_calls_is_still_restored,
+        more_processes_than_the_host_keeps_all_finish,
         cpuid_shows_only_the_features_asked_for,
     ]
 }
@@ -68,8 +70,7 @@ fn a_signal_reaches_the_program() {
 fn a_pipeline_gives_what_it_gives_natively() {
     let script = "set -eo pipefail; export LC_ALL=C; for n in 1 2 3; do seq $((n * 20000)); done \
         | sed 's/1/one/' | sort | uniq -c | awk '{ print $2, $1 }' | gzip | gunzip | sha256sum";
-    let native =
-        Running::start(std::process::Command::new("bash").args(["-c", script])).finish().expect_success();
+    let native = Running::start(Command::new("bash").args(["-c", script])).finish().expect_success();
     for options in [&[][..], &["--restore-every", "20ms"]] {
         assert_eq!(shell(options, script).expect_success(), native);
     }
@@ -96,4 +97,15 @@ fn cpuid_shows_only_the_features_asked_for() {
     let can_hide = std::fs::read_to_string("/proc/cpuinfo").unwrap().contains("cpuid_fault");
     let limited = shell(&["--cpu-features", "pni,xsave,osxsave,xsavec"], levels).expect_success();
     assert_eq!(limited.contains("supported"), !can_hide, "{limited}");
+}
+
+fn more_processes_than_the_host_keeps_all_finish() {
+    // Every child has run, and then sleeps, before the first may go on.
+    let script = "cd /tmp; mkfifo ready go; exec 3<>ready 4<>go
+        for ((i = 1; i <= 400; i++)); do (echo >&3; read -n1 <&4; echo $i) & read <&3; done > numbers
+        printf '%400s' >&4; wait; sort -u numbers | wc -l";
+    // So few descriptors allow only 128 host processes.
+    let mut command = Command::new("prlimit");
+    command.args(["--nofile=512", env!("CARGO_BIN_EXE_understudy"), "sandbox", "--", "bash", "-c", script]);
+    assert_eq!(Running::start(command.stdin(Stdio::null())).finish().expect_success(), "400\n");
 }

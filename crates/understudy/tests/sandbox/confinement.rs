@@ -4,9 +4,10 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use libtest_mimic::Trial;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
 use crate::programs::{Running, cases_of, compile, folder, sandbox, sandbox_with, within_patience};
 
@@ -15,6 +16,7 @@ pub fn all() -> Vec<Trial> {
         host_processes_have_no_privileges_files_or_network,
         a_kill_from_outside_is_not_the_programs_exit,
         host_processes_die_with_their_supervisor,
+        stopping_host_processes_from_outside_only_costs_time,
     ];
     let escapes = compile(&folder("sandbox/escapes.c"));
     for case in cases_of(&escapes) {
@@ -60,14 +62,17 @@ fn field(pid: Pid, name: &str) -> String {
     status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(":\t")).unwrap_or_default().into()
 }
 
+fn host_processes(sandbox: &Running) -> Vec<Pid> {
+    let children = format!("task/{}/children", sandbox.child.id());
+    let children = fs::read_to_string(about(sandbox.pid(), &children)).unwrap_or_default();
+    children.split_whitespace().flat_map(|pid| Pid::from_raw(pid.parse().unwrap())).collect()
+}
+
 /// A sandbox whose program waits for ever, and its host processes: the template and then the program's.
 fn waiting_program() -> (Running, Vec<Pid>) {
     let mut running = Running::start(&mut sandbox(&["--", "bash", "-c", "echo ready; kill -STOP $$"]));
     running.wait_for("the program", |running| running.stdout().contains("ready").then_some(()));
-    let children = format!("task/{}/children", running.child.id());
-    let children = fs::read_to_string(about(running.pid(), &children)).unwrap();
-    let children: Vec<_> =
-        children.split_whitespace().flat_map(|pid| Pid::from_raw(pid.parse().unwrap())).collect();
+    let children = host_processes(&running);
     assert_eq!(children.len(), 2);
     (running, children)
 }
@@ -107,4 +112,18 @@ fn host_processes_die_with_their_supervisor() {
     kill_process(running.pid(), Signal::KILL).unwrap();
     let is_dead = |pid| matches!(field(pid, "State").chars().next(), None | Some('Z' | 'X'));
     assert!(within_patience(|| processes.iter().copied().all(is_dead).then_some(())).is_some());
+}
+
+fn stopping_host_processes_from_outside_only_costs_time() {
+    let script = "for i in $(seq 100); do echo $i | cat; done | awk '{ sum += $1 } END { print sum }'";
+    let mut running = Running::start(&mut sandbox(&["--restore-every", "30ms", "--", "bash", "-c", script]));
+    while running.child.try_wait().unwrap().is_none() {
+        for signal in [Signal::STOP, Signal::CONT] {
+            kill_process(running.pid(), signal).unwrap();
+            // They are the template's group, which doesn't exist at the very start and end.
+            let _ = host_processes(&running).first().map(|&template| kill_process_group(template, signal));
+            std::thread::sleep(Duration::from_micros(300));
+        }
+    }
+    assert_eq!(running.finish().expect_success(), "5050\n");
 }
