@@ -154,8 +154,7 @@ impl Frame {
         memory.write(information_at, &0i32);
         let sent_by_a_process = code <= 0;
         match signal {
-            0 | KICK => Stop::Kicked,
-            _ if sent_by_a_process => Stop::Kicked,
+            _ if signal == KICK || sent_by_a_process || !CAUGHT.contains(&signal) => Stop::Kicked,
             libc::SIGSYS if arch == ARCH_X86_64 => Stop::Call,
             libc::SIGSYS => Stop::Call32,
             _ => {

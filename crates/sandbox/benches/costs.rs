@@ -22,9 +22,9 @@ fn main() {
         println!("{what:<36}{native:>12.2}{sandboxed:>12.2}{:>8.1}", sandboxed / native);
     }
 
-    println!("\n{:<36}{:>12}{:>12}{:>12}", "threads, connections", "idle epoch", "its bytes", "restore");
-    for (threads, connections) in [("1", "1"), ("500", "10000")] {
-        let setup = setup(&["idle", threads, connections]);
+    println!("\n{:<36}{:>12}{:>12}{:>12}", "threads, connections, MiB", "idle epoch", "its bytes", "restore");
+    for sizes in [["1", "1", "1"], ["500", "10000", "1"], ["1", "1", "2048"]] {
+        let setup = setup(&[&["idle"], &sizes[..]].concat());
         let mut sandbox = start(setup.clone());
         run_until_output(&mut sandbox);
         let (epoch, bytes) = idle_epoch(&mut sandbox);
@@ -32,11 +32,7 @@ fn main() {
         image.roll_back();
         let began = Instant::now();
         let _restored = Sandbox::restore(setup, image).map_err(|failure| failure.error).unwrap();
-        println!(
-            "{:<36}{epoch:>12.2?}{bytes:>12}{:>12.2?}",
-            format!("{threads}, {connections}"),
-            began.elapsed()
-        );
+        println!("{:<36}{epoch:>12.2?}{bytes:>12}{:>12.2?}", sizes.join(", "), began.elapsed());
     }
 }
 

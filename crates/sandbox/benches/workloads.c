@@ -1,7 +1,7 @@
 /* Programs for the sandbox's benchmark.
  *
- *     workloads time                    prints what a call, a clock reading, a fault and a fork cost
- *     workloads idle THREADS SOCKETS    makes sleeping threads and idle connections, says so, and sleeps */
+ *     workloads time                            prints what calls, faults and forks cost
+ *     workloads idle THREADS CONNECTIONS MIB    makes that many of each, says so, and sleeps */
 #define _GNU_SOURCE
 #include <netinet/in.h>
 #include <pthread.h>
@@ -48,7 +48,7 @@ static void *sleep_for_ever(void *unused) {
     return unused;
 }
 
-static void idle(int threads, int connections) {
+static void idle(int threads, int connections, size_t mebibytes) {
     struct rlimit files = {2 * connections + 16, 2 * connections + 16};
     struct sockaddr_in address = {AF_INET, htons(7000), {htonl(INADDR_LOOPBACK)}};
     int listener = socket(AF_INET, SOCK_STREAM, 0);
@@ -58,12 +58,14 @@ static void idle(int threads, int connections) {
         MUST(accept(listener, NULL, NULL) >= 0);
     }
     for (int i = 0; i < threads; i++) MUST(!pthread_create(&(pthread_t){0}, NULL, sleep_for_ever, NULL));
+    char *volatile heap = malloc(mebibytes << 20);
+    memset(heap, 1, mebibytes << 20);
     MUST(write(1, "idle\n", 5) == 5);
     sleep_for_ever(NULL);
 }
 
 int main(int count, char **arguments) {
-    if (count == 4 && !strcmp(arguments[1], "idle")) idle(atoi(arguments[2]), atoi(arguments[3]));
+    if (count == 5 && !strcmp(arguments[1], "idle")) idle(atoi(arguments[2]), atoi(arguments[3]), atoi(arguments[4]));
     MUST(count == 2 && !strcmp(arguments[1], "time"));
     measure();
 }

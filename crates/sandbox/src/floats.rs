@@ -1,7 +1,7 @@
 //! Each thread's floating-point and vector registers, as records.
 //!
 //! They fill 2.6 KiB, of which a thread changes little between two cuts. So they are saved in small
-//! parts, and a part that has its initial value has no record.
+//! parts, without their trailing zeros, and a part that has its initial value has no record.
 
 use kernel::Tid;
 use platform::{FPU_SIZE, Fpu};
@@ -54,7 +54,8 @@ impl Saved for Floats {
             let pairs = parts(self.get(thread)).iter().zip(parts(&self.initial)).enumerate();
             for (index, (part, initial)) in pairs.filter(|(index, _)| changed & 1 << index != 0) {
                 let key = RecordKey { kind: KIND, id: thread.pack().0, part: index as u64 };
-                if part == initial { sink.delete(key) } else { sink.put(key, part) }
+                let length = part.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+                if part == initial { sink.delete(key) } else { sink.put(key, &part[..length]) }
             }
         }
     }
@@ -64,7 +65,9 @@ impl Saved for Floats {
         for (key, bytes) in source.records(KIND) {
             let fpu = floats.threads.entry(Tid::unpack(key.id, 0)).or_default();
             let part = fpu.0.as_chunks_mut::<PART>().0.get_mut(key.part as usize);
-            *part.ok_or(LoadError::Damaged(key))? = bytes.try_into().map_err(|_| LoadError::Damaged(key))?;
+            let part = part.filter(|_| bytes.len() <= PART).ok_or(LoadError::Damaged(key))?;
+            *part = [0; PART];
+            part[..bytes.len()].copy_from_slice(bytes);
         }
         Ok(floats)
     }

@@ -166,10 +166,14 @@ impl Sandbox {
             && (fault.signal, fault.code) != (Signal::SIGSEGV.number(), SEGV_PKUERR)
             && let Some(mapping) = self.kernel.mapping_at(space, address)
         {
-            match self.host.resolve(space, fault, &mapping)? {
-                Resolution::Resolved => return Ok(None),
-                Resolution::OutOfMemory => return Ok(Some(Trap::OutOfMemory)),
-                Resolution::Forbidden => {}
+            match self.host.resolve(space, fault, &mapping) {
+                Ok(Resolution::Resolved) => return Ok(None),
+                // A program that fills the image, with pages very far apart, would do so on any machine.
+                Ok(Resolution::OutOfMemory) | Err(Error::Image(image::Error::Full)) => {
+                    return Ok(Some(Trap::OutOfMemory));
+                }
+                Ok(Resolution::Forbidden) => {}
+                Err(error) => return Err(error),
             }
         } else if fault.is_general_protection() && self.emulate(space, registers) {
             return Ok(None);
