@@ -39,6 +39,33 @@ fn a_service_is_run_listed_published_and_removed() {
 }
 
 #[test]
+fn options_reach_the_program_and_a_client_keeps_its_surroundings() {
+    let cluster = TestCluster::start();
+    fs::create_dir(cluster.scratch("site")).unwrap();
+    fs::write(cluster.scratch("site/page"), "a page\n").unwrap();
+    let options = "--env A=1 --env B=2 --copy site:/srv --workdir /srv --memory 256M --reserve 64M";
+    let script = "echo $A $B $PWD $(cat page) $(ls /tmp); exec sleep 600";
+    cluster.ok(&format!("run a {options} --epoch 25ms --durability memory -- sh -c '{script}'"));
+    await_value(|| cluster.ok("logs a"), |logs| logs == "1 2 /srv a page\n");
+    cluster.ok("run b --durability disk -- sleep 600");
+    let all: Value = serde_json::from_str(&cluster.ok("status --json")).unwrap();
+    assert_eq!(
+        json!([all[0]["name"], all[1]["name"], all[1]["state"], all[2]]),
+        json!(["a", "b", "protected", null])
+    );
+    for command in ["status", "logs", "rm"] {
+        cluster.refused(&format!("{command} c"), "no service named c");
+    }
+    cluster.refused("drain n9", "n9");
+
+    let mut client = cluster.command("dev exec -- sh -c 'cat - site/page; echo $MINE >&2; exit 7'");
+    let input = fs::File::open(cluster.scratch("site/page")).unwrap();
+    let output = client.env("MINE", "kept").stdin(input).output().unwrap();
+    assert_eq!((&output.stdout[..], &output.stderr[..]), (&b"a page\na page\n"[..], &b"kept\n"[..]));
+    assert_eq!(output.status.code(), Some(7));
+}
+
+#[test]
 fn a_service_that_cannot_start_says_why_and_leaves_nothing() {
     let cluster = TestCluster::start();
     cluster.refused("run Bad_Name -- true", "not a valid name");

@@ -4,20 +4,18 @@
 //! leaves the whole of them there.
 
 use std::fs;
-use std::net::SocketAddr;
-use std::os::unix::process::CommandExt;
+use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Output, Stdio};
+use std::process::{Command, Output};
 use std::sync::{Condvar, Mutex, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use control::health::State;
-use control::home::Home;
 use control::status::{NodeStatus, ServiceStatus};
-use lab::dev::{Lab, Layout, Machine};
+use lab::dev::{Layout, Machine, TemporaryLab};
 use lab::load::{Load, Plan, Protocol, Report, Target};
-use tempfile::TempDir;
+use rustix::process::Pid;
 use wire::NodeId;
 
 pub const UNDERSTUDY: &str = env!("CARGO_BIN_EXE_understudy");
@@ -29,10 +27,7 @@ const CORES_FOR_A_CLUSTER: usize = 4;
 const LOG_LINES_SHOWN: usize = 25;
 
 pub struct TestCluster {
-    pub lab: Lab,
-    /// Takes the cluster down when its standard input closes, so also if this process is killed.
-    undertaker: Child,
-    folder: TempDir,
+    pub lab: TemporaryLab,
     _turn: Turn,
 }
 
@@ -44,28 +39,18 @@ impl TestCluster {
 
     pub fn with(layout: Layout) -> Self {
         let turn = Turn::wait();
-        let folder = tempfile::tempdir().unwrap();
-        let home = Home::new(folder.path().join("home")).unwrap();
-        let undertaker = Command::new("sh")
-            .args(["-c", r#"read -r _; exec "$0" dev down"#, UNDERSTUDY])
-            .env("UNDERSTUDY_HOME", home.path())
-            .stdin(Stdio::piped())
-            .process_group(0)
-            .spawn()
-            .unwrap();
-        Self { lab: Lab::up(&home, layout, UNDERSTUDY.as_ref()).unwrap(), undertaker, folder, _turn: turn }
+        Self { lab: TemporaryLab::up(layout, UNDERSTUDY.as_ref()).unwrap(), _turn: turn }
     }
 
     /// A path for the test's own files.
     pub fn scratch(&self, name: &str) -> PathBuf {
-        self.folder.path().join(name)
+        self.lab.scratch().join(name)
     }
 
     /// `understudy`, with arguments that are quoted as for a shell.
     pub fn command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(UNDERSTUDY);
-        command.args(shlex::split(arguments).unwrap()).env("UNDERSTUDY_HOME", self.lab.home().path());
-        command.current_dir(self.folder.path());
+        let mut command = self.lab.command();
+        command.args(shlex::split(arguments).unwrap());
         command
     }
 
@@ -130,6 +115,43 @@ impl TestCluster {
         self.lab.network(Machine::Clients).unwrap().within(|| Load::start(targets, &plan)).unwrap()
     }
 
+    /// A connection from the clients' network, once the service listens.
+    #[track_caller]
+    pub fn connect(&self, name: &str, port: u16) -> TcpStream {
+        let address = SocketAddr::new(self.status(name).address.into(), port);
+        let clients = self.lab.network(Machine::Clients).unwrap();
+        let connect = || clients.within(|| Ok(TcpStream::connect_timeout(&address, PATIENCE)?));
+        let stream = await_value(connect, Result::is_ok).unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream
+    }
+
+    /// Waits until the clients' route goes through these of the two gateways, and no other.
+    #[track_caller]
+    pub fn await_route_via(&self, gateways: &[u16]) {
+        let is_used =
+            |route: &str, number| route.contains(&format!("via {} ", Machine::Gateway(number).address()));
+        let look = || self.ok("dev exec -- ip route");
+        await_value(look, |route| (1..=2).all(|number| is_used(route, number) == gateways.contains(&number)));
+    }
+
+    /// The processes of a machine whose name starts so.
+    pub fn processes(&self, machine: Machine, name: &str) -> Vec<Pid> {
+        let is_named =
+            |pid: &u32| fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it.starts_with(name));
+        let named = self.lab.processes(machine).into_iter().filter(is_named);
+        named.filter_map(|pid| Pid::from_raw(pid as i32)).collect()
+    }
+
+    /// The process of a service's replica on a node.
+    pub fn supervisor(&self, name: &str, node: NodeId) -> Pid {
+        let ending = format!("\0{name}\0");
+        let serves = |pid: &Pid| {
+            fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|words| words.ends_with(&ending))
+        };
+        self.processes(machine(node), "replica").into_iter().find(serves).unwrap()
+    }
+
     fn target(&self, name: &str, protocol: Protocol, port: u16) -> Target {
         Target { protocol, address: SocketAddr::new(self.status(name).address.into(), port), rate: None }
     }
@@ -159,7 +181,7 @@ impl Drop for TestCluster {
         if thread::panicking() {
             self.show_logs();
         }
-        let went_down = self.undertaker.wait().is_ok_and(|status| status.success());
+        let went_down = self.lab.take_down().is_ok();
         assert!(went_down || thread::panicking(), "`dev down` failed");
     }
 }
@@ -169,12 +191,31 @@ pub fn light_load() -> Plan {
     Plan { rate: 200, connections: 8, max_stall: Some(PROMISED_STALL), ..Plan::default() }
 }
 
+/// The reference load, and beside it connections that are idle, opening, half-closed and in mid-transfer.
+pub fn reference_load() -> Plan {
+    let max_stall = Some(PROMISED_STALL);
+    Plan { idle: 8, opening: 4, half_closed: 2, transfers: 1, max_stall, ..Plan::default() }
+}
+
+/// Waits for as many answers as the reference load gets in this many seconds.
+#[track_caller]
+pub fn await_flow(load: &Load, seconds: u64) {
+    load.wait_for_answers(seconds * u64::from(Plan::default().rate)).unwrap();
+}
+
+pub fn machine(node: NodeId) -> Machine {
+    node.as_str().parse().unwrap()
+}
+
 /// Checks that a load still flows, and that it never saw a reset, a wrong answer or too long a stall.
 #[track_caller]
 pub fn assert_unharmed(load: Load) -> Report {
     let flows = load.wait_for_answers(50);
     let report = load.finish().unwrap();
     assert!(report.ok && flows.is_ok(), "{flows:?}\n{report}");
+    let stalls =
+        report.services.iter().flat_map(|service| &service.stalls).map(|stall| stall.length_ms as u64);
+    println!("{report}\nstalls over 200 ms: {:?}", stalls.filter(|length| *length > 200).collect::<Vec<_>>());
     report
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use control::status::NodeState;
 use lab::dev::{Action, Lab, Layout, Machine, Target};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{TestCluster, await_value};
 
@@ -52,6 +53,50 @@ fn no_machine_has_a_way_out_and_down_leaves_nothing() {
 }
 
 #[test]
+fn down_leaves_nothing_of_a_cluster_that_crashed() {
+    let cluster = small();
+    cluster.run_redis("kv", "");
+    let processes = processes_of(cluster.lab.home().path());
+    assert!(processes.len() > cluster.lab.layout().machines().len());
+    // The switch and the daemons die, in no order, and their children are left to themselves.
+    assert!(processes.iter().step_by(2).filter(|pid| kill_process(**pid, Signal::KILL).is_ok()).count() > 0);
+    cluster.ok("dev down");
+    assert_nothing_is_left(cluster.lab.home().path());
+
+    let mut starting = cluster.command("dev up").spawn().unwrap();
+    await_value(|| cluster.lab.is_running(Machine::Etcd(1)), |running| *running);
+    starting.kill().and_then(|()| starting.wait()).unwrap();
+    cluster.ok("dev down");
+    assert_nothing_is_left(cluster.lab.home().path());
+
+    cluster.ok("dev up --nodes 3 --racks 1 --gateways 1 --link-mbit 1000");
+    assert_eq!(cluster.ok("nodes --json").matches(r#""r1""#).count(), 3);
+}
+
+/// Those that were given the home of one of the cluster's machines, and all in its control groups.
+fn processes_of(home: &Path) -> Vec<Pid> {
+    let home = fs::canonicalize(home).unwrap();
+    let variable = format!("UNDERSTUDY_HOME={}/dev/", home.display());
+    let group =
+        format!("/understudy-{:016x}/", xxhash_rust::xxh3::xxh3_64(home.as_os_str().as_encoded_bytes()));
+    let says = |pid, file, text: &str| {
+        fs::read(format!("/proc/{pid}/{file}"))
+            .is_ok_and(|bytes| String::from_utf8_lossy(&bytes).contains(text))
+    };
+    let all = fs::read_dir("/proc").unwrap().flatten().filter_map(|it| it.file_name().to_str()?.parse().ok());
+    let alive = all.filter(|pid| Path::new(&format!("/proc/{pid}/exe")).exists());
+    let ours = alive.filter(|pid| says(*pid, "environ", &variable) || says(*pid, "cgroup", &group));
+    ours.filter_map(Pid::from_raw).collect()
+}
+
+#[track_caller]
+fn assert_nothing_is_left(home: &Path) {
+    assert_eq!(processes_of(home), []);
+    assert_eq!(fs::read_dir(home).unwrap().count(), 0);
+    assert!(!fs::read_to_string("/proc/self/mounts").unwrap().contains(home.to_str().unwrap()));
+}
+
+#[test]
 fn a_killed_machine_says_no_goodbye() {
     let cluster = small();
     let clients = cluster.lab.network(Machine::Clients).unwrap();
@@ -67,16 +112,10 @@ fn a_killed_machine_says_no_goodbye() {
 #[test]
 fn the_clients_route_leaves_out_a_gateway_that_is_paused_cut_off_or_dead() {
     let cluster = small();
-    let await_route_via = |gateways: &[u16]| {
-        let is_used =
-            |route: &str, number| route.contains(&format!("via {} ", Machine::Gateway(number).address()));
-        let look = || cluster.ok("dev exec -- ip route");
-        await_value(look, |route| (1..=2).all(|number| is_used(route, number) == gateways.contains(&number)));
-    };
     for (fault, cure) in [("pause", "resume"), ("isolate", "heal"), ("kill", "restart")] {
-        await_route_via(&[1, 2]);
+        cluster.await_route_via(&[1, 2]);
         cluster.ok(&format!("dev fault {fault} g1"));
-        await_route_via(&[2]);
+        cluster.await_route_via(&[2]);
         cluster.ok(&format!("dev fault {cure} g1"));
     }
 }

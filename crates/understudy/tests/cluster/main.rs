@@ -1,7 +1,13 @@
 //! End-to-end tests: the real command and daemons, on a local cluster for each test. They need root.
 
+mod backups;
+mod capture;
 mod commands;
+mod exits;
+mod failover;
 mod fleet;
+mod gateways;
 mod harness;
 mod local_cluster;
 mod replica_process;
+mod zombies;

@@ -6,25 +6,13 @@ use std::net::{TcpStream, UdpSocket};
 
 use control::health::State;
 use control::home::Home;
-use lab::dev::Machine;
+use control::status::ServiceStatus;
+use lab::dev::Layout;
 use rand::{Rng, RngCore, SeedableRng};
-use rustix::process::{Pid, Signal, kill_process};
-use wire::NodeId;
+use rustix::process::{Signal, kill_process};
 use wire::tls::Route;
 
-use crate::harness::{TestCluster, assert_unharmed, await_value, light_load};
-
-fn machine(node: NodeId) -> Machine {
-    node.as_str().parse().unwrap()
-}
-
-/// The processes of a node whose name starts so.
-fn processes(cluster: &TestCluster, node: NodeId, name: &str) -> Vec<Pid> {
-    let is_named =
-        |pid: &u32| fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it.starts_with(name));
-    let named = cluster.lab.processes(machine(node)).into_iter().filter(is_named);
-    named.filter_map(|pid| Pid::from_raw(pid as i32)).collect()
-}
+use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
 
 #[test]
 fn a_process_that_is_killed_or_stopped_from_outside_costs_only_a_failover() {
@@ -34,7 +22,7 @@ fn a_process_that_is_killed_or_stopped_from_outside_costs_only_a_failover() {
         [("replica", Signal::KILL), ("replica", Signal::STOP), ("understudy-stub", Signal::KILL)]
     {
         let before = cluster.await_state("kv", State::Protected);
-        let victims = processes(&cluster, before.primary.unwrap(), name);
+        let victims = cluster.processes(machine(before.primary.unwrap()), name);
         assert!(victims.iter().filter(|pid| kill_process(**pid, signal).is_ok()).count() > 0);
         await_value(|| cluster.status("kv"), |now| now.term > before.term && now.primary.is_some());
         load.wait_for_answers(50).unwrap();
@@ -44,6 +32,43 @@ fn a_process_that_is_killed_or_stopped_from_outside_costs_only_a_failover() {
     }
     assert_eq!(cluster.await_state("kv", State::Protected).restarts, 0);
     assert_unharmed(load);
+}
+
+#[test]
+fn a_supervisor_that_crashes_touches_no_other_service() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let names = ["a", "b", "c", "d"];
+    let load = cluster.load(&names.map(|name| cluster.run_redis(name, "")), light_load());
+    // Of four services on three nodes, two have their primaries on the same one.
+    let before = names.map(|name| cluster.await_state(name, State::Protected));
+    let has_neighbour =
+        |one: &&ServiceStatus| before.iter().filter(|it| it.primary == one.primary).count() > 1;
+    let victim = before.iter().find(has_neighbour).unwrap();
+    let (name, node) = (victim.name.as_str(), victim.primary.unwrap());
+    let others = || before.iter().filter(|service| service.name != victim.name).map(|it| it.name.as_str());
+    let look =
+        || Vec::from_iter(others().map(|name| (cluster.status(name).term, cluster.supervisor(name, node))));
+    let others_before = look();
+
+    kill_process(cluster.supervisor(name, node), Signal::ABORT).unwrap();
+    await_value(|| cluster.status(name), |now| now.term > victim.term && now.state == State::Protected);
+    assert_eq!(look(), others_before);
+    assert_unharmed(load);
+}
+
+#[test]
+fn the_kill_of_one_process_of_many_is_never_shown_to_the_program() {
+    let cluster = TestCluster::start();
+    cluster.ok("run family -- sh -c 'sleep 600 & echo waiting; wait $!; echo \"the child ended: $?\"'");
+    await_value(|| cluster.ok("logs family"), |logs| logs == "waiting\n");
+    let before = cluster.status("family");
+    let stubs = || cluster.processes(machine(before.primary.unwrap()), "understudy-stub");
+    // The one that new processes are made from, the shell and its child.
+    let child = *await_value(stubs, |stubs| stubs.len() == 3).last().unwrap();
+
+    kill_process(child, Signal::KILL).unwrap();
+    await_value(|| cluster.status("family"), |now| now.term > before.term && now.state == State::Protected);
+    assert_eq!(cluster.ok("logs family"), "waiting\n");
 }
 
 #[test]

@@ -1,0 +1,69 @@
+//! Losing a gateway costs no connection, whether it is one of a pair or on the client's own machine.
+
+use std::fs;
+use std::net::{SocketAddr, TcpStream};
+
+use control::health::State;
+use control::home::{default_port, second_port};
+use lab::dev::Machine;
+use lab::load::{Load, Target};
+use rustix::process::{Pid, Signal, kill_process};
+use wire::Role;
+
+use crate::harness::{TestCluster, assert_unharmed, await_flow, await_value, reference_load};
+
+fn run_both(cluster: &TestCluster) -> [Target; 2] {
+    [cluster.run_redis("kv", ""), cluster.run_dispatch("depot", "", "")]
+}
+
+#[test]
+fn either_gateway_of_a_pair_may_be_killed_or_paused() {
+    let cluster = TestCluster::start();
+    let load = cluster.load(&run_both(&cluster), reference_load());
+    for (fault, cure) in [("kill", "restart"), ("pause", "resume")] {
+        for (victim, survivor) in [(1, 2), (2, 1)] {
+            cluster.await_route_via(&[1, 2]);
+            await_flow(&load, 1);
+            cluster.ok(&format!("dev fault {fault} g{victim}"));
+            cluster.await_route_via(&[survivor]);
+            await_flow(&load, 3);
+            cluster.ok(&format!("dev fault {cure} g{victim}"));
+        }
+    }
+    assert_unharmed(load);
+}
+
+#[test]
+fn a_gateway_on_the_clients_own_machine_outlasts_a_failover_and_its_own_crash() {
+    // This machine has no route to the shared gateways.
+    const CLIENT: Machine = Machine::Control(3);
+    let cluster = TestCluster::start();
+    let targets = run_both(&cluster);
+    let network = cluster.lab.network(CLIENT).unwrap();
+    cluster.ok(&format!("issue gateway own --address {} --out own", CLIENT.address()));
+    let start_gateway = || {
+        let mut gateway = cluster.command("gateway --local");
+        cluster.lab.spawn(CLIENT, gateway.env("UNDERSTUDY_HOME", cluster.scratch("own"))).unwrap();
+        let health = second_port(SocketAddr::new(CLIENT.address().into(), default_port(Role::Gateway)));
+        await_value(|| network.within(|| Ok(TcpStream::connect(health)?)), Result::is_ok).unwrap();
+    };
+    start_gateway();
+    let load = network.within(|| Load::start(&targets, &reference_load())).unwrap();
+
+    for name in ["kv", "depot"] {
+        await_flow(&load, 1);
+        let primary = cluster.await_state(name, State::Protected).primary.unwrap();
+        cluster.ok(&format!("dev fault kill {primary}"));
+        await_flow(&load, 2);
+        cluster.ok(&format!("dev fault restart {primary}"));
+        await_value(|| cluster.services(), |all| all.iter().all(|it| it.state == State::Protected));
+    }
+    let is_gateway =
+        |pid: &Pid| fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("--local"));
+    let gateway = cluster.processes(CLIENT, "understudy").into_iter().find(is_gateway).unwrap();
+    kill_process(gateway, Signal::KILL).unwrap();
+    await_value(|| cluster.lab.processes(CLIENT).len(), |count| *count == 1);
+    start_gateway();
+    await_flow(&load, 2);
+    assert_unharmed(load);
+}
