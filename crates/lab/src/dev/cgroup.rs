@@ -93,7 +93,9 @@ impl Cgroup {
     fn is_still(&self) -> bool {
         let is_still = |thread: &str| {
             let place = fs::read_to_string(format!("/proc/{thread}/wchan"));
-            place.map_or(true, |place| place.contains("freezer") || place.contains("seccomp"))
+            place.map_or(true, |place| {
+                ["freezer", "ptrace_stop", "seccomp"].iter().any(|it| place.contains(it))
+            })
         };
         fs::read_to_string(self.0.join("cgroup.threads"))
             .map_or(true, |threads| threads.lines().all(is_still))

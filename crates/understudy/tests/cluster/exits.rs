@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use control::health::State;
 use lab::dev::Machine;
 
-use crate::harness::{TestCluster, await_value, machine};
+use crate::harness::{TestCluster, await_value};
 
 /// Accepts two clients and leaves a third waiting. When the first says so, it answers it at length, and ends.
 fn run_until_told(cluster: &TestCluster, name: &str, ending: &str) -> [TcpStream; 3] {
@@ -66,12 +66,12 @@ fn last_words_and_the_exit_status_are_held_until_they_are_committed() {
     let cluster = TestCluster::start();
     let [mut told, ..] = run_until_told(&cluster, "job", "os._exit(3)");
     let before = cluster.status("job");
-    let stubs = || cluster.processes(machine(before.primary.unwrap()), "understudy-stub").len();
-    let stubs_before = stubs();
+    let processes = || cluster.program_processes("job", before.primary.unwrap());
+    assert_eq!(processes().len(), 1);
 
     cluster.ok(&format!("dev fault pause {} {}", before.backups[0], before.backups[1]));
     told.write_all(b"!").unwrap();
-    await_value(stubs, |now| *now < stubs_before);
+    await_value(processes, Vec::is_empty);
     assert_eq!(cluster.await_state("job", State::Holding).exit_status, None);
     assert_eq!(cluster.ok("logs job"), "ready\n");
     told.set_nonblocking(true).unwrap();

@@ -145,11 +145,12 @@ impl TestCluster {
 
     /// The process of a service's replica on a node.
     pub fn supervisor(&self, name: &str, node: NodeId) -> Pid {
-        let ending = format!("\0{name}\0");
-        let serves = |pid: &Pid| {
-            fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|words| words.ends_with(&ending))
-        };
-        self.processes(machine(node), "replica").into_iter().find(serves).unwrap()
+        self.lab.supervisor(machine(node), name.parse().unwrap()).unwrap()
+    }
+
+    /// The processes of a service's program, oldest first.
+    pub fn program_processes(&self, name: &str, primary: NodeId) -> Vec<Pid> {
+        self.lab.program_processes(machine(primary), name.parse().unwrap())
     }
 
     fn target(&self, name: &str, protocol: Protocol, port: u16) -> Target {

@@ -62,9 +62,8 @@ fn the_kill_of_one_process_of_many_is_never_shown_to_the_program() {
     cluster.ok("run family -- sh -c 'sleep 600 & echo waiting; wait $!; echo \"the child ended: $?\"'");
     await_value(|| cluster.ok("logs family"), |logs| logs == "waiting\n");
     let before = cluster.status("family");
-    let stubs = || cluster.processes(machine(before.primary.unwrap()), "understudy-stub");
-    // The one that new processes are made from, the shell and its child.
-    let child = *await_value(stubs, |stubs| stubs.len() == 3).last().unwrap();
+    let family = || cluster.program_processes("family", before.primary.unwrap());
+    let child = await_value(family, |family| family.len() == 2)[1];
 
     kill_process(child, Signal::KILL).unwrap();
     await_value(|| cluster.status("family"), |now| now.term > before.term && now.state == State::Protected);
