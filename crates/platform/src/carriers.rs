@@ -90,8 +90,11 @@ impl Platform {
         frame.set_registers(&self.stacks, registers);
         let carrier = self.carrier_mut(id);
         carrier.state = State::Running { is_kicked: false };
-        carrier.habit.steer(carrier.thread);
-        self.listener.wake(ticket)
+        if carrier.habit.computes() {
+            self.listener.wake_elsewhere(ticket)
+        } else {
+            self.listener.wake(ticket)
+        }
     }
 
     /// Asks a carrier to stop soon, if it is running.

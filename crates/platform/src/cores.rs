@@ -2,12 +2,11 @@
 //!
 //! The host resumes a carrier on the supervisor's own core, where a hand-over costs two context
 //! switches and no wake-up. But a thread that computes for long would then make the supervisor, and every
-//! thread that it resumes, queue behind it. So such a thread is barred from the supervisor's core.
+//! thread that it resumes, queue behind it. So such a thread gets an idle core, if there is one.
 
 use std::time::Duration;
 
 use rustix::process::Pid;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 /// Several times what it costs to wake another core.
 const LONG_BURST: Duration = Duration::from_micros(150);
@@ -21,7 +20,6 @@ pub(crate) struct Habit {
     cpu_time_at_kick: Duration,
     stops_since_kick: u32,
     computes: bool,
-    is_barred: bool,
 }
 
 impl Habit {
@@ -40,19 +38,7 @@ impl Habit {
         self.computes = used > LONG_BURST * std::mem::take(&mut self.stops_since_kick).saturating_add(1);
     }
 
-    /// Call just before the thread resumes. Failure only costs time.
-    pub fn steer(&mut self, thread: Pid) {
-        if (self.computes || self.is_barred)
-            && let Ok(ours) = sched_getaffinity(None)
-        {
-            let _ =
-                sched_setaffinity(Some(thread), &if self.computes { without_this_core(ours) } else { ours });
-            self.is_barred = self.computes;
-        }
+    pub fn computes(&self) -> bool {
+        self.computes
     }
-}
-
-fn without_this_core(mut cores: CpuSet) -> CpuSet {
-    cores.unset(sched_getcpu());
-    cores
 }

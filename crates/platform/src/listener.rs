@@ -31,11 +31,16 @@ pub(crate) struct Listener(OwnedFd);
 
 impl Listener {
     pub fn new(descriptor: OwnedFd) -> Self {
-        // SAFETY: this request takes its argument by value.
-        if unsafe { libc::ioctl(descriptor.as_raw_fd(), SET_FLAGS, SYNC_WAKE_UP) } < 0 {
+        let listener = Self(descriptor);
+        if !listener.set_flags(SYNC_WAKE_UP) {
             tracing::warn!("system calls in the sandbox are many times slower before Linux 6.6");
         }
-        Self(descriptor)
+        listener
+    }
+
+    fn set_flags(&self, flags: u64) -> bool {
+        // SAFETY: this request takes its argument by value.
+        unsafe { libc::ioctl(self.0.as_raw_fd(), SET_FLAGS, flags) == 0 }
     }
 
     /// Call this only when the listener is readable. Gives nothing if it has been withdrawn meanwhile.
@@ -52,9 +57,17 @@ impl Listener {
         }))
     }
 
-    /// Ends a wait. The call itself is not made.
+    /// Ends a wait, and has the thread go on on our own core. The call itself is not made.
     pub fn wake(&self, ticket: Ticket) -> Result<()> {
         self.answer(ticket, 0)
+    }
+
+    /// As `wake`, but lets the host look for an idle core.
+    pub fn wake_elsewhere(&self, ticket: Ticket) -> Result<()> {
+        self.set_flags(0);
+        let woken = self.wake(ticket);
+        self.set_flags(SYNC_WAKE_UP);
+        woken
     }
 
     /// Lets the host make the call, with exactly the registers that the notification showed.

@@ -149,12 +149,6 @@ impl Script {
             self.call("change group", libc::SYS_setresgid, &[user; 3]);
             self.call("change user", libc::SYS_setresuid, &[user; 3]);
         }
-        // A thread of this class doesn't take the core from the supervisor that wakes it.
-        self.call(
-            "yield to the supervisor",
-            libc::SYS_sched_setscheduler,
-            &[0, libc::SCHED_BATCH as u64, zeros],
-        );
         // We stop idle processes, and a group with stopped members gets SIGHUP when its shell exits.
         self.call("leave the supervisor's process group", libc::SYS_setpgid, &[0, 0]);
         let header = self.constant(&[CAPABILITIES_VERSION_3, 0]);
