@@ -10,7 +10,7 @@ use state::ObjectId;
 use crate::{Page, Pages};
 
 /// A hot page closes after this many cuts without a change, and is hot again if it reopens within as many.
-const PATIENCE: u32 = 32;
+const PATIENCE: u32 = 8;
 /// How many pages may stay open over a cut.
 const MOST_HOT: usize = 2048;
 const REMEMBERED: usize = 2048;

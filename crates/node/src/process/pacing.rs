@@ -1,39 +1,61 @@
 //! When to cut an epoch.
+//!
+//! A service's epochs either have a fixed length, or follow its output. Then an answer is cut as soon
+//! as the program has finished with it, unless an earlier epoch is still on its way: answers that gather
+//! meanwhile share an epoch, so a busy service pays for fewer epochs than it has requests.
 
 use std::time::{Duration, Instant};
 
-/// The length of an epoch when the service doesn't fix one.
-const DEFAULT_EPOCH: Duration = Duration::from_millis(25);
+/// How long output waits for a program that is still running, which may be about to add to it.
+const LINGER: Duration = Duration::from_micros(500);
+/// The time between cuts while earlier epochs are uncommitted.
+const SPACING: Duration = Duration::from_micros(500);
+/// Each epoch in flight beyond this many doubles that, so that a slow commit doesn't use up the pipeline.
+const EAGER_EPOCHS: usize = 8;
 /// With no output waiting, less than this is not worth an epoch: nobody can tell if it is lost.
 const WORTH_SHIPPING: u64 = 1 << 20;
+/// How long that much may wait. The next answer would have to wait for all of it to be shipped.
+const SILENT_EPOCH: Duration = Duration::from_millis(25);
 /// An epoch that has grown this large is cut early, which bounds the pause and the size of a frame.
 const LARGEST_EPOCH: u64 = 32 << 20;
-/// A pause longer than this was the machine's, and not the cut's.
+/// A busy program runs this many times as long as the last cut stopped it, up to a limit: a longer pause
+/// was the machine's, and not the cut's.
+const RESPITE_FACTOR: u32 = 3;
 const LONGEST_RESPITE: Duration = Duration::from_millis(100);
 
-/// What has built up in the open epoch.
+/// What has built up in the open epoch, and what is going on around it.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Open {
     /// Whether anything waits to be released: packets, log lines or an exit.
     pub output: bool,
     pub dirty_bytes: u64,
+    /// Whether a thread of the program runs, or is ready to.
+    pub busy: bool,
+    /// Earlier epochs that are not yet committed.
+    pub in_flight: usize,
 }
 
 pub(super) struct Pacing {
-    length: Duration,
-    /// Where the grid of epoch boundaries starts.
+    fixed_length: Option<Duration>,
+    /// Where the grid of fixed epochs starts.
     origin: Instant,
-    due: Option<Instant>,
-    /// The program runs for at least as long as the last cut stopped it, or slow cuts would starve it.
+    last_cut: Instant,
+    /// When the open epoch first had output, and first had enough in it to be shipped without any.
+    output_since: Option<Instant>,
+    dirty_since: Option<Instant>,
+    /// A busy program runs until then, or slow cuts would starve it.
     not_before: Instant,
 }
 
 impl Pacing {
-    pub fn new(now: Instant, length: Option<Duration>) -> Self {
+    pub fn new(now: Instant, fixed_length: Option<Duration>) -> Self {
+        let fixed_length = fixed_length.map(|length| length.max(Duration::from_micros(1)));
         Self {
-            length: length.unwrap_or(DEFAULT_EPOCH).max(Duration::from_micros(1)),
+            fixed_length,
             origin: now,
-            due: None,
+            last_cut: now,
+            output_since: None,
+            dirty_since: None,
             not_before: now,
         }
     }
@@ -43,26 +65,39 @@ impl Pacing {
         if open.dirty_bytes >= LARGEST_EPOCH {
             return Some(now);
         }
-        if self.due.is_none() && (open.output || open.dirty_bytes >= WORTH_SHIPPING) {
-            let from = now.max(self.not_before);
-            let into_epoch = (from - self.origin).as_nanos() % self.length.as_nanos();
-            self.due = Some(from + self.length - Duration::from_nanos(into_epoch as u64));
+        self.output_since = self.output_since.or(open.output.then_some(now));
+        self.dirty_since = self.dirty_since.or((open.dirty_bytes >= WORTH_SHIPPING).then_some(now));
+        if let Some(length) = self.fixed_length {
+            let from = self.output_since.into_iter().chain(self.dirty_since).min()?.max(self.not_before);
+            let into_epoch = (from - self.origin).as_nanos() % length.as_nanos();
+            return Some(from + length - Duration::from_nanos(into_epoch as u64));
         }
-        self.due
+        let for_output = self.output_since.map(|since| if open.busy { since + LINGER } else { since });
+        let wanted =
+            for_output.into_iter().chain(self.dirty_since.map(|since| since + SILENT_EPOCH)).min()?;
+        let spaced = self.last_cut + spacing(open.in_flight);
+        Some(if open.busy { wanted.max(spaced).max(self.not_before) } else { wanted.max(spaced) })
     }
 
     /// The size of the open epoch at which [`next_cut`](Self::next_cut) could next change its mind.
     pub fn dirty_mark(&self) -> u64 {
-        if self.due.is_some() { LARGEST_EPOCH } else { WORTH_SHIPPING }
+        if self.dirty_since.is_some() { LARGEST_EPOCH } else { WORTH_SHIPPING }
     }
 
-    pub fn was_cut(&mut self) {
-        self.due = None;
+    pub fn was_cut(&mut self, now: Instant) {
+        (self.last_cut, self.output_since, self.dirty_since) = (now, None, None);
     }
 
     /// The program goes on, after a cut that stopped it for `pause`.
     pub fn resumed(&mut self, now: Instant, pause: Duration) {
-        self.not_before = now + pause.min(LONGEST_RESPITE);
+        self.not_before = now + (pause * RESPITE_FACTOR).min(LONGEST_RESPITE);
+    }
+}
+
+fn spacing(in_flight: usize) -> Duration {
+    match in_flight {
+        0 => Duration::ZERO,
+        _ => SPACING * (1 << (in_flight / EAGER_EPOCHS).min(6)),
     }
 }
 
@@ -71,33 +106,51 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
-    const OUTPUT: Open = Open { output: true, dirty_bytes: 0 };
+    const OUTPUT: Open = Open { output: true, dirty_bytes: 0, busy: false, in_flight: 0 };
 
     #[test]
-    fn epochs_end_on_a_grid_however_late_the_last_was_cut() {
+    fn fixed_epochs_end_on_a_grid_however_late_the_last_was_cut() {
         let start = Instant::now();
         let mut pacing = Pacing::new(start, Some(10 * MS));
         assert_eq!(pacing.next_cut(start + 3 * MS, OUTPUT), Some(start + 10 * MS));
         assert_eq!(pacing.next_cut(start + 12 * MS, OUTPUT), Some(start + 10 * MS));
-        pacing.was_cut();
+        pacing.was_cut(start + 12 * MS);
         assert_eq!(pacing.next_cut(start + 13 * MS, OUTPUT), Some(start + 20 * MS));
     }
 
     #[test]
-    fn the_program_is_stopped_for_at_most_half_the_time() {
+    fn an_answer_is_cut_as_soon_as_the_program_is_idle() {
+        let (start, mut pacing) = (Instant::now() + MS, Pacing::new(Instant::now(), None));
+        assert_eq!(pacing.next_cut(start, Open { busy: true, ..OUTPUT }), Some(start + LINGER));
+        assert_eq!(pacing.next_cut(start + LINGER / 2, OUTPUT), Some(start));
+    }
+
+    #[test]
+    fn answers_gather_while_epochs_are_in_flight() {
         let start = Instant::now();
-        let mut pacing = Pacing::new(start, Some(10 * MS));
-        pacing.resumed(start + 28 * MS, 18 * MS);
-        assert_eq!(pacing.next_cut(start + 29 * MS, OUTPUT), Some(start + 50 * MS));
+        let mut pacing = Pacing::new(start, None);
+        assert_eq!(pacing.next_cut(start, Open { in_flight: 1, ..OUTPUT }), Some(start + SPACING));
+        assert_eq!(
+            pacing.next_cut(start, Open { in_flight: EAGER_EPOCHS, ..OUTPUT }),
+            Some(start + 2 * SPACING)
+        );
+    }
+
+    #[test]
+    fn a_busy_program_is_stopped_for_at_most_a_quarter_of_the_time() {
+        let start = Instant::now();
+        let mut pacing = Pacing::new(start, None);
+        pacing.resumed(start + 10 * MS, 10 * MS);
+        assert_eq!(pacing.next_cut(start + 11 * MS, Open { busy: true, ..OUTPUT }), Some(start + 40 * MS));
     }
 
     #[test]
     fn a_silent_program_gets_an_epoch_only_when_it_has_dirtied_much() {
         let start = Instant::now();
         let mut pacing = Pacing::new(start, None);
-        let silent = |dirty_bytes| Open { output: false, dirty_bytes };
+        let silent = |dirty_bytes| Open { dirty_bytes, ..Open::default() };
         assert_eq!(pacing.next_cut(start, silent(4096)), None);
-        assert_eq!(pacing.next_cut(start, silent(WORTH_SHIPPING)), Some(start + DEFAULT_EPOCH));
+        assert_eq!(pacing.next_cut(start, silent(WORTH_SHIPPING)), Some(start + SILENT_EPOCH));
         assert_eq!(pacing.next_cut(start, silent(LARGEST_EPOCH)), Some(start));
     }
 }

@@ -71,7 +71,7 @@ impl Program {
         mut image: Image,
         start: Start,
     ) -> Result<Self> {
-        image.set_encoding(Encoding::WholePages);
+        image.set_encoding(Encoding::Deltas);
         let (state, log) = (records::program_state(&image), LogTail::load(&image));
         let committed = Visible { state: state.clone(), log_end: log.end() };
         let mut ledger = Ledger {
@@ -166,11 +166,13 @@ impl Program {
 
     /// When the open epoch should be cut, or `None` while there is no reason to.
     pub fn next_cut(&mut self, now: Instant) -> Option<Instant> {
-        let open = self
-            .sandbox()
-            .map(|sandbox| Open { output: sandbox.has_output(), dirty_bytes: sandbox.dirty_bytes() });
-        let open = open.unwrap_or_default();
-        self.pacing.next_cut(now, Open { output: open.output || self.ledger.changed, ..open })
+        let mut open =
+            Open { output: self.ledger.changed, in_flight: self.uncommitted.len(), ..Open::default() };
+        if let Some(sandbox) = self.sandbox() {
+            open.output |= sandbox.has_output();
+            (open.dirty_bytes, open.busy) = (sandbox.dirty_bytes(), !sandbox.is_idle());
+        }
+        self.pacing.next_cut(now, open)
     }
 
     /// Has the open epoch cut even if nothing waits for it.
@@ -205,7 +207,7 @@ impl Program {
                 (Epoch { payload: image.cut(index), synced: false, output: Vec::new() }, None)
             }
         };
-        self.pacing.was_cut();
+        self.pacing.was_cut(began);
         self.stopped_at = Some(began);
         let visible = Visible { state: ledger.state.clone(), log_end: ledger.log.end() };
         let held_since = (!epoch.output.is_empty()).then_some(began);
