@@ -1,4 +1,4 @@
-.PHONY: build campaign demo test lint bench packages
+.PHONY: simulate build campaign demo test lint bench packages
 
 build: packages
 	cargo build --release --locked --workspace
@@ -33,6 +33,9 @@ FAULTS = 1000
 campaign: build
 	rm -rf target/campaign
 	$(UNDERSTUDY) campaign --seed $(SEED) --faults $(FAULTS) --out target/campaign
+
+simulate: packages
+	cargo run --locked -p simulator -- --seeds 100000
 
 packages:
 	@scripts/install-packages

@@ -1,5 +1,6 @@
 //! Catching up by copying an image, for a replica that the primary's log no longer reaches.
 
+use sabotage::Bug;
 use state::Moment;
 use wire::NodeId;
 
@@ -42,6 +43,10 @@ impl Replica {
         local.copying =
             Some(Copying { source, from_primary: source == from.node, lineage: Lineage::of(pulse.term) });
         local.actions.push_back(Action::Copy { source, whole });
+        if sabotage::is(Bug::PromoteHalfCopied) {
+            let pretence = Summary { position: base, ..local.settled.clone() };
+            self.on_copied(&pretence.to_mark());
+        }
     }
 
     pub(crate) fn on_copied(&mut self, mark: &Mark) {

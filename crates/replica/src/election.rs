@@ -74,8 +74,7 @@ impl Replica {
     }
 
     fn may_campaign(&self) -> bool {
-        let fit = self.local.could_lead() || sabotage::is(Bug::PromoteHalfCopied);
-        fit && self.local.is_voter() && !self.regroup.is_rallying()
+        self.local.could_lead() && self.local.is_voter() && !self.regroup.is_rallying()
     }
 
     fn is_candidate(&self, now: Moment) -> bool {
@@ -96,7 +95,7 @@ impl Replica {
         let local = &mut self.local;
         let trial = local.consensus.role() == StateRole::PreCandidate;
         let (term, mut last) = (Term(local.term().0 + u64::from(trial)), local.log().last());
-        if sabotage::is(Bug::PromoteStale) || (sabotage::is(Bug::PromoteHalfCopied) && !local.is_whole()) {
+        if sabotage::is(Bug::PromoteStale) {
             last = Position { term, index: last.index + 1 };
         }
         let others: Vec<_> =

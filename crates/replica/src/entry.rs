@@ -25,18 +25,25 @@ pub(crate) fn is_valid_term(term: Term) -> bool {
     term.0 < u64::MAX << 40
 }
 
-/// Each forced recovery starts a lineage, whose number is the upper half of its terms.
+/// Each forced recovery starts a lineage, whose number is the upper part of its terms.
 /// Committed entries of different lineages may disagree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Lineage(pub u32);
+pub(crate) struct Lineage(pub u64);
 
 impl Lineage {
+    /// Leaves terms small enough for readers of JSON that keep numbers as doubles.
+    const SHIFT: u32 = 27;
+
+    pub fn of_time(unix_seconds: u64) -> Self {
+        Self(unix_seconds / 60)
+    }
+
     pub fn of(term: Term) -> Self {
-        Self((term.0 >> 32) as u32)
+        Self(term.0 >> Self::SHIFT)
     }
 
     pub fn first_term(self) -> Term {
-        Term(u64::from(self.0) << 32 | 1)
+        Term(self.0 << Self::SHIFT | 1)
     }
 }
 

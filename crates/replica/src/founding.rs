@@ -47,7 +47,7 @@ impl Replica {
         } else if self.local.spoiled {
             return Err(Refusal::NotWhole);
         }
-        let at_least = Lineage(unix_seconds.min(u64::from(u32::MAX << 9)) as u32);
+        let at_least = Lineage::of_time(unix_seconds);
         self.found(now, Founding::Recovery { at_least })
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use gateway::{Gateway, Service, Update};
 use rand::Rng;
 use state::Moment;
-use wire::traffic::Outbound;
+use wire::traffic::{Outbound, OutboundBody};
 use wire::{GatewayId, ServiceId};
 
 use crate::client::CLIENTS;
@@ -28,6 +28,8 @@ pub struct Edge {
     pub stopped_since: Option<Moment>,
     /// The machines in its table, which survives a restart.
     pub table: Vec<usize>,
+    /// The last output that reached it.
+    last_output: Option<Datagram>,
     clock: Clock,
     wake_at: Option<Moment>,
 }
@@ -40,6 +42,7 @@ impl Edge {
             gateway: None,
             stopped_since: None,
             table: Vec::new(),
+            last_output: None,
             clock: Clock::default(),
             wake_at: None,
         }
@@ -90,9 +93,21 @@ impl World {
     pub fn gateway_receives(&mut self, index: usize, datagram: Datagram) {
         if let Some(message) = Outbound::decode(&datagram.bytes) {
             self.trace_traffic(datagram.from, datagram.to, &message);
+            if matches!(message.body, OutboundBody::Packet { .. }) {
+                self.edges[index].last_output = Some(datagram.clone());
+            }
             self.drive_gateway(index, |gateway, now| {
                 gateway.handle_replica(now, address(datagram.from, 2), message)
             });
+        }
+    }
+
+    /// A new primary has begun to release: the worst moment for an old one's packet to turn up.
+    pub fn haunt_gateways(&mut self) {
+        for index in 0..GATEWAYS {
+            if let Some(datagram) = self.edges[index].last_output.take() {
+                self.after(Duration::ZERO, Event::Arrival(datagram));
+            }
         }
     }
 

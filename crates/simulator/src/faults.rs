@@ -251,7 +251,8 @@ impl World {
     /// copy if the other disk that had the data is gone too, so that is not tried.
     fn ruin_disk(&mut self, index: usize, wipe: bool) -> Option<Damage> {
         let others_are_wiped = self.ruined_disks.iter().all(|other| self.machines[*other].was_wiped);
-        if !self.ruined_disks.is_empty() && !(wipe && others_are_wiped) {
+        let is_fair = self.ruined_disks.is_empty() || (wipe && others_are_wiped);
+        if !is_fair {
             return None;
         }
         let damage = self.cut_power(index);

@@ -156,7 +156,10 @@ impl World {
     }
 
     pub fn happen_after(&mut self, delay: Duration, index: usize, happening: Happening) {
-        self.after(delay, Event::Process { machine: index, life: self.machines[index].life, happening });
+        self.after(
+            delay,
+            Event::Process { machine: index, life: self.machines[index].life, happening: happening.into() },
+        );
     }
 
     /// One round of the daemons' heartbeats.
@@ -284,8 +287,11 @@ impl World {
             self.machines[index].disk.pending.push_back(Write::Checkpoint(mark, image));
         }
         self.start_sync(index);
-        let wake =
-            Event::Process { machine: index, life: self.machines[index].life, happening: Happening::Wake };
+        let wake = Event::Process {
+            machine: index,
+            life: self.machines[index].life,
+            happening: Happening::Wake.into(),
+        };
         process.wake_at =
             self.wake_earlier(process.wake_at, process.replica.deadline().map(|at| clock.when(at)), wake);
         if self.options.trace && process.status.replace(process.replica.status()) != process.status {
@@ -303,7 +309,7 @@ impl World {
             Action::Sync(id) => pending.push_back(Write::Sync(id)),
             Action::Install(mark) => match process.whole_image() {
                 Some(image) => pending.push_back(Write::Install(mark, image)),
-                None => self.oracle.fail("a torn image was saved"),
+                None => self.oracle.fail("a half-copied replica was saved as whole"),
             },
             Action::Send { to, message } => {
                 if let Some(to) = self.index_of(to) {
@@ -312,8 +318,12 @@ impl World {
             }
             Action::ToGateway { to, message } => {
                 if let OutboundBody::Packet { packet, .. } = &message.body {
+                    let before = self.oracle.releasing;
                     self.oracle
                         .check_release(EpochId(Segment::decode(packet).map_or(0, |segment| segment.epoch)));
+                    if self.oracle.releasing > before {
+                        self.haunt_gateways();
+                    }
                 }
                 if let Some(edge) = self.edges.iter().position(|edge| edge.id == to) {
                     let mut bytes = Vec::new();

@@ -37,7 +37,7 @@ pub struct Oracle {
     visible: EpochId,
     promoted: BTreeSet<Term>,
     /// The latest term in which a primary has released output.
-    releasing: Term,
+    pub releasing: Term,
     /// Set once more disks were destroyed than anything can survive.
     pub saved_data_may_be_lost: bool,
     pub failure: Option<Failure>,
@@ -108,6 +108,7 @@ impl Oracle {
     }
 
     pub fn check_apply(&mut self, image: Option<EpochId>, epoch: EpochId) {
+        self.require(image.is_some(), "a half-copied replica was treated as whole");
         self.require(image == Some(self.epoch(epoch).parent), "an epoch was applied to the wrong image");
     }
 

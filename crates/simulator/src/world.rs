@@ -23,6 +23,8 @@ use crate::{Failure, Options, Summary};
 const HEARTBEAT: Duration = Duration::from_millis(40);
 /// What a paused host's buffers hold.
 const MAX_BACKLOG: usize = 2000;
+/// Many times what the busiest run needs.
+const MAX_EVENTS: u64 = 1_000_000;
 
 /// What a seed fixes for its whole run.
 #[derive(Clone, Copy, Debug)]
@@ -100,7 +102,7 @@ pub enum Event {
     Process {
         machine: usize,
         life: u32,
-        happening: Happening,
+        happening: Box<Happening>,
     },
     FromClient(usize, Segment),
     WakeGateway(usize),
@@ -222,6 +224,9 @@ impl World {
             let ((at, _), event) = next.remove_entry();
             self.now = at;
             self.dispatch(event);
+            if self.scheduled > MAX_EVENTS {
+                return Err(self.failure("messages are multiplying"));
+            }
             if let Some(failure) = self.oracle.failure.take().filter(|_| !self.options.garble) {
                 return Err(self.failure(&failure.0));
             }
@@ -240,7 +245,7 @@ impl World {
         match event {
             Event::Arrival(datagram) => self.arrive(datagram),
             Event::Process { machine, life, happening } if life == self.machines[machine].life => {
-                self.happen(machine, happening)
+                self.happen(machine, *happening)
             }
             Event::Process { .. } => {}
             Event::FromClient(gateway, segment) => self.gateway_hears_client(gateway, segment),

@@ -137,12 +137,13 @@ impl Feed {
         self.round = self.round.max(ack.round);
 
         let has_gap = ack.gap == Some(self.attempt);
+        let goes_back = has_gap && self.next > self.received + 1;
         if has_gap || (ack.image == ImageState::Whole && self.image != ImageState::Whole) {
             (self.next, self.start) = (self.received + 1, self.received);
             self.attempt = self.attempt.wrapping_add(1);
         }
         // After a failed copy, the next order waits for the timer.
-        self.check_due |= has_gap || (ack.image == ImageState::Foreign && self.image == ImageState::Whole);
+        self.check_due |= goes_back || (ack.image == ImageState::Foreign && self.image == ImageState::Whole);
         self.image = ack.image;
         self.next = self.next.max(self.received + 1);
     }

@@ -161,7 +161,8 @@ impl Primary {
 
     fn judge(&mut self, now: Moment, local: &Local) {
         self.feeds.iter_mut().for_each(|feed| feed.judge(now, local));
-        let has_disk = !local.disk.is_stuck(now, DISK_PATIENCE);
+        let last = local.log().last().index;
+        let has_disk = local.disk.stored(last) == last || !local.disk.is_stuck(now, DISK_PATIENCE);
         let stranded =
             !local.roster().is_quorum(|member| self.of(local, member.id, has_disk, |feed| feed.reachable));
         if stranded != self.stranded {

@@ -1,0 +1,138 @@
+//! Scripts for one gateway, with the test as its primary.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use bytes::Bytes;
+use gateway::{Gateway, Service, Update};
+use state::Moment;
+use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody, SHORTEST_LEASE, Stamp};
+use wire::{ServiceId, Term};
+
+const SERVICE: [u8; 4] = [10, 200, 0, 1];
+const CLIENT: [u8; 4] = [10, 1, 0, 1];
+const SYN: u8 = 0x02;
+const ACK: u8 = 0x10;
+
+fn segment(from: [u8; 4], to: [u8; 4], flags: u8, sequence: u32, ack: u32, data: &[u8]) -> Bytes {
+    let ip = [0x45, 0, 0, 40 + data.len() as u8, 0, 0, 0, 0, 64, 6, 0, 0];
+    let (ports, rest) = ([0, 80, 0, 80], [0x50, flags, 0, 0, 0, 0, 0, 0]);
+    [&ip[..], &from, &to, &ports, &sequence.to_be_bytes(), &ack.to_be_bytes(), &rest, data].concat().into()
+}
+
+fn replica(term: u64) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, 12_000 + term as u16).into()
+}
+
+struct Bench {
+    gateway: Gateway,
+    now: Moment,
+}
+
+impl Bench {
+    fn new(session: u64) -> Self {
+        let mut gateway = Gateway::new(session, |_| false);
+        gateway.update(Update::Put(Service {
+            id: ServiceId(1),
+            address: SERVICE.into(),
+            nodes: vec![replica(0)],
+        }));
+        Self { gateway, now: Moment::default() }
+    }
+
+    fn primary_says(&mut self, term: u64, grant: Option<Stamp>, body: OutboundBody) {
+        let message = Outbound { service: ServiceId(1), term: Term(term), relayed: false, grant, body };
+        self.gateway.handle_replica(self.now, replica(term), message);
+    }
+
+    fn output(&mut self, term: u64, grant: Option<Stamp>, ack: u32) -> bool {
+        let packet = segment(SERVICE, CLIENT, ACK, 0, ack, b"answer");
+        self.primary_says(term, grant, OutboundBody::Packet { serial: 1, packet });
+        self.gateway.admit(self.now).is_some()
+    }
+
+    fn sent(&mut self) -> Vec<(SocketAddr, Inbound)> {
+        std::iter::from_fn(|| self.gateway.poll_tunnel()).collect()
+    }
+
+    fn sent_packets(&mut self, to: SocketAddr) -> Vec<Bytes> {
+        let packet = |(address, message): (SocketAddr, Inbound)| match message.body {
+            InboundBody::Packet(packet) if address == to => Some(packet),
+            _ => None,
+        };
+        self.sent().into_iter().filter_map(packet).collect()
+    }
+
+    fn stamp(&mut self, term: u64) -> Option<Stamp> {
+        self.primary_says(term, None, OutboundBody::Probe);
+        self.sent().pop().map(|(_, message)| message.stamp)
+    }
+}
+
+#[test]
+fn output_waits_for_a_lease_and_stops_when_it_runs_out() {
+    let mut bench = Bench::new(1);
+    assert!(!bench.output(1, None, 0));
+    let (_, ask) = bench.sent().pop().unwrap();
+    assert_eq!(ask.body, InboundBody::Ask);
+    bench.primary_says(1, Some(ask.stamp), OutboundBody::Answer);
+    assert!(bench.gateway.admit(bench.now).is_some());
+
+    bench.now = bench.now + SHORTEST_LEASE;
+    assert!(!bench.output(1, Some(ask.stamp), 0));
+}
+
+#[test]
+fn a_new_term_ends_the_old_ones_lease_and_lends_it_none() {
+    let mut bench = Bench::new(1);
+    let stamp = bench.stamp(1);
+    assert!(bench.output(1, stamp, 0));
+    let later = bench.stamp(2);
+    bench.primary_says(2, later, OutboundBody::Answer);
+    assert!(!bench.output(1, stamp, 0));
+    assert!(!bench.output(3, None, 0));
+    assert_eq!(bench.gateway.counters().fenced, 1);
+}
+
+#[test]
+fn a_restarted_gateway_honours_no_earlier_stamp() {
+    let stamp = Bench::new(1).stamp(1);
+    assert!(!Bench::new(2).output(1, stamp, 0));
+}
+
+#[test]
+fn a_service_can_send_only_from_its_own_address() {
+    let mut bench = Bench::new(1);
+    let (stamp, packet) = (bench.stamp(1), segment([10, 200, 0, 2], CLIENT, ACK, 0, 0, b"forged"));
+    bench.primary_says(1, stamp, OutboundBody::Packet { serial: 1, packet });
+    assert_eq!(bench.gateway.admit(bench.now), None);
+    assert_eq!(bench.gateway.counters().wrong_source, 1);
+}
+
+#[test]
+fn a_new_primary_gets_just_what_the_client_has_no_acknowledgement_for() {
+    let mut bench = Bench::new(1);
+    let start = u32::MAX - 3;
+    let syn = segment(CLIENT, SERVICE, SYN, start, 0, b"");
+    bench.gateway.handle_client(bench.now, syn.clone());
+    bench.primary_says(1, None, OutboundBody::Locate(Vec::new()));
+    assert_eq!(bench.sent_packets(replica(1)), [syn]);
+
+    let data = |offset: u32| segment(CLIENT, SERVICE, ACK, start.wrapping_add(offset), 0, b"four");
+    [1, 5, 9, 5].into_iter().for_each(|offset| bench.gateway.handle_client(bench.now, data(offset)));
+    let stamp = bench.stamp(1);
+    assert!(bench.output(1, stamp, start.wrapping_add(5)));
+    bench.primary_says(2, None, OutboundBody::Locate(Vec::new()));
+    assert_eq!(bench.sent_packets(replica(2)), [data(9), data(5)]);
+}
+
+#[test]
+fn a_segment_that_the_tunnel_lost_is_sent_again() {
+    let mut bench = Bench::new(1);
+    bench.stamp(1);
+    let request = segment(CLIENT, SERVICE, ACK, 1, 0, b"request");
+    bench.gateway.handle_client(bench.now, request.clone());
+    bench.sent();
+    bench.gateway.advance(bench.now + Duration::from_millis(300));
+    assert_eq!(bench.sent_packets(replica(1)), [request]);
+}

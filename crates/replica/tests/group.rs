@@ -1,0 +1,205 @@
+//! Scripts for a group of three on a perfect network. Faults at random are the simulator's part.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use replica::{
+    Action, Config, Desired, Epoch, Holding, Input, Limits, Message, Refusal, Replica, ReplicaId, Role,
+    Saved, SyncId,
+};
+use state::Moment;
+use wire::{Durability, NodeId, ServiceId};
+
+struct Group {
+    now: Moment,
+    replicas: Vec<Replica>,
+    /// Neither hears nor is heard.
+    cut_off: [bool; 3],
+    /// For a disk that is stuck, the last sync that it was asked for.
+    stuck_disks: [Option<SyncId>; 3],
+    messages: usize,
+    settled: u64,
+}
+
+fn node(index: usize) -> NodeId {
+    format!("n{index}").parse().unwrap()
+}
+
+impl Group {
+    fn new(durability: Durability) -> Self {
+        let now = Moment::default();
+        let start = |index| {
+            let limits = Limits { uncommitted: 10_000, ..Limits::default() };
+            let config = Config {
+                service: ServiceId(1),
+                node: node(index),
+                id: ReplicaId::new(index as u64),
+                durability,
+                limits,
+            };
+            let mut replica = Replica::new(now, config, Saved::default()).unwrap();
+            let members = (0..3).map(node).collect();
+            replica.handle(now, Input::Desired(Desired { generation: 1, members, preferred_primary: None }));
+            replica
+        };
+        let replicas = (0..3).map(start).collect();
+        let mut group =
+            Self { now, replicas, cut_off: [false; 3], stuck_disks: [None; 3], messages: 0, settled: 0 };
+        group.replicas[0].create(now).unwrap();
+        group.wait(Duration::from_secs(1));
+        assert_eq!(group.replicas[0].status().current_voters(), 3);
+        group
+    }
+
+    /// Delivers everything that needs no time to pass.
+    fn run(&mut self) {
+        let mut inputs = VecDeque::new();
+        loop {
+            for (index, replica) in self.replicas.iter_mut().enumerate() {
+                while let Some(action) = replica.poll(self.now) {
+                    match (action, &mut self.stuck_disks[index]) {
+                        (Action::Send { to, message }, _) => {
+                            self.messages += 1;
+                            let to = (0..3).find(|other| node(*other) == to).unwrap();
+                            let message = Message::decode(message.encode().concat().into()).unwrap();
+                            if !self.cut_off[index] && !self.cut_off[to] {
+                                inputs.push_back((to, Input::Peer { from: node(index), message }));
+                            }
+                        }
+                        (Action::Sync(id), Some(last)) => *last = id,
+                        (Action::Sync(id), None) => inputs.push_back((index, Input::Synced(id))),
+                        (Action::Settle(settled), _) => self.settled = settled,
+                        _ => {}
+                    }
+                }
+            }
+            let Some((to, input)) = inputs.pop_front() else { return };
+            self.replicas[to].handle(self.now, input);
+        }
+    }
+
+    fn wait(&mut self, span: Duration) {
+        let end = self.now + span;
+        self.run();
+        while let Some(next) =
+            self.replicas.iter().filter_map(Replica::deadline).min().filter(|next| *next <= end)
+        {
+            self.now = next;
+            self.run();
+        }
+        self.now = end;
+    }
+
+    fn propose(&mut self, synced: bool) -> u64 {
+        let index = self.replicas[0].next_epoch().unwrap();
+        self.replicas[0].propose(Epoch { payload: vec![7; 1000], synced, output: Vec::new() });
+        self.wait(Duration::from_millis(1));
+        index
+    }
+
+    fn stick_disk(&mut self, index: usize) {
+        self.stuck_disks[index] = Some(SyncId::default());
+    }
+
+    fn free_disk(&mut self, index: usize) {
+        self.replicas[index].handle(self.now, Input::Synced(self.stuck_disks[index].take().unwrap()));
+        self.run();
+    }
+}
+
+#[test]
+fn an_epoch_takes_one_append_and_one_acknowledgement_for_each_backup() {
+    for durability in [Durability::Disk, Durability::Memory] {
+        let mut group = Group::new(durability);
+        group.messages = 0;
+        for _ in 0..1000 {
+            assert_eq!(group.propose(false), group.settled);
+        }
+        assert_eq!(group.messages, 4 * 1000);
+    }
+}
+
+#[test]
+fn an_idle_group_sets_no_timer() {
+    let mut group = Group::new(Durability::Disk);
+    group.propose(false);
+    group.wait(Duration::from_secs(1));
+    assert!(group.replicas.iter().all(|replica| replica.deadline().is_none()));
+}
+
+#[test]
+fn a_stuck_disk_on_any_one_replica_delays_no_commit() {
+    for stuck in 0..3 {
+        let mut group = Group::new(Durability::Disk);
+        group.stick_disk(stuck);
+        for _ in 0..3000 {
+            assert_eq!(group.propose(false), group.settled);
+        }
+        assert_eq!(group.replicas[0].status().current_voters(), if stuck == 0 { 3 } else { 2 });
+    }
+}
+
+#[test]
+fn in_memory_mode_only_an_fsync_and_what_follows_it_wait_for_two_disks() {
+    let mut group = Group::new(Durability::Memory);
+    (0..3).for_each(|index| group.stick_disk(index));
+    let before = group.propose(false);
+    group.propose(true);
+    let after = group.propose(false);
+    group.free_disk(1);
+    assert_eq!(group.settled, before);
+    group.free_disk(2);
+    assert_eq!(group.settled, after);
+}
+
+#[test]
+fn a_primary_without_a_majority_holds_within_its_bound_and_then_carries_on() {
+    let mut group = Group::new(Durability::Disk);
+    let (term, settled) = (group.replicas[0].status().term, group.settled);
+    group.cut_off = [false, true, true];
+    let taken = (0..100).map_while(|_| group.replicas[0].next_epoch().map(|_| group.propose(false))).count();
+    group.wait(Duration::from_secs(10));
+    assert!((5..=10).contains(&taken));
+    assert_eq!(group.settled, settled);
+    assert_eq!(group.replicas[0].status().holding, Some(Holding::Unreachable(vec![node(1), node(2)])));
+
+    group.cut_off[1] = false;
+    group.wait(Duration::from_secs(1));
+    let status = group.replicas[0].status();
+    assert_eq!((status.role, status.term, status.holding), (Role::Primary, term, None));
+    assert_eq!(group.settled, settled + taken as u64);
+}
+
+#[test]
+fn the_last_messages_of_a_dead_primary_do_not_delay_the_election() {
+    let mut group = Group::new(Durability::Disk);
+    (1..3).for_each(|backup| group.replicas[backup].handle(group.now, Input::Gone(node(0))));
+    group.replicas[0].propose(Epoch { payload: Vec::new(), synced: false, output: Vec::new() });
+    while let Some(action) = group.replicas[0].poll(group.now) {
+        if let Action::Send { to, message } = action {
+            group.replicas[if to == node(1) { 1 } else { 2 }]
+                .handle(group.now, Input::Peer { from: node(0), message });
+        }
+    }
+    group.cut_off[0] = true;
+    group.wait(Duration::from_millis(100));
+    assert!(group.replicas[1..].iter().any(|replica| replica.status().role == Role::Primary));
+}
+
+#[test]
+fn one_backup_with_doubts_deposes_nobody() {
+    let mut group = Group::new(Durability::Disk);
+    let term = group.replicas[0].status().term;
+    group.replicas[1].handle(group.now, Input::Suspected(node(0)));
+    group.wait(Duration::from_secs(10));
+    assert!(group.replicas.iter().all(|replica| replica.status().term == term));
+}
+
+#[test]
+fn a_group_that_serves_is_neither_created_again_nor_recovered() {
+    let mut group = Group::new(Durability::Disk);
+    for replica in &mut group.replicas {
+        assert_eq!(replica.create(group.now), Err(Refusal::Exists));
+        assert_eq!(replica.recover(group.now, 1_800_000_000), Err(Refusal::NotHolding));
+    }
+}

@@ -1,0 +1,39 @@
+//! The protocol's two ideas, checked in every order of events within small bounds. Each model is also
+//! checked with one rule left out at a time, to show that the rule is needed and that the check can fail.
+
+mod fence;
+mod group;
+
+use std::hash::Hash;
+
+use stateright::{Checker, HasDiscoveries, Model};
+
+fn assert_safe<M>(model: M)
+where
+    M: Model<
+            State: Hash + Send + Sync + std::fmt::Debug + Clone + PartialEq,
+            Action: std::fmt::Debug + Clone + PartialEq,
+        > + Send
+        + Sync
+        + 'static,
+{
+    let checker = model.checker().threads(cores()).spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+fn assert_unsafe<M>(model: M)
+where
+    M: Model<State: Hash + Send + Sync + Clone + PartialEq, Action: Clone + PartialEq>
+        + Send
+        + Sync
+        + 'static,
+{
+    let checker =
+        model.checker().threads(cores()).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    assert!(checker.discovery("safe").is_some(), "no order of events breaks it");
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(8)
+}

@@ -1,0 +1,69 @@
+//! Some hundreds of seeds, and proof that the checks can fail.
+
+use sabotage::Bug;
+use simulator::{Options, Summary, run, run_all};
+
+fn passing(seeds: std::ops::Range<u64>, options: Options) -> Vec<Summary> {
+    let expect = |(seed, outcome): (u64, Result<_, _>)| {
+        outcome
+            .unwrap_or_else(|failure| panic!("{failure:?}: see `cargo run -p simulator -- --replay {seed}`"))
+    };
+    run_all(seeds, options).into_iter().map(expect).collect()
+}
+
+#[test]
+fn every_promise_holds_under_faults() {
+    let runs = passing(0..800, Options::default());
+    let total = |count: fn(&Summary) -> u64| runs.iter().map(count).sum::<u64>();
+    assert!(total(|run| run.promotions) > 2 * runs.len() as u64, "too few failovers to prove anything");
+    assert!(total(|run| run.copies) > 0 && total(|run| run.recoveries) > 0);
+}
+
+#[test]
+fn a_seed_replays_its_run() {
+    for seed in 0..10 {
+        assert_eq!(run(seed, Options::default()), run(seed, Options::default()));
+    }
+}
+
+#[test]
+fn garbled_messages_cause_no_panic() {
+    passing(0..300, Options { garble: true, ..Options::default() });
+}
+
+/// The bug must make some seed fail with this complaint.
+fn assert_caught(bug: Bug, complaint: &str) {
+    sabotage::choose(bug);
+    let is_caught = |seed| run(seed, Options::default()).is_err_and(|failure| failure.0.contains(complaint));
+    assert!((0..1000).any(is_caught), "nothing noticed {bug:?}");
+}
+
+#[test]
+fn release_before_commit_is_caught() {
+    assert_caught(Bug::ReleaseBeforeCommit, "released before two machines had it");
+}
+
+#[test]
+fn a_gateway_that_ignores_terms_is_caught() {
+    assert_caught(Bug::GatewayIgnoresTerms, "zombie output");
+}
+
+#[test]
+fn a_primary_that_ignores_old_leases_is_caught() {
+    assert_caught(Bug::IgnoreOldLeases, "zombie output");
+}
+
+#[test]
+fn promotion_of_a_stale_replica_is_caught() {
+    assert_caught(Bug::PromoteStale, "a stale replica was promoted");
+}
+
+#[test]
+fn promotion_of_a_half_copied_replica_is_caught() {
+    assert_caught(Bug::PromoteHalfCopied, "a half-copied replica");
+}
+
+#[test]
+fn a_bare_ack_let_through_is_caught() {
+    assert_caught(Bug::EarlyAck, "released before two machines had it");
+}
