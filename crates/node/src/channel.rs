@@ -62,6 +62,11 @@ pub(crate) enum Order {
     BlobsFetched {
         from: NodeId,
     },
+    /// Ends a [`Notice::Stock`], whether or not the blob came.
+    Stocked {
+        from: NodeId,
+        blob: ContentHash,
+    },
     /// This replica's share of the node's budget for rebuilds, in bytes a second.
     CopyRates {
         sending: u64,
@@ -81,6 +86,11 @@ pub(crate) enum Notice {
     Pong(Counters),
     /// A peer knew of a later placement.
     Learned(Placement),
+    /// Have this blob on disk, ahead of the epoch that will need it.
+    Stock {
+        from: NodeAddress,
+        blob: ContentHash,
+    },
     NeedBlobs {
         from: NodeAddress,
         blobs: Vec<ContentHash>,

@@ -108,4 +108,10 @@ impl Sandbox {
     pub fn unsupported_calls(&self) -> Vec<String> {
         self.kernel.unsupported_calls()
     }
+
+    /// The first `open` of a large file in the machine's system folders calls `prepare`, and then keeps
+    /// only its own thread waiting. Without this, the whole sandbox stands still while the file is copied.
+    pub fn prepare_large_files(&mut self, prepare: impl Fn(base::LargeFile) + 'static) {
+        self.host.base.prepare_large_files(Box::new(prepare));
+    }
 }

@@ -15,6 +15,11 @@ pub trait Base {
     /// Everything in a directory, by name. A directory that this machine lacks is empty.
     fn list(&mut self, path: &[u8]) -> io::Result<Vec<(Vec<u8>, BaseEntry)>>;
 
+    /// Starts the slow work that pinning a large file takes, and says whether any is left.
+    fn is_preparing(&mut self, _path: &[u8]) -> bool {
+        false
+    }
+
     /// Fixes a regular file's contents for good, and makes them a part of what a replica must hold.
     fn pin(&mut self, path: &[u8]) -> io::Result<Blob>;
 }

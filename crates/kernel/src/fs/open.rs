@@ -1,5 +1,7 @@
 //! From a path to an open file.
 
+use std::time::Duration;
+
 use abi::Errno;
 use linux_raw_sys::general::*;
 use serde::{Deserialize, Serialize};
@@ -14,7 +16,10 @@ use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Body, Fd, FileId, FileOps, OpenFile, OpenFlags, Stat};
 use crate::pipe::Pipe;
 use crate::terminal::TerminalFile;
+use crate::wait::{OnSignal, Wait};
 
+/// How often an `open` asks whether a large base file is ready.
+const LOOK_AGAIN: Duration = Duration::from_millis(10);
 /// The flags that only say how to open, which `F_GETFL` does not show.
 const ONLY_FOR_OPENING: OpenFlags =
     OpenFlags::CREATE.union(OpenFlags::EXCLUSIVE).union(OpenFlags::NO_TERMINAL).union(OpenFlags::TRUNCATE);
@@ -107,6 +112,9 @@ fn open_existing(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {
         (Node::Inode(id), S_IFREG) => {
             if flags.contains(OpenFlags::TRUNCATE) {
                 resize(cx, id, 0)?;
+            }
+            if cx.kernel.fs.tree.is_preparing(cx.host.base(), id) {
+                return Wait::default().until(Some(cx.now() + LOOK_AGAIN)).on_signal(OnSignal::Defer).block();
             }
             cx.kernel.fs.tree.pin(cx.host.base(), id)?;
             Body::Regular(RegularFile(id))

@@ -88,6 +88,10 @@ impl Tree {
         Ok(())
     }
 
+    pub(super) fn is_preparing(&self, base: &mut dyn Base, file: InodeId) -> bool {
+        matches!(&self.inodes[file].regular().data, Data::Unpinned(path) if base.is_preparing(path))
+    }
+
     /// Fixes the contents of a regular file of the base, unless they are fixed already.
     pub(super) fn pin(&mut self, base: &mut dyn Base, file: InodeId) -> Result<(), Errno> {
         let Data::Unpinned(path) = &self.inodes[file].regular().data else { return Ok(()) };

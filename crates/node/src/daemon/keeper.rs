@@ -185,6 +185,12 @@ impl Keeper {
                 hosted.tell(&Order::BlobsFetched { from: from.node });
                 fetched
             }),
+            Notice::Stock { from, blob } => self.aside(move |daemon, hosted| {
+                let fetched = daemon.blobs.fetch(&daemon.credentials, from, &[blob]);
+                let stocked = fetched.and_then(|()| Ok(daemon.blobs.store().make_durable(blob)?));
+                hosted.tell(&Order::Stocked { from: from.node, blob });
+                stocked
+            }),
             Notice::Answer { id, answer } => {
                 let asker = self.hosted.status().process.as_mut().and_then(|it| it.questions.remove(&id));
                 // The asker may have given up.

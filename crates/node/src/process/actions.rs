@@ -67,7 +67,10 @@ impl Process {
             bail!("a primary was promoted");
         };
         let began = Instant::now();
-        let program = Program::promote(began, self.setup(), &self.assignment.spec, *image, start)?;
+        let mut program = Program::promote(began, self.setup(), &self.assignment.spec, *image, start)?;
+        if let Some(sandbox) = program.sandbox() {
+            sandbox.prepare_large_files(self.large_files.preparer());
+        }
         tracing::info!(%term, ?start, took = ?began.elapsed(), "promoted");
         self.part = Part::Primary(Box::new(program), term);
         Ok(())

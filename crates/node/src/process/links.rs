@@ -13,6 +13,7 @@ use bytes::Bytes;
 use mio::{Registry, Token};
 use rustix::net::sockopt;
 use serde::{Deserialize, Serialize};
+use state::ContentHash;
 use wire::tls::{self, Connection, Route};
 use wire::{Credentials, NodeId, Role, ServiceId};
 
@@ -42,6 +43,9 @@ pub(super) enum Heading {
     Placement(Placement),
     /// How much of its copy the sender has received, in percent.
     Copied(u8),
+    /// A later epoch will need this large base file.
+    Stock(ContentHash),
+    Stocked(ContentHash),
 }
 
 impl Heading {
@@ -59,6 +63,8 @@ pub(super) enum Arrived {
     Message(NodeId, Bytes),
     Placement(Placement),
     Copied(NodeId, u8),
+    Stock(NodeId, ContentHash),
+    Stocked(NodeId, ContentHash),
     CopyRequest(CopyRequest, Box<Connection>),
 }
 
@@ -283,6 +289,8 @@ impl Peer {
         };
         match Heading::split(frame)? {
             (Heading::Message, message) => arrived.push(Arrived::Message(node, message)),
+            (Heading::Stock(blob), _) => arrived.push(Arrived::Stock(node, blob)),
+            (Heading::Stocked(blob), _) => arrived.push(Arrived::Stocked(node, blob)),
             (Heading::Placement(placement), _) => arrived.push(Arrived::Placement(placement)),
             (Heading::Link(life, placement), _) => {
                 ensure!(link.life.replace(life).is_none(), "{node} greeted twice");

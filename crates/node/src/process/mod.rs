@@ -12,6 +12,7 @@ mod copies;
 mod disk;
 mod files;
 mod gateways;
+mod large_files;
 mod links;
 mod orders;
 mod pacing;
@@ -40,6 +41,7 @@ use self::copies::{Copies, Import};
 use self::disk::Disk;
 use self::files::FilesRequest;
 use self::gateways::Gateways;
+use self::large_files::LargeFiles;
 use self::links::Links;
 use self::program::Program;
 pub(crate) use self::records::LOG_BYTES;
@@ -92,6 +94,7 @@ struct Process {
     disk: Disk,
     blobs: BlobStore,
     blob_gate: BlobGate,
+    large_files: LargeFiles,
     copies: Copies,
     import: Option<Import>,
     /// Whether the import may have chunks waiting.
@@ -155,6 +158,7 @@ impl Process {
             links: Links::new(name, life, service, credentials.clone(), poll.registry().try_clone()?, TUNNEL),
             gateways: Gateways::bind(config, &credentials, poll.registry(), TUNNEL)?,
             disk,
+            large_files: LargeFiles::new(blobs.clone(), waker.clone()),
             blob_gate: BlobGate::new(blobs.clone()),
             blobs,
             copies: Copies::new(credentials, service, waker),
@@ -184,6 +188,7 @@ impl Process {
         self.act()?;
         self.advance_import()?;
         self.cut_if_due()?;
+        self.announce_large_files();
         self.links.dial(now);
         self.flush();
         self.disk.checkpoint_if_due(self.part.image(), || self.replica.checkpoint_mark());

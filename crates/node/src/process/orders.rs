@@ -8,6 +8,7 @@ use replica::{Desired, Input};
 use wire::NodeId;
 use wire::traffic::Inbound;
 
+use super::links::Heading;
 use super::{Part, Process, records};
 use crate::channel::{Answer, MAX_LOG, Notice, Order, Question, Verdict};
 use crate::{Placement, Surviving};
@@ -44,6 +45,7 @@ impl Process {
             }
             Order::Accept => file.into_iter().for_each(|socket| self.links.accept(socket.into())),
             Order::BlobsFetched { from } => self.blobs_fetched(from),
+            Order::Stocked { from, blob } => self.links.send(from, Heading::Stocked(blob), Vec::new()),
             Order::CopyRates { sending, receiving } => {
                 self.copies.sending.set(sending);
                 self.copies.receiving.set(receiving);

@@ -39,6 +39,12 @@ impl Process {
                     }
                 }
                 Arrived::Copied(node, percent) => self.reporting.note_copied(node, percent),
+                Arrived::Stock(node, blob) => {
+                    if let Some(from) = self.links.address_of(node) {
+                        self.daemon.send(&Notice::Stock { from, blob })?;
+                    }
+                }
+                Arrived::Stocked(node, blob) => self.large_files.note_stocked(node, blob),
                 Arrived::CopyRequest(request, connection) => {
                     self.act()?;
                     let mark = self.replica.mark().context("this image is not fit to copy");

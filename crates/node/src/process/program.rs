@@ -122,7 +122,7 @@ impl Program {
         }
     }
 
-    fn sandbox(&mut self) -> Option<&mut Sandbox> {
+    pub fn sandbox(&mut self) -> Option<&mut Sandbox> {
         match &mut self.run {
             Run::Sandbox(sandbox) => Some(sandbox),
             Run::Stillborn(_) => None,

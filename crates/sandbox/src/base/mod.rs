@@ -2,6 +2,7 @@
 //! the service's own copies laid over them.
 
 mod copy;
+mod large;
 mod manifest;
 mod oci;
 mod system;
@@ -20,6 +21,8 @@ use state::ContentHash;
 use wire::{CopiedContent, ProgramSpec};
 
 pub use self::copy::{CopyError, CopySpec, add_copy};
+pub use self::large::LargeFile;
+use self::large::LargeFiles;
 use self::manifest::Manifest;
 pub use self::oci::{ImageError, use_image};
 use self::system::SystemFolders;
@@ -37,6 +40,7 @@ pub struct BaseFiles {
     blobs: BlobStore,
     open_blobs: HashMap<ContentHash, File>,
     pinned: Vec<ContentHash>,
+    large: Option<LargeFiles>,
 }
 
 impl BaseFiles {
@@ -48,7 +52,13 @@ impl BaseFiles {
             blobs,
             open_blobs: HashMap::new(),
             pinned: Vec::new(),
+            large: None,
         }
+    }
+
+    /// See [`Sandbox::prepare_large_files`](crate::Sandbox::prepare_large_files).
+    pub(crate) fn prepare_large_files(&mut self, prepare: Box<dyn Fn(LargeFile)>) {
+        self.large = Some(LargeFiles::new(prepare));
     }
 
     /// The blobs pinned since the last call. The image must need them before its next epoch is cut.
@@ -103,6 +113,14 @@ impl Base for BaseFiles {
             }
         }
         Ok(entries.into_iter().collect())
+    }
+
+    fn is_preparing(&mut self, path: &[u8]) -> bool {
+        let is_copied = str::from_utf8(path).is_ok_and(|path| self.manifest.get(path).is_some());
+        let (false, Some(large), Some(system)) = (is_copied, &mut self.large, &self.system) else {
+            return false;
+        };
+        large.is_preparing(path, || system.open(path))
     }
 
     fn pin(&mut self, path: &[u8]) -> io::Result<Blob> {

@@ -82,7 +82,7 @@ pub(crate) struct Host {
     pub clock: Clock,
     pub records: Records,
     pub machine: Machine,
-    base: BaseFiles,
+    pub base: BaseFiles,
     paging: Paging,
     spaces: FxHashMap<SpaceId, Space>,
     spaces_by_process: FxHashMap<ProcessId, SpaceId>,

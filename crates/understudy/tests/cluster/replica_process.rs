@@ -3,13 +3,16 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpStream, UdpSocket};
+use std::os::unix::fs::FileExt;
 
 use control::health::State;
 use control::home::Home;
 use control::status::ServiceStatus;
 use lab::dev::Layout;
 use rand::{Rng, RngCore, SeedableRng};
+use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
 use rustix::process::{Signal, kill_process};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 use wire::tls::Route;
 
 use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
@@ -68,6 +71,30 @@ fn the_kill_of_one_process_of_many_is_never_shown_to_the_program() {
     kill_process(child, Signal::KILL).unwrap();
     await_value(|| cluster.status("family"), |now| now.term > before.term && now.state == State::Protected);
     assert_eq!(cluster.ok("logs family"), "waiting\n");
+}
+
+#[test]
+fn the_first_open_of_a_huge_system_file_holds_up_nothing_else() {
+    // On a thread with mounts of its own, which the cluster inherits, so that the real folder is left alone.
+    let test = || {
+        // SAFETY: only `FILES` can invalidate descriptors that other threads hold, and it is not set.
+        unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
+        mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC).unwrap();
+        mount("none", "/usr/games", "tmpfs", MountFlags::empty(), c"mode=755").unwrap();
+        fs::File::create("/usr/games/huge").unwrap().write_all_at(b"the end", 2 << 30).unwrap();
+
+        let cluster = TestCluster::start();
+        let script = "redis-server --protected-mode no --save \"\" >/dev/null & \
+                      until redis-cli get go 2>&1 | grep -q yes; do sleep 0.2; done; tail -c 7 /usr/games/huge; wait";
+        cluster.ok(&format!("run kv -- sh -c '{script}'"));
+        let before = cluster.status("kv");
+        let load = cluster.load(&[format!("redis://{}:6379", before.address).parse().unwrap()], light_load());
+        cluster.ok(&format!("dev exec -- redis-cli -h {} set go yes", before.address));
+        await_value(|| cluster.ok("logs kv"), |logs| logs == "the end");
+        assert_unharmed(load);
+        assert_eq!(cluster.status("kv").term, before.term);
+    };
+    std::thread::spawn(test).join().unwrap();
 }
 
 #[test]
