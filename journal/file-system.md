@@ -20,7 +20,7 @@ A file that was listed but never opened has the contents of the machine that fir
 
 Opening a base file copies it into the blob store, inside the call. `java -version` took 270 ms against 98 ms natively, with
 an empty store each time, on a busy machine (1.2 s the very first time). A file of gigabytes would stall a primary
-for seconds the first time that each machine opens it; `--copy` does that work before the service starts.
+for seconds, so in a cluster large files are copied beforehand: see `failures-failover.md`.
 
 ## Only what any user could read
 
