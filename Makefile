@@ -1,4 +1,4 @@
-.PHONY: simulate build campaign demo test lint bench packages
+.PHONY: simulate build campaign demo test lint bench disk-use packages
 
 build: packages
 	cargo build --release --locked --workspace
@@ -36,6 +36,9 @@ campaign: build
 
 simulate: packages
 	cargo run --locked -p simulator -- --seeds 100000
+
+disk-use: build
+	scripts/as-root scripts/disk-use
 
 packages:
 	@scripts/install-packages
