@@ -18,7 +18,10 @@ impl Sandbox {
     /// Carries out what the kernel wants of threads, and fills the free CPUs.
     pub(crate) fn schedule(&mut self, now: Moment) -> Result<(), Error> {
         loop {
-            while let Some(tid) = self.kernel.poll_runnable(&mut self.host) {
+            // Making a woken call again can dirty memory too: a long transfer would go on to its end.
+            while !self.is_paused
+                && let Some(tid) = self.kernel.poll_runnable(&mut self.host)
+            {
                 self.host.queue.waiting.push_back(tid);
             }
             let Some(tid) = self.kernel.poll_interrupt() else { break };

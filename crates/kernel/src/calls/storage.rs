@@ -22,6 +22,9 @@ fn truncate(cx: &mut Call, path: GuestAddr, size: i64) -> Outcome {
         _ => return fail(Errno::EINVAL),
     };
     Identity::effective(cx).check(cx, &node.stat(cx.kernel), Access::WRITE)?;
+    if size > 0 {
+        fs::copy_ahead(cx, id)?;
+    }
     fs::resize(cx, id, size as u64)?;
     Ok(0)
 }

@@ -71,7 +71,8 @@ pub(super) fn write_at(cx: &mut Call, id: InodeId, offset: u64, bytes: &[u8]) ->
 
 pub(crate) fn resize(cx: &mut Call, id: InodeId, size: u64) -> Result<(), Errno> {
     if size == 0 && matches!(regular(cx, id).data, Data::Unpinned(_) | Data::Blob(_)) {
-        *cx.kernel.fs.tree.inodes[id].regular_mut() = Regular::default();
+        let old = std::mem::take(cx.kernel.fs.tree.inodes[id].regular_mut());
+        old.copying.into_iter().for_each(|(object, _)| cx.host.drop_object(object));
     }
     cx.kernel.fs.tree.pin(cx.host.base(), id)?;
     let old_size = regular(cx, id).size;
@@ -124,24 +125,46 @@ pub(crate) fn zero_range(cx: &mut Call, id: InodeId, bytes: Range<u64>) -> Resul
 
 /// The object that holds a file's bytes, which is made if there is none.
 pub(super) fn object_of(cx: &mut Call, id: InodeId) -> Result<ObjectId, Errno> {
-    let object = match *regular(cx, id) {
-        Regular { data: Data::Object(object), .. } => return Ok(object),
-        Regular { data: Data::Zeros, .. } => cx.create_object(),
-        Regular { size, .. } => {
-            require(size <= free_space(cx), Errno::ENOSPC)?;
-            let object = cx.create_object();
-            copy_up(cx, id, size, object).inspect_err(|_| cx.host.drop_object(object))?;
-            object
+    loop {
+        match regular(cx, id).data {
+            Data::Object(object) => return Ok(object),
+            Data::Zeros => {
+                let object = cx.create_object();
+                cx.kernel.fs.tree.inodes[id].regular_mut().data = Data::Object(object);
+            }
+            Data::Blob(_) | Data::Unpinned(_) => copy_step(cx, id)?,
         }
-    };
-    cx.kernel.fs.tree.inodes[id].regular_mut().data = Data::Object(object);
-    Ok(object)
+    }
 }
 
-fn copy_up(cx: &mut Call, id: InodeId, size: u64, object: ObjectId) -> Result<(), Errno> {
+/// Copies a large file of the base ahead of a change to it, pausing after each step: all at once, it would
+/// make an epoch of its own size. If there is no space, the change will fail for that.
+pub(crate) fn copy_ahead(cx: &mut Call, id: InodeId) -> Outcome {
+    cx.kernel.fs.tree.pin(cx.host.base(), id)?;
+    let is_large_blob = matches!(*regular(cx, id), Regular { data: Data::Blob(_), size, .. } if size > STEP);
+    if is_large_blob && copy_step(cx, id).is_ok() { pause(cx, 0) } else { Ok(0) }
+}
+
+fn copy_step(cx: &mut Call, id: InodeId) -> Result<(), Errno> {
+    let size = regular(cx, id).size;
+    let begun = cx.kernel.fs.tree.inodes[id].regular_mut().copying.take();
+    require(begun.is_some() || size <= free_space(cx), Errno::ENOSPC)?;
+    let (object, start) = begun.unwrap_or_else(|| (cx.create_object(), 0));
+    let end = size.min(start + STEP);
+    copy_range(cx, id, start..end, object).inspect_err(|_| cx.host.drop_object(object))?;
+    let file = cx.kernel.fs.tree.inodes[id].regular_mut();
+    if end < size {
+        file.copying = Some((object, end));
+    } else {
+        file.data = Data::Object(object);
+    }
+    Ok(())
+}
+
+fn copy_range(cx: &mut Call, id: InodeId, bytes: Range<u64>, object: ObjectId) -> Result<(), Errno> {
     let mut chunk = vec![0; CHUNK];
-    for offset in (0..size).step_by(CHUNK) {
-        chunk.truncate((size - offset) as usize);
+    for offset in bytes.clone().step_by(CHUNK) {
+        chunk.truncate((bytes.end - offset) as usize);
         read_at(cx, id, offset, &mut chunk)?;
         if chunk.iter().any(|byte| *byte != 0) {
             cx.host.write_object(object, offset, &chunk).map_err(|_| Errno::ENOSPC)?;

@@ -67,6 +67,8 @@ pub(crate) struct Regular {
     /// It was made by `O_TMPFILE`, and may yet be given its first name.
     pub awaits_name: bool,
     pub was_mapped: bool,
+    /// While a blob is being copied into an object: that object, and how many bytes it has.
+    pub copying: Option<(ObjectId, u64)>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

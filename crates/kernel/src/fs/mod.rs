@@ -28,7 +28,7 @@ use std::collections::BTreeMap;
 use state::Table;
 
 pub use self::base::{Base, BaseEntry, BaseKind, Blob};
-pub(crate) use self::contents::{CHUNK, STEP, allocate, free_space, pause, resize, zero_range};
+pub(crate) use self::contents::{CHUNK, STEP, allocate, copy_ahead, free_space, pause, resize, zero_range};
 pub(crate) use self::context::{ContextId, inherit_context, release_context};
 pub(crate) use self::device::{Device, DeviceFile};
 pub(crate) use self::directory::{DirectoryFile, Listed, list};

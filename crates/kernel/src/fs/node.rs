@@ -124,7 +124,10 @@ pub(super) fn free_if_unused(cx: &mut Call, id: InodeId) {
     if inode.links > 0 || inode.holds > 0 {
         return;
     }
-    if let Kind::Regular(super::Regular { data: Data::Object(object), .. }) = inode.kind {
+    if let Kind::Regular(
+        super::Regular { data: Data::Object(object), .. } | super::Regular { copying: Some((object, _)), .. },
+    ) = inode.kind
+    {
         cx.host.drop_object(object);
     }
     inotify::report_end(cx, id);

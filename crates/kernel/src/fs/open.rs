@@ -117,6 +117,9 @@ fn open_existing(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {
                 return Wait::default().until(Some(cx.now() + LOOK_AGAIN)).on_signal(OnSignal::Defer).block();
             }
             cx.kernel.fs.tree.pin(cx.host.base(), id)?;
+            if flags.writable() {
+                super::copy_ahead(cx, id)?;
+            }
             Body::Regular(RegularFile(id))
         }
         (Node::Inode(inode), S_IFCHR) => match Device::numbered(status.special_device) {

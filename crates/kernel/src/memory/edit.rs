@@ -15,6 +15,8 @@ const STACK_GUARD: u64 = 128 << 20;
 /// The addresses that `MAP_32BIT` gives.
 const LOW_MEMORY: Range<GuestAddr> = GuestAddr(0x4000_0000)..GuestAddr(0x8000_0000);
 const COPY_STEP: usize = 64 << 10;
+/// A writable private mapping is copied from its file at once, and so into one epoch, which must be sendable.
+const LARGEST_PRIVATE_COPY: u64 = 256 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Placement {
@@ -187,6 +189,7 @@ impl Call<'_> {
         let original = Area { view: Some(View { sharing: Sharing::Private, ..view }), ..*area };
         let (backing, offset) = original.locate(self.space, area.start);
         let len = area.len().min(self.kernel.file_size(view.file).saturating_sub(offset));
+        require(len <= LARGEST_PRIVATE_COPY, Errno::ENOMEM)?;
         let mut buffer = vec![0; COPY_STEP.min(len as usize)];
         let copied = (0..len).step_by(COPY_STEP).try_for_each(|done| {
             let bytes = &mut buffer[..COPY_STEP.min((len - done) as usize)];

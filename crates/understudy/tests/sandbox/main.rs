@@ -2,6 +2,7 @@
 
 mod command;
 mod confinement;
+mod epoch_size;
 mod files;
 mod increments;
 mod programs;
@@ -30,6 +31,7 @@ fn main() {
     let trials = [
         command::all(),
         confinement::all(),
+        epoch_size::all(),
         files::all(),
         increments::all(),
         servers::all(),
