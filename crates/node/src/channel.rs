@@ -96,6 +96,8 @@ pub(crate) enum Notice {
         blobs: Vec<ContentHash>,
     },
     Copying(Copying),
+    /// The process is ending, and this is why.
+    Failed(String),
     Answer {
         id: u64,
         answer: Result<Answer, String>,

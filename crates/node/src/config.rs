@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,8 @@ pub struct Config {
     pub replica_ports: Range<u16>,
     /// What rebuilds may send from this node, and what they may receive, in bytes a second.
     pub rebuild_rate: u64,
+    /// How long a base file that no replica here uses is kept, at least.
+    pub blob_grace: Duration,
     /// A folder in which each replica keeps a [`trace`](crate::trace).
     pub commit_traces: Option<PathBuf>,
     /// Puts replicas on a faulty disk, whose faults this file switches. See `image::store`.
@@ -33,6 +36,7 @@ impl Config {
             replica_ports: 12_000..16_000,
             // Two fifths of a 10 Gb/s link.
             rebuild_rate: 500_000_000,
+            blob_grace: Duration::from_secs(600),
             commit_traces: None,
             disk_faults: None,
         }

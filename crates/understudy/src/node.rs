@@ -1,6 +1,7 @@
 //! `understudy node`
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use control::agent;
@@ -24,6 +25,9 @@ pub struct Arguments {
     /// What rebuilds may send from this node in a second, and what they may receive
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     rebuild_rate: Option<u64>,
+    /// How long to keep a base file that no replica here uses [default: 10m]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    blob_grace: Option<Duration>,
     /// For tests: lose unsynced writes when killed, and take disk faults from this file
     #[arg(long, hide = true)]
     disk_faults: Option<PathBuf>,
@@ -38,6 +42,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let mut node = node::Config::new(home.credentials_folder(), data, machine.listen);
     node.rebuild_rate =
         arguments.rebuild_rate.or(machine.rebuild_rate.map(|rate| rate.0)).unwrap_or(node.rebuild_rate);
+    node.blob_grace = arguments.blob_grace.unwrap_or(node.blob_grace);
     node.disk_faults = arguments.disk_faults;
     node.commit_traces = arguments.commit_traces.map(|folder| home.path().join(folder));
     let memory = arguments.memory.or(machine.memory.map(|memory| memory.0));

@@ -71,12 +71,39 @@ fn a_blob_cut_short_counts_as_missing_and_can_be_replaced() {
 }
 
 #[test]
-fn garbage_is_what_is_neither_needed_nor_new() {
+fn garbage_is_what_no_user_claims_and_nobody_has_lately_asked_for() {
     let folder = tempfile::tempdir().unwrap();
     let store = BlobStore::open(folder.path()).unwrap();
-    let [kept, garbage] = ["kept", "garbage"].map(|text| store.ingest(text.as_bytes(), None).unwrap().0);
-    let needed = HashSet::from([kept]);
-    assert_eq!(store.collect_garbage(&needed, Duration::from_secs(3600)).unwrap(), 0);
-    assert_eq!(store.collect_garbage(&needed, Duration::ZERO).unwrap(), 7);
-    assert!(store.contains(kept) && !store.contains(garbage));
+    let [user, removed] = ["user", "removed"].map(|name| store.clone().used_by(name));
+    let [shared, garbage] =
+        ["shared", "garbage"].map(|text| removed.ingest(text.as_bytes(), None).unwrap().0);
+    assert!(user.contains(shared));
+    let users = HashSet::from(["user".to_owned()]);
+    assert_eq!(store.collect_garbage(&users, Duration::from_secs(3600)).unwrap(), 0);
+    assert_eq!(store.collect_garbage(&users, Duration::ZERO).unwrap(), 7);
+    assert!(store.contains(shared) && !store.contains(garbage));
+}
+
+#[test]
+fn a_blob_that_a_user_has_found_is_never_collected_from_under_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = BlobStore::open(folder.path()).unwrap();
+    let (user, users) = (store.clone().used_by("user"), HashSet::from(["user".to_owned()]));
+    let ingest = |number: u32| store.ingest(&number.to_le_bytes()[..], None).unwrap().0;
+    let blobs: Vec<_> = (0..500).map(ingest).collect();
+    let found: Vec<_> = std::thread::scope(|threads| {
+        threads.spawn(|| store.collect_garbage(&users, Duration::ZERO).unwrap());
+        blobs.into_iter().filter(|blob| user.contains(*blob)).collect()
+    });
+    assert!(found.into_iter().all(|blob| store.contains(blob)));
+}
+
+#[test]
+fn the_faulty_disk_loses_the_blobs_that_were_not_made_durable() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = BlobStore::open(folder.path()).unwrap();
+    let [durable, loose] = ["durable", "loose"].map(|text| store.ingest(text.as_bytes(), None).unwrap().0);
+    store.make_durable(durable).unwrap();
+    store.lose_unsynced().unwrap();
+    assert!(store.contains(durable) && !store.contains(loose));
 }

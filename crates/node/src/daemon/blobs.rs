@@ -89,6 +89,26 @@ impl Blobs {
     }
 }
 
+/// Removes, now and then, the base files that only replicas which have left this node used.
+pub(super) fn start_collecting(daemon: Arc<Daemon>) -> io::Result<()> {
+    let grace = daemon.config.blob_grace;
+    let collect = move || {
+        let users = daemon.folder.services()?.iter().map(ToString::to_string).collect();
+        daemon.blobs.store.collect_garbage(&users, grace)
+    };
+    let keep_collecting = move || {
+        loop {
+            thread::sleep(grace);
+            match collect() {
+                Ok(0) => {}
+                Ok(bytes) => tracing::info!(bytes, "removed unused base files"),
+                Err(error) => tracing::warn!("can't remove unused base files: {error}"),
+            }
+        }
+    };
+    thread::Builder::new().name("collector".into()).spawn(keep_collecting).map(drop)
+}
+
 /// Answers one fetch, on a thread of its own.
 pub(super) fn serve(daemon: Arc<Daemon>, socket: TcpStream) {
     let Ok(handle) = socket.try_clone().map(Arc::new) else { return };

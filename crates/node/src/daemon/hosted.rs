@@ -116,6 +116,15 @@ impl Hosted {
         Ok(())
     }
 
+    /// Writes the assignment again if it has been damaged, since no process could start from it.
+    pub fn mend_assignment(&self, folder: &Folder) -> Result<()> {
+        let (path, ended) = (folder.assignment(self.service), self.status().ended);
+        if ended || folder::load::<Assignment>(&path).is_ok() {
+            return Ok(());
+        }
+        folder::save(&path, &self.assignment())
+    }
+
     pub fn tell(&self, order: &Order) {
         if let Some(process) = &self.status().process {
             process.tell(order);

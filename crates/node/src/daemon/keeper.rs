@@ -52,6 +52,10 @@ impl Keeper {
             tracing::warn!(service = %name, "restarting the replica: {cause:#}");
             let holding = Some(format!("the replica on {} is restarting: {cause:#}", self.daemon.name));
             self.publish(Report { service: self.hosted.service, holding, ..Report::default() });
+            self.aside(|daemon, hosted| {
+                let _changing = daemon.changing.lock();
+                hosted.mend_assignment(&daemon.folder)
+            });
             let crashing = started.elapsed() < LONGEST_BACKOFF;
             backoff = if crashing { (backoff * 2).min(LONGEST_BACKOFF) } else { FIRST_BACKOFF };
             self.hosted.changed.wait_while_for(&mut self.hosted.status(), |status| !status.ended, backoff);
@@ -112,7 +116,7 @@ impl Keeper {
                 if matches!(notice, Notice::Pong(_)) {
                     late_steps = None;
                 }
-                self.handle(notice);
+                self.handle(notice)?;
                 if late_steps.is_none() {
                     let primary = self.hosted.status().report.role == ReplicaRole::Primary;
                     due = next_multiple(if primary { PING_PRIMARY } else { PING_OTHERS });
@@ -169,7 +173,7 @@ impl Keeper {
         }
     }
 
-    fn handle(&self, notice: Notice) {
+    fn handle(&self, notice: Notice) -> Result<()> {
         self.set_condition(Condition::Answering);
         match notice {
             Notice::Report(report) => self.publish(report),
@@ -196,7 +200,9 @@ impl Keeper {
                 // The asker may have given up.
                 let _ = asker.map(|asker| asker.send(answer));
             }
+            Notice::Failed(cause) => bail!(cause),
         }
+        Ok(())
     }
 
     /// Does slow work on another thread, so that the process stays watched.

@@ -64,11 +64,15 @@ impl Node {
             .node()
             .with_context(|| format!("these are the credentials of {identity}, not of a node"))?;
         let folder = Folder(config.data.clone());
+        let (claim, blob_store) = (folder.claim()?, BlobStore::open(&folder.blobs())?.used_by("daemon"));
+        if config.disk_faults.is_some() {
+            blob_store.lose_unsynced()?;
+        }
         let daemon = Arc::new(Daemon {
             name,
             credentials,
-            _claim: folder.claim()?,
-            blobs: blobs::Blobs::new(BlobStore::open(&folder.blobs())?),
+            _claim: claim,
+            blobs: blobs::Blobs::new(blob_store),
             rebuilds: rebuilds::Rebuilds::new(config.rebuild_rate),
             pacemaker: heartbeat::Pacemaker::new()?,
             replicas: Mutex::default(),
@@ -88,6 +92,7 @@ impl Node {
                 Err(error) => tracing::warn!("{error:#}; waiting for it to be assigned again"),
             }
         }
+        blobs::start_collecting(daemon.clone())?;
         Ok(Self(daemon))
     }
 

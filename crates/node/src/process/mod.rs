@@ -46,7 +46,7 @@ use self::links::Links;
 use self::program::Program;
 pub(crate) use self::records::LOG_BYTES;
 use self::reporting::Reporting;
-use crate::channel::{Channel, Life, Order};
+use crate::channel::{Channel, Life, Notice, Order};
 use crate::folder::{self, Folder};
 use crate::trace::{Event, Trace, packet_hash};
 use crate::{Assignment, Config, Counters};
@@ -111,7 +111,14 @@ pub fn run_replica() -> Result<()> {
     // A daemon that died before this is noticed by its closed channel.
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     rustix::thread::set_name(c"replica")?;
-    let daemon = Channel::from_standard_input()?;
+    let daemon = Arc::new(Channel::from_standard_input()?);
+    live(daemon.clone()).inspect_err(|error| {
+        // The daemon may be what has failed.
+        let _ = daemon.send(&Notice::Failed(format!("{error:#}")));
+    })
+}
+
+fn live(daemon: Arc<Channel>) -> Result<()> {
     daemon.wait(Duration::MAX);
     let first = daemon.try_receive().context("only a node starts replicas: run `understudy node`")?;
     let Some((Order::Start { config, service, life }, _)) = first else { bail!("no order to start") };
@@ -128,7 +135,7 @@ pub fn run_replica() -> Result<()> {
 }
 
 impl Process {
-    fn new(daemon: Channel, config: &Config, service: ServiceId, life: Life) -> Result<Self> {
+    fn new(daemon: Arc<Channel>, config: &Config, service: ServiceId, life: Life) -> Result<Self> {
         let (folder, credentials) = (Folder(config.data.clone()), Credentials::load(&config.credentials)?);
         let name = credentials.identity().node().context("these are not a node's credentials")?;
         let assignment: Assignment = folder::load(&folder.assignment(service))?;
@@ -139,7 +146,7 @@ impl Process {
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         poll.registry().register(&mut SourceFd(&daemon.as_fd().as_raw_fd()), DAEMON, Interest::READABLE)?;
 
-        let blobs = BlobStore::open(&folder.blobs())?;
+        let blobs = BlobStore::open(&folder.blobs())?.used_by(&service.to_string());
         let options = store::Options { blobs: Some(blobs.clone()), fault_file: config.disk_faults.clone() };
         let (disk, image, saved) = Disk::open(&folder.store(service), options, &blobs, waker.clone())?;
         let replica_config =
@@ -149,7 +156,7 @@ impl Process {
         Ok(Self {
             name,
             origin: Instant::now(),
-            daemon: Arc::new(daemon),
+            daemon,
             orders_waiting: true,
             replica,
             part: Part::Backup(Box::new(image)),

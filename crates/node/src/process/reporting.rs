@@ -90,7 +90,9 @@ impl Process {
             tracing::debug!(?report);
             let preferred_primary = self.assignment.placement.preferred_primary;
             self.trace.write(|| Event::Reported { report: report.clone(), preferred_primary })?;
-            if matches!(status.role, Role::Backup | Role::Primary) {
+            let votes = |it: &Report| matches!(it.role, ReplicaRole::Backup | ReplicaRole::Primary);
+            if votes(&report) && !reporting.last.as_ref().is_some_and(votes) {
+                tracing::info!(term = %report.term, "has its vote");
                 self.disk.repaired();
             }
             self.daemon.send(&Notice::Report(report.clone()))?;
