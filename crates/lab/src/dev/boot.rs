@@ -82,6 +82,9 @@ impl Lab {
             daemon.arg("--commit-traces").arg(self.traces());
             self.give_movable_clock(machine, &mut daemon)?;
         }
+        if matches!(machine, Machine::Node(_)) {
+            daemon.args(&self.layout().node_flags);
+        }
         if matches!(machine, Machine::Etcd(_)) && self.rejoin_marker(machine).exists() {
             daemon.arg("--rejoin");
         }

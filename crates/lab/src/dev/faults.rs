@@ -106,8 +106,13 @@ impl Lab {
     pub fn restart_from_old_disk(&self, machine: Machine) -> Result<()> {
         let _lock = self.lock()?;
         self.cut_power(&[machine])?;
-        copy_folder(&self.old_disk(machine), &self.disk(machine))?;
+        self.roll_back_disk(machine)?;
         self.power_on(&[machine])
+    }
+
+    /// Gives a machine that is off the disk that was saved.
+    pub fn roll_back_disk(&self, machine: Machine) -> Result<()> {
+        copy_folder(&self.old_disk(machine), &self.disk(machine))
     }
 
     /// Breaks a node's disk, or with `None` mends it.

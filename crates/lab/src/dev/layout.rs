@@ -24,6 +24,8 @@ pub struct Layout {
     pub node_memory: Option<u64>,
     /// Whether `kill` drops what a node wrote but had not synced.
     pub volatile_disks: bool,
+    /// More flags for every node's daemon.
+    pub node_flags: Vec<String>,
     /// Whether nodes keep traces for the checker, and have wall clocks that can be moved.
     pub instrumented: bool,
 }
@@ -37,6 +39,7 @@ impl Default for Layout {
             link_mbit: None,
             node_memory: None,
             volatile_disks: true,
+            node_flags: Vec::new(),
             instrumented: false,
         }
     }

@@ -153,7 +153,7 @@ impl TestCluster {
         self.lab.program_processes(machine(primary), name.parse().unwrap())
     }
 
-    fn target(&self, name: &str, protocol: Protocol, port: u16) -> Target {
+    pub fn target(&self, name: &str, protocol: Protocol, port: u16) -> Target {
         Target { protocol, address: SocketAddr::new(self.status(name).address.into(), port), rate: None }
     }
 

@@ -3,11 +3,13 @@
 mod backups;
 mod capture;
 mod commands;
+mod disks;
 mod exits;
 mod failover;
 mod fleet;
 mod gateways;
 mod harness;
 mod local_cluster;
+mod power;
 mod replica_process;
 mod zombies;

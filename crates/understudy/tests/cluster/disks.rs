@@ -1,0 +1,236 @@
+//! One replica's disk is damaged, full, failing or slow: the service goes on, and the replica is repaired.
+
+use std::fs::{self, OpenOptions};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use control::health::State;
+use lab::dev::{Action, DiskFault, Machine, Target};
+use lab::load::{Load, Plan};
+
+use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load, machine};
+use crate::power::{patient_load, three_nodes};
+
+#[derive(Clone, Copy, Debug)]
+enum Damage {
+    FlippedLog,
+    FlippedCheckpoint,
+    FlippedBaseFiles,
+    FlippedAssignment,
+    TruncatedLog,
+    TruncatedCheckpoint,
+    RolledBack,
+}
+
+const DAMAGES: [Damage; 7] = [
+    Damage::FlippedLog,
+    Damage::FlippedCheckpoint,
+    Damage::FlippedBaseFiles,
+    Damage::FlippedAssignment,
+    Damage::TruncatedLog,
+    Damage::TruncatedCheckpoint,
+    Damage::RolledBack,
+];
+
+/// A cluster whose one service, `jobs`, is under load.
+struct Scene {
+    load: Load,
+    cluster: TestCluster,
+}
+
+impl Scene {
+    fn new(durability: &str, plan: Plan) -> Self {
+        let cluster = three_nodes();
+        let options = format!("--durability {durability}");
+        let jobs = cluster.run_dispatch("jobs", &options, "--heap 16M --journal /tmp/journal");
+        Self { load: cluster.load(&[jobs], Plan { rate: 1000, saves: 0.02, ..plan }), cluster }
+    }
+
+    /// The primary's machine, then the backups', once all three are current.
+    fn await_protected(&self) -> [Machine; 3] {
+        self.load.wait_for_answers(200).unwrap();
+        let status = self.cluster.await_state("jobs", State::Protected);
+        [status.primary.unwrap(), status.backups[0], status.backups[1]].map(machine)
+    }
+
+    /// Waits until a node that has restarted has a current copy again.
+    fn await_return(&self, node: Machine, restart: impl FnOnce()) {
+        let returns = || self.log(node).matches("has its vote").count();
+        let before = returns();
+        restart();
+        await_value(returns, |count| *count > before);
+        self.await_protected();
+    }
+
+    fn log(&self, node: Machine) -> String {
+        fs::read_to_string(self.cluster.lab.log(node)).unwrap()
+    }
+
+    fn replica_folder(&self, node: Machine) -> PathBuf {
+        files(&self.cluster.lab.disk(node).join("replicas"), "").remove(0)
+    }
+
+    /// Cuts the power of `outage`, which includes the victim, and damages the victim's disk meanwhile.
+    fn damage(&self, victim: Machine, damage: Damage, outage: Target) {
+        println!("{damage:?} on {victim}");
+        let (lab, replica) = (&self.cluster.lab, self.replica_folder(victim));
+        let (store, checkpoint) = (replica.join("store"), replica.join("store/checkpoint"));
+        match damage {
+            Damage::FlippedCheckpoint | Damage::TruncatedCheckpoint => {
+                await_value(|| checkpoint.exists(), |exists| *exists);
+            }
+            Damage::RolledBack => lab.save_disk(victim).unwrap(),
+            _ => {}
+        }
+        self.load.wait_for_answers(500).unwrap();
+        lab.fault(Action::Kill, &[outage]).unwrap();
+        let segments = files(&store, "segment-");
+        match damage {
+            Damage::FlippedLog => segments.iter().for_each(|file| flip_bits(file)),
+            Damage::FlippedCheckpoint => flip_bits(&checkpoint),
+            Damage::FlippedBaseFiles => {
+                files(&lab.disk(victim).join("blobs/blobs"), "").iter().for_each(|file| flip_bits(file));
+            }
+            Damage::FlippedAssignment => flip_bits(&replica.join("assignment")),
+            Damage::TruncatedLog => segments.iter().for_each(|file| truncate(file)),
+            Damage::TruncatedCheckpoint => truncate(&checkpoint),
+            Damage::RolledBack => lab.roll_back_disk(victim).unwrap(),
+        }
+        self.await_return(victim, || lab.fault(Action::Restart, &[outage]).unwrap());
+        await_value(|| replica.join("store.damaged").exists(), |kept| !kept);
+    }
+
+    /// The repaired copy is worth having: the service goes on from its disk and one other.
+    fn rely_on(self, repaired: Machine) {
+        let other = self.await_protected().into_iter().find(|node| *node != repaired).unwrap();
+        self.cluster.lab.fault(Action::Kill, &[other.into()]).unwrap();
+        assert_unharmed(self.load);
+    }
+}
+
+fn files(folder: &Path, prefix: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).unwrap().map(Result::unwrap);
+    entries
+        .filter(|entry| entry.file_name().to_string_lossy().starts_with(prefix))
+        .map(|it| it.path())
+        .collect()
+}
+
+/// One in each stretch of 64 KiB, so that some are sure to land on what is in use.
+fn flip_bits(path: &Path) {
+    let (bytes, file) = (fs::read(path).unwrap(), OpenOptions::new().write(true).open(path).unwrap());
+    for start in (0..bytes.len()).step_by(64 << 10) {
+        let at = rand::random_range(start..bytes.len().min(start + (64 << 10)));
+        file.write_all_at(&[bytes[at] ^ 1 << rand::random_range(0..8)], at as u64).unwrap();
+    }
+}
+
+fn truncate(path: &Path) {
+    let file = OpenOptions::new().write(true).open(path).unwrap();
+    file.set_len(file.metadata().unwrap().len() / 3).unwrap();
+}
+
+fn survive_every_damage(durability: &str) {
+    let scene = Scene::new(durability, light_load());
+    let mut victim = Machine::Clients;
+    for (turn, damage) in DAMAGES.into_iter().enumerate() {
+        victim = scene.await_protected()[turn % 3];
+        scene.damage(victim, damage, victim.into());
+    }
+    let logs = [1, 2, 3].map(|number| scene.log(Machine::Node(number))).concat();
+    assert!(logs.matches("moved the replica's data to").count() >= 4, "damage went unnoticed");
+    scene.rely_on(victim);
+}
+
+#[test]
+fn in_disk_mode_a_replica_with_damaged_files_is_repaired() {
+    survive_every_damage("disk");
+}
+
+#[test]
+fn in_memory_mode_a_replica_with_damaged_files_is_repaired() {
+    survive_every_damage("memory");
+}
+
+/// Here the damaged disk is one of the three that the service must go on from.
+#[test]
+fn one_disk_may_be_damaged_in_a_power_cut_of_all() {
+    let scene = Scene::new("disk", patient_load());
+    for (turn, damage) in DAMAGES.into_iter().enumerate() {
+        scene.damage(scene.await_protected()[turn % 3], damage, Target::Nodes);
+    }
+    assert_unharmed(scene.load);
+}
+
+fn survive_broken_disks(durability: &str) {
+    let scene = Scene::new(durability, light_load());
+    let mut victim = Machine::Clients;
+    for (fault, complaint) in [(DiskFault::Full, "the disk is full"), (DiskFault::Failing, "the disk failed")]
+    {
+        for seat in [0, 1] {
+            victim = scene.await_protected()[seat];
+            let complaints = || scene.log(victim).matches(complaint).count();
+            let before = complaints();
+            scene.cluster.lab.set_disk_fault(victim, Some(fault)).unwrap();
+            await_value(complaints, |count| *count > before);
+            let says_why = |reason: &String| reason.contains(complaint);
+            await_value(
+                || scene.cluster.status("jobs"),
+                |status| status.state == State::Degraded && status.reason.as_ref().is_some_and(says_why),
+            );
+            scene.load.wait_for_answers(500).unwrap();
+            scene.await_return(victim, || scene.cluster.lab.set_disk_fault(victim, None).unwrap());
+        }
+    }
+    scene.rely_on(victim);
+}
+
+#[test]
+fn in_disk_mode_a_full_or_failing_disk_takes_its_replica_out_until_it_is_mended() {
+    survive_broken_disks("disk");
+}
+
+#[test]
+fn in_memory_mode_a_full_or_failing_disk_takes_its_replica_out_until_it_is_mended() {
+    survive_broken_disks("memory");
+}
+
+/// Each sync takes longer than the load allows for a stall, so no answer can have waited for one.
+#[test]
+fn no_answer_waits_for_one_slow_disk_even_the_primarys() {
+    let slow = DiskFault::Slow((PROMISED_STALL.as_millis() + 500) as u32);
+    for durability in ["disk", "memory"] {
+        let scene = Scene::new(durability, light_load());
+        for seat in [0, 1] {
+            let victim = scene.await_protected()[seat];
+            scene.cluster.lab.set_disk_fault(victim, Some(slow)).unwrap();
+            scene.load.wait_for_answers(5000).unwrap();
+            scene.cluster.lab.set_disk_fault(victim, None).unwrap();
+            // The last slow sync must be over before another disk gets slow.
+            scene.load.wait_for_answers(4000).unwrap();
+        }
+        assert_unharmed(scene.load);
+    }
+}
+
+#[test]
+fn base_files_go_when_the_last_service_that_used_them_has_gone() {
+    let scene = Scene::new("disk", light_load());
+    let (cluster, contents) = (&scene.cluster, "only this service has it");
+    let copies = || {
+        let blobs =
+            (1..=3).flat_map(|it| files(&cluster.lab.disk(Machine::Node(it)).join("blobs/blobs"), ""));
+        let has_its_size = |blob: &PathBuf| blob.metadata().is_ok_and(|it| it.len() == contents.len() as u64);
+        blobs.filter(has_its_size).count()
+    };
+    fs::write(cluster.scratch("input"), contents).unwrap();
+    cluster.ok("run brief --copy input:/input -- sleep 600");
+    assert_eq!(copies(), 3);
+    cluster.ok("rm brief");
+    await_value(copies, |count| *count == 0);
+
+    let primary = scene.await_protected()[0];
+    scene.await_return(primary, || cluster.lab.fault(Action::Restart, &[primary.into()]).unwrap());
+    assert!(!scene.log(primary).contains("damaged or missing"));
+    assert_unharmed(scene.load);
+}
