@@ -1,6 +1,6 @@
 # Failures that the simulator found
 
-None broke safety. The regression test for each is the simulator's own check, in `cargo test -p simulator` and `make simulate`; the rare ones need the latter.
+Only the last broke safety. The regression test for each is the simulator's own check, in `cargo test -p simulator` and `make simulate`; the rare ones need the latter.
 Seed numbers aren't given, because any change to the code changes what a seed does.
 
 | Symptom | Cause | Fix | Also tested by |
@@ -13,6 +13,7 @@ Seed numbers aren't given, because any change to the code changes what a seed do
 | A woken gateway lost its replay | It went to a relay that had left, and wasn't repeated on the direct way | Replay on every change of way | |
 | No primary ever again, with all three up (1 seed in 20,000) | A rally's winner restarted before the others had its roster. It took them for a live majority; they had no vote to use | Each replica says whether it could win an election, and the rally goes ahead if none could | |
 | The same, caused by that fix | A voter counted on the vote of a node that had retired | Silent nodes stop counting after 700 ms | |
+| Two primaries in one term (3 seeds in 100,000) | To keep terms small I had numbered lineages by the minute. Two recoveries in one minute, with every disk wiped between them, chose the same | Seconds, counted from 2026 | |
 
 One weakness of the simulator itself: with the wait for old leases switched off, 1,000 seeds showed no zombie output, because an old packet was rarely on its way
 at the right moment. Now each gateway gets its last packet again whenever a new primary begins to release.

@@ -12,14 +12,14 @@ pair of replicas, and it fights the preferred placement. Backups pass packets on
 **Wrong guess:** that TCP's own resending would cover losses in the tunnel. It does, but with waits that double, so after a few seconds
 of trouble it alone broke the 3 s promise (see `failures-replication.md`). Both ends of the tunnel now send again what stays unconfirmed.
 
-Stalls in the simulator (simulated time; links of 0.05 to 3 ms, detection after 180 ms; about 800 runs each):
+Stalls in the simulator (simulated time; links of 0.05 to 3 ms, detection after 180 ms; about 4,000 runs each):
 
 | Fault | p50 ms | max ms |
 |---|---|---|
-| primary drained | 7 | 106 |
-| primary loses power | 262 | 311 |
-| primary cut off from the gateways | 209 | 330 |
-| primary can send but not receive | 306 | 1,389 |
-| primary's process stuck | 1,733 | 1,998 |
+| primary drained | 7 | 172 |
+| primary loses power | 262 | 320 |
+| primary cut off from the gateways | 208 | 418 |
+| primary can send but not receive | 1,101 | 1,428 |
+| primary's process stuck | 1,733 | 2,100 |
 
 The lease of 300 ms sets the stall of a crash. A shorter one would cut that, at the price of more requests for leases on a busy machine.

@@ -31,11 +31,12 @@ pub(crate) fn is_valid_term(term: Term) -> bool {
 pub(crate) struct Lineage(pub u64);
 
 impl Lineage {
-    /// Leaves terms small enough for readers of JSON that keep numbers as doubles.
-    const SHIFT: u32 = 27;
+    /// Until 2043, these two keep terms exact for readers of JSON that hold numbers as doubles.
+    const SHIFT: u32 = 24;
+    const START_OF_2026: u64 = 1_767_225_600;
 
     pub fn of_time(unix_seconds: u64) -> Self {
-        Self(unix_seconds / 60)
+        Self(unix_seconds.saturating_sub(Self::START_OF_2026))
     }
 
     pub fn of(term: Term) -> Self {
