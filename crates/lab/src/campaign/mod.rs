@@ -10,6 +10,7 @@ mod check;
 mod command;
 mod draw;
 mod fault;
+mod host;
 mod record;
 mod round;
 mod stage;

@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Strike;
+use super::host::Host;
 use crate::dev::Machine;
 use crate::load::{Report, ServiceReport};
 
@@ -41,8 +42,7 @@ pub struct Run {
     pub clock_error_micros: Micros,
     /// Packets that the capture missed.
     pub missed_packets: u64,
-    /// The host's highest load average, for each core.
-    pub host_load: f64,
+    pub host: Host,
 }
 
 #[derive(Clone, Debug)]

@@ -14,6 +14,7 @@ use rand::prelude::*;
 
 use super::cast::Program;
 use super::draw::{Kind, episode};
+use super::host::Watch;
 use super::stage::{Stage, is_past_mending};
 use super::{Record, Run};
 use crate::dev::{Layout, Machine, Target, TemporaryLab};
@@ -77,7 +78,7 @@ impl Round<'_> {
         let mut stage = Stage::new(lab)?;
         let mut random = StdRng::seed_from_u64(self.seed);
         let (mut services, mut mended) = stage.await_mending()?;
-        let mut host_load = 0.0_f64;
+        let watch = Watch::start(lab.scratch())?;
         while mended && stage.strikes.len() < self.faults {
             services.retain(|service| !is_past_mending(service));
             if services.is_empty() {
@@ -85,7 +86,6 @@ impl Round<'_> {
             }
             thread::sleep(CALM);
             stage.play(&episode(random.random(), or_all(&self.settings.only), lab.layout(), &services))?;
-            host_load = host_load.max(load_per_core()?);
             (services, mended) = stage.await_mending()?;
         }
         let services = if mended { stage.await_mending()?.0 } else { services };
@@ -102,7 +102,7 @@ impl Round<'_> {
             stuck_drains: stage.stuck_drains,
             clock_error_micros: 0,
             missed_packets: output.finish()?,
-            host_load,
+            host: watch.finish()?,
         })
     }
 
@@ -160,10 +160,4 @@ fn at_once<T: Send, U: Send>(items: Vec<T>, work: impl Fn(T) -> Result<U> + Sync
         let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
         threads.into_iter().map(|thread| thread.join().expect("a service's thread panicked")).collect()
     })
-}
-
-fn load_per_core() -> Result<f64> {
-    let last_minute =
-        fs::read_to_string("/proc/loadavg")?.split(' ').next().unwrap_or_default().parse::<f64>()?;
-    Ok(last_minute / thread::available_parallelism()?.get() as f64)
 }

@@ -42,7 +42,7 @@ impl Summary {
             verdict.run.strikes.len(),
             verdict.counts.failovers,
             seconds(verdict.stalls.iter().map(|stall| stall.while_servable).max().unwrap_or(0)),
-            verdict.run.host_load,
+            verdict.run.host.load,
         );
         for finding in &verdict.findings {
             println!("  {}", verdict.describe(finding));
@@ -59,7 +59,7 @@ impl Summary {
             .for_each(|strike| *self.faults.entry(strike.fault.kind()).or_default() += 1);
         self.counts.add(&verdict.counts);
         self.stalls.extend(verdict.stalls);
-        self.host_load = self.host_load.max(verdict.run.host_load);
+        self.host_load = self.host_load.max(verdict.run.host.load);
     }
 
     fn write_stalls(

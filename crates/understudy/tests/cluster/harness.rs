@@ -235,13 +235,13 @@ pub fn await_value<T: std::fmt::Debug>(mut look: impl FnMut() -> T, is_wanted: i
 }
 
 /// The right to run one of the few clusters that this machine has cores for.
-struct Turn;
+pub struct Turn;
 
 static RUNNING: Mutex<usize> = Mutex::new(0);
 static ONE_ENDED: Condvar = Condvar::new();
 
 impl Turn {
-    fn wait() -> Self {
+    pub fn wait() -> Self {
         let most = thread::available_parallelism().map_or(1, usize::from).div_ceil(CORES_FOR_A_CLUSTER);
         let running = RUNNING.lock().unwrap_or_else(PoisonError::into_inner);
         *ONE_ENDED.wait_while(running, |running| *running >= most).unwrap_or_else(PoisonError::into_inner) +=

@@ -2,6 +2,7 @@
 
 mod backups;
 mod capture;
+mod campaign;
 mod commands;
 mod disks;
 mod exits;

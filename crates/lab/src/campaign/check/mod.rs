@@ -173,7 +173,7 @@ pub fn check(record: &Record) -> Result<Verdict> {
 }
 
 impl Verdict {
-    /// One line, with the faults that were in force or had just ended.
+    /// One line, with the faults that were in force or had just ended, and the host's own stalls.
     pub fn describe(&self, Finding { promise, subject, micros, detail }: &Finding) -> String {
         let time = |moment: Micros| seconds(moment.saturating_sub(self.span.start));
         let near = self.run.strikes.iter().filter(|strike| {
@@ -182,6 +182,15 @@ impl Verdict {
         });
         let near =
             near.map(|it| format!(" [{} {:.2}-{:.2}]", it.fault, time(it.micros.start), time(it.micros.end)));
+        let hiccups = self
+            .run
+            .host
+            .hiccups
+            .iter()
+            .filter(|it| it.start < micros + PROMISED_STALL && it.end + SECOND > *micros);
+        let near = near.chain(
+            hiccups.map(|it| format!(" [the host stalled {:.2}-{:.2}]", time(it.start), time(it.end))),
+        );
         format!("{promise}: {subject} at {:.2} s: {detail}{}", time(*micros), near.collect::<String>())
     }
 

@@ -1,0 +1,86 @@
+//! A short campaign must pass, and must fail with each deliberate bug. `make campaign` runs a long one.
+
+use std::process::Command;
+
+use sabotage::Bug;
+
+use crate::harness::{Turn, UNDERSTUDY};
+
+/// Runs one round at a time, and returns whether all passed, and what was printed.
+fn campaign(arguments: &str, bug: Option<Bug>) -> (bool, String) {
+    let (_turn, records) = (Turn::wait(), tempfile::tempdir().unwrap());
+    let output = Command::new(UNDERSTUDY)
+        .args(["campaign", "--parallel", "1", "--fail-fast", "--out"])
+        .arg(records.path())
+        .args(arguments.split(' '))
+        .envs(bug.map(|bug| (sabotage::VARIABLE, format!("{bug:?}"))))
+        .output()
+        .unwrap();
+    let printed = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    if bug.is_none() && !output.status.success() {
+        eprintln!("the record is in {}", records.keep().display());
+    }
+    (output.status.success(), printed)
+}
+
+#[track_caller]
+fn assert_passes(arguments: &str) {
+    let (passed, printed) = campaign(arguments, None);
+    assert!(passed, "{printed}");
+}
+
+/// Not every fault exposes a bug, so rounds go on until one does. One of `promises` must be the one broken.
+#[track_caller]
+fn assert_caught(bug: Bug, faults: &str, promises: &[&str]) {
+    let arguments =
+        format!("--services 2 --programs dispatch --faults 60 --faults-per-round 4 --only {faults}");
+    let (passed, printed) = campaign(&arguments, Some(bug));
+    let is_found = |promise: &&str| printed.contains(&format!("\n  {promise}: "));
+    assert!(!passed && promises.iter().any(is_found), "{printed}");
+    println!("{printed}");
+}
+
+#[test]
+fn random_faults_break_no_promise() {
+    assert_passes("--seed 1 --faults 10 --services 4 --rate 100");
+}
+
+#[test]
+fn random_faults_break_no_promise_with_the_durabilities_swapped() {
+    assert_passes("--seed 2 --faults 10 --services 4 --rate 100");
+}
+
+#[test]
+fn a_release_before_commit_is_caught() {
+    assert_caught(Bug::ReleaseBeforeCommit, "supervisor", &["output-commit"]);
+}
+
+#[test]
+fn a_bare_ack_that_is_let_through_is_caught() {
+    assert_caught(Bug::EarlyAck, "supervisor", &["output-commit"]);
+}
+
+#[test]
+fn a_gateway_that_ignores_terms_is_caught() {
+    assert_caught(Bug::GatewayIgnoresTerms, "zombie", &["one-releaser"]);
+}
+
+#[test]
+fn a_skipped_dirty_page_is_caught() {
+    assert_caught(Bug::SkipDirtyPage, "program", &["no-forgotten-answer", "no-reset"]);
+}
+
+#[test]
+fn a_kernel_object_left_out_of_an_epoch_is_caught() {
+    assert_caught(Bug::SkipRecord, "program", &["no-forgotten-answer", "no-gap", "no-reset", "no-crash"]);
+}
+
+#[test]
+fn the_promotion_of_a_stale_replica_is_caught() {
+    assert_caught(Bug::PromoteStale, "straggler", &["no-forgotten-answer", "no-gap", "no-crash"]);
+}
+
+#[test]
+fn a_clock_that_goes_back_is_caught() {
+    assert_caught(Bug::ClockGoesBack, "program", &["clocks-go-forward"]);
+}
