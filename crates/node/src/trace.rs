@@ -33,10 +33,7 @@ pub enum Event {
     Failed {
         error: String,
     },
-    Reported {
-        report: Report,
-        preferred_primary: Option<NodeId>,
-    },
+    Reported(Report),
     /// A primary made an epoch, which holds the packets with these hashes.
     Cut {
         term: Term,

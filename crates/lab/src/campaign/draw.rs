@@ -31,7 +31,7 @@ pub enum Kind {
     ControlPlane,
     Rack,
     Drain,
-    /// A primary's packets come so late that it has been replaced by then
+    /// A primary's committed output reaches the gateways only when it has been replaced
     Zombie,
     /// A backup is left behind, and is back just as the primary dies
     Straggler,
@@ -115,11 +115,11 @@ impl Draw<'_> {
             Kind::Delay => {
                 let delay_ms = self.one_of(&[5, 40, 200, 600]);
                 let lag = Lag { delay_ms, jitter_ms: self.one_of(&[0, delay_ms / 4]), duplicate_percent: 0 };
-                at_once(Fault::Lag { machine: linked, lag })
+                at_once(Fault::Lag { machine: linked, to: self.all_but(&[linked]), lag })
             }
             Kind::Duplicate => {
                 let lag = Lag { delay_ms: 0, jitter_ms: self.one_of(&[0, 5, 30]), duplicate_percent: 30 };
-                at_once(Fault::Lag { machine: linked, lag })
+                at_once(Fault::Lag { machine: linked, to: self.all_but(&[linked]), lag })
             }
             Kind::SlowDisk => {
                 at_once(Fault::Disk { machine, fault: DiskFault::Slow(self.one_of(&[50, 400, 4000])) })
@@ -158,10 +158,9 @@ impl Draw<'_> {
             Kind::Drain => instant(Fault::Drain { machine }),
             Kind::Zombie => {
                 let lag = Lag { delay_ms: self.one_of(&[1000, 2000]), jitter_ms: 0, duplicate_percent: 0 };
-                let lag = step(Fault::Lag { machine: primary, lag }, Duration::ZERO, 2 * SETTLING);
-                // Its backups' acknowledgements of the last epochs must reach it, but nothing of the election.
-                let deafness = cut(self.all_but(&[primary]), vec![primary], false, 100);
-                vec![lag, step(deafness, self.millis(50..150), 2 * SETTLING)]
+                let late = Fault::Lag { machine: primary, to: self.resolve(Target::Gateways), lag };
+                let ousted = cut(vec![primary], self.partners(primary), true, 100);
+                vec![step(late, Duration::ZERO, 2 * SETTLING), step(ousted, self.millis(100..300), SETTLING)]
             }
             Kind::Straggler => vec![
                 step(cut(vec![primary], vec![backup], true, 100), Duration::ZERO, SETTLING),

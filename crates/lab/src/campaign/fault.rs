@@ -27,8 +27,10 @@ pub enum Fault {
         both_ways: bool,
         percent: u8,
     },
+    /// Of what the machine sends to some others.
     Lag {
         machine: Machine,
+        to: Vec<Machine>,
         lag: Lag,
     },
     Disk {
@@ -128,7 +130,9 @@ impl fmt::Display for Fault {
                 let arrow = if *both_ways { "↔" } else { "→" };
                 write!(out, "{kind} {} {arrow} {} ({percent}%)", list(from), list(to))
             }
-            Self::Lag { lag, .. } => write!(out, "{kind} {machines} ({}+{} ms)", lag.delay_ms, lag.jitter_ms),
+            Self::Lag { to, lag, .. } => {
+                write!(out, "{kind} {machines} → {} ({}+{} ms)", list(to), lag.delay_ms, lag.jitter_ms)
+            }
             Self::Disk { fault: DiskFault::Slow(millis), .. } => {
                 write!(out, "{kind} {machines} ({millis} ms)")
             }

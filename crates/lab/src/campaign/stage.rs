@@ -20,6 +20,8 @@ use crate::dev::{Action, Lab, Lagging, Machine, Target};
 
 /// How long a cluster with no fault in it may take to protect every service, or to finish a drain.
 const MENDING: Duration = Duration::from_secs(60);
+/// How much an old disk misses, at least.
+const AGEING: Duration = Duration::from_secs(1);
 
 /// Must be made and used in the clients' network.
 pub struct Stage<'a> {
@@ -48,7 +50,14 @@ impl<'a> Stage<'a> {
     pub fn play(&mut self, steps: &[Step]) -> Result<()> {
         for step in steps {
             if let Fault::Kill { machines, comeback: Comeback::OldDisk } = &step.fault {
+                // The machine stands still while its disk is copied, and that is a fault too.
+                let began = now();
                 machines.iter().try_for_each(|machine| self.lab.save_disk(*machine))?;
+                self.strikes.push(Strike {
+                    fault: Fault::Pause { machines: machines.clone() },
+                    micros: began..now(),
+                });
+                thread::sleep(AGEING);
             }
         }
         let played = thread::scope(|scope| {
@@ -106,8 +115,8 @@ impl<'a> Stage<'a> {
             Fault::Cut { ref from, ref to, both_ways, percent } => {
                 ways(from, to, both_ways).try_for_each(|(from, to)| lab.drop_packets(&from, &to, percent))?;
             }
-            Fault::Lag { machine, lag } => {
-                return match lab.lag(machine, lag) {
+            Fault::Lag { machine, ref to, lag } => {
+                return match lab.lag(machine, to, lag) {
                     Err(_) if !lab.is_running(machine) => Ok(None),
                     lagging => Ok(Some(Grip::Lag(lagging?))),
                 };

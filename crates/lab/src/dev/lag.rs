@@ -1,6 +1,6 @@
 //! Late, reordered and repeated packets, on kernels without `netem`.
 //!
-//! A machine's packets for nodes and gateways are routed to a TUN device, kept for a while, and then sent
+//! A machine's packets for some others are routed to a TUN device, kept for a while, and then sent
 //! from a raw socket. The device and its routes go when the thread does.
 
 use std::cmp::Reverse;
@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::sockopt::set_socket_send_buffer_size_force;
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Protocol, Socket, Type};
 use tun_rs::{DeviceBuilder, SyncDevice};
@@ -22,6 +23,7 @@ use super::namespace::Tool;
 use super::{Lab, Machine};
 
 const MTU: u16 = 1500;
+const SEND_BUFFER: usize = 64 << 20;
 const LONGEST_SLEEP: Duration = Duration::from_millis(20);
 /// Such a socket sends whole IP packets.
 const IPPROTO_RAW: i32 = 255;
@@ -41,18 +43,18 @@ pub struct Lagging {
 }
 
 impl Lab {
-    /// Holds back what `machine` sends to nodes and gateways.
-    pub fn lag(&self, machine: Machine, lag: Lag) -> Result<Lagging> {
-        let peers = self.layout().machines().into_iter();
-        let peers = peers.filter(|peer| matches!(peer, Machine::Node(_) | Machine::Gateway(_)));
+    /// Holds back what `machine` sends to its `peers`.
+    pub fn lag(&self, machine: Machine, peers: &[Machine], lag: Lag) -> Result<Lagging> {
         let source = machine.address();
         let route = |peer: Machine| format!("route add {} dev lag src {source}\n", peer.address());
-        let routes: String = peers.filter(|peer| *peer != machine).map(route).collect();
+        let routes: String = peers.iter().copied().map(route).collect();
         let (device, socket) = self.network(machine)?.within(|| {
             let device = DeviceBuilder::new().name("lag").mtu(MTU).tx_queue_len(10_000).build_sync()?;
             device.set_nonblocking(true)?;
             Tool::Ip.run(&routes)?;
             let socket = Socket::new(Domain::IPV4, Type::RAW, Some(Protocol::from(IPPROTO_RAW)))?;
+            // Packets for a dead machine wait for ARP, and count against the buffer meanwhile.
+            set_socket_send_buffer_size_force(&socket, SEND_BUFFER)?;
             socket.bind_device(Some(b"eth0"))?;
             Ok((device, socket))
         })?;

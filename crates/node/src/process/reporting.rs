@@ -88,8 +88,7 @@ impl Process {
         };
         if reporting.last.as_ref() != Some(&report) {
             tracing::debug!(?report);
-            let preferred_primary = self.assignment.placement.preferred_primary;
-            self.trace.write(|| Event::Reported { report: report.clone(), preferred_primary })?;
+            self.trace.write(|| Event::Reported(report.clone()))?;
             let votes = |it: &Report| matches!(it.role, ReplicaRole::Backup | ReplicaRole::Primary);
             if votes(&report) && !reporting.last.as_ref().is_some_and(votes) {
                 tracing::info!(term = %report.term, "has its vote");

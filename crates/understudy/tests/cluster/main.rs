@@ -1,8 +1,8 @@
 //! End-to-end tests: the real command and daemons, on a local cluster for each test. They need root.
 
 mod backups;
-mod capture;
 mod campaign;
+mod capture;
 mod commands;
 mod disks;
 mod exits;

@@ -235,10 +235,10 @@ impl Verdict {
         let mut remarks = Findings::about(circumstances.service);
         let reigns: Vec<_> = testimony.reigns.values().collect();
         for [old, new] in reigns.array_windows() {
-            if circumstances.explains(old.machine, new.began) {
-                self.counts.failovers += 1;
-            } else if new.was_preferred && new.machine != old.machine {
+            if old.abdicated {
                 self.counts.handovers += 1;
+            } else if circumstances.explains(old.machine, new.began) {
+                self.counts.failovers += 1;
             } else {
                 self.counts.failovers += 1;
                 self.counts.needless_failovers += 1;

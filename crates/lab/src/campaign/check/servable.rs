@@ -156,8 +156,8 @@ impl Circumstances<'_> {
             Fault::Cut { from, to, percent, .. } => {
                 *percent > SOUND_LOSS_PERCENT && separates(from, to, one, other)
             }
-            Fault::Lag { machine, lag } => {
-                lag.delay_ms + lag.jitter_ms > SOUND_DELAY_MS && [one, other].contains(machine)
+            Fault::Lag { machine, to, lag } => {
+                lag.delay_ms + lag.jitter_ms > SOUND_DELAY_MS && separates(&[*machine], to, one, other)
             }
             _ => false,
         })

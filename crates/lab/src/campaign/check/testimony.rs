@@ -35,7 +35,8 @@ pub struct Origin {
 pub struct Reign {
     pub machine: Machine,
     pub began: Micros,
-    pub was_preferred: bool,
+    /// Whether it stepped down within its own term, as it does only to hand over.
+    pub abdicated: bool,
     /// Whenever they changed, the machines that it counted as voters.
     pub voters: Vec<(Micros, BTreeSet<Machine>)>,
 }
@@ -142,16 +143,19 @@ impl Testimony {
                 witness.votes.push((micros, false));
                 self.failures.push((machine, micros, error));
             }
-            Event::Reported { report, preferred_primary } => {
+            Event::Reported(report) => {
                 witness
                     .votes
                     .push((micros, matches!(report.role, ReplicaRole::Backup | ReplicaRole::Primary)));
                 if report.role == ReplicaRole::Primary {
-                    let was_preferred = preferred_primary.map(machine_of).transpose()? == Some(machine);
-                    let reign = Reign { machine, began: micros, was_preferred, voters: Vec::new() };
+                    let reign = Reign { machine, began: micros, abdicated: false, voters: Vec::new() };
                     let voters = report.members.iter().filter(|member| member.voter);
                     let voters = voters.map(|member| machine_of(member.node)).collect::<Result<_>>()?;
                     self.reigns.entry(report.term).or_insert(reign).voters.push((micros, voters));
+                } else if let Some(reign) =
+                    self.reigns.get_mut(&report.term).filter(|it| it.machine == machine)
+                {
+                    reign.abdicated |= witness.starts.last().is_some_and(|start| *start < reign.began);
                 }
             }
             Event::Cut { term, index, synced, packets } => {
