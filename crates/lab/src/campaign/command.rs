@@ -33,9 +33,6 @@ pub struct Arguments {
     /// Rounds at a time [default: one for every four cores]
     #[arg(long)]
     parallel: Option<usize>,
-    /// Start no more rounds once a promise is broken
-    #[arg(long)]
-    fail_fast: bool,
     /// The folder for the rounds' timelines, and the records of those that fail
     #[arg(long, default_value = "campaign", value_name = "FOLDER")]
     out: PathBuf,
@@ -94,8 +91,7 @@ impl Arguments {
         let faults = self.faults_per_round.min(self.faults).max(1);
         loop {
             let mut so_far = progress();
-            let has_failed = self.fail_fast && !so_far.summary.has_passed();
-            if so_far.faults >= self.faults || has_failed {
+            if so_far.faults >= self.faults {
                 return;
             }
             let seed = self.seed.wrapping_add(so_far.rounds);

@@ -42,6 +42,9 @@ pub struct Settings {
     /// The data in each service
     #[arg(long, default_value = "4M", value_parser = dispatch::parse_size)]
     heap: u64,
+    /// How long the cluster may take to mend after an episode of faults
+    #[arg(long, default_value = "60s", value_name = "DURATION")]
+    mending: humantime::Duration,
     /// Fix the length of an epoch
     #[arg(long, value_name = "DURATION")]
     epoch: Option<humantime::Duration>,
@@ -75,7 +78,7 @@ impl Round<'_> {
         let numbers: Vec<_> = (0..usize::from(self.settings.services)).collect();
         let loads = at_once(numbers, |number| self.start_service(lab, number))?;
 
-        let mut stage = Stage::new(lab)?;
+        let mut stage = Stage::new(lab, self.settings.mending.into())?;
         let mut random = StdRng::seed_from_u64(self.seed);
         let (mut services, mut mended) = stage.await_mending()?;
         let watch = Watch::start(lab.scratch())?;

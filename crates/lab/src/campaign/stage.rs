@@ -18,8 +18,6 @@ use super::record::now;
 use super::{Comeback, Fault, Strike};
 use crate::dev::{Action, Lab, Lagging, Machine, Target};
 
-/// How long a cluster with no fault in it may take to protect every service, or to finish a drain.
-const MENDING: Duration = Duration::from_secs(60);
 /// How much an old disk misses, at least.
 const AGEING: Duration = Duration::from_secs(1);
 
@@ -28,6 +26,8 @@ pub struct Stage<'a> {
     lab: &'a Lab,
     cluster: Cluster,
     runtime: Runtime,
+    /// How long a cluster with no fault in it may take to protect every service, or to finish a drain.
+    patience: Duration,
     pub strikes: Vec<Strike>,
     pub stuck_drains: Vec<Machine>,
 }
@@ -40,10 +40,10 @@ enum Grip {
 }
 
 impl<'a> Stage<'a> {
-    pub fn new(lab: &'a Lab) -> Result<Self> {
+    pub fn new(lab: &'a Lab, patience: Duration) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let (strikes, stuck_drains) = Default::default();
-        Ok(Self { lab, cluster: Cluster::open(lab.home())?, runtime, strikes, stuck_drains })
+        Ok(Self { lab, cluster: Cluster::open(lab.home())?, runtime, patience, strikes, stuck_drains })
     }
 
     /// Returns when every fault has been undone. Steps that find nothing to strike are left out.
@@ -76,7 +76,7 @@ impl<'a> Stage<'a> {
 
     /// Waits until each service is protected or past mending, and says whether that came about.
     pub fn await_mending(&self) -> Result<(Vec<ServiceStatus>, bool)> {
-        let deadline = Instant::now() + MENDING;
+        let deadline = Instant::now() + self.patience;
         loop {
             let late = Instant::now() > deadline;
             match self.services() {
@@ -178,7 +178,7 @@ impl<'a> Stage<'a> {
 
     /// A service that has lost its state can't be moved, and keeps its copies for `recover`.
     fn await_drain(&self, machine: Machine) -> bool {
-        let (node, deadline) = (node_on(machine), Instant::now() + MENDING);
+        let (node, deadline) = (node_on(machine), Instant::now() + self.patience);
         let has_left = |service: &ServiceStatus| {
             is_past_mending(service) || !(service.members.contains(&node) || service.leaving.contains(&node))
         };

@@ -129,6 +129,8 @@ fn live(daemon: Arc<Channel>) -> Result<()> {
     loop {
         if let Err(error) = process.turn().and_then(|()| process.wait(&mut events)) {
             process.trace.write(|| Event::Failed { error: format!("{error:#}") })?;
+            // Peers take over when this process is gone, and tidying up would wait for the disk.
+            std::mem::forget(process);
             return Err(error);
         }
     }

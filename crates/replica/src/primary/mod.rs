@@ -5,6 +5,7 @@ mod membership;
 
 use std::time::Duration;
 
+use sabotage::Bug;
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody};
 use wire::{GatewayId, NodeId};
@@ -147,7 +148,7 @@ impl Primary {
             .consensus
             .commit_stored(|id| if id == me { own } else { self.feed(id).map_or(0, |feed| feed.stored) });
         local.settle(self.running);
-        if !self.running && local.consensus.committed() >= self.opening {
+        if !self.running && (local.consensus.committed() >= self.opening || sabotage::is(Bug::PromoteStale)) {
             self.running = true;
             let start = match local.settled.epoch_term {
                 None => Start::Fresh,

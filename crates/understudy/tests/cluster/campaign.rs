@@ -6,11 +6,11 @@ use sabotage::Bug;
 
 use crate::harness::{Turn, UNDERSTUDY};
 
-/// Runs one round at a time, and returns whether all passed, and what was printed.
+/// Runs one round, and returns whether it passed, and what was printed.
 fn campaign(arguments: &str, bug: Option<Bug>) -> (bool, String) {
     let (_turn, records) = (Turn::wait(), tempfile::tempdir().unwrap());
     let output = Command::new(UNDERSTUDY)
-        .args(["campaign", "--parallel", "1", "--fail-fast", "--out"])
+        .args(["campaign", "--out"])
         .arg(records.path())
         .args(arguments.split(' '))
         .envs(bug.map(|bug| (sabotage::VARIABLE, format!("{bug:?}"))))
@@ -32,12 +32,13 @@ fn assert_passes(arguments: &str) {
 /// Not every fault exposes a bug, so rounds go on until one does. One of `promises` must be the one broken.
 #[track_caller]
 fn assert_caught(bug: Bug, faults: &str, promises: &[&str]) {
-    let arguments =
-        format!("--services 2 --programs dispatch --faults 60 --faults-per-round 4 --only {faults}");
-    let (passed, printed) = campaign(&arguments, Some(bug));
-    let is_found = |promise: &&str| printed.contains(&format!("\n  {promise}: "));
-    assert!(!passed && promises.iter().any(is_found), "{printed}");
-    println!("{printed}");
+    let options = format!("--services 2 --programs dispatch --faults 4 --mending 5s --only {faults}");
+    let is_caught = |seed| {
+        let (passed, printed) = campaign(&format!("--seed {seed} {options}"), Some(bug));
+        println!("{printed}");
+        !passed && promises.iter().any(|promise| printed.contains(&format!("\n  {promise}: ")))
+    };
+    assert!((1..=15).any(is_caught));
 }
 
 #[test]

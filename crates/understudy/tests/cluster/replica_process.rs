@@ -4,18 +4,19 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::os::unix::fs::FileExt;
+use std::time::Instant;
 
 use control::health::State;
 use control::home::Home;
 use control::status::ServiceStatus;
-use lab::dev::Layout;
+use lab::dev::{DiskFault, Layout};
 use rand::{Rng, RngCore, SeedableRng};
 use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
 use rustix::process::{Signal, kill_process};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use wire::tls::Route;
 
-use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
+use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load, machine};
 
 #[test]
 fn a_process_that_is_killed_or_stopped_from_outside_costs_only_a_failover() {
@@ -34,6 +35,24 @@ fn a_process_that_is_killed_or_stopped_from_outside_costs_only_a_failover() {
         }
     }
     assert_eq!(cluster.await_state("kv", State::Protected).restarts, 0);
+    assert_unharmed(load);
+}
+
+#[test]
+fn a_replica_that_fails_does_not_wait_for_its_disk() {
+    let cluster = TestCluster::start();
+    let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+    let before = cluster.await_state("kv", State::Protected);
+    let primary = machine(before.primary.unwrap());
+    let supervisor = || cluster.lab.supervisor(primary, before.name);
+    let failing = supervisor();
+    cluster.lab.set_disk_fault(primary, Some(DiskFault::Slow(600_000))).unwrap();
+    load.wait_for_answers(50).unwrap();
+
+    let killed = Instant::now();
+    kill_process(cluster.lab.program_processes(primary, before.name)[0], Signal::KILL).unwrap();
+    await_value(supervisor, |now| *now != failing);
+    assert!(killed.elapsed() < PROMISED_STALL);
     assert_unharmed(load);
 }
 

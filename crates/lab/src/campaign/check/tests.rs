@@ -1,1 +1,243 @@
+//! Each check, on a small made-up record that keeps its promise and on one that just breaks it.
 
+use node::trace::{Event, Line, packet_hash};
+use node::{MemberReport, ReplicaRole, Report};
+use smoltcp::wire::{IpProtocol, Ipv4Packet, TcpPacket, TcpSeqNumber};
+use wire::{Durability, NodeId, Term};
+
+use super::packets::Packet;
+use super::*;
+use crate::campaign::{Comeback, Fault, Strike};
+use crate::dev::Machine::{self, Gateway, Node};
+
+fn service() -> ServiceName {
+    "kv".parse().unwrap()
+}
+
+fn node(number: u16) -> NodeId {
+    Node(number).to_string().parse().unwrap()
+}
+
+/// A service on n1, n2 and n3, led by n1 since the first microsecond.
+struct Story {
+    testimony: Testimony,
+    packets: Vec<Packet>,
+    run: Run,
+}
+
+impl Story {
+    fn new(durability: Durability) -> Self {
+        let run = Run { gateways: vec![Gateway(1), Gateway(2)], ..Run::default() };
+        let mut story = Self { testimony: Testimony::default(), packets: Vec::new(), run };
+        for (number, role) in [(1, ReplicaRole::Primary), (2, ReplicaRole::Backup), (3, ReplicaRole::Backup)]
+        {
+            let voter = |number| MemberReport {
+                node: node(number),
+                voter: true,
+                current: true,
+                copied_percent: None,
+            };
+            let report =
+                Report { role, term: Term(1), members: [1, 2, 3].map(voter).into(), ..Report::default() };
+            story.say(0, number, Event::Started { service: service(), node: node(number), durability });
+            story.say(1, number, Event::Reported(report));
+        }
+        story
+    }
+
+    fn say(&mut self, micros: Micros, number: u16, event: Event) {
+        self.testimony.hear(Node(number), Line { micros, event }).unwrap();
+    }
+
+    /// The primary of each term is the node with that number.
+    fn cut(&mut self, micros: Micros, term: u16, index: u64, synced: bool, packet: &[u8]) {
+        let packets = vec![packet_hash(packet)];
+        self.say(micros, term, Event::Cut { term: Term(term.into()), index, synced, packets });
+    }
+
+    fn commit(&mut self, micros: Micros, term: u16, index: u64, packet: &[u8]) {
+        self.cut(micros, term, index, false, packet);
+        self.say(micros, 3, Event::Received { term: Term(term.into()), index });
+        self.say(micros, term, Event::Released { term: Term(term.into()), packet: packet_hash(packet) });
+    }
+
+    fn let_out(&mut self, micros: Micros, packet: &[u8]) {
+        let admitted_after = self.packets.last().map_or(0, |last| last.micros);
+        self.packets.push(Packet { micros, admitted_after, bytes: packet.to_vec() });
+    }
+
+    fn strike(&mut self, micros: Range<Micros>, fault: Fault) {
+        self.run.strikes.push(Strike { fault, micros });
+    }
+
+    fn broken(&self) -> Vec<Promise> {
+        let mut findings = Findings::about(service());
+        output::check(&self.packets, &self.testimony, 0, &mut findings);
+        streams::check(&self.packets, &self.testimony, &mut findings);
+        findings.list.iter().map(|finding| finding.promise).collect()
+    }
+
+    fn circumstances(&self) -> Circumstances<'_> {
+        Circumstances { run: &self.run, service: service(), testimony: &self.testimony }
+    }
+
+    fn outages(&self) -> Vec<(Micros, Micros)> {
+        self.circumstances().outages().into_iter().map(|outage| (outage.start, outage.end)).collect()
+    }
+}
+
+/// `flags` has `S` for SYN, `F` for FIN and `R` for RST.
+fn segment(flags: &str, number: i32, ack: i32, payload: &[u8]) -> Vec<u8> {
+    let mut ip = Ipv4Packet::new_unchecked([&[0; 40], payload].concat());
+    ip.set_header_len(20);
+    ip.set_total_len(40 + payload.len() as u16);
+    ip.set_next_header(IpProtocol::Tcp);
+    let mut tcp = TcpPacket::new_unchecked(ip.payload_mut());
+    tcp.set_header_len(20);
+    tcp.set_seq_number(TcpSeqNumber(number));
+    tcp.set_ack_number(TcpSeqNumber(ack));
+    tcp.set_syn(flags.contains('S'));
+    tcp.set_fin(flags.contains('F'));
+    tcp.set_rst(flags.contains('R'));
+    ip.into_inner()
+}
+
+/// What is broken by a connection with a handshake, three bytes, and then these segments.
+fn broken_by(segments: &[Vec<u8>]) -> Vec<Promise> {
+    let mut story = Story::new(Durability::Memory);
+    let opening = [segment("S", 99, 1, b""), segment("", 100, 10, b"abc")];
+    for (packet, index) in opening.iter().chain(segments).zip(2..) {
+        story.commit(index, 1, index, packet);
+        story.let_out(index, packet);
+    }
+    story.broken()
+}
+
+fn cut_between(from: Machine, to: &[Machine]) -> Fault {
+    Fault::Cut { from: vec![from], to: to.to_vec(), both_ways: false, percent: 100 }
+}
+
+#[test]
+fn a_packet_needs_a_second_machines_word_from_before_it_left() {
+    let ack = segment("", 1, 1, b"");
+    for (witness, received, broken) in [(2, 20, false), (2, 21, true), (1, 15, true)] {
+        let mut story = Story::new(Durability::Memory);
+        story.cut(10, 1, 5, false, &ack);
+        story.say(received, witness, Event::Received { term: Term(1), index: 5 });
+        story.let_out(20, &ack);
+        assert_eq!(story.broken() == [Promise::OutputCommit], broken, "n{witness} at {received}");
+    }
+}
+
+#[test]
+fn a_packet_from_no_epoch_is_found() {
+    let mut story = Story::new(Durability::Memory);
+    story.let_out(20, &segment("", 1, 1, b""));
+    assert_eq!(story.broken(), [Promise::OutputCommit]);
+}
+
+#[test]
+fn output_needs_two_disks_in_disk_mode_and_after_a_sync() {
+    let ack = segment("", 1, 1, b"");
+    for (durability, synced, index) in [(Durability::Disk, false, 5), (Durability::Memory, true, 4)] {
+        let mut story = Story::new(durability);
+        story.cut(5, 1, 4, synced, b"");
+        story.commit(10, 1, 5, &ack);
+        story.let_out(20, &ack);
+        story.say(11, 1, Event::Saved { term: Term(1), index });
+        story.say(11, 2, Event::Saved { term: Term(1), index: index - 1 });
+        assert_eq!(story.broken(), [Promise::OutputCommit]);
+        story.say(12, 3, Event::Saved { term: Term(1), index });
+        assert_eq!(story.broken(), []);
+    }
+}
+
+#[test]
+fn a_gateway_may_have_one_old_packet_in_flight_and_no_more() {
+    let (old, new) = (segment("", 1, 1, b""), segment("", 1, 2, b""));
+    let mut story = Story::new(Durability::Memory);
+    story.commit(10, 1, 5, &old);
+    story.commit(20, 2, 7, &new);
+    story.let_out(30, &old);
+    assert_eq!(story.broken(), []);
+    story.let_out(31, &old);
+    assert_eq!(story.broken(), [Promise::OneReleaser]);
+}
+
+#[test]
+fn a_stream_may_repeat_itself_but_not_change_its_mind() {
+    assert_eq!(broken_by(&[segment("", 101, 10, b"bcd")]), []);
+    assert_eq!(broken_by(&[segment("", 101, 10, b"bXd")]), [Promise::NoGap]);
+    assert_eq!(broken_by(&[segment("", 103, 9, b"")]), [Promise::NoForgottenAnswer]);
+}
+
+#[test]
+fn only_a_closed_connection_may_be_reset_or_opened_again() {
+    for packet in [segment("R", 103, 10, b""), segment("S", 5000, 10, b"")] {
+        assert_eq!(broken_by(std::slice::from_ref(&packet)), [Promise::NoReset]);
+        assert_eq!(broken_by(&[segment("F", 103, 10, b""), packet]), []);
+    }
+}
+
+#[test]
+fn one_lost_machine_excuses_nothing_and_a_second_only_while_it_lasts() {
+    let mut story = Story::new(Durability::Memory);
+    story.strike(10..50, Fault::Kill { machines: vec![Node(1)], comeback: Comeback::OwnDisk });
+    story.strike(10..90, Fault::Pause { machines: vec![Gateway(1), Node(4), Machine::Etcd(1)] });
+    assert_eq!(story.outages(), []);
+    story.strike(20..30, Fault::Pause { machines: vec![Node(2)] });
+    story.strike(60..70, cut_between(Node(2), &[Node(3)]));
+    assert_eq!(story.outages(), [(20, 30), (60, 70)]);
+    assert!(!story.circumstances().lost_its_majority());
+}
+
+#[test]
+fn a_gateway_that_clients_still_use_must_reach_two_voters() {
+    let mut story = Story::new(Durability::Memory);
+    story.strike(10..20, cut_between(Gateway(1), &[Node(1)]));
+    story.strike(30..40, cut_between(Gateway(1), &[Node(1), Node(2)]));
+    story.strike(50..60, cut_between(Gateway(1), &[Node(1), Node(2), Machine::Clients]));
+    assert_eq!(story.outages(), [(30, 40)]);
+}
+
+#[test]
+fn on_disk_a_majority_is_lost_only_with_a_disk() {
+    for (durability, comeback, lost) in [
+        (Durability::Memory, Comeback::OwnDisk, true),
+        (Durability::Disk, Comeback::OwnDisk, false),
+        (Durability::Disk, Comeback::EmptyDisk, true),
+    ] {
+        let mut story = Story::new(durability);
+        story.strike(10..20, Fault::Kill { machines: vec![Node(1), Node(2)], comeback });
+        assert_eq!(story.circumstances().lost_its_majority(), lost, "{durability} {comeback:?}");
+    }
+}
+
+#[test]
+fn a_stall_counts_for_its_longest_servable_part() {
+    assert_eq!(servable::longest_part_outside(&(10..100), &[0..20, 30..40, 90..200]), 40..90);
+    assert_eq!(servable::longest_part_outside(&(10..100), &[]), 10..100);
+    assert!(servable::longest_part_outside(&(10..100), &[0..50, 50..200]).is_empty());
+}
+
+#[test]
+fn a_history_shows_lost_and_repeated_writes() {
+    let broken = |answers: &[(crate::load::Request, u64)]| {
+        let entry = |&(request, found)| crate::load::Entry {
+            target: "redis://10.200.0.1:6379".parse().unwrap(),
+            connection: 0,
+            request,
+            intended_us: 0,
+            answered_us: 0,
+            found: Some(found),
+            link: None,
+        };
+        let mut findings = Findings::about(service());
+        answers::check(&answers.iter().map(entry).collect::<Vec<_>>(), true, &mut findings);
+        findings.list.first().map(|finding| finding.promise)
+    };
+    let (set, get) = (crate::load::Request::Set { key: 1, stamp: 5 }, crate::load::Request::Get { key: 1 });
+    assert_eq!(broken(&[(set, 0), (get, 5)]), None);
+    assert_eq!(broken(&[(set, 0), (get, 0)]), Some(Promise::NoForgottenAnswer));
+    assert_eq!(broken(&[(set, 5)]), Some(Promise::NoDuplicateEffect));
+}
