@@ -2,6 +2,9 @@
 //!
 //! Silence is counted in the observer's own ticks, each of which first reads all that has arrived. So an
 //! observer that was paused or starved suspects nobody for it. A wrong verdict costs time, never safety.
+//!
+//! A primary whose machine loses many packets is never silent for long, and yet its clients stall. It is
+//! suspected too, if the service's other replica is heard well: else the fault may be here, or everywhere.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,6 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId};
 
+use super::reception::Reception;
 use crate::channel::Verdict;
 
 pub(super) const TICK: Duration = Duration::from_millis(40);
@@ -36,6 +40,7 @@ struct Watch {
 #[derive(Default)]
 pub(super) struct Detector {
     watches: BTreeMap<Peer, Watch>,
+    receptions: BTreeMap<NodeId, Reception>,
     /// Verdicts that have changed, for the caller to take.
     pub changes: Vec<(Peer, Verdict)>,
 }
@@ -48,12 +53,29 @@ impl Detector {
             peers.into_iter().map(|peer| (peer, before.remove(&peer).unwrap_or_else(new))).collect();
     }
 
-    pub fn hear(&mut self, peer: Peer, pulse: Pulse) {
+    /// Takes the serial of a node's beat, before its pulses.
+    pub fn count(&mut self, node: NodeId, serial: u8) {
+        self.receptions.entry(node).or_default().note(serial);
+    }
+
+    pub fn hear(&mut self, peer: Peer, mut pulse: Pulse) {
+        if pulse.primary && matches!(pulse.verdict, Verdict::Alive(_)) && self.is_alone_in_losing(peer) {
+            pulse.verdict = Verdict::Suspected;
+        }
         let Some(watch) = self.watches.get_mut(&peer) else { return };
         watch.ticks_left = if pulse.primary { PRIMARY_PATIENCE } else { OTHERS_PATIENCE };
         if watch.verdict.replace(pulse.verdict) != Some(pulse.verdict) {
             self.changes.push((peer, pulse.verdict));
         }
+    }
+
+    fn is_alone_in_losing(&self, (service, node): Peer) -> bool {
+        let is_heard_well = |(&(of, other), watch): (&Peer, &Watch)| {
+            of == service
+                && matches!(watch.verdict, Some(Verdict::Alive(_)))
+                && self.receptions.get(&other).is_some_and(Reception::is_flawless)
+        };
+        self.receptions.get(&node).is_some_and(Reception::is_lossy) && self.watches.iter().any(is_heard_well)
     }
 
     pub fn tick(&mut self) {
@@ -117,6 +139,22 @@ mod tests {
             if count % 4 == 0 {
                 detector.hear(peer(), PRIMARY);
             }
+        }
+    }
+
+    #[test]
+    fn a_lossy_primary_is_suspected_only_if_the_other_backup_is_heard_well() {
+        let backup = (ServiceId(1), "n3".parse().unwrap());
+        for (backups_stride, is_suspected) in [(1, true), (2, false)] {
+            let mut detector = Detector::default();
+            detector.watch_only([peer(), backup]);
+            for beat in 0..10 {
+                detector.count(backup.1, beat * backups_stride);
+                detector.hear(backup, BACKUP);
+                detector.count(peer().1, beat * 2);
+                detector.hear(peer(), PRIMARY);
+            }
+            assert_eq!(detector.changes.contains(&(peer(), Verdict::Suspected)), is_suspected);
         }
     }
 

@@ -11,6 +11,7 @@ use std::time::Instant;
 use std::{io, thread};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec};
+use serde::{Deserialize, Serialize};
 use wire::traffic::Inbound;
 use wire::{Role, ServiceId, tunnel};
 
@@ -20,7 +21,14 @@ use super::hosted::{Condition, Status};
 use crate::ReplicaRole;
 use crate::channel::Verdict;
 
-type Beat = Vec<(ServiceId, Pulse)>;
+type Pulses = Vec<(ServiceId, Pulse)>;
+
+#[derive(Serialize, Deserialize)]
+struct Beat {
+    /// Counts the beats to one node, so that it can tell how many are lost.
+    serial: u8,
+    pulses: Pulses,
+}
 
 /// A service id and a pulse take at most 17 bytes.
 const PULSES_PER_BEAT: usize = tunnel::MAX_MESSAGE / 17 - 1;
@@ -55,12 +63,13 @@ struct Heart {
     daemon: Arc<Daemon>,
     socket: tunnel::Socket,
     detector: Detector,
+    serials: BTreeMap<SocketAddr, u8>,
 }
 
 pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
     let socket =
         tunnel::Socket::bind(daemon.config.listen, daemon.credentials.clone(), &[Role::Node, Role::Gateway])?;
-    let heart = Heart { daemon, socket, detector: Detector::default() };
+    let heart = Heart { daemon, socket, detector: Detector::default(), serials: BTreeMap::new() };
     thread::Builder::new().name("heartbeat".into()).spawn(|| heart.run()).map(drop)
 }
 
@@ -95,7 +104,7 @@ impl Heart {
     }
 
     fn beat(&mut self, scope: Scope) {
-        let (mut beats, mut peers) = (BTreeMap::<SocketAddr, Beat>::new(), Vec::new());
+        let (mut beats, mut peers) = (BTreeMap::<SocketAddr, Pulses>::new(), Vec::new());
         for hosted in self.daemon.all_hosted() {
             let mut status = hosted.status();
             let pulse = pulse(&status);
@@ -110,9 +119,13 @@ impl Heart {
         }
         self.detector.watch_only(peers);
         let now = Instant::now();
-        for (address, beat) in beats {
-            for part in beat.chunks(PULSES_PER_BEAT) {
-                self.socket.send(now, address, &postcard::to_stdvec(part).expect("plain data serializes"));
+        self.serials.retain(|address, _| beats.contains_key(address));
+        for (address, pulses) in beats {
+            let serial = self.serials.entry(address).or_default();
+            for part in pulses.chunks(PULSES_PER_BEAT) {
+                *serial = serial.wrapping_add(1);
+                let beat = Beat { serial: *serial, pulses: part.to_vec() };
+                self.socket.send(now, address, &postcard::to_stdvec(&beat).expect("plain data serializes"));
             }
         }
         self.socket.flush();
@@ -144,7 +157,9 @@ impl Heart {
 /// `None` if the message makes no sense.
 fn dispatch(daemon: &Daemon, detector: &mut Detector, sender: &tunnel::Sender, message: &[u8]) -> Option<()> {
     if let Some(node) = sender.identity.node() {
-        for (service, pulse) in postcard::from_bytes::<Beat>(message).ok()? {
+        let beat: Beat = postcard::from_bytes(message).ok()?;
+        detector.count(node, beat.serial);
+        for (service, pulse) in beat.pulses {
             detector.hear((service, node), pulse);
         }
     } else if let Ok(hosted) = daemon.hosted(Inbound::decode(message)?.service) {

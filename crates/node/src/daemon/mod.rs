@@ -10,6 +10,7 @@ mod keeper;
 mod listener;
 mod machine;
 mod rebuilds;
+mod reception;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

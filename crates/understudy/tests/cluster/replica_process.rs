@@ -9,7 +9,7 @@ use std::time::Instant;
 use control::health::State;
 use control::home::Home;
 use control::status::ServiceStatus;
-use lab::dev::{DiskFault, Layout};
+use lab::dev::{DiskFault, Layout, Target};
 use rand::{Rng, RngCore, SeedableRng};
 use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
 use rustix::process::{Signal, kill_process};
@@ -35,6 +35,18 @@ fn a_process_that_is_killed_or_stopped_from_outside_costs_only_a_failover() {
         }
     }
     assert_eq!(cluster.await_state("kv", State::Protected).restarts, 0);
+    assert_unharmed(load);
+}
+
+#[test]
+fn a_primary_whose_machine_loses_many_packets_is_replaced() {
+    let cluster = TestCluster::start();
+    let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+    let before = cluster.await_state("kv", State::Protected);
+    let (primary, others) = ([machine(before.primary.unwrap()).into()], [Target::Nodes, Target::Gateways]);
+    cluster.lab.drop_packets(&primary, &others, 30).unwrap();
+    cluster.lab.drop_packets(&others, &primary, 30).unwrap();
+    await_value(|| cluster.status("kv"), |now| now.primary.is_some() && now.primary != before.primary);
     assert_unharmed(load);
 }
 

@@ -1,0 +1,65 @@
+//! How many of another machine's heartbeats get lost on the way here. They are numbered, so a sender
+//! that is merely late with them doesn't look lossy.
+
+/// The beats that are remembered: about a second's worth, from a primary.
+const WINDOW: u32 = 24;
+const LOSSY_FROM: u32 = 4;
+/// More than this in a row is an outage or a restart, which silence has shown already.
+const LONGEST_RUN: u8 = 5;
+
+#[derive(Default)]
+pub(super) struct Reception {
+    latest: Option<u8>,
+    /// A bit for each beat that has not come, the latest's lowest.
+    missing: u32,
+    is_lossy: bool,
+}
+
+impl Reception {
+    pub fn note(&mut self, serial: u8) {
+        let latest = *self.latest.get_or_insert(serial);
+        let (ahead, behind) = (serial.wrapping_sub(latest), latest.wrapping_sub(serial));
+        if u32::from(behind) < WINDOW {
+            self.missing &= !(1 << behind);
+        } else if ahead <= LONGEST_RUN + 1 {
+            self.missing = ((self.missing << ahead) | ((1 << ahead) - 2)) & ((1 << WINDOW) - 1);
+            self.latest = Some(serial);
+        } else {
+            (self.latest, self.missing) = (Some(serial), 0);
+        }
+        self.is_lossy = self.missing.count_ones() >= LOSSY_FROM || (self.is_lossy && !self.is_flawless());
+    }
+
+    /// Once so, it stays so until it is flawless.
+    pub fn is_lossy(&self) -> bool {
+        self.is_lossy
+    }
+
+    pub fn is_flawless(&self) -> bool {
+        self.missing == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after(serials: impl IntoIterator<Item = u8>) -> Reception {
+        let mut reception = Reception::default();
+        serials.into_iter().for_each(|serial| reception.note(serial));
+        reception
+    }
+
+    #[test]
+    fn late_and_repeated_beats_outages_and_wrapping_are_no_loss() {
+        assert!(after([250, 252, 251, 252, 253, 254, 255, 0, 1, 90, 91]).is_flawless());
+    }
+
+    #[test]
+    fn a_lossy_machine_is_forgiven_after_a_window_without_loss() {
+        let lossy = [0, 2, 4, 6, 8];
+        assert!(!after(lossy[..4].to_vec()).is_lossy());
+        assert!(after(lossy.into_iter().chain(9..30)).is_lossy());
+        assert!(!after(lossy.into_iter().chain(9..32)).is_lossy());
+    }
+}
