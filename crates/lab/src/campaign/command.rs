@@ -33,7 +33,7 @@ pub struct Arguments {
     /// Rounds at a time [default: one for every four cores]
     #[arg(long)]
     parallel: Option<usize>,
-    /// The folder for the rounds' timelines, and the records of those that fail
+    /// The folder for the rounds' timelines, and the records of those with findings or remarks
     #[arg(long, default_value = "campaign", value_name = "FOLDER")]
     out: PathBuf,
     /// Keep the records of rounds that pass, too
@@ -102,7 +102,7 @@ impl Arguments {
             let verdict = self.play_round(&self.out.join(&name), seed, faults);
             let mut so_far = progress();
             // A round ends early when all its services have lost their majorities.
-            if let Ok(verdict) = &verdict {
+            if let Some(verdict) = verdict.as_ref().ok().filter(|verdict| verdict.findings.is_empty()) {
                 so_far.faults -= faults.saturating_sub(verdict.run.strikes.len().max(1));
             }
             so_far.summary.add(&name, verdict);
@@ -114,7 +114,7 @@ impl Arguments {
         let (record, understudy) = (&Record::create(folder)?, &std::env::current_exe()?);
         Round { settings: &self.round, seed, faults, record, understudy }.play()?;
         let verdict = judge(record, &folder.with_extension("svg"))?;
-        if verdict.findings.is_empty() && !self.keep {
+        if verdict.findings.is_empty() && verdict.remarks.is_empty() && !self.keep {
             fs::remove_dir_all(folder)?;
         }
         Ok(verdict)
