@@ -77,10 +77,12 @@ impl Tool {
             Self::Tc => ("tc", "-batch", "iproute2"),
             Self::Nft => ("nft", "-f", "nftables"),
         };
+        // Giving the child another PATH would have it made by `fork`, which stalls every thread of a large caller.
         let path = std::env::var("PATH").unwrap_or_default() + ":/usr/sbin:/sbin";
-        let mut child = Command::new(program)
+        let found =
+            std::env::split_paths(&path).map(|folder| folder.join(program)).find(|file| file.exists());
+        let mut child = Command::new(found.unwrap_or(program.into()))
             .args([flag, "-"])
-            .env("PATH", path)
             .stdin(Stdio::piped())
             .stdout(Stdio::null())
             .stderr(Stdio::piped())
