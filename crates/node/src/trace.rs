@@ -7,7 +7,6 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use wire::{Durability, NodeId, ServiceName, Term};
 
@@ -83,8 +82,7 @@ impl Trace {
     pub fn write(&mut self, event: impl FnOnce() -> Event) -> io::Result<()> {
         let Some(file) = &mut self.0 else { return Ok(()) };
         // Not through the C library, in which a test may have moved the clock.
-        let now = clock_gettime(ClockId::Realtime);
-        let micros = now.tv_sec as u64 * 1_000_000 + now.tv_nsec as u64 / 1000;
+        let micros = sandbox::host_wall_clock().as_micros() as u64;
         let mut line = serde_json::to_vec(&Line { micros, event: event() })?;
         line.push(b'\n');
         file.write_all(&line)

@@ -12,10 +12,11 @@ use rustix::process::{WaitId, WaitIdOptions};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags};
 
 use crate::carriers::CarrierId;
+use crate::counter::host_clock;
 use crate::error::{Doing, Error, Result};
 use crate::frame::Stop;
 use crate::listener::Notification;
-use crate::platform::{Control, Platform, ProcessId, Thread, host_clock};
+use crate::platform::{Control, Platform, ProcessId, Thread};
 use crate::stub::LABELS;
 
 /// How often we look at a process that is keeping us waiting.
@@ -27,6 +28,8 @@ const MOST_DEFIANCE: u32 = 10;
 const MOST_GLANCES: u32 = 200;
 
 const TIMER: u64 = u64::MAX;
+/// Deadlines this many nanoseconds apart are the same one, read through different clocks.
+const TIMER_SLACK: u64 = 20_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -74,9 +77,10 @@ impl Watcher {
         epoll::add(&self.epoll, pidfd, epoll::EventData::new_u64(id.0 as u64), once).doing("watch a process")
     }
 
-    /// Setting a timer can cost more than a trap, so an earlier one is left to expire.
-    fn wake_by(&mut self, deadline: u64) -> Result<()> {
-        if self.armed_for.is_none_or(|armed| deadline < armed) {
+    /// Setting a timer costs half as much as a trap, so an earlier one is left alone while threads run.
+    /// Being woken by it costs several traps, so it is put right before a sleep.
+    fn wake_by(&mut self, deadline: u64, is_idle: bool) -> Result<()> {
+        if self.armed_for.is_none_or(|armed| deadline < armed || is_idle && deadline > armed + TIMER_SLACK) {
             let it_value = timespec(Duration::from_nanos(deadline.max(1)));
             let once = Itimerspec { it_interval: Timespec::default(), it_value };
             rustix::time::timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)
@@ -93,13 +97,19 @@ impl Platform {
     }
 
     /// Sleeps until there may be an event, or `interrupt` is readable, or [`host_clock`] reaches
-    /// `deadline`. It may return early.
-    pub fn wait(&mut self, deadline: Option<u64>, interrupt: BorrowedFd) -> Result<Woken> {
+    /// `deadline`. It may return early. `now` is a recent reading, and `is_idle` says that no carrier runs.
+    pub fn wait(
+        &mut self,
+        now: u64,
+        deadline: Option<u64>,
+        is_idle: bool,
+        interrupt: BorrowedFd,
+    ) -> Result<Woken> {
         let mut timeout = None;
-        if !self.events.is_empty() || deadline.is_some_and(|deadline| deadline <= host_clock()) {
+        if !self.events.is_empty() || deadline.is_some_and(|deadline| deadline <= now) {
             timeout = Some(Duration::ZERO);
         } else if let Some(deadline) = deadline {
-            self.watcher.wake_by(deadline)?;
+            self.watcher.wake_by(deadline, is_idle)?;
         }
         self.poll(Some(interrupt), timeout)
     }

@@ -14,6 +14,7 @@
 
 mod carriers;
 mod cores;
+mod counter;
 mod cpu;
 mod error;
 mod events;
@@ -31,6 +32,7 @@ mod template;
 mod userfault;
 
 pub use carriers::CarrierId;
+pub use counter::{give_up_counter, host_clock, host_wall_clock};
 pub use cpu::CpuFeatures;
 pub use error::{Error, Result};
 pub use events::{Event, Woken};
@@ -38,4 +40,4 @@ pub use fpu::{FPU_SIZE, Fpu};
 pub use frame::{Fault, Stop};
 pub use layout::{MAX_CARRIERS, VDSO};
 pub use memory::{Access, LentFile, Mapping};
-pub use platform::{Platform, ProcessId, host_clock};
+pub use platform::{Platform, ProcessId};

@@ -8,7 +8,6 @@ use rustc_hash::FxHashMap;
 use rustix::process::{
     Pid, PidfdFlags, PidfdGetfdFlags, Resource, Rlimit, Signal, WaitId, WaitIdOptions, getrlimit, setrlimit,
 };
-use rustix::time::ClockId;
 
 use crate::carriers::{Carrier, CarrierId};
 use crate::cpu::CpuFeatures;
@@ -84,12 +83,6 @@ pub struct Platform {
     most_processes: usize,
 }
 
-/// The host clock that the vDSO reads, in nanoseconds.
-pub fn host_clock() -> u64 {
-    let now = rustix::time::clock_gettime(ClockId::Monotonic);
-    now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64
-}
-
 impl Platform {
     /// `cpuid` faults unless `features` are this machine's own. They must be [`CpuFeatures::as_seen_here`].
     pub fn new(features: CpuFeatures) -> Result<Self> {
@@ -123,7 +116,7 @@ impl Platform {
         Ok(platform)
     }
 
-    /// Sets what the vDSO adds to [`host_clock`] for the monotonic clock, and to that for the wall clock.
+    /// Sets what the vDSO adds to [`host_clock`](crate::host_clock) for the monotonic clock, and to that for the wall clock.
     /// The sums wrap. No thread may be running.
     pub fn set_clock_offsets(&mut self, monotonic: u64, wall: u64) {
         self.board.write(layout::BOARD_MONOTONIC, &monotonic);

@@ -11,6 +11,7 @@ use sandbox::{Attention, Sandbox, Setup};
 use wire::ProgramSpec;
 
 fn main() {
+    sandbox::give_up_counter().unwrap();
     let folder = tempfile::tempdir().unwrap();
     let workloads = compile(folder.path());
     let setup = |arguments: &[&str]| setup(&workloads, arguments, folder.path());

@@ -51,11 +51,10 @@ impl Clock {
         Reading { now: self.now(), boot_time: self.boot_time }
     }
 
-    /// What the host's clock will read at a moment, or zero if that has passed.
+    /// What the host's clock reads at a moment that is no earlier than this clock's making.
     pub fn on_host(self, moment: Moment) -> u64 {
-        let now = self.now();
-        let host_now = now.0.wrapping_sub(self.offset);
-        if moment <= now { 0 } else { host_now.saturating_add(moment.0 - now.0) }
+        // Far enough off to stand for never, and to leave room for sums.
+        moment.0.min(1 << 62).wrapping_sub(self.offset)
     }
 }
 

@@ -25,7 +25,7 @@ pub use abi::Signal;
 use image::Image;
 pub use kernel::{ExitStatus, LaunchError, Stream};
 use kernel::{Host as _, Kernel};
-pub use platform::CpuFeatures;
+pub use platform::{CpuFeatures, give_up_counter, host_wall_clock};
 pub use tcp::Mark;
 
 pub use crate::archive::archive_files;

@@ -86,14 +86,15 @@ impl Sandbox {
         deadline: Option<Moment>,
         interrupt: BorrowedFd,
     ) -> Result<Option<Attention>, Error> {
-        self.catch_up()?;
+        let now = self.catch_up()?;
         if let Some(news) = self.news() {
             return Ok(Some(news));
         }
         let wake_at =
             [deadline, self.kernel.deadline(), self.host.queue.deadline()].into_iter().flatten().min();
-        let wake_at = wake_at.map(|moment| self.host.clock.on_host(moment));
-        let woken = self.host.platform.wait(wake_at, interrupt)?;
+        let (clock, is_idle) = (self.host.clock, self.host.queue.running.is_empty());
+        let wake_at = wake_at.map(|moment| clock.on_host(moment.max(now)));
+        let woken = self.host.platform.wait(clock.on_host(now), wake_at, is_idle, interrupt)?;
         let now = self.catch_up()?;
         let is_due = deadline.is_some_and(|deadline| deadline <= now);
         let outside = [(woken.interrupted, Attention::Interrupt), (is_due, Attention::Deadline)];

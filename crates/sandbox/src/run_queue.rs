@@ -12,6 +12,10 @@ pub(crate) const TIME_SLICE: Duration = Duration::from_millis(2);
 /// In a new host process a thread first has to fault its memory in, and must get further than that.
 pub(crate) const FIRST_TIME_SLICE: Duration = Duration::from_millis(20);
 
+/// Threads that make calls all the time gain nothing from running side by side, since one supervisor serves
+/// them all, and lose much to waking other cores. So another CPU is used only when one has been busy this long.
+const SOLO: Duration = Duration::from_micros(200);
+
 /// A thread's hold on a CPU. It lasts through the calls and faults that don't block it.
 #[derive(Clone, Copy)]
 pub(crate) struct Turn {
@@ -27,6 +31,7 @@ pub(crate) struct Turn {
 
 pub(crate) struct RunQueue {
     cpus: usize,
+    last_start: Moment,
     pub waiting: VecDeque<Tid>,
     pub running: Vec<Turn>,
     /// Threads that may not run, even if they are waiting: see [`Sandbox::step`](crate::Sandbox::step).
@@ -35,7 +40,13 @@ pub(crate) struct RunQueue {
 
 impl RunQueue {
     pub fn new(cpus: usize) -> Self {
-        Self { cpus, waiting: VecDeque::new(), running: Vec::new(), benched: Vec::new() }
+        Self {
+            cpus,
+            last_start: Moment(0),
+            waiting: VecDeque::new(),
+            running: Vec::new(),
+            benched: Vec::new(),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -43,11 +54,17 @@ impl RunQueue {
     }
 
     /// The next thread to run, if a CPU is free.
-    pub fn next(&mut self) -> Option<Tid> {
-        if self.running.len() == self.cpus {
-            return None;
-        }
-        self.waiting.remove(self.waiting.iter().position(|tid| !self.benched.contains(tid))?)
+    pub fn next(&mut self, now: Moment) -> Option<Tid> {
+        let (position, _) = self.next_start().filter(|(_, at)| *at <= now)?;
+        self.last_start = now;
+        self.waiting.remove(position)
+    }
+
+    /// Where in line the thread is that will get a free CPU, and when.
+    fn next_start(&self) -> Option<(usize, Moment)> {
+        let position = self.waiting.iter().position(|tid| !self.benched.contains(tid))?;
+        let at = if self.running.is_empty() { Moment(0) } else { self.last_start + SOLO };
+        (self.running.len() < self.cpus).then_some((position, at))
     }
 
     pub fn end_turn(&mut self, tid: Tid) -> Option<Turn> {
@@ -66,13 +83,16 @@ impl RunQueue {
         (!self.waiting.is_empty()).then_some(turn.ends)
     }
 
-    /// When the next running thread is due for a kick.
+    /// When the next running thread is due for a kick, or a waiting one for a CPU beside it.
     pub fn deadline(&self) -> Option<Moment> {
-        self.running.iter().filter(|turn| !turn.is_kicked).filter_map(|turn| self.end_of(turn)).min()
+        let unkicked = self.running.iter().filter(|turn| !turn.is_kicked);
+        let start = self.next_start().map(|(_, at)| at);
+        unkicked.filter_map(|turn| start.or(self.end_of(turn))).min()
     }
 
     /// Gives the carriers whose time is up, each once.
     pub fn take_overdue(&mut self, now: Moment) -> Option<CarrierId> {
+        self.next_start().is_none().then_some(())?;
         let is_overdue = |turn: &Turn| !turn.is_kicked && self.end_of(turn).is_some_and(|end| end <= now);
         let index = self.running.iter().position(is_overdue)?;
         self.running[index].is_kicked = true;

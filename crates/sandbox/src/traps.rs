@@ -29,7 +29,7 @@ impl Sandbox {
         }
         self.host.check()?;
         while !self.is_held()
-            && let Some(tid) = self.host.queue.next()
+            && let Some(tid) = self.host.queue.next(now)
         {
             let registers = *self.kernel.registers(tid);
             let is_cold = !self.host.has_process(self.kernel.space_of(tid));

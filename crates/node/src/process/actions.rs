@@ -66,6 +66,7 @@ impl Process {
         let Part::Backup(image) = std::mem::replace(&mut self.part, Part::Changing) else {
             bail!("a primary was promoted");
         };
+        sandbox::give_up_counter()?;
         let began = Instant::now();
         let mut program = Program::promote(began, self.setup(), &self.assignment.spec, *image, start)?;
         if let Some(sandbox) = program.sandbox() {
