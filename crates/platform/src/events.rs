@@ -103,7 +103,7 @@ impl Platform {
         now: u64,
         deadline: Option<u64>,
         is_idle: bool,
-        interrupt: BorrowedFd,
+        interrupt: Option<BorrowedFd>,
     ) -> Result<Woken> {
         let mut timeout = None;
         if !self.events.is_empty() || deadline.is_some_and(|deadline| deadline <= now) {
@@ -111,7 +111,7 @@ impl Platform {
         } else if let Some(deadline) = deadline {
             self.watcher.wake_by(deadline, is_idle)?;
         }
-        self.poll(Some(interrupt), timeout)
+        self.poll(interrupt, timeout)
     }
 
     /// Serves notifications until a condition holds, or the process that it depends on is gone.

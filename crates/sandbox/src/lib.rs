@@ -46,6 +46,8 @@ pub struct Sandbox {
     is_stepping: bool,
     /// Whether a thread has run since the program was last found idle.
     was_busy: bool,
+    /// When `run` last returned.
+    left_at: state::Moment,
     announced: Announced,
     dirty_mark: u64,
     exit_is_cut: bool,

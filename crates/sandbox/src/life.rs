@@ -115,6 +115,7 @@ impl Sandbox {
 
     fn new(setup: Setup, kernel: Kernel, host: Host) -> Self {
         Self {
+            left_at: host.now(),
             setup,
             kernel,
             host,

@@ -4,12 +4,18 @@ use std::os::fd::BorrowedFd;
 use std::time::{Duration, Instant};
 
 use kernel::Host as _;
+use platform::Woken;
 use state::Moment;
 
 use crate::{Error, Sandbox};
 
 /// How long a step waits for the other threads to make a call too.
 const LONGEST_STEP: Duration = Duration::from_millis(2);
+
+/// Each trap would otherwise wait behind a packet, so a busy program gets this many times as long as the
+/// caller has just taken. Packets gather meanwhile, and cost less together.
+const PROGRAM_SHARE: u32 = 3;
+const LONGEST_SHARE: Duration = Duration::from_millis(2);
 
 /// Why [`Sandbox::run`] returned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,11 +43,24 @@ impl Sandbox {
     /// only sleep: pass the `mio::Poll`'s descriptor, and poll that with no timeout on `Interrupt`.
     pub fn run(&mut self, deadline: Option<Instant>, interrupt: BorrowedFd) -> Result<Attention, Error> {
         let deadline = deadline.map(|deadline| self.moment_of(deadline));
+        self.run_undisturbed()?;
         loop {
             if let Some(attention) = self.take_turn(deadline, interrupt)? {
+                self.left_at = self.host.now();
                 return Ok(attention);
             }
         }
+    }
+
+    /// Serves only the program, until it is idle or has had its share of the time.
+    fn run_undisturbed(&mut self) -> Result<(), Error> {
+        let mut now = self.catch_up()?;
+        let end = now + ((now - self.left_at) * PROGRAM_SHARE).min(LONGEST_SHARE);
+        while now < end && !self.host.queue.running.is_empty() && self.dirty_bytes() < self.dirty_mark {
+            self.wait(now, Some(end), None)?;
+            now = self.catch_up()?;
+        }
+        Ok(())
     }
 
     /// As `run`, but gives nothing once a system call has been made, before its thread has gone on.
@@ -90,15 +109,24 @@ impl Sandbox {
         if let Some(news) = self.news() {
             return Ok(Some(news));
         }
-        let wake_at =
-            [deadline, self.kernel.deadline(), self.host.queue.deadline()].into_iter().flatten().min();
-        let (clock, is_idle) = (self.host.clock, self.host.queue.running.is_empty());
-        let wake_at = wake_at.map(|moment| clock.on_host(moment.max(now)));
-        let woken = self.host.platform.wait(clock.on_host(now), wake_at, is_idle, interrupt)?;
+        let woken = self.wait(now, deadline, Some(interrupt))?;
         let now = self.catch_up()?;
         let is_due = deadline.is_some_and(|deadline| deadline <= now);
         let outside = [(woken.interrupted, Attention::Interrupt), (is_due, Attention::Deadline)];
         Ok(outside.into_iter().find(|(happened, _)| *happened).map(|(_, attention)| attention))
+    }
+
+    fn wait(
+        &mut self,
+        now: Moment,
+        deadline: Option<Moment>,
+        interrupt: Option<BorrowedFd>,
+    ) -> Result<Woken, Error> {
+        let wake_at =
+            [deadline, self.kernel.deadline(), self.host.queue.deadline()].into_iter().flatten().min();
+        let (clock, is_idle) = (self.host.clock, self.host.queue.running.is_empty());
+        let wake_at = wake_at.map(|moment| clock.on_host(moment.max(now)));
+        Ok(self.host.platform.wait(clock.on_host(now), wake_at, is_idle, interrupt)?)
     }
 
     /// Serves the threads that have stopped and the timers that are due, and starts the threads that can run.
