@@ -94,7 +94,8 @@ impl Link {
     pub fn number(&mut self, now: Moment, packet: Released) -> OutboundBody {
         self.serial += 1;
         let body = OutboundBody::Packet { serial: self.serial, packet: packet.bytes().clone() };
-        if packet.headers().matters() && self.unconfirmed.len() < MAX_UNCONFIRMED {
+        // A bare ACK too: it may be a probe, and the only packet that could show that this gateway is gone.
+        if self.unconfirmed.len() < MAX_UNCONFIRMED {
             self.unconfirmed.push_back(Sent { serial: self.serial, at: now, packet, skipped: false });
         }
         body

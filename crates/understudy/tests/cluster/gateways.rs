@@ -1,7 +1,10 @@
 //! Losing a gateway costs no connection, whether it is one of a pair or on the client's own machine.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::thread;
+use std::time::Duration;
 
 use control::health::State;
 use control::home::{default_port, second_port};
@@ -66,4 +69,21 @@ fn a_gateway_on_the_clients_own_machine_outlasts_a_failover_and_its_own_crash() 
     start_gateway();
     await_flow(&load, 2);
     assert_unharmed(load);
+}
+
+#[test]
+fn probes_of_idle_connections_find_the_gateway_that_is_left() {
+    // Redis drops a client that misses three probes, a second apart.
+    const UNTIL_DROPPED: Duration = Duration::from_secs(5);
+    let cluster = TestCluster::start();
+    cluster.ok("run kv -- redis-server --protected-mode no --tcp-keepalive 1");
+    let ping = |mut stream: &TcpStream| {
+        stream.write_all(b"PING\r\n").unwrap();
+        stream.read_exact(&mut [0; b"+PONG\r\n".len()]).unwrap();
+    };
+    let idle: Vec<_> = (0..16).map(|_| cluster.connect("kv", 6379)).inspect(|stream| ping(stream)).collect();
+    thread::sleep(UNTIL_DROPPED / 10);
+    cluster.ok("dev fault kill g1");
+    thread::sleep(UNTIL_DROPPED);
+    idle.iter().for_each(ping);
 }
