@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use control::client::{Cluster, POLL};
+use control::client::Cluster;
 use control::fleet::Scope;
 use control::health::State;
 use control::status::ServiceStatus;
@@ -18,6 +18,8 @@ use super::record::now;
 use super::{Comeback, Fault, Strike};
 use crate::dev::{Action, Lab, Lagging, Machine, Target};
 
+/// Each look opens a connection to every node.
+const POLL: Duration = Duration::from_millis(250);
 /// How much an old disk misses, at least.
 const AGEING: Duration = Duration::from_secs(1);
 

@@ -73,6 +73,8 @@ impl Drop for Lagging {
 
 /// What can't be read or sent is lost, as on any link.
 fn relay(lag: Lag, device: &SyncDevice, socket: &Socket, alive: &mpsc::Receiver<()>) {
+    // A cable doesn't wait for a core. Without the right to this, it only lags more.
+    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20);
     let send = |packet: &[u8]| {
         let to = SocketAddrV4::new(*Headers::of(packet)?.destination.ip(), 0);
         socket.send_to(packet, &to.into()).ok()
