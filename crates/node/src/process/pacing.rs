@@ -18,8 +18,7 @@ const WORTH_SHIPPING: u64 = 1 << 20;
 const SILENT_EPOCH: Duration = Duration::from_millis(25);
 /// An epoch that has grown this large is cut early, which bounds the pause and the size of a frame.
 const LARGEST_EPOCH: u64 = 32 << 20;
-/// A busy program runs this many times as long as the last cut stopped it, up to a limit: a longer pause
-/// was the machine's, and not the cut's.
+/// The program gets this many times as long as a cut stops it, up to a limit.
 const RESPITE_FACTOR: u32 = 3;
 const LONGEST_RESPITE: Duration = Duration::from_millis(100);
 
@@ -43,7 +42,8 @@ pub(super) struct Pacing {
     /// When the open epoch first had output, and first had enough in it to be shipped without any.
     output_since: Option<Instant>,
     dirty_since: Option<Instant>,
-    /// A busy program runs until then, or slow cuts would starve it.
+    last_pause: Duration,
+    /// The program runs until then, or cuts would starve it.
     not_before: Instant,
 }
 
@@ -56,6 +56,7 @@ impl Pacing {
             last_cut: now,
             output_since: None,
             dirty_since: None,
+            last_pause: Duration::ZERO,
             not_before: now,
         }
     }
@@ -75,8 +76,7 @@ impl Pacing {
         let for_output = self.output_since.map(|since| if open.busy { since + LINGER } else { since });
         let wanted =
             for_output.into_iter().chain(self.dirty_since.map(|since| since + SILENT_EPOCH)).min()?;
-        let spaced = self.last_cut + spacing(open.in_flight);
-        Some(if open.busy { wanted.max(spaced).max(self.not_before) } else { wanted.max(spaced) })
+        Some(wanted.max(self.last_cut + spacing(open.in_flight)).max(self.not_before))
     }
 
     /// The size of the open epoch at which [`next_cut`](Self::next_cut) could next change its mind.
@@ -90,7 +90,9 @@ impl Pacing {
 
     /// The program goes on, after a cut that stopped it for `pause`.
     pub fn resumed(&mut self, now: Instant, pause: Duration) {
-        self.not_before = now + (pause * RESPITE_FACTOR).min(LONGEST_RESPITE);
+        // One long pause alone was the machine's doing, and answers should not pay for it again.
+        let usual = pause.min(std::mem::replace(&mut self.last_pause, pause));
+        self.not_before = now + (usual * RESPITE_FACTOR).min(LONGEST_RESPITE);
     }
 }
 
@@ -137,11 +139,13 @@ mod tests {
     }
 
     #[test]
-    fn a_busy_program_is_stopped_for_at_most_a_quarter_of_the_time() {
+    fn slow_cuts_take_at_most_a_quarter_of_the_time_but_one_alone_delays_nothing() {
         let start = Instant::now();
         let mut pacing = Pacing::new(start, None);
+        pacing.resumed(start, 10 * MS);
+        assert_eq!(pacing.next_cut(start, OUTPUT), Some(start));
         pacing.resumed(start + 10 * MS, 10 * MS);
-        assert_eq!(pacing.next_cut(start + 11 * MS, Open { busy: true, ..OUTPUT }), Some(start + 40 * MS));
+        assert_eq!(pacing.next_cut(start + 11 * MS, OUTPUT), Some(start + 40 * MS));
     }
 
     #[test]
