@@ -17,6 +17,8 @@ pub fn all() -> Vec<Trial> {
         a_signal_reaches_the_program,
         a_pipeline_gives_what_it_gives_natively,
         a_program_that_passes_its_memory_limit_is_killed,
+        forking_and_opening_without_end_are_refused,
+        an_unsupported_call_fails_and_is_named_once,
         a_program_that_makes_no_calls_is_still_restored,
         more_processes_than_the_host_keeps_all_finish,
         cpuid_shows_only_the_features_asked_for,
@@ -81,6 +83,32 @@ fn a_program_that_passes_its_memory_limit_is_killed() {
         "/usr/bin/python3 -c 'b\"x\" * (200 << 20)'; echo $?; head -c 200M /dev/urandom > /tmp/big; echo $?";
     assert_eq!(shell(&["--memory", "64M"], script).stdout.lines().next(), Some("137"));
     assert_eq!(shell(&["--memory", "1G"], script).expect_success(), "0\n0\n");
+}
+
+fn python(options: &[&str], script: &str) -> Finished {
+    Running::start(sandbox(options).args(["--", "/usr/bin/python3", "-c", script])).finish()
+}
+
+fn forking_and_opening_without_end_are_refused() {
+    let script = "
+import errno, os, signal
+for act in (lambda: os.fork() or signal.pause(), lambda: os.open('/dev/null', 0)):
+    try:
+        while True: act()
+    except OSError as error:
+        print(errno.errorcode[error.errno])
+os.kill(-1, signal.SIGKILL)";
+    assert_eq!(python(&["--memory", "256M"], script).expect_success(), "EAGAIN\nEMFILE\n");
+}
+
+fn an_unsupported_call_fails_and_is_named_once() {
+    let script = "
+import ctypes, errno
+for _ in range(3):
+    assert ctypes.CDLL(None, use_errno=True).syscall(425, 1, 0) == -1 and ctypes.get_errno() == errno.ENOSYS";
+    let finished = python(&[], script);
+    assert!(finished.status.success(), "{}", finished.stderr);
+    assert_eq!(finished.stderr.matches("io_uring_setup").count(), 1, "{}", finished.stderr);
 }
 
 fn a_program_that_makes_no_calls_is_still_restored() {

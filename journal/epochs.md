@@ -1,0 +1,57 @@
+# When to cut an epoch, and who gets the supervisor
+
+**Problem.** With 25 ms epochs every answer waits 12 ms on average before it is even shipped. The obvious cure is
+to cut as soon as output waits. We did, with 8-byte deltas in place of whole pages, and latency got *worse*: p50 of
+0.9-1.6 s for Redis at 4,000 requests/s on a busy Intel machine, and 2.5-4.7 s on a quiet AMD one. One thread, the
+supervisor, serves traps, packets and cuts, and the program runs only in between. It was saturated, for four
+reasons that we found one after another. Figures are from single runs; the final ones are in `docs/performance.md`.
+
+**1. Too many hot pages.** A page that is written again soon stays unprotected, and is compared with its twin at
+every cut. We had assumed 0.06 µs for that, which holds only for a page in the core's own cache. We measured
+0.9-2.4 µs. With a patience of 32 cuts, long epochs made every page look hot, which made epochs longer: 417 pages
+compared for 64 changed, and 1 ms a cut. With a patience of 6 it was 67 for 30, and 79 µs. Between 8, 16 and 40
+we saw no difference beyond the noise: at 40 a third fewer faults, and half as much again for each cut. It is 8.
+
+**2. Trapping `rdtsc` costs at every context switch,** on some machines. We had measured it as free, on Intel. On AMD
+a null call took 24 µs. A ping-pong between two processes on one core shows why:
+
+| µs for a round trip | Intel | AMD |
+|---|---|---|
+| neither traps `rdtsc` | 2.8 | 6.3-7.6 |
+| one does | 3.8 | 14.9-19.1 |
+| both do | 3.2 | 6.3-6.5 |
+| neither, on two cores | 42 | 55-67 |
+
+Linux rewrites CR4 when the two differ, and we take it that the hypervisor steps in for that. So the supervisor now
+gives up the counter too (`platform/src/counter.rs`), and reads the clock by a system call. A null call went to
+13.8 µs there. Leaving `rdtsc` untrapped until the first failover would be faster still, but most services of a fleet
+have moved at least once.
+
+**3. Threads on several cores.** By the last row, waking another core costs as much as ten traps, and threads that
+make calls all the time can't run side by side anyway. A second CPU is now used only when one thread has had the
+first for 200 µs. With 2 and 3 together `dispatch` on AMD still fell behind (p50 1.2 s).
+
+**4. Each trap waited behind a packet.** That was the real cause, and the last that we looked for. Requests arrive
+one by one, each took a turn of the event loop (90 µs on AMD), and the loop served one trap for each turn. A program
+that fell behind got no relief from batching. Now, after the loop has had the supervisor for some time, a busy
+program gets it undisturbed for three times as long (at most 2 ms), or until it is idle. That took `dispatch` on AMD
+from p50 1,240 ms to 6.4, and p99 from 4,200 ms to 16.
+
+**The rule for cuts** (`node/src/process/pacing.rs`). Output is cut when the program goes idle, or after 500 µs if it
+doesn't. While earlier epochs are in flight, cuts are 500 µs apart. Cuts take at most a quarter of the time, judged by
+the shorter of the last two, so that one hiccup of the machine isn't paid for four times.
+
+## Not built: cheaper faults
+
+Redis takes 3-5 write faults a request, at about 16 µs each all told on the busy Intel machine. Measured alone:
+
+| µs for a first write | Intel | AMD |
+|---|---|---|
+| asynchronous write protection, which needs a scan and gives no twin | 1.3 | 1.5-1.7 |
+| SIGBUS, with the twin saved and the page opened by the handler itself | 3.7 | 6.8-7.2 |
+| protecting a page again | 1.1-1.2 | 1.0-1.2 |
+
+Opening pages in the stub would save about 6 of the 16 µs, but would hand the program a userfaultfd, and with it a
+way to change memory unseen. Scanning gives no twin, and deltas, undo, `fork` and checkpoints all rest on having the
+old page; it needs either a second copy of the heap or a private mapping that the supervisor can't reach by `memcpy`.
+The second is the design to try next, with the faulting addresses taken from a software perf event in place of a scan.
