@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use anyhow::{Result, bail};
+use bytes::Bytes;
 use replica::{Action, Start};
 use wire::traffic::{Outbound, OutboundBody};
 use wire::{GatewayId, Term};
@@ -14,9 +15,15 @@ use crate::trace::{Event, packet_hash};
 
 impl Process {
     pub(super) fn act(&mut self) -> Result<()> {
+        // Storing and acknowledging a new epoch is on a client's path, and applying an old one is not.
+        let mut unapplied = Vec::new();
         loop {
             let now = Instant::now();
-            let Some(action) = self.replica.poll(self.moment(now)) else { return Ok(()) };
+            let action = self.replica.poll(self.moment(now));
+            if !action.as_ref().is_some_and(may_pass_unapplied) {
+                self.apply(now, &mut unapplied)?;
+            }
+            let Some(action) = action else { return Ok(()) };
             match (action, &mut self.part) {
                 (Action::Send { to, message }, _) => self.links.send(to, Heading::Message, message.encode()),
                 (Action::ToGateway { to, message }, _) => self.send_to_gateway(now, to, message)?,
@@ -25,11 +32,7 @@ impl Process {
                     program.deliver(&packet);
                 }
 
-                (Action::Apply { index, epoch }, Part::Backup(image)) => {
-                    // Acknowledgements of later epochs need not wait for this one to be applied.
-                    self.links.flush(now);
-                    image.apply(index, &epoch)?;
-                }
+                (Action::Apply { index, epoch }, Part::Backup(_)) => unapplied.push((index, epoch)),
                 (Action::Settle(index), Part::Primary(program, _)) => {
                     program.settle(now, index, &mut self.counters);
                 }
@@ -49,6 +52,14 @@ impl Process {
                 }
             }
         }
+    }
+
+    fn apply(&mut self, now: Instant, epochs: &mut Vec<(u64, Bytes)>) -> Result<()> {
+        if let (Part::Backup(image), false) = (&mut self.part, epochs.is_empty()) {
+            self.links.flush(now);
+            epochs.drain(..).try_for_each(|(index, epoch)| image.apply(index, &epoch))?;
+        }
+        Ok(())
     }
 
     fn send_to_gateway(&mut self, now: Instant, to: GatewayId, message: Outbound) -> Result<()> {
@@ -88,4 +99,9 @@ impl Process {
             backup => backup,
         };
     }
+}
+
+/// Whether an action neither reads the image nor changes whose it is.
+fn may_pass_unapplied(action: &Action) -> bool {
+    matches!(action, Action::Apply { .. } | Action::Send { .. } | Action::Append(_) | Action::Sync(_))
 }

@@ -195,6 +195,8 @@ impl Process {
             self.tell(Input::Gateway { from, message });
         }
         self.act()?;
+        // What a commit has just released need not wait for the next cut.
+        self.gateways.flush();
         self.advance_import()?;
         self.cut_if_due()?;
         self.announce_large_files();
