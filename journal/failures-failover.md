@@ -11,3 +11,7 @@ runnable threads on 32 cores; its logs were not kept. Twenty repeats on that bui
 promoted after 0.25 s and the rest passed under the new primary. That build also stalled for up to 1 s with no fault, so the suspect is a busy
 program starved by incoming packets. After the change that gives it its share of the supervisor, 15 kills stalled for 0.33-0.49 s;
 five on the old build, run beside them, for 0.35-0.63 s. That does not prove the cause.
+
+**Open: `dispatch` falls seconds behind when the machine's cores are contended.** After that change, with five clusters at once and tasks waiting
+for a core 85% of the time, the gateway test stalled for 4.5 s and the 200 MB failover test for 3.05 s. Only `dispatch` passed 3 s, with no
+reset and no wrong answer, and each promotion came within 50 ms of the suspicion. With 25 ms epochs and a like load they had stalled for 1.4 and 0.5 s.
