@@ -44,7 +44,7 @@ impl Circumstances<'_> {
     pub fn lost_its_majority(&self) -> bool {
         let has_majority = |at| {
             let voters = self.voters(at);
-            2 * voters.iter().filter(|voter| self.has_vote(**voter, at)).count() > voters.len()
+            is_majority(voters.iter().filter(|voter| self.has_vote(**voter, at)).count(), &voters)
         };
         let spans = self.steady_spans();
         let Some(lost) = spans.iter().rev().take_while(|span| !has_majority(span.start)).last() else {
@@ -56,7 +56,7 @@ impl Circumstances<'_> {
                 Fault::Kill { comeback: Comeback::EmptyDisk | Comeback::OldDisk, .. }
                     | Fault::Disk { fault: DiskFault::Failing, .. }
             );
-            let voters = self.voters(lost.start);
+            let voters = self.voters(strike.micros.start);
             let strikes_a_voter = strike.fault.machines().iter().any(|machine| voters.contains(machine));
             destroys && strikes_a_voter && strike.micros.end + AFTERMATH > lost.start
         };
@@ -118,7 +118,7 @@ impl Circumstances<'_> {
         let following = |leader: Machine| {
             fit.iter().filter(|it| **it == leader || self.are_linked(leader, **it, at)).count()
         };
-        fit.iter().any(|leader| 2 * following(*leader) > voters.len())
+        fit.iter().any(|leader| is_majority(following(*leader), &voters))
     }
 
     /// As the latest primary had them.
@@ -192,6 +192,11 @@ impl Circumstances<'_> {
             _ => true,
         }
     }
+}
+
+/// A primary stops listing a voter that has restarted, but one alone is never a majority.
+fn is_majority(count: usize, voters: &BTreeSet<Machine>) -> bool {
+    count >= 2 && 2 * count > voters.len()
 }
 
 fn separates(from: &[Machine], to: &[Machine], one: Machine, other: Machine) -> bool {

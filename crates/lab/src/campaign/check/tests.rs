@@ -192,6 +192,15 @@ fn one_lost_machine_excuses_nothing_and_a_second_only_while_it_lasts() {
 }
 
 #[test]
+fn a_primary_that_lists_only_itself_as_a_voter_is_no_majority() {
+    let mut story = Story::new(Durability::Memory);
+    let members = vec![MemberReport { node: node(1), voter: true, current: true, copied_percent: None }];
+    let report = Report { role: ReplicaRole::Primary, term: Term(1), members, ..Report::default() };
+    story.say(10, 1, Event::Reported(report));
+    assert_eq!(story.outages(), [(10, Micros::MAX)]);
+}
+
+#[test]
 fn a_gateway_that_clients_still_use_must_reach_two_voters() {
     let mut story = Story::new(Durability::Memory);
     story.strike(10..20, cut_between(Gateway(1), &[Node(1)]));
