@@ -15,3 +15,21 @@ deposed once. Test: `replica_process::a_primary_whose_machine_loses_many_packets
 **A failing replica waited for its disk.** Its program was killed during a 4 s sync. On the way out it joined the disk's thread, so
 the backups took over only when it had been found stuck, 1.6 s later, and the stall came to 3.1 s. It now exits without tidying up.
 Test: `replica_process::a_replica_that_fails_does_not_wait_for_its_disk`.
+
+## Not fixed
+
+- **A client's own timer, after a gateway's death** (once, 3.8 s, on a bulk upload). The segments that died with the gateway were sent
+  again only 3.5 s after the client's tail probe, although we had answered that with a SACK at once. The connection had stalled
+  for about a second just before. Our guess is that this inflated its timeout: a replayed segment is acknowledged late without having
+  been resent, so it counts as a sample of the round trip.
+- **A primary on a slow link keeps its place.** With 30 ms of jitter on each packet, or 40 ms of delay, TCP between the replicas carried
+  less than the service produced (whole pages then, and later a bulk transfer), for stalls of 3.0 to 4.6 s. The harness's own delay line
+  was starved of CPU or blocked in some of these. Deposing every primary whose backups lag would turn heavy load into a storm of failovers.
+- **Stalls of 3 to 8 s on a host with no CPU to spare** (over 90% CPU pressure), most with no fault on the service's machines. Epochs kept
+  committing, at 5 to 20 a second, and the program crawled. Nearly all were in the programs that fork: the Python store, and Redis, whose
+  saving child kept a closed connection open for 5.9 s.
+
+## In the checker
+
+It counted a primary that listed only itself as a voter, after both backups had restarted, as a majority, and so reported a rightful
+hold as a stall. A majority is now at least two. Test: `a_primary_that_lists_only_itself_as_a_voter_is_no_majority`.

@@ -68,9 +68,12 @@ fn clash(first: &Step, second: &Step) -> bool {
     let is_rollback = |step: &Step| matches!(step.fault, Fault::Kill { comeback: Comeback::OldDisk, .. });
     let share_a_machine = first.fault.machines().iter().any(|it| second.fault.machines().contains(it));
     let are_alike = std::mem::discriminant(&first.fault) == std::mem::discriminant(&second.fault);
+    // A machine that is going down or coming up has no network to delay.
+    let lags_the_dead = matches!((&first.fault, &second.fault), (Fault::Kill { .. }, Fault::Lag { .. }));
     let overlap = second.after < first.lasts;
     // If both copies of an epoch are rolled back, nothing is left that could tell.
-    (is_rollback(first) && is_rollback(second)) || (overlap && share_a_machine && are_alike)
+    (is_rollback(first) && is_rollback(second))
+        || (share_a_machine && (lags_the_dead || (overlap && are_alike)))
 }
 
 struct Draw<'a> {
