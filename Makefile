@@ -1,4 +1,4 @@
-.PHONY: simulate build campaign demo test lint bench disk-use packages
+.PHONY: simulate build campaign compatibility conformance demo test lint bench disk-use packages
 
 build: packages
 	cargo build --release --locked --workspace
@@ -39,6 +39,14 @@ simulate: packages
 
 disk-use: build
 	scripts/as-root scripts/disk-use
+
+conformance: build
+	scripts/as-root tests/conformance/run cpython
+	scripts/as-root tests/conformance/run libuv
+	scripts/as-root tests/conformance/run redis
+
+compatibility:
+	UNDERSTUDY_UPDATE_DOCS=1 cargo test --locked -p understudy --test sandbox -- the_current_call_table
 
 packages:
 	@scripts/install-packages

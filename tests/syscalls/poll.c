@@ -231,3 +231,17 @@ TEST(epoll_refuses_bad_arguments) {
     CHECK_ERRNO(epoll_wait(fd, found, 1, 0), EINVAL);
     CHECK_EQ(epoll_ctl(epoll, EPOLL_CTL_DEL, fd, NULL), 0);
 }
+
+TEST(a_poll_of_many_descriptors_times_out_and_then_wakes_for_the_last) {
+    struct pollfd polled[40];
+    int ends[2];
+    for (int i = 0; i < 40; i++) {
+        CHECK_EQ(pipe(ends), 0);
+        polled[i] = (struct pollfd){.fd = ends[0], .events = POLLIN};
+    }
+    CHECK_EQ(poll(polled, 40, 30), 0);
+    pid_t writer = IN_CHILD(usleep(30000); CHECK_EQ(write(ends[1], "", 1), 1));
+    CHECK_EQ(poll(polled, 40, -1), 1);
+    CHECK_EQ(polled[39].revents, POLLIN);
+    CHECK_EQ(outcome_of(writer), 0);
+}

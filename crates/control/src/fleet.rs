@@ -70,14 +70,21 @@ impl Fleet {
         }
     }
 
-    /// The features for a new service: those asked for that some node has, or else those that all have.
+    /// The features for a new service: those asked for that some node has, or else those that let it run
+    /// on the most nodes. Where every node can hide features, these are the ones that all have.
     pub fn cpu_for(&self, asked: Option<&[String]>) -> CpuFeatures {
-        let kinds: BTreeSet<_> = self.nodes.values().map(|node| &node.cpu).collect();
-        let is_offered = |name: &&str| match asked {
-            Some(asked) => asked.iter().any(|wanted| wanted == name),
-            None => kinds.iter().all(|kind| kind.has(name)),
+        let kinds = |hiding: bool| -> BTreeSet<_> {
+            self.nodes.values().filter(|node| node.hides_cpu == hiding).map(|node| &node.cpu).collect()
         };
-        kinds.iter().flat_map(|kind| kind.names()).filter(is_offered).collect()
+        let (hiding, plain) = (kinds(true), kinds(false));
+        if let Some(asked) = asked {
+            let is_offered = |name: &&str| hiding.iter().chain(&plain).any(|kind| kind.has(name));
+            return asked.iter().map(String::as_str).filter(is_offered).collect();
+        }
+        let names = hiding.iter().flat_map(|kind| kind.names());
+        let common: CpuFeatures = names.filter(|name| hiding.iter().all(|kind| kind.has(name))).collect();
+        let reach = |cpu: &&CpuFeatures| self.nodes.values().filter(|node| node.can_show(cpu)).count();
+        plain.into_iter().chain([&common]).max_by_key(reach).cloned().unwrap_or_default()
     }
 
     pub fn racks_among(&self, nodes: impl IntoIterator<Item = NodeId>) -> usize {
@@ -124,6 +131,15 @@ pub struct Node {
     /// The bytes that replicas may use.
     pub memory: u64,
     pub cpu: CpuFeatures,
+    /// Whether it can show a program fewer features than it has.
+    pub hides_cpu: bool,
+}
+
+impl Node {
+    /// Whether a program here would see these features and no more. One that saw more could not move on.
+    pub fn can_show(&self, cpu: &CpuFeatures) -> bool {
+        if self.hides_cpu { self.cpu.includes(cpu) } else { self.cpu == *cpu }
+    }
 }
 
 /// Names of processor features, sorted and joined by spaces: like machines compare equal in one step.
@@ -140,7 +156,7 @@ impl CpuFeatures {
         self == needed || needed.names().all(|name| own.any(|it| it == name))
     }
 
-    fn has(&self, name: &str) -> bool {
+    pub fn has(&self, name: &str) -> bool {
         self.names().any(|own| own == name)
     }
 }

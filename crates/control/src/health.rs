@@ -99,6 +99,10 @@ impl<'a> Health<'a> {
         self.leader()?.1.throttled.as_deref()
     }
 
+    pub fn unsupported_calls(&self) -> &'a [String] {
+        self.leader().map_or(&[], |(_, report)| &report.unsupported_calls)
+    }
+
     pub fn memory(&self) -> u64 {
         self.reports.iter().map(|(_, report)| report.memory).max().unwrap_or(0)
     }

@@ -33,6 +33,8 @@ pub struct ServiceStatus {
     pub reason: Option<String>,
     /// Why the program is being slowed down.
     pub throttled: Option<String>,
+    /// The system calls that the program has tried, and that failed because the sandbox lacks them.
+    pub unsupported_calls: Vec<String>,
 }
 
 impl ServiceStatus {
@@ -71,6 +73,7 @@ impl ServiceStatus {
             exit_status,
             reason: (!reasons.is_empty()).then(|| reasons.join("; ")),
             throttled: health.throttled().map(str::to_owned),
+            unsupported_calls: health.unsupported_calls().to_vec(),
         }
     }
 

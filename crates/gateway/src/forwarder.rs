@@ -156,8 +156,8 @@ impl Forwarder {
         !self.held.is_empty()
     }
 
-    /// The next packet that may go to a client at `now`. Without a lease, one is asked for.
-    pub fn admit(&mut self, now: Moment, shared: &mut Shared) -> Option<Bytes> {
+    /// The next packet that may go to a client at `now`, and to which. Without a lease, one is asked for.
+    pub fn admit(&mut self, now: Moment, shared: &mut Shared) -> Option<(Ipv4Addr, Bytes)> {
         self.held.front()?;
         if !self.fence.is_open(now) {
             self.need_at_once(now, shared);
@@ -166,7 +166,7 @@ impl Forwarder {
         let Held { serial, headers, packet, .. } = self.held.pop_front()?;
         self.admitted.insert(serial);
         self.replay.note_outbound(&headers);
-        Some(packet)
+        Some((*headers.destination.ip(), packet))
     }
 
     pub fn deadline(&self) -> Option<Moment> {

@@ -61,13 +61,16 @@ pub(crate) struct Shared {
     pub counters: Counters,
     /// What the service at hand may keep for replay, given what the others keep.
     pub replay_room: usize,
+    addresses: FxHashMap<Ipv4Addr, ServiceId>,
     known_clients: FxHashSet<Ipv4Addr>,
     is_own_client: Box<dyn Fn(Ipv4Addr) -> bool + Send>,
 }
 
 impl Shared {
     pub fn reaches(&self, client: Ipv4Addr) -> bool {
-        self.known_clients.contains(&client) || (self.is_own_client)(client)
+        self.known_clients.contains(&client)
+            || self.addresses.contains_key(&client)
+            || (self.is_own_client)(client)
     }
 }
 
@@ -76,7 +79,6 @@ impl Shared {
 pub struct Gateway {
     session: u64,
     forwarders: FxHashMap<ServiceId, Forwarder>,
-    addresses: FxHashMap<Ipv4Addr, ServiceId>,
     /// At most one for each service, and never later than it needs.
     timers: BTreeSet<(Moment, ServiceId)>,
     /// Services that may have a packet to admit.
@@ -91,11 +93,12 @@ impl Gateway {
             outbox: VecDeque::new(),
             counters: Counters::default(),
             replay_room: MAX_REPLAY_BYTES,
+            addresses: FxHashMap::default(),
             known_clients: FxHashSet::default(),
             is_own_client: Box::new(is_own_client),
         };
-        let (forwarders, addresses, timers, ready) = Default::default();
-        Self { session, forwarders, addresses, timers, ready, shared }
+        let (forwarders, timers, ready) = Default::default();
+        Self { session, forwarders, timers, ready, shared }
     }
 
     pub fn update(&mut self, update: Update) {
@@ -126,7 +129,7 @@ impl Gateway {
             self.shared.counters.rejected += 1;
             return;
         };
-        let Some(id) = self.addresses.get(headers.destination.ip()).copied() else {
+        let Some(id) = self.shared.addresses.get(headers.destination.ip()).copied() else {
             self.shared.counters.unknown_service += 1;
             return;
         };
@@ -153,14 +156,21 @@ impl Gateway {
     }
 
     /// A packet that has passed the fence. Read the clock just before each call, and write the packet just after.
+    /// One that is for another service goes straight on to it, as a client's would.
     pub fn admit(&mut self, now: Moment) -> Option<Bytes> {
         loop {
             let id = *self.ready.front()?;
-            if let Some(packet) = self.with(id, |forwarder, shared| forwarder.admit(now, shared)).flatten() {
-                self.shared.counters.packets_out += 1;
+            let Some((to, packet)) =
+                self.with(id, |forwarder, shared| forwarder.admit(now, shared)).flatten()
+            else {
+                self.ready.pop_front();
+                continue;
+            };
+            self.shared.counters.packets_out += 1;
+            if !self.shared.addresses.contains_key(&to) {
                 return Some(packet);
             }
-            self.ready.pop_front();
+            self.handle_client(now, packet);
         }
     }
 
@@ -207,16 +217,16 @@ impl Gateway {
             return;
         }
         self.remove(service.id);
-        if let Some(former) = self.addresses.get(&service.address) {
+        if let Some(former) = self.shared.addresses.get(&service.address) {
             self.remove(*former);
         }
-        self.addresses.insert(service.address, service.id);
+        self.shared.addresses.insert(service.address, service.id);
         self.forwarders.insert(service.id, Forwarder::new(service, self.session));
     }
 
     fn remove(&mut self, id: ServiceId) {
         let Some(forwarder) = self.forwarders.remove(&id) else { return };
-        self.addresses.remove(&forwarder.service.address);
+        self.shared.addresses.remove(&forwarder.service.address);
         self.shared.replay_room += forwarder.replay.bytes();
         if let Some(at) = forwarder.timer {
             self.timers.remove(&(at, id));

@@ -7,7 +7,7 @@ use abi::Errno;
 use crate::call::Call;
 use crate::exec::Program;
 use crate::file::{Body, Console, OpenFlags};
-use crate::task::{Credentials, Ids};
+use crate::task::Credentials;
 use crate::{ExitStatus, Host, Kernel, Stream, fs};
 
 const DEFAULT_PATH: &[u8] = b"/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
@@ -33,6 +33,10 @@ pub enum LaunchError {
     Workdir(String, Errno),
     #[error("can't run {0}: {1}")]
     Program(String, Errno),
+    #[error(
+        "can't run {0}: it is neither a script nor built for x86-64, and 32-bit programs are not supported"
+    )]
+    Format(String),
 }
 
 impl Kernel {
@@ -46,9 +50,7 @@ impl Kernel {
     /// Starts the program again after it has exited, with the files that it left.
     pub fn restart(&mut self, host: &mut dyn Host, launch: &Launch) -> Result<(), LaunchError> {
         self.tasks.system.hostname = launch.hostname.clone().into_bytes();
-        let credentials =
-            Credentials { user: Ids::all(launch.uid), group: Ids::all(launch.gid), groups: Vec::new() };
-        let mut cx = self.create_first_process(host, credentials);
+        let mut cx = self.create_first_process(host, Credentials::of(launch.uid, launch.gid));
         let launched = run_first_program(&mut cx, launch);
         if launched.is_err() {
             cx.end_process(ExitStatus::Exited(127));
@@ -62,7 +64,10 @@ fn run_first_program(cx: &mut Call, launch: &Launch) -> Result<(), LaunchError> 
     fs::start(cx, launch).map_err(|errno| LaunchError::Workdir(text(&launch.workdir), errno))?;
 
     let name = launch.command.first().map_or(&[][..], Vec::as_slice);
-    let failed = |errno| LaunchError::Program(text(name), errno);
+    let failed = |errno| match errno {
+        Errno::ENOEXEC => LaunchError::Format(text(name)),
+        _ => LaunchError::Program(text(name), errno),
+    };
     cx.install(Body::Console(Console::Input), OpenFlags::empty()).map_err(failed)?;
     for stream in [Stream::Output, Stream::Error] {
         cx.install(Body::Console(Console::Output(stream)), OpenFlags::WRITE_ONLY).map_err(failed)?;

@@ -87,12 +87,23 @@ impl Wait {
 }
 
 /// A call that has begun and not ended. Its number and arguments are still in the thread's registers.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Deserialize)]
 struct Unfinished {
     progress: Progress,
     /// Its place in line while it sleeps; `None` once it is due to run again.
     ticket: Option<u64>,
     channels: SmallVec<[(Channel, u32); 2]>,
+}
+
+/// A `poll` of many descriptors is saved as due to run again, which finds its channels anew. Otherwise a
+/// server that polls all of its connections would ship the list of them in every epoch.
+impl Serialize for Unfinished {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        const MOST_SAVED_CHANNELS: usize = 4;
+        let is_kept = self.channels.len() <= MOST_SAVED_CHANNELS;
+        let (ticket, channels) = if is_kept { (self.ticket, &self.channels[..]) } else { (None, &[][..]) };
+        (self.progress, ticket, channels).serialize(to)
+    }
 }
 
 state::saved! {

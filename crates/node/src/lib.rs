@@ -16,7 +16,7 @@ pub mod trace;
 
 pub use assignment::{Assignment, GatewayAddress, NodeAddress, Placement};
 pub use config::Config;
-pub use daemon::{Node, cpu_features};
+pub use daemon::{Node, can_hide_cpu_features, cpu_features};
 pub use process::run_replica;
 pub use report::{
     Counters, Exit, Logs, MemberReport, ProgramState, ReplicaRole, Report, Surviving, Timings, Usage,

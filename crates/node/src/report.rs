@@ -23,6 +23,8 @@ pub struct Report {
     pub holding: Option<String>,
     /// Why the program is being slowed down.
     pub throttled: Option<String>,
+    /// The system calls that the program has tried and that the sandbox lacks. Only a primary fills this in.
+    pub unsupported_calls: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

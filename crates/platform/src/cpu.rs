@@ -104,6 +104,11 @@ impl CpuFeatures {
         if can_trap_cpuid() { self } else { Self::of_machine() }
     }
 
+    /// Whether this machine can show a program fewer features than it has.
+    pub fn can_be_hidden() -> bool {
+        can_trap_cpuid()
+    }
+
     pub fn without(self, other: Self) -> Self {
         Self(std::array::from_fn(|index| self.0[index] & !other.0[index]))
     }

@@ -93,6 +93,9 @@ understudy_stub:
     .quad   10, .Lnames_end - .Lnames           // DT_STRSZ
     .quad   11, 24                              // DT_SYMENT
     .quad   14, .Lsoname - .Lnames              // DT_SONAME
+    .quad   0x6ffffff0, .Lsymbol_versions - .Lvdso  // DT_VERSYM
+    .quad   0x6ffffffc, .Lversions - .Lvdso     // DT_VERDEF
+    .quad   0x6ffffffd, 2                       // DT_VERDEFNUM
     .quad   0, 0
 
 .macro understudy_symbol name, code
@@ -110,9 +113,18 @@ understudy_stub:
     understudy_symbol .Lname_getcpu, .Lgetcpu
 .Lhash:
     .long   1, 5, 1, 0, 2, 3, 4, 0  // one bucket, whose chain holds every symbol
+// Go's runtime reads the versions without checking that there are any.
+.Lversions:
+    .short  1, 1, 1, 1              // the object's own
+    .long   0xdeebfa1, 20, 28, .Lsoname - .Lnames, 0
+    .short  1, 0, 2, 1              // that of every symbol
+    .long   0x3ae75f6, 20, 0, .Lversion - .Lnames, 0
+.Lsymbol_versions:
+    .short  0, 2, 2, 2, 2
 .Lnames:
     .byte   0
 .Lsoname:               .asciz "linux-vdso.so.1"
+.Lversion:              .asciz "LINUX_2.6"
 .Lname_clock_gettime:   .asciz "__vdso_clock_gettime"
 .Lname_gettimeofday:    .asciz "__vdso_gettimeofday"
 .Lname_time:            .asciz "__vdso_time"

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use control::agent;
 use control::home::Home;
 use wire::Role;
@@ -28,6 +28,9 @@ pub struct Arguments {
     /// How long to keep a base file that no replica here uses [default: 10m]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     blob_grace: Option<Duration>,
+    /// Offer no service these CPU features, as when machines that lack them are to join
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    hide_cpu_features: Vec<String>,
     /// For tests: lose unsynced writes when killed, and take disk faults from this file
     #[arg(long, hide = true)]
     disk_faults: Option<PathBuf>,
@@ -46,5 +49,10 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     node.disk_faults = arguments.disk_faults;
     node.commit_traces = arguments.commit_traces.map(|folder| home.path().join(folder));
     let memory = arguments.memory.or(machine.memory.map(|memory| memory.0));
-    daemon::serve(agent::run(agent::Config { cluster, credentials, node, rack, memory }))
+    let hidden_cpu_features = arguments.hide_cpu_features;
+    ensure!(
+        hidden_cpu_features.is_empty() || node::can_hide_cpu_features(),
+        "this processor can't trap cpuid, so it can hide no feature: leave out --hide-cpu-features"
+    );
+    daemon::serve(agent::run(agent::Config { cluster, credentials, node, rack, memory, hidden_cpu_features }))
 }

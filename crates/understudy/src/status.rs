@@ -46,7 +46,9 @@ pub fn main(home: &Home, Arguments { name, json }: Arguments) -> Result<()> {
 fn row(service: ServiceStatus) -> [String; 8] {
     let restarts = (service.restarts > 0).then(|| format!("restarts: {}", service.restarts));
     let throttled = service.throttled.map(|why| format!("throttled: {why}"));
-    let notes: Vec<_> = [service.reason, throttled, restarts].into_iter().flatten().collect();
+    let calls = service.unsupported_calls;
+    let unsupported = (!calls.is_empty()).then(|| format!("tried unsupported calls: {}", calls.join(", ")));
+    let notes: Vec<_> = [service.reason, throttled, restarts, unsupported].into_iter().flatten().collect();
     [
         service.name.to_string(),
         service.address.to_string(),

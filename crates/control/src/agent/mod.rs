@@ -27,6 +27,8 @@ pub struct Config {
     pub rack: String,
     /// What to offer to replicas, in bytes. By default, all but an eighth of the machine's memory.
     pub memory: Option<u64>,
+    /// CPU features to offer to no service.
+    pub hidden_cpu_features: Vec<String>,
 }
 
 /// Starts the node, and looks after it.
@@ -41,7 +43,12 @@ pub async fn run(config: Config) -> Result<Infallible> {
         address,
         agent: second_port(address),
         memory: config.memory.unwrap_or_else(|| node.usage().memory_bytes / 8 * 7),
-        cpu: node::cpu_features().iter().map(String::as_str).collect(),
+        cpu: node::cpu_features()
+            .iter()
+            .filter(|name| !config.hidden_cpu_features.contains(name))
+            .map(String::as_str)
+            .collect(),
+        hides_cpu: node::can_hide_cpu_features(),
     };
     let agent = Agent { name: node.name(), node, reports_changed, founded: Arc::default() };
 

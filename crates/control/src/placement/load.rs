@@ -51,7 +51,9 @@ impl<'a> Load<'a> {
         } else if self.memory.saturating_add(need.memory) > self.node.memory {
             Some(Obstacle::Memory)
         } else if !self.node.cpu.includes(need.cpu) {
-            Some(Obstacle::Cpu)
+            Some(Obstacle::LesserCpu)
+        } else if !self.node.can_show(need.cpu) {
+            Some(Obstacle::RicherCpu)
         } else {
             None
         }

@@ -39,7 +39,8 @@ enum Obstacle {
     Down,
     Draining,
     Memory,
-    Cpu,
+    LesserCpu,
+    RicherCpu,
 }
 
 /// How many nodes each obstacle rules out.
@@ -47,6 +48,8 @@ enum Obstacle {
 pub struct Obstacles {
     nodes: usize,
     counts: BTreeMap<Obstacle, usize>,
+    /// The CPU features that are needed, and that not every node has.
+    scarce_features: Vec<String>,
 }
 
 impl fmt::Display for Obstacles {
@@ -58,7 +61,8 @@ impl fmt::Display for Obstacles {
                 Obstacle::Down => "down",
                 Obstacle::Draining => "drained",
                 Obstacle::Memory => "short of memory",
-                Obstacle::Cpu => "lacking CPU features",
+                Obstacle::LesserCpu => &format!("lacking CPU features ({})", self.scarce_features.join(", ")),
+                Obstacle::RicherCpu => "unable to hide their other CPU features",
             };
             write!(out, "; {words}: {count}")
         })
@@ -173,7 +177,9 @@ impl<'a> Planner<'a> {
         for obstacle in self.loads.values().filter_map(|load| load.obstacle(need)) {
             *counts.entry(obstacle).or_default() += 1;
         }
-        Obstacles { nodes: self.loads.len(), counts }
+        let is_scarce = |name: &&str| self.loads.values().any(|load| !load.node.cpu.has(name));
+        let scarce_features = need.cpu.names().filter(is_scarce).map(String::from).collect();
+        Obstacles { nodes: self.loads.len(), counts, scarce_features }
     }
 
     fn need<'n>(&self, service: &'n Service, beside: &'n [NodeId], instead_of: NodeId) -> Need<'n> {

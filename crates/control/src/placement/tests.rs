@@ -24,8 +24,14 @@ impl World {
         let mut fleet = Fleet::default();
         for number in 1..=nodes {
             let rack = format!("r{}", (number - 1) % racks + 1);
-            let record =
-                Node { rack, address, agent: address, memory: 64 * GIB, cpu: ["sse2"].into_iter().collect() };
+            let record = Node {
+                rack,
+                address,
+                agent: address,
+                memory: 64 * GIB,
+                cpu: ["sse2"].into_iter().collect(),
+                hides_cpu: true,
+            };
             fleet.nodes.insert(node(number), record);
             fleet.reports.insert(node(number), Reports::new());
         }
@@ -275,6 +281,17 @@ fn replicas_go_only_where_the_cpu_can_run_them() {
             .check_drain(&[node(1)])
             .unwrap_err()
             .to_string()
-            .contains("CPU features: 3")
+            .contains("CPU features (avx512f): 3")
     );
+}
+
+#[test]
+fn a_node_that_cannot_hide_features_gets_only_services_that_may_use_them_all() {
+    let mut world = World::new(7, 3);
+    for (_, record) in world.fleet.nodes.range_mut(..=node(4)) {
+        (record.cpu, record.hides_cpu) = (["sse2", "sse4a"].into_iter().collect(), false);
+    }
+    assert!(world.fleet.cpu_for(None).has("sse4a"), "most nodes can show nothing else");
+    world.run(6, GIB).unwrap();
+    assert!(world.fleet.services.values().flat_map(Service::holders).all(|holder| holder > node(4)));
 }

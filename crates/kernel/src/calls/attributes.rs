@@ -7,6 +7,7 @@ use super::calls;
 use crate::call::{Call, Outcome, require};
 use crate::file::Fd;
 use crate::fs::{self, Access, Identity, Inode, Node, Timestamp};
+use crate::task::Powers;
 
 calls![chmod, fchmod, fchmodat, fchmodat2, chown, lchown, fchown, fchownat, utime, utimes, futimesat, utimensat];
 
@@ -34,7 +35,7 @@ fn change_mode(cx: &mut Call, node: Node, mode: u32) -> Outcome {
     let (identity, status) = (Identity::effective(cx), node.stat(cx.kernel));
     require(status.mode & S_IFMT != S_IFLNK, Errno::EOPNOTSUPP)?;
     require(identity.acts_as_owner(&status), Errno::EPERM)?;
-    let allowed = if identity.acts_as_member(cx, status.gid) { 0o7777 } else { 0o7777 & !S_ISGID };
+    let allowed = if identity.has(Powers::FSETID) || identity.is_member(cx, status.gid) { 0o7777 } else { 0o7777 & !S_ISGID };
     change(cx, node, |inode| inode.permissions = mode & allowed)
 }
 
@@ -58,8 +59,8 @@ fn fchownat(cx: &mut Call, from: Fd, path: GuestAddr, uid: u32, gid: u32, flags:
 fn change_owner(cx: &mut Call, node: Node, uid: u32, gid: u32) -> Outcome {
     let (identity, status) = (Identity::effective(cx), node.stat(cx.kernel));
     let is_owner = identity.acts_as_owner(&status);
-    require(uid == UNCHANGED || identity.is_root() || is_owner && uid == status.uid, Errno::EPERM)?;
-    require(gid == UNCHANGED || is_owner && (gid == status.gid || identity.acts_as_member(cx, gid)), Errno::EPERM)?;
+    require(uid == UNCHANGED || identity.has(Powers::CHOWN) || is_owner && uid == status.uid, Errno::EPERM)?;
+    require(gid == UNCHANGED || identity.has(Powers::CHOWN) || is_owner && (gid == status.gid || identity.is_member(cx, gid)), Errno::EPERM)?;
     change(cx, node, |inode| {
         inode.uid = if uid == UNCHANGED { inode.uid } else { uid };
         inode.gid = if gid == UNCHANGED { inode.gid } else { gid };

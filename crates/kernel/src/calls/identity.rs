@@ -1,12 +1,12 @@
-//! Who a thread is: its ids, process group, session, users and capabilities.
+//! Who a thread is: its ids, process group, session and users.
 
 use abi::{Errno, UserPtr};
 use zerocopy::IntoBytes;
 
 use super::calls;
-use crate::call::{Call, Outcome, fail, require};
-use crate::task::{Credentials, Ids};
-use crate::{Pid, Tid};
+use crate::Pid;
+use crate::call::{Call, Outcome, require};
+use crate::task::{Credentials, Ids, Powers};
 
 calls![
     getpid, gettid, getppid, getpgid, getpgrp, setpgid, getsid, setsid, getgroups, setgroups,
@@ -14,8 +14,6 @@ calls![
     getgid = real::<Group>, getegid = effective::<Group>, getresgid = get_all::<Group>,
     setuid = set::<User>, setreuid = set_two::<User>, setresuid = set_three::<User>, setfsuid = set_file_system::<User>,
     setgid = set::<Group>, setregid = set_two::<Group>, setresgid = set_three::<Group>, setfsgid = set_file_system::<Group>,
-    capget: "root has every capability, and others have none",
-    capset: "changes nothing",
 ];
 
 /// In place of an id, it leaves that id alone.
@@ -70,14 +68,24 @@ fn setsid(cx: &mut Call) -> Outcome {
 
 /// Users and groups follow the same rules.
 trait Kind {
+    /// Lets a thread take any id of this kind.
+    const POWER: Powers;
+
     fn ids(credentials: &mut Credentials) -> &mut Ids;
+
+    fn is_free(cx: &Call) -> bool {
+        cx.credentials().has(Self::POWER)
+    }
 
     fn get(cx: &Call) -> Ids {
         *Self::ids(&mut Credentials { groups: Vec::new(), ..*cx.credentials() })
     }
 
     fn put(cx: &mut Call, ids: Ids) -> Outcome {
-        *Self::ids(&mut cx.thread_mut().credentials) = ids;
+        let credentials = &mut cx.thread_mut().credentials;
+        let old_user = credentials.user;
+        *Self::ids(credentials) = ids;
+        credentials.capabilities.follow_user(old_user, credentials.user);
         cx.process_mut().uid = cx.credentials().user.real;
         Ok(0)
     }
@@ -87,12 +95,16 @@ struct User;
 struct Group;
 
 impl Kind for User {
+    const POWER: Powers = Powers::SETUID;
+
     fn ids(credentials: &mut Credentials) -> &mut Ids {
         &mut credentials.user
     }
 }
 
 impl Kind for Group {
+    const POWER: Powers = Powers::SETGID;
+
     fn ids(credentials: &mut Credentials) -> &mut Ids {
         &mut credentials.group
     }
@@ -116,7 +128,7 @@ fn get_all<K: Kind>(cx: &mut Call, real: UserPtr<u32>, effective: UserPtr<u32>, 
 
 fn set<K: Kind>(cx: &mut Call, id: u32) -> Outcome {
     require(id != UNCHANGED, Errno::EINVAL)?;
-    if cx.credentials().is_privileged() {
+    if K::is_free(cx) {
         return K::put(cx, Ids::all(id));
     }
     require([K::get(cx).real, K::get(cx).saved].contains(&id), Errno::EPERM)?;
@@ -125,7 +137,7 @@ fn set<K: Kind>(cx: &mut Call, id: u32) -> Outcome {
 
 fn set_two<K: Kind>(cx: &mut Call, real: u32, effective: u32) -> Outcome {
     let old = K::get(cx);
-    require(cx.credentials().is_privileged() || [UNCHANGED, old.real, old.effective].contains(&real), Errno::EPERM)?;
+    require(K::is_free(cx) || [UNCHANGED, old.real, old.effective].contains(&real), Errno::EPERM)?;
     let saved = match (real, effective) {
         (UNCHANGED, _) if [UNCHANGED, old.real].contains(&effective) => UNCHANGED,
         (_, UNCHANGED) => old.effective,
@@ -136,7 +148,7 @@ fn set_two<K: Kind>(cx: &mut Call, real: u32, effective: u32) -> Outcome {
 
 fn set_three<K: Kind>(cx: &mut Call, real: u32, effective: u32, saved: u32) -> Outcome {
     let old = K::get(cx);
-    let is_allowed = |&id: &u32| id == UNCHANGED || old.includes(id) || cx.credentials().is_privileged();
+    let is_allowed = |&id: &u32| id == UNCHANGED || old.includes(id) || K::is_free(cx);
     require([real, effective, saved].iter().all(is_allowed), Errno::EPERM)?;
     let [real, effective, saved] = [(real, old.real), (effective, old.effective), (saved, old.saved)]
         .map(|(new, old)| if new == UNCHANGED { old } else { new });
@@ -146,7 +158,7 @@ fn set_three<K: Kind>(cx: &mut Call, real: u32, effective: u32, saved: u32) -> O
 /// setfsuid(2) returns the old id whether or not it succeeds.
 fn set_file_system<K: Kind>(cx: &mut Call, id: u32) -> Outcome {
     let old = K::get(cx);
-    if id != UNCHANGED && (old.includes(id) || cx.credentials().is_privileged()) {
+    if id != UNCHANGED && (old.includes(id) || K::is_free(cx)) {
         K::put(cx, Ids { file_system: id, ..old })?;
     }
     Ok(old.file_system.into())
@@ -162,62 +174,10 @@ fn getgroups(cx: &mut Call, room: i32, to: UserPtr<u32>) -> Outcome {
 }
 
 fn setgroups(cx: &mut Call, count: u32, from: UserPtr<u32>) -> Outcome {
-    require(cx.credentials().is_privileged(), Errno::EPERM)?;
+    require(Group::is_free(cx), Errno::EPERM)?;
     require(count as usize <= MOST_GROUPS, Errno::EINVAL)?;
     let mut groups = cx.read_array(from, count as usize)?;
     groups.sort_unstable();
     cx.thread_mut().credentials.groups = groups;
-    Ok(0)
-}
-
-abi::user_struct! {
-    struct CapabilityHeader {
-        version: u32,
-        thread: i32,
-    }
-
-    /// One word of each set.
-    struct Capabilities {
-        effective: u32,
-        permitted: u32,
-        inheritable: u32,
-    }
-}
-
-/// The words that make up all of Linux's capabilities.
-const ALL_CAPABILITIES: [u32; 2] = [u32::MAX, 0x1ff];
-
-/// Returns the thread that a header names, and how many words its version has.
-fn read_header(cx: &mut Call, at: UserPtr<CapabilityHeader>) -> Outcome<(Tid, usize)> {
-    const VERSIONS: [u32; 3] = [0x1998_0330, 0x2007_1026, 0x2008_0522];
-    let header = cx.read(at)?;
-    let Some(version) = VERSIONS.iter().position(|&version| version == header.version) else {
-        cx.write(at.addr.cast(), &VERSIONS[2])?;
-        return fail(Errno::EINVAL);
-    };
-    Ok((cx.named_thread(Tid(header.thread))?, if version == 0 { 1 } else { 2 }))
-}
-
-fn capget(cx: &mut Call, header: UserPtr<CapabilityHeader>, to: UserPtr<Capabilities>) -> Outcome {
-    let named = read_header(cx, header);
-    // With nowhere to put them, the caller is only asking for the version.
-    if to.is_null() {
-        return Ok(0);
-    }
-    let (tid, words) = named?;
-    let user = cx.kernel.tasks.threads[tid].credentials.user;
-    let sets = ALL_CAPABILITIES.map(|all| Capabilities {
-        effective: if user.effective == 0 { all } else { 0 },
-        permitted: if user.includes(0) { all } else { 0 },
-        inheritable: 0,
-    });
-    cx.write_bytes(to.addr, sets[..words].as_bytes())?;
-    Ok(0)
-}
-
-fn capset(cx: &mut Call, header: UserPtr<CapabilityHeader>, from: UserPtr<Capabilities>) -> Outcome {
-    let (tid, words) = read_header(cx, header)?;
-    cx.read_array(from, words)?;
-    require(tid == cx.tid, Errno::EPERM)?;
     Ok(0)
 }

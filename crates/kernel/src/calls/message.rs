@@ -46,6 +46,8 @@ abi::user_struct! {
 }
 
 impl Argument for Flags {
+    const FORM: super::trace::Form = super::trace::Form::Hex;
+
     fn from_register(value: u64) -> Flags {
         Flags::from_bits_truncate(value as u32)
     }

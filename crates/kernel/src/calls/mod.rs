@@ -1,6 +1,7 @@
 //! The system calls, one file for each family. Each file lists its calls in a table at the top.
 
 mod table;
+mod trace;
 
 pub(crate) use self::table::{Argument, Entry, Handler, calls, dispatch};
 pub use self::table::{Support, support};
@@ -24,6 +25,7 @@ families! {
     inotify,
 
     // Descriptors, memory, processes and time.
+    capability,
     descriptor,
     futex,
     identity,

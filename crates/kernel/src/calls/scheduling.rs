@@ -5,6 +5,7 @@ use linux_raw_sys::general::*;
 
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
+use crate::task::Powers;
 use crate::wait::{OnSignal, Wait};
 use crate::{Pid, Tid};
 
@@ -54,7 +55,10 @@ fn getcpu(cx: &mut Call, cpu: UserPtr<u32>, node: UserPtr<u32>) -> Outcome {
 
 fn sched_getscheduler(cx: &mut Call, tid: Tid) -> Outcome {
     require(tid.0 >= 0, Errno::EINVAL)?;
-    cx.named_thread(tid)?;
+    // The first process's parent has no record, but it is there to be asked about.
+    if tid != Tid(1) {
+        cx.named_thread(tid)?;
+    }
     Ok(SCHED_NORMAL.into())
 }
 
@@ -122,7 +126,7 @@ fn getpriority(cx: &mut Call, which: u32, who: i32) -> Outcome {
 
 fn setpriority(cx: &mut Call, which: u32, who: i32, nice: i32) -> Outcome {
     for tid in chosen_threads(cx, which, who)? {
-        require(nice >= cx.kernel.tasks.threads[tid].nice || cx.credentials().is_privileged(), Errno::EACCES)?;
+        require(nice >= cx.kernel.tasks.threads[tid].nice || cx.credentials().has(Powers::SYS_NICE), Errno::EACCES)?;
         cx.kernel.tasks.threads[tid].nice = nice.clamp(-20, 19);
     }
     Ok(0)

@@ -7,12 +7,12 @@ use linux_raw_sys::prctl::*;
 use super::calls;
 use crate::Pid;
 use crate::call::{Call, Outcome, fail, require};
-use crate::task::Limit;
+use crate::task::{Limit, Powers};
 
 calls![
     getrlimit, setrlimit,
     prlimit64: "RLIMIT_CPU is not enforced",
-    prctl: "no seccomp, and no changes to capabilities or the memory map",
+    prctl: "no seccomp, no changes to the memory map, and of the secure bits only KEEP_CAPS",
     arch_prctl: "only the FS and GS bases",
     personality: "only Linux's own",
 ];
@@ -32,7 +32,7 @@ fn setrlimit(cx: &mut Call, resource: u32, from: UserPtr<Limit>) -> Outcome {
 fn prlimit64(cx: &mut Call, pid: Pid, resource: u32, new: UserPtr<Limit>, old: UserPtr<Limit>) -> Outcome {
     let (new, pid) = (cx.read_unless_null(new)?, cx.named_process(pid)?);
     require(resource < RLIM_NLIMITS, Errno::EINVAL)?;
-    let (target, is_privileged) = (&cx.kernel.tasks.processes[pid], cx.credentials().is_privileged());
+    let (target, is_privileged) = (&cx.kernel.tasks.processes[pid], cx.credentials().has(Powers::SYS_RESOURCE));
     require(is_privileged || target.uid == cx.credentials().user.real, Errno::EPERM)?;
     let before = target.limits.0[resource as usize];
     if let Some(new) = new {
@@ -45,8 +45,7 @@ fn prlimit64(cx: &mut Call, pid: Pid, resource: u32, new: UserPtr<Limit>, old: U
     Ok(0)
 }
 
-fn prctl(cx: &mut Call, option: u32, argument: u64) -> Outcome {
-    const LAST_CAPABILITY: u64 = 40;
+fn prctl(cx: &mut Call, option: u32, argument: u64, second: u64) -> Outcome {
     const TIMER_SLACK_NANOS: u64 = 50_000;
     let pointer = GuestAddr(argument);
     match option {
@@ -71,12 +70,10 @@ fn prctl(cx: &mut Call, option: u32, argument: u64) -> Outcome {
         PR_GET_DUMPABLE => return Ok((!cx.process().undumpable).into()),
         PR_SET_NO_NEW_PRIVS if argument == 1 => cx.process_mut().no_new_privileges = true,
         PR_GET_NO_NEW_PRIVS => return Ok(cx.process().no_new_privileges.into()),
-        PR_CAPBSET_READ if argument <= LAST_CAPABILITY => return Ok(1),
         PR_GET_TIMERSLACK => return Ok(TIMER_SLACK_NANOS),
-        // There are no huge pages, tracers or capability sets for these to change.
+        // There are no huge pages or tracers for these to change.
         PR_SET_THP_DISABLE | PR_GET_THP_DISABLE | PR_SET_TIMERSLACK | PR_SET_PTRACER | PR_GET_SECCOMP => {}
-        PR_SET_KEEPCAPS | PR_GET_KEEPCAPS | PR_GET_SECUREBITS | PR_CAPBSET_DROP => {}
-        _ => return fail(Errno::EINVAL),
+        _ => return super::capability::prctl(cx, option, argument, second),
     }
     Ok(0)
 }

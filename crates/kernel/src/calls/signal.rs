@@ -6,7 +6,9 @@ use linux_raw_sys::general::*;
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Body, Fd};
+use crate::fs::Node;
 use crate::signal::{ANY_THREAD, Recipient};
+use crate::task::Powers;
 use crate::wait::{Channel, OnSignal, Wait};
 use crate::{Pid, Tid};
 
@@ -129,9 +131,12 @@ fn rt_tgsigqueueinfo(cx: &mut Call, pid: Pid, tid: Tid, number: i32, info: UserP
 
 fn pidfd_send_signal(cx: &mut Call, fd: Fd, number: i32, info: UserPtr<SigInfo>, flags: u32) -> Outcome {
     require(flags == 0, Errno::EINVAL)?;
-    let Body::Process(target) = cx.file(fd)?.body else { return fail(Errno::EBADF) };
-    target.process(&cx.kernel.tasks).ok_or(Errno::ESRCH)?;
-    if info.is_null() { kill(cx, target.pid.0, number) } else { rt_sigqueueinfo(cx, target.pid, number, info) }
+    let file = cx.file(fd)?;
+    let pid = match file.body {
+        Body::Process(target) => target.process(&cx.kernel.tasks).map(|_| target.pid).ok_or(Errno::ESRCH)?,
+        _ => Node::of(cx.kernel, &file).as_process().ok_or(Errno::EBADF)?,
+    };
+    if info.is_null() { kill(cx, pid.0, number) } else { rt_sigqueueinfo(cx, pid, number, info) }
 }
 
 fn queue(cx: &mut Call, recipient: Recipient, number: i32, info: UserPtr<SigInfo>) -> Outcome {
@@ -155,7 +160,7 @@ fn send(cx: &mut Call, (pid, tid): Recipient, info: Option<SigInfo>) -> Outcome 
     let saved = tasks.leader(pid).map_or(process.uid, |thread| thread.credentials.user.saved);
     let is_same_user = [own.real, own.effective].iter().any(|uid| [process.uid, saved].contains(uid));
     let continues = info.is_some_and(|info| info.signal() == Signal::SIGCONT) && process.session == cx.process().session;
-    require(pid == cx.pid || cx.credentials().is_privileged() || is_same_user || continues, Errno::EPERM)?;
+    require(pid == cx.pid || cx.credentials().has(Powers::KILL) || is_same_user || continues, Errno::EPERM)?;
 
     info.map_or(Ok(()), |info| cx.kernel.send_signal((pid, tid), info))?;
     Ok(0)

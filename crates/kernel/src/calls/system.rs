@@ -6,6 +6,7 @@ use state::Moment;
 
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
+use crate::task::Powers;
 
 calls![
     uname, sethostname, sysinfo, getrandom,
@@ -39,7 +40,7 @@ fn uname(cx: &mut Call, to: GuestAddr) -> Outcome {
 }
 
 fn sethostname(cx: &mut Call, from: UserPtr<u8>, len: usize) -> Outcome {
-    require(cx.credentials().is_privileged(), Errno::EPERM)?;
+    require(cx.credentials().has(Powers::SYS_ADMIN), Errno::EPERM)?;
     require(len < FIELD_SIZE, Errno::EINVAL)?;
     cx.kernel.tasks.system.hostname = cx.read_array(from, len)?;
     Ok(0)

@@ -5,14 +5,17 @@ use std::sync::LazyLock;
 use abi::{Errno, GuestAddr, UserPtr};
 use syscalls::x86_64::Sysno;
 
+use super::trace::{self, Form};
 use crate::call::{Call, Outcome, fail};
 use crate::file::{Fd, OpenFlags};
 use crate::system_v::IpcId;
-use crate::task::{Pid, Tid};
+use crate::task::{Pid, Tid, call_name};
 
 pub(crate) struct Entry {
     pub number: Sysno,
     pub run: fn(&mut Call, [u64; 6]) -> Outcome,
+    /// How to show each argument.
+    pub forms: fn() -> &'static [Form],
     /// What it lacks. Empty if it is complete.
     pub gaps: &'static str,
 }
@@ -24,6 +27,7 @@ macro_rules! calls {
         pub(super) const CALLS: &[$crate::calls::Entry] = &[$($crate::calls::Entry {
             number: syscalls::x86_64::Sysno::$name,
             run: |cx, arguments| $crate::calls::Handler::run(calls!(@handler $name $($handler)?), cx, arguments),
+            forms: || $crate::calls::Handler::forms(calls!(@handler $name $($handler)?)),
             gaps: concat!($($gaps)?),
         }),*];
     };
@@ -50,11 +54,13 @@ pub(crate) fn dispatch(cx: &mut Call) -> Outcome {
     let (number, arguments) = (registers.rax as u32, registers.call_arguments());
     let Some(Some(entry)) = BY_NUMBER.get(number as usize) else {
         cx.kernel.tasks.note_unsupported(number);
+        tracing::trace!(target: "calls", "[pid {:5}] {}(...) = -1 ENOSYS (not supported)", cx.tid.0, call_name(number));
         return fail(Errno::ENOSYS);
     };
-    let outcome = (entry.run)(cx, arguments);
-    tracing::trace!(target: "calls", "[{}] {}{arguments:x?} = {outcome:x?}", cx.tid.0, entry.number);
-    outcome
+    if tracing::enabled!(target: "calls", tracing::Level::TRACE) {
+        return trace::run(cx, entry, arguments);
+    }
+    (entry.run)(cx, arguments)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,12 +83,16 @@ pub fn support() -> impl Iterator<Item = (&'static str, Support)> {
 
 /// A type that a register can be read as.
 pub(crate) trait Argument {
+    const FORM: Form;
+
     fn from_register(value: u64) -> Self;
 }
 
 macro_rules! arguments {
-    ($($type:ty = $convert:expr;)*) => {$(
+    ($($type:ty = $convert:expr, $form:expr;)*) => {$(
         impl Argument for $type {
+            const FORM: Form = $form;
+
             fn from_register(value: u64) -> Self {
                 ($convert)(value)
             }
@@ -91,20 +101,22 @@ macro_rules! arguments {
 }
 
 arguments! {
-    u64 = |value| value;
-    i64 = |value| value as i64;
-    usize = |value| value as usize;
-    u32 = |value| value as u32;
-    i32 = |value| value as i32;
-    GuestAddr = GuestAddr;
-    Fd = |value| Fd(value as i32);
-    Pid = |value| Pid(value as i32);
-    Tid = |value| Tid(value as i32);
-    IpcId = |value| IpcId(value as i32);
-    OpenFlags = |value| OpenFlags::from_bits_retain(value as u32);
+    u64 = |value| value, Form::Long;
+    i64 = |value| value as i64, Form::Long;
+    usize = |value| value as usize, Form::Long;
+    u32 = |value| value as u32, Form::Unsigned;
+    i32 = |value| value as i32, Form::Int;
+    GuestAddr = GuestAddr, Form::Pointer;
+    Fd = |value| Fd(value as i32), Form::Descriptor;
+    Pid = |value| Pid(value as i32), Form::Int;
+    Tid = |value| Tid(value as i32), Form::Int;
+    IpcId = |value| IpcId(value as i32), Form::Int;
+    OpenFlags = |value| OpenFlags::from_bits_retain(value as u32), trace::OPENING;
 }
 
 impl<T> Argument for UserPtr<T> {
+    const FORM: Form = Form::Pointer;
+
     fn from_register(value: u64) -> Self {
         GuestAddr(value).cast()
     }
@@ -113,6 +125,7 @@ impl<T> Argument for UserPtr<T> {
 /// A function of a [`Call`] and up to six [`Argument`]s.
 pub(crate) trait Handler<Arguments> {
     fn run(self, cx: &mut Call, arguments: [u64; 6]) -> Outcome;
+    fn forms(self) -> &'static [Form];
 }
 
 macro_rules! handlers {
@@ -123,6 +136,10 @@ macro_rules! handlers {
         {
             fn run(self, cx: &mut Call, _arguments: [u64; 6]) -> Outcome {
                 self(cx, $($type::from_register(_arguments[$index])),*)
+            }
+
+            fn forms(self) -> &'static [Form] {
+                const { &[$($type::FORM),*] }
             }
         }
     )*};

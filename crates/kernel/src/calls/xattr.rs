@@ -10,6 +10,7 @@ use super::calls;
 use crate::call::{Call, Outcome, require};
 use crate::file::Fd;
 use crate::fs::{Access, Identity, InodeId, NAME_MAX, Node};
+use crate::task::Powers;
 
 calls![
     setxattr = set::<ByPath>, lsetxattr = set::<ByLink>, fsetxattr = set::<ByDescriptor>,
@@ -94,7 +95,7 @@ fn prepare<N: Naming>(cx: &mut Call, file: u64, name: GuestAddr, access: Access)
         identity.check(cx, &status, access)?;
     } else {
         require(name.starts_with(b"trusted.") || name.starts_with(b"security."), Errno::EOPNOTSUPP)?;
-        require(identity.is_root(), refusal)?;
+        require(identity.has(Powers::SYS_ADMIN), refusal)?;
     }
     Ok((id, name))
 }

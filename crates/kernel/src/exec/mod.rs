@@ -103,6 +103,7 @@ impl Call<'_> {
         for ids in [&mut thread.credentials.user, &mut thread.credentials.group] {
             (ids.saved, ids.file_system) = (ids.effective, ids.effective);
         }
+        thread.credentials.capabilities.follow_exec(thread.credentials.user);
         let process = self.process_mut();
         (process.has_executed, process.undumpable, process.exit_signal) =
             (true, false, Some(Signal::SIGCHLD));

@@ -33,7 +33,7 @@ pub(super) fn create_nameless(
     permissions: u32,
 ) -> Result<InodeId, Errno> {
     require_room(cx)?;
-    let Identity { uid, gid } = Identity::effective(cx);
+    let Identity { uid, gid, .. } = Identity::effective(cx);
     let permissions =
         if matches!(kind, Kind::Symlink(_)) { 0o777 } else { permissions & 0o7777 & !cx.context().umask };
     let mut inode =

@@ -41,6 +41,16 @@ impl Node {
         }
     }
 
+    /// The process whose directory in `/proc` this is.
+    pub fn as_process(self) -> Option<crate::Pid> {
+        match self {
+            Node::Proc(ProcNode::Task(task, super::proc::Part::Directory)) if task.thread.is_none() => {
+                Some(task.pid)
+            }
+            _ => None,
+        }
+    }
+
     pub fn stat(self, kernel: &Kernel) -> Stat {
         match self {
             Node::Inode(id) => kernel.fs.tree.inodes[id].stat(id),

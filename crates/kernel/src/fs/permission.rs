@@ -5,6 +5,7 @@ use linux_raw_sys::general::{S_IFDIR, S_IFMT};
 
 use crate::call::{Call, require};
 use crate::file::Stat;
+use crate::task::{Credentials, Powers};
 
 bitflags::bitflags! {
     /// The bits of `access`, which are also those of each third of a mode.
@@ -21,42 +22,47 @@ bitflags::bitflags! {
 pub(crate) struct Identity {
     pub uid: u32,
     pub gid: u32,
+    pub powers: Powers,
 }
 
 impl Identity {
     pub fn effective(cx: &Call) -> Identity {
-        let credentials = cx.credentials();
-        Identity { uid: credentials.user.file_system, gid: credentials.group.file_system }
+        let Credentials { user, group, capabilities, .. } = cx.credentials();
+        Identity { uid: user.file_system, gid: group.file_system, powers: capabilities.effective }
     }
 
+    /// As access(2) checks: root with all that it could take up, and others with no capability.
     pub fn real(cx: &Call) -> Identity {
-        let credentials = cx.credentials();
-        Identity { uid: credentials.user.real, gid: credentials.group.real }
+        let Credentials { user, group, capabilities, .. } = cx.credentials();
+        let powers = if user.real == 0 { capabilities.permitted } else { Powers::empty() };
+        Identity { uid: user.real, gid: group.real, powers }
     }
 
-    pub fn is_root(self) -> bool {
-        self.uid == 0
+    pub fn has(self, power: Powers) -> bool {
+        self.powers.contains(power)
     }
 
     pub fn acts_as_owner(self, file: &Stat) -> bool {
-        self.is_root() || self.uid == file.uid
+        self.has(Powers::FOWNER) || self.uid == file.uid
     }
 
-    pub fn acts_as_member(self, cx: &Call, gid: u32) -> bool {
-        self.is_root() || self.gid == gid || cx.credentials().groups.contains(&gid)
+    pub fn is_member(self, cx: &Call, gid: u32) -> bool {
+        self.gid == gid || cx.credentials().groups.contains(&gid)
     }
 
     pub fn check(self, cx: &Call, file: &Stat, wanted: Access) -> Result<(), Errno> {
-        let granted = if self.is_root() {
-            let runs = file.mode & S_IFMT == S_IFDIR || file.mode & 0o111 != 0;
-            if runs { 0o7 } else { 0o6 }
+        let is_directory = file.mode & S_IFMT == S_IFDIR;
+        let granted = if self.has(Powers::DAC_OVERRIDE) {
+            if is_directory || file.mode & 0o111 != 0 { 0o7 } else { 0o6 }
         } else if self.uid == file.uid {
             file.mode >> 6
-        } else if self.acts_as_member(cx, file.gid) {
+        } else if self.is_member(cx, file.gid) {
             file.mode >> 3
         } else {
             file.mode
         };
-        require(Access::from_bits_truncate(granted).contains(wanted), Errno::EACCES)
+        let reading = if is_directory { Access::READ | Access::EXECUTE } else { Access::READ };
+        let is_only_reading = self.has(Powers::DAC_READ_SEARCH) && reading.contains(wanted);
+        require(is_only_reading || Access::from_bits_truncate(granted).contains(wanted), Errno::EACCES)
     }
 }

@@ -8,6 +8,7 @@ use super::{Follow, Identity, Inode, InodeId, Kind, Node, Walk, contents, contex
 use crate::Launch;
 use crate::call::Call;
 use crate::file::Fd;
+use crate::task::Powers;
 
 /// Directories that every program finds, whatever its base has, with their permissions.
 const STANDARD_DIRECTORIES: &[(&str, u32)] = &[
@@ -33,7 +34,7 @@ const STANDARD_LINKS: &[(&str, &str)] = &[
     ("/var/lock", "../run/lock"),
 ];
 
-const ROOT_USER: Identity = Identity { uid: 0, gid: 0 };
+const ROOT_USER: Identity = Identity { uid: 0, gid: 0, powers: Powers::all() };
 
 pub fn is_standard_directory(path: &str) -> bool {
     STANDARD_DIRECTORIES.iter().any(|(standard, _)| *standard == path)

@@ -16,7 +16,7 @@ fn directory(cx: &Call) -> Option<InodeId> {
 pub(crate) fn add_slave_device(cx: &mut Call, number: u8) -> Result<(), Errno> {
     let (directory, name) = (directory(cx).ok_or(Errno::ENODEV)?, number.to_string().into_bytes());
     require(cx.kernel.fs.tree.known_child(directory, &name).is_none(), Errno::EBUSY)?;
-    let Identity { uid, gid } = Identity::effective(cx);
+    let Identity { uid, gid, .. } = Identity::effective(cx);
     let device =
         Inode::new(Kind::CharacterDevice(FIRST_SLAVE + u64::from(number)), 0o620, cx.wall_time().into());
     cx.kernel.fs.tree.add_named(directory, &name, Inode { uid, gid, ..device });

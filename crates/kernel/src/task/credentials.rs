@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::{Capabilities, Powers};
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ids {
     pub real: u32,
@@ -25,12 +27,17 @@ pub(crate) struct Credentials {
     pub user: Ids,
     pub group: Ids,
     pub groups: Vec<u32>,
+    pub capabilities: Capabilities,
 }
 
 impl Credentials {
-    /// Root has every capability, and no one else has any.
-    pub fn is_privileged(&self) -> bool {
-        self.user.effective == 0
+    pub fn of(uid: u32, gid: u32) -> Self {
+        let user = Ids::all(uid);
+        Self { user, group: Ids::all(gid), groups: Vec::new(), capabilities: Capabilities::at_launch(user) }
+    }
+
+    pub fn has(&self, power: Powers) -> bool {
+        self.capabilities.effective.contains(power)
     }
 
     pub fn is_in_group(&self, gid: u32) -> bool {

@@ -1,5 +1,6 @@
 //! Threads and processes.
 
+mod capabilities;
 mod credentials;
 mod exit;
 mod futex;
@@ -12,6 +13,7 @@ use abi::{Errno, GuestAddr, Registers, SigSet, SigStack, Signal};
 use serde::{Deserialize, Serialize};
 use state::{Moment, Single, Table};
 
+pub(crate) use self::capabilities::{Capabilities, Powers};
 pub(crate) use self::credentials::{Credentials, Ids};
 pub(crate) use self::futex::{ANY_WAITER, OWNER_DIED, OWNER_MASK, WAITERS};
 pub(crate) use self::limits::{Limit, Limits};
@@ -149,7 +151,7 @@ impl Tasks {
     }
 }
 
-fn call_name(number: u32) -> String {
+pub(crate) fn call_name(number: u32) -> String {
     syscalls::x86_64::Sysno::new(number as usize).map_or(format!("call {number}"), |call| call.name().into())
 }
 

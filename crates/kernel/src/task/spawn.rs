@@ -8,6 +8,7 @@ use linux_raw_sys::general::*;
 use super::{Credentials, Pid, Process, Thread, Tid};
 use crate::call::{Call, require};
 use crate::file::MOST_DESCRIPTORS;
+use crate::task::Powers;
 use crate::{Host, Kernel, fs};
 
 /// Like `kernel.pid_max`.
@@ -126,7 +127,9 @@ impl Call<'_> {
     fn check_room_for(&self, how: &Spawn) -> Result<(), Errno> {
         let tasks = &self.kernel.tasks;
         require(tasks.threads.len() < MOST_THREADS, Errno::EAGAIN)?;
-        if !self.credentials().is_privileged() && tasks.threads.len() as u64 >= self.limit(RLIMIT_NPROC) {
+        if !self.credentials().has(Powers::SYS_RESOURCE)
+            && tasks.threads.len() as u64 >= self.limit(RLIMIT_NPROC)
+        {
             let uid = self.credentials().user.real;
             let own = tasks.threads.values().filter(|thread| thread.credentials.user.real == uid).count();
             require((own as u64) < self.limit(RLIMIT_NPROC), Errno::EAGAIN)?;

@@ -53,7 +53,11 @@ impl Lab {
         let is_capped = matches!(machine, Machine::Node(_) | Machine::Gateway(_));
         let network = switch.plug_in(machine, self.layout().link_mbit.filter(|_| is_capped))?;
         let mut daemon = Command::new(&self.settings.program);
-        daemon.env("UNDERSTUDY_HOME", self.folder(machine)).args(role(machine).map(Role::as_str));
+        daemon.args(role(machine).map(Role::as_str));
+        if let Some(oddity) = self.layout().oddities.get(&machine) {
+            daemon = oddity.node_command(&self.settings.program);
+        }
+        daemon.env("UNDERSTUDY_HOME", self.folder(machine));
         match machine {
             Machine::Clients => {
                 let gateways = self.listeners(Target::Gateways)?;

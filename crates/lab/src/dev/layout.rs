@@ -1,11 +1,14 @@
 //! Which machines a local cluster has, and their names, racks and addresses.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::Ipv4Addr;
 use std::str::FromStr;
 
 use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
+
+use super::Oddity;
 
 /// How many etcd members there are, and as many control daemons.
 const QUORUM_SIZE: u16 = 3;
@@ -28,6 +31,8 @@ pub struct Layout {
     pub node_flags: Vec<String>,
     /// Whether nodes keep traces for the checker, and have wall clocks that can be moved.
     pub instrumented: bool,
+    /// The nodes that differ from this machine.
+    pub oddities: BTreeMap<Machine, Oddity>,
 }
 
 impl Default for Layout {
@@ -41,6 +46,7 @@ impl Default for Layout {
             volatile_disks: true,
             node_flags: Vec::new(),
             instrumented: false,
+            oddities: BTreeMap::new(),
         }
     }
 }

@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use wire::{Credentials, NodeId, ServiceId};
 
 use self::hosted::Hosted;
-pub use self::machine::cpu_features;
+pub use self::machine::{can_hide_cpu_features, cpu_features};
 use crate::channel::{Answer, Order, Question};
 use crate::folder::{self, Folder};
 use crate::{Assignment, Config, GatewayAddress, Logs, ReplicaRole, Report, Surviving, Usage};

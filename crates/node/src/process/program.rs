@@ -122,6 +122,13 @@ impl Program {
         }
     }
 
+    pub fn unsupported_calls(&self) -> Vec<String> {
+        match &self.run {
+            Run::Sandbox(sandbox) => sandbox.unsupported_calls(),
+            Run::Stillborn(_) => Vec::new(),
+        }
+    }
+
     pub fn sandbox(&mut self) -> Option<&mut Sandbox> {
         match &mut self.run {
             Run::Sandbox(sandbox) => Some(sandbox),

@@ -81,6 +81,10 @@ impl Process {
                 Part::Primary(program, _) => program.committed.state.clone(),
                 backup => records::program_state(backup.image()),
             },
+            unsupported_calls: match &self.part {
+                Part::Primary(program, _) => program.unsupported_calls(),
+                _ => Vec::new(),
+            },
             holding: status.holding.map(|why| why.to_string()),
             throttled: reporting
                 .throttled_at

@@ -1,5 +1,8 @@
 //! The machine's system folders, as far as any user of the machine could read them.
 //!
+//! Of `/var` and `/run` there are only the directories, since a package's server expects those that the
+//! package made. Their files are the machine's own state, and stay out of sight.
+//!
 //! Every step is one `openat2` from a directory that was already checked, and each check is made on
 //! the descriptor that is then used. So neither a symbolic link nor a race can lead anywhere else.
 
@@ -19,6 +22,30 @@ pub(super) struct SystemFolders {
 struct Visible {
     handle: OwnedFd,
     stat: Stat,
+    view: View,
+}
+
+/// What the program sees inside a directory.
+#[derive(Clone, Copy, PartialEq)]
+enum View {
+    SystemFolders,
+    AllThatIsPublic,
+    Directories,
+    Nothing,
+}
+
+impl View {
+    fn inside(self, name: &[u8]) -> Option<View> {
+        match (self, name) {
+            (View::Nothing, _) | (_, b"." | b"..") => None,
+            (View::SystemFolders, b"var" | b"run") => Some(View::Directories),
+            (View::SystemFolders, b"usr" | b"bin" | b"sbin" | b"opt" | b"etc" | [b'l', b'i', b'b', ..]) => {
+                Some(View::AllThatIsPublic)
+            }
+            (View::SystemFolders, _) => None,
+            _ => Some(self),
+        }
+    }
 }
 
 impl SystemFolders {
@@ -31,15 +58,13 @@ impl SystemFolders {
     }
 
     pub fn list(&self, path: &[u8]) -> io::Result<Vec<(Vec<u8>, BaseEntry)>> {
-        let Some(directory) = self.find(path)?.filter(|found| found.is(FileType::Directory)) else {
+        let can_be_listed = |found: &Visible| found.is(FileType::Directory) && found.view != View::Nothing;
+        let Some(directory) = self.find(path)?.filter(can_be_listed) else {
             return Ok(Vec::new());
         };
         let mut entries = Vec::new();
         for item in Dir::new(directory.open()?)? {
             let name = item?.file_name().to_bytes().to_vec();
-            if path == b"/" && !is_system_folder(&name) {
-                continue;
-            }
             if let Some(child) = directory.child(&name)? {
                 entries.push((name, child.describe()?));
             }
@@ -55,13 +80,9 @@ impl SystemFolders {
     }
 
     fn find(&self, path: &[u8]) -> io::Result<Option<Visible>> {
-        let mut names = path.split(|byte| *byte == b'/').filter(|name| !name.is_empty()).peekable();
-        if names.peek().is_some_and(|first| !is_system_folder(first)) {
-            return Ok(None);
-        }
         let handle = rustix::fs::open(&self.root, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-        let mut here = Visible { stat: rustix::fs::fstat(&handle)?, handle };
-        for name in names {
+        let mut here = Visible { stat: rustix::fs::fstat(&handle)?, handle, view: View::SystemFolders };
+        for name in path.split(|byte| *byte == b'/').filter(|name| !name.is_empty()) {
             match here.child(name)? {
                 Some(child) => here = child,
                 None => return Ok(None),
@@ -71,19 +92,13 @@ impl SystemFolders {
     }
 }
 
-fn is_system_folder(name: &[u8]) -> bool {
-    matches!(name, b"usr" | b"bin" | b"sbin" | b"opt" | b"etc") || name.starts_with(b"lib")
-}
-
 impl Visible {
     fn is(&self, kind: FileType) -> bool {
         FileType::from_raw_mode(self.stat.st_mode) == kind
     }
 
     fn child(&self, name: &[u8]) -> io::Result<Option<Visible>> {
-        if matches!(name, b"." | b"..") {
-            return Ok(None);
-        }
+        let Some(view) = self.view.inside(name) else { return Ok(None) };
         let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let resolve = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
         let handle = match rustix::fs::openat2(self.handle.as_fd(), name, flags, Mode::empty(), resolve) {
@@ -95,13 +110,18 @@ impl Visible {
         };
         let stat = rustix::fs::fstat(&handle)?;
         let others = Mode::from_raw_mode(stat.st_mode);
-        let visible = match FileType::from_raw_mode(stat.st_mode) {
-            FileType::Directory => others.contains(Mode::ROTH | Mode::XOTH),
-            FileType::RegularFile => others.contains(Mode::ROTH),
-            FileType::Symlink => true,
-            _ => false,
+        let is_public = others.contains(Mode::ROTH | Mode::XOTH);
+        let view = match (FileType::from_raw_mode(stat.st_mode), view) {
+            // What is in a directory that anyone may write to is someone's scratch work.
+            (FileType::Directory, View::Directories) if !is_public || others.contains(Mode::WOTH) => {
+                View::Nothing
+            }
+            (FileType::Directory, _) if is_public => view,
+            (FileType::RegularFile, View::AllThatIsPublic) if others.contains(Mode::ROTH) => view,
+            (FileType::Symlink, View::AllThatIsPublic) => view,
+            _ => return Ok(None),
         };
-        Ok(visible.then_some(Visible { handle, stat }))
+        Ok(Some(Visible { handle, stat, view }))
     }
 
     /// Opens the very inode that was checked, whatever its name leads to by now.

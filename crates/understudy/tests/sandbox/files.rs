@@ -121,12 +121,11 @@ fn everyday_tools_give_what_they_give_natively() {
 fn an_image_supplies_the_files_command_environment_and_user() {
     let config = r#"{"os": "linux", "architecture": "amd64", "config": {"Entrypoint": ["/bin/busybox", "sh", "-c"],
         "Cmd": ["echo $WORD $PWD $(id -u) $(id -g) /bin/* /us*"], "Env": ["WORD=set"], "WorkingDir": "/srv", "User": "app"}}"#;
-    let folder = folder_of(&[("config", config), ("root/etc/passwd", "app:x:70:80::/:/bin/sh\n")]);
-    let build = r#"mkdir -p root/bin layout/blobs/sha256; cp /bin/busybox root/bin; tar -C root -czf layer .
-        store() { set -- $1 $(sha256sum $1); mv $1 layout/blobs/sha256/$2; echo "{\"digest\": \"sha256:$2\"}"; }
-        echo "{\"config\": $(store config), \"layers\": [$(store layer)]}" > manifest
-        echo "{\"manifests\": [$(store manifest)]}" > layout/index.json"#;
-    Running::start(Command::new("sh").args(["-ec", build]).current_dir(&folder)).finish().expect_success();
+    let folder = folder_of(&[("root/etc/passwd", "app:x:70:80::/:/bin/sh\n")]);
+    let build = r#"mkdir root/bin; cp /bin/busybox root/bin; "$0" root "$1" layout"#;
+    let mut shell = Command::new("sh");
+    shell.args(["-ec", build]).arg(crate::programs::folder("programs/make-image")).arg(config);
+    Running::start(shell.current_dir(&folder)).finish().expect_success();
     let mut command = sandbox(&["--restore-every", "10ms", "--image", "layout"]);
     let output = Running::start(command.current_dir(&folder)).finish().expect_success();
     assert_eq!(output, "set /srv 70 80 /bin/busybox /us*\n");

@@ -1,6 +1,7 @@
 //! Real programs in the real sandbox. Run one with `cargo test -p understudy --test sandbox -- NAME`.
 
 mod command;
+mod compatibility;
 mod confinement;
 mod epoch_size;
 mod files;
@@ -30,6 +31,7 @@ fn trial(module: &str, name: &str, test: impl FnOnce() + Send + 'static) -> Tria
 fn main() {
     let trials = [
         command::all(),
+        compatibility::all(),
         confinement::all(),
         epoch_size::all(),
         files::all(),

@@ -274,6 +274,11 @@ fn status(cx: &mut Call, task: Task) -> Vec<u8> {
             ("SigBlk", format!("{:016x}", mask.bits)),
             ("SigIgn", signals_with(|handler| handler == IGNORE)),
             ("SigCgt", signals_with(|handler| handler > IGNORE)),
+            ("CapInh", format!("{:016x}", credentials.capabilities.inheritable)),
+            ("CapPrm", format!("{:016x}", credentials.capabilities.permitted)),
+            ("CapEff", format!("{:016x}", credentials.capabilities.effective)),
+            ("CapBnd", format!("{:016x}", credentials.capabilities.bounding)),
+            ("CapAmb", format!("{:016x}", credentials.capabilities.ambient)),
             ("NoNewPrivs", u8::from(process.no_new_privileges).to_string()),
             ("Cpus_allowed_list", cpus.trim_end().to_owned()),
         ]);

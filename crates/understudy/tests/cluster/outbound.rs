@@ -1,0 +1,83 @@
+//! Services as clients: of a database, a name server and one another.
+
+use std::collections::BTreeSet;
+use std::net::UdpSocket;
+use std::process::Command;
+use std::sync::mpsc::{self, Receiver};
+use std::{fs, thread};
+
+use lab::dev::Machine;
+
+use crate::harness::{TestCluster, await_value};
+use crate::moves::{crash_and_drain, four_nodes, source};
+
+/// Serves a UDP port of the clients' machine until the test ends, and passes on what arrives.
+fn listen(cluster: &TestCluster, port: u16, answer: fn(&[u8]) -> Option<Vec<u8>>) -> Receiver<Vec<u8>> {
+    let clients = cluster.lab.network(Machine::Clients).unwrap();
+    let socket = clients.within(|| Ok(UdpSocket::bind((Machine::Clients.address(), port))?)).unwrap();
+    let (arrivals, arrived) = mpsc::channel();
+    let mut buffer = [0; 512];
+    thread::spawn(move || {
+        while let Ok((length, from)) = socket.recv_from(&mut buffer)
+            && arrivals.send(buffer[..length].to_vec()).is_ok()
+        {
+            answer(&buffer[..length]).map(|answer| socket.send_to(&answer, from));
+        }
+    });
+    arrived
+}
+
+/// DNS: every name has the address of the clients' machine, and no other record.
+fn resolve(query: &[u8]) -> Option<Vec<u8>> {
+    let (id, question) = (&query[..2], &query[12..]);
+    let wants_address = question.ends_with(&[0, 1, 0, 1]);
+    let header = [0x81, 0x80, 0, 1, 0, wants_address.into(), 0, 0, 0, 0];
+    let record =
+        [&[0xc0, 12, 0, 1, 0, 1, 0, 0, 0, 0, 0, 4][..], &Machine::Clients.address().octets()].concat();
+    Some([id, &header, question, if wants_address { &record } else { &[] }].concat())
+}
+
+/// Runs `caller.py` against a Redis, and moves these services meanwhile.
+fn each_write_arrives_once(cluster: &TestCluster, database_name: &str, database: &str, moved: &[&str]) {
+    let (queries, datagrams) = (listen(cluster, 53, resolve), listen(cluster, 7001, |_| None));
+    let resolver = format!("nameserver {}\noptions timeout:1 attempts:5\n", Machine::Clients.address());
+    fs::write(cluster.scratch("resolv.conf"), resolver).unwrap();
+    let redis = |command| format!("dev exec -- redis-cli -h {database} {command}");
+    await_value(|| cluster.command(&redis("ping")).output().unwrap(), |ping| ping.stdout == b"PONG\n");
+    cluster.ok(&format!(
+        "run caller --copy resolv.conf:/etc/resolv.conf --copy '{}:/caller.py' -- python3 /caller.py {database_name} listener.test",
+        source("caller.py").display()
+    ));
+
+    let written = || cluster.ok(&redis("llen tokens")).trim().parse::<usize>().unwrap();
+    for name in moved {
+        crash_and_drain(cluster, name, || {
+            let wanted = written() + 10;
+            await_value(written, |count| *count >= wanted);
+        });
+    }
+    let remembered = std::io::read_to_string(cluster.connect("caller", 7000)).unwrap();
+    assert_eq!(cluster.ok(&redis("lrange tokens 0 -1")).trim(), remembered);
+
+    // A datagram may be lost with a primary, but none may come from a past that was undone.
+    let remembered: BTreeSet<_> = remembered.lines().map(str::as_bytes).collect();
+    let datagrams: Vec<_> = datagrams.try_iter().collect();
+    println!("{} writes, {} datagrams", remembered.len(), datagrams.len());
+    assert!(datagrams.iter().all(|token| remembered.contains(&token[..])));
+    assert!(datagrams.len() > remembered.len() / 2 && queries.try_iter().count() >= remembered.len());
+}
+
+#[test]
+fn an_outside_database_sees_each_write_once_through_a_crash_and_a_drain() {
+    let cluster = TestCluster::with(four_nodes());
+    let mut redis = Command::new("redis-server");
+    cluster.lab.spawn(Machine::Clients, redis.args(["--protected-mode", "no", "--save", ""])).unwrap();
+    each_write_arrives_once(&cluster, "database.test", &Machine::Clients.address().to_string(), &["caller"]);
+}
+
+#[test]
+fn a_call_from_one_service_to_another_outlasts_the_moves_of_both() {
+    let cluster = TestCluster::with(four_nodes());
+    let database = cluster.run_redis("kv", "").address.ip().to_string();
+    each_write_arrives_once(&cluster, &database, &database, &["caller", "kv"]);
+}

@@ -1,0 +1,120 @@
+//! Fleets whose machines differ, in their processors and in their libraries.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::path::Path;
+
+use control::health::State;
+use lab::dev::{Layout, Machine, Oddity};
+use sandbox::CpuFeatures;
+
+use crate::harness::{TestCluster, await_value};
+use crate::moves::{crash_and_drain, four_nodes, prepare};
+
+const LIBC: &str = "/usr/lib/x86_64-linux-gnu/libc.so.6";
+/// What n1, n2, n3 and n4 lack, if this processor can hide features.
+const LACKED: [&str; 4] = ["aes", "movbe", "rdrand", "pclmulqdq"];
+const SERVE: &str = "/bin/busybox nc -ll -p 7000 -e /witness";
+
+/// Each node lacks a CPU feature of its own, and has a libc that gives `for n1` or the like as its release.
+fn unlike_machines(libraries: &Path) -> TestCluster {
+    let libc = fs::read(LIBC).unwrap();
+    let release = libc.windows(7).position(|text| text == b"stable\0").unwrap();
+    let oddity = |(number, lacked): (u16, &str)| {
+        let (node, stand_in) = (Machine::Node(number), libraries.join(number.to_string()));
+        fs::copy(LIBC, &stand_in).unwrap();
+        fs::write(
+            &stand_in,
+            [&libc[..release], format!("for {node}").as_bytes(), &libc[release + 6..]].concat(),
+        )
+        .unwrap();
+        let hidden_cpu_features = Vec::from_iter(CpuFeatures::can_be_hidden().then(|| lacked.to_owned()));
+        (node, Oddity { hidden_cpu_features, replaced_files: vec![(stand_in, LIBC.into())] })
+    };
+    let cluster =
+        TestCluster::with(Layout { oddities: (1..).zip(LACKED).map(oddity).collect(), ..four_nodes() });
+    prepare(&cluster, "cc -o witness $PROGRAMS/witness.c");
+    cluster
+}
+
+/// A process that runs `witness.c`.
+struct Witness(BufReader<TcpStream>);
+
+impl Witness {
+    fn call(cluster: &TestCluster, name: &str) -> Self {
+        Self(BufReader::new(cluster.connect(name, 7000)))
+    }
+
+    fn ask(&mut self, question: &str) -> String {
+        writeln!(self.0.get_mut(), "{question}").unwrap();
+        (&mut self.0).lines().next().expect("it ended").unwrap().trim().to_owned()
+    }
+}
+
+#[test]
+fn a_service_keeps_its_libc_and_its_cpu_features_on_machines_that_have_others() {
+    let libraries = tempfile::tempdir().unwrap();
+    let cluster = unlike_machines(libraries.path());
+    cluster.ok(&format!("run witness --copy witness:/witness -- {SERVE}"));
+    let mut old = Witness::call(&cluster, "witness");
+    let (libc, cpu) = (old.ask("libc"), old.ask("cpu"));
+    assert_eq!(libc, format!("for {}", cluster.status("witness").primary.unwrap()));
+    assert_eq!(cpu == "pni", CpuFeatures::can_be_hidden(), "it must see only what all nodes have: {cpu}");
+
+    crash_and_drain(&cluster, "witness", || {
+        for witness in [&mut old, &mut Witness::call(&cluster, "witness")] {
+            assert_eq!([witness.ask("libc"), witness.ask("cpu")], [&libc[..], &cpu]);
+        }
+    });
+}
+
+#[test]
+fn a_service_that_has_moved_loads_a_new_library_from_its_image() {
+    let libraries = tempfile::tempdir().unwrap();
+    let cluster = unlike_machines(libraries.path());
+    let command = serde_json::to_string(&Vec::from_iter(SERVE.split(' '))).unwrap();
+    let config =
+        format!(r#"{{"os": "linux", "architecture": "amd64", "config": {{"Entrypoint": {command}}}}}"#);
+    let build = format!(
+        r#"mkdir root; cp witness root; cp -L --parents /bin/busybox /lib64/ld-linux-x86-64.so.2 {LIBC} root
+        echo 'char *zlibVersion(void) {{ return "of the image"; }}' | cc -shared -xc -o root/usr/lib/libz.so.1 -
+        $PROGRAMS/make-image root '{config}' layout; tar -C layout -cf image.tar ."#
+    );
+    prepare(&cluster, &build);
+    cluster.ok("run witness --image image.tar");
+    fs::remove_file(cluster.scratch("image.tar")).unwrap();
+
+    let mut witness = Witness::call(&cluster, "witness");
+    crash_and_drain(&cluster, "witness", || assert_eq!(witness.ask("libc"), "stable"));
+    // No node that was given the image at the start may be left with it.
+    for node in cluster.status("witness").members {
+        cluster.ok(&format!("dev fault wipe {node}"));
+        assert_eq!(witness.ask("libc"), "stable");
+        await_value(|| cluster.status("witness"), |now| now.state == State::Protected);
+    }
+    assert_eq!(witness.ask("zlib"), "of the image");
+
+    prepare(&cluster, "for blob in layout/blobs/sha256/*; do echo >> $blob; done");
+    cluster.refused("run damaged --image layout", "do not match the SHA-256 digest");
+}
+
+#[test]
+fn what_cannot_be_replicated_is_refused_by_name_when_it_is_asked_for() {
+    let libraries = tempfile::tempdir().unwrap();
+    let cluster = unlike_machines(libraries.path());
+    let why = if CpuFeatures::can_be_hidden() { "CPU features (aes, movbe)" } else { "unable to hide" };
+    cluster.refused("run picky --cpu-features pni,aes,movbe -- sleep 600", why);
+
+    prepare(&cluster, "echo '.globl _start; _start: hlt' | as --32 -o old.o; ld -m elf_i386 -o old old.o");
+    cluster.refused("run old --copy old:/old -- /old", "32-bit programs are not supported");
+
+    cluster.ok("run curious -- sh -c 'cat /dev/kvm; mknod /tmp/kvm c 10 232; cat /tmp/kvm; busybox mount -t tmpfs none /tmp; sleep 600'");
+    await_value(
+        || cluster.status("curious").unsupported_calls,
+        |calls| calls.iter().any(|call| call == "mount"),
+    );
+    assert!(cluster.ok("status curious").contains("tried unsupported calls: mount"));
+    let logs = await_value(|| cluster.ok("logs curious"), |logs| logs.contains("mount"));
+    assert!(logs.contains("/dev/kvm: No such file") && logs.contains("/tmp/kvm: No such device"), "{logs}");
+}

@@ -1,0 +1,96 @@
+//! What `docs/compatibility.md` says: its table of calls, the tools for finding gaps, and Debian's habits.
+
+use std::fs;
+use std::process::Command;
+
+use kernel::calls::{Support, support};
+use libtest_mimic::Trial;
+
+use crate::programs::{Running, folder, sandbox};
+
+pub fn all() -> Vec<Trial> {
+    crate::trials![
+        the_document_has_the_current_call_table,
+        a_part_of_cpythons_suite_passes_as_it_does_natively,
+        calls_are_traced_as_strace_prints_them,
+        a_packages_directories_are_there_without_their_files,
+        privileges_can_be_dropped_with_the_usual_tools,
+    ]
+}
+
+fn call_table() -> String {
+    let paragraph = |title: &str, wanted| {
+        let names: Vec<_> =
+            support().filter(|call| call.1 == wanted).map(|(name, _)| format!("`{name}`")).collect();
+        let lines: Vec<_> = names.chunks(8).map(|line| line.join(", ")).collect();
+        format!("### {title} ({})\n\n{}\n", names.len(), lines.join(",\n"))
+    };
+    let row = |(name, support)| match support {
+        Support::Partial(gaps) => Some(format!("| `{name}` | {gaps} |\n")),
+        Support::Complete | Support::Refused => None,
+    };
+    let rows: Vec<_> = support().filter_map(row).collect();
+    format!(
+        "The rest of this page is made from the kernel's call table, by `make compatibility`.\n\n\
+         ### Partial ({})\n\n| Call | How it differs |\n|---|---|\n{}\n{}\n{}",
+        rows.len(),
+        rows.concat(),
+        paragraph("Refused with `ENOSYS`", Support::Refused),
+        paragraph("Complete", Support::Complete),
+    )
+}
+
+fn the_document_has_the_current_call_table() {
+    const HEADING: &str = "## System calls\n\n";
+    let path = folder("../docs/compatibility.md");
+    let document = fs::read_to_string(&path).unwrap();
+    let current = [document.split_once(HEADING).unwrap().0, HEADING, &call_table()].concat();
+    if std::env::var_os("UNDERSTUDY_UPDATE_DOCS").is_some() {
+        return fs::write(path, current).unwrap();
+    }
+    assert!(document == current, "the call table has changed: run `make compatibility`");
+}
+
+fn a_part_of_cpythons_suite_passes_as_it_does_natively() {
+    let mut suite = Command::new(folder("conformance/run"));
+    suite.args([
+        "cpython",
+        "posix",
+        "fcntl",
+        "mmap",
+        "epoll",
+        "--understudy",
+        env!("CARGO_BIN_EXE_understudy"),
+    ]);
+    Running::start(&mut suite).finish().expect_success();
+}
+
+fn calls_are_traced_as_strace_prints_them() {
+    let script =
+        "echo hello > /tmp/note; /bin/busybox cat /tmp/note /missing; /bin/busybox swapoff /x; kill -TERM $$";
+    let trace = Running::start(&mut sandbox(&["--trace", "--", "dash", "-c", script])).finish().stderr;
+    for line in [
+        r#"openat(AT_FDCWD, "/tmp/note", O_WRONLY|O_CREAT|O_TRUNC, 0666) = 3"#,
+        r#"write(1, "hello\n", 6) = 6"#,
+        r#"execve("/bin/busybox", ["/bin/busybox", "cat", "/tmp/note", "/missing"], "#,
+        r#""/missing", O_RDONLY, 000) = -1 ENOENT (No such file or directory)"#,
+        "swapoff(...) = -1 ENOSYS",
+        "kill(2, SIGTERM) = 0",
+    ] {
+        assert!(trace.contains(line), "no {line} in\n{trace}");
+    }
+}
+
+fn a_packages_directories_are_there_without_their_files() {
+    let script = "stat -c '%U %a' /var/lib/redis; find /var /run /tmp -type f; find /var/lib/redis /var/tmp -mindepth 1
+        cat /var/lib/dpkg/status; touch /var/log/nginx/new";
+    let output = Running::start(&mut sandbox(&["--", "sh", "-c", script])).finish().expect_success();
+    assert_eq!(output, "redis 750\n");
+}
+
+fn privileges_can_be_dropped_with_the_usual_tools() {
+    let script = "runuser -u nobody -- id -un
+        setpriv --reuid 70 --regid 80 --clear-groups sh -c 'id -u; id -g; grep CapPrm /proc/self/status'";
+    let output = Running::start(&mut sandbox(&["--", "sh", "-c", script])).finish().expect_success();
+    assert_eq!(output, "nobody\n70\n80\nCapPrm:\t0000000000000000\n");
+}

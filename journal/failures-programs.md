@@ -1,0 +1,12 @@
+# What real programs found
+
+**Every Go program died of SIGSEGV before its first instruction of `main`.** Our vDSO had symbols and no versions.
+glibc accepts that; Go's runtime walks the version definitions without checking that there are any. The vDSO now
+defines `LINUX_2.6`. No C test could have shown it. Test: `programs::go_survives_a_crash_and_a_drain`.
+
+**One service could not call another.** A primary asks the gateways which of them reaches an address, and none claimed
+a service's. A gateway now claims every address in its table, and hands such a packet on once it has passed the fence.
+Test: `outbound::a_call_from_one_service_to_another_outlasts_the_moves_of_both`.
+
+**A 32-bit program given to `run` was refused without a reason,** since the console of a program that never started is
+thrown away. The launch error now says it. Test: `unlike::what_cannot_be_replicated_is_refused_by_name_when_it_is_asked_for`.

@@ -1,0 +1,96 @@
+"""The suites that run inside the sandbox: CPython's and libuv's.
+
+Each runs as nobody, with no network but loopback, in batches. A batch prints `verdict CASE passed|failed`
+as it goes. If it dies or hangs, the case that it was in has failed, and the rest make a new batch.
+"""
+
+import fnmatch
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from sources import debian_source
+
+CPYTHON_MODULES = "os posix io fcntl mmap select selectors poll epoll signal socket subprocess threading time asyncio"
+BATCH = 40
+# Seconds without a line of output.
+PATIENCE = 120
+NOBODY = 65534
+AS_NOBODY = f"setpriv --reuid {NOBODY} --regid {NOBODY} --clear-groups".split()
+ENVIRONMENT = "env -i PATH=/usr/bin:/bin LANG=C.UTF-8 HOME=/nonexistent UV_TEST_TIMEOUT_MULTIPLIER=4".split()
+# Its processes end with it, and it has a /tmp of its own.
+APART = "unshare --net --pid --fork --kill-child --mount-proc sh -c".split() + [
+    'ip link set lo up && mount -t tmpfs none /tmp && cp -a . /tmp/suite && cd /tmp/suite && "$@"',
+    "sh",
+]
+
+
+def cpython(options):
+    files = Path(__file__).with_name("cpython_cases.py")
+    command = ["/usr/bin/python3.11", files.name]
+    modules = options.parts or CPYTHON_MODULES.split()
+    cases = subprocess.check_output([*command, "--list", *modules], cwd=files.parent, text=True).split()
+    return run_each_way(options, {files.name: files}, command, cases)
+
+
+def libuv(options):
+    source = debian_source("libuv1")
+    subprocess.check_call(["cmake", "-S", source, "-B", source / "build"], stdout=subprocess.DEVNULL)
+    subprocess.check_call(["make", "-s", "-C", source / "build", f"-j{options.jobs}", "uv_run_tests_a"])
+    runner = source / "build/uv_run_tests_a"
+    listed = subprocess.check_output([runner, "--list"], env={"UV_RUN_AS_ROOT": "1"}, text=True)
+    cases = [line.split()[0] for line in listed.splitlines()]
+    cases = [case for case in cases if any(fnmatch.fnmatch(case, part) for part in options.parts or ["*"])]
+    script = 'for case; do ./runner $case 2>&1 && it=passed || it=failed; echo; echo verdict $case $it; done'
+    files = {"runner": runner, "test/fixtures": source / "test/fixtures"}
+    return run_each_way(options, files, ["sh", "-c", script, "sh"], cases)
+
+
+def run_each_way(options, files, command, cases):
+    sandbox = [options.understudy, "sandbox", "--copy", ".:/tmp/suite", "--workdir", "/tmp/suite"]
+    ways = {
+        "native": APART,
+        "sandboxed": [*sandbox, "--"],
+        "restored": [*sandbox, "--restore-every", options.restore_every, "--"],
+    }
+    inside = ["sh", "-c", f'chown -R {NOBODY}:{NOBODY} . && exec "$@"', "sh", *AS_NOBODY, *ENVIRONMENT, *command]
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(options.jobs) as pool:
+        for name, original in files.items():
+            (shutil.copytree if original.is_dir() else shutil.copy)(original, Path(folder, name))
+        runs = {way: [] for way in ways}
+        for at in range(0, len(cases), BATCH):
+            for way, prefix in ways.items():
+                log = options.logs / f"{way}-{at // BATCH}"
+                runs[way].append(pool.submit(run_batch, prefix + inside, cases[at : at + BATCH], folder, log))
+        return {way: {case for batch in batches for case in batch.result()} for way, batches in runs.items()}
+
+
+def run_batch(command, cases, folder, log):
+    """Returns the cases that passed."""
+    log.write_text("")
+    while True:
+        run_until_silent(command + cases, folder, log)
+        verdicts = dict(re.findall(r"^verdict (\S+) (\w+)$", log.read_text(errors="replace"), re.MULTILINE))
+        after_last_verdict = max((at + 1 for at, case in enumerate(cases) if case in verdicts), default=0)
+        cases = cases[after_last_verdict + 1 :]
+        if not cases:
+            return [case for case, verdict in verdicts.items() if verdict == "passed"]
+
+
+def run_until_silent(command, folder, log):
+    with log.open("a") as output, tempfile.TemporaryDirectory() as scratch:
+        streams = {"stdin": subprocess.DEVNULL, "stdout": output, "stderr": output}
+        environment = os.environ | {"TMPDIR": scratch}
+        process = subprocess.Popen(command, cwd=folder, env=environment, start_new_session=True, **streams)
+        size = -1
+        while size < (size := log.stat().st_size):
+            try:
+                return process.wait(PATIENCE)
+            except subprocess.TimeoutExpired:
+                pass
+        process.kill()
+        process.wait()
