@@ -16,6 +16,7 @@ use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -65,33 +66,60 @@ pub async fn bind(address: SocketAddr) -> Result<TcpListener> {
     listener.with_context(|| format!("can't listen on {address}: is that this machine's address, and free?"))
 }
 
+/// How many connections this process has turned away.
+pub fn rejected() -> u64 {
+    REJECTED.load(Ordering::Relaxed)
+}
+
 /// Serves `routes` to the holders of an operator's credentials, and to nobody else.
 pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Router) -> Infallible {
     let acceptor = TlsAcceptor::from(credentials.server_config());
     let routes = routes.layer(DefaultBodyLimit::max(LARGEST_JSON));
+    accept_all(listener, |stream| {
+        let (acceptor, routes) = (acceptor.clone(), routes.clone());
+        async move { converse(admit(&acceptor, stream).await?, routes).await }
+    })
+    .await
+}
+
+/// Serves `routes` to anyone, without TLS, and to nobody for long.
+pub async fn serve_openly(listener: TcpListener, routes: Router) -> Infallible {
+    accept_all(listener, |stream| {
+        let conversation = converse(stream, routes.clone());
+        async { timeout(HANDSHAKE_TIMEOUT, conversation).await? }
+    })
+    .await
+}
+
+/// Counts the connections for which `attend` fails.
+async fn accept_all<F>(listener: TcpListener, attend: impl Fn(TcpStream) -> F) -> Infallible
+where
+    F: Future<Output = Result<()>> + Send + 'static,
+{
     loop {
         let Ok((stream, peer)) = listener.accept().await else {
             // Out of descriptors, until some connections time out.
             sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let (acceptor, routes) = (acceptor.clone(), routes.clone());
+        let attending = attend(stream);
         tokio::spawn(async move {
-            match admit(&acceptor, stream).await {
-                Ok(stream) => {
-                    let connection = hyper::server::conn::http1::Builder::new();
-                    let _ = connection
-                        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes))
-                        .await;
-                }
-                Err(error) => {
-                    let rejected = REJECTED.fetch_add(1, Ordering::Relaxed) + 1;
-                    if rejected.is_power_of_two() {
-                        tracing::warn!(%peer, rejected, "turned a connection away: {error:#}");
-                    }
+            if let Err(error) = attending.await {
+                let rejected = REJECTED.fetch_add(1, Ordering::Relaxed) + 1;
+                if rejected.is_power_of_two() {
+                    tracing::warn!(%peer, rejected, "turned a connection away: {error:#}");
                 }
             }
         });
+    }
+}
+
+/// Fails only if the client speaks something other than HTTP: it may hang up when it likes.
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + 'static, routes: Router) -> Result<()> {
+    let connection = hyper::server::conn::http1::Builder::new();
+    match connection.serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes)).await {
+        Err(error) if error.is_parse() => Err(error.into()),
+        _ => Ok(()),
     }
 }
 

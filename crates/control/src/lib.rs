@@ -17,7 +17,7 @@ pub mod daemon;
 pub mod fleet;
 pub mod health;
 pub mod home;
-mod https;
+pub mod https;
 pub mod placement;
 pub mod routes;
 pub mod status;

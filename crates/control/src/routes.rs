@@ -11,10 +11,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use axum::Router;
 use axum::http::StatusCode;
 use axum::routing::get;
-use gateway::{Handle, Update};
+use axum::{Json, Router};
+use gateway::{Counters, Handle, Update};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use wire::{Credentials, ServiceId, ServiceName};
@@ -39,8 +39,8 @@ pub struct Config {
     pub data: PathBuf,
 }
 
-/// Keeps a gateway's table up to date, and answers `GET /health` for routers: with success once there is
-/// a table, and while the forwarding thread answers.
+/// Keeps a gateway's table up to date, and answers `GET /health` for routers: with its counters once
+/// there is a table, and while the forwarding thread answers.
 pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
     let health = https::bind(second_port(config.listen)).await?;
     let file = config.data.join("routes.json");
@@ -60,20 +60,30 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
         }
     };
     let store = Store::new(&config.cluster.etcd, &config.credentials);
-    let (table, key) = (&table, &keys::GATEWAYS.key(config.credentials.identity().name()));
+    let (table, forwarder, key) =
+        (&table, &gateway, &keys::GATEWAYS.key(config.credentials.identity().name()));
     let follow = store.while_connected(|session| async move {
         session.register(key, &config.listen).await?;
-        follow(&session, table).await
+        follow(&session, table, forwarder).await
     });
     tokio::select! {
         never = follow => Ok(never),
         outcome = keep_installed => outcome,
         outcome = keep_saved(to_save, file) => outcome,
-        outcome = serve_health(health, gateway.clone(), ready.clone()) => outcome,
+        never = serve_health(health, gateway.clone(), ready.clone()) => Ok(never),
     }
 }
 
-async fn follow(session: &Session, table: &watch::Sender<Table>) -> Result<Infallible> {
+/// For as long as this lives, the gateway takes its table to be current.
+struct InTouch<'a>(&'a Handle);
+
+impl Drop for InTouch<'_> {
+    fn drop(&mut self) {
+        self.0.update(Update::Current(false));
+    }
+}
+
+async fn follow(session: &Session, table: &watch::Sender<Table>, gateway: &Handle) -> Result<Infallible> {
     let mut changes = session.watch(keys::SERVICES.0).await?;
     let mut listed = Table::new();
     changes.next().await?.iter().try_for_each(|change| change.apply(keys::SERVICES.0, &mut listed))?;
@@ -88,6 +98,8 @@ async fn follow(session: &Session, table: &watch::Sender<Table>) -> Result<Infal
         }
     }
     table.send_replace(listed);
+    gateway.update(Update::Current(true));
+    let _in_touch = InTouch(gateway);
     loop {
         let (batch, mut outcome) = (changes.next().await?, Ok(()));
         table
@@ -108,18 +120,19 @@ async fn keep_saved(mut table: watch::Receiver<Table>, file: PathBuf) -> Result<
 }
 
 fn route(service: &Service) -> gateway::Service {
-    let nodes = service.placement.addresses.values().copied().collect();
+    let nodes = service.placement.addresses.clone();
     gateway::Service { id: service.id, address: service.address, nodes }
 }
 
-async fn serve_health(listener: TcpListener, gateway: Handle, ready: Arc<AtomicBool>) -> Result<Infallible> {
+async fn serve_health(listener: TcpListener, gateway: Handle, ready: Arc<AtomicBool>) -> Infallible {
     let check = move || async move {
         let answer = tokio::task::spawn_blocking(move || gateway.counters(HEALTH_TIMEOUT)).await;
         match answer {
-            Ok(Some(_)) if ready.load(Ordering::Relaxed) => StatusCode::OK,
-            _ => StatusCode::SERVICE_UNAVAILABLE,
+            Ok(Some(counters)) if ready.load(Ordering::Relaxed) => {
+                Ok(Json(Counters { rejected: counters.rejected + https::rejected(), ..counters }))
+            }
+            _ => Err(StatusCode::SERVICE_UNAVAILABLE),
         }
     };
-    axum::serve(listener, Router::new().route("/health", get(check))).await?;
-    anyhow::bail!("the health check stopped")
+    https::serve_openly(listener, Router::new().route("/health", get(check))).await
 }

@@ -156,9 +156,13 @@ impl Daemon {
     fn read_tunnel(&mut self) -> bool {
         let instant = Instant::now();
         for _ in 0..BATCH {
-            let received = self.tunnel.receive(instant, |sender, bytes| match Outbound::decode(bytes) {
-                Some(message) => self.gateway.handle_replica(now(), sender.address, message),
-                None => self.garbled += 1,
+            let received = self.tunnel.receive(instant, |sender, bytes| {
+                match sender.identity.node().zip(Outbound::decode(bytes)) {
+                    Some((node, message)) => {
+                        self.gateway.handle_replica(now(), node, sender.address, message)
+                    }
+                    None => self.garbled += 1,
+                }
             });
             if !received {
                 return false;

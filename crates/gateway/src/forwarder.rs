@@ -262,7 +262,7 @@ impl Forwarder {
 
     fn ask_everyone(&self, now: Moment, shared: &mut Shared) {
         shared.counters.searches += 1;
-        self.service.nodes.iter().for_each(|node| self.send(now, shared, *node, InboundBody::Ask));
+        self.service.nodes.values().for_each(|node| self.send(now, shared, *node, InboundBody::Ask));
     }
 
     fn send_again(&mut self, now: Moment, shared: &mut Shared) {

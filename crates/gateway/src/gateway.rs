@@ -1,15 +1,15 @@
 //! The table of services, and what they share.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use state::Moment;
-use wire::ServiceId;
 use wire::packet::Headers;
 use wire::traffic::{Inbound, MTU, Outbound};
+use wire::{NodeId, ServiceId};
 
 use crate::forwarder::Forwarder;
 
@@ -23,7 +23,8 @@ pub struct Service {
     pub id: ServiceId,
     pub address: Ipv4Addr,
     /// The daemons of the nodes that may have a replica, leaving ones included.
-    pub nodes: Vec<SocketAddr>,
+    /// While the table is current, no other node may speak for the service.
+    pub nodes: BTreeMap<NodeId, SocketAddr>,
 }
 
 #[derive(Clone, Debug)]
@@ -32,6 +33,9 @@ pub enum Update {
     Replace(Vec<Service>),
     Put(Service),
     Remove(ServiceId),
+    /// Whether the table is being kept up to date. While it is not, services may move without this gateway
+    /// being told, so any node of the cluster is believed.
+    Current(bool),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +48,8 @@ pub struct Counters {
     pub unleased: u64,
     /// Packets from a service with a source address that isn't its own.
     pub wrong_source: u64,
+    /// Messages from a node that has no replica of their service.
+    pub wrong_node: u64,
     /// Packets and messages for no service in the table.
     pub unknown_service: u64,
     /// Datagrams that were forged or garbled, and packets that were malformed or too large.
@@ -83,6 +89,7 @@ pub struct Gateway {
     timers: BTreeSet<(Moment, ServiceId)>,
     /// Services that may have a packet to admit.
     ready: VecDeque<ServiceId>,
+    table_is_current: bool,
     shared: Shared,
 }
 
@@ -98,13 +105,14 @@ impl Gateway {
             is_own_client: Box::new(is_own_client),
         };
         let (forwarders, timers, ready) = Default::default();
-        Self { session, forwarders, timers, ready, shared }
+        Self { session, forwarders, timers, ready, table_is_current: false, shared }
     }
 
     pub fn update(&mut self, update: Update) {
         match update {
             Update::Put(service) => self.put(service),
             Update::Remove(id) => self.remove(id),
+            Update::Current(is_current) => self.table_is_current = is_current,
             Update::Replace(services) => {
                 let mut stale: FxHashSet<_> = self.forwarders.keys().copied().collect();
                 for service in services {
@@ -142,10 +150,17 @@ impl Gateway {
     }
 
     /// `from` is the replica's own address, which packets will be sent to.
-    pub fn handle_replica(&mut self, now: Moment, from: SocketAddr, message: Outbound) {
-        let id = message.service;
+    pub fn handle_replica(&mut self, now: Moment, node: NodeId, from: SocketAddr, message: Outbound) {
+        let (id, table_is_current) = (message.service, self.table_is_current);
         let has_output = self.with(id, |forwarder, shared| {
-            forwarder.on_replica_message(now, shared, from, message);
+            if !table_is_current {
+                forwarder.service.nodes.entry(node).or_insert(from);
+            }
+            if forwarder.service.nodes.contains_key(&node) {
+                forwarder.on_replica_message(now, shared, from, message);
+            } else {
+                shared.counters.wrong_node += 1;
+            }
             forwarder.has_output()
         });
         match has_output {

@@ -10,6 +10,7 @@ mod channel;
 mod config;
 mod daemon;
 mod folder;
+pub mod listing;
 mod process;
 mod report;
 pub mod trace;

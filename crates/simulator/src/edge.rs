@@ -72,7 +72,8 @@ impl World {
     }
 
     pub fn set_table(&mut self, index: usize, machines: Vec<usize>) {
-        let nodes = machines.iter().map(|machine| address(*machine, 1)).collect();
+        let nodes =
+            machines.iter().map(|&machine| (self.machines[machine].node, address(machine, 1))).collect();
         self.edges[index].table = machines;
         if let Some(gateway) = &mut self.edges[index].gateway {
             gateway.update(Update::Put(Service { id: SERVICE_ID, address: *SERVICE.ip(), nodes }));
@@ -96,8 +97,9 @@ impl World {
             if matches!(message.body, OutboundBody::Packet { .. }) {
                 self.edges[index].last_output = Some(datagram.clone());
             }
+            let node = self.machines[datagram.from].node;
             self.drive_gateway(index, |gateway, now| {
-                gateway.handle_replica(now, address(datagram.from, 2), message)
+                gateway.handle_replica(now, node, address(datagram.from, 2), message)
             });
         }
     }

@@ -89,7 +89,7 @@ fn read(file: &Path, blobs: &BlobStore) -> Result<Vec<Entry>> {
         }
         let program = match last_program.take() {
             Some((same, program)) if same == options.program => program,
-            _ => options.program.clone().into_spec(blobs).with_context(|| place.clone())?,
+            _ => options.program_spec(blobs).with_context(|| place.clone())?,
         };
         last_program = Some((options.program.clone(), program.clone()));
         entries.push(Entry { place, spec: options.to_spec(program), options });

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use control::client::Launch;
 use control::health::State;
 use control::home::Home;
+use image::BlobStore;
 use wire::{Durability, ProgramSpec, RestartPolicy, ServiceName, ServiceSpec};
 
 use crate::operator::{cell, with_cluster};
@@ -49,6 +50,11 @@ pub struct ServiceOptions {
 }
 
 impl ServiceOptions {
+    /// Puts the program's files in `blobs`, and the list of them too.
+    pub fn program_spec(&self, blobs: &BlobStore) -> Result<ProgramSpec> {
+        node::listing::stow(self.program.clone().into_spec(blobs)?, blobs)
+    }
+
     pub fn to_spec(&self, program: ProgramSpec) -> ServiceSpec {
         let Self { epoch, durability, restart, cpus: millicores, .. } = *self;
         ServiceSpec { program, epoch, durability, restart, millicores }
@@ -58,7 +64,7 @@ impl ServiceOptions {
 pub fn main(home: &Home, Arguments { publish, service }: Arguments) -> Result<()> {
     let listeners = publish.iter().map(Ports::listen).collect::<Result<Vec<_>>>()?;
     let (blobs, _folder) = scratch_blobs()?;
-    let spec = service.to_spec(service.program.clone().into_spec(&blobs)?);
+    let spec = service.to_spec(service.program_spec(&blobs)?);
     let launch = Launch { name: service.name, spec: &spec, reserve: service.reserve.unwrap_or(0) };
     let status = with_cluster(home, async |cluster| {
         let mut outcome = None;

@@ -27,6 +27,8 @@ pub struct ProgramSpec {
     pub user: User,
     /// Laid over the base, in order. The contents of files travel separately, as blobs.
     pub copies: Vec<CopiedFile>,
+    /// The blob that holds `copies`, which are left out of a spec that is sent or saved.
+    pub listing: Option<ContentHash>,
     /// Whether `copies` is the whole file system (an image), and the machine's folders are out of sight.
     pub whole_base: bool,
     /// The limit on pages touched, in bytes.
@@ -46,10 +48,10 @@ pub struct User {
 impl ProgramSpec {
     /// The blobs that a node must hold before it can start the program.
     pub fn blobs(&self) -> impl Iterator<Item = ContentHash> + '_ {
-        self.copies.iter().filter_map(|file| match file.content {
+        self.listing.into_iter().chain(self.copies.iter().filter_map(|file| match file.content {
             CopiedContent::File { hash, .. } => Some(hash),
             CopiedContent::Directory | CopiedContent::Symlink { .. } => None,
-        })
+        }))
     }
 }
 

@@ -94,6 +94,9 @@ pub struct Connection {
     /// Plain bytes, shared with the caller. They are encrypted only as the socket takes them.
     outgoing: VecDeque<Bytes>,
     outgoing_bytes: usize,
+    /// The parts of frames that wait until `outgoing` is short.
+    bulk: VecDeque<Vec<Bytes>>,
+    bulk_bytes: usize,
     ciphertext: Vec<u8>,
     unread: Range<usize>,
     frame: PartialFrame,
@@ -142,6 +145,8 @@ impl Connection {
             unsent_route: Bytes::new(),
             outgoing: VecDeque::new(),
             outgoing_bytes: 0,
+            bulk: VecDeque::new(),
+            bulk_bytes: 0,
             ciphertext: Vec::new(),
             unread: 0..0,
             frame: PartialFrame::default(),
@@ -165,7 +170,7 @@ impl Connection {
 
     /// Bytes that are queued and not yet encrypted.
     pub fn backlog(&self) -> usize {
-        self.outgoing_bytes
+        self.outgoing_bytes + self.bulk_bytes
     }
 
     /// Queues a frame of at most [`MAX_FRAME`] bytes.
@@ -180,6 +185,20 @@ impl Connection {
         self.outgoing.push_back(Bytes::copy_from_slice(&(length as u32).to_le_bytes()));
         self.outgoing.extend(parts.iter().filter(|part| !part.is_empty()).cloned());
         self.outgoing_bytes += size_of::<u32>() + length;
+    }
+
+    /// Queues a frame that the other kind may overtake while the socket is behind. These stay in order.
+    pub fn send_bulk(&mut self, parts: Vec<Bytes>) {
+        self.bulk_bytes += parts.iter().map(Bytes::len).sum::<usize>();
+        self.bulk.push_back(parts);
+        self.top_up();
+    }
+
+    fn top_up(&mut self) {
+        while let Some(parts) = self.bulk.pop_front_if(|_| self.outgoing_bytes < BATCH) {
+            self.bulk_bytes -= parts.iter().map(Bytes::len).sum::<usize>();
+            self.send_parts(&parts);
+        }
     }
 
     /// Writes as much as the socket takes.
@@ -203,6 +222,7 @@ impl Connection {
                 return Ok(());
             }
             self.encrypt_batch()?;
+            self.top_up();
         }
     }
 

@@ -6,7 +6,7 @@ use axum::extract::{Path, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures::TryStreamExt;
-use node::{Logs, Surviving};
+use node::{Logs, Surviving, Usage};
 use serde::{Deserialize, Serialize};
 use state::ContentHash;
 use tokio_util::io::{ReaderStream, StreamReader, SyncIoBridge};
@@ -14,7 +14,7 @@ use wire::{ServiceId, ServiceSpec};
 
 use super::{Agent, assignments, reports};
 use crate::fleet::{Reports, Service};
-use crate::https::Failure;
+use crate::https::{self, Failure};
 
 /// What a node holds at this moment.
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,6 +35,7 @@ type Answer<T> = Result<Json<T>, Failure>;
 pub fn routes(agent: Agent) -> Router {
     Router::new()
         .route("/v1/holdings", get(holdings))
+        .route("/v1/usage", get(usage))
         .route("/v1/blobs", post(upload))
         .route("/v1/blobs/missing", post(missing))
         .route("/v1/replicas", post(found))
@@ -60,6 +61,11 @@ async fn holdings(State(agent): State<Agent>) -> Answer<Holdings> {
     agent.answer(move |node| Ok(Holdings { services: services(node), reports: reports::gather(node) })).await
 }
 
+async fn usage(State(agent): State<Agent>) -> Answer<Usage> {
+    let Json(usage) = agent.answer(|node| Ok(node.usage())).await?;
+    Ok(Json(Usage { rejected: usage.rejected + https::rejected(), ..usage }))
+}
+
 async fn missing(
     State(agent): State<Agent>,
     Json(blobs): Json<Vec<ContentHash>>,
@@ -82,7 +88,6 @@ async fn found(State(agent): State<Agent>, Json(Founding { service, spec }): Jso
             service.name,
             node.name()
         );
-        ensure!(spec.program.blobs().all(|blob| node.blobs().contains(blob)), "a copied file did not arrive");
         node.create(assignments::assignment(&service, spec)).map(|()| founded.notify_one())
     };
     agent.answer(create).await

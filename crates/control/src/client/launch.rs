@@ -185,7 +185,8 @@ async fn found(
     spec: &ServiceSpec,
     blobs: &BlobStore,
 ) -> Result<(), Failure> {
-    let needed: BTreeSet<_> = spec.program.blobs().collect();
+    let program = node::listing::unstow(&spec.program, blobs).map_err(Failure::refused)?;
+    let needed: BTreeSet<_> = program.blobs().collect();
     let missing: Vec<ContentHash> =
         within(CALL_TIMEOUT, agent.call(Method::POST, "/v1/blobs/missing", &needed)).await?;
     for blob in missing {

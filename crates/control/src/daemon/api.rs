@@ -15,7 +15,7 @@ use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
 use super::changes::Changes;
 use super::view::{Mirror, View};
 use crate::fleet::{Fleet, Scope, Service, SpecDigest};
-use crate::https::Failure;
+use crate::https::{self, Failure};
 use crate::placement::Planner;
 
 /// New services. If one of them is refused, none is admitted.
@@ -52,6 +52,7 @@ impl Api {
 pub fn routes(view: Arc<Mutex<Weak<View>>>, service_network: Ipv4Net) -> Router {
     Router::new()
         .route("/v1/ready", get(async |State(api): State<Api>| api.view().await.map(|_| Json(()))))
+        .route("/v1/rejected", get(async || Json(https::rejected())))
         .route("/v1/fleet", get(fleet).post(fleet))
         .route("/v1/services", post(admit))
         .route("/v1/services/{id}", delete(remove))

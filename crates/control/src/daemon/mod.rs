@@ -34,6 +34,7 @@ pub async fn run(
     let (name, current) = (credentials.identity(), &current);
     let store = Store::new(&cluster.etcd, &credentials);
     let follow = store.while_connected(|session| async move {
+        session.restrict_access().await?;
         let (view, feed) = View::load(session).await?;
         *current.lock().expect("nothing panics while holding it") = Arc::downgrade(&view);
         tokio::select! {

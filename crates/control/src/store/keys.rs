@@ -30,6 +30,11 @@ pub const SERVICES: Folder = Folder("understudy/fleet/services/");
 /// a record is missing: etcd may have been wiped, or restored from a backup.
 pub const REMOVED: Folder = Folder("understudy/removed/");
 
+/// Written once each role has been confined to its own keys.
+pub const RESTRICTED: &str = "understudy/restricted";
+pub const ASSIGNMENTS: &str = "understudy/assignments/";
+pub const SPECS: &str = "understudy/specs/";
+
 /// Keys that differ only in a name at the end.
 pub struct Folder(pub &'static str);
 
@@ -41,7 +46,7 @@ impl Folder {
 
 /// The prefix of a node's copies of the services that it holds.
 pub fn assignments(node: NodeId) -> String {
-    format!("understudy/assignments/{node}/")
+    format!("{ASSIGNMENTS}{node}/")
 }
 
 pub fn assignment(node: NodeId, service: ServiceId) -> String {
@@ -49,5 +54,5 @@ pub fn assignment(node: NodeId, service: ServiceId) -> String {
 }
 
 pub fn spec(digest: &SpecDigest) -> String {
-    format!("understudy/specs/{}", digest.0)
+    format!("{SPECS}{}", digest.0)
 }

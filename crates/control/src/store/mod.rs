@@ -1,6 +1,7 @@
 //! The link to etcd. A daemon talks to one member at a time and holds a lease, whose renewals also
 //! tell it when to try the next member.
 
+mod access;
 pub mod keys;
 mod watch;
 
@@ -27,7 +28,7 @@ const LEASE_SECONDS: i64 = 5;
 const RENEW_EVERY: Duration = Duration::from_secs(1);
 const RENEW_TIMEOUT: Duration = Duration::from_millis(1500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// The largest value that etcd is set to take: the spec of an image with some 50,000 files.
+/// The largest value that etcd is set to take: more than any command line and environment.
 pub const LARGEST_VALUE: usize = 10 << 20;
 
 pub type Revision = i64;
@@ -181,7 +182,7 @@ pub fn put(key: &str, value: &impl Serialize) -> TxnOp {
 
 pub fn put_spec(digest: &SpecDigest, spec: &ServiceSpec) -> Result<TxnOp> {
     let packed = lz4_flex::compress_prepend_size(&encode(spec));
-    ensure!(packed.len() < LARGEST_VALUE, "too many files are copied in: pack them into fewer");
+    ensure!(packed.len() < LARGEST_VALUE, "the command and its environment are too long");
     Ok(TxnOp::put(keys::spec(digest), packed, None))
 }
 

@@ -80,6 +80,9 @@ impl Lab {
             Machine::Node(_) if self.layout().volatile_disks => {
                 daemon.arg("--disk-faults").arg(self.disk_fault_file(machine));
             }
+            Machine::Control(_) if self.layout().impatient => {
+                daemon.args(["--grace", "1s", "--settle", "2s"]);
+            }
             Machine::Node(_) | Machine::Etcd(_) | Machine::Control(_) => {}
         }
         if matches!(machine, Machine::Node(_)) && self.layout().instrumented {
@@ -101,8 +104,8 @@ impl Lab {
         if role == Role::Node {
             config.rack = self.layout().rack_of(machine).map(|rack| format!("r{rack}"));
             config.memory = self.layout().node_memory.map(ByteSize);
-            // Two fifths of the link.
-            config.rebuild_rate = self.layout().link_mbit.map(|mbit| ByteSize(u64::from(mbit) * 50_000));
+            let two_fifths = self.layout().link_mbit.map(|mbit| u64::from(mbit) * 50_000);
+            config.rebuild_rate = self.layout().rebuild_rate.or(two_fifths).map(ByteSize);
         }
         if role == Role::Gateway {
             config.clients = Some(vec![Ipv4Net::from(Machine::Clients.address())]);

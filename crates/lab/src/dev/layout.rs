@@ -33,6 +33,10 @@ pub struct Layout {
     pub instrumented: bool,
     /// The nodes that differ from this machine.
     pub oddities: BTreeMap<Machine, Oddity>,
+    /// What each node's rebuilds may use, in bytes a second. By default, two fifths of its link.
+    pub rebuild_rate: Option<u64>,
+    /// Whether the controller waits only a second or two before it replaces replicas or evens out load.
+    pub impatient: bool,
 }
 
 impl Default for Layout {
@@ -47,6 +51,8 @@ impl Default for Layout {
             node_flags: Vec::new(),
             instrumented: false,
             oddities: BTreeMap::new(),
+            rebuild_rate: None,
+            impatient: false,
         }
     }
 }

@@ -4,10 +4,14 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 
 const MOUNT: &str = "/sys/fs/cgroup";
+const PREFIX: &str = "understudy-cpu-";
+/// A group is empty only for a moment after it is made, and once its daemon has died.
+const ABANDONED_AFTER: Duration = Duration::from_secs(60);
 /// In microseconds. A throttled service waits out the period, so it is short.
 const PERIOD: u64 = 10_000;
 const LEAST_QUOTA: u64 = 1_000;
@@ -23,7 +27,7 @@ impl CpuLimit {
         let quota = (period * millicores / 1000).max(LEAST_QUOTA);
         let memberships = fs::read_to_string("/proc/self/cgroup")?;
         // Pids repeat across namespaces.
-        let name = format!("understudy-{:016x}", rand::random::<u64>());
+        let name = format!("{PREFIX}{:016x}", rand::random::<u64>());
         if let Some(own) = own_group(&memberships, "cpu") {
             let root = Path::new(MOUNT).join("cpu");
             // In a container, the mount's root is the container's own group.
@@ -45,6 +49,7 @@ impl CpuLimit {
     }
 
     fn create(path: PathBuf) -> Result<Self> {
+        path.parent().into_iter().for_each(remove_abandoned_groups);
         fs::create_dir(&path).with_context(|| format!("can't create {}", path.display()))?;
         Ok(Self(path))
     }
@@ -61,7 +66,17 @@ impl Drop for CpuLimit {
             if fs::remove_dir(&self.0).is_ok() {
                 return;
             }
-            std::thread::sleep(std::time::Duration::from_millis(10));
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+}
+
+fn remove_abandoned_groups(parent: &Path) {
+    for group in fs::read_dir(parent).into_iter().flatten().flatten() {
+        let age = || group.metadata().ok()?.modified().ok()?.elapsed().ok();
+        if group.file_name().to_string_lossy().starts_with(PREFIX) && age() > Some(ABANDONED_AFTER) {
+            // Linux refuses if it has a process.
+            let _ = fs::remove_dir(group.path());
         }
     }
 }

@@ -116,7 +116,8 @@ impl Node {
     /// Like `assign`, and also founds the group and starts the program. Call it once in a service's
     /// life, on one node, which must hold the spec's blobs. The other members just get `assign`.
     pub fn create(&self, assignment: Assignment) -> Result<()> {
-        if let Some(blob) = assignment.spec.program.blobs().find(|blob| !self.blobs().contains(*blob)) {
+        let program = crate::listing::unstow(&assignment.spec.program, self.blobs())?;
+        if let Some(blob) = program.blobs().find(|blob| !self.blobs().contains(*blob)) {
             bail!("{} lacks the copied file with hash {blob}", self.name());
         }
         let _changing = self.0.changing.lock();

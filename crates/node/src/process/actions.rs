@@ -8,7 +8,6 @@ use replica::{Action, Start};
 use wire::traffic::{Outbound, OutboundBody};
 use wire::{GatewayId, Term};
 
-use super::links::Heading;
 use super::program::Program;
 use super::{Part, Process};
 use crate::trace::{Event, packet_hash};
@@ -25,7 +24,7 @@ impl Process {
             }
             let Some(action) = action else { return Ok(()) };
             match (action, &mut self.part) {
-                (Action::Send { to, message }, _) => self.links.send(to, Heading::Message, message.encode()),
+                (Action::Send { to, message }, _) => self.links.send_message(to, &message),
                 (Action::ToGateway { to, message }, _) => self.send_to_gateway(now, to, message)?,
                 (Action::Deliver(packet), Part::Primary(program, _)) => {
                     self.counters.packets_in += 1;
@@ -79,7 +78,7 @@ impl Process {
         };
         sandbox::give_up_counter()?;
         let began = Instant::now();
-        let mut program = Program::promote(began, self.setup(), &self.assignment.spec, *image, start)?;
+        let mut program = Program::promote(began, self.setup()?, &self.assignment.spec, *image, start)?;
         if let Some(sandbox) = program.sandbox() {
             sandbox.prepare_large_files(self.large_files.preparer());
         }

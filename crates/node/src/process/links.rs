@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use mio::{Registry, Token};
+use replica::Message;
 use rustix::net::sockopt;
 use serde::{Deserialize, Serialize};
 use state::ContentHash;
@@ -205,10 +206,18 @@ impl Links {
         self.peers.get_mut(&node)?.link.as_mut()
     }
 
-    pub fn send(&mut self, to: NodeId, heading: Heading, mut payload: Vec<Bytes>) {
-        if let Some(link) = self.link(to).filter(|link| link.connection.backlog() < MAX_BACKLOG) {
-            payload.insert(0, heading.encode());
-            link.connection.send_parts(&payload);
+    pub fn send(&mut self, to: NodeId, heading: Heading) {
+        self.link(to).into_iter().for_each(|link| link.connection.send(heading.encode()));
+    }
+
+    pub fn send_message(&mut self, to: NodeId, message: &Message) {
+        let Some(link) = self.link(to).filter(|link| link.connection.backlog() < MAX_BACKLOG) else { return };
+        let mut parts = message.encode();
+        parts.insert(0, Heading::Message.encode());
+        if message.is_urgent() {
+            link.connection.send_parts(&parts);
+        } else {
+            link.connection.send_bulk(parts);
         }
     }
 
@@ -261,6 +270,8 @@ impl Links {
             return Ok(());
         };
         let from = link.connection.peer().and_then(|peer| peer.node()).context("only nodes are admitted")?;
+        // A newcomer that this replica has not heard of yet is admitted when it dials again.
+        ensure!(self.peers.contains_key(&from), "{from} has no replica of this service");
         match Heading::split(frame)? {
             (Heading::Copy(request), _) => {
                 link.connection.deregister(&self.registry)?;
@@ -268,10 +279,7 @@ impl Links {
             }
             (Heading::Link(life, placement), _) => {
                 let link = self.greet(Link { life: Some(life), ..link });
-                // A node that this one has not heard of yet is admitted when it dials again.
-                if let Some(peer) = self.peers.get_mut(&from) {
-                    peer.link = Some(link);
-                }
+                self.peers.entry(from).and_modify(|peer| peer.link = Some(link));
                 arrived.push(Arrived::Placement(placement));
             }
             _ => bail!("{from} did not greet"),

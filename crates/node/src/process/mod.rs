@@ -279,9 +279,9 @@ impl Process {
         self.replica.handle(self.moment(Instant::now()), input);
     }
 
-    fn setup(&self) -> Setup {
+    fn setup(&self) -> Result<Setup> {
         let Assignment { name, address, spec, .. } = &self.assignment;
-        let (program, blobs) = (spec.program.clone(), self.blobs.clone());
-        Setup { program, blobs, hostname: name.to_string(), address: *address, mtu: wire::traffic::MTU }
+        let (program, blobs) = (crate::listing::unstow(&spec.program, &self.blobs)?, self.blobs.clone());
+        Ok(Setup { program, blobs, hostname: name.to_string(), address: *address, mtu: wire::traffic::MTU })
     }
 }

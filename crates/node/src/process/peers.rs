@@ -122,7 +122,7 @@ impl Process {
             Ok(Progress::Percent(percent)) => {
                 self.import_busy = true;
                 if let Some((primary, percent)) = self.reporting.progress_to_tell(percent) {
-                    self.links.send(primary, Heading::Copied(percent), Vec::new());
+                    self.links.send(primary, Heading::Copied(percent));
                 }
             }
             Ok(Progress::Whole(mark)) => {

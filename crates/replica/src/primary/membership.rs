@@ -18,11 +18,14 @@ use crate::roster::{Member, Roster};
 const HANDOVER_PATIENCE: Duration = Duration::from_millis(200);
 /// The time between two tries, and how long a preferred node must have been current.
 const STEADY: Duration = Duration::from_millis(1000);
+/// Each try stalls clients, so one that is only for balance waits twice as long after each failure.
+const MOST_DOUBLINGS: u32 = 6;
 
 #[derive(Default)]
 pub(super) struct Succession {
     under_way: Option<(Member, Moment)>,
     not_before: Moment,
+    failures: u32,
 }
 
 impl Succession {
@@ -102,15 +105,20 @@ impl Primary {
             let (preferred, since) = fit.find(|(voter, _)| is_preferred(voter) && !roster.is_joint())?;
             return Some((preferred, since + STEADY));
         }
-        let (best, _) =
-            fit.min_by_key(|(voter, since)| (!is_preferred(voter), !local.wants(voter.node), *since))?;
-        Some((best, Moment::default()))
+        let mut heirs: Vec<_> = fit.collect();
+        heirs.sort_by_key(|(voter, since)| (!is_preferred(voter), !local.wants(voter.node), *since));
+        // One whose disk or link is too slow for a handover must not keep this primary here.
+        let (heir, _) = heirs[(self.succession.failures as usize).checked_rem(heirs.len())?];
+        Some((heir, Moment::default()))
     }
 
     fn pursue_handover(&mut self, now: Moment, local: &mut Local) -> Option<Member> {
         let (successor, ends) = self.succession.under_way?;
         if local.is_due(now, ends) {
-            self.succession = Succession { under_way: None, not_before: now + STEADY };
+            let failures = self.succession.failures;
+            let doublings = if local.roster().is_joint() { 0 } else { failures.min(MOST_DOUBLINGS) };
+            let not_before = now + STEADY * (1 << doublings);
+            self.succession = Succession { under_way: None, not_before, failures: failures + 1 };
             local.wake_at(self.succession.not_before);
             return None;
         }

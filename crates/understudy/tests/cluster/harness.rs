@@ -11,6 +11,8 @@ use std::sync::{Condvar, Mutex, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use control::client::Cluster;
+use control::fleet::{Fleet, Scope};
 use control::health::State;
 use control::status::{NodeStatus, ServiceStatus};
 use lab::dev::{Layout, Machine, TemporaryLab};
@@ -82,13 +84,43 @@ impl TestCluster {
 
     /// `options` are those of `run`, and `flags` are the program's.
     pub fn run_dispatch(&self, name: &str, options: &str, flags: &str) -> Target {
-        let program = Path::new(UNDERSTUDY).with_file_name("dispatch");
-        assert!(program.exists(), "build it first: cargo build --workspace");
-        self.ok(&format!(
-            "run {name} {options} --copy '{}:/dispatch' -- /dispatch --port 7000 {flags}",
-            program.display()
-        ));
+        self.ok(&format!("run {name} {options} {} {flags}", dispatch_words()));
         self.target(name, Protocol::Dispatch, 7000)
+    }
+
+    /// Starts dispatch as `s0`, `s1` and so on, all at once.
+    pub fn run_many(&self, count: usize, flags: &str) -> Vec<Target> {
+        let lines = (0..count).map(|number| format!("s{number} {} {flags}\n", dispatch_words()));
+        fs::write(self.scratch("many"), String::from_iter(lines)).unwrap();
+        self.ok("apply -f many");
+        let target = |service: &ServiceStatus| Target {
+            protocol: Protocol::Dispatch,
+            address: (service.address, 7000).into(),
+            rate: None,
+        };
+        self.services().iter().map(target).collect()
+    }
+
+    /// Does `work` in the clients' network.
+    pub fn among_clients<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        self.lab.network(Machine::Clients).unwrap().within(|| Ok(work())).unwrap()
+    }
+
+    pub fn as_operator<T: Send>(&self, work: impl AsyncFnOnce(Cluster) -> anyhow::Result<T> + Send) -> T {
+        self.among_clients(|| {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            runtime.block_on(work(Cluster::open(self.lab.home()).unwrap())).unwrap()
+        })
+    }
+
+    /// What etcd holds.
+    pub fn fleet(&self) -> Fleet {
+        self.as_operator(async |cluster| cluster.fleet(Scope::All).await)
+    }
+
+    /// The same, with what the nodes say at this moment.
+    pub fn survey(&self) -> Fleet {
+        self.as_operator(async |cluster| Ok(cluster.survey(Scope::All).await?.fleet))
     }
 
     #[track_caller]
@@ -185,6 +217,12 @@ impl Drop for TestCluster {
         let went_down = self.lab.take_down().is_ok();
         assert!(went_down || thread::panicking(), "`dev down` failed");
     }
+}
+
+fn dispatch_words() -> String {
+    let program = Path::new(UNDERSTUDY).with_file_name("dispatch");
+    assert!(program.exists(), "build it first: cargo build --workspace");
+    format!("--copy '{}:/dispatch' -- /dispatch --port 7000", program.display())
 }
 
 /// A load for tests in which it matters what clients see, and not how many there are.

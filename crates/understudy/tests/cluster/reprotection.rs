@@ -1,0 +1,200 @@
+//! Lost and absent replicas: how they are replaced, and how they come back.
+
+use std::fs;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use control::health::State;
+use control::status::ServiceStatus;
+use lab::dev::{Layout, Machine};
+use lab::load::Plan;
+use node::ReplicaRole;
+use wire::NodeId;
+
+use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load, machine};
+
+fn impatient() -> Layout {
+    Layout { impatient: true, ..Layout::default() }
+}
+
+fn is_protected_without(status: &ServiceStatus, node: NodeId) -> bool {
+    status.state == State::Protected && !status.members.contains(&node)
+}
+
+/// What a machine has received from the network since it was switched on.
+fn bytes_received(cluster: &TestCluster, machine: Machine) -> u64 {
+    let read = || Ok(fs::read_to_string("/proc/thread-self/net/dev")?);
+    let devices = cluster.lab.network(machine).unwrap().within(read).unwrap();
+    devices
+        .lines()
+        .filter_map(|line| line.split_once(':')?.1.split_whitespace().next()?.parse::<u64>().ok())
+        .sum()
+}
+
+#[test]
+fn the_first_connections_outlive_all_three_of_the_first_machines() {
+    let cluster = TestCluster::with(impatient());
+    let targets = [cluster.run_redis("kv", "")];
+    let load = cluster.load(&targets, Plan { idle: 4, transfers: 1, ..light_load() });
+    let mut first = cluster.status("kv").members.to_vec();
+    while !first.is_empty() {
+        let primary = cluster.status("kv").primary;
+        let victim = first.remove(first.iter().position(|node| Some(*node) == primary).unwrap_or(0));
+        cluster.ok(&format!("dev fault kill {victim}"));
+        await_value(|| cluster.status("kv"), |status| is_protected_without(status, victim));
+    }
+    assert_unharmed(load);
+}
+
+#[test]
+fn services_fail_over_without_etcd_and_are_protected_again_when_it_returns() {
+    let cluster = TestCluster::with(impatient());
+    let targets = [cluster.run_redis("kv", ""), cluster.run_dispatch("depot", "", "--heap 8M")];
+    let load = cluster.load(&targets, light_load());
+    let before = cluster.status("kv");
+    let lost = before.primary.unwrap();
+
+    cluster.ok("dev fault kill etcd");
+    load.wait_for_answers(200).unwrap();
+    cluster.ok(&format!("dev fault kill {lost}"));
+    // Long enough for every lease and grace to run out.
+    load.wait_for_answers(8 * u64::from(light_load().rate)).unwrap();
+    let without = cluster.await_state("kv", State::Degraded);
+    assert!(without.term > before.term && without.members == before.members, "{without:?}");
+
+    cluster.ok("dev fault restart etcd");
+    await_value(|| cluster.services(), |all| all.iter().all(|status| is_protected_without(status, lost)));
+    assert_unharmed(load);
+}
+
+#[test]
+fn a_service_doubles_up_in_a_rack_says_so_and_spreads_out_again() {
+    let cluster = TestCluster::with(impatient());
+    let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+    cluster.ok("dev fault kill n3 n6");
+    let crowded = await_value(|| cluster.status("kv"), |it| it.state == State::Protected && it.racks == 2);
+    assert_eq!(crowded.reason.unwrap(), "in only 2 of 3 racks");
+
+    cluster.ok("dev fault wipe n6");
+    let is_spread =
+        |it: &ServiceStatus| it.state == State::Protected && it.racks == 3 && it.leaving.is_empty();
+    await_value(|| cluster.status("kv"), is_spread);
+    assert_unharmed(load);
+}
+
+#[test]
+fn a_replica_that_was_briefly_away_is_sent_only_what_changed() {
+    const HEAP: u64 = 200 << 20;
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let target = cluster.run_dispatch("depot", "", &format!("--heap {HEAP}"));
+    let load = cluster.load(&[target], Plan { rate: 100, ..light_load() });
+    // Its heap was filled after `run` returned.
+    let backup = cluster.await_state("depot", State::Protected).backups[0];
+    await_value(|| bytes_received(&cluster, machine(backup)), |bytes| *bytes > HEAP * 9 / 10);
+
+    for (fault, cure) in [("pause", "resume"), ("isolate", "heal"), ("kill", "restart")] {
+        load.wait_for_answers(100).unwrap();
+        let before = if fault == "kill" { 0 } else { bytes_received(&cluster, machine(backup)) };
+        cluster.ok(&format!("dev fault {fault} {backup}"));
+        load.wait_for_answers(400).unwrap();
+        cluster.ok(&format!("dev fault {cure} {backup}"));
+        cluster.await_state("depot", State::Protected);
+        let sent = bytes_received(&cluster, machine(backup)) - before;
+        println!("after {fault}: {sent} bytes");
+        assert!(sent < HEAP / 4, "{sent} bytes after {fault}");
+    }
+    assert_unharmed(load);
+}
+
+#[test]
+fn rebuilds_that_crowd_a_thin_link_keep_to_their_budget_and_depose_nobody() {
+    const SERVICES: usize = 6;
+    const HEAP: u64 = 32 << 20;
+    const RATE: u64 = 10_000_000;
+    /// What each copy may send before the rate applies.
+    const FREE: u64 = 5 << 20;
+    let layout = Layout { nodes: 4, racks: 4, link_mbit: Some(200), rebuild_rate: Some(RATE), ..impatient() };
+    let cluster = TestCluster::with(layout);
+    // With this node out of the way at first, every rebuild has to go to it.
+    cluster.ok("drain n4");
+    let load = cluster
+        .load(&cluster.run_many(SERVICES, &format!("--heap {HEAP}")), Plan { rate: 50, ..light_load() });
+    await_value(|| cluster.services(), |all| all.iter().all(|it| it.state == State::Protected));
+    let lost: NodeId = "n1".parse().unwrap();
+    cluster.ok("dev fault kill n1");
+    load.wait_for_answers(50).unwrap();
+    let terms = |all: Vec<ServiceStatus>| Vec::from_iter(all.iter().map(|status| status.term));
+    let failed_over =
+        await_value(|| cluster.services(), |all| all.iter().all(|it| it.state == State::Degraded));
+
+    let began = Instant::now();
+    cluster.ok("undrain n4");
+    let after = await_value(|| cluster.services(), |all| all.iter().all(|it| is_protected_without(it, lost)));
+    let (took, received) = (began.elapsed(), bytes_received(&cluster, Machine::Node(4)));
+    println!("{SERVICES} rebuilds took {took:?}, and {received} bytes");
+    assert!(took.as_secs_f64() > ((HEAP - FREE) * SERVICES as u64 / RATE) as f64, "{took:?}");
+
+    // The controller may hand one over, to even out the primaries. That is not an election.
+    let handovers: usize = (1..=3)
+        .map(Machine::Control)
+        .map(|it| fs::read_to_string(cluster.lab.log(it)).unwrap().matches("hand_to=Some").count())
+        .sum();
+    let new_terms: u64 =
+        terms(after).iter().zip(terms(failed_over)).map(|(after, before)| after.0 - before.0).sum();
+    assert!(new_terms <= handovers as u64, "{new_terms} new terms, for {handovers} handovers");
+    assert_unharmed(load);
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Disk {
+    Empty,
+    Old,
+}
+
+/// If the node that returns voted, it and the stale backup would be a majority that lacks the last answers.
+fn a_returning_node_waits(disk: Disk, durability: &str) {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let target = cluster.run_dispatch("depot", &format!("--durability {durability}"), "--heap 8M");
+    let load = cluster.load(&[target], Plan { max_stall: None, ..light_load() });
+    let before = cluster.await_state("depot", State::Protected);
+    let (primary, stale, returning) = (before.primary.unwrap(), before.backups[0], before.backups[1]);
+    cluster.lab.save_disk(machine(returning)).unwrap();
+    load.wait_for_answers(50).unwrap();
+    cluster.ok(&format!("dev fault isolate {stale}"));
+    load.wait_for_answers(200).unwrap();
+
+    cluster.ok(&format!("dev fault pause {primary}"));
+    match disk {
+        Disk::Empty => drop(cluster.ok(&format!("dev fault wipe {returning}"))),
+        Disk::Old => cluster.lab.restart_from_old_disk(machine(returning)).unwrap(),
+    }
+    cluster.ok(&format!("dev fault heal {stale}"));
+    let report_of = |node| cluster.survey().reports.get(&node)?.values().next().map(|it| it.replica.clone());
+    await_value(|| report_of(returning), |report| report.as_ref().is_some_and(|it| it.holding.is_some()));
+    let (answers, since) = (load.answers(), Instant::now());
+    while since.elapsed() < 2 * PROMISED_STALL {
+        assert!(report_of(returning).is_none_or(|report| report.role == ReplicaRole::Waiting));
+        assert!(report_of(stale).is_none_or(|it| it.role == ReplicaRole::Backup && it.term == before.term));
+        thread::sleep(Duration::from_millis(100));
+    }
+    assert_eq!((load.answers(), cluster.status("depot").state), (answers, State::Holding));
+
+    cluster.ok(&format!("dev fault resume {primary}"));
+    cluster.await_state("depot", State::Protected);
+    assert_unharmed(load);
+}
+
+#[test]
+fn a_node_that_returns_empty_neither_votes_nor_answers() {
+    a_returning_node_waits(Disk::Empty, "disk");
+}
+
+#[test]
+fn a_node_that_returns_with_an_old_disk_neither_votes_nor_answers() {
+    a_returning_node_waits(Disk::Old, "disk");
+}
+
+#[test]
+fn a_node_that_returns_without_its_memory_neither_votes_nor_answers() {
+    a_returning_node_waits(Disk::Old, "memory");
+}

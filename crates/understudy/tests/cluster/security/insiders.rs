@@ -1,0 +1,206 @@
+//! Holders of this cluster's credentials, who reach for more than is theirs.
+
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use control::health::State;
+use etcd_client::{Certificate, Client, ConnectOptions, GetOptions, Identity, TlsOptions};
+use lab::dev::{Layout, Machine};
+use wire::tls::Route;
+use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody, Stamp};
+use wire::{Credentials, Role, ServiceId, Term};
+
+use super::doors::{Door, Kind, credentials_of, gateway_counters};
+use super::visitor::{Tunneller, frame, issue, visit};
+use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
+
+const GATEWAYS: [Machine; 2] = [Machine::Gateway(1), Machine::Gateway(2)];
+
+/// The frames between replicas begin with one of these.
+const LINK: u8 = 0;
+const COPY: u8 = 1;
+const MESSAGE: u8 = 2;
+
+pub fn request_for_the_image() -> Vec<u8> {
+    frame(&[COPY, 0])
+}
+
+fn greeting(placement: &node::Placement) -> Vec<u8> {
+    let life = 1u64;
+    frame(&postcard::to_stdvec(&(LINK, life, placement)).unwrap())
+}
+
+/// A primary's heartbeat, as `replica::Message` encodes it.
+fn beat(term: Term) -> Vec<u8> {
+    let (from, to, kind, entries) = (7u64, None::<u64>, 1u8, 0u8);
+    let pulse = (term, 0u64, 0u64, 0u64, Duration::ZERO, false);
+    postcard::to_stdvec(&(from, to, kind, pulse, entries)).unwrap()
+}
+
+fn message(body: &[u8]) -> Vec<u8> {
+    frame(&[&[MESSAGE], body].concat())
+}
+
+fn tell_gateway(
+    gateway: Machine,
+    credentials: &Credentials,
+    service: ServiceId,
+    term: Term,
+    body: OutboundBody,
+) {
+    let mut bytes = Vec::new();
+    Outbound { service, term, relayed: false, grant: None, body }.encode(&mut bytes);
+    Tunneller::open((gateway.address(), 7410).into(), credentials).send(&bytes);
+}
+
+/// An IPv4 packet with an empty UDP datagram.
+fn datagram(from: Ipv4Addr, to: SocketAddr) -> OutboundBody {
+    let mut packet = [
+        &[0x45, 0, 0, 28, 0, 0, 0, 0, 64, 17, 0, 0][..],
+        &from.octets(),
+        &Machine::Clients.address().octets(),
+    ]
+    .concat();
+    let sum: u32 = packet.chunks(2).map(|pair| u32::from(u16::from_be_bytes([pair[0], pair[1]]))).sum();
+    packet[10..12].copy_from_slice(&(!((sum & 0xffff) + (sum >> 16)) as u16).to_be_bytes());
+    packet.extend([9, to.port(), 8, 0].map(u16::to_be_bytes).concat());
+    OutboundBody::Packet { serial: 0, packet: packet.into() }
+}
+
+#[test]
+fn a_node_without_a_replica_can_neither_forge_a_term_nor_join_nor_copy() {
+    let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
+    let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+    let (before, service) = (cluster.status("kv"), *cluster.fleet().services.keys().next().unwrap());
+    let outsider =
+        (1..=4).map(Machine::Node).find(|node| !before.members.map(machine).contains(node)).unwrap();
+    let credentials = credentials_of(&cluster, outsider);
+    let forged = Term(before.term.0 + 100);
+    assert!(replica::Message::decode(beat(forged).into()).is_ok());
+    let itself = node::NodeAddress {
+        node: credentials.identity().node().unwrap(),
+        address: (outsider.address(), 7400).into(),
+    };
+    let coup = node::Placement { generation: 1000, members: vec![itself], ..Default::default() };
+
+    cluster.among_clients(|| {
+        for gateway in GATEWAYS {
+            tell_gateway(gateway, &credentials, service, forged, OutboundBody::Probe);
+            await_value(|| gateway_counters(gateway), |counters| counters.wrong_node == 1);
+        }
+        for door in Door::all(&cluster).iter().filter(|door| door.kind == Kind::Node(Route::Replica(service)))
+        {
+            let counted = door.rejections(&cluster);
+            for request in [request_for_the_image(), [greeting(&coup), message(&beat(forged))].concat()] {
+                assert!(!visit(&cluster, door, Some(&credentials), &request).answered, "{door:?}");
+            }
+            await_value(|| door.rejections(&cluster), |now| *now >= counted + 2);
+        }
+    });
+    let after = cluster.await_state("kv", State::Protected);
+    assert_eq!((after.term, after.members), (before.term, before.members));
+    assert_unharmed(load);
+}
+
+#[test]
+fn bad_frames_and_terms_from_a_member_or_a_gateway_change_nothing() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+    let (before, service) = (cluster.status("kv"), *cluster.fleet().services.keys().next().unwrap());
+    let backup = credentials_of(&cluster, machine(before.backups[0]));
+    let doors = Door::all(&cluster);
+    let primarys = |kind| {
+        doors.iter().find(|it| it.machine == machine(before.primary.unwrap()) && it.kind == kind).unwrap()
+    };
+
+    cluster.among_clients(|| {
+        let door = primarys(Kind::Node(Route::Replica(service)));
+        let (counted, greeting) = (door.rejections(&cluster), greeting(&node::Placement::default()));
+        let whole = beat(before.term);
+        let mut bad = vec![message(&beat(Term(u64::MAX))), message(&[&whole[..], &[0]].concat())];
+        bad.extend((0..whole.len()).map(|length| message(&whole[..length])));
+        visit(&cluster, door, Some(&backup), &[greeting, bad.concat()].concat());
+        for unframed in [u32::MAX.to_le_bytes().to_vec(), frame(&[0xff; 100])] {
+            assert!(!visit(&cluster, door, Some(&backup), &unframed).answered);
+        }
+        await_value(|| door.rejections(&cluster), |now| *now >= counted + bad.len() as u64 + 2);
+
+        let (stamp, mut bytes) = (Stamp { session: 1, nanos: 1, lease_millis: u16::MAX }, Vec::new());
+        let term = Term(before.term.0 + 100);
+        Inbound { service, term, stamp, admitted: Default::default(), body: InboundBody::Ask }
+            .encode(&mut bytes);
+        for door in doors.iter().filter(|door| matches!(door.kind, Kind::ReplicaTunnel | Kind::Heartbeats)) {
+            Tunneller::open(door.address, &issue(&cluster, Role::Gateway)).send(&bytes);
+        }
+    });
+    load.wait_for_answers(200).unwrap();
+    assert_eq!(cluster.await_state("kv", State::Protected).term, before.term);
+    assert_unharmed(load);
+}
+
+#[test]
+fn a_gateway_lets_out_only_a_services_own_address_in_its_current_term() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+    let (status, service) = (cluster.status("kv"), *cluster.fleet().services.keys().next().unwrap());
+    let primary = credentials_of(&cluster, machine(status.primary.unwrap()));
+    cluster.among_clients(|| {
+        let client = UdpSocket::bind((Machine::Clients.address(), 0)).unwrap();
+        let (to, own, gateway) = (client.local_addr().unwrap(), status.address, GATEWAYS[0]);
+        let send = |term, from| tell_gateway(gateway, &primary, service, term, datagram(from, to));
+        client.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+
+        send(status.term, own);
+        assert_eq!(client.recv_from(&mut []).unwrap().1, (own, 9).into());
+        let counted = gateway_counters(gateway);
+        send(status.term, Ipv4Addr::new(10, 200, 0, 2));
+        send(Term(status.term.0 - 1), own);
+        await_value(|| gateway_counters(gateway), |now| now.wrong_source == 1 && now.fenced > counted.fenced);
+        client.set_nonblocking(true).unwrap();
+        assert!(client.recv(&mut []).is_err());
+    });
+    assert_unharmed(load);
+}
+
+#[test]
+fn etcd_confines_each_role_to_its_own_keys() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let folders = [
+        "fleet/services/",
+        "fleet/drains/",
+        "fleet/reports/",
+        "fleet/gateways/",
+        "assignments/",
+        "specs/",
+        "removed/",
+    ];
+    let rights = async |role| {
+        let credentials = issue(&cluster, role);
+        let tls = TlsOptions::new()
+            .ca_certificate(Certificate::from_pem(credentials.authority_pem()))
+            .identity(Identity::from_pem(credentials.certificate_pem(), credentials.key_pem()));
+        let member = format!("https://{}:2379", Machine::Etcd(1).address());
+        let mut etcd = Client::connect([member], Some(ConnectOptions::new().with_tls(tls))).await.unwrap();
+        let mut rights = Vec::new();
+        for folder in folders {
+            let key = format!("understudy/{folder}");
+            let reads = etcd.get(key.as_str(), Some(GetOptions::new().with_prefix())).await.is_ok();
+            rights.push(if etcd.delete(key, None).await.is_ok() {
+                'w'
+            } else if reads {
+                'r'
+            } else {
+                '-'
+            });
+        }
+        assert!(role == Role::Control || etcd.auth_disable().await.is_err());
+        String::from_iter(rights)
+    };
+    cluster.as_operator(async |_| {
+        assert_eq!(rights(Role::Control).await, "wwwwwww");
+        assert_eq!(rights(Role::Node).await, "r-wrrrr");
+        assert_eq!(rights(Role::Gateway).await, "r--w--r");
+        assert_eq!(rights(Role::Admin).await, "-------");
+        Ok(())
+    });
+}

@@ -1,0 +1,7 @@
+//! What strangers, other clusters, the wrong members and the programs themselves can't do.
+
+mod confinement;
+mod doors;
+mod insiders;
+mod strangers;
+mod visitor;

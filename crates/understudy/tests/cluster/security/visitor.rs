@@ -1,0 +1,161 @@
+//! Clients that can present any credentials or none, and say anything. Use them from the clients' network.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpStream, UdpSocket};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, ClientConnection, RootCertStore};
+use wire::tls::Route;
+use wire::tunnel::Tunnel;
+use wire::{Authority, Credentials, Identity, Role};
+
+use super::doors::{Door, Kind};
+use crate::harness::TestCluster;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+/// The length, version and route that a node sends to anyone of its cluster.
+const HELLO: usize = 4 + 4 + Route::SIZE;
+
+/// New credentials from the cluster's own authority.
+pub fn issue(cluster: &TestCluster, role: Role) -> Credentials {
+    let authority = Authority::open(&cluster.lab.home().path().join("authority")).unwrap();
+    let address = lab::dev::Machine::Clients.address().into();
+    authority.issue(Identity::new(role, "visitor").unwrap(), &[address]).unwrap()
+}
+
+pub fn frame(body: &[u8]) -> Vec<u8> {
+    [&(body.len() as u32).to_le_bytes()[..], body].concat()
+}
+
+/// What comes before TLS.
+pub fn preamble(door: &Door) -> Vec<u8> {
+    if let Kind::Node(route) = door.kind { route.encode().to_vec() } else { Vec::new() }
+}
+
+fn connect(door: &Door) -> TcpStream {
+    let stream = TcpStream::connect(door.address).unwrap();
+    stream.set_nodelay(true).unwrap();
+    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    stream
+}
+
+/// Sends bytes as they are, and waits until the other end hangs up.
+pub fn shout(door: &Door, bytes: &[u8]) {
+    let mut stream = connect(door);
+    let _ = stream.write_all(bytes).and_then(|()| stream.shutdown(Shutdown::Write));
+    let ending = stream.read_to_end(&mut Vec::new());
+    assert!(
+        !ending.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock),
+        "{door:?} did not hang up"
+    );
+}
+
+pub struct Visit {
+    /// Whether anything came back through TLS, beyond a node's hello.
+    pub answered: bool,
+    /// All that was sent, as an eavesdropper would have it.
+    pub recording: Vec<u8>,
+}
+
+struct Recorder(TcpStream, Vec<u8>);
+
+impl Read for Recorder {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.0.read(into)
+    }
+}
+
+impl Write for Recorder {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes).inspect(|written| self.1.extend(&bytes[..*written]))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Says `request` through TLS, and waits for an answer or the end. It trusts the cluster whoever issued
+/// `credentials`, so only the server can refuse.
+pub fn visit(cluster: &TestCluster, door: &Door, credentials: Option<&Credentials>, request: &[u8]) -> Visit {
+    let certificate = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
+    let mut roots = RootCertStore::empty();
+    roots.add(certificate(cluster.lab.home().credentials(Role::Admin).unwrap().authority_pem())).unwrap();
+    #[allow(deprecated, reason = "it is the provider that the daemons use")]
+    let config = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()));
+    let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    let config = match credentials {
+        Some(own) => {
+            let key = PrivateKeyDer::from_pem_slice(own.key_pem().as_bytes()).unwrap();
+            config.with_client_auth_cert(vec![certificate(own.certificate_pem())], key).unwrap()
+        }
+        None => config.with_no_client_auth(),
+    };
+    let mut tls =
+        ClientConnection::new(Arc::new(config), door.role().dns_name().try_into().unwrap()).unwrap();
+
+    let (mut socket, preamble) = (Recorder(connect(door), Vec::new()), preamble(door));
+    socket.write_all(&preamble).unwrap();
+    let (hello, mut answer) = match door.kind {
+        Kind::Node(_) => (frame(&[&wire::VERSION.to_le_bytes()[..], &preamble].concat()), vec![0; HELLO + 1]),
+        _ => (Vec::new(), vec![0]),
+    };
+    let mut stream = rustls::Stream::new(&mut tls, &mut socket);
+    let outcome =
+        stream.write_all(&[&hello[..], request].concat()).and_then(|()| stream.read_exact(&mut answer));
+    assert!(
+        !outcome.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock),
+        "{door:?} did not hang up"
+    );
+    Visit { answered: outcome.is_ok(), recording: socket.1 }
+}
+
+/// One end of a tunnel, which keeps what it sends.
+pub struct Tunneller {
+    pub socket: UdpSocket,
+    pub sent: Vec<Vec<u8>>,
+    tunnel: Tunnel,
+    to: SocketAddr,
+}
+
+impl Tunneller {
+    /// Sends the opening of a handshake.
+    pub fn knock(to: SocketAddr, credentials: &Credentials) -> Self {
+        let socket = UdpSocket::bind("0.0.0.0:0").unwrap();
+        socket.connect(to).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        let mut tunnel = Tunnel::new(credentials.clone(), &Role::ALL).unwrap();
+        tunnel.prepare(Instant::now(), to);
+        let mut tunneller = Self { socket, sent: Vec::new(), tunnel, to };
+        tunneller.flush();
+        tunneller
+    }
+
+    pub fn open(to: SocketAddr, credentials: &Credentials) -> Self {
+        let (mut tunneller, mut reply) = (Self::knock(to, credentials), [0; 2000]);
+        let length = tunneller.socket.recv(&mut reply).unwrap();
+        tunneller.tunnel.handle(Instant::now(), to, &reply[..length], |_, _| {});
+        tunneller.flush();
+        tunneller
+    }
+
+    pub fn send(&mut self, message: &[u8]) {
+        self.tunnel.send(Instant::now(), self.to, message);
+        self.flush();
+    }
+
+    pub fn has_mail(&self) -> bool {
+        self.socket.set_nonblocking(true).unwrap();
+        self.socket.recv(&mut [0]).is_ok()
+    }
+
+    fn flush(&mut self) {
+        while let Some((_, datagram)) = self.tunnel.poll_transmit() {
+            self.socket.send(&datagram).unwrap();
+            self.sent.push(datagram);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+# Failures in drains and at the ports
+
+**A slow disk on the successor stopped a drain for good** (found by a test). With `slow 250` on the chosen successor, a
+drain was not done after 90 s; in an earlier run it got through by luck after about 20 s. A primary refuses epochs for
+at most 200 ms while its successor stores the last one, and it always chose the same successor, so clients also
+stalled for 200 ms every 1.2 s. A leaving primary now tries its successors in turn, and a handover that is only for
+balance waits twice as long after each failure. If every successor needs more than 200 ms, the drain still waits.
+Test: `a_successor_with_a_slow_disk_does_not_hold_up_a_drain`.
+
+The rest were found by reading the code, while listing what each port should refuse. Their tests came with the fixes.
+
+**Any node's certificate could take any service.** A replica took a placement from, and sent its image to, any node. A
+gateway took any node's word for any service's term, so one datagram would have fenced a service off until the gateway
+restarted. Both now go by the service's placement. Test: `a_node_without_a_replica_can_neither_forge_a_term_nor_join_nor_copy`.
+
+The first form of that fix would have put etcd on the path of a request: a gateway that has lost etcd has an old
+placement, and would have refused a service that had moved since. It now checks only while its table is current.
+Test: `gateways_that_have_lost_etcd_follow_a_service_to_nodes_that_they_never_heard_of`.
+
+**Any certificate could rewrite all of etcd,** a gateway's included. etcd now has rights for each role. They go by role
+and not by machine, since a user for each machine would make `issue` depend on a running etcd.
+Test: `etcd_confines_each_role_to_its_own_keys`.
+
+**A gateway's health port kept silent connections for ever,** and no count of rejections could be read from outside a
+process. Test: `every_port_turns_strangers_away_and_counts_them`.
+
+**A list of files had to fit one etcd value,** and was written again with each placement. It is now a blob like the files
+themselves. Test: `a_list_of_files_too_long_for_etcd_reaches_every_replica`.
+
+**Votes and leases queued behind epochs** on a link that was behind. They now overtake all but the frame that is being
+sent and what the socket already holds. Test: `a_frame_overtakes_bulk_that_is_waiting_and_no_other`.
