@@ -20,6 +20,10 @@ fn segment(from: [u8; 4], to: [u8; 4], flags: u8, sequence: u32, ack: u32, data:
     [&ip[..], &from, &to, &ports, &sequence.to_be_bytes(), &ack.to_be_bytes(), &rest, data].concat().into()
 }
 
+fn node() -> wire::NodeId {
+    "n1".parse().unwrap()
+}
+
 fn replica(term: u64) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, 12_000 + term as u16).into()
 }
@@ -35,14 +39,14 @@ impl Bench {
         gateway.update(Update::Put(Service {
             id: ServiceId(1),
             address: SERVICE.into(),
-            nodes: vec![replica(0)],
+            nodes: [(node(), replica(0))].into(),
         }));
         Self { gateway, now: Moment::default() }
     }
 
     fn primary_says(&mut self, term: u64, grant: Option<Stamp>, body: OutboundBody) {
         let message = Outbound { service: ServiceId(1), term: Term(term), relayed: false, grant, body };
-        self.gateway.handle_replica(self.now, replica(term), message);
+        self.gateway.handle_replica(self.now, node(), replica(term), message);
     }
 
     fn output(&mut self, term: u64, grant: Option<Stamp>, ack: u32) -> bool {
