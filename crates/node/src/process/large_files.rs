@@ -65,7 +65,7 @@ impl Process {
         while let Ok((blob, hold)) = self.large_files.copied.try_recv() {
             for backup in self.replica.status().members.iter().filter(|it| it.current && it.node != self.name)
             {
-                self.links.send(backup.node, Heading::Stock(blob), Vec::new());
+                self.links.send(backup.node, Heading::Stock(blob));
                 self.large_files.awaited.push((backup.node, blob, hold.clone()));
             }
         }

@@ -45,7 +45,7 @@ impl Process {
             }
             Order::Accept => file.into_iter().for_each(|socket| self.links.accept(socket.into())),
             Order::BlobsFetched { from } => self.blobs_fetched(from),
-            Order::Stocked { from, blob } => self.links.send(from, Heading::Stocked(blob), Vec::new()),
+            Order::Stocked { from, blob } => self.links.send(from, Heading::Stocked(blob)),
             Order::CopyRates { sending, receiving } => {
                 self.copies.sending.set(sending);
                 self.copies.receiving.set(receiving);
