@@ -26,7 +26,7 @@ and the service goes on. What is missing: such services are not taken back into 
 
 **Status asks the nodes.** A lease takes 5 s to run out, and a script that kills a node and waits for `protected`
 would read the old answer and kill the next. So when 32 nodes or fewer are concerned, the command asks them
-itself, and one that is silent for 0.6 s counts for nothing. The same path answers with etcd down. At first the
+itself, and one that is silent for 1.5 s counts for nothing. The same path answers with etcd down. At first the
 survivors' answers were taken at the start of that wait, so `status` straight after a kill said `holding` of a
 service that had failed over meanwhile. They are now asked again at the end.
 

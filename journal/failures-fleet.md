@@ -7,6 +7,15 @@ stalled for 200 ms every 1.2 s. A leaving primary now tries its successors in tu
 balance waits twice as long after each failure. If every successor needs more than 200 ms, the drain still waits.
 Test: `a_successor_with_a_slow_disk_does_not_hold_up_a_drain`.
 
+**A primary that had lost only etcd froze its service's placement** (found by a drain test on a busy machine, where the
+source's lease ran out before the drain was recorded). Only a primary reports on its group, so the controller saw no
+majority, and would neither drain the service nor replace a dead backup. It now asks for a handover to a backup that
+still follows that primary, and the backup passes the wish on.
+Test: `a_service_whose_primary_has_lost_etcd_is_still_protected_again`.
+
+**`status` and `nodes` showed live nodes as down** (found by the drain tests, with the machine's processors 85% stalled).
+A node had 0.6 s to answer. It now has 1.5 s, which is also how long `status` takes just after a node has died.
+
 The rest were found by reading the code, while listing what each port should refuse. Their tests came with the fixes.
 
 **Any node's certificate could take any service.** A replica took a placement from, and sent its image to, any node. A
@@ -15,6 +24,7 @@ restarted. Both now go by the service's placement. Test: `a_node_without_a_repli
 
 The first form of that fix would have put etcd on the path of a request: a gateway that has lost etcd has an old
 placement, and would have refused a service that had moved since. It now checks only while its table is current.
+Going by its etcd lease for that, clients stalled for 2.6 s; it now probes etcd four times a second.
 Test: `gateways_that_have_lost_etcd_follow_a_service_to_nodes_that_they_never_heard_of`.
 
 **Any certificate could rewrite all of etcd,** a gateway's included. etcd now has rights for each role. They go by role

@@ -60,6 +60,14 @@ impl<'a> Health<'a> {
         self.leader().map(|(node, _)| node)
     }
 
+    /// Each backup that is in touch with the newest term's primary, and that primary.
+    pub fn followers(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        let term = self.term();
+        let backups =
+            self.replicas().filter(move |(_, it)| it.role == ReplicaRole::Backup && it.term == term);
+        backups.filter_map(|(node, replica)| Some((node, replica.primary?)))
+    }
+
     /// What the primary says of the replica on `node`, if that is in its group.
     pub fn member(&self, node: NodeId) -> Option<&'a MemberReport> {
         self.leader()?.1.members.iter().find(|member| member.node == node)

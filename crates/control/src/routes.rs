@@ -27,6 +27,8 @@ use crate::store::{Session, Store, keys};
 /// Bounds the work that a stream of changes makes, since each hands over and saves the whole table.
 const BETWEEN_UPDATES: Duration = Duration::from_millis(20);
 const BETWEEN_SAVES: Duration = Duration::from_millis(200);
+const BETWEEN_PROBES: Duration = Duration::from_millis(250);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(250);
 
 type Table = BTreeMap<ServiceId, Service>;
@@ -64,7 +66,10 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
         (&table, &gateway, &keys::GATEWAYS.key(config.credentials.identity().name()));
     let follow = store.while_connected(|session| async move {
         session.register(key, &config.listen).await?;
-        follow(&session, table, forwarder).await
+        tokio::select! {
+            outcome = follow(&session, table) => outcome,
+            never = vouch_for_table(&session, forwarder) => Ok(never),
+        }
     });
     tokio::select! {
         never = follow => Ok(never),
@@ -74,7 +79,7 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
     }
 }
 
-/// For as long as this lives, the gateway takes its table to be current.
+/// When this is dropped, the gateway no longer takes its table to be current.
 struct InTouch<'a>(&'a Handle);
 
 impl Drop for InTouch<'_> {
@@ -83,7 +88,17 @@ impl Drop for InTouch<'_> {
     }
 }
 
-async fn follow(session: &Session, table: &watch::Sender<Table>, gateway: &Handle) -> Result<Infallible> {
+/// Notices a loss of etcd sooner than the lease does: until then, a service that has moved is refused.
+async fn vouch_for_table(session: &Session, gateway: &Handle) -> Infallible {
+    let _in_touch = InTouch(gateway);
+    loop {
+        let answer = tokio::time::timeout(PROBE_TIMEOUT, session.revision_of(keys::SERVICES.0)).await;
+        gateway.update(Update::Current(matches!(answer, Ok(Ok(_)))));
+        tokio::time::sleep(BETWEEN_PROBES).await;
+    }
+}
+
+async fn follow(session: &Session, table: &watch::Sender<Table>) -> Result<Infallible> {
     let mut changes = session.watch(keys::SERVICES.0).await?;
     let mut listed = Table::new();
     changes.next().await?.iter().try_for_each(|change| change.apply(keys::SERVICES.0, &mut listed))?;
@@ -98,8 +113,6 @@ async fn follow(session: &Session, table: &watch::Sender<Table>, gateway: &Handl
         }
     }
     table.send_replace(listed);
-    gateway.update(Update::Current(true));
-    let _in_touch = InTouch(gateway);
     loop {
         let (batch, mut outcome) = (changes.next().await?, Ok(()));
         table

@@ -21,7 +21,8 @@ use crate::health::State;
 use crate::home::replace_file;
 
 const MOST_TO_ASK: usize = 32;
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(600);
+/// A live node on a busy machine can take most of a second, and must not be shown as down for that.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// For a node whose lease has run out, and which has most likely died.
 const BRIEF_TIMEOUT: Duration = Duration::from_millis(100);
 /// More than a handover takes, with its reports.

@@ -23,7 +23,8 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
         fleet.services.values().map(|service| (service.clone(), fleet.health(service))).collect();
     cases.sort_by_cached_key(|(service, health)| exposure(fleet, service, health));
     // Without a majority a group can't change, and each replica that it has may hold the last good copy.
-    let (mut cases, stuck): (Vec<_>, Vec<_>) = cases.into_iter().partition(|(_, health)| health.can_change());
+    let (mut cases, mut stuck): (Vec<_>, Vec<_>) =
+        cases.into_iter().partition(|(_, health)| health.can_change());
 
     let mut pass = Pass { planner: Planner::new(fleet), timers, copying: BTreeMap::new() };
     for (service, health) in &mut cases {
@@ -32,6 +33,7 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
             pass.count_copy(&service.placement.members);
         }
     }
+    stuck.iter_mut().for_each(|(service, health)| pass.relieve_silent_primary(service, health));
     let mut urgent_moves_wait = false;
     for (service, health) in &mut cases {
         if let Some(member) = pass.member_to_replace(service, health) {
@@ -99,6 +101,19 @@ struct Pass<'a> {
 }
 
 impl Pass<'_> {
+    /// A primary that has lost only etcd serves on, but nothing can be known of its group, and so nothing
+    /// moved. Its backups pass this wish on to it.
+    fn relieve_silent_primary(&self, service: &mut Service, health: &Health) {
+        let is_silent =
+            |primary| !self.planner.fleet.is_alive(primary) && self.timers.is_lost(service.id, primary);
+        let followers = health.followers().filter(|(_, primary)| is_silent(*primary));
+        let heirs: Vec<_> =
+            followers.map(|(backup, _)| backup).filter(|it| service.placement.members.contains(it)).collect();
+        if !heirs.is_empty() && service.placement.hand_to.is_none_or(|heir| !heirs.contains(&heir)) {
+            service.placement.hand_to = Some(heirs[0]);
+        }
+    }
+
     /// A member that is lost; or else one that is being drained, unless a move is already under way.
     fn member_to_replace(&self, service: &Service, health: &Health) -> Option<NodeId> {
         let members = service.placement.members;

@@ -85,7 +85,7 @@ fn gateways_that_have_lost_etcd_follow_a_service_to_nodes_that_they_never_heard_
         cluster.ok(&format!("drain {node}"));
     }
     load.wait_for_answers(200).unwrap();
-    cluster.ok(&format!("dev fault kill {}", cluster.services()[0].primary.unwrap()));
+    cluster.ok(&format!("dev fault kill {}", cluster.await_state("s0", State::Protected).primary.unwrap()));
     assert_unharmed(load);
 }
 
@@ -142,7 +142,7 @@ impl<'a> Drain<'a> {
     /// Begins a drain, and keeps it from getting past `step` by holding back whoever acts next.
     fn held_at(cluster: &'a TestCluster, step: Step) -> Self {
         let (lab, fleet) = (&cluster.lab, cluster.fleet());
-        let source = cluster.services()[0].primary.unwrap();
+        let source = cluster.await_state("s0", State::Protected).primary.unwrap();
         let is_rack_mate = |node: &NodeId| *node != source && fleet.racks_among([*node, source]) == 1;
         let target = fleet.nodes.keys().copied().find(is_rack_mate).unwrap();
         let controller: Machine = fleet.controller.unwrap().parse().unwrap();

@@ -120,7 +120,9 @@ impl TestCluster {
 
     /// The same, with what the nodes say at this moment.
     pub fn survey(&self) -> Fleet {
-        self.as_operator(async |cluster| Ok(cluster.survey(Scope::All).await?.fleet))
+        let look =
+            || self.as_operator(async |cluster| Ok(cluster.survey(Scope::All).await.map(|it| it.fleet)));
+        await_value(look, Result::is_ok).unwrap()
     }
 
     #[track_caller]

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use control::health::State;
 use control::status::ServiceStatus;
-use lab::dev::{Layout, Machine};
+use lab::dev::{Layout, Machine, Target};
 use lab::load::Plan;
 use node::ReplicaRole;
 use wire::NodeId;
@@ -64,6 +64,18 @@ fn services_fail_over_without_etcd_and_are_protected_again_when_it_returns() {
 
     cluster.ok("dev fault restart etcd");
     await_value(|| cluster.services(), |all| all.iter().all(|status| is_protected_without(status, lost)));
+    assert_unharmed(load);
+}
+
+#[test]
+fn a_service_whose_primary_has_lost_etcd_is_still_protected_again() {
+    let cluster = TestCluster::with(impatient());
+    let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+    let before = cluster.await_state("kv", State::Protected);
+    let (primary, lost) = (before.primary.unwrap(), before.backups[0]);
+    cluster.lab.partition(&[machine(primary).into()], &[Target::Etcd]).unwrap();
+    cluster.ok(&format!("dev fault kill {lost}"));
+    await_value(|| cluster.status("kv"), |status| is_protected_without(status, lost));
     assert_unharmed(load);
 }
 
