@@ -10,7 +10,8 @@ Test: `a_successor_with_a_slow_disk_does_not_hold_up_a_drain`.
 **A primary that had lost only etcd froze its service's placement** (found by a drain test on a busy machine, where the
 source's lease ran out before the drain was recorded). Only a primary reports on its group, so the controller saw no
 majority, and would neither drain the service nor replace a dead backup. It now asks for a handover to a backup that
-still follows that primary, and the backup passes the wish on.
+still follows that primary, and the backup passes the wish on. The new test then showed that the silent node must also
+count towards the majority, on the new primary's word.
 Test: `a_service_whose_primary_has_lost_etcd_is_still_protected_again`.
 
 **`status` and `nodes` showed live nodes as down** (found by the drain tests, with the machine's processors 85% stalled).

@@ -85,9 +85,12 @@ impl<'a> Health<'a> {
     }
 
     /// Whether the group could take in a new member. A lone founder or recovered copy can.
+    /// This takes the primary's word, since a node that has lost only etcd still votes.
     pub fn can_change(&self) -> bool {
-        let voters = |primary: &node::Report| primary.members.iter().filter(|member| member.voter).count();
-        self.leader().is_some_and(|(_, primary)| self.copies().len() > voters(primary) / 2)
+        self.leader().is_some_and(|(_, primary)| {
+            let voters = || primary.members.iter().filter(|member| member.voter);
+            voters().filter(|voter| voter.current).count() > voters().count() / 2
+        })
     }
 
     /// Whether output is being released.
