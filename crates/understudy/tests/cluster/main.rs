@@ -19,7 +19,7 @@ mod outbound;
 mod power;
 mod programs;
 mod replica_process;
-mod unlike;
 mod reprotection;
 mod security;
+mod unlike;
 mod zombies;
