@@ -25,3 +25,10 @@
   been silent. Giving `ip` and `nft` another `PATH` makes Rust use `fork`, of a process that had grown to 1.7 GB.
 - The load average says little here, since a sandbox's waiting threads count in it (260 with 11 running). A round also records when
   its own probe was held up.
+
+**The first runs:** 2,109 faults in 119 rounds, with 1,302 failovers (11 with no cause that the checker saw), over seven versions
+of the code, with disks in memory, on a host that other work kept at 65-90% CPU pressure. No reset, gap, repeated effect, forgotten
+answer, early release or zombie output. A round's longest stall while servable had a median of 1.75 s, and passed 3 s in 28 rounds
+(and in two more by the checker's mistake); see `failures-campaign.md`. The last nine rounds, at the highest load, all failed so, with
+stalls of up to 15 s. Two changes to pacing had just come in, but side by side at 72% pressure the code with and without them
+passed alike (17 faults each). The 26 rounds with only two light services had one long stall in 533 faults. A run on a quiet host is still owed.

@@ -25,8 +25,8 @@ Test: `replica_process::a_replica_that_fails_does_not_wait_for_its_disk`.
 - **A primary on a slow link keeps its place.** With 30 ms of jitter on each packet, or 40 ms of delay, TCP between the replicas carried
   less than the service produced (whole pages then, and later a bulk transfer), for stalls of 3.0 to 4.6 s. The harness's own delay line
   was starved of CPU or blocked in some of these. Deposing every primary whose backups lag would turn heavy load into a storm of failovers.
-- **Stalls of 3 to 8 s on a host with no CPU to spare** (over 90% CPU pressure), most with no fault on the service's machines. Epochs kept
-  committing, at 5 to 20 a second, and the program crawled. Nearly all were in the programs that fork: the Python store, and Redis, whose
+- **Stalls of 3 to 15 s on a host with no CPU to spare** (over 90% CPU pressure), most with no fault on the service's machines. Epochs kept
+  committing, at 5 to 100 a second, and the program crawled. Most were in the programs that fork: the Python store, and Redis, whose
   saving child kept a closed connection open for 5.9 s.
 
 ## In the checker
