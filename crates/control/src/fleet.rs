@@ -99,6 +99,16 @@ impl Fleet {
             .collect()
     }
 
+    /// How far the slowest of a service's members has come towards being a current copy.
+    pub fn copied_percent(&self, service: &Service) -> u8 {
+        let health = self.health(service);
+        let percent = |node: &NodeId| match health.member(*node) {
+            Some(member) if member.current => 100,
+            member => member.and_then(|member| member.copied_percent).unwrap_or(0),
+        };
+        service.placement.members.iter().map(percent).min().unwrap_or(0)
+    }
+
     /// How many replicas a node should keep, or has yet to delete.
     pub fn replicas_on(&self, node: NodeId) -> usize {
         let assigned = self.services.values().filter(|service| service.is_held_by(node)).count();

@@ -114,6 +114,10 @@ impl<'a> Health<'a> {
         self.leader().map_or(&[], |(_, report)| &report.unsupported_calls)
     }
 
+    pub fn was_handed_over(&self) -> bool {
+        self.leader().is_some_and(|(_, primary)| primary.handed_over)
+    }
+
     pub fn memory(&self) -> u64 {
         self.reports.iter().map(|(_, report)| report.memory).max().unwrap_or(0)
     }

@@ -28,7 +28,7 @@ pub fn default_port(role: Role) -> u16 {
         Role::Etcd => 2379,
         Role::Node => 7400,
         Role::Gateway => 7410,
-        Role::Control | Role::Admin => 7420,
+        Role::Control | Role::Admin | Role::Monitor => 7420,
     }
 }
 
@@ -85,7 +85,8 @@ impl Home {
     }
 
     pub fn holds_a_cluster(&self) -> bool {
-        self.0.join(CLUSTER_FILE).exists()
+        // A folder that can't be looked into is not known to be empty.
+        self.0.join(CLUSTER_FILE).try_exists().unwrap_or(true)
     }
 
     /// Makes a new cluster's authority, with an operator's credentials beside it.
@@ -101,20 +102,38 @@ impl Home {
         self.write(CLUSTER_FILE, cluster)
     }
 
-    /// Fills `into` with all that one daemon or operator needs. Issuing again renews the certificate.
+    /// Fills `into` with all that one daemon or operator needs.
     pub fn issue(&self, holder: Identity, machine: Option<&MachineConfig>, into: &Home) -> Result<()> {
         let cluster = self.cluster()?;
-        let authority = self.0.join(AUTHORITY_FOLDER);
+        let authority = self.authority()?;
+        let addresses: Vec<IpAddr> = machine.iter().map(|machine| machine.listen.ip()).collect();
+        into.create()?;
+        authority.issue(holder, &addresses)?.save(&into.credentials_folder())?;
+        into.write(CLUSTER_FILE, &cluster)?;
+        machine.map_or(Ok(()), |machine| into.write(MACHINE_FILE, machine))
+    }
+
+    /// Gives `issued` a new key and certificate, and leaves its settings alone.
+    pub fn renew(&self, issued: &Home) -> Result<Credentials> {
+        let machine = issued.0.join(MACHINE_FILE).exists().then(|| issued.machine()).transpose()?;
+        let addresses: Vec<IpAddr> = machine.iter().map(|machine| machine.listen.ip()).collect();
+        let renewed = self.authority()?.renew(&issued.credentials_folder(), &addresses);
+        renewed.with_context(|| format!("can't renew {}", issued.0.display()))
+    }
+
+    fn authority(&self) -> Result<Authority> {
+        let folder = self.0.join(AUTHORITY_FOLDER);
         ensure!(
-            authority.exists(),
+            folder.exists(),
             "{} has no authority: run this where `understudy init` was run",
             self.0.display()
         );
-        let addresses: Vec<IpAddr> = machine.iter().map(|machine| machine.listen.ip()).collect();
-        into.create()?;
-        Authority::open(&authority)?.issue(holder, &addresses)?.save(&into.credentials_folder())?;
-        into.write(CLUSTER_FILE, &cluster)?;
-        machine.map_or(Ok(()), |machine| into.write(MACHINE_FILE, machine))
+        Ok(Authority::open(&folder)?)
+    }
+
+    /// Where the folders for daemons and other operators are made by default.
+    pub fn issued_folder(&self) -> PathBuf {
+        self.0.join("issued")
     }
 
     /// Deletes the cluster's keys and settings, and nothing else in the folder.
@@ -167,7 +186,9 @@ impl Home {
 
     fn read<T: DeserializeOwned>(&self, file: &str) -> Result<T> {
         let path = self.0.join(file);
-        let text = fs::read_to_string(&path).with_context(|| format!("can't read {}", path.display()))?;
+        let text = fs::read_to_string(&path).with_context(|| {
+            format!("can't read {}: check UNDERSTUDY_HOME, and run this as its owner", path.display())
+        })?;
         toml::from_str(&text).with_context(|| format!("correct {}", path.display()))
     }
 

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use axum::Router;
 use axum::body::Body;
 use axum::extract::DefaultBodyLimit;
@@ -71,13 +71,27 @@ pub fn rejected() -> u64 {
     REJECTED.load(Ordering::Relaxed)
 }
 
-/// Serves `routes` to the holders of an operator's credentials, and to nobody else.
-pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Router) -> Infallible {
+/// What a daemon serves, by who may ask for it.
+pub struct Routes {
+    pub for_operators: Router,
+    /// For monitors and control daemons too. They only count things.
+    pub for_onlookers: Router,
+}
+
+pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Routes) -> Infallible {
     let acceptor = TlsAcceptor::from(credentials.server_config());
-    let routes = routes.layer(DefaultBodyLimit::max(LARGEST_JSON));
+    let Routes { for_operators, for_onlookers } = routes;
+    let all = for_operators.merge(for_onlookers.clone()).layer(DefaultBodyLimit::max(LARGEST_JSON));
     accept_all(listener, |stream| {
-        let (acceptor, routes) = (acceptor.clone(), routes.clone());
-        async move { converse(admit(&acceptor, stream).await?, routes).await }
+        let (acceptor, all, for_onlookers) = (acceptor.clone(), all.clone(), for_onlookers.clone());
+        async move {
+            let (peer, stream) = identify(&acceptor, stream).await?;
+            match peer.role() {
+                Role::Admin => converse(stream, all).await,
+                Role::Monitor | Role::Control => converse(stream, for_onlookers).await,
+                _ => bail!("{peer} is not an operator"),
+            }
+        }
     })
     .await
 }
@@ -123,16 +137,15 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + 'static, routes:
     }
 }
 
-async fn admit(
+async fn identify(
     acceptor: &TlsAcceptor,
     stream: TcpStream,
-) -> Result<tokio_rustls::server::TlsStream<TcpStream>> {
+) -> Result<(Identity, tokio_rustls::server::TlsStream<TcpStream>)> {
     stream.set_nodelay(true)?;
     let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let peer = certificate.and_then(Identity::of).context("its certificate names no role")?;
-    ensure!(peer.role() == Role::Admin, "{peer} is not an operator");
-    Ok(stream)
+    Ok((peer, stream))
 }
 
 /// The client's end. It has no timeouts of its own: only the caller knows how long a call should take.
@@ -169,16 +182,20 @@ impl Connection {
     }
 
     pub async fn send(&mut self, method: Method, path: &str, body: Body) -> Result<Body, Failure> {
+        self.exchange(method, path, body).await.map(Response::into_body)
+    }
+
+    pub async fn exchange(&mut self, method: Method, path: &str, body: Body) -> Result<Response, Failure> {
         let request = Request::builder().method(method).uri(path).header(header::HOST, "understudy");
         let request =
             request.header(header::CONTENT_TYPE, "application/json").body(body).map_err(Failure::refused)?;
         self.0.ready().await.context("the connection was lost")?;
         let response = self.0.send_request(request).await.context("the connection was lost")?;
-        let (status, body) = (response.status(), Body::new(response.into_body()));
+        let (status, response) = (response.status(), response.map(Body::new));
         if status.is_success() {
-            return Ok(body);
+            return Ok(response);
         }
-        let text = String::from_utf8_lossy(&read_bytes(body).await?).into_owned();
+        let text = String::from_utf8_lossy(&read_bytes(response.into_body()).await?).into_owned();
         Err(if status.is_client_error() { Failure::Refused(text) } else { anyhow::Error::msg(text).into() })
     }
 }

@@ -7,17 +7,20 @@
 //!    └── files, logs and fresh status ─────────────► agent
 //! ```
 //!
-//! [`fleet`] is the data, [`placement`] and [`health`] are pure functions of it, and the rest moves it about.
+//! [`fleet`] is the data, [`placement`], [`health`] and [`events`] are pure functions of it, and the rest moves it about.
 
 #![forbid(unsafe_code)]
 
 pub mod agent;
 pub mod client;
 pub mod daemon;
+pub mod events;
 pub mod fleet;
 pub mod health;
 pub mod home;
 pub mod https;
+mod metrics;
+pub mod overview;
 pub mod placement;
 pub mod routes;
 pub mod status;

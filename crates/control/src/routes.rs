@@ -21,8 +21,8 @@ use wire::{Credentials, ServiceId, ServiceName};
 
 use crate::fleet::Service;
 use crate::home::{ClusterConfig, replace_file, second_port};
-use crate::https;
 use crate::store::{Session, Store, keys};
+use crate::{https, metrics};
 
 /// Bounds the work that a stream of changes makes, since each hands over and saves the whole table.
 const BETWEEN_UPDATES: Duration = Duration::from_millis(20);
@@ -42,7 +42,7 @@ pub struct Config {
 }
 
 /// Keeps a gateway's table up to date, and answers `GET /health` for routers: with its counters once
-/// there is a table, and while the forwarding thread answers.
+/// there is a table, and while the forwarding thread answers. `GET /metrics` gives the same to Prometheus.
 pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
     let health = https::bind(second_port(config.listen)).await?;
     let file = config.data.join("routes.json");
@@ -75,7 +75,7 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
         never = follow => Ok(never),
         outcome = keep_installed => outcome,
         outcome = keep_saved(to_save, file) => outcome,
-        never = serve_health(health, gateway.clone(), ready.clone()) => Ok(never),
+        never = serve_counters(health, &config.credentials, gateway.clone(), ready.clone()) => Ok(never),
     }
 }
 
@@ -137,15 +137,25 @@ fn route(service: &Service) -> gateway::Service {
     gateway::Service { id: service.id, address: service.address, nodes }
 }
 
-async fn serve_health(listener: TcpListener, gateway: Handle, ready: Arc<AtomicBool>) -> Infallible {
-    let check = move || async move {
+async fn serve_counters(
+    listener: TcpListener,
+    credentials: &Credentials,
+    gateway: Handle,
+    ready: Arc<AtomicBool>,
+) -> Infallible {
+    let count = move || async move {
         let answer = tokio::task::spawn_blocking(move || gateway.counters(HEALTH_TIMEOUT)).await;
         match answer {
             Ok(Some(counters)) if ready.load(Ordering::Relaxed) => {
-                Ok(Json(Counters { rejected: counters.rejected + https::rejected(), ..counters }))
+                Ok(Counters { rejected: counters.rejected + https::rejected(), ..counters })
             }
             _ => Err(StatusCode::SERVICE_UNAVAILABLE),
         }
     };
-    https::serve_openly(listener, Router::new().route("/health", get(check))).await
+    let (check, credentials) = (count.clone(), credentials.clone());
+    let routes = Router::new().route("/health", get(move || async move { check().await.map(Json) })).route(
+        "/metrics",
+        get(move || async move { count().await.map(|it| metrics::of_gateway(&credentials, &it)) }),
+    );
+    https::serve_openly(listener, routes).await
 }

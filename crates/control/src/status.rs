@@ -153,7 +153,7 @@ impl NodeStatus {
 }
 
 /// Puts `n2` before `n10`.
-fn natural_order(name: &str) -> (String, usize, String) {
+pub(crate) fn natural_order(name: &str) -> (String, usize, String) {
     let stem = name.trim_end_matches(|letter: char| letter.is_ascii_digit());
     (stem.to_owned(), name.len(), name.to_owned())
 }

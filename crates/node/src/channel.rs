@@ -72,6 +72,8 @@ pub(crate) enum Order {
         sending: u64,
         receiving: u64,
     },
+    /// The machine is about to stop.
+    Resign,
     Ping,
     Ask {
         id: u64,

@@ -13,15 +13,15 @@ mod folder;
 pub mod listing;
 mod process;
 mod report;
+mod timings;
 pub mod trace;
 
 pub use assignment::{Assignment, GatewayAddress, NodeAddress, Placement};
 pub use config::Config;
 pub use daemon::{Node, can_hide_cpu_features, cpu_features};
 pub use process::run_replica;
-pub use report::{
-    Counters, Exit, Logs, MemberReport, ProgramState, ReplicaRole, Report, Surviving, Timings, Usage,
-};
+pub use report::{Counters, Exit, Logs, MemberReport, ProgramState, ReplicaRole, Report, Surviving, Usage};
+pub use timings::Timings;
 
 /// The hidden subcommand of this executable that must call [`run_replica`].
 pub const REPLICA_SUBCOMMAND: &str = "replica";

@@ -5,6 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId, Term};
 
+use crate::Timings;
+
 /// One replica's view of its service. It changes with events, never with load.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -25,6 +27,8 @@ pub struct Report {
     pub throttled: Option<String>,
     /// The system calls that the program has tried and that the sandbox lacks. Only a primary fills this in.
     pub unsupported_calls: Vec<String>,
+    /// On a primary: whether it came by a handover, and not by a failover.
+    pub handed_over: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +89,8 @@ pub struct Surviving {
 /// A replica's use of its machine. Counters start again with its process.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Counters {
+    /// How long the process had been counting.
+    pub age: Duration,
     pub memory_bytes: u64,
     pub epochs: u64,
     pub epoch_bytes: u64,
@@ -96,25 +102,15 @@ pub struct Counters {
     pub uncommitted_bytes: u64,
     /// How far the slowest backup is behind, in log entries.
     pub lag: u64,
+    /// Times that it replaced a primary that had failed, and one that stepped down.
+    pub failovers: u64,
+    pub handovers: u64,
+    /// Copies of the image that it has begun to receive.
+    pub copies: u64,
     pub packets_in: u64,
     pub packets_out: u64,
     /// Connections and datagrams that were turned away.
     pub rejected: u64,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Timings {
-    pub count: u64,
-    pub total: Duration,
-    pub longest: Duration,
-}
-
-impl Timings {
-    pub fn add(&mut self, span: Duration) {
-        self.count += 1;
-        self.total += span;
-        self.longest = self.longest.max(span);
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -97,6 +97,8 @@ pub enum Input {
     /// This service's process on that machine has ended. A false alarm can cost a failover, and no more.
     Gone(NodeId),
     Desired(Desired),
+    /// This machine is about to stop. From now on a primary hands over as soon as a backup is fit.
+    Resign,
     /// Every gateway of the cluster.
     Gateways(Vec<GatewayId>),
     /// This sync, and each before it, is done.

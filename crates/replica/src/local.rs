@@ -33,12 +33,15 @@ pub(crate) struct Local {
     pub witness: bool,
     /// The last term that this replica led.
     pub authored: Option<Term>,
+    /// Whether its predecessor chose to give it that term.
+    pub handed_over: bool,
     /// See [`Testimony::electable`].
     pub electable: bool,
     /// Every lease that this replica helped to grant has run out by then.
     pub leases_until: Moment,
 
     pub desired: Option<Desired>,
+    pub resigning: bool,
     pub suspected: Vec<NodeId>,
     pub gateways: Vec<GatewayId>,
 
@@ -70,9 +73,11 @@ impl Local {
             spoiled: false,
             witness: ballot.witness,
             authored: None,
+            handed_over: false,
             electable: false,
             leases_until: Moment::default(),
             desired: None,
+            resigning: false,
             suspected: Vec::new(),
             gateways: Vec::new(),
             actions: VecDeque::new(),

@@ -76,6 +76,7 @@ impl Replica {
                     self.local.greet(following.leader.node, false);
                 }
             }
+            Input::Resign => self.local.resigning = true,
             Input::Gateways(gateways) => self.local.gateways = gateways,
             Input::Synced(id) => self.local.disk.note_synced(id),
             Input::Copied(mark) => self.on_copied(&mark),
@@ -168,6 +169,7 @@ impl Replica {
             generation: local.desired.as_ref().map_or(0, |desired| desired.generation),
             members: running.map_or_else(Vec::new, |primary| primary.members(local)),
             holding,
+            handed_over: running.is_some() && local.handed_over,
         }
     }
 
@@ -261,7 +263,7 @@ impl Replica {
     pub(crate) fn lead(&mut self, now: Moment, roster: &Roster, handed_over: Option<Leases>) {
         let local = &mut self.local;
         local.disk.note_entry(local.consensus.open_term(roster));
-        local.authored = Some(local.term());
+        (local.authored, local.handed_over) = (Some(local.term()), handed_over.is_some());
         let leases = handed_over.unwrap_or(Leases { known: Vec::new(), unknown: local.leases_until - now });
         self.primary = Some(Primary::new(now, local, leases));
         self.following = None;

@@ -15,6 +15,8 @@ pub struct Status {
     pub members: Vec<MemberStatus>,
     /// Set when this replica knows of no way to release output.
     pub holding: Option<Holding>,
+    /// On a primary: whether it came by a handover, and not by a failover.
+    pub handed_over: bool,
 }
 
 impl Status {

@@ -61,10 +61,10 @@ pub fn start_logging() {
     };
 }
 
-/// Runs a daemon's control work on this thread, until it fails.
-pub fn serve(work: impl Future<Output = Result<std::convert::Infallible>>) -> Result<()> {
+/// Runs a daemon's control work on this thread, until it ends.
+pub fn serve<T>(work: impl Future<Output = Result<T>>) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let Err(error) = runtime.block_on(work);
+    let outcome = runtime.block_on(work);
     runtime.shutdown_background();
-    Err(error)
+    outcome.map(drop)
 }

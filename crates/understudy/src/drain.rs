@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use control::client::{Cluster, POLL};
-use control::fleet::{Fleet, Scope, Service};
+use control::fleet::{Fleet, Scope};
 use control::home::Home;
 use control::status::ServiceStatus;
 use indicatif::{MultiProgress, ProgressBar};
@@ -67,7 +67,8 @@ async fn follow(cluster: &Cluster, node: NodeId, bar: &ProgressBar) -> Result<()
         }
 
         at_first = at_first.max(left);
-        let copied: u64 = fleet.services.values().map(|service| copied_percent(&fleet, service)).sum();
+        let moving = fleet.services.values().filter(|service| !service.placement.leaving.is_empty());
+        let copied: u64 = moving.map(|service| u64::from(fleet.copied_percent(service))).sum();
         bar.set_length(at_first * 100);
         bar.set_position((at_first - left) * 100 + copied);
         bar.set_message(format!("{left} of {at_first} replicas left{}", holdup(&fleet, node)));
@@ -77,17 +78,6 @@ async fn follow(cluster: &Cluster, node: NodeId, bar: &ProgressBar) -> Result<()
         }
         sleep(POLL).await;
     }
-}
-
-/// How far the slowest of a moving service's new copies has come.
-fn copied_percent(fleet: &Fleet, service: &Service) -> u64 {
-    let health = fleet.health(service);
-    let percent = |node: &NodeId| match health.member(*node) {
-        Some(member) if member.current => 100,
-        member => member.and_then(|member| member.copied_percent).map_or(0, u64::from),
-    };
-    let is_moving = !service.placement.leaving.is_empty();
-    service.placement.members.iter().map(percent).min().filter(|_| is_moving).unwrap_or(0)
 }
 
 /// Names a service that is still on the node, and says what it is waiting for.

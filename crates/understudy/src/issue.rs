@@ -5,13 +5,18 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{Result, ensure};
-use control::home::{Home, MachineConfig, default_port};
+use control::home::{Home, MachineConfig, default_port, replace_file};
 use wire::{Identity, Role};
 
-/// Make the folder that one daemon or operator needs, or renew its certificate
+/// Make the folder that one daemon or operator needs
 #[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  understudy issue node n1 --address 192.0.2.1 --rack r1
+  understudy issue admin alice
+  understudy issue monitor prometheus     # with its settings and alert rules")]
 pub struct Arguments {
-    /// node, gateway, control, etcd or admin
+    /// node, gateway, control, etcd, admin or monitor
     role: Role,
     name: String,
     /// Where the daemon will listen
@@ -26,7 +31,7 @@ pub struct Arguments {
 }
 
 pub fn main(home: &Home, Arguments { role, name, address, rack, out }: Arguments) -> Result<()> {
-    ensure!(address.is_some() || role == Role::Admin, "say where the {role} will listen, with --address");
+    ensure!(address.is_some() || !role.is_daemon(), "say where the {role} will listen, with --address");
     ensure!(rack.is_some() || role != Role::Node, "say which rack the node is in, with --rack");
     let machine = address.map(|address| MachineConfig { rack, ..MachineConfig::at(address.of(role)) });
     issue(home, Identity::new(role, &name)?, machine, out)
@@ -39,14 +44,33 @@ pub fn issue(
     out: Option<PathBuf>,
 ) -> Result<()> {
     let (role, name) = (holder.role(), holder.name());
-    let issued = Home::new(out.unwrap_or_else(|| home.path().join(format!("issued/{role}-{name}"))))?;
+    let issued = Home::new(out.unwrap_or_else(|| home.issued_folder().join(format!("{role}-{name}"))))?;
     home.issue(holder, machine.as_ref(), &issued)?;
     let folder = issued.path().display();
     match machine.map(|machine| machine.listen.ip()) {
         Some(ip) => println!("Copy {folder} to {ip}, and run there: understudy {role} --home FOLDER"),
+        None if role == Role::Monitor => {
+            set_up_prometheus(&issued)?;
+            println!("Start Prometheus with: prometheus --config.file {folder}/prometheus.yml");
+        }
         None => println!("Give {folder} to {name}, who sets UNDERSTUDY_HOME to it."),
     }
     Ok(())
+}
+
+fn set_up_prometheus(monitor: &Home) -> Result<()> {
+    let control = monitor.cluster()?.control;
+    let discovery = |kind: &str| {
+        let source =
+            |address| format!("{{url: 'https://{address}/v1/targets/{kind}', tls_config: *monitor}}");
+        Vec::from_iter(control.iter().map(source)).join(", ")
+    };
+    let settings = include_str!("../../../deploy/prometheus/prometheus.yml")
+        .replace("CONTROL_DAEMONS", &Vec::from_iter(control.iter().map(|it| format!("'{it}'"))).join(", "))
+        .replace("NODE_DISCOVERY", &discovery("nodes"))
+        .replace("GATEWAY_DISCOVERY", &discovery("gateways"));
+    replace_file(&monitor.path().join("prometheus.yml"), settings.as_bytes())?;
+    replace_file(&monitor.path().join("alerts.yml"), include_bytes!("../../../deploy/prometheus/alerts.yml"))
 }
 
 /// An address whose port may be left to the default.

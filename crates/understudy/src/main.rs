@@ -5,8 +5,11 @@ mod control;
 mod cp;
 mod daemon;
 mod dev;
+mod doctor;
 mod drain;
 mod etcd;
+mod events;
+mod forget;
 mod gateway;
 mod init;
 mod issue;
@@ -17,17 +20,21 @@ mod operator;
 mod program;
 mod publish;
 mod recover;
+mod renew;
 mod rm;
 mod run;
 mod sandbox;
 mod status;
+mod top;
+mod web;
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use ::control::home::Home;
 use anyhow::{Context, Result};
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 /// Runs unmodified Linux servers as fault-tolerant services.
 #[derive(Parser)]
@@ -52,16 +59,24 @@ enum Command {
     Run(run::Arguments),
     Apply(apply::Arguments),
     Status(status::Arguments),
+    Top(top::Arguments),
+    Events(events::Arguments),
+    Web(web::Arguments),
     Logs(logs::Arguments),
     Cp(cp::Arguments),
     Rm(rm::Arguments),
     Recover(recover::Arguments),
     Nodes(nodes::Arguments),
     /// Move every replica off some nodes, and return when they hold nothing
+    #[command(after_help = "Example:\n  understudy drain n4 n5     # then patch them, and undrain them")]
     Drain(drain::Arguments),
     /// Let drained nodes hold replicas again
     Undrain(drain::Arguments),
+    Forget(forget::Arguments),
     /// Run a program in the sandbox, with no cluster
+    #[command(
+        after_help = "Example:\n  understudy sandbox --restore-every 50ms -- python3 -c 'print(sum(range(10**7)))'"
+    )]
     Sandbox(sandbox::Arguments),
     Dev(dev::Arguments),
     Load(Box<lab::load::Arguments>),
@@ -69,10 +84,17 @@ enum Command {
     Campaign(lab::campaign::Arguments),
     Init(init::Arguments),
     Issue(issue::Arguments),
+    Renew(renew::Arguments),
+    Doctor(doctor::Arguments),
     Node(node::Arguments),
     Gateway(gateway::Arguments),
     Control(control::Arguments),
     Etcd(etcd::Arguments),
+    /// Print the script that lets a shell complete these commands
+    #[command(after_help = "Example:\n  source <(understudy completions bash)")]
+    Completions {
+        shell: clap_complete::Shell,
+    },
     #[command(hide = true)]
     Publish(publish::Arguments),
     #[command(hide = true, name = ::node::REPLICA_SUBCOMMAND)]
@@ -106,6 +128,9 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Run(arguments) => run::main(&home()?, arguments),
         Command::Apply(arguments) => apply::main(&home()?, arguments),
         Command::Status(arguments) => status::main(&home()?, arguments),
+        Command::Top(arguments) => top::main(&home()?, arguments),
+        Command::Events(arguments) => events::main(&home()?, arguments),
+        Command::Web(arguments) => web::main(&home()?, arguments),
         Command::Logs(arguments) => logs::main(&home()?, arguments),
         Command::Cp(arguments) => cp::main(&home()?, arguments),
         Command::Rm(arguments) => rm::main(&home()?, arguments),
@@ -113,16 +138,20 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Nodes(arguments) => nodes::main(&home()?, arguments),
         Command::Drain(arguments) => drain::main(&home()?, arguments),
         Command::Undrain(arguments) => drain::undo(&home()?, arguments),
+        Command::Forget(arguments) => forget::main(&home()?, arguments),
         Command::Load(arguments) => lab::load::command(*arguments),
         Command::Bench(arguments) => lab::bench::command(arguments),
         Command::Campaign(arguments) => lab::campaign::command(arguments),
         Command::Dev(arguments) => dev::main(&home()?, arguments),
         Command::Init(arguments) => init::main(&home()?, arguments),
         Command::Issue(arguments) => issue::main(&home()?, arguments),
+        Command::Renew(arguments) => renew::main(&home()?, arguments),
+        Command::Doctor(arguments) => doctor::main(&home()?, arguments),
         Command::Node(arguments) => node::main(&home()?, arguments),
         Command::Gateway(arguments) => gateway::main(&home()?, arguments),
         Command::Control(arguments) => control::main(&home()?, arguments),
         Command::Etcd(arguments) => etcd::main(&home()?, arguments),
+        Command::Completions { shell } => print_completions(shell),
         Command::Publish(arguments) => publish::main(&home()?, arguments),
         Command::Replica { service: _ } => {
             daemon::start_logging();
@@ -130,4 +159,11 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         }
     };
     outcome.map(|()| ExitCode::SUCCESS)
+}
+
+fn print_completions(shell: clap_complete::Shell) -> Result<()> {
+    // The generator panics if it can't write.
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Arguments::command(), "understudy", &mut script);
+    Ok(std::io::stdout().write_all(&script)?)
 }

@@ -34,12 +34,19 @@ pub fn print_table<const N: usize>(
     heading: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> Result<()> {
+    Ok(io::stdout().write_all(table(heading, rows)?.as_bytes())?)
+}
+
+pub fn table<const N: usize>(
+    heading: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> Result<String> {
     let mut table = TabWriter::new(Vec::new()).padding(3);
     for row in [heading.map(str::to_owned)].into_iter().chain(rows) {
         writeln!(table, "{}", row.join("\t"))?;
     }
     let table = String::from_utf8(table.into_inner()?)?;
-    Ok(table.lines().try_for_each(|line| writeln!(io::stdout(), "{}", line.trim_end()))?)
+    Ok(table.lines().flat_map(|line| [line.trim_end(), "\n"]).collect())
 }
 
 /// Drawn on standard error, if that is a terminal.

@@ -9,7 +9,7 @@ use rcgen::{
     KeyPair, KeyUsagePurpose, SanType,
 };
 
-use crate::credentials::{Credentials, CredentialsError, read, write_private};
+use crate::credentials::{Credentials, CredentialsError, holder_of, read, write_private};
 use crate::identity::Identity;
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -62,6 +62,13 @@ impl Authority {
         self.issue_until(holder, addresses, SystemTime::now() + CREDENTIALS_LIFE)
     }
 
+    /// Replaces the credentials in `folder`, which must be from this authority, and may have expired.
+    pub fn renew(&self, folder: &Path, addresses: &[IpAddr]) -> Result<Credentials, CredentialsError> {
+        let holder = holder_of(&self.certificate, &read(&folder.join(Credentials::CERTIFICATE_FILE))?)?;
+        let renewed = self.issue(holder, addresses)?;
+        renewed.save(folder).map(|()| renewed)
+    }
+
     pub fn issue_until(
         &self,
         holder: Identity,
@@ -95,7 +102,7 @@ fn params(common_name: &str, expiry: SystemTime) -> CertificateParams {
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, common_name);
     // Backdated, for machines whose clocks are behind.
-    params.not_before = (SystemTime::now() - DAY).into();
+    params.not_before = (SystemTime::now().min(expiry) - DAY).into();
     params.not_after = expiry.into();
     params
 }

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
@@ -23,7 +24,9 @@ pub enum CredentialsError {
     File { path: PathBuf, cause: io::Error },
     #[error("other users can read the key {0}: run `chmod 600` on it")]
     Exposed(PathBuf),
-    #[error("the certificate expired {days} days ago: issue a new one from the cluster's authority")]
+    #[error(
+        "the certificate expired {days} days ago: run `understudy renew` where the cluster's authority is"
+    )]
     Expired { days: u64 },
     #[error("the certificate is not valid yet: check this machine's clock")]
     NotYetValid,
@@ -45,6 +48,7 @@ pub struct Credentials(Arc<Parts>);
 
 struct Parts {
     identity: Identity,
+    expiry: SystemTime,
     authority_pem: String,
     certificate_pem: String,
     key_pem: String,
@@ -80,13 +84,11 @@ impl Credentials {
         certificate_pem: String,
         key_pem: String,
     ) -> Result<Self, CredentialsError> {
-        let authority = CertificateDer::from_pem_slice(authority_pem.as_bytes()).map_err(damaged)?;
         let certificate = CertificateDer::from_pem_slice(certificate_pem.as_bytes()).map_err(damaged)?;
         let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes()).map_err(damaged)?;
-        let mut roots = RootCertStore::empty();
-        roots.add(authority).map_err(damaged)?;
-        let roots = Arc::new(roots);
-        let identity = verify_certificate(&roots, &certificate)?;
+        let roots = Arc::new(roots_of(&authority_pem)?);
+        let identity = verify_certificate(&roots, &certificate, UnixTime::now())?;
+        let expiry = SystemTime::UNIX_EPOCH + Duration::from_secs(expiry_of(&certificate)?.as_secs());
 
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without CMake")]
         let provider = Arc::new(CryptoProvider {
@@ -99,6 +101,7 @@ impl Credentials {
         let (client, server) = tls_configs(provider, &roots, &certificate, key).map_err(damaged)?;
         Ok(Self(Arc::new(Parts {
             identity,
+            expiry,
             authority_pem,
             certificate_pem,
             key_pem,
@@ -112,6 +115,10 @@ impl Credentials {
 
     pub fn identity(&self) -> Identity {
         self.0.identity
+    }
+
+    pub fn expiry(&self) -> SystemTime {
+        self.0.expiry
     }
 
     pub fn authority_pem(&self) -> &str {
@@ -146,7 +153,7 @@ impl Credentials {
     /// Who signed `message`, if it was a member of this cluster.
     pub(crate) fn signer_of(&self, message: &[u8], certificate: &[u8], signature: &[u8]) -> Option<Identity> {
         let certificate = CertificateDer::from(certificate);
-        let identity = verify_certificate(&self.0.roots, &certificate).ok()?;
+        let identity = verify_certificate(&self.0.roots, &certificate, UnixTime::now()).ok()?;
         let signer = EndEntityCert::try_from(&certificate).ok()?;
         signer.verify_signature(ECDSA_P256_SHA256, message, signature).ok().map(|()| identity)
     }
@@ -172,10 +179,36 @@ fn tls_configs(
     Ok((client, server))
 }
 
-fn verify_certificate(roots: &RootCertStore, der: &CertificateDer) -> Result<Identity, CredentialsError> {
+fn roots_of(authority_pem: &str) -> Result<RootCertStore, CredentialsError> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(authority_pem.as_bytes()).map_err(damaged)?).map_err(damaged)?;
+    Ok(roots)
+}
+
+/// Whom the authority issued a certificate to, even if it has expired.
+pub(crate) fn holder_of(authority_pem: &str, certificate_pem: &str) -> Result<Identity, CredentialsError> {
+    let certificate = CertificateDer::from_pem_slice(certificate_pem.as_bytes()).map_err(damaged)?;
+    verify_certificate(&roots_of(authority_pem)?, &certificate, expiry_of(&certificate)?.min(UnixTime::now()))
+}
+
+/// webpki tells a certificate's last moment only when it is asked about a later one.
+fn expiry_of(der: &CertificateDer) -> Result<UnixTime, CredentialsError> {
     let certificate = EndEntityCert::try_from(der).map_err(damaged)?;
-    let (now, usage) = (UnixTime::now(), KeyUsage::client_auth());
-    match certificate.verify_for_usage(&[ECDSA_P256_SHA256], &roots.roots, &[], now, usage, None, None) {
+    let never = UnixTime::since_unix_epoch(Duration::MAX);
+    match certificate.verify_for_usage(&[], &[], &[], never, KeyUsage::client_auth(), None, None) {
+        Err(webpki::Error::CertExpired { not_after, .. }) => Ok(not_after),
+        _ => Err(damaged("the certificate has no end")),
+    }
+}
+
+fn verify_certificate(
+    roots: &RootCertStore,
+    der: &CertificateDer,
+    at: UnixTime,
+) -> Result<Identity, CredentialsError> {
+    let certificate = EndEntityCert::try_from(der).map_err(damaged)?;
+    let usage = KeyUsage::client_auth();
+    match certificate.verify_for_usage(&[ECDSA_P256_SHA256], &roots.roots, &[], at, usage, None, None) {
         Ok(_) => Identity::of(der).ok_or_else(|| damaged("the certificate names no role")),
         Err(webpki::Error::CertExpired { time, not_after }) => {
             Err(CredentialsError::Expired { days: (time.as_secs() - not_after.as_secs()) / (24 * 60 * 60) })

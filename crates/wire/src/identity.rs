@@ -18,10 +18,13 @@ pub enum Role {
     Control,
     Admin,
     Etcd,
+    /// May read metrics, and nothing else.
+    Monitor,
 }
 
 impl Role {
-    pub const ALL: [Role; 5] = [Role::Node, Role::Gateway, Role::Control, Role::Admin, Role::Etcd];
+    pub const ALL: [Role; 6] =
+        [Role::Node, Role::Gateway, Role::Control, Role::Admin, Role::Etcd, Role::Monitor];
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -30,7 +33,12 @@ impl Role {
             Role::Control => "control",
             Role::Admin => "admin",
             Role::Etcd => "etcd",
+            Role::Monitor => "monitor",
         }
+    }
+
+    pub fn is_daemon(self) -> bool {
+        !matches!(self, Role::Admin | Role::Monitor)
     }
 
     /// The name that all holders of this role answer to, for a client that will talk to any of them.

@@ -14,7 +14,8 @@ use wire::{ServiceId, ServiceSpec};
 
 use super::{Agent, assignments, reports};
 use crate::fleet::{Reports, Service};
-use crate::https::{self, Failure};
+use crate::https::{self, Failure, Routes};
+use crate::metrics::{self, Scrape};
 
 /// What a node holds at this moment.
 #[derive(Debug, Serialize, Deserialize)]
@@ -32,10 +33,13 @@ pub struct Founding {
 
 type Answer<T> = Result<Json<T>, Failure>;
 
-pub fn routes(agent: Agent) -> Router {
-    Router::new()
-        .route("/v1/holdings", get(holdings))
+pub fn routes(agent: Agent) -> Routes {
+    let for_onlookers = Router::new()
+        .route("/metrics", get(metrics))
         .route("/v1/usage", get(usage))
+        .with_state(agent.clone());
+    let for_operators = Router::new()
+        .route("/v1/holdings", get(holdings))
         .route("/v1/blobs", post(upload))
         .route("/v1/blobs/missing", post(missing))
         .route("/v1/replicas", post(found))
@@ -43,7 +47,8 @@ pub fn routes(agent: Agent) -> Router {
         .route("/v1/replicas/{id}/files", post(files))
         .route("/v1/replicas/{id}/surviving", get(surviving))
         .route("/v1/replicas/{id}/recover", post(recover))
-        .with_state(agent)
+        .with_state(agent);
+    Routes { for_operators, for_onlookers }
 }
 
 impl Agent {
@@ -64,6 +69,12 @@ async fn holdings(State(agent): State<Agent>) -> Answer<Holdings> {
 async fn usage(State(agent): State<Agent>) -> Answer<Usage> {
     let Json(usage) = agent.answer(|node| Ok(node.usage())).await?;
     Ok(Json(Usage { rejected: usage.rejected + https::rejected(), ..usage }))
+}
+
+async fn metrics(State(agent): State<Agent>) -> Result<Scrape, Failure> {
+    let Json(usage) = usage(State(agent.clone())).await?;
+    let Json(holdings) = holdings(State(agent.clone())).await?;
+    Ok(metrics::of_node(&agent.credentials, &holdings, &usage))
 }
 
 async fn missing(

@@ -6,12 +6,13 @@
 mod api;
 mod assignments;
 mod reports;
+mod stopping;
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 pub use api::{Founding, Holdings};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
 use wire::{Credentials, NodeId};
 
@@ -31,8 +32,9 @@ pub struct Config {
     pub hidden_cpu_features: Vec<String>,
 }
 
-/// Starts the node, and looks after it.
-pub async fn run(config: Config) -> Result<Infallible> {
+/// Starts the node, and looks after it until it is told to stop and has handed its primaries over.
+pub async fn run(config: Config) -> Result<()> {
+    let mut told_to_stop = signal(SignalKind::terminate())?;
     let address = config.node.listen;
     let listener = https::bind(second_port(address)).await?;
     let reports_changed = Arc::new(Notify::new());
@@ -50,7 +52,8 @@ pub async fn run(config: Config) -> Result<Infallible> {
             .collect(),
         hides_cpu: node::can_hide_cpu_features(),
     };
-    let agent = Agent { name: node.name(), node, reports_changed, founded: Arc::default() };
+    let credentials = config.credentials.clone();
+    let agent = Agent { name: node.name(), node, credentials, reports_changed, founded: Arc::default() };
 
     let store = Store::new(&config.cluster.etcd, &config.credentials);
     let (agent, record) = (&agent, &record);
@@ -61,9 +64,14 @@ pub async fn run(config: Config) -> Result<Infallible> {
             outcome = assignments::follow(agent, &session) => outcome,
         }
     });
+    let stop = async {
+        told_to_stop.recv().await;
+        stopping::hand_over(agent).await
+    };
     tokio::select! {
-        never = follow => Ok(never),
-        never = https::serve(listener, &config.credentials, api::routes(agent.clone())) => Ok(never),
+        outcome = stop => outcome,
+        never = follow => match never {},
+        never = https::serve(listener, &config.credentials, api::routes(agent.clone())) => match never {},
     }
 }
 
@@ -71,6 +79,7 @@ pub async fn run(config: Config) -> Result<Infallible> {
 struct Agent {
     name: NodeId,
     node: node::Node,
+    credentials: Credentials,
     reports_changed: Arc<Notify>,
     /// An operator has started a service here, behind the back of [`assignments::follow`].
     founded: Arc<Notify>,

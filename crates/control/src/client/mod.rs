@@ -4,6 +4,7 @@
 //! nodes, and so work without the control plane.
 
 mod launch;
+mod page;
 mod replicas;
 mod survey;
 
@@ -17,11 +18,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use survey::Survey;
 use tokio::time::{Instant, sleep, timeout};
-use wire::{Credentials, Identity, NodeId, Role, ServiceId};
+use wire::{Credentials, GatewayId, Identity, NodeId, Role, ServiceId};
 
+use crate::events::{Event, Time};
 use crate::fleet::{Fleet, Scope};
 use crate::home::{ClusterConfig, Home};
 use crate::https::{Connection, Failure};
+use crate::overview::Overview;
 
 /// How long one control daemon has before the next is tried beside it.
 const HEAD_START: Duration = Duration::from_millis(100);
@@ -32,6 +35,7 @@ const RETRY_FOR: Duration = Duration::from_secs(10);
 /// How often a command that waits for something looks again.
 pub const POLL: Duration = Duration::from_millis(100);
 
+#[derive(Clone)]
 pub struct Cluster {
     home: Home,
     config: ClusterConfig,
@@ -54,6 +58,23 @@ impl Cluster {
 
     pub async fn remove(&self, service: ServiceId) -> Result<()> {
         self.decide(Method::DELETE, &format!("/v1/services/{service}"), &()).await
+    }
+
+    pub async fn forget_node(&self, node: NodeId) -> Result<()> {
+        self.decide(Method::DELETE, "/v1/nodes", &node).await
+    }
+
+    pub async fn forget_gateway(&self, gateway: GatewayId) -> Result<()> {
+        self.decide(Method::DELETE, "/v1/gateways", &gateway).await
+    }
+
+    /// Oldest first.
+    pub async fn events(&self, after: Time) -> Result<Vec<Event>> {
+        self.decide(Method::POST, "/v1/events", &after).await
+    }
+
+    pub async fn overview(&self) -> Result<Overview> {
+        self.decide(Method::GET, "/page/overview", &()).await
     }
 
     /// The fleet as the control plane has it, which is what its decisions go by.
@@ -89,6 +110,11 @@ impl Cluster {
         path: &str,
         request: &impl Serialize,
     ) -> Result<T, Failure> {
+        within(CALL_TIMEOUT, self.control().await?.call(method, path, request)).await
+    }
+
+    /// A connection to the first control daemon that is ready.
+    async fn control(&self) -> Result<Connection, Failure> {
         let attempts = self.config.control.iter().zip(0..).map(|(&address, place)| {
             Box::pin(async move {
                 sleep(HEAD_START * place).await;
@@ -102,8 +128,7 @@ impl Cluster {
                     .with_context(|| format!("the control daemon at {address}"))
             })
         });
-        let (mut control, _) = select_ok(attempts).await?;
-        within(CALL_TIMEOUT, control.call(method, path, request)).await
+        Ok(select_ok(attempts).await?.0)
     }
 
     async fn agent(&self, fleet: &Fleet, node: NodeId) -> Result<Connection, Failure> {

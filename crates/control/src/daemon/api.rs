@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 use anyhow::Context;
 use axum::extract::{Path, State};
@@ -10,13 +11,19 @@ use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
-use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use wire::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec};
 
 use super::changes::Changes;
 use super::view::{Mirror, View};
 use crate::fleet::{Fleet, Scope, Service, SpecDigest};
+use crate::home::second_port;
 use crate::https::{self, Failure};
 use crate::placement::Planner;
+
+/// How long a gateway that is to be forgotten has to show that it still runs.
+const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
 
 /// New services. If one of them is refused, none is admitted.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -35,13 +42,13 @@ pub struct Wanted {
 }
 
 #[derive(Clone)]
-struct Api {
-    view: Arc<Mutex<Weak<View>>>,
-    service_network: Ipv4Net,
+pub struct Api {
+    pub view: Arc<Mutex<Weak<View>>>,
+    pub service_network: Ipv4Net,
 }
 
 impl Api {
-    async fn view(&self) -> Result<Arc<View>, Failure> {
+    pub async fn view(&self) -> Result<Arc<View>, Failure> {
         let view = self.view.lock().expect("nothing panics while holding it").upgrade();
         let view = view.filter(|view| view.mirror.has_changed().is_ok()).context("it can't reach etcd")?;
         view.catch_up().await?;
@@ -49,7 +56,7 @@ impl Api {
     }
 }
 
-pub fn routes(view: Arc<Mutex<Weak<View>>>, service_network: Ipv4Net) -> Router {
+pub fn routes(api: Api) -> Router {
     Router::new()
         .route("/v1/ready", get(async |State(api): State<Api>| api.view().await.map(|_| Json(()))))
         .route("/v1/rejected", get(async || Json(https::rejected())))
@@ -57,7 +64,9 @@ pub fn routes(view: Arc<Mutex<Weak<View>>>, service_network: Ipv4Net) -> Router 
         .route("/v1/services", post(admit))
         .route("/v1/services/{id}", delete(remove))
         .route("/v1/drains", post(drain).delete(undrain))
-        .with_state(Api { view, service_network })
+        .route("/v1/nodes", delete(forget_node))
+        .route("/v1/gateways", delete(forget_gateway))
+        .with_state(api)
 }
 
 async fn fleet(State(api): State<Api>, scope: Option<Json<Scope>>) -> Result<Json<Fleet>, Failure> {
@@ -163,6 +172,38 @@ async fn undrain(State(api): State<Api>, Json(nodes): Json<BTreeSet<NodeId>>) ->
         Ok(())
     });
     ended.await.map(Json)
+}
+
+async fn forget_node(State(api): State<Api>, Json(node): Json<NodeId>) -> Result<Json<()>, Failure> {
+    let view = api.view().await?;
+    let forgotten = view.change(None, |Mirror { fleet, .. }, changes| match fleet.replicas_on(node) {
+        0 if fleet.is_alive(node) => Err(Failure::Refused(format!("{node} is running: stop it first"))),
+        0 => {
+            changes.forget_node(node);
+            Ok(())
+        }
+        count => Err(Failure::Refused(format!(
+            "{count} services still count on {node}: run `understudy drain {node}` first"
+        ))),
+    });
+    forgotten.await.map(Json)
+}
+
+async fn forget_gateway(State(api): State<Api>, Json(gateway): Json<GatewayId>) -> Result<Json<()>, Failure> {
+    let view = api.view().await?;
+    let address = view.mirror.borrow().fleet.gateways.get(&gateway).copied();
+    if let Some(address) = address
+        && let Ok(Ok(_)) = timeout(SIGN_OF_LIFE, TcpStream::connect(second_port(address))).await
+    {
+        return Err(Failure::Refused(format!(
+            "{gateway} is running: take it out of your routes, and stop it first"
+        )));
+    }
+    let forgotten = view.change(None, |_, changes| {
+        changes.forget_gateway(gateway);
+        Ok(())
+    });
+    forgotten.await.map(Json)
 }
 
 fn check_names(fleet: &Fleet, nodes: &BTreeSet<NodeId>) -> Result<(), Failure> {

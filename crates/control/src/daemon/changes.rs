@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use etcd_client::TxnOp;
-use wire::{NodeId, ServiceSpec};
+use wire::{GatewayId, NodeId, ServiceSpec};
 
 use super::view::Plan;
 use crate::fleet::{Fleet, Service, SpecDigest};
@@ -53,6 +53,14 @@ impl Changes {
     pub fn set_draining(&mut self, node: NodeId, draining: bool) {
         let key = keys::DRAINS.key(node);
         self.step(vec![if draining { store::put(&key, &()) } else { store::delete(&key) }]);
+    }
+
+    pub fn forget_node(&mut self, node: NodeId) {
+        self.step(vec![store::delete(&keys::NODES.key(node)), store::delete(&keys::DRAINS.key(node))]);
+    }
+
+    pub fn forget_gateway(&mut self, gateway: GatewayId) {
+        self.step(vec![store::delete(&keys::GATEWAYS.key(gateway))]);
     }
 
     pub fn into_transactions(self) -> impl Iterator<Item = Vec<TxnOp>> {

@@ -3,9 +3,12 @@
 //! A daemon keeps nothing on disk. It holds a copy of the fleet, fed by one watch, for as long as it is
 //! in touch with etcd.
 
+mod activity;
 mod api;
 mod changes;
 mod controller;
+mod history;
+mod observation;
 mod view;
 
 use std::convert::Infallible;
@@ -20,6 +23,8 @@ use crate::home::ClusterConfig;
 use crate::https;
 use crate::placement::Patience;
 use crate::store::Store;
+use api::Api;
+use history::History;
 use view::View;
 
 pub async fn run(
@@ -30,8 +35,11 @@ pub async fn run(
 ) -> Result<Infallible> {
     let listener = https::bind(listen).await?;
     let current = Arc::new(Mutex::new(Weak::new()));
-    let routes = api::routes(current.clone(), cluster.service_network);
-    let (name, current) = (credentials.identity(), &current);
+    let history = Arc::new(History::default());
+    let api = Api { view: current.clone(), service_network: cluster.service_network };
+    let mut routes = observation::routes(api.clone(), credentials.clone(), history.clone());
+    routes.for_operators = routes.for_operators.merge(api::routes(api));
+    let (name, current, history) = (credentials.identity(), &current, &history);
     let store = Store::new(&cluster.etcd, &credentials);
     let follow = store.while_connected(|session| async move {
         session.restrict_access().await?;
@@ -39,6 +47,7 @@ pub async fn run(
         *current.lock().expect("nothing panics while holding it") = Arc::downgrade(&view);
         tokio::select! {
             outcome = feed => outcome,
+            outcome = history.follow(&view) => outcome,
             outcome = controller::stand(&view, name.name(), patience) => outcome,
         }
     });

@@ -154,6 +154,11 @@ impl Node {
         Ok(())
     }
 
+    /// Asks every primary here to hand over, and to do so again if it is elected again.
+    pub fn resign(&self) {
+        self.0.all_hosted().iter().for_each(|hosted| hosted.tell(&Order::Resign));
+    }
+
     pub fn assignments(&self) -> Vec<Assignment> {
         self.0.all_hosted().iter().map(|hosted| hosted.assignment()).collect()
     }

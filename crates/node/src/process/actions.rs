@@ -37,7 +37,10 @@ impl Process {
                 }
                 (Action::Promote { term, start }, _) => self.promote(term, start)?,
                 (Action::Demote, _) => self.demote(),
-                (Action::Copy { source, whole }, _) => self.begin_import(source, whole),
+                (Action::Copy { source, whole }, _) => {
+                    self.counters.copies += 1;
+                    self.begin_import(source, whole);
+                }
                 (Action::AbortCopy, _) => self.abandon_import(),
 
                 (Action::Append(entry), _) => self.disk.append(entry)?,
@@ -82,7 +85,10 @@ impl Process {
         if let Some(sandbox) = program.sandbox() {
             sandbox.prepare_large_files(self.large_files.preparer());
         }
-        tracing::info!(%term, ?start, took = ?began.elapsed(), "promoted");
+        let handed_over = self.replica.status().handed_over;
+        self.counters.handovers += u64::from(handed_over);
+        self.counters.failovers += u64::from(!handed_over && start != Start::Fresh);
+        tracing::info!(%term, ?start, handed_over, took = ?began.elapsed(), "promoted");
         self.part = Part::Primary(Box::new(program), term);
         Ok(())
     }

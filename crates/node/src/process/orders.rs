@@ -50,6 +50,7 @@ impl Process {
                 self.copies.sending.set(sending);
                 self.copies.receiving.set(receiving);
             }
+            Order::Resign => self.tell(Input::Resign),
             Order::Ping => {
                 let counters = self.count();
                 tracing::trace!(?counters);

@@ -85,6 +85,7 @@ impl Process {
                 Part::Primary(program, _) => program.unsupported_calls(),
                 _ => Vec::new(),
             },
+            handed_over: status.handed_over,
             holding: status.holding.map(|why| why.to_string()),
             throttled: reporting
                 .throttled_at
@@ -106,6 +107,7 @@ impl Process {
 
     pub(super) fn count(&self) -> Counters {
         Counters {
+            age: self.origin.elapsed(),
             memory_bytes: self.part.image().touched_bytes(),
             uncommitted_bytes: self.replica.uncommitted_bytes(),
             lag: self.replica.lag(),

@@ -101,7 +101,7 @@ impl Primary {
         let is_preferred = |member: &Member| Some(member.node) == local.preferred_primary();
         let mut fit =
             roster.voters.iter().filter_map(|voter| Some((*voter, self.feed(voter.id)?.current_since?)));
-        if roster.voters.contains(&local.me()) {
+        if roster.voters.contains(&local.me()) && !local.resigning {
             let (preferred, since) = fit.find(|(voter, _)| is_preferred(voter) && !roster.is_joint())?;
             return Some((preferred, since + STEADY));
         }

@@ -1,0 +1,70 @@
+//! The recent events that this daemon has seen. Its log has all of them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use tokio::time::sleep;
+use wire::NodeId;
+
+use super::view::View;
+use crate::events::{Chronicle, Event, Time};
+use crate::fleet::Fleet;
+
+/// Enough for the loss of a rack, and its rebuilding, in a fleet of thousands of services.
+const EVENTS_KEPT: usize = 20_000;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub struct History(Mutex<Kept>);
+
+#[derive(Default)]
+struct Kept {
+    /// It outlives a break with etcd, so what changed meanwhile is told afterwards.
+    chronicle: Option<Chronicle>,
+    events: VecDeque<Event>,
+}
+
+impl History {
+    pub async fn follow(&self, view: &View) -> Result<Infallible> {
+        let mut mirror = view.mirror.clone();
+        loop {
+            let is_settled = self.observe(&mirror.borrow_and_update().fleet);
+            sleep(BETWEEN_LOOKS).await;
+            if is_settled {
+                mirror.changed().await?;
+            }
+        }
+    }
+
+    /// The last `most` of the events after a time, oldest first.
+    pub fn events(&self, after: Time, most: usize) -> Vec<Event> {
+        let events = &self.kept().events;
+        let first = events.partition_point(|event| event.time <= after);
+        events.range(first.max(events.len().saturating_sub(most))..).cloned().collect()
+    }
+
+    pub fn drains(&self) -> BTreeMap<NodeId, usize> {
+        self.kept().chronicle.as_ref().map(Chronicle::drains).cloned().unwrap_or_default()
+    }
+
+    /// Returns whether there is nothing more to tell until the fleet changes.
+    fn observe(&self, fleet: &Fleet) -> bool {
+        let Kept { chronicle, events } = &mut *self.kept();
+        let chronicle = chronicle.get_or_insert_with(|| Chronicle::begin(fleet));
+        // Readers go on from the last time that they saw, so it must grow even if the clock is set back.
+        let time = Time::from(SystemTime::now()).max(Time(events.back().map_or(0, |last| last.time.0 + 1)));
+        for event in chronicle.observe(fleet, time) {
+            tracing::info!(kind = %event.kind, subject = event.subject, detail = event.detail, "event");
+            events.push_back(event);
+        }
+        events.drain(..events.len().saturating_sub(EVENTS_KEPT));
+        chronicle.is_settled()
+    }
+
+    fn kept(&self) -> MutexGuard<'_, Kept> {
+        self.0.lock().expect("nothing panics while holding it")
+    }
+}

@@ -1,0 +1,184 @@
+// Draws the control plane's overview of the fleet, and asks for it again every second or two.
+
+const REFRESH_MS = 1500;
+/** A fleet has thousands of services, and a page that drew them all would be slow to use. */
+const ROWS_AT_ONCE = 100;
+/** Beyond this many nodes, each gets less room. */
+const ROOMY_NODES = 60;
+const WORST_FIRST = ["holding", "degraded", "exited", "starting", "protected"];
+
+const find = (id) => document.getElementById(id);
+const view = { overview: null, column: null, rows: ROWS_AT_ONCE };
+
+/** Children that are strings become text, so nothing that the cluster says is ever read as markup. */
+function make(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children.filter((child) => child || child === 0));
+  return element;
+}
+
+const badge = (word) => make("span", { className: `badge ${word}` }, word);
+const small = (text) => make("small", {}, text);
+const bar = (value, max, className = "") => make("progress", { value, max: max || 1, className });
+const count = (number) => Math.round(number).toLocaleString("en");
+const several = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+const milliseconds = (seconds) => `${(seconds * 1000).toFixed(seconds < 0.1 ? 1 : 0)} ms`;
+
+function bytes(number) {
+  const power = Math.min(4, Math.floor(Math.log2(Math.max(number, 1)) / 10));
+  const scaled = number / 1024 ** power;
+  return `${scaled.toFixed(power && scaled < 100 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
+}
+
+function filterButton(text, properties, ...children) {
+  const onclick = () => {
+    find("search").value = find("search").value === text ? "" : text;
+    draw();
+  };
+  return make("button", { ...properties, onclick }, ...children);
+}
+
+/** A column of numbers, which sorts the largest first. */
+function measure(title, hint, value, format) {
+  const cell = (service) => [value(service) == null ? small("–") : format(value(service))];
+  return { title, hint, className: "number", cell, rank: (service) => -(value(service) ?? -1) };
+}
+
+const urgency = (it) => WORST_FIRST.indexOf(it.state) * 4 - (it.throttled ? 2 : 0) - (it.copied_percent == null ? 0 : 1);
+
+const COLUMNS = [
+  { title: "Name", cell: (it) => [make("b", {}, it.name)], rank: () => 0 },
+  { title: "Address", cell: (it) => [small(it.address)] },
+  { title: "State", cell: (it) => [badge(it.state), it.throttled && badge("throttled")], rank: urgency },
+  { title: "Replicas", hint: "The primary is filled in, and a copy that is not current is dashed", cell: replicas },
+  measure("Packets/s", "In and out", (it) => it.activity?.packets_per_second, count),
+  measure("Commit p99", "How long output waits to be committed", (it) => it.activity?.hold_p99, milliseconds),
+  measure("Shipped/s", "What each backup is sent", (it) => it.activity?.bytes_per_second, bytes),
+  measure("Memory", "The size of its image", (it) => it.memory, bytes),
+  { title: "Notes", cell: notes },
+];
+
+function replicas({ members, leaving, primary, backups }) {
+  const part = (node) => {
+    if (node === primary) return "primary";
+    if (leaving.includes(node)) return "leaving";
+    return backups.includes(node) ? "backup" : "absent";
+  };
+  const chip = (node) => filterButton(node, { className: `replica ${part(node)}`, title: part(node) }, node);
+  return [...members, ...leaving].map(chip);
+}
+
+function notes({ copied_percent, reason, restarts }) {
+  const remarks = [reason, restarts > 0 && several(restarts, "restart")].filter(Boolean);
+  return [copied_percent != null && bar(copied_percent, 100, "moving"), small(remarks.join("; "))];
+}
+
+function drawTotals({ services, nodes, gateways }) {
+  const inState = (state) => services.filter((service) => service.state === state).length;
+  const total = (tone, figure, label) => make("div", { className: `card ${tone}` }, make("strong", {}, figure), small(label));
+  const warning = (tone, number, label) => total(number ? tone : "plain", count(number), label);
+  const down = nodes.filter((node) => node.state === "down").length;
+  const shipped = services.reduce((sum, service) => sum + (service.activity?.bytes_per_second ?? 0), 0);
+  find("totals").replaceChildren(
+    total("protected", `${count(inState("protected"))} / ${count(services.length)}`, "services protected"),
+    warning("degraded", inState("degraded"), "degraded"),
+    warning("holding", inState("holding"), "holding output"),
+    warning("throttled", services.filter((service) => service.throttled).length, "throttled"),
+    warning("moving", services.filter((service) => service.copied_percent != null).length, "rebuilding"),
+    total(down ? "down" : "plain", `${nodes.length - down} / ${nodes.length}`, `nodes up, ${several(Object.keys(gateways).length, "gateway")}`),
+    total("plain", `${bytes(shipped)}/s`, "of epochs"),
+  );
+
+  const worst = WORST_FIRST.find(inState);
+  const verdicts = {
+    holding: `${several(inState("holding"), "service")} with no majority: clients are waiting`,
+    degraded: `${several(inState("degraded"), "service")} serving with two copies`,
+    exited: `${several(inState("exited"), "program")} ended`,
+    starting: `${several(inState("starting"), "service")} starting`,
+    protected: "Every service has three current copies",
+  };
+  const textContent = verdicts[worst] ?? "No services yet: start one with “understudy run”";
+  Object.assign(find("verdict"), { className: worst ?? "", textContent });
+}
+
+function drawRacks({ nodes, drains }) {
+  const tile = (node) => {
+    const title = `${node.name} is ${node.state}. Primaries: ${node.primaries}; replicas: ${node.replicas}; ` +
+      `memory: ${bytes(node.memory_used)} of ${bytes(node.memory_offered)}`;
+    const parts = [make("b", {}, node.name), make("span", {}, node.state === "down" ? "down" : node.replicas)];
+    return filterButton(node.name, { className: `node ${node.state}`, title }, ...parts, bar(node.memory_used, node.memory_offered));
+  };
+  const racks = [...Map.groupBy(nodes, (node) => node.rack)];
+  racks.sort(([one], [other]) => one.localeCompare(other, "en", { numeric: true }));
+  find("racks").className = nodes.length > ROOMY_NODES ? "crowded" : "";
+  find("racks").replaceChildren(...racks.map(([name, members]) => make("div", { className: "rack" }, small(name), ...members.map(tile))));
+
+  const progress = ({ name, replicas }) => {
+    const atFirst = Math.max(drains[name] ?? 0, replicas);
+    const words = small(`${atFirst - replicas} of ${several(atFirst, "replica")} moved`);
+    return make("div", { className: "drain draining" }, make("b", {}, name), badge("draining"), bar(atFirst - replicas, atFirst), words);
+  };
+  find("drains").replaceChildren(...nodes.filter((node) => node.cordoned && node.replicas > 0).map(progress));
+}
+
+function drawServices({ services }, wanted) {
+  const matches = (it) => it.name.includes(wanted) || [it.address, it.state, it.throttled && "throttled", ...it.members, ...it.leaving].includes(wanted);
+  const rank = view.column?.rank ?? urgency;
+  // The sort is stable, and they come in order of name.
+  const chosen = services.filter(matches).sort((one, other) => rank(one) - rank(other));
+  const cell = (service, { className = "", cell }) => make("td", { className }, ...cell(service));
+  const row = (service) => make("tr", {}, ...COLUMNS.map((column) => cell(service, column)));
+  find("services").replaceChildren(...chosen.slice(0, view.rows).map(row));
+  find("shown").textContent = `${count(Math.min(view.rows, chosen.length))} of ${count(services.length)} shown`;
+  find("more").hidden = chosen.length <= view.rows;
+}
+
+function drawHeadings() {
+  const heading = (column) => {
+    const onclick = () => {
+      view.column = view.column === column ? null : column;
+      drawHeadings();
+      draw();
+    };
+    const properties = { className: column.className ?? "", title: column.hint ?? "", ariaSort: view.column === column ? "other" : null };
+    return make("th", properties, column.rank ? make("button", { onclick }, column.title) : column.title);
+  };
+  find("headings").replaceChildren(...COLUMNS.map(heading));
+}
+
+function drawEvents({ events }, wanted) {
+  const matches = (it) => it.subject.includes(wanted) || it.kind === wanted || it.detail.split(/[ ,;]+/).includes(wanted);
+  const item = ({ time, subject, kind, detail }) => {
+    const when = make("time", { title: new Date(time).toString() }, new Date(time).toLocaleTimeString("en-GB"));
+    return make("li", {}, make("b", {}, subject), badge(kind), when, small(detail));
+  };
+  find("events").replaceChildren(...events.filter(matches).reverse().map(item));
+}
+
+function draw() {
+  const wanted = find("search").value.trim();
+  for (const part of view.overview ? [drawTotals, drawRacks, drawServices, drawEvents] : []) {
+    part(view.overview, wanted);
+  }
+}
+
+async function refresh() {
+  try {
+    const response = await fetch("overview");
+    if (!response.ok) throw new Error(await response.text());
+    view.overview = await response.json();
+    find("trouble").hidden = true;
+    draw();
+  } catch (error) {
+    Object.assign(find("trouble"), { hidden: false, textContent: `This picture is out of date: ${error.message}` });
+  }
+  setTimeout(refresh, REFRESH_MS);
+}
+
+find("search").oninput = draw;
+find("more").onclick = () => {
+  view.rows += ROWS_AT_ONCE;
+  draw();
+};
+drawHeadings();
+refresh();

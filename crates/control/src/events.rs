@@ -1,0 +1,167 @@
+//! What has happened, found by comparing the fleet with how it last looked.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::{Duration, SystemTime};
+
+use serde::{Deserialize, Serialize};
+use wire::{NodeId, ServiceId, Term};
+
+use crate::fleet::Fleet;
+use crate::health::State;
+use crate::status::{NodeState, NodeStatus, ServiceStatus};
+
+/// Milliseconds since 1970.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Time(pub u64);
+
+impl From<SystemTime> for Time {
+    fn from(time: SystemTime) -> Self {
+        Self(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
+    }
+}
+
+impl From<Time> for SystemTime {
+    fn from(Time(millis): Time) -> Self {
+        Self::UNIX_EPOCH + Duration::from_millis(millis)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    pub time: Time,
+    pub kind: Kind,
+    /// The name of a service or a node.
+    pub subject: String,
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Kind {
+    Created,
+    Removed,
+    Failover,
+    Handover,
+    Moving,
+    Restarted,
+    Throttled,
+    Forgotten,
+    #[serde(untagged)]
+    Service(State),
+    #[serde(untagged)]
+    Node(NodeState),
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.serialize(out)
+    }
+}
+
+/// What was last seen and said.
+pub struct Chronicle {
+    services: BTreeMap<ServiceId, Seen>,
+    nodes: BTreeMap<NodeId, NodeState>,
+    /// How many replicas each draining node had at its fullest.
+    drains: BTreeMap<NodeId, usize>,
+}
+
+struct Seen {
+    status: ServiceStatus,
+    /// A state is announced at the second look that finds it: a handover passes through others for a moment.
+    announced: State,
+    last_primary: Option<(NodeId, Term)>,
+}
+
+impl Chronicle {
+    /// How things are at first is no news.
+    pub fn begin(fleet: &Fleet) -> Self {
+        let mut chronicle =
+            Self { services: BTreeMap::new(), nodes: BTreeMap::new(), drains: BTreeMap::new() };
+        chronicle.observe(fleet, Time::default());
+        chronicle
+    }
+
+    /// Whether another look at the same fleet would find nothing.
+    pub fn is_settled(&self) -> bool {
+        self.services.values().all(|seen| seen.announced == seen.status.state)
+    }
+
+    pub fn drains(&self) -> &BTreeMap<NodeId, usize> {
+        &self.drains
+    }
+
+    pub fn observe(&mut self, fleet: &Fleet, time: Time) -> Vec<Event> {
+        let mut events = Vec::new();
+        let mut tell =
+            |subject: &str, kind, detail| events.push(Event { time, kind, subject: subject.into(), detail });
+
+        for node in NodeStatus::all(fleet) {
+            if self.nodes.insert(node.name, node.state) != Some(node.state) {
+                let detail = format!("rack {}, replicas: {}", node.rack, node.replicas);
+                tell(node.name.as_str(), Kind::Node(node.state), detail);
+            }
+            if node.cordoned {
+                let fullest = self.drains.entry(node.name).or_default();
+                *fullest = node.replicas.max(*fullest);
+            }
+        }
+        self.drains.retain(|node, _| fleet.draining.contains(node));
+        for (node, _) in self.nodes.extract_if(.., |node, _| !fleet.nodes.contains_key(node)) {
+            tell(node.as_str(), Kind::Forgotten, String::new());
+        }
+
+        for (id, service) in &fleet.services {
+            let status = ServiceStatus::of(fleet, service);
+            let mut tell = |kind, detail| tell(service.name.as_str(), kind, detail);
+            let seen = self.services.entry(*id).or_insert_with(|| {
+                tell(Kind::Created, format!("at {}, on {}", status.address, list(&status.members)));
+                Seen { announced: status.state, last_primary: None, status: status.clone() }
+            });
+            seen.compare(status, fleet.health(service).was_handed_over(), tell);
+        }
+        for (_, seen) in self.services.extract_if(.., |id, _| !fleet.services.contains_key(id)) {
+            tell(seen.status.name.as_str(), Kind::Removed, String::new());
+        }
+        events
+    }
+}
+
+impl Seen {
+    fn compare(&mut self, status: ServiceStatus, handed_over: bool, mut tell: impl FnMut(Kind, String)) {
+        let before = std::mem::replace(&mut self.status, status);
+        let now = &self.status;
+        if now.members != before.members {
+            let only_in = |one: &ServiceStatus, other: &ServiceStatus| {
+                list(one.members.iter().filter(|node| !other.members.contains(node)))
+            };
+            tell(
+                Kind::Moving,
+                format!("a replica from {} to {}", only_in(&before, now), only_in(now, &before)),
+            );
+        }
+        if let Some(primary) = now.primary
+            && let Some((old, term)) = self.last_primary.replace((primary, now.term))
+            && term < now.term
+        {
+            let kind = if handed_over { Kind::Handover } else { Kind::Failover };
+            tell(kind, format!("from {old} to {primary}, term {}", now.term));
+        }
+        if now.state == before.state && std::mem::replace(&mut self.announced, now.state) != now.state {
+            let copies = || format!("on {}", list(now.primary.iter().chain(&now.backups)));
+            tell(Kind::Service(now.state), now.reason.clone().unwrap_or_else(copies));
+        }
+        // With no primary, nobody may know the count.
+        if now.restarts > before.restarts && before.primary.is_some() {
+            tell(Kind::Restarted, format!("restarts: {}", now.restarts));
+        }
+        if let (None, Some(why)) = (before.throttled, &now.throttled) {
+            tell(Kind::Throttled, why.clone());
+        }
+    }
+}
+
+fn list<'a>(nodes: impl IntoIterator<Item = &'a NodeId>) -> String {
+    Vec::from_iter(nodes.into_iter().map(NodeId::as_str)).join(", ")
+}

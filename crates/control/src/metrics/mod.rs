@@ -1,0 +1,114 @@
+//! Every metric that a daemon gives to Prometheus. Each name gets `understudy_` before it, and a
+//! counter's gets `_total` after it. The rules in `deploy/prometheus/alerts.yml` depend on them.
+
+mod scrape;
+
+use node::{Counters, ReplicaRole, Usage};
+pub use scrape::Scrape;
+use scrape::Value::{self, Counter, Gauge, Histogram};
+use wire::Credentials;
+
+use crate::agent::Holdings;
+use crate::fleet::Fleet;
+use crate::https;
+use crate::status::{NodeStatus, ServiceStatus};
+
+type ReplicaMetric = (&'static str, &'static str, fn(&node::Report, &Counters) -> Value);
+
+const OF_EACH_REPLICA: &[ReplicaMetric] = &[
+    ("replica_primary", "Whether it is the primary.", |it, _| flag(it.role == ReplicaRole::Primary)),
+    ("replica_memory_bytes", "The size of its image.", |_, it| Gauge(it.memory_bytes)),
+    ("failovers", "Times that it replaced a failed primary.", |_, it| Counter(it.failovers)),
+    ("handovers", "Times that a primary handed over to it.", |_, it| Counter(it.handovers)),
+    ("copies", "Copies of the image that it began to receive.", |_, it| Counter(it.copies)),
+    ("replica_rejections", "Connections and datagrams turned away.", |_, it| Counter(it.rejected)),
+];
+
+const OF_EACH_PRIMARY: &[ReplicaMetric] = &[
+    ("hold_seconds", "From the cut of an epoch to the release of its output.", |_, it| {
+        Histogram(it.hold.clone())
+    }),
+    ("pause_seconds", "How long a cut stopped the program.", |_, it| Histogram(it.pause.clone())),
+    ("epochs", "Epochs cut.", |_, it| Counter(it.epochs)),
+    ("epoch_bytes", "Their size, as sent to each backup.", |_, it| Counter(it.epoch_bytes)),
+    ("uncommitted_bytes", "The size of those not yet committed.", |_, it| Gauge(it.uncommitted_bytes)),
+    ("backup_lag_epochs", "How far the slowest backup is behind.", |_, it| Gauge(it.lag)),
+    ("throttled", "Whether the program waits for its backups.", |it, _| flag(it.throttled.is_some())),
+    ("packets_received", "Packets given to the program.", |_, it| Counter(it.packets_in)),
+    ("packets_released", "Packets sent on to a gateway.", |_, it| Counter(it.packets_out)),
+];
+
+pub fn of_node(credentials: &Credentials, holdings: &Holdings, usage: &Usage) -> Scrape {
+    let replicas = usage.replicas.iter().filter_map(|(id, counters)| {
+        let service = holdings.services.iter().find(|service| service.id == *id)?;
+        Some((service.name, &holdings.reports.get(id)?.replica, counters))
+    });
+    let replicas: Vec<_> = replicas.collect();
+    let mut primaries = replicas.clone();
+    primaries.retain(|(_, report, _)| report.role == ReplicaRole::Primary);
+
+    let mut scrape = Scrape::new(credentials, usage.rejected);
+    for (metrics, replicas) in [(OF_EACH_REPLICA, replicas), (OF_EACH_PRIMARY, primaries)] {
+        for (name, help, value) in metrics {
+            let series = replicas.iter().map(|(service, report, counters)| {
+                (vec![("service", service.to_string())], value(report, counters))
+            });
+            scrape.add(name, help, series);
+        }
+    }
+    scrape
+}
+
+pub fn of_gateway(credentials: &Credentials, counters: &gateway::Counters) -> Scrape {
+    let mut scrape = Scrape::new(credentials, counters.rejected);
+    let by = |label| move |(word, count): (&str, u64)| (vec![(label, word.to_owned())], Counter(count));
+    let forwarded = [("in", counters.packets_in), ("out", counters.packets_out)];
+    scrape.add("gateway_packets", "Packets forwarded.", forwarded.map(by("direction")));
+    let dropped = [
+        ("fenced", counters.fenced),
+        ("unleased", counters.unleased),
+        ("wrong_source", counters.wrong_source),
+        ("wrong_node", counters.wrong_node),
+        ("unknown_service", counters.unknown_service),
+    ];
+    scrape.add("gateway_drops", "Packets and messages dropped.", dropped.map(by("reason")));
+    scrape.add_one("gateway_replays", "Packets sent again to a new primary.", Counter(counters.replayed));
+    scrape.add_one("gateway_new_terms", "Changes of primary seen.", Counter(counters.new_terms));
+    scrape
+}
+
+/// `fleet` is `None` while etcd is out of reach.
+pub fn of_control(credentials: &Credentials, fleet: Option<&Fleet>) -> Scrape {
+    let mut scrape = Scrape::new(credentials, https::rejected());
+    scrape.add_one("control_ready", "Whether it is in touch with etcd.", flag(fleet.is_some()));
+    let Some(fleet) = fleet else { return scrape };
+    let is_elected = fleet.controller.as_deref() == Some(credentials.identity().name());
+    scrape.add_one("control_elected", "Whether it is the controller.", flag(is_elected));
+
+    let services = ServiceStatus::all(fleet);
+    let labels = |service: &ServiceStatus| vec![("service", service.name.to_string())];
+    let states =
+        services.iter().map(|it| ([labels(it), vec![("state", it.state.to_string())]].concat(), Gauge(1)));
+    scrape.add("service_state", "1, under the label of the state that a service is in.", states);
+    let racks = services.iter().map(|it| (labels(it), Gauge(it.racks as u64)));
+    scrape.add("service_racks", "How many racks its members are in.", racks);
+    let restarts = services.iter().map(|it| (labels(it), Counter(it.restarts.into())));
+    scrape.add("service_restarts", "Times that its program ended and was started again.", restarts);
+
+    let nodes = NodeStatus::all(fleet);
+    let labels = |node: &NodeStatus| vec![("node", node.name.to_string())];
+    let states =
+        nodes.iter().map(|it| ([labels(it), vec![("state", it.state.to_string())]].concat(), Gauge(1)));
+    scrape.add("node_state", "1, under the label of the state that a node is in.", states);
+    let cordons = nodes.iter().map(|it| (labels(it), flag(it.cordoned)));
+    scrape.add("node_cordoned", "Whether it is to hold nothing.", cordons);
+    let used = nodes.iter().map(|it| (labels(it), Gauge(it.memory_used)));
+    scrape.add("node_memory_used_bytes", "The size of its replicas' images.", used);
+    let offered = nodes.iter().map(|it| (labels(it), Gauge(it.memory_offered)));
+    scrape.add("node_memory_offered_bytes", "What its replicas may use.", offered);
+    scrape
+}
+
+fn flag(is_set: bool) -> Value {
+    Gauge(is_set.into())
+}

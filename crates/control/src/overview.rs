@@ -1,0 +1,84 @@
+//! What `top` and the web page show: the whole fleet, and how hard each service is working.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use node::Counters;
+use serde::{Deserialize, Serialize};
+use wire::{GatewayId, NodeId, ServiceId};
+
+use crate::events::Event;
+use crate::fleet::{Fleet, Service};
+use crate::status::{NodeStatus, ServiceStatus, natural_order};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Overview {
+    pub nodes: Vec<NodeStatus>,
+    pub gateways: BTreeMap<GatewayId, SocketAddr>,
+    pub services: Vec<ServiceOverview>,
+    /// How many replicas each draining node had to move.
+    pub drains: BTreeMap<NodeId, usize>,
+    /// The latest, oldest first.
+    pub events: Vec<Event>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ServiceOverview {
+    #[serde(flatten)]
+    pub status: ServiceStatus,
+    /// Set while a replica is being made or moved.
+    pub copied_percent: Option<u8>,
+    /// `None` if its primary is new, or has not answered.
+    pub activity: Option<Activity>,
+}
+
+impl ServiceOverview {
+    pub(crate) fn all(fleet: &Fleet, activities: &Activities) -> Vec<Self> {
+        let overview = |service: &Service| {
+            let (status, health) = (ServiceStatus::of(fleet, service), fleet.health(service));
+            let is_copied_to =
+                |node: &NodeId| health.member(*node).is_some_and(|it| it.copied_percent.is_some());
+            let is_rebuilding = !status.leaving.is_empty() || status.members.iter().any(is_copied_to);
+            let activity = status.primary.and_then(|primary| activities.get(&(primary, service.id)).copied());
+            Self { status, copied_percent: is_rebuilding.then(|| fleet.copied_percent(service)), activity }
+        };
+        let mut all: Vec<_> = fleet.services.values().map(overview).collect();
+        all.sort_by_cached_key(|service| natural_order(service.status.name.as_str()));
+        all
+    }
+}
+
+pub(crate) type Activities = BTreeMap<(NodeId, ServiceId), Activity>;
+
+/// A primary's work over the last second or two.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Activity {
+    pub packets_per_second: f64,
+    pub epochs_per_second: f64,
+    /// What goes to each backup.
+    pub bytes_per_second: f64,
+    /// How long output waited for its epoch to commit, in seconds. `None` if there was none.
+    pub hold_p50: Option<f64>,
+    pub hold_p99: Option<f64>,
+    /// The share of the time for which cuts stopped the program.
+    pub paused: f64,
+    /// How many epochs the slowest backup is behind.
+    pub lag: u64,
+}
+
+impl Activity {
+    pub(crate) fn between(earlier: &Counters, later: &Counters) -> Option<Self> {
+        let seconds = later.age.checked_sub(earlier.age).filter(|span| !span.is_zero())?.as_secs_f64();
+        let rate = |count: fn(&Counters) -> u64| count(later).saturating_sub(count(earlier)) as f64 / seconds;
+        let hold = later.hold.since(&earlier.hold);
+        Some(Self {
+            packets_per_second: rate(|it| it.packets_in + it.packets_out),
+            epochs_per_second: rate(|it| it.epochs),
+            bytes_per_second: rate(|it| it.epoch_bytes),
+            hold_p50: hold.quantile(0.5),
+            hold_p99: hold.quantile(0.99),
+            paused: later.pause.since(&earlier.pause).total.as_secs_f64() / seconds,
+            lag: later.lag,
+        })
+    }
+}

@@ -1,0 +1,206 @@
+//! `understudy doctor`: tries what the daemons will need of this machine.
+
+use std::fs;
+use std::io::Write;
+use std::process::Command;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use control::home::Home;
+use rustix::process::{Resource, getrlimit};
+use sandbox::CpuFeatures;
+use wire::{Credentials, Role};
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+const RENEW_WITHIN: Duration = DAY.saturating_mul(30);
+const SLOW_SYNC: Duration = Duration::from_millis(10);
+
+/// Check this machine's kernel, processor and limits, and say how to mend what is wrong
+#[derive(clap::Args)]
+#[command(after_help = "\
+It fails if a daemon could not work here, and only warns of what would slow it or limit its size.
+
+Example:
+  understudy doctor --home /etc/understudy/node")]
+pub struct Arguments {}
+
+struct Check {
+    name: &'static str,
+    /// What it found, or what is wrong.
+    attempt: fn(&Home) -> Result<String>,
+    is_vital: bool,
+    remedy: &'static str,
+}
+
+const CHECKS: &[Check] = &[
+    Check {
+        name: "sandbox",
+        attempt: |_| run_a_program(),
+        is_vital: true,
+        remedy: "use Linux 6.1 or later on x86-64, as root; a container must allow seccomp, userfaultfd and namespaces",
+    },
+    Check {
+        name: "processor",
+        attempt: |_| hide_cpu_features(),
+        is_vital: false,
+        remedy: "keep this machine in a fleet whose processors all have the same features",
+    },
+    Check {
+        name: "tun device",
+        attempt: |_| Ok(tun_rs::DeviceBuilder::new().build_sync().map(|_| "can be made".to_owned())?),
+        is_vital: false,
+        remedy: "for a gateway: run as root, after `modprobe tun`",
+    },
+    Check {
+        name: "namespaces",
+        attempt: |_| {
+            output_of("unshare", &["--net", "ip", "link", "add", "type", "veth"])
+                .map(|_| "can be made".into())
+        },
+        is_vital: false,
+        remedy: "for `dev up`: run as root, with iproute2 installed",
+    },
+    Check {
+        name: "etcd",
+        attempt: |_| output_of("etcd", &["--version"]),
+        is_vital: false,
+        remedy: "for an etcd member, or `dev up`: apt install etcd-server",
+    },
+    Check {
+        name: "open files",
+        attempt: |_| at_least(getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX), 16_384),
+        is_vital: false,
+        remedy: "raise the hard limit: `ulimit -Hn 524288`, or LimitNOFILE in the unit",
+    },
+    Check {
+        name: "memory mappings",
+        attempt: |_| at_least(setting("vm/max_map_count")?, 65_530),
+        is_vital: false,
+        remedy: "sysctl vm.max_map_count=1048576",
+    },
+    Check {
+        name: "process ids",
+        attempt: |_| at_least(setting("kernel/pid_max")?, 32_768),
+        is_vital: false,
+        remedy: "sysctl kernel.pid_max=4194304",
+    },
+    Check {
+        name: "disk",
+        attempt: time_syncs,
+        is_vital: false,
+        remedy: "set `data` in machine.toml to a folder on a faster disk, or run services with `--durability memory`",
+    },
+    Check {
+        name: "settings",
+        attempt: read_settings,
+        is_vital: true,
+        remedy: "correct the folder, or make it again with `understudy issue`",
+    },
+    Check {
+        name: "certificate",
+        attempt: check_expiry,
+        is_vital: false,
+        remedy: "run `understudy renew` where the cluster's authority is, and copy the new credentials here",
+    },
+];
+
+pub fn main(home: &Home, Arguments {}: Arguments) -> Result<()> {
+    let mut failed = Vec::new();
+    for Check { name, attempt, is_vital, remedy } in CHECKS {
+        match attempt(home) {
+            Ok(finding) => println!("ok     {name:16} {finding}"),
+            Err(fault) => {
+                let verdict = if *is_vital { "FAILED" } else { "warn" };
+                println!("{verdict:6} {name:16} {fault:#}\n{:23} to mend it: {remedy}", "");
+                failed.extend(is_vital.then_some(*name));
+            }
+        }
+    }
+    ensure!(failed.is_empty(), "this machine is not ready: mend the {}, as above", failed.join(" and the "));
+    Ok(())
+}
+
+/// This uses all that a replica needs of the kernel: traps, write protection, and empty processes.
+fn run_a_program() -> Result<String> {
+    let itself = std::env::current_exe()?;
+    let arguments = ["sandbox", "--restore-every", "10ms", "--", "sh", "-c", "sleep 0.05; echo restored"];
+    let said = output_of(itself.to_str().context("this command's path is not text")?, &arguments)?;
+    ensure!(said == "restored", "a program said {said:?}");
+    Ok(format!(
+        "ran and restored a program, on Linux {}",
+        rustix::system::uname().release().to_string_lossy()
+    ))
+}
+
+fn hide_cpu_features() -> Result<String> {
+    let none = CpuFeatures::default();
+    ensure!(none.as_seen_here() == none, "it can't trap cpuid, so programs will see all its features");
+    Ok(format!("{} features, which can be hidden from programs", CpuFeatures::of_machine().names().len()))
+}
+
+fn time_syncs(home: &Home) -> Result<String> {
+    let data = home.path().join(home.machine().ok().and_then(|it| it.data).unwrap_or("data".into()));
+    let folder = data.ancestors().find(|folder| folder.is_dir()).context("there is no folder")?;
+    let mut file =
+        tempfile::tempfile_in(folder).with_context(|| format!("can't write in {}", folder.display()))?;
+    let mut spans = [Duration::ZERO; 15];
+    for span in &mut spans {
+        let began = Instant::now();
+        file.write_all(&[1; 4096]).and_then(|()| file.sync_data())?;
+        *span = began.elapsed();
+    }
+    spans.sort();
+    let median = spans[spans.len() / 2];
+    let finding = format!("a sync takes {median:.1?} in {}", folder.display());
+    ensure!(median < SLOW_SYNC, "{finding}, and answers wait for one");
+    Ok(finding)
+}
+
+fn read_settings(home: &Home) -> Result<String> {
+    if !home.holds_a_cluster() {
+        return Ok(format!("none in {}", home.path().display()));
+    }
+    home.cluster()?;
+    let holder = Credentials::load(&home.credentials_folder())?.identity();
+    if holder.role().is_daemon() {
+        let address = home.machine()?.listen.ip();
+        std::net::UdpSocket::bind((address, 0))
+            .with_context(|| format!("{address} is not this machine's address"))?;
+    }
+    if holder.role() == Role::Gateway && home.machine()?.clients.is_none_or(|clients| !clients.is_empty()) {
+        ensure!(
+            setting("net/ipv4/ip_forward")? == 1,
+            "clients on other machines need `sysctl net.ipv4.ip_forward=1`"
+        );
+    }
+    Ok(format!("those of {holder}"))
+}
+
+fn check_expiry(home: &Home) -> Result<String> {
+    if !home.holds_a_cluster() {
+        return Ok("none".into());
+    }
+    let expiry = Credentials::load(&home.credentials_folder())?.expiry();
+    let left = expiry.duration_since(SystemTime::now()).unwrap_or_default();
+    let finding = format!("valid for {} more days", left.as_secs() / DAY.as_secs());
+    ensure!(left > RENEW_WITHIN, finding);
+    Ok(finding)
+}
+
+/// The first line that a command prints.
+fn output_of(program: &str, arguments: &[&str]) -> Result<String> {
+    let output =
+        Command::new(program).args(arguments).output().with_context(|| format!("can't run {program}"))?;
+    let first_line = |bytes| String::from_utf8_lossy(bytes).lines().next().unwrap_or_default().to_owned();
+    ensure!(output.status.success(), "{} ({})", first_line(&output.stderr), output.status);
+    Ok(first_line(&output.stdout))
+}
+
+fn setting(name: &str) -> Result<u64> {
+    Ok(fs::read_to_string(format!("/proc/sys/{name}"))?.trim().parse()?)
+}
+
+fn at_least(limit: u64, wanted: u64) -> Result<String> {
+    ensure!(limit >= wanted, "only {limit}");
+    Ok(limit.to_string())
+}

@@ -1,0 +1,59 @@
+//! `understudy events`
+
+use std::io::{self, Write};
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use control::events::{Event, Time};
+use control::home::Home;
+
+use crate::operator::with_cluster;
+
+const POLL: Duration = Duration::from_millis(250);
+
+/// Show what has happened: failovers, handovers, moves, and changes of state
+#[derive(clap::Args)]
+#[command(after_help = "\
+A control daemon remembers the latest events since it started. Its log has them all.
+
+Examples:
+  understudy events --since 1h
+  understudy events -f kv n3")]
+pub struct Arguments {
+    /// Only those of these services and nodes
+    #[arg(value_name = "NAME")]
+    subjects: Vec<String>,
+    /// Keep printing them as they come
+    #[arg(long, short)]
+    follow: bool,
+    /// Only those that are at most this old
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    since: Option<Duration>,
+    /// Print an object on each line
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn main(home: &Home, Arguments { subjects, follow, since, json }: Arguments) -> Result<()> {
+    let mut after = since.and_then(|age| SystemTime::now().checked_sub(age)).map_or(Time(0), Time::from);
+    with_cluster(home, async |cluster| {
+        loop {
+            for event in cluster.events(after).await? {
+                after = event.time;
+                if subjects.is_empty() || subjects.contains(&event.subject) {
+                    let line = if json { serde_json::to_string(&event)? } else { describe(&event) };
+                    writeln!(io::stdout(), "{}", line.trim_end())?;
+                }
+            }
+            if !follow {
+                return Ok(());
+            }
+            tokio::time::sleep(POLL).await;
+        }
+    })
+}
+
+fn describe(Event { time, kind, subject, detail }: &Event) -> String {
+    let time = humantime::format_rfc3339_millis((*time).into());
+    format!("{time}   {subject:12} {:11} {detail}", kind.to_string())
+}

@@ -1,0 +1,52 @@
+//! `understudy forget`
+
+use anyhow::{Result, ensure};
+use control::fleet::Scope;
+use control::home::Home;
+use wire::{GatewayId, NodeId};
+
+use crate::operator::{cell, with_cluster};
+
+/// Take a machine that is gone for good off the cluster's lists
+#[derive(clap::Args)]
+#[command(after_help = "\
+This does not revoke its certificate: if it is started again, it joins again.
+
+Example:
+  understudy drain n7      # then stop it
+  understudy forget node n7")]
+pub struct Arguments {
+    #[command(subcommand)]
+    machine: Machine,
+}
+
+#[derive(clap::Subcommand)]
+enum Machine {
+    /// A node that is down, and that no service counts on
+    Node { name: NodeId },
+    /// A gateway that is down
+    Gateway { name: GatewayId },
+}
+
+pub fn main(home: &Home, Arguments { machine }: Arguments) -> Result<()> {
+    with_cluster(home, async |cluster| {
+        let fleet = cluster.fleet(Scope::All).await?;
+        match machine {
+            Machine::Node { name } => {
+                ensure!(
+                    fleet.nodes.contains_key(&name),
+                    "there is no node named {name}: `understudy nodes` lists them"
+                );
+                cluster.forget_node(name).await.map(|()| println!("{name} is forgotten"))
+            }
+            Machine::Gateway { name } => {
+                let known = cell(fleet.gateways.keys());
+                ensure!(
+                    fleet.gateways.contains_key(&name),
+                    "there is no gateway named {name}: choose from {known}"
+                );
+                cluster.forget_gateway(name).await.map(|()| println!("{name} is forgotten"))
+            }
+        }
+    })
+}

@@ -1,0 +1,114 @@
+//! `understudy top`
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use control::health::State;
+use control::home::Home;
+use control::overview::{Activity, Overview, ServiceOverview};
+use control::status::NodeState;
+use rustix::termios::tcgetwinsize;
+
+use crate::operator::{cell, table, with_cluster};
+
+const REFRESH: Duration = Duration::from_secs(2);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+const HEADING: [&str; 11] = [
+    "NAME",
+    "STATE",
+    "PRIMARY",
+    "PACKETS/S",
+    "EPOCHS/S",
+    "SHIPPED/S",
+    "HOLD P50",
+    "HOLD P99",
+    "PAUSED",
+    "LAG",
+    "MEMORY",
+];
+
+/// Show how hard the services are working, those in trouble first
+#[derive(clap::Args)]
+#[command(after_help = "\
+Columns:
+  SHIPPED/S   the size of its epochs, which each backup is sent
+  HOLD        how long its output waits to be committed
+  PAUSED      the share of the time for which cuts stop its program
+  LAG         how many epochs its slowest backup is behind
+
+Example:
+  understudy top --sort hold")]
+pub struct Arguments {
+    #[arg(long, value_enum, default_value = "shipped")]
+    sort: Order,
+    /// Print every service once, as when the output is not a terminal
+    #[arg(long)]
+    once: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Order {
+    Shipped,
+    Packets,
+    Hold,
+    Memory,
+}
+
+pub fn main(home: &Home, Arguments { sort, once }: Arguments) -> Result<()> {
+    with_cluster(home, async |cluster| {
+        loop {
+            let text = render(cluster.overview().await?, sort)?;
+            let Some(window) = tcgetwinsize(io::stdout()).ok().filter(|window| !once && window.ws_row > 0)
+            else {
+                return Ok(io::stdout().write_all(text.as_bytes())?);
+            };
+            let lines = text.lines().take(usize::from(window.ws_row) - 1);
+            let fitted = lines.flat_map(|line| line.chars().take(window.ws_col.into()).chain(['\n']));
+            write!(io::stdout(), "{CLEAR_SCREEN}{}", String::from_iter(fitted))?;
+            tokio::time::sleep(REFRESH).await;
+        }
+    })
+}
+
+fn render(Overview { nodes, mut services, .. }: Overview, order: Order) -> Result<String> {
+    let is_troubled =
+        |service: &ServiceOverview| matches!(service.status.state, State::Degraded | State::Holding);
+    let weight = |service: &ServiceOverview| {
+        let activity = service.activity.unwrap_or_default();
+        match order {
+            Order::Shipped => activity.bytes_per_second,
+            Order::Packets => activity.packets_per_second,
+            Order::Hold => activity.hold_p99.unwrap_or(0.0),
+            Order::Memory => service.status.memory as f64,
+        }
+    };
+    services.sort_by(|one, other| {
+        is_troubled(other).cmp(&is_troubled(one)).then(weight(other).total_cmp(&weight(one)))
+    });
+
+    let protected = services.iter().filter(|service| service.status.state == State::Protected).count();
+    let up = nodes.iter().filter(|node| node.state != NodeState::Down).count();
+    let summary =
+        format!("{protected} of {} services protected, {up} of {} nodes up", services.len(), nodes.len());
+    Ok(format!("{summary}\n\n{}", table(HEADING, services.into_iter().map(row))?))
+}
+
+fn row(ServiceOverview { status, activity, .. }: ServiceOverview) -> [String; 11] {
+    let show = |format: fn(Activity) -> String| cell(activity.map(format));
+    let milliseconds = |seconds: Option<f64>| cell(seconds.map(|seconds| format!("{:.1} ms", seconds * 1e3)));
+    [
+        status.name.to_string(),
+        format!("{}{}", status.state, if status.throttled.is_some() { ", throttled" } else { "" }),
+        cell(status.primary),
+        show(|it| format!("{:.0}", it.packets_per_second)),
+        show(|it| format!("{:.0}", it.epochs_per_second)),
+        show(|it| ByteSize(it.bytes_per_second as u64).to_string()),
+        milliseconds(activity.and_then(|it| it.hold_p50)),
+        milliseconds(activity.and_then(|it| it.hold_p99)),
+        show(|it| format!("{:.1}%", it.paused * 100.0)),
+        show(|it| it.lag.to_string()),
+        ByteSize(status.memory).to_string(),
+    ]
+}

@@ -1,0 +1,39 @@
+//! What an operator sees and does, besides running services.
+
+mod browser;
+mod machines;
+mod mistakes;
+mod prometheus;
+
+use std::process::Child;
+
+use control::events::Event;
+use lab::dev::Machine;
+use rustix::process::{Signal, kill_process};
+
+use crate::harness::{TestCluster, await_value};
+
+/// A process that doesn't outlive its test.
+struct Companion(Child);
+
+impl Drop for Companion {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// The kinds of the events of one service or node, in order.
+fn history(cluster: &TestCluster, subject: &str) -> Vec<String> {
+    let kind = |line| serde_json::from_str::<Event>(line).unwrap().kind.to_string();
+    cluster.ok(&format!("events --json {subject}")).lines().map(kind).collect()
+}
+
+/// Stops a daemon as systemd does, and waits for all of its processes to end.
+fn stop(cluster: &TestCluster, machine: Machine) {
+    cluster
+        .processes(machine, "understudy")
+        .into_iter()
+        .for_each(|pid| kill_process(pid, Signal::TERM).unwrap());
+    await_value(|| cluster.lab.processes(machine), Vec::is_empty);
+}
