@@ -1,8 +1,11 @@
-.PHONY: simulate build campaign compatibility conformance demo test lint bench disk-use packages
+.PHONY: deb simulate build campaign compatibility conformance demo test lint bench disk-use packages
 
 build: packages
 	cargo build --release --locked --workspace
 	@! grep -q UNDERSTUDY_SABOTAGE target/release/understudy || { echo "deliberate bugs are in the release build"; exit 1; }
+
+deb: build
+	scripts/package target/release/understudy target
 
 demo: build
 	@scripts/as-root scripts/demo
