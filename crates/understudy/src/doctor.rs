@@ -173,7 +173,7 @@ fn read_settings(home: &Home) -> Result<String> {
             "clients on other machines need `sysctl net.ipv4.ip_forward=1`"
         );
     }
-    Ok(format!("those of {holder}"))
+    Ok(format!("those of {} ({})", holder.name(), holder.role()))
 }
 
 fn check_expiry(home: &Home) -> Result<String> {
