@@ -7,6 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use control::health::State;
+use control::status::ServiceStatus;
 use lab::dev::{Action, DiskFault, Layout, Machine, Target};
 use lab::load::{Plan, Protocol};
 use rand::prelude::*;
@@ -41,12 +42,21 @@ fn cut_power(cluster: &TestCluster, targets: &[Target]) {
     cluster.lab.fault(Action::Restart, targets).unwrap();
 }
 
-/// Waits for a report from after a restart, which is the only kind that can give this reason.
+/// Until etcd and the control daemons are back from a cut, `status` may have nobody to ask.
+#[track_caller]
+fn await_status(
+    cluster: &TestCluster,
+    name: &str,
+    is_wanted: impl Fn(&ServiceStatus) -> bool,
+) -> ServiceStatus {
+    let ask = || cluster.command(&format!("status {name} --json")).output().unwrap().stdout;
+    await_value(|| serde_json::from_slice(&ask()).ok(), |seen| seen.as_ref().is_some_and(&is_wanted)).unwrap()
+}
+
 #[track_caller]
 fn await_holding(cluster: &TestCluster, name: &str, why: &str) {
-    let look = || cluster.command(&format!("status {name}")).output().unwrap().stdout;
-    await_value(|| String::from_utf8(look()).unwrap(), |status| status.contains(why));
-    assert_eq!(cluster.status(name).state, State::Holding);
+    let says_why = |status: &ServiceStatus| status.reason.as_ref().is_some_and(|reason| reason.contains(why));
+    assert_eq!(await_status(cluster, name, says_why).state, State::Holding);
 }
 
 #[test]
@@ -66,7 +76,7 @@ fn in_disk_mode_a_power_cut_of_the_whole_site_is_only_a_stall() {
     }
     assert_unharmed(load);
     for name in ["jobs", "kv"] {
-        cluster.await_state(name, State::Protected);
+        await_status(&cluster, name, |status| status.state == State::Protected);
     }
 }
 
@@ -119,7 +129,8 @@ fn in_memory_mode_a_power_cut_leaves_the_service_holding_and_recovery_keeps_what
         await_holding(&cluster, name, "may be forgotten: see `understudy recover`");
         let shown = cluster.ok(&format!("recover {name}"));
         assert_eq!(shown.matches(", epoch ").count(), 3, "{shown}");
-        assert!(shown.contains("Nothing has been changed") && cluster.status(name).state == State::Holding);
+        assert!(shown.contains("Nothing has been changed"), "{shown}");
+        assert_eq!(await_status(&cluster, name, |_| true).state, State::Holding);
     }
     assert_silent(&mut old_client);
     let answers = load.answers();
@@ -210,11 +221,13 @@ fn after_a_power_cut_two_copies_wait_for_the_third_unless_told_to_go_on() {
 #[test]
 fn an_exited_service_keeps_its_status_its_log_and_its_files_through_a_power_cut() {
     let cluster = three_nodes();
-    let program = "echo result > /tmp/out; sleep 2; echo done; exit 4";
+    let wait_for_a_client = "import socket; socket.create_server((str(), 9)).accept()";
+    let program = format!("echo result > /tmp/out; python3 -c \"{wait_for_a_client}\"; echo done; exit 4");
     cluster.ok(&format!("run job --durability disk -- sh -c '{program}'"));
+    let _client = cluster.connect("job", 9);
     let term = cluster.await_state("job", State::Exited).term;
     cut_power(&cluster, &SITE);
-    let status = await_value(|| cluster.status("job"), |status| status.term > term);
+    let status = await_status(&cluster, "job", |status| status.term > term);
     assert_eq!((status.state, status.exit_status), (State::Exited, Some(4)));
     assert!(cluster.ok("logs job").starts_with("done\n"));
     cluster.ok("cp job:/tmp/out out");
