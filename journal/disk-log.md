@@ -31,3 +31,23 @@ we didn't build them. A checkpoint is written in synced steps of 256 KiB, restin
 three or four in a row took 30-57 ms just as the old 1 GB file went, probably while the disk discarded its
 blocks. Now two files swap names and are overwritten in place; in two more runs that burst was gone. It costs a second
 image's worth of disk all the time, and not only during a checkpoint.
+
+**Votes wait while an image is installed.** We meant to let them pass, and didn't, since it gains nothing: a term
+begins with a roster entry, which in both modes needs the disk, and that entry is worthless on a disk without the image
+beneath it. The price is in `memory` mode with disks that can't keep up: a failover then waits for them.
+
+**Disk use** (`make disk-use`): `dispatch` with 100 MB in each mode, 4,000 requests/s each, for 30 minutes, with 25 ms
+epochs of whole pages. 14.8 million answers were checked; none was wrong, and no connection was reset.
+
+| most on any node, MB | 0-5 min | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+|---|---|---|---|---|---|---|
+| `disk` | 791 | 592 | 417 | 430 | 445 | 430 |
+| `memory` | 812 | 574 | 419 | 403 | 409 | 443 |
+
+It levels off at four times the image, and not at the two and a half that we expected: the log also grows while a
+checkpoint is written, and spare segments are kept for a round. The early peak came while other work was saturating the
+machine and its disk, and the room was given back. The same work makes this run's latencies worthless.
+
+**Base files** are collected by claims: a user leaves an empty file before it looks for a blob, and a replica's claims
+stand while its folder exists. Asking the replicas what they need would fail for one that can't start, and would race
+with one that has just found an old blob and is about to need it.
