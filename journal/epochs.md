@@ -34,8 +34,18 @@ first for 200 µs. With 2 and 3 together `dispatch` on AMD still fell behind (p5
 **4. Each trap waited behind a packet.** That was the real cause, and the last that we looked for. Requests arrive
 one by one, each took a turn of the event loop (90 µs on AMD), and the loop served one trap for each turn. A program
 that fell behind got no relief from batching. Now, after the loop has had the supervisor for some time, a busy
-program gets it undisturbed for three times as long (at most 2 ms), or until it is idle. That took `dispatch` on AMD
+program gets it undisturbed for three times as long (about 2 ms at most), or until it is idle. That took `dispatch` on AMD
 from p50 1,240 ms to 6.4, and p99 from 4,200 ms to 16.
+
+A fixed share is a trade-off. Letting it grow to twelve whenever the program was still behind took p99 at an overload of
+9,000 requests/s from 1.6-1.9 s to 0.09-0.26 s, but p99 at 4,000 from 9-11 ms to 15-18 (two runs each, busy machine). So
+it grows only after eight shortfalls in a row.
+
+**Background work.** During a `BGSAVE` the child faults without end, and took half of the supervisor: p99 276 ms. Threads
+are now ranked (`sandbox/src/priority.rs`), and one that has neither blocked nor used the network for 1,000 traps gives way
+to those that serve clients, but for a tenth of the time: p99 33 ms. The price is a slow save while the service is near its
+limit: 33,000 keys of a million in 27 s, on a busy machine. Raising the allowance for pages that a child has merely read, from
+half the image to all of it, did not show in that run, which never got so far.
 
 **The rule for cuts** (`node/src/process/pacing.rs`). Output is cut when the program goes idle, or after 500 µs if it
 doesn't. While earlier epochs are in flight, cuts are 500 µs apart. Cuts take at most a quarter of the time, judged by

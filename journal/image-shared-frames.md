@@ -37,7 +37,7 @@ a second image. And a granule that is freed whole leaves its place in the memfd,
 **Two traps, seen before they bit.** Filling a hole through a mapping shows another thread of the program a page
 of zeros for a moment, so inherited pages are filled with `pwrite`. And pages that are only read are not charged
 but do take memory, so a program could fill the host by reading: the oldest such copies become holes again beyond
-256 MB or half the image.
+256 MB or the size of the image (half of it at first: see `epochs.md`).
 
 ## Hot pages
 

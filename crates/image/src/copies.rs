@@ -10,7 +10,8 @@ use state::ObjectId;
 use crate::contents::Contents;
 use crate::{PAGE, Pages};
 
-/// Copies may take this much, or half as much as the pages that are charged.
+/// Copies may take this much, or as much as the pages that are charged: with less, a child that reads
+/// the heap in no order would fault for ever.
 const ALLOWANCE: u64 = (256 << 20) / PAGE;
 
 #[derive(Default)]
@@ -31,7 +32,7 @@ impl Copies {
 
     /// How many pages are over the allowance.
     pub fn excess(&self, contents: &Contents) -> u64 {
-        self.pages.saturating_sub(ALLOWANCE.max(contents.arena.charged_frames() / 2))
+        self.pages.saturating_sub(ALLOWANCE.max(contents.arena.charged_frames()))
     }
 
     pub fn trim(&mut self, contents: &mut Contents) {

@@ -14,6 +14,7 @@ mod error;
 mod floats;
 mod host;
 mod life;
+mod priority;
 mod run;
 mod run_queue;
 mod traps;
@@ -48,6 +49,8 @@ pub struct Sandbox {
     was_busy: bool,
     /// When `run` last returned.
     left_at: state::Moment,
+    /// How many times in a row its share of the time has left it with clients waiting.
+    shortfalls: u32,
     announced: Announced,
     dirty_mark: u64,
     exit_is_cut: bool,

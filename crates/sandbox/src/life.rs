@@ -116,6 +116,7 @@ impl Sandbox {
     fn new(setup: Setup, kernel: Kernel, host: Host) -> Self {
         Self {
             left_at: host.now(),
+            shortfalls: 0,
             setup,
             kernel,
             host,

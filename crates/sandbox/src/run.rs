@@ -13,9 +13,13 @@ use crate::{Error, Sandbox};
 const LONGEST_STEP: Duration = Duration::from_millis(2);
 
 /// Each trap would otherwise wait behind a packet, so a busy program gets this many times as long as the
-/// caller has just taken. Packets gather meanwhile, and cost less together.
-const PROGRAM_SHARE: u32 = 3;
-const LONGEST_SHARE: Duration = Duration::from_millis(2);
+/// caller has just taken. Packets gather meanwhile, and cost less together. The share grows while
+/// the program can't keep up with its clients, by one for every few shares that weren't enough.
+const LEAST_SHARE: u32 = 3;
+const GREATEST_SHARE: u32 = 12;
+const SHORTFALLS_FOR_ONE_MORE: u32 = 8;
+/// Beyond this the caller was probably held up by the machine.
+const LONGEST_ABSENCE: Duration = Duration::from_micros(700);
 
 /// Why [`Sandbox::run`] returned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,11 +59,13 @@ impl Sandbox {
     /// Serves only the program, until it is idle or has had its share of the time.
     fn run_undisturbed(&mut self) -> Result<(), Error> {
         let mut now = self.catch_up()?;
-        let end = now + ((now - self.left_at) * PROGRAM_SHARE).min(LONGEST_SHARE);
-        while now < end && !self.host.queue.running.is_empty() && self.dirty_bytes() < self.dirty_mark {
+        let share = GREATEST_SHARE.min(LEAST_SHARE + self.shortfalls / SHORTFALLS_FOR_ONE_MORE);
+        let end = now + (now - self.left_at).min(LONGEST_ABSENCE) * share;
+        while now < end && self.host.queue.runs_foreground() && self.dirty_bytes() < self.dirty_mark {
             self.wait(now, Some(end), None)?;
             now = self.catch_up()?;
         }
+        self.shortfalls = if self.host.queue.is_serving() { self.shortfalls.saturating_add(1) } else { 0 };
         Ok(())
     }
 
@@ -89,9 +95,10 @@ impl Sandbox {
         Ok(None)
     }
 
-    /// Whether no thread runs or is ready to. After `deliver`, that is known only once `run` has returned.
+    /// Whether no thread runs or is ready to, but for those that work in the background.
+    /// After `deliver`, that is known only once `run` has returned.
     pub fn is_idle(&self) -> bool {
-        self.host.queue.is_empty()
+        self.host.queue.is_idle()
     }
 
     pub fn set_dirty_mark(&mut self, bytes: u64) {
@@ -123,7 +130,7 @@ impl Sandbox {
         interrupt: Option<BorrowedFd>,
     ) -> Result<Woken, Error> {
         let wake_at =
-            [deadline, self.kernel.deadline(), self.host.queue.deadline()].into_iter().flatten().min();
+            [deadline, self.kernel.deadline(), self.host.queue.deadline(now)].into_iter().flatten().min();
         let (clock, is_idle) = (self.host.clock, self.host.queue.running.is_empty());
         let wake_at = wake_at.map(|moment| clock.on_host(moment.max(now)));
         Ok(self.host.platform.wait(clock.on_host(now), wake_at, is_idle, interrupt)?)

@@ -7,6 +7,8 @@ use kernel::Tid;
 use platform::CarrierId;
 use state::Moment;
 
+use crate::priority::{Rank, Ranks, next_allowance};
+
 /// How long a thread keeps its CPU while others wait for one.
 pub(crate) const TIME_SLICE: Duration = Duration::from_millis(2);
 /// In a new host process a thread first has to fault its memory in, and must get further than that.
@@ -32,6 +34,7 @@ pub(crate) struct Turn {
 pub(crate) struct RunQueue {
     cpus: usize,
     last_start: Moment,
+    pub ranks: Ranks,
     pub waiting: VecDeque<Tid>,
     pub running: Vec<Turn>,
     /// Threads that may not run, even if they are waiting: see [`Sandbox::step`](crate::Sandbox::step).
@@ -43,27 +46,49 @@ impl RunQueue {
         Self {
             cpus,
             last_start: Moment(0),
+            ranks: Ranks::default(),
             waiting: VecDeque::new(),
             running: Vec::new(),
             benched: Vec::new(),
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty() && self.running.is_empty()
+    fn runnable(&self) -> impl Iterator<Item = Rank> {
+        self.running.iter().map(|turn| &turn.tid).chain(&self.waiting).map(|&tid| self.ranks.of(tid))
+    }
+
+    /// Whether no thread runs or is ready to, but for those in the background.
+    pub fn is_idle(&self) -> bool {
+        self.runnable().all(|rank| rank == Rank::Background)
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.runnable().any(|rank| rank == Rank::Serving)
+    }
+
+    pub fn runs_foreground(&self) -> bool {
+        self.running.iter().any(|turn| self.ranks.of(turn.tid) != Rank::Background)
+    }
+
+    /// When a thread may next have the supervisor's attention.
+    pub fn permits(&self, tid: Tid, now: Moment) -> Moment {
+        let gives_way = self.ranks.of(tid) == Rank::Background && self.is_serving();
+        if gives_way { next_allowance(now) } else { now }
     }
 
     /// The next thread to run, if a CPU is free.
     pub fn next(&mut self, now: Moment) -> Option<Tid> {
-        let (position, _) = self.next_start().filter(|(_, at)| *at <= now)?;
+        let (position, _) = self.next_start(now).filter(|(_, at)| *at <= now)?;
         self.last_start = now;
         self.waiting.remove(position)
     }
 
     /// Where in line the thread is that will get a free CPU, and when.
-    fn next_start(&self) -> Option<(usize, Moment)> {
-        let position = self.waiting.iter().position(|tid| !self.benched.contains(tid))?;
-        let at = if self.running.is_empty() { Moment(0) } else { self.last_start + SOLO };
+    fn next_start(&self, now: Moment) -> Option<(usize, Moment)> {
+        let line = self.waiting.iter().enumerate().filter(|(_, tid)| !self.benched.contains(tid));
+        let mut line = line.map(|(position, &tid)| (position, self.permits(tid, now)));
+        let (position, permitted) = line.clone().find(|(_, at)| *at <= now).or_else(|| line.next())?;
+        let at = if self.runs_foreground() { permitted.max(self.last_start + SOLO) } else { permitted };
         (self.running.len() < self.cpus).then_some((position, at))
     }
 
@@ -84,15 +109,15 @@ impl RunQueue {
     }
 
     /// When the next running thread is due for a kick, or a waiting one for a CPU beside it.
-    pub fn deadline(&self) -> Option<Moment> {
+    pub fn deadline(&self, now: Moment) -> Option<Moment> {
         let unkicked = self.running.iter().filter(|turn| !turn.is_kicked);
-        let start = self.next_start().map(|(_, at)| at);
+        let start = self.next_start(now).map(|(_, at)| at);
         unkicked.filter_map(|turn| start.or(self.end_of(turn))).min()
     }
 
     /// Gives the carriers whose time is up, each once.
     pub fn take_overdue(&mut self, now: Moment) -> Option<CarrierId> {
-        self.next_start().is_none().then_some(())?;
+        self.next_start(now).is_none().then_some(())?;
         let is_overdue = |turn: &Turn| !turn.is_kicked && self.end_of(turn).is_some_and(|end| end <= now);
         let index = self.running.iter().position(is_overdue)?;
         self.running[index].is_kicked = true;

@@ -116,7 +116,7 @@ impl Sandbox {
             }
             None => self.report_in_place(tid, Trap::Wrecked),
         }
-        self.was_busy = true;
+        self.was_busy |= self.host.queue.runs_foreground();
         Ok(())
     }
 
@@ -134,7 +134,11 @@ impl Sandbox {
             Stop::Fault(fault) => self.serve_fault(space, &fault, &mut registers)?,
             Stop::Kicked => Some(Trap::Interrupted),
         };
-        let keeps_turn = !self.is_held() && self.host.queue.end_of(&turn).is_none_or(|end| now < end);
+        if stop != Stop::Kicked {
+            self.host.queue.ranks.note_trap(tid);
+        }
+        let has_time = self.host.queue.end_of(&turn).is_none_or(|end| now < end);
+        let keeps_turn = !self.is_held() && has_time && self.host.queue.permits(tid, now) == now;
         if trap.is_none() && keeps_turn && !turn.is_kicked {
             return self.resume(tid, &registers, turn.ends, turn.unreported_since);
         }
@@ -144,15 +148,19 @@ impl Sandbox {
         if self.is_stepping && stop == Stop::Call {
             self.host.queue.benched.push(tid);
         }
+        let transfers = self.kernel.network_transfers();
         let next = self.kernel.trap(&mut self.host, tid, &registers, ran, trap.unwrap_or(Trap::Interrupted));
         self.host.check()?;
+        if self.kernel.network_transfers() != transfers {
+            self.host.queue.ranks.note_network(tid);
+        }
         match next {
             Next::Resume if keeps_turn && !self.host.queue.benched.contains(&tid) => {
                 let registers = *self.kernel.registers(tid);
                 self.resume(tid, &registers, turn.ends, now)?;
             }
             Next::Resume => self.host.queue.waiting.push_back(tid),
-            Next::Leave => {}
+            Next::Leave => self.host.queue.ranks.note_blocking(tid),
         }
         Ok(())
     }

@@ -157,6 +157,7 @@ impl Transport for Inet {
     }
 
     fn send(&self, cx: &mut Call, buffer: &mut Buffer, envelope: &Envelope) -> Outcome<usize> {
+        cx.kernel.net.transfers += 1;
         let (len, to) = match self.protocol {
             // With no room, one byte finds out why.
             Protocol::Tcp => {
@@ -177,6 +178,7 @@ impl Transport for Inet {
     }
 
     fn receive(&self, cx: &mut Call, buffer: &mut Buffer, flags: Flags) -> Outcome<Received> {
+        cx.kernel.net.transfers += 1;
         match self.protocol {
             Protocol::Tcp => self.receive_stream(cx, buffer, flags),
             Protocol::Udp => self.receive_datagram(cx, buffer, flags),

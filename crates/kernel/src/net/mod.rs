@@ -45,6 +45,7 @@ state::saved! {
     derived {
         /// Where bytes stop between the program and the stack.
         scratch: Vec<u8>,
+        transfers: u64,
     }
 }
 
@@ -57,6 +58,7 @@ impl Network {
             unix: unix::Endpoints::default(),
             netlink_ports: Table::default(),
             scratch: Vec::new(),
+            transfers: 0,
         }
     }
 
@@ -85,6 +87,11 @@ pub(crate) fn start(kernel: &mut Kernel, host: &mut dyn Host, launch: &Launch) {
 }
 
 impl Kernel {
+    /// Grows with each call that sends or receives by TCP or UDP, and so tells which threads serve clients.
+    pub fn network_transfers(&self) -> u64 {
+        self.net.transfers
+    }
+
     /// Takes one IP packet from outside.
     pub fn deliver(&mut self, now: Moment, packet: &[u8]) {
         self.with_stack(|stack| stack.receive(now, packet));

@@ -178,6 +178,7 @@ impl Processor for Host {
             self.attempt(|host| Ok(host.platform.halt_carrier(carrier)?));
         }
         self.queue.forget(tid);
+        self.queue.ranks.forget(tid);
         self.set_float_state(tid, None);
     }
 
