@@ -10,3 +10,8 @@ Test: `outbound::a_call_from_one_service_to_another_outlasts_the_moves_of_both`.
 
 **A 32-bit program given to `run` was refused without a reason,** since the console of a program that never started is
 thrown away. The launch error now says it. Test: `unlike::what_cannot_be_replicated_is_refused_by_name_when_it_is_asked_for`.
+
+**Two of Redis's own cases failed every time.** They send UNSUBSCRIBE on a new connection and at once PUBLISH on an old
+one. We first blamed the two gateways for reordering them, but it was the same with one. `epoll_wait` listed ready
+files by the age of their interests, where Linux lists them in the order of their news. Candidates now carry that
+order. It isn't saved, so that a request still dirties no record. Test: Redis's `unit/pubsub` in `make conformance`.

@@ -12,6 +12,8 @@ from sources import debian_source
 
 REDIS = "redis-server --protected-mode no --enable-debug-command yes --enable-protected-configs yes --save".split() + [""]
 SECONDS_BETWEEN_FAILOVERS = 5
+# It takes a port on its own machine and expects Redis to fail to move there. A remote Redis moves, and is lost.
+NEEDS_THE_CLIENTS_MACHINE = "CONFIG SET rollback on apply error"
 
 
 def run(options):
@@ -29,6 +31,7 @@ def run(options):
             passed = set()
             for unit in units:
                 runner = ["./runtest", "--host", address, "--port", "6379", "--single", unit, "--durable"]
+                runner += ["--skiptest", NEEDS_THE_CLIENTS_MACHINE]
                 log = options.logs / f"{way}-{unit.replace('/', '-')}"
                 with log.open("w") as output:
                     command = [options.understudy, "dev", "exec", "--", *runner]

@@ -4,7 +4,8 @@
 //! whether they are ready. That set is not saved, so a request dirties no record here: after a restore,
 //! every level-triggered interest is a candidate once. Only edges that are still untold are saved.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
 
 use abi::{Errno, UserPtr};
@@ -73,7 +74,9 @@ state::saved! {
         turns: Table<Epoll, u64, 71>,
     }
     derived {
-        candidates: BTreeSet<InterestId>,
+        // Each with its place in the order of their news. Linux reports in that order, and programs notice.
+        candidates: BTreeMap<InterestId, u64>,
+        last_place: u64,
         by_channel: FxHashMap<Channel, SmallVec<[InterestId; 1]>>,
         by_file: BTreeMap<(FileId, Epoll, Fd), InterestId>,
     }
@@ -85,7 +88,7 @@ impl Epolls {
             self.by_channel.entry(interest.channel).or_default().push(id);
             self.by_file.insert((interest.file, id.0, interest.fd), id);
             if !interest.is_edge_triggered() || self.edges.contains_key(&id) {
-                self.candidates.insert(id);
+                self.candidates.insert(id, 0);
             }
         }
     }
@@ -96,8 +99,12 @@ impl Epolls {
         for &id in self.by_channel.get(&channel).into_iter().flatten() {
             let interest = &self.interests[id];
             if interest.events & events.bits() != 0 {
-                if self.candidates.insert(id) && interest.is_edge_triggered() {
-                    self.edges.insert(id, ());
+                if let Entry::Vacant(candidate) = self.candidates.entry(id) {
+                    self.last_place += 1;
+                    candidate.insert(self.last_place);
+                    if interest.is_edge_triggered() {
+                        self.edges.insert(id, ());
+                    }
                 }
                 roused.push(id.0);
             }
@@ -197,7 +204,8 @@ impl Epoll {
         let interest = *interest;
         cx.kernel.epolls.dismiss(id);
         if interest.ready_events(cx.kernel, cx.tid) != 0 {
-            cx.kernel.epolls.candidates.insert(id);
+            cx.kernel.epolls.last_place += 1;
+            cx.kernel.epolls.candidates.insert(id, cx.kernel.epolls.last_place);
             if interest.is_edge_triggered() {
                 cx.kernel.epolls.edges.insert(id, ());
             }
@@ -217,23 +225,25 @@ impl Epoll {
         let mut in_turn =
             epolls.candidates.range(turn..=(self, u64::MAX)).chain(epolls.candidates.range((self, 0)..turn));
 
-        let mut events = SmallVec::<[Event; 32]>::new();
+        let mut events = SmallVec::<[(u64, Event); 32]>::new();
         let mut spent = SmallVec::<[InterestId; 32]>::new();
         let mut fired = SmallVec::<[InterestId; 4]>::new();
         while events.len() < most
-            && let Some(&id) = in_turn.next()
+            && let Some((&id, &place)) = in_turn.next()
         {
             let interest = &epolls.interests[id];
             let ready = interest.ready_events(cx.kernel, cx.tid);
             if ready != 0 {
-                events.push(Event { events: ready, data: interest.data });
+                events.push((place, Event { events: ready, data: interest.data }));
                 fired.extend((interest.events & EPOLLONESHOT != 0).then_some(id));
             }
             if ready == 0 || interest.events & (EPOLLET | EPOLLONESHOT) != 0 {
                 spent.push(id);
             }
         }
-        let left_out = in_turn.next().copied();
+        let left_out = in_turn.next().map(|(id, _)| *id);
+        events.sort_by_key(|(place, _)| *place);
+        let events: SmallVec<[Event; 32]> = events.into_iter().map(|(_, event)| event).collect();
 
         cx.write_bytes(to.addr, events.as_bytes())?;
         let epolls = &mut cx.kernel.epolls;
@@ -252,7 +262,8 @@ impl FileOps for Epoll {
     }
 
     fn readiness(&self, kernel: &Kernel, _: &OpenFile, asker: Tid) -> Ready {
-        let is_ready = |id: &InterestId| kernel.epolls.interests[*id].ready_events(kernel, asker) != 0;
+        let is_ready =
+            |(id, _): (&InterestId, &u64)| kernel.epolls.interests[*id].ready_events(kernel, asker) != 0;
         if kernel.epolls.candidates.range(self.interests()).any(is_ready) {
             Ready::READ
         } else {
