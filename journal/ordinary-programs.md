@@ -30,3 +30,13 @@ that in a mixed fleet the smaller kind may stand idle unless `--cpu-features` na
 Cases run in batches of 40, so that one that hangs costs only itself, and as `nobody` both natively and inside: as
 root, CPython's `test_time` sets the machine's clock. A suite's result is a set of cases that passed, and only the
 difference from the native set counts, because the native one depends on the kernel (this one has no UDP-Lite).
+
+The first whole runs, on a busy machine: of CPython's 4,543 cases that pass natively, 4,535 passed sandboxed and 4,533
+with a restore every 50 ms; of libuv's 398, 396 passed both ways. One of CPython's, which asks about process 1, has been
+mended since.
+
+Redis's suite first lost 70 cases to a single one, which moves the server to a port that it expects to be taken. That
+holds only if the suite and the server share a machine, so that case is skipped.
+
+`stress-ng --verify`, for a second on each of 65 stressors, crashed nothing. It shows what is still missing: `capget` of
+process 1, `adjtimex`, the old `termio` requests, and `IPC_INFO`.
