@@ -4,7 +4,7 @@
 system folders, and its connections stalled for 4.0 s with no machine at fault. The file was hashed and copied inside the call, on the
 replica's only thread, and the backups then had to fetch and sync it before they could acknowledge that epoch. Now a file of 8 MB or more is
 copied on another thread and stocked on the backups first, while only the thread that opens it waits: the longest stall was 36 ms.
-An `execve` of such a file still copies it inside the call. Test: `the_first_open_of_a_huge_system_file_holds_up_nothing_else`.
+Test: `the_first_open_of_a_huge_system_file_holds_up_nothing_else`.
 
 **One stall of 4.9 s after a kill, not explained.** `bench failover` showed it once, for `dispatch` at 200 MB, on a machine with over a hundred
 runnable threads on 32 cores; its logs were not kept. Twenty repeats on that build gave one of 2.5 s, in which the backup was

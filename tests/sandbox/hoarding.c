@@ -1,6 +1,7 @@
 // A program that fills the kernel's buffers without end is refused, and can go on afterwards.
 // Linux has other limits, so these run only in the sandbox, with little memory.
 #include "../syscalls/streams.h"
+#include <sys/mman.h>
 
 static char block[1 << 16];
 
@@ -42,4 +43,16 @@ TEST(descriptors_in_flight) {
     put(to_last, "still there");
     close(first[1]);
     CHECK_ERRNO(write(to_last, "x", 1), ECONNREFUSED);
+}
+
+// Each hole splits a mapping of the host's too, and the host has a limit of its own.
+TEST(holes_in_memory) {
+    const long page = 4096, pages = 140000;
+    char *memory = mmap(NULL, pages * page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    CHECK(memory != MAP_FAILED);
+    for (long at = 0; at < pages; at += 256) memory[at * page] = 1;
+    long hole = 1;
+    while (hole < pages && munmap(memory + hole * page, page) == 0) hole += 2;
+    CHECK_EQ(errno, ENOMEM);
+    for (long at = 0; at < pages; at += 256) CHECK_EQ(memory[at * page], 1);
 }

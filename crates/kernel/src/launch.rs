@@ -82,6 +82,7 @@ fn run_first_program(cx: &mut Call, launch: &Launch) -> Result<(), LaunchError> 
             flags: 0,
             arguments,
             environment,
+            may_wait: false,
         }) {
             Ok(()) => return Ok(()),
             Err(Errno::ENOENT | Errno::ENOTDIR) => {}

@@ -14,6 +14,8 @@ pub enum Error {
     MissingFeatures(String),
     #[error("can't read the base file {0}: {1}")]
     Blob(ContentHash, io::Error),
+    #[error("can't keep a copy of the system file {0}")]
+    Pin(io::Error),
     #[error(transparent)]
     Platform(#[from] platform::Error),
     #[error(transparent)]

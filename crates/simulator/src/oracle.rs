@@ -161,3 +161,18 @@ impl Oracle {
         self.epochs.get(id.0 as usize).unwrap_or(&self.epochs[0])
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A replica that takes a half-made copy for whole is caught before it can be promoted, so no seed gets here.
+    #[test]
+    fn promotion_of_a_half_copied_replica_is_caught() {
+        let mut oracle = Oracle::new(Durability::Memory);
+        oracle.check_promotion(Term(1), Start::Resume, Some(EpochId::default()));
+        assert!(oracle.failure.is_none());
+        oracle.check_promotion(Term(2), Start::Resume, None);
+        assert_eq!(oracle.failure.unwrap().0, "a half-copied replica was promoted");
+    }
+}

@@ -59,7 +59,7 @@ fn promotion_of_a_stale_replica_is_caught() {
 }
 
 #[test]
-fn promotion_of_a_half_copied_replica_is_caught() {
+fn a_half_copied_replica_that_counts_as_whole_is_caught() {
     assert_caught(Bug::PromoteHalfCopied, "a half-copied replica");
 }
 

@@ -140,8 +140,11 @@ fn execveat(
     require(flags & !(AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW) == 0, Errno::EINVAL)?;
     let path = cx.read_string(path, LONGEST_PATH)?;
     let (arguments, environment) = (read_strings(cx, arguments)?, read_strings(cx, environment)?);
-    cx.execute(Program { directory, path, flags, arguments, environment })?;
-    Err(Stop::Diverted)
+    match cx.execute(Program { directory, path, flags, arguments, environment, may_wait: true }) {
+        Ok(()) => Err(Stop::Diverted),
+        Err(Errno::EAGAIN) => fs::wait_for_base_file(cx),
+        Err(errno) => Err(errno.into()),
+    }
 }
 
 fn read_strings(cx: &mut Call, list: UserPtr<GuestAddr>) -> Result<Vec<Vec<u8>>, Errno> {

@@ -63,7 +63,7 @@ pub(super) fn load_program(cx: &mut Call, binary: &Binary) -> Result<Loaded, Err
     let entry = bias + program.entry;
     let (linker_base, first_instruction) = match &program.linker {
         None => (GuestAddr(0), entry),
-        Some(path) => Binary::with(cx, (AT_FDCWD, path, 0), |cx, binary| {
+        Some(path) => Binary::with(cx, (AT_FDCWD, path, 0), false, |cx, binary| {
             let linker = Elf::parse(cx, binary).map_err(|_| Errno::ELIBBAD)?;
             let bias = linker.map(cx, binary, Placement::Near(GuestAddr(0)))?;
             Ok((bias, bias + linker.entry))

@@ -27,6 +27,8 @@ pub(crate) struct Program {
     pub flags: u32,
     pub arguments: Vec<Vec<u8>>,
     pub environment: Vec<Vec<u8>>,
+    /// Whether to fail with `EAGAIN` while a large base file is prepared, and not pin it on the spot.
+    pub may_wait: bool,
 }
 
 /// An open file that is to be run.
@@ -53,9 +55,10 @@ impl Binary {
     fn with<T>(
         cx: &mut Call,
         (directory, path, flags): (i32, &[u8], u32),
+        may_wait: bool,
         work: impl FnOnce(&mut Call, &Binary) -> Result<T, Errno>,
     ) -> Result<T, Errno> {
-        let file = fs::open_executable(cx, directory, path, flags)?;
+        let file = fs::open_executable(cx, directory, path, flags, may_wait)?;
         let open = cx.kernel.files.open[file];
         let contents = open.body.map(cx, &open, false).map_err(|_| Errno::EACCES);
         let result = contents
@@ -126,7 +129,7 @@ impl Call<'_> {
 /// Loads a program into the caller's empty space, going through the interpreters of scripts.
 fn load(cx: &mut Call, program: Program, name: &[u8], depth: usize) -> Result<Registers, Errno> {
     require(depth <= DEEPEST_SCRIPT, Errno::ELOOP)?;
-    Binary::with(cx, (program.directory, &program.path, program.flags), |cx, binary| {
+    Binary::with(cx, (program.directory, &program.path, program.flags), program.may_wait, |cx, binary| {
         let start = binary.read(cx, 0, FIRST_LINE)?;
         let Some(line) = start.strip_prefix(b"#!") else {
             stack::create(cx)?;
@@ -139,7 +142,12 @@ fn load(cx: &mut Call, program: Program, name: &[u8], depth: usize) -> Result<Re
         arguments.push(program.name());
         arguments.extend_from_slice(&program.arguments[1..]);
         let environment = program.environment.clone();
-        load(cx, Program { directory: AT_FDCWD, path, flags: 0, arguments, environment }, name, depth + 1)
+        load(
+            cx,
+            Program { directory: AT_FDCWD, path, flags: 0, arguments, environment, ..program },
+            name,
+            depth + 1,
+        )
     })
 }
 

@@ -18,7 +18,7 @@ use crate::pipe::Pipe;
 use crate::terminal::TerminalFile;
 use crate::wait::{OnSignal, Wait};
 
-/// How often an `open` asks whether a large base file is ready.
+/// How often a call asks whether a large base file is ready.
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 /// The flags that only say how to open, which `F_GETFL` does not show.
 const ONLY_FOR_OPENING: OpenFlags =
@@ -114,7 +114,7 @@ fn open_existing(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {
                 resize(cx, id, 0)?;
             }
             if cx.kernel.fs.tree.is_preparing(cx.host.base(), id) {
-                return Wait::default().until(Some(cx.now() + LOOK_AGAIN)).on_signal(OnSignal::Defer).block();
+                return wait_for_base_file(cx);
             }
             cx.kernel.fs.tree.pin(cx.host.base(), id)?;
             if flags.writable() {
@@ -189,12 +189,19 @@ pub(crate) fn open_memory_file(
     )
 }
 
+/// Has the call made again soon, when the large base file that it needs may be ready.
+pub(crate) fn wait_for_base_file<T>(cx: &Call) -> Outcome<T> {
+    Wait::default().until(Some(cx.now() + LOOK_AGAIN)).on_signal(OnSignal::Defer).block()
+}
+
 /// Opens a regular file that the caller may execute. The caller owns one reference to the result.
+/// If it `may_wait`, a large base file gives `EAGAIN` until it is ready.
 pub(crate) fn open_executable(
     cx: &mut Call,
     directory: i32,
     path: &[u8],
     flags: u32,
+    may_wait: bool,
 ) -> Result<FileId, Errno> {
     let node = Walk::new(cx, Fd(directory)).find(path, flags)?;
     let id = match (node, node.file_type(cx.kernel)) {
@@ -203,6 +210,7 @@ pub(crate) fn open_executable(
         _ => return Err(Errno::EACCES),
     };
     Identity::effective(cx).check(cx, &node.stat(cx.kernel), Access::EXECUTE)?;
+    require(!(may_wait && cx.kernel.fs.tree.is_preparing(cx.host.base(), id)), Errno::EAGAIN)?;
     cx.kernel.fs.tree.pin(cx.host.base(), id)?;
     node.hold(cx);
     Ok(cx.open_file(Body::Regular(RegularFile(id)), OpenFlags::LARGE_FILE))

@@ -91,7 +91,7 @@ impl Program {
             }
             Run::Sandbox(Box::new(sandbox))
         } else if ledger.state == ProgramState::Starting {
-            launch(setup, image, &mut ledger)
+            launch(setup, image, &mut ledger)?
         } else {
             Run::Stillborn(Box::new(image))
         };
@@ -240,19 +240,21 @@ impl Program {
     }
 }
 
-fn launch(setup: Setup, mut image: Image, ledger: &mut Ledger) -> Run {
+/// Fails if this machine is at fault, so that another gets its turn.
+fn launch(setup: Setup, mut image: Image, ledger: &mut Ledger) -> Result<Run> {
     // Every replica needs the copied files, also those that the program has yet to open.
     setup.program.blobs().for_each(|blob| image.need_blob(blob));
     match Sandbox::start(setup, image) {
         Ok(sandbox) => {
             ledger.set(ProgramState::Running { restarts: 0 });
-            Run::Sandbox(Box::new(sandbox))
+            Ok(Run::Sandbox(Box::new(sandbox)))
         }
-        Err(NotStarted { error, mut image }) => {
+        Err(NotStarted { error: sandbox::Error::Launch(cause), mut image }) => {
             image.roll_back();
-            ledger.could_not_start(&mut image, &error);
-            Run::Stillborn(image)
+            ledger.could_not_start(&mut image, &cause);
+            Ok(Run::Stillborn(image))
         }
+        Err(NotStarted { error, .. }) => Err(error.into()),
     }
 }
 
@@ -309,5 +311,35 @@ impl Ledger {
         let before = if let ProgramState::Running { restarts } = self.state { restarts } else { 0 };
         self.set(ProgramState::Running { restarts: before + 1 });
         self.started_at = Instant::now();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use image::BlobStore;
+
+    use super::*;
+
+    /// Launches a command on a machine that has lost the copied file `/lost`.
+    fn launch_command(command: &str) -> Result<Program> {
+        let (here, elsewhere) = (tempfile::tempdir()?, tempfile::tempdir()?);
+        let mut spec = ServiceSpec::default();
+        (spec.program.command, spec.program.memory) = (vec![command.into()], 64 << 20);
+        let copy = "/usr/bin/true:/lost".parse().unwrap();
+        sandbox::base::add_copy(&mut spec.program, &copy, &BlobStore::open(elsewhere.path())?)?;
+        let (program, blobs) = (spec.program.clone(), BlobStore::open(here.path())?);
+        let setup =
+            Setup { program, blobs, hostname: "test".into(), address: Ipv4Addr::new(10, 0, 0, 1), mtu: 1500 };
+        Program::promote(Instant::now(), setup, &spec, Image::new()?, Start::Fresh)
+    }
+
+    #[test]
+    fn only_the_programs_own_failure_to_start_is_recorded() {
+        let stillborn = launch_command("/no/such/program").unwrap();
+        assert!(matches!(stillborn.ledger.state, ProgramState::Exited(Exit { status: 127, .. })));
+        let fault = launch_command("/lost").err().expect("the machine's fault was recorded as the program's");
+        assert!(matches!(fault.downcast_ref(), Some(sandbox::Error::Blob(..))), "{fault}");
     }
 }

@@ -41,6 +41,7 @@ pub struct BaseFiles {
     open_blobs: HashMap<ContentHash, File>,
     pinned: Vec<ContentHash>,
     large: Option<LargeFiles>,
+    failure: Option<io::Error>,
 }
 
 impl BaseFiles {
@@ -53,6 +54,7 @@ impl BaseFiles {
             open_blobs: HashMap::new(),
             pinned: Vec::new(),
             large: None,
+            failure: None,
         }
     }
 
@@ -64,6 +66,11 @@ impl BaseFiles {
     /// The blobs pinned since the last call. The image must need them before its next epoch is cut.
     pub fn take_pinned(&mut self) -> Vec<ContentHash> {
         std::mem::take(&mut self.pinned)
+    }
+
+    /// Why a file could not be pinned, if this machine's disk is to blame. The program must not learn of that.
+    pub(crate) fn take_failure(&mut self) -> Option<io::Error> {
+        self.failure.take()
     }
 
     /// Fills `into` from a blob. Bytes past its end read as zero.
@@ -127,7 +134,9 @@ impl Base for BaseFiles {
         let copied = str::from_utf8(path).ok().and_then(|path| self.manifest.get(path));
         let (hash, size) = match (copied.map(|file| &file.content), &self.system) {
             (Some(&CopiedContent::File { hash, size }), _) => (hash, size),
-            (None, Some(system)) => self.blobs.ingest_file(&system.open(path)?)?,
+            (None, Some(system)) => self.blobs.ingest_file(&system.open(path)?).inspect_err(|cause| {
+                self.failure = Some(io::Error::other(format!("{}: {cause}", path.escape_ascii())));
+            })?,
             _ => return Err(io::ErrorKind::NotFound.into()),
         };
         self.pinned.push(hash);

@@ -115,11 +115,7 @@ impl Host {
     }
 
     fn open_window(&mut self, space: SpaceId, page: u64, mapping: &Mapping) -> Result<Window, Error> {
-        if self.paging.windows.len() >= MOST_WINDOWS {
-            for space in self.spaces.keys().copied().collect::<Vec<_>>() {
-                self.close_windows(space, EVERYWHERE)?;
-            }
-        }
+        self.make_room_for_window()?;
         let mut range = mapping.range.start.0..mapping.range.end.0;
         let offset_of = |address: u64| mapping.offset + (address - mapping.range.start.0);
         if let Backing::Object(_) = mapping.backing {
@@ -151,7 +147,22 @@ impl Host {
         Ok(self.image.extent(object, offset)?.file_offset)
     }
 
+    fn make_room_for_window(&mut self) -> Result<(), Error> {
+        if self.paging.windows.len() >= MOST_WINDOWS {
+            for space in self.spaces.keys().copied().collect::<Vec<_>>() {
+                self.unmap_on_host(space, EVERYWHERE)?;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn close_windows(&mut self, space: SpaceId, range: Range<u64>) -> Result<(), Error> {
+        // Closing the middle of a window makes two of it.
+        self.make_room_for_window()?;
+        self.unmap_on_host(space, range)
+    }
+
+    fn unmap_on_host(&mut self, space: SpaceId, range: Range<u64>) -> Result<(), Error> {
         let range = range.start..range.end.min(EVERYWHERE.end);
         if !range.is_empty() && self.paging.windows.remove(space, &range) {
             self.platform.unmap(self.spaces[&space].process, range)?;

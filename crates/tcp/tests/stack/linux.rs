@@ -99,3 +99,9 @@ fn a_hundred_megabytes_cross_each_way_under_loss_reordering_duplication_and_take
 fn a_hundred_megabytes_cross_each_way_with_long_epochs_and_takeovers() {
     exchange_with_linux(1400, 0.0, Duration::from_millis(25), Duration::from_millis(300));
 }
+
+/// A takeover sends everything again at once, and so would make up for a loss that nothing else repairs.
+#[test]
+fn a_hundred_megabytes_cross_each_way_under_loss_with_no_takeover_to_help() {
+    exchange_with_linux(9000, 0.05, Duration::ZERO, Duration::from_secs(3600));
+}

@@ -117,13 +117,16 @@ fn host_processes_die_with_their_supervisor() {
 fn stopping_host_processes_from_outside_only_costs_time() {
     let script = "for i in $(seq 100); do echo $i | cat; done | awk '{ sum += $1 } END { print sum }'";
     let mut running = Running::start(&mut sandbox(&["--restore-every", "30ms", "--", "bash", "-c", script]));
+    let mut signals_taken = 0;
     while running.child.try_wait().unwrap().is_none() {
         for signal in [Signal::STOP, Signal::CONT] {
             kill_process(running.pid(), signal).unwrap();
             // They are the template's group, which doesn't exist at the very start and end.
-            let _ = host_processes(&running).first().map(|&template| kill_process_group(template, signal));
+            let template = host_processes(&running).first().copied();
+            signals_taken += template.and_then(|group| kill_process_group(group, signal).ok()).iter().count();
             std::thread::sleep(Duration::from_micros(300));
         }
     }
     assert_eq!(running.finish().expect_success(), "5050\n");
+    assert!(signals_taken >= 20, "only {signals_taken} signals reached the host processes");
 }

@@ -6,6 +6,7 @@ mod confinement;
 mod epoch_size;
 mod files;
 mod increments;
+mod pinning;
 mod programs;
 mod servers;
 mod syscalls;
@@ -36,6 +37,7 @@ fn main() {
         epoch_size::all(),
         files::all(),
         increments::all(),
+        pinning::all(),
         servers::all(),
         syscalls::all(),
     ];

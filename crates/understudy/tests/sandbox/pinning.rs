@@ -1,0 +1,74 @@
+//! Pinning a system file copies it to the machine's disk, which may be slow or fail.
+
+use std::net::Ipv4Addr;
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use image::{BlobStore, Image};
+use libtest_mimic::Trial;
+use sandbox::{Cut, Error, ExitStatus, Sandbox, Setup};
+use wire::ProgramSpec;
+
+use crate::programs::PATIENCE;
+
+pub fn all() -> Vec<Trial> {
+    crate::trials![a_failing_disk_is_never_shown_to_the_program, executing_a_large_file_holds_up_nothing_else]
+}
+
+fn start(script: &str, folder: &Path) -> Sandbox {
+    let command = ["/bin/sh", "-c", script].map(String::from).into();
+    let program = ProgramSpec { command, memory: 1 << 30, ..ProgramSpec::default() };
+    let blobs = BlobStore::open(folder).unwrap();
+    let setup =
+        Setup { program, blobs, hostname: "test".into(), address: Ipv4Addr::new(10, 0, 0, 1), mtu: 1500 };
+    Sandbox::start(setup, Image::new().unwrap()).map_err(|failure| failure.error).unwrap()
+}
+
+fn run_until(sandbox: &mut Sandbox, mut is_enough: impl FnMut(&Cut) -> bool) -> Result<Cut, Error> {
+    let ((silent, _writer), start) = (std::io::pipe().unwrap(), Instant::now());
+    loop {
+        assert!(start.elapsed() < PATIENCE);
+        sandbox.run(Some(Instant::now() + Duration::from_millis(10)), silent.as_fd())?;
+        let cut = sandbox.cut(sandbox.image().index() + 1)?;
+        if is_enough(&cut) || cut.exit.is_some() {
+            return Ok(cut);
+        }
+    }
+}
+
+fn has_spoken(cut: &Cut) -> bool {
+    !cut.console.is_empty()
+}
+
+fn a_failing_disk_is_never_shown_to_the_program() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut sandbox = start("echo ready; read go; /bin/true", folder.path());
+    run_until(&mut sandbox, has_spoken).unwrap();
+    std::fs::remove_dir(folder.path().join("incoming")).unwrap();
+    sandbox.give_input(b"go\n");
+    let outcome = run_until(&mut sandbox, has_spoken).map(|cut| (cut.console, cut.exit));
+    assert!(matches!(outcome, Err(Error::Pin(_))), "{outcome:?}");
+}
+
+fn executing_a_large_file_holds_up_nothing_else() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut sandbox =
+        start("/usr/bin/etcdctl version >/dev/null & read go; echo alive; wait $!", folder.path());
+    let (wanted, preparing) = mpsc::channel();
+    sandbox.prepare_large_files(move |large| drop(wanted.send(large)));
+    let mut large = None;
+    run_until(&mut sandbox, |_| {
+        large = preparing.try_recv().ok();
+        large.is_some()
+    })
+    .unwrap();
+    let size = large.as_ref().expect("nothing was prepared").size;
+    assert_eq!(size, std::fs::metadata("/usr/bin/etcdctl").unwrap().len());
+
+    sandbox.give_input(b"go\n");
+    assert_eq!(run_until(&mut sandbox, has_spoken).unwrap().exit, None);
+    drop((large, preparing));
+    assert_eq!(run_until(&mut sandbox, |_| false).unwrap().exit, Some(ExitStatus::Exited(0)));
+}

@@ -1,0 +1,29 @@
+# Failures found by reading
+
+A review of the parts that the simulator doesn't reach, for state that is missing from an epoch and for a machine's
+faults that are taken for the program's.
+
+**A full disk was shown to the program.** The first use of a system file copies it to the node's disk. When that failed, the
+`open` or `execve` gave `EIO`, and the epoch committed: with a 5 MB disk, a shell said `python3: Input/output error`. It is now
+a fault of the machine, so another takes over. The price: a system file that fits on no node's disk makes the service fail
+over until one has room. Test: `a_failing_disk_is_never_shown_to_the_program`.
+
+**A machine's fault at the first launch ended the service for good.** Every error of `Sandbox::start` was committed as "could not
+start", even a kill from outside or a lost base file. Only the program's own is now.
+Test: `only_the_programs_own_failure_to_start_is_recorded`.
+
+**A program could end its supervisor with `munmap`, on every machine in turn.** Host mappings were counted only when one was made,
+but a hole splits one in two. A program that made holes until Linux would say `ENOMEM` reached the host's limit first:
+"the host refused to unmap memory". They are now counted at both. Test: `no_hoarding_of::holes_in_memory`.
+
+**`execve` of a large system file stopped the whole service** while it was copied, as `open` once did. It now waits in the same
+way, also for a script's interpreter. `truncate` by path and the launch itself still copy on the spot.
+Test: `executing_a_large_file_holds_up_nothing_else`.
+
+## Tests that had become less strict
+
+- TCP's lossy test against Linux went from a takeover every 300 ms to one every 20 ms. A takeover resends everything, so it could
+  hide a loss that no timer repairs. The same transfer now also runs with no takeover.
+- The simulator's half-copied bug is caught before any promotion, so nothing showed that the check at promotion can fail. It has
+  its own test now.
+- The test that stops host processes from outside would have passed if no signal had reached them. It now counts them.
