@@ -1,4 +1,4 @@
-.PHONY: deb simulate build campaign compatibility conformance demo test lint bench disk-use packages
+.PHONY: deb fixtures simulate build campaign compatibility conformance demo test lint bench disk-use packages
 
 build: packages
 	cargo build --release --locked --workspace
@@ -50,6 +50,10 @@ conformance: build
 
 compatibility:
 	UNDERSTUDY_UPDATE_DOCS=1 cargo test --locked -p understudy --test sandbox -- the_current_call_table
+
+# Rewrites the stored state and messages of the newest versions. CONTRIBUTING.md says when that is right.
+fixtures: packages
+	scripts/as-root env UNDERSTUDY_REWRITE_FIXTURES=1 cargo test --locked --workspace --test cluster operating::fixtures
 
 packages:
 	@scripts/install-packages

@@ -5,9 +5,11 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use node::ProgramState;
 use serde::{Deserialize, Serialize};
+use state::StateVersion;
 use wire::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec};
 
 use crate::health::{Health, Report};
+use crate::versions::Versions;
 
 /// How many replicas each service has.
 pub const COPIES: usize = 3;
@@ -87,6 +89,11 @@ impl Fleet {
         plain.into_iter().chain([&common]).max_by_key(reach).cloned().unwrap_or_default()
     }
 
+    /// The newest that every node reads, even those that are down or drained: they may come back as they are.
+    pub fn state_version(&self) -> StateVersion {
+        self.nodes.values().map(|node| node.versions.newest_state).min().unwrap_or_default()
+    }
+
     pub fn racks_among(&self, nodes: impl IntoIterator<Item = NodeId>) -> usize {
         let racks = nodes.into_iter().filter_map(|node| Some(&self.nodes.get(&node)?.rack));
         racks.collect::<BTreeSet<_>>().len()
@@ -99,14 +106,14 @@ impl Fleet {
             .collect()
     }
 
-    /// How far the slowest of a service's members has come towards being a current copy.
+    /// How far the slowest of a service's living members has come towards being a current copy.
     pub fn copied_percent(&self, service: &Service) -> u8 {
         let health = self.health(service);
         let percent = |node: &NodeId| match health.member(*node) {
             Some(member) if member.current => 100,
             member => member.and_then(|member| member.copied_percent).unwrap_or(0),
         };
-        service.placement.members.iter().map(percent).min().unwrap_or(0)
+        service.placement.members.iter().filter(|node| self.is_alive(**node)).map(percent).min().unwrap_or(0)
     }
 
     /// How many replicas a node should keep, or has yet to delete.
@@ -143,6 +150,7 @@ pub struct Node {
     pub cpu: CpuFeatures,
     /// Whether it can show a program fewer features than it has.
     pub hides_cpu: bool,
+    pub versions: Versions,
 }
 
 impl Node {
@@ -219,6 +227,8 @@ pub struct Placement {
     /// A member to hand over to. It is forgotten once that is done, so that a primary that fails over
     /// is not handed back to a machine that has only just returned.
     pub hand_to: Option<NodeId>,
+    /// The primary may save state in this version, so only nodes that read it can be members. It never falls.
+    pub state_version: StateVersion,
     /// Of `members` and `leaving`, so that a node or gateway needs no list of the whole fleet.
     pub addresses: BTreeMap<NodeId, SocketAddr>,
 }

@@ -25,5 +25,6 @@ pub mod placement;
 pub mod routes;
 pub mod status;
 mod store;
+pub mod versions;
 
 pub use store::{LARGEST_VALUE, readmit_etcd_member};

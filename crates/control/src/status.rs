@@ -5,10 +5,12 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use node::ProgramState;
 use serde::{Deserialize, Serialize};
+use state::StateVersion;
 use wire::{NodeId, ServiceName, Term};
 
 use crate::fleet::{COPIES, Fleet, Service};
 use crate::health::State;
+use crate::versions::Versions;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ServiceStatus {
@@ -35,6 +37,8 @@ pub struct ServiceStatus {
     pub throttled: Option<String>,
     /// The system calls that the program has tried, and that failed because the sandbox lacks them.
     pub unsupported_calls: Vec<String>,
+    /// The version that its state may be saved in.
+    pub state_version: StateVersion,
 }
 
 impl ServiceStatus {
@@ -72,6 +76,7 @@ impl ServiceStatus {
             restarts,
             exit_status,
             reason: (!reasons.is_empty()).then(|| reasons.join("; ")),
+            state_version: service.placement.state_version,
             throttled: health.throttled().map(str::to_owned),
             unsupported_calls: health.unsupported_calls().to_vec(),
         }
@@ -113,6 +118,7 @@ pub struct NodeStatus {
     /// In bytes, as measured.
     pub memory_used: u64,
     pub memory_offered: u64,
+    pub versions: Versions,
 }
 
 impl NodeStatus {
@@ -144,6 +150,7 @@ impl NodeStatus {
                 replicas,
                 memory_used: reports.into_iter().flatten().map(|(_, report)| report.memory).sum(),
                 memory_offered: node.memory,
+                versions: node.versions.clone(),
             }
         };
         let mut all: Vec<_> = fleet.nodes.iter().map(status).collect();

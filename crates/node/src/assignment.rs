@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
+use state::StateVersion;
 use wire::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec};
 
 /// An order to host a replica of a service.
@@ -25,6 +26,8 @@ pub struct Placement {
     /// Nodes that are no longer wanted, and may still be in the group. They keep their replicas until told.
     pub leaving: Vec<NodeAddress>,
     pub preferred_primary: Option<NodeId>,
+    /// Every node that may hold a replica reads this version.
+    pub state_version: StateVersion,
 }
 
 impl Placement {

@@ -8,6 +8,7 @@ use std::path::Path;
 use image::Image;
 use kernel::fs::{ExportedFile, ExportedKind};
 use kernel::{Backing, Kernel};
+use state::Format;
 use tar::{EntryType, Header};
 
 use crate::Setup;
@@ -15,7 +16,8 @@ use crate::base::BaseFiles;
 
 /// Writes a tar archive of a file or folder. Its members start with the last name in `path`.
 pub fn archive_files(setup: &Setup, image: &Image, path: &str, into: &mut dyn Write) -> io::Result<()> {
-    let mut kernel = Kernel::restore(image).map_err(io::Error::other)?;
+    let mut kernel =
+        Format::of(image).and_then(|format| format.read(image, Kernel::restore)).map_err(io::Error::other)?;
     let mut base = BaseFiles::new(&setup.program, setup.blobs.clone());
     let path = Path::new(setup.program.workdir.as_deref().unwrap_or("/")).join(path);
     let files = kernel.export_files(&mut base, path.as_os_str().as_bytes());

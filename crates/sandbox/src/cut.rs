@@ -2,7 +2,7 @@
 
 use image::Image;
 use kernel::{ExitStatus, Host as _, Stream};
-use state::Saved;
+use state::{Format, Saved, StateVersion};
 use tcp::Mark;
 
 use crate::run::Announced;
@@ -56,12 +56,21 @@ impl Sandbox {
         self.exit_is_cut |= cut.exit.is_some();
         self.announced = Announced::default();
 
-        self.kernel.save_changes(&mut self.host.image);
-        self.host.save();
+        self.format.write(&mut self.host.image, |sink| self.kernel.save_changes(sink));
+        self.host.save(self.format);
         finish(&mut self.host.image, &cut);
         cut.epoch = self.host.image.cut(index);
         self.host.revoke()?;
         Ok(cut)
+    }
+
+    /// From the open epoch on, saves state in `version`, if that is known and newer. Says whether it is.
+    pub fn upgrade_state(&mut self, version: StateVersion) -> bool {
+        let Some(newer) = Format::numbered(version).filter(|_| version > self.format.version) else {
+            return false;
+        };
+        std::mem::replace(&mut self.format, newer).convert(&mut self.host.image, newer);
+        true
     }
 
     /// The packets of this cut, and of every earlier one, have left.

@@ -27,13 +27,14 @@ use image::Image;
 pub use kernel::{ExitStatus, LaunchError, Stream};
 use kernel::{Host as _, Kernel};
 pub use platform::{CpuFeatures, give_up_counter, host_wall_clock};
+use state::Format;
 pub use tcp::Mark;
 
 pub use crate::archive::archive_files;
 pub use crate::cut::Cut;
 pub use crate::error::{Error, NotStarted};
 use crate::host::Host;
-pub use crate::life::{Setup, required_features};
+pub use crate::life::Setup;
 use crate::run::Announced;
 pub use crate::run::Attention;
 
@@ -42,6 +43,8 @@ pub struct Sandbox {
     setup: Setup,
     kernel: Kernel,
     host: Host,
+    /// That of the records in the image.
+    format: Format,
     is_paused: bool,
     is_cutting: bool,
     is_stepping: bool,

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use image::{BlobStore, Image};
 use kernel::{Host as _, Kernel, Launch};
-use platform::{CpuFeatures, Platform};
+use platform::Platform;
+use state::Format;
 use wire::ProgramSpec;
 
 use crate::host::{Host, Records};
@@ -48,7 +49,7 @@ impl Setup {
 impl Sandbox {
     /// Whether a program has been started in the image.
     pub fn can_restore(image: &Image) -> bool {
-        required_features(image).is_some()
+        Format::is_stamped(image)
     }
 
     pub fn start(setup: Setup, image: Image) -> Result<Self, NotStarted> {
@@ -59,7 +60,10 @@ impl Sandbox {
         };
         let kernel = Kernel::start(&mut host, &setup.launch());
         match host.check().and(kernel.map_err(Error::from)) {
-            Ok(kernel) => Ok(Self::new(setup, kernel, host)),
+            Ok(kernel) => {
+                Format::oldest().stamp(&mut host.image);
+                Ok(Self::new(setup, kernel, host, Format::oldest()))
+            }
             Err(error) => Err(NotStarted { error, image: Box::new(host.image) }),
         }
     }
@@ -96,30 +100,34 @@ impl Sandbox {
 
     fn restore_on(platform: Option<Platform>, setup: Setup, image: Image) -> Result<Self, NotStarted> {
         let load = || -> Result<_, Error> {
-            let records = Records::for_restore(&image)?;
+            let format = Format::of(&image)?;
+            let (records, kernel) =
+                format.read(&image, |saved| (Records::for_restore(saved), Kernel::restore(saved)));
+            let records = records?;
             if let Some(blob) = image.blobs().find(|&blob| !setup.blobs.contains(blob)) {
                 return Err(Error::Blob(blob, io::ErrorKind::NotFound.into()));
             }
             let platform = platform.map_or_else(|| Platform::new(records.processor.features), Ok)?;
-            Ok((Kernel::restore(&image)?, records, platform))
+            Ok((kernel?, records, platform, format))
         };
         match load() {
-            Ok((mut kernel, records, platform)) => {
+            Ok((mut kernel, records, platform, format)) => {
                 let host = Host::new(&setup, image, records, platform);
                 kernel.resume_after_takeover(host.now());
-                Ok(Self::new(setup, kernel, host))
+                Ok(Self::new(setup, kernel, host, format))
             }
             Err(error) => Err(NotStarted { error, image: Box::new(image) }),
         }
     }
 
-    fn new(setup: Setup, kernel: Kernel, host: Host) -> Self {
+    fn new(setup: Setup, kernel: Kernel, host: Host, format: Format) -> Self {
         Self {
             left_at: host.now(),
             shortfalls: 0,
             setup,
             kernel,
             host,
+            format,
             is_paused: false,
             is_cutting: false,
             is_stepping: false,
@@ -130,9 +138,4 @@ impl Sandbox {
             run_time: Duration::ZERO,
         }
     }
-}
-
-/// The features that a machine needs in order to restore the image, if a program was started in it.
-pub fn required_features(image: &Image) -> Option<CpuFeatures> {
-    Records::features_in(image)
 }

@@ -5,12 +5,14 @@
 
 #![forbid(unsafe_code)]
 
+mod format;
 mod names;
 mod queues;
 mod record;
 mod table;
 mod time;
 
+pub use format::{Format, StateVersion};
 pub use names::{ContentHash, ObjectId};
 pub use queues::{ByteQueue, Queues};
 pub use record::{Key, Kind, LoadError, MemoryRecords, RecordKey, RecordSink, RecordSource, Saved};

@@ -7,9 +7,11 @@ use std::hash::Hash;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::StateVersion;
+
 /// Which table a record belongs to. Stored state depends on these numbers.
 ///
-/// 1-31 are the kernel's tasks and memory, 32-63 its file system, 64-95 its pipes, pollers and
+/// 0 is the version, 1-31 are the kernel's tasks and memory, 32-63 its file system, 64-95 its pipes, pollers and
 /// sockets, 96-127 TCP and UDP, 128-159 the sandbox, and 160-191 the node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Kind(pub u8);
@@ -41,6 +43,8 @@ pub enum LoadError {
     Missing(Kind),
     #[error("saved state is inconsistent: {0}")]
     Inconsistent(&'static str),
+    #[error("saved state has version {0}, which this release can't read: install the cluster's release")]
+    Version(StateVersion),
 }
 
 /// State that is saved as records. Structs of such state get it from [`saved!`](crate::saved).

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use control::home::Home;
 use rustix::process::{Resource, getrlimit};
-use sandbox::CpuFeatures;
 use wire::{Credentials, Role};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -133,9 +132,8 @@ fn run_a_program() -> Result<String> {
 }
 
 fn hide_cpu_features() -> Result<String> {
-    let none = CpuFeatures::default();
-    ensure!(none.as_seen_here() == none, "it can't trap cpuid, so programs will see all its features");
-    Ok(format!("{} features, which can be hidden from programs", CpuFeatures::of_machine().names().len()))
+    ensure!(node::can_hide_cpu_features(), "it can't trap cpuid, so programs will see all its features");
+    Ok(format!("{} features, which can be hidden from programs", node::cpu_features().len()))
 }
 
 fn time_syncs(home: &Home) -> Result<String> {

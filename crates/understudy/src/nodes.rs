@@ -24,12 +24,12 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     }
     warn_if_partial(&survey);
     print_table(
-        ["NAME", "RACK", "STATE", "ADDRESS", "PRIMARIES", "REPLICAS", "MEMORY"],
+        ["NAME", "RACK", "STATE", "ADDRESS", "PRIMARIES", "REPLICAS", "MEMORY", "VERSION"],
         nodes.into_iter().map(row),
     )
 }
 
-fn row(node: NodeStatus) -> [String; 7] {
+fn row(node: NodeStatus) -> [String; 8] {
     [
         node.name.to_string(),
         node.rack,
@@ -38,5 +38,6 @@ fn row(node: NodeStatus) -> [String; 7] {
         node.primaries.to_string(),
         node.replicas.to_string(),
         format!("{} of {}", ByteSize(node.memory_used), ByteSize(node.memory_offered)),
+        node.versions.to_string(),
     ]
 }

@@ -96,25 +96,28 @@ async fn release(agent: &Agent, session: &Session, hosted: Assignment) -> Result
 
 pub fn assignment(service: &Service, mut spec: ServiceSpec) -> Assignment {
     spec.program.cpu_features = Some(service.cpu.names().map(str::to_owned).collect());
-    let Placement { generation, members, leaving, hand_to, addresses } = &service.placement;
+    let Placement { generation, members, leaving, hand_to, state_version, addresses } = &service.placement;
     let locate = |node: &NodeId| Some(NodeAddress { node: *node, address: *addresses.get(node)? });
     let placement = node::Placement {
         generation: *generation,
         members: members.iter().filter_map(locate).collect(),
         leaving: leaving.iter().filter_map(locate).collect(),
         preferred_primary: *hand_to,
+        state_version: *state_version,
     };
     Assignment { service: service.id, name: service.name, address: service.address, spec, placement }
 }
 
 /// As much of a service's record as a node remembers: enough for `status`, and not for placement.
 pub fn remembered(assignment: Assignment) -> Option<Service> {
-    let node::Placement { generation, members, leaving, preferred_primary } = assignment.placement;
+    let node::Placement { generation, members, leaving, preferred_primary, state_version } =
+        assignment.placement;
     let placement = Placement {
         generation,
         members: members.iter().map(|member| member.node).collect::<Vec<_>>().try_into().ok()?,
         leaving: leaving.iter().map(|member| member.node).collect(),
         hand_to: preferred_primary,
+        state_version,
         addresses: members.iter().chain(&leaving).map(|member| (member.node, member.address)).collect(),
     };
     Some(Service {

@@ -5,21 +5,23 @@
 
 mod api;
 mod assignments;
+mod joining;
 mod reports;
 mod stopping;
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 pub use api::{Founding, Holdings};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use wire::{Credentials, NodeId};
 
 use crate::fleet;
 use crate::home::{ClusterConfig, second_port};
 use crate::https;
 use crate::store::{Store, keys};
+use crate::versions::Versions;
 
 pub struct Config {
     pub cluster: ClusterConfig,
@@ -51,13 +53,19 @@ pub async fn run(config: Config) -> Result<()> {
             .map(String::as_str)
             .collect(),
         hides_cpu: node::can_hide_cpu_features(),
+        versions: Versions::of_this_build(),
     };
     let credentials = config.credentials.clone();
     let agent = Agent { name: node.name(), node, credentials, reports_changed, founded: Arc::default() };
 
     let store = Store::new(&config.cluster.etcd, &config.credentials);
-    let (agent, record) = (&agent, &record);
+    let (object, mut objections) = mpsc::channel(1);
+    let (agent, record, object) = (&agent, &record, &object);
     let follow = store.while_connected(|session| async move {
+        if let Some(objection) = joining::objection(agent, &session).await? {
+            object.send(objection).await?;
+            return std::future::pending().await;
+        }
         session.register(&keys::NODES.key(agent.name), record).await?;
         tokio::select! {
             outcome = reports::publish(agent, &session) => outcome,
@@ -70,6 +78,7 @@ pub async fn run(config: Config) -> Result<()> {
     };
     tokio::select! {
         outcome = stop => outcome,
+        Some(objection) = objections.recv() => bail!(objection),
         never = follow => match never {},
         never = https::serve(listener, &config.credentials, api::routes(agent.clone())) => match never {},
     }

@@ -22,7 +22,8 @@ use wire::Credentials;
 use crate::home::ClusterConfig;
 use crate::https;
 use crate::placement::Patience;
-use crate::store::Store;
+use crate::store::{self, Store, keys};
+use crate::versions::Versions;
 use api::Api;
 use history::History;
 use view::View;
@@ -43,6 +44,7 @@ pub async fn run(
     let store = Store::new(&cluster.etcd, &credentials);
     let follow = store.while_connected(|session| async move {
         session.restrict_access().await?;
+        session.transact(Vec::new(), vec![store::put(keys::VERSIONS, &Versions::of_this_build())]).await?;
         let (view, feed) = View::load(session).await?;
         *current.lock().expect("nothing panics while holding it") = Arc::downgrade(&view);
         tokio::select! {

@@ -54,6 +54,8 @@ impl<'a> Load<'a> {
             Some(Obstacle::LesserCpu)
         } else if !self.node.can_show(need.cpu) {
             Some(Obstacle::RicherCpu)
+        } else if !self.node.versions.reads(need.state_version) {
+            Some(Obstacle::Version)
         } else {
             None
         }

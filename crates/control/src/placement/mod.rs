@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use bytesize::ByteSize;
+use state::StateVersion;
 use wire::{NodeId, ServiceId, ServiceName};
 
 use crate::fleet::{COPIES, CpuFeatures, Fleet, Placement, Service};
@@ -41,6 +42,7 @@ enum Obstacle {
     Memory,
     LesserCpu,
     RicherCpu,
+    Version,
 }
 
 /// How many nodes each obstacle rules out.
@@ -63,6 +65,7 @@ impl fmt::Display for Obstacles {
                 Obstacle::Memory => "short of memory",
                 Obstacle::LesserCpu => &format!("lacking CPU features ({})", self.scarce_features.join(", ")),
                 Obstacle::RicherCpu => "unable to hide their other CPU features",
+                Obstacle::Version => "of a release that can't read its state",
             };
             write!(out, "; {words}: {count}")
         })
@@ -75,6 +78,7 @@ struct Need<'a> {
     service: ServiceId,
     memory: u64,
     cpu: &'a CpuFeatures,
+    state_version: StateVersion,
     /// The members that it joins.
     beside: &'a [NodeId],
     /// The member that it replaces.
@@ -107,7 +111,8 @@ impl<'a> Planner<'a> {
         cpu: &CpuFeatures,
     ) -> Result<Placement, Refusal> {
         let memory = demand(reserve, 0);
-        let need = Need { service, memory, cpu, beside: &[], instead_of: None };
+        let state_version = self.fleet.state_version();
+        let need = Need { service, memory, cpu, state_version, beside: &[], instead_of: None };
         let no_room = || Refusal::NoRoom(ByteSize(memory), self.obstacles(need));
         let primary =
             self.candidates(need).min_by_key(|load| (load.primaries, load.replicas)).ok_or_else(no_room)?.id;
@@ -119,8 +124,14 @@ impl<'a> Planner<'a> {
         self.keep_room_for_a_lost_rack(memory)?;
 
         let addresses = self.fleet.addresses(members.into_iter());
-        let placement =
-            Placement { generation: 1, members, leaving: [].into(), hand_to: Some(primary), addresses };
+        let placement = Placement {
+            generation: 1,
+            members,
+            leaving: [].into(),
+            hand_to: Some(primary),
+            state_version,
+            addresses,
+        };
         self.count(&placement, Some(primary), memory, 1);
         Ok(placement)
     }
@@ -184,7 +195,14 @@ impl<'a> Planner<'a> {
 
     fn need<'n>(&self, service: &'n Service, beside: &'n [NodeId], instead_of: NodeId) -> Need<'n> {
         let memory = demand(service.reserve, self.fleet.health(service).memory());
-        Need { service: service.id, memory, cpu: &service.cpu, beside, instead_of: Some(instead_of) }
+        Need {
+            service: service.id,
+            memory,
+            cpu: &service.cpu,
+            state_version: service.placement.state_version,
+            beside,
+            instead_of: Some(instead_of),
+        }
     }
 
     /// Refuses a service that would leave no room to rebuild a lost rack's replicas. A fleet that could

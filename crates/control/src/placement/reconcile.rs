@@ -27,8 +27,10 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
         cases.into_iter().partition(|(_, health)| health.can_change());
 
     let mut pass = Pass { planner: Planner::new(fleet), timers, copying: BTreeMap::new() };
+    let state_version = fleet.state_version();
     for (service, health) in &mut cases {
         record_progress(fleet, service, health);
+        service.placement.state_version = service.placement.state_version.max(state_version);
         if !service.placement.leaving.is_empty() {
             pass.count_copy(&service.placement.members);
         }

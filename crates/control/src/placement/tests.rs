@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use super::*;
 use crate::fleet::{Node, Reports, SpecDigest};
 use crate::health::tests::{node, report};
+use crate::versions::Versions;
 
 const GIB: u64 = 1 << 30;
 
@@ -31,6 +32,7 @@ impl World {
                 memory: 64 * GIB,
                 cpu: ["sse2"].into_iter().collect(),
                 hides_cpu: true,
+                versions: Versions::of_this_build(),
             };
             fleet.nodes.insert(node(number), record);
             fleet.reports.insert(node(number), Reports::new());

@@ -25,6 +25,7 @@ impl Session {
             read(keys::GATEWAYS.0),
             read(keys::ASSIGNMENTS),
             read(keys::SPECS),
+            read(keys::VERSIONS),
         ];
         self.add_role(ROOT, &[]).await?;
         self.add_role(Role::Node.as_str(), &[&both[..], &node].concat()).await?;

@@ -32,6 +32,8 @@ pub const REMOVED: Folder = Folder("understudy/removed/");
 
 /// Written once each role has been confined to its own keys.
 pub const RESTRICTED: &str = "understudy/restricted";
+/// Those of the control daemon that connected last.
+pub const VERSIONS: &str = "understudy/versions";
 pub const ASSIGNMENTS: &str = "understudy/assignments/";
 pub const SPECS: &str = "understudy/specs/";
 

@@ -85,6 +85,7 @@ impl Process {
         if let Some(sandbox) = program.sandbox() {
             sandbox.prepare_large_files(self.large_files.preparer());
         }
+        program.upgrade_state(self.assignment.placement.state_version);
         let handed_over = self.replica.status().handed_over;
         self.counters.handovers += u64::from(handed_over);
         self.counters.failovers += u64::from(!handed_over && start != Start::Fresh);

@@ -72,6 +72,9 @@ impl Process {
         let Placement { generation, preferred_primary, .. } = placement;
         self.tell(Input::Desired(Desired { generation, members, preferred_primary }));
         self.links.place(now, &placement);
+        if let Part::Primary(program, _) = &mut self.part {
+            program.upgrade_state(placement.state_version);
+        }
         self.assignment.placement = placement;
         // No heartbeats are expected from these, so no verdict would come.
         for node in self.replica.peers() {

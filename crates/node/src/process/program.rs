@@ -9,6 +9,7 @@ use bytes::Bytes;
 use image::{Encoding, Image};
 use replica::{Epoch, Start};
 use sandbox::{Attention, ExitStatus, NotStarted, Sandbox, Setup};
+use state::StateVersion;
 use wire::{RestartPolicy, ServiceSpec};
 
 use super::pacing::{Open, Pacing};
@@ -185,6 +186,13 @@ impl Program {
     /// Has the open epoch cut even if nothing waits for it.
     pub fn want_epoch(&mut self) {
         self.ledger.changed = true;
+    }
+
+    pub fn upgrade_state(&mut self, version: StateVersion) {
+        if self.sandbox().is_some_and(|sandbox| sandbox.upgrade_state(version)) {
+            tracing::info!(%version, "upgraded the saved state");
+            self.want_epoch();
+        }
     }
 
     pub fn may_cut(&self) -> bool {

@@ -12,7 +12,7 @@ use kernel::{Machine, SpaceId, Stream, Tid};
 use platform::{CpuFeatures, Fpu, Platform, ProcessId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
-use state::{ContentHash, Moment, Saved, Single};
+use state::{ContentHash, Format, Moment, RecordSource, Saved, Single};
 
 use self::paging::Paging;
 pub(crate) use self::paging::Resolution;
@@ -34,12 +34,10 @@ pub(crate) struct Processor {
     pub features: CpuFeatures,
 }
 
-type ProcessorRecord = Single<Processor, 128>;
-
 state::saved! {
     /// The sandbox's own part of the state.
     pub(crate) struct Records {
-        pub processor: ProcessorRecord,
+        pub processor: Single<Processor, 128>,
         clock: Single<Reading, 129>,
         floats: Floats,
     }
@@ -57,12 +55,8 @@ impl Records {
         }
     }
 
-    pub fn features_in(image: &Image) -> Option<CpuFeatures> {
-        Some(ProcessorRecord::load(image).ok()?.features)
-    }
-
-    pub fn for_restore(image: &Image) -> Result<Self, Error> {
-        let mut records = Self::load(image)?;
+    pub fn for_restore(saved: &dyn RecordSource) -> Result<Self, Error> {
+        let mut records = Self::load(saved)?;
         let promised = records.processor.features;
         let missing = promised.without(CpuFeatures::of_machine()).names();
         if !missing.is_empty() {
@@ -139,10 +133,10 @@ impl Host {
     }
 
     /// Puts the sandbox's own state in the image. No thread may be running.
-    pub fn save(&mut self) {
+    pub fn save(&mut self, format: Format) {
         self.collect_floats();
         *self.records.clock = self.clock.reading();
-        self.records.save_changes(&mut self.image);
+        format.write(&mut self.image, |sink| self.records.save_changes(sink));
         for blob in self.base.take_pinned() {
             self.image.need_blob(blob);
         }

@@ -1,9 +1,11 @@
 //! What an operator sees and does, besides running services.
 
 mod browser;
+mod fixtures;
 mod machines;
 mod mistakes;
 mod prometheus;
+mod upgrade;
 
 use std::process::Child;
 

@@ -1,0 +1,42 @@
+//! Which releases can work together.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use state::{Format, StateVersion};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Versions {
+    pub release: String,
+    /// See [`wire::VERSION`].
+    pub protocol: u32,
+    pub oldest_state: StateVersion,
+    pub newest_state: StateVersion,
+}
+
+impl Versions {
+    pub fn of_this_build() -> Self {
+        Self {
+            release: env!("CARGO_PKG_VERSION").to_owned(),
+            protocol: wire::VERSION,
+            oldest_state: Format::oldest().version,
+            newest_state: Format::newest().version,
+        }
+    }
+
+    pub fn reads(&self, state: StateVersion) -> bool {
+        (self.oldest_state..=self.newest_state).contains(&state)
+    }
+
+    pub fn works_with(&self, other: &Self) -> bool {
+        self.protocol == other.protocol && (self.reads(other.newest_state) || other.reads(self.newest_state))
+    }
+}
+
+impl fmt::Display for Versions {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { release, protocol, oldest_state, newest_state } = self;
+        write!(out, "{release} (protocol {protocol}, state {oldest_state}")?;
+        if oldest_state == newest_state { write!(out, ")") } else { write!(out, "-{newest_state})") }
+    }
+}

@@ -1,0 +1,136 @@
+//! The versions of saved state that this build can read and write.
+//!
+//! Records are positional, so any change to a saved type makes a new version. A release knows its own
+//! format and its predecessor's, and keeps an image in the older one until it is told that every machine
+//! reads the newer. So during an upgrade, any replica can take over from any other.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Kind, LoadError, MemoryRecords, RecordKey, RecordSink, RecordSource};
+
+/// Oldest first. The last is how the saved types encode themselves, and so has no translation.
+const FORMATS: &[Format] = &[Format { version: StateVersion(1), translation: None }];
+
+/// The one record whose encoding never changes.
+const STAMP: RecordKey = RecordKey { kind: Kind(0), id: 0, part: 0 };
+/// Later kinds are the node's. Backups read them too, so they change only with the protocol's version.
+const VERSIONED_KINDS: std::ops::Range<u8> = 1..160;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StateVersion(pub u32);
+
+impl std::fmt::Display for StateVersion {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.0.fmt(out)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Format {
+    pub version: StateVersion,
+    translation: Option<Translation>,
+}
+
+/// Turns a stored record into what this build's types expect, and back.
+#[derive(Clone, Copy)]
+struct Translation {
+    read: fn(RecordKey, &[u8]) -> Vec<u8>,
+    write: fn(RecordKey, &[u8]) -> Vec<u8>,
+}
+
+impl Format {
+    pub fn oldest() -> Self {
+        known()[0]
+    }
+
+    pub fn newest() -> Self {
+        known()[known().len() - 1]
+    }
+
+    pub fn numbered(version: StateVersion) -> Option<Self> {
+        known().iter().copied().find(|format| format.version == version)
+    }
+
+    /// The one that `stored` is stamped with.
+    pub fn of(stored: &dyn RecordSource) -> Result<Self, LoadError> {
+        let (_, stamp) = stored.records(STAMP.kind).next().ok_or(LoadError::Missing(STAMP.kind))?;
+        let version =
+            StateVersion(u32::from_le_bytes(stamp.try_into().map_err(|_| LoadError::Damaged(STAMP))?));
+        Self::numbered(version).ok_or(LoadError::Version(version))
+    }
+
+    pub fn is_stamped(stored: &dyn RecordSource) -> bool {
+        stored.records(STAMP.kind).next().is_some()
+    }
+
+    pub fn stamp(self, stored: &mut dyn RecordSink) {
+        stored.put(STAMP, &self.version.0.to_le_bytes());
+    }
+
+    /// Lets `load` see records of this format as this build's own.
+    pub fn read<T>(self, stored: &dyn RecordSource, load: impl FnOnce(&dyn RecordSource) -> T) -> T {
+        match self.translation {
+            None => load(stored),
+            Some(_) => load(&self.read_all(stored)),
+        }
+    }
+
+    /// Stores in this format what `save` puts.
+    pub fn write(self, stored: &mut dyn RecordSink, save: impl FnOnce(&mut dyn RecordSink)) {
+        match self.translation {
+            None => save(stored),
+            Some(translation) => save(&mut Translating { translation, stored }),
+        }
+    }
+
+    /// Rewrites every record of this format in another.
+    pub fn convert(self, stored: &mut (impl RecordSource + RecordSink), into: Self) {
+        let records = self.read_all(stored);
+        into.write(stored, |sink| records.0.iter().for_each(|(key, value)| sink.put(*key, value)));
+        into.stamp(stored);
+    }
+
+    fn read_all(self, stored: &dyn RecordSource) -> MemoryRecords {
+        let read =
+            |key, value: &[u8]| self.translation.map_or_else(|| value.to_vec(), |it| (it.read)(key, value));
+        let records = VERSIONED_KINDS.flat_map(|kind| stored.records(Kind(kind)));
+        MemoryRecords(records.map(|(key, value)| (key, read(key, value))).collect())
+    }
+}
+
+struct Translating<'a> {
+    translation: Translation,
+    stored: &'a mut dyn RecordSink,
+}
+
+impl RecordSink for Translating<'_> {
+    fn put(&mut self, key: RecordKey, value: &[u8]) {
+        self.stored.put(key, &(self.translation.write)(key, value));
+    }
+
+    fn delete(&mut self, key: RecordKey) {
+        self.stored.delete(key);
+    }
+}
+
+#[cfg(not(feature = "rehearsal"))]
+fn known() -> &'static [Format] {
+    FORMATS
+}
+
+/// A test build plays a later release if `UNDERSTUDY_RELEASES_AHEAD` says how much later. Each such
+/// release scrambles records in a way of its own, so an earlier one really can't read them.
+#[cfg(feature = "rehearsal")]
+fn known() -> &'static [Format] {
+    const fn later<const AHEAD: u8>() -> Format {
+        let scramble = |_, value: &[u8]| value.iter().map(|byte| !byte ^ AHEAD).collect();
+        let version = StateVersion(FORMATS[FORMATS.len() - 1].version.0 + AHEAD as u32);
+        Format { version, translation: Some(Translation { read: scramble, write: scramble }) }
+    }
+    static FUTURE: [Format; 3] = [FORMATS[FORMATS.len() - 1], later::<1>(), later::<2>()];
+    match std::env::var("UNDERSTUDY_RELEASES_AHEAD").as_deref() {
+        Ok("1") => &FUTURE[..2],
+        Ok("2") => &FUTURE[1..],
+        _ => FORMATS,
+    }
+}

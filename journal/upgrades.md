@@ -1,0 +1,21 @@
+# Upgrades: write the old format until everyone reads the new
+
+**Problem.** Saved state is positional, so almost any change to a kernel type is a new format. During an upgrade a
+service's three replicas run two releases, and any of them may have to take over.
+
+**The option that I dropped** was to upgrade an image when a new release promotes it, and to keep old nodes from
+leading after that. It needs a translation in one direction only. But one failover early in an upgrade can then leave
+a service whose backups hold bytes that they can't run: `protected` in name, and down at the next crash.
+
+**Chosen.** An image is stamped with its version. A release translates records both ways between its own types and its
+predecessor's format, and a primary goes on in the format that it found. The controller raises each service's version
+once every node of the fleet reads it, and the primary converts all records in one ordinary epoch, so a crash
+there is like any other. Raising it when a service's own three members are ready was the other choice. Early in an upgrade
+that would leave such a service few nodes to move to, and would end the chance to go back.
+
+**Cost.** None while the image is in the build's own format. Otherwise each changed record is translated at each cut.
+Authors must write both directions.
+
+**What is tested.** There is only one real version so far. Test builds can play a later release, which scrambles every
+record, so that the earlier one really can't read it. That tests the mechanism, and not anybody's translation: the stored
+snapshot in `tests/fixtures` is there for that. Messages have no translation. Their fixtures only notice a change.
