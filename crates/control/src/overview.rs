@@ -1,11 +1,10 @@
 //! What `top` and the web page show: the whole fleet, and how hard each service is working.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 use node::Counters;
 use serde::{Deserialize, Serialize};
-use wire::{GatewayId, NodeId, ServiceId};
+use wire::{NodeId, ServiceId};
 
 use crate::events::Event;
 use crate::fleet::{Fleet, Service};
@@ -14,7 +13,6 @@ use crate::status::{NodeStatus, ServiceStatus, natural_order};
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Overview {
     pub nodes: Vec<NodeStatus>,
-    pub gateways: BTreeMap<GatewayId, SocketAddr>,
     pub services: Vec<ServiceOverview>,
     /// How many replicas each draining node had to move.
     pub drains: BTreeMap<NodeId, usize>,

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -20,13 +21,22 @@ const SLOW_SYNC: Duration = Duration::from_millis(10);
 It fails if a daemon could not work here, and only warns of what would slow it or limit its size.
 
 Example:
-  understudy doctor --home /etc/understudy/node")]
-pub struct Arguments {}
+  understudy doctor --home /etc/understudy/node --data /var/lib/understudy/node")]
+pub struct Arguments {
+    /// The daemon's disk folder, if it is given one with --data
+    #[arg(long, value_name = "FOLDER")]
+    data: Option<PathBuf>,
+}
+
+struct Folders<'a> {
+    home: &'a Home,
+    data: PathBuf,
+}
 
 struct Check {
     name: &'static str,
     /// What it found, or what is wrong.
-    attempt: fn(&Home) -> Result<String>,
+    attempt: fn(&Folders) -> Result<String>,
     is_vital: bool,
     remedy: &'static str,
 }
@@ -85,28 +95,30 @@ const CHECKS: &[Check] = &[
     },
     Check {
         name: "disk",
-        attempt: time_syncs,
+        attempt: |folders| time_syncs(&folders.data),
         is_vital: false,
-        remedy: "set `data` in machine.toml to a folder on a faster disk, or run services with `--durability memory`",
+        remedy: "put the node's data on a faster disk, or run services with `--durability memory`",
     },
     Check {
         name: "settings",
-        attempt: read_settings,
+        attempt: |folders| read_settings(folders.home),
         is_vital: true,
         remedy: "correct the folder, or make it again with `understudy issue`",
     },
     Check {
         name: "certificate",
-        attempt: check_expiry,
+        attempt: |folders| check_expiry(folders.home),
         is_vital: false,
         remedy: "run `understudy renew` where the cluster's authority is, and copy the new credentials here",
     },
 ];
 
-pub fn main(home: &Home, Arguments {}: Arguments) -> Result<()> {
+pub fn main(home: &Home, Arguments { data }: Arguments) -> Result<()> {
+    let usual = || home.path().join(home.machine().ok().and_then(|it| it.data).unwrap_or("data".into()));
+    let folders = Folders { home, data: std::path::absolute(data.unwrap_or_else(usual))? };
     let mut failed = Vec::new();
     for Check { name, attempt, is_vital, remedy } in CHECKS {
-        match attempt(home) {
+        match attempt(&folders) {
             Ok(finding) => println!("ok     {name:16} {finding}"),
             Err(fault) => {
                 let verdict = if *is_vital { "FAILED" } else { "warn" };
@@ -136,8 +148,7 @@ fn hide_cpu_features() -> Result<String> {
     Ok(format!("{} features, which can be hidden from programs", node::cpu_features().len()))
 }
 
-fn time_syncs(home: &Home) -> Result<String> {
-    let data = home.path().join(home.machine().ok().and_then(|it| it.data).unwrap_or("data".into()));
+fn time_syncs(data: &Path) -> Result<String> {
     let folder = data.ancestors().find(|folder| folder.is_dir()).context("there is no folder")?;
     let mut file =
         tempfile::tempfile_in(folder).with_context(|| format!("can't write in {}", folder.display()))?;

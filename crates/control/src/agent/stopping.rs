@@ -11,6 +11,8 @@ use super::Agent;
 
 /// After this the remaining services fail over, as if the machine had crashed.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// Gateways may still be sending here, and the replicas pass that on to their successors.
+const LINGER: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// Returns once each service that had its primary here has it elsewhere.
@@ -27,6 +29,7 @@ pub async fn hand_over(agent: &Agent) -> Result<()> {
         let left = reports.iter().filter(is_unfinished).count();
         if left == 0 || Instant::now() >= deadline {
             tracing::info!(handed_over = led.len() - left, left, "stopping");
+            sleep(LINGER).await;
             return Ok(());
         }
         sleep(LOOK_EVERY).await;

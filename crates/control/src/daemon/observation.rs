@@ -68,7 +68,7 @@ async fn overview(State(observer): Shared) -> Result<Json<Overview>, Failure> {
     let (drains, events) = (observer.history.drains(), observer.history.events(Time(0), EVENTS_ON_THE_PAGE));
     let fleet = &view.mirror.borrow().fleet;
     let (nodes, services) = (NodeStatus::all(fleet), ServiceOverview::all(fleet, &activities));
-    Ok(Json(Overview { nodes, gateways: fleet.gateways.clone(), services, drains, events }))
+    Ok(Json(Overview { nodes, services, drains, events }))
 }
 
 async fn metrics(State(observer): Shared) -> Scrape {

@@ -50,16 +50,24 @@ impl Switch {
 
     /// Pulls the cables of those of `machines` that have one.
     pub fn unplug(&self, machines: &[Machine]) -> Result<()> {
-        let devices = self.0.within(|| Ok(std::fs::read_to_string("/proc/thread-self/net/dev")?))?;
-        let ports: BTreeSet<_> =
-            devices.lines().filter_map(|line| Some(line.split_once(':')?.0.trim())).collect();
-        let plugged = machines.iter().map(Machine::to_string).filter(|port| ports.contains(port.as_str()));
-        let grouping: String = plugged.map(|port| format!("link set {port} group 1\n")).collect();
-        if grouping.is_empty() {
+        let plugged = self.ports_of(machines)?;
+        if plugged.is_empty() {
             return Ok(());
         }
         // Deleting a group takes as long as deleting one link.
-        self.0.run(Tool::Ip, &(grouping + "link delete group 1"))
+        let grouping: String = plugged.iter().map(|port| format!("link set {port} group 1\n")).collect();
+        match self.0.run(Tool::Ip, &(grouping + "link delete group 1")) {
+            // The cable of a machine whose daemon has ended goes by itself, a moment later.
+            Err(_) if self.ports_of(machines)? != plugged => self.unplug(machines),
+            outcome => outcome,
+        }
+    }
+
+    fn ports_of(&self, machines: &[Machine]) -> Result<Vec<String>> {
+        let devices = self.0.within(|| Ok(std::fs::read_to_string("/proc/thread-self/net/dev")?))?;
+        let ports: BTreeSet<_> =
+            devices.lines().filter_map(|line| Some(line.split_once(':')?.0.trim())).collect();
+        Ok(machines.iter().map(Machine::to_string).filter(|port| ports.contains(port.as_str())).collect())
     }
 
     /// Replaces all earlier cuts, in one step.

@@ -73,19 +73,19 @@ function notes({ copied_percent, reason, restarts }) {
   return [copied_percent != null && bar(copied_percent, 100, "moving"), small(remarks.join("; "))];
 }
 
-function drawTotals({ services, nodes, gateways }) {
+function drawTotals({ services, nodes }) {
   const inState = (state) => services.filter((service) => service.state === state).length;
   const total = (tone, figure, label) => make("div", { className: `card ${tone}` }, make("strong", {}, figure), small(label));
   const warning = (tone, number, label) => total(number ? tone : "plain", count(number), label);
   const down = nodes.filter((node) => node.state === "down").length;
   const shipped = services.reduce((sum, service) => sum + (service.activity?.bytes_per_second ?? 0), 0);
   find("totals").replaceChildren(
-    total("protected", `${count(inState("protected"))} / ${count(services.length)}`, "services protected"),
+    total("protected", count(inState("protected")), `of ${several(services.length, "service")} protected`),
     warning("degraded", inState("degraded"), "degraded"),
     warning("holding", inState("holding"), "holding output"),
     warning("throttled", services.filter((service) => service.throttled).length, "throttled"),
     warning("moving", services.filter((service) => service.copied_percent != null).length, "rebuilding"),
-    total(down ? "down" : "plain", `${nodes.length - down} / ${nodes.length}`, `nodes up, ${several(Object.keys(gateways).length, "gateway")}`),
+    total(down ? "down" : "plain", count(nodes.length - down), `of ${several(nodes.length, "node")} up`),
     total("plain", `${bytes(shipped)}/s`, "of epochs"),
   );
 
