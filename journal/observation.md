@@ -17,3 +17,6 @@ every service's files. An open port for metrics would list the services to anyon
 calls on the ports that already exist.
 
 **The page's secret is in its path,** and not in a cookie, because a browser sends a cookie for 127.0.0.1 to every port there.
+
+**At size.** With a made-up overview of 300 nodes and 2,400 services (1.4 MB), redrawing the page took 85-174 ms on a
+machine whose load average was about 180. It draws 100 rows at a time, those in trouble first.

@@ -116,14 +116,19 @@ impl Pass<'_> {
         }
     }
 
-    /// A member that is lost; or else one that is being drained, unless a move is already under way.
+    /// A member that is lost; or else, unless a move is already under way, one that is being drained, or
+    /// whose release could not take over.
     fn member_to_replace(&self, service: &Service, health: &Health) -> Option<NodeId> {
         let members = service.placement.members;
         // A node that has lost only etcd is still a good backup, and its primary knows it.
         let is_lost = |node: &NodeId| self.timers.is_lost(service.id, *node) && !health.is_vouched_for(*node);
-        let is_draining = |node: &NodeId| self.planner.fleet.draining.contains(node);
+        let fleet = self.planner.fleet;
+        let is_outdated = |node: &NodeId| {
+            fleet.nodes.get(node).is_some_and(|it| !it.versions.reads(service.placement.state_version))
+        };
+        let is_unwanted = |node: &NodeId| fleet.draining.contains(node) || is_outdated(node);
         let may_leave = |node: &NodeId| service.placement.leaving.is_empty() || !health.is_vouched_for(*node);
-        members.into_iter().find(is_lost).or(members.into_iter().filter(is_draining).find(may_leave))
+        members.into_iter().find(is_lost).or(members.into_iter().filter(is_unwanted).find(may_leave))
     }
 
     /// Makes at most one change for the better: to more racks, off a full node, or towards even load.

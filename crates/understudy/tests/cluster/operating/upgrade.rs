@@ -3,15 +3,15 @@
 use std::fs;
 
 use control::health::State;
-use control::status::NodeState;
+use control::status::{NodeState, NodeStatus, ServiceStatus};
 use lab::dev::{Layout, Machine};
 use state::{Format, StateVersion};
 
 use super::stop;
-use crate::harness::{TestCluster, assert_unharmed, await_value, light_load};
+use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
 
-fn start_release(cluster: &TestCluster, machine: Machine, releases_ahead: u32) {
-    let mut restart = cluster.command(&format!("dev fault restart {machine}"));
+fn start_release(cluster: &TestCluster, daemon: Machine, releases_ahead: u32) {
+    let mut restart = cluster.command(&format!("dev fault restart {daemon}"));
     assert!(restart.env("UNDERSTUDY_RELEASES_AHEAD", releases_ahead.to_string()).status().unwrap().success());
 }
 
@@ -21,7 +21,7 @@ fn log(cluster: &TestCluster, machine: Machine) -> String {
 
 fn fail_over(cluster: &TestCluster, releases_ahead: impl Fn(Machine) -> u32) {
     let before = cluster.await_state("kv", State::Protected);
-    let primary = crate::harness::machine(before.primary.unwrap());
+    let primary = machine(before.primary.unwrap());
     start_release(cluster, primary, releases_ahead(primary));
     await_value(|| cluster.status("kv"), |now| now.term > before.term && now.state == State::Protected);
 }
@@ -37,9 +37,8 @@ fn a_cluster_moves_node_by_node_to_a_newer_state_version_and_never_back() {
         stop(&cluster, node);
         start_release(&cluster, node, ahead);
         let name = node.to_string().parse().unwrap();
-        let is_back = |it: &control::status::NodeStatus| {
-            it.state == NodeState::Drained && it.versions.newest_state.0 == old.0 + ahead
-        };
+        let is_back =
+            |it: &NodeStatus| it.state == NodeState::Drained && it.versions.newest_state.0 == old.0 + ahead;
         await_value(|| cluster.node(name), is_back);
         cluster.ok(&format!("undrain {node}"));
     };
@@ -63,8 +62,11 @@ fn a_cluster_moves_node_by_node_to_a_newer_state_version_and_never_back() {
     load.wait_for_answers(50).unwrap();
     fail_over(&cluster, |_| 1);
 
-    replace_release(Machine::Node(4), 0);
-    cluster.refused("drain n1", "can't read its state");
+    let gone_back = cluster.status("kv").backups[0];
+    start_release(&cluster, machine(gone_back), 0);
+    let is_clear = |it: &ServiceStatus| it.leaving.is_empty() && !it.members.contains(&gone_back);
+    let member = await_value(|| cluster.status("kv"), is_clear).members[0];
+    cluster.refused(&format!("drain {member}"), "can't read its state");
     assert_unharmed(load);
 }
 
