@@ -2,7 +2,7 @@
 
 build: packages
 	cargo build --release --locked --workspace
-	@! grep -q UNDERSTUDY_SABOTAGE target/release/understudy || { echo "deliberate bugs are in the release build"; exit 1; }
+	@! grep -q -e UNDERSTUDY_SABOTAGE -e UNDERSTUDY_RELEASES_AHEAD target/release/understudy || { echo "test hooks are in the release build"; exit 1; }
 
 deb: build
 	scripts/package target/release/understudy target
