@@ -3,6 +3,11 @@
 A review of the parts that the simulator doesn't reach, for state that is missing from an epoch and for a machine's
 faults that are taken for the program's.
 
+**A mapping of a base file went stale, and then killed the supervisor.** A file that was mapped through a read-only descriptor kept
+showing its blob after the first write had copied it to an object, so the program read old bytes. Once the file grew, a read past
+the blob's end was taken for a damaged disk ("can't read the base file"), which every machine would have repeated. Such mappings
+now move to the object with the file. Test: `a_mapping_of_a_base_file_shows_later_writes`.
+
 **A full disk was shown to the program.** The first use of a system file copies it to the node's disk. When that failed, the
 `open` or `execve` gave `EIO`, and the epoch committed: with a 5 MB disk, a shell said `python3: Input/output error`. It is now
 a fault of the machine, so another takes over. The price: a system file that fits on no node's disk makes the service fail

@@ -10,8 +10,8 @@ use super::inode::Data;
 use super::{InodeId, Regular, report};
 use crate::Kernel;
 use crate::call::{Call, Outcome, require};
-use crate::file::Contents;
-use crate::memory::{Area, SpaceId};
+use crate::file::{Body, Contents};
+use crate::memory::{Area, SpaceId, View};
 use crate::wait::{OnSignal, Wait};
 
 /// Well inside an object, even with a mapping that runs past the end.
@@ -73,6 +73,7 @@ pub(crate) fn resize(cx: &mut Call, id: InodeId, size: u64) -> Result<(), Errno>
     if size == 0 && matches!(regular(cx, id).data, Data::Unpinned(_) | Data::Blob(_)) {
         let old = std::mem::take(cx.kernel.fs.tree.inodes[id].regular_mut());
         old.copying.into_iter().for_each(|(object, _)| cx.host.drop_object(object));
+        move_mappings_off_blob(cx, id)?;
     }
     cx.kernel.fs.tree.pin(cx.host.base(), id)?;
     let old_size = regular(cx, id).size;
@@ -157,6 +158,21 @@ fn copy_step(cx: &mut Call, id: InodeId) -> Result<(), Errno> {
         file.copying = Some((object, end));
     } else {
         file.data = Data::Object(object);
+        move_mappings_off_blob(cx, id)?;
+    }
+    Ok(())
+}
+
+/// A base file has just left its blob. Whoever mapped it before must see what is written to it from now on.
+fn move_mappings_off_blob(cx: &mut Call, id: InodeId) -> Result<(), Errno> {
+    let is_this_file = |file| matches!(cx.kernel.files.open[file].body, Body::Regular(open) if open.0 == id);
+    let stale =
+        mappings(cx.kernel, |view| matches!(view.contents, Contents::Blob(_)) && is_this_file(view.file));
+    for (space, area) in stale {
+        let object = object_of(cx, id)?;
+        cx.kernel.fs.tree.inodes[id].regular_mut().was_mapped = true;
+        cx.kernel.memory.set_contents(space, &area, Contents::Object(object));
+        cx.host.unmap(space, area.start..area.end);
     }
     Ok(())
 }
@@ -193,7 +209,16 @@ pub(super) fn note_change(cx: &mut Call, id: InodeId) {
 }
 
 pub(super) fn mappings_of(kernel: &Kernel, object: ObjectId) -> Vec<(SpaceId, Area)> {
+    mappings(kernel, |view| view.contents == Contents::Object(object))
+}
+
+fn mappings(kernel: &Kernel, is_wanted: impl Fn(View) -> bool) -> Vec<(SpaceId, Area)> {
     let areas = |&space| kernel.memory.areas_from(space, GuestAddr(0)).map(move |area| (space, *area));
-    let shows_object = |area: &Area| area.view.is_some_and(|view| view.contents == Contents::Object(object));
-    kernel.memory.spaces.keys().flat_map(areas).filter(|(_, area)| shows_object(area)).collect()
+    kernel
+        .memory
+        .spaces
+        .keys()
+        .flat_map(areas)
+        .filter(|(_, area)| area.view.is_some_and(&is_wanted))
+        .collect()
 }

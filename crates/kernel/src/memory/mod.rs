@@ -158,6 +158,11 @@ impl Memory {
     pub fn area_at(&self, space: SpaceId, addr: GuestAddr) -> Option<&Area> {
         self.areas_from(space, addr).next().filter(|area| area.start <= addr)
     }
+
+    /// The bytes of a whole area's file have moved.
+    pub fn set_contents(&mut self, space: SpaceId, area: &Area, contents: Contents) {
+        self.areas[(space, area.end.0)].view = area.view.map(|view| View { contents, ..view });
+    }
 }
 
 impl Kernel {

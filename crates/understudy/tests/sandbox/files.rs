@@ -18,6 +18,7 @@ use crate::programs::{Running, sandbox};
 pub fn all() -> Vec<Trial> {
     crate::trials![
         base_files_can_be_changed_moved_and_removed_without_touching_the_machine,
+        a_mapping_of_a_base_file_shows_later_writes,
         what_a_program_has_seen_stays_the_same_when_the_machine_changes,
         no_path_leads_to_a_private_file_of_the_machine,
         a_full_file_system_refuses_writes_until_space_is_freed,
@@ -65,6 +66,22 @@ fn base_files_can_be_changed_moved_and_removed_without_touching_the_machine() {
     assert_eq!(output, "a+bce\n. ./cut ./grown ./new ./new/deep ./new/deep/file ./tree\n");
     assert_eq!(fs::read_to_string(opt.path().join("grown")).unwrap(), "a");
     assert!(opt.path().join("gone").exists() && opt.path().join("old").exists());
+}
+
+fn a_mapping_of_a_base_file_shows_later_writes() {
+    let program = r#"
+import ctypes, mmap, os
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+for name, sharing, how in [("a", mmap.MAP_SHARED, 0), ("b", mmap.MAP_SHARED, os.O_TRUNC), ("c", mmap.MAP_PRIVATE, 0)]:
+    memory = libc.mmap(None, 1 << 20, mmap.PROT_READ, sharing, os.open(name, os.O_RDONLY), 0)
+    before = ctypes.string_at(memory, 3)
+    os.write(os.open(name, os.O_WRONLY | how), b"new" * 9000)
+    print(before.decode(), ctypes.string_at(memory, 3).decode(), ctypes.string_at(memory + 24000, 3).decode())
+"#;
+    let opt = folder_of(&[("a", "old"), ("b", "old"), ("c", "old"), ("map.py", program)]);
+    let output = Running::start(&mut with_opt(opt.path(), "python3 -S map.py")).finish().expect_success();
+    assert_eq!(output, "old new new\n".repeat(3));
 }
 
 fn what_a_program_has_seen_stays_the_same_when_the_machine_changes() {
