@@ -21,6 +21,9 @@ Test: `only_the_programs_own_failure_to_start_is_recorded`.
 but a hole splits one in two. A program that made holes until Linux would say `ENOMEM` reached the host's limit first:
 "the host refused to unmap memory". They are now counted at both. Test: `no_hoarding_of::holes_in_memory`.
 
+**So could a call with a buffer in a file that was mapped from beyond 128 TiB.** The image refused the offset, which counted as the
+machine's fault. It gives `EFAULT` now. Test: `a_call_faults_on_a_mapping_far_past_the_end_of_its_file`.
+
 **`execve` of a large system file stopped the whole service** while it was copied, as `open` once did. It now waits in the same
 way, also for a script's interpreter. `truncate` by path and the launch itself still copy on the spot.
 Test: `executing_a_large_file_holds_up_nothing_else`.

@@ -142,3 +142,11 @@ TEST(a_huge_reservation_costs_only_what_is_touched) {
     CHECK_EQ(setrlimit(RLIMIT_AS, &(struct rlimit){1L << 30, 1L << 30}), 0);
     CHECK_ERRNO(mmap(NULL, len, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), ENOMEM);
 }
+
+TEST(a_call_faults_on_a_mapping_far_past_the_end_of_its_file) {
+    int fd = file_of('a', PAGE);
+    char *far = mmap(NULL, PAGE, RW, MAP_SHARED, fd, 1L << 50);
+    CHECK(far != MAP_FAILED);
+    CHECK_ERRNO(pread(fd, far, 1, 0), EFAULT);
+    CHECK_ERRNO(access(far, F_OK), EFAULT);
+}

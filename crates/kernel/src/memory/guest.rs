@@ -2,10 +2,14 @@
 
 use std::ops::Range;
 
-use abi::{Errno, GuestAddr, PAGE_SIZE, Protection};
+use abi::{Errno, GuestAddr, PAGE_SIZE, Protection, USER_TOP};
 
 use super::{Backing, Memory, SpaceId};
 use crate::Host;
+use crate::call::require;
+
+/// Past the end of any file and any space. A file can be mapped from further on, but no object reaches there.
+const FURTHEST: u64 = USER_TOP.0;
 
 pub(crate) struct Guest<'a> {
     pub memory: &'a Memory,
@@ -34,7 +38,7 @@ impl Guest<'_> {
         let area =
             self.memory.area_at(self.space, word).filter(|area| area.protection.contains(Protection::WRITE));
         match area.map(|area| area.locate(self.space, word)) {
-            Some((Backing::Object(object), offset)) if offset.is_multiple_of(4) => {
+            Some((Backing::Object(object), offset)) if offset.is_multiple_of(4) && offset < FURTHEST => {
                 self.host.exchange_word(object, offset, expected, new).map_err(|_| Errno::ENOMEM)
             }
             _ => Err(Errno::EFAULT),
@@ -72,6 +76,7 @@ impl Guest<'_> {
             let area = area.ok_or(Errno::EFAULT)?;
             let step = (len - done).min((area.end - addr) as usize);
             let (backing, offset) = area.locate(self.space, addr);
+            require(offset + step as u64 <= FURTHEST, Errno::EFAULT)?;
             visit(self.host, backing, offset, done..done + step)?;
             done += step;
         }
