@@ -91,17 +91,7 @@ impl Cluster {
         path: &str,
         request: &impl Serialize,
     ) -> Result<T> {
-        let mut deadline = None;
-        loop {
-            match self.call(method.clone(), path, request).await {
-                Ok(answer) => return Ok(answer),
-                Err(Failure::Refused(reason)) => return Err(anyhow!(reason)),
-                Err(error) if Instant::now() > *deadline.get_or_insert(Instant::now() + RETRY_FOR) => {
-                    return Err(unreachable(error));
-                }
-                Err(_) => sleep(POLL).await,
-            }
-        }
+        persist(|| self.call(method.clone(), path, request)).await
     }
 
     async fn call<T: DeserializeOwned>(
@@ -139,6 +129,21 @@ impl Cluster {
         Ok(within(CONNECT_TIMEOUT, connect)
             .await
             .with_context(|| format!("can't reach {node} at {address}"))?)
+    }
+}
+
+/// Tries until there is an answer or a refusal, for [`RETRY_FOR`] after the first failure.
+async fn persist<T, F: Future<Output = Result<T, Failure>>>(attempt: impl Fn() -> F) -> Result<T> {
+    let mut deadline = None;
+    loop {
+        match attempt().await {
+            Ok(answer) => return Ok(answer),
+            Err(Failure::Refused(reason)) => return Err(anyhow!(reason)),
+            Err(error) if Instant::now() > *deadline.get_or_insert(Instant::now() + RETRY_FOR) => {
+                return Err(unreachable(error));
+            }
+            Err(_) => sleep(POLL).await,
+        }
     }
 }
 

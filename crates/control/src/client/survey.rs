@@ -14,11 +14,12 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use wire::{NodeId, ServiceName};
 
-use super::{Cluster, unreachable, within};
+use super::{Cluster, persist, within};
 use crate::agent::Holdings;
 use crate::fleet::{Fleet, Scope, Service};
 use crate::health::State;
 use crate::home::replace_file;
+use crate::https::Failure;
 
 const MOST_TO_ASK: usize = 32;
 /// A live node on a busy machine can take most of a second, and must not be shown as down for that.
@@ -56,16 +57,17 @@ impl Cluster {
     /// In the milliseconds of a handover, replicas' reports don't add up to a primary and two backups.
     /// So a service that looks short of copies although all its nodes are there gets a second look.
     pub async fn survey(&self, scope: Scope) -> Result<Survey> {
-        let mut survey = self.survey_once(scope).await?;
+        let look = || persist(move || self.survey_once(scope));
+        let mut survey = look().await?;
         let deadline = Instant::now() + HANDOVER;
         while survey.is_doubtful() && Instant::now() < deadline {
             sleep(HANDOVER / 20).await;
-            survey = self.survey_once(scope).await?;
+            survey = look().await?;
         }
         Ok(survey)
     }
 
-    async fn survey_once(&self, scope: Scope) -> Result<Survey> {
+    async fn survey_once(&self, scope: Scope) -> Result<Survey, Failure> {
         match self.call::<Fleet>(Method::POST, "/v1/fleet", &scope).await {
             Ok(mut fleet) => {
                 self.remember_nodes(&fleet);
@@ -86,7 +88,7 @@ impl Cluster {
                     fleet: fleet.narrowed_to(scope),
                     control_plane_trouble: Some(trouble.to_string()),
                 }),
-                None => Err(unreachable(trouble)),
+                None => Err(trouble),
             },
         }
     }

@@ -4,8 +4,11 @@ use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::Stdio;
+use std::thread;
+use std::time::Duration;
 
 use control::health::State;
+use lab::dev::Layout;
 use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, await_value};
@@ -117,4 +120,22 @@ fn a_file_of_services_is_applied_whole_and_only_once() {
     write("c -- sleep 601");
     cluster.refused("apply -f fleet", "line 5: c is running with other options");
     assert_eq!(cluster.services().iter().filter(|service| service.state == State::Protected).count(), 3);
+}
+
+#[test]
+fn status_outwaits_a_cluster_that_is_silent_for_a_while() {
+    // Longer than one try at the control daemons and one at the nodes.
+    const SILENCE: Duration = Duration::from_secs(5);
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let for_all = |fault: &str| {
+        for machine in ["c1", "c2", "c3", "n1", "n2", "n3"] {
+            cluster.ok(&format!("dev fault {fault} {machine}"));
+        }
+    };
+    for_all("pause");
+    let status = cluster.command("status").stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    thread::sleep(SILENCE);
+    for_all("resume");
+    let output = status.wait_with_output().unwrap();
+    assert!(output.status.success(), "{output:?}");
 }
