@@ -16,15 +16,24 @@ deposed once. Test: `replica_process::a_primary_whose_machine_loses_many_packets
 the backups took over only when it had been found stuck, 1.6 s later, and the stall came to 3.1 s. It now exits without tidying up.
 Test: `replica_process::a_replica_that_fails_does_not_wait_for_its_disk`.
 
+**A primary on a slow link kept its place.** With 30 ms of jitter on each packet, or 40 ms of delay, TCP between the replicas carried
+less than the service produced, for stalls of 3.0 to 4.6 s. (The harness's own delay line was starved of CPU in some of these.)
+Heartbeats now say when they were sent, and a primary is suspected when 16 of its last 32 took 10 ms longer than is usual for that
+link while the other backup's are prompt. A fixed limit on the round trip would depose every distant primary. A service that fills
+its own link looks slow too, so a machine that was slow is no evidence against another for 30 s: that allows one failover, and no
+storm. A round of 8 delay and duplication faults then had 3 failovers, and a longest stall of 0.71 s.
+Test: `replica_process::a_primary_whose_link_turns_slow_or_jittery_is_replaced`.
+
+**`run` and `status` gave up on a busy machine,** which failed two rounds as they started. Decisions were retried, but a survey had one
+try of 1.5 s at the control daemons and one at the nodes. It is now retried for 10 s too, if nobody at all answers.
+Test: `commands::status_outwaits_a_cluster_that_is_silent_for_a_while`.
+
 ## Not fixed
 
 - **A client's own timer, after a gateway's death** (once, 3.8 s, on a bulk upload). The segments that died with the gateway were sent
   again only 3.5 s after the client's tail probe, although we had answered that with a SACK at once. The connection had stalled
   for about a second just before. Our guess is that this inflated its timeout: a replayed segment is acknowledged late without having
   been resent, so it counts as a sample of the round trip.
-- **A primary on a slow link keeps its place.** With 30 ms of jitter on each packet, or 40 ms of delay, TCP between the replicas carried
-  less than the service produced (whole pages then, and later a bulk transfer), for stalls of 3.0 to 4.6 s. The harness's own delay line
-  was starved of CPU or blocked in some of these. Deposing every primary whose backups lag would turn heavy load into a storm of failovers.
 - **Stalls of 3 to 15 s on a host with no CPU to spare** (over 90% CPU pressure), most with no fault on the service's machines. Epochs kept
   committing, at 5 to 100 a second, and the program crawled. Most were in the programs that fork: the Python store, and Redis, whose
   saving child kept a closed connection open for 5.9 s.

@@ -3,8 +3,8 @@
 //! Silence is counted in the observer's own ticks, each of which first reads all that has arrived. So an
 //! observer that was paused or starved suspects nobody for it. A wrong verdict costs time, never safety.
 //!
-//! A primary whose machine loses many packets is never silent for long, and yet its clients stall. It is
-//! suspected too, if the service's other replica is heard well: else the fault may be here, or everywhere.
+//! A primary whose machine loses or delays many packets is never silent for long, and yet its clients stall.
+//! It is suspected too, if the service's other replica is heard well: else the fault may be here, or everywhere.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId};
 
+use super::lateness::{Lateness, Passage};
 use super::reception::Reception;
 use crate::channel::Verdict;
 
@@ -37,10 +38,24 @@ struct Watch {
     ticks_left: u32,
 }
 
+/// The way from another node to this one.
+#[derive(Default)]
+struct Link {
+    reception: Reception,
+    lateness: Lateness,
+}
+
+impl Link {
+    fn is_clearly_worse_than(&self, other: &Self) -> bool {
+        other.reception.is_flawless()
+            && (self.reception.is_lossy() || (self.lateness.is_slow() && other.lateness.is_prompt()))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Detector {
     watches: BTreeMap<Peer, Watch>,
-    receptions: BTreeMap<NodeId, Reception>,
+    links: BTreeMap<NodeId, Link>,
     /// Verdicts that have changed, for the caller to take.
     pub changes: Vec<(Peer, Verdict)>,
 }
@@ -53,13 +68,15 @@ impl Detector {
             peers.into_iter().map(|peer| (peer, before.remove(&peer).unwrap_or_else(new))).collect();
     }
 
-    /// Takes the serial of a node's beat, before its pulses.
-    pub fn count(&mut self, node: NodeId, serial: u8) {
-        self.receptions.entry(node).or_default().note(serial);
+    /// Takes the serial and the times of a node's beat, before its pulses.
+    pub fn count(&mut self, node: NodeId, serial: u8, passage: Passage) {
+        let link = self.links.entry(node).or_default();
+        link.reception.note(serial);
+        link.lateness.note(passage);
     }
 
     pub fn hear(&mut self, peer: Peer, mut pulse: Pulse) {
-        if pulse.primary && matches!(pulse.verdict, Verdict::Alive(_)) && self.is_alone_in_losing(peer) {
+        if pulse.primary && matches!(pulse.verdict, Verdict::Alive(_)) && self.is_alone_in_trouble(peer) {
             pulse.verdict = Verdict::Suspected;
         }
         let Some(watch) = self.watches.get_mut(&peer) else { return };
@@ -69,13 +86,14 @@ impl Detector {
         }
     }
 
-    fn is_alone_in_losing(&self, (service, node): Peer) -> bool {
-        let is_heard_well = |(&(of, other), watch): (&Peer, &Watch)| {
+    fn is_alone_in_trouble(&self, (service, node): Peer) -> bool {
+        let is_troubled = |link: &&Link| link.reception.is_lossy() || link.lateness.is_slow();
+        let Some(link) = self.links.get(&node).filter(is_troubled) else { return false };
+        self.watches.iter().any(|(&(of, other), watch)| {
             of == service
                 && matches!(watch.verdict, Some(Verdict::Alive(_)))
-                && self.receptions.get(&other).is_some_and(Reception::is_flawless)
-        };
-        self.receptions.get(&node).is_some_and(Reception::is_lossy) && self.watches.iter().any(is_heard_well)
+                && self.links.get(&other).is_some_and(|other| link.is_clearly_worse_than(other))
+        })
     }
 
     pub fn tick(&mut self) {
@@ -99,6 +117,11 @@ mod tests {
 
     fn peer() -> Peer {
         (ServiceId(1), "n2".parse().unwrap())
+    }
+
+    fn passage(beat: u8, transit_ms: u64) -> Passage {
+        let sent = TICK * beat.into();
+        Passage { sent, arrived: sent + Duration::from_millis(transit_ms) }
     }
 
     fn after_hearing(pulse: Option<Pulse>) -> Detector {
@@ -149,9 +172,26 @@ mod tests {
             let mut detector = Detector::default();
             detector.watch_only([peer(), backup]);
             for beat in 0..10 {
-                detector.count(backup.1, beat * backups_stride);
+                detector.count(backup.1, beat * backups_stride, passage(beat, 0));
                 detector.hear(backup, BACKUP);
-                detector.count(peer().1, beat * 2);
+                detector.count(peer().1, beat * 2, passage(beat, 0));
+                detector.hear(peer(), PRIMARY);
+            }
+            assert_eq!(detector.changes.contains(&(peer(), Verdict::Suspected)), is_suspected);
+        }
+    }
+
+    #[test]
+    fn a_slow_primary_is_suspected_only_if_the_other_backup_is_prompt() {
+        let backup = (ServiceId(1), "n3".parse().unwrap());
+        for (backups_delay, is_suspected) in [(0, true), (40, false)] {
+            let mut detector = Detector::default();
+            detector.watch_only([peer(), backup]);
+            for beat in 0..40 {
+                let has_begun = u64::from(beat > 0);
+                detector.count(backup.1, beat, passage(beat, has_begun * backups_delay));
+                detector.hear(backup, BACKUP);
+                detector.count(peer().1, beat, passage(beat, has_begun * 40));
                 detector.hear(peer(), PRIMARY);
             }
             assert_eq!(detector.changes.contains(&(peer(), Verdict::Suspected)), is_suspected);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec};
@@ -18,6 +18,7 @@ use wire::{Role, ServiceId, tunnel};
 use super::Daemon;
 use super::detector::{Detector, Pulse, TICK, TICKS_PER_SLOW_BEAT};
 use super::hosted::{Condition, Status};
+use super::lateness::Passage;
 use crate::ReplicaRole;
 use crate::channel::Verdict;
 
@@ -27,6 +28,8 @@ type Pulses = Vec<(ServiceId, Pulse)>;
 struct Beat {
     /// Counts the beats to one node, so that it can tell how many are lost.
     serial: u8,
+    /// Since the sender started, so that the receiver can tell when beats begin to take longer.
+    sent_ms: u64,
     pulses: Pulses,
 }
 
@@ -64,12 +67,19 @@ struct Heart {
     socket: tunnel::Socket,
     detector: Detector,
     serials: BTreeMap<SocketAddr, u8>,
+    started: Instant,
 }
 
 pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
     let socket =
         tunnel::Socket::bind(daemon.config.listen, daemon.credentials.clone(), &[Role::Node, Role::Gateway])?;
-    let heart = Heart { daemon, socket, detector: Detector::default(), serials: BTreeMap::new() };
+    let heart = Heart {
+        daemon,
+        socket,
+        detector: Detector::default(),
+        serials: BTreeMap::new(),
+        started: Instant::now(),
+    };
     thread::Builder::new().name("heartbeat".into()).spawn(|| heart.run()).map(drop)
 }
 
@@ -119,12 +129,13 @@ impl Heart {
         }
         self.detector.watch_only(peers);
         let now = Instant::now();
+        let sent_ms = (now - self.started).as_millis() as u64;
         self.serials.retain(|address, _| beats.contains_key(address));
         for (address, pulses) in beats {
             let serial = self.serials.entry(address).or_default();
             for part in pulses.chunks(PULSES_PER_BEAT) {
                 *serial = serial.wrapping_add(1);
-                let beat = Beat { serial: *serial, pulses: part.to_vec() };
+                let beat = Beat { serial: *serial, sent_ms, pulses: part.to_vec() };
                 self.socket.send(now, address, &postcard::to_stdvec(&beat).expect("plain data serializes"));
             }
         }
@@ -134,7 +145,7 @@ impl Heart {
     fn listen(&mut self) {
         let (now, rejected) = (Instant::now(), self.socket.rejected());
         let mut handle = |sender: &tunnel::Sender, message: &[u8]| {
-            if dispatch(&self.daemon, &mut self.detector, sender, message).is_none() {
+            if dispatch(&self.daemon, &mut self.detector, self.started.elapsed(), sender, message).is_none() {
                 self.daemon.count_rejections(1);
             }
         };
@@ -155,10 +166,16 @@ impl Heart {
 }
 
 /// `None` if the message makes no sense.
-fn dispatch(daemon: &Daemon, detector: &mut Detector, sender: &tunnel::Sender, message: &[u8]) -> Option<()> {
+fn dispatch(
+    daemon: &Daemon,
+    detector: &mut Detector,
+    arrived: Duration,
+    sender: &tunnel::Sender,
+    message: &[u8],
+) -> Option<()> {
     if let Some(node) = sender.identity.node() {
         let beat: Beat = postcard::from_bytes(message).ok()?;
-        detector.count(node, beat.serial);
+        detector.count(node, beat.serial, Passage { sent: Duration::from_millis(beat.sent_ms), arrived });
         for (service, pulse) in beat.pulses {
             detector.hear((service, node), pulse);
         }

@@ -7,6 +7,7 @@ mod detector;
 mod heartbeat;
 mod hosted;
 mod keeper;
+mod lateness;
 mod listener;
 mod machine;
 mod rebuilds;

@@ -9,7 +9,7 @@ use std::time::Instant;
 use control::health::State;
 use control::home::Home;
 use control::status::ServiceStatus;
-use lab::dev::{DiskFault, Layout, Target};
+use lab::dev::{DiskFault, Lag, Layout, Target};
 use rand::{Rng, RngCore, SeedableRng};
 use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
 use rustix::process::{Signal, kill_process};
@@ -48,6 +48,21 @@ fn a_primary_whose_machine_loses_many_packets_is_replaced() {
     cluster.lab.drop_packets(&others, &primary, 30).unwrap();
     await_value(|| cluster.status("kv"), |now| now.primary.is_some() && now.primary != before.primary);
     assert_unharmed(load);
+}
+
+#[test]
+fn a_primary_whose_link_turns_slow_or_jittery_is_replaced() {
+    for (delay_ms, jitter_ms) in [(40, 0), (0, 30)] {
+        let cluster = TestCluster::start();
+        let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+        let before = cluster.await_state("kv", State::Protected);
+        load.wait_for_answers(50).unwrap();
+        let backups: Vec<_> = before.backups.iter().copied().map(machine).collect();
+        let lag = Lag { delay_ms, jitter_ms, duplicate_percent: 0 };
+        let _lagging = cluster.lab.lag(machine(before.primary.unwrap()), &backups, lag).unwrap();
+        await_value(|| cluster.status("kv"), |now| now.primary.is_some() && now.primary != before.primary);
+        assert_unharmed(load);
+    }
 }
 
 #[test]

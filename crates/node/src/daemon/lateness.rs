@@ -1,0 +1,98 @@
+//! Whether another machine's heartbeats take longer to get here than they used to.
+//!
+//! A beat says when it was sent. The two clocks are unrelated, so only changes in their difference mean
+//! anything: a machine that is far away, or that sends its beats late, doesn't look slow.
+
+use std::time::Duration;
+
+/// By the sender's clock and by this machine's, each from an origin of its own.
+#[derive(Clone, Copy)]
+pub(super) struct Passage {
+    pub sent: Duration,
+    pub arrived: Duration,
+}
+
+const LATE_SECONDS: f64 = 0.010;
+/// A longer delay is a pause or a restart, or has shown as silence already.
+const LEAP_SECONDS: f64 = 0.200;
+/// The usual transit rises at this rate, to follow clocks that drift and routes that change for good.
+const DRIFT: f64 = 0.001;
+/// Late beats among the last 32.
+const SLOW_FROM: u32 = 16;
+const SLOW_UNTIL: u32 = 4;
+const LAST_FOUR: u32 = 0b1111;
+/// A service that fills its primary's link will fill the next primary's too. So a machine that was slow
+/// is no evidence against another for this long, and failovers can't chase each other.
+const PROBATION: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Lateness {
+    /// The least of the recent differences between the clocks, in seconds.
+    usual_transit: Option<f64>,
+    last_arrival: Duration,
+    /// A bit for each beat that was late, the latest's lowest.
+    late: u32,
+    is_slow: bool,
+    probation_ends: Duration,
+}
+
+impl Lateness {
+    pub fn note(&mut self, Passage { sent, arrived }: Passage) {
+        let transit = arrived.as_secs_f64() - sent.as_secs_f64();
+        let drift = DRIFT * arrived.saturating_sub(self.last_arrival).as_secs_f64();
+        let usual = self.usual_transit.filter(|usual| transit - usual < LEAP_SECONDS);
+        let usual = usual.map_or(transit, |usual| transit.min(usual + drift));
+        (self.usual_transit, self.last_arrival) = (Some(usual), arrived);
+        self.late = (self.late << 1) | u32::from(transit - usual >= LATE_SECONDS);
+        self.is_slow = self.late.count_ones() >= if self.is_slow { SLOW_UNTIL } else { SLOW_FROM };
+        if self.is_slow {
+            self.probation_ends = arrived + PROBATION;
+        }
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.is_slow
+    }
+
+    pub fn is_prompt(&self) -> bool {
+        self.late & LAST_FOUR == 0 && self.last_arrival >= self.probation_ends
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::repeat_n;
+
+    use super::*;
+
+    /// A beat every 40 ms, each with its transit in milliseconds.
+    fn after(transits: impl IntoIterator<Item = u64>) -> Lateness {
+        let mut lateness = Lateness::default();
+        for (transit, beat) in transits.into_iter().zip(0..) {
+            let sent = Duration::from_millis(40 * beat);
+            lateness.note(Passage { sent, arrived: sent + Duration::from_millis(transit) });
+        }
+        lateness
+    }
+
+    #[test]
+    fn distance_drift_restarts_and_brief_delays_are_not_slowness() {
+        assert!(after(repeat_n(150, 100)).is_prompt());
+        assert!(after((0..10_000).map(|beat| beat / 50)).is_prompt());
+        assert!(after(repeat_n(0, 50).chain(repeat_n(9000, 50))).is_prompt());
+        assert!(after([0, 160, 120, 80, 40, 0, 0, 0, 0]).is_prompt());
+    }
+
+    #[test]
+    fn new_delay_or_jitter_is_slowness() {
+        assert!(after([0].into_iter().chain(repeat_n(40, 16))).is_slow());
+        assert!(after((0..32).map(|beat| beat * 7 % 30)).is_slow());
+    }
+
+    #[test]
+    fn a_machine_that_has_mended_is_on_probation() {
+        let mended_for = |beats| after([0].into_iter().chain(repeat_n(40, 32)).chain(repeat_n(0, beats)));
+        assert!(!mended_for(32).is_slow() && !mended_for(700).is_prompt());
+        assert!(mended_for(800).is_prompt());
+    }
+}
