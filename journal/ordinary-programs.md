@@ -38,5 +38,5 @@ mended since.
 Redis's suite first lost 70 cases to a single one, which moves the server to a port that it expects to be taken. That
 holds only if the suite and the server share a machine, so that case is skipped.
 
-`stress-ng --verify`, for a second on each of 65 stressors, crashed nothing. It shows what is still missing: `capget` of
+`stress-ng --verify`, for a second on each of 64 stressors, crashed nothing. It shows what is still missing: `capget` of
 process 1, `adjtimex`, the old `termio` requests, and `IPC_INFO`.
