@@ -40,3 +40,6 @@ holds only if the suite and the server share a machine, so that case is skipped.
 
 `stress-ng --verify`, for a second on each of 64 stressors, crashed nothing. It shows what is still missing: `capget` of
 process 1, `adjtimex`, the old `termio` requests, and `IPC_INFO`.
+
+Redis's suite has been run only in slices, not yet in one piece. In one slice the *native* server hung in
+`unit/type/stream-cgroups`, waiting for a rewrite of its log; we didn't find why, and the unit passed in another slice.

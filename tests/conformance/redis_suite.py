@@ -31,7 +31,7 @@ def run(options):
             passed = set()
             for unit in units:
                 runner = ["./runtest", "--host", address, "--port", "6379", "--single", unit, "--durable"]
-                runner += ["--skiptest", NEEDS_THE_CLIENTS_MACHINE]
+                runner += ["--skiptest", NEEDS_THE_CLIENTS_MACHINE, "--timeout", "600"]
                 log = options.logs / f"{way}-{unit.replace('/', '-')}"
                 with log.open("w") as output:
                     command = [options.understudy, "dev", "exec", "--", *runner]
@@ -47,7 +47,8 @@ def run(options):
             in_clients_network = [options.understudy, "dev", "exec", "--"]
             plain = subprocess.Popen(in_clients_network + REDIS, cwd=folder, env=environment, stdout=subprocess.DEVNULL)
             try:
-                understudy("run", "kv", "--durability", "memory", "--", *REDIS)
+                # Some cases write to the server's folder, as if it were on their own machine.
+                understudy("run", "kv", "--workdir", folder, "--durability", "memory", "--", *REDIS)
                 native = run_units("native", "127.0.0.1")
             finally:
                 plain.kill()
