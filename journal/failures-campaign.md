@@ -34,6 +34,12 @@ Test: `commands::status_outwaits_a_cluster_that_is_silent_for_a_while`.
   again only 3.5 s after the client's tail probe, although we had answered that with a SACK at once. The connection had stalled
   for about a second just before. Our guess is that this inflated its timeout: a replayed segment is acknowledged late without having
   been resent, so it counts as a sample of the round trip.
+- **A client's backoff, after both gateways were out** (3.35 s while servable, in 1 of 3 rounds of
+  `--seed 1 --faults 24 --faults-per-round 8 --services 1 --programs redis --only gateway`, which did not reproduce the stall above).
+  One gateway was paused and the other killed, so for 3.3 s there was none. A client sent its request again after 0.2, 0.7, 1.5 and
+  3.2 s, all to the dead one, and next after 6.5 s. The service had never seen those bytes, so it had nothing to acknowledge or
+  replay. An ICMP "unreachable" makes Linux undo a step of its backoff (RFC 6069), but some sockets would report it as an error, so
+  it was not tried.
 - **Stalls of 3 to 15 s on a host with no CPU to spare** (over 90% CPU pressure), most with no fault on the service's machines. Epochs kept
   committing, at 5 to 100 a second, and the program crawled. Most were in the programs that fork: the Python store, and Redis, whose
   saving child kept a closed connection open for 5.9 s.
