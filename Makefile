@@ -28,6 +28,8 @@ bench: build
 	$(UNDERSTUDY) bench latency --program dispatch
 	$(UNDERSTUDY) bench failover --program redis
 	$(UNDERSTUDY) bench failover --program dispatch
+	$(UNDERSTUDY) bench gateways
+	$(UNDERSTUDY) bench scale --nodes 30 --drained 2 --plot target/scale.svg
 	scripts/as-root cargo bench --locked -p sandbox
 
 SEED = 1

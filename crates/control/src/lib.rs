@@ -27,4 +27,4 @@ pub mod status;
 mod store;
 pub mod versions;
 
-pub use store::{LARGEST_VALUE, readmit_etcd_member};
+pub use store::{LARGEST_VALUE, etcd_leader, readmit_etcd_member};

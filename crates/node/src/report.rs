@@ -107,6 +107,8 @@ pub struct Counters {
     pub handovers: u64,
     /// Copies of the image that it has begun to receive.
     pub copies: u64,
+    /// What it has received in them.
+    pub copied_bytes: u64,
     pub packets_in: u64,
     pub packets_out: u64,
     /// Connections and datagrams that were turned away.

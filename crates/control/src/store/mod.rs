@@ -231,3 +231,15 @@ pub async fn readmit_etcd_member(cluster: &ClusterConfig, credentials: &Credenti
         sleep(RENEW_EVERY).await;
     }
 }
+
+/// The member that says that it leads, if one does.
+pub async fn etcd_leader(cluster: &ClusterConfig, credentials: &Credentials) -> Option<SocketAddr> {
+    let store = Store::new(&cluster.etcd, credentials);
+    let leads = async |member: SocketAddr| {
+        let client = Client::connect([format!("https://{member}")], Some(store.options.clone()));
+        let status = client.await.ok()?.status().await.ok()?;
+        (status.header()?.member_id() == status.leader()).then_some(member)
+    };
+    let answers = store.members.iter().map(|member| timeout(RENEW_TIMEOUT, leads(*member)));
+    futures::future::join_all(answers).await.into_iter().flatten().flatten().next()
+}

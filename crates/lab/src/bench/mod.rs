@@ -5,6 +5,7 @@ mod failover;
 mod latency;
 mod meter;
 mod native;
+mod scale;
 mod service;
 
 use anyhow::Result;
@@ -20,12 +21,14 @@ pub struct Arguments {
 enum Benchmark {
     Latency(latency::Arguments),
     Failover(failover::Arguments),
+    Scale(scale::Arguments),
 }
 
 pub fn command(arguments: Arguments) -> Result<()> {
     match arguments.benchmark {
         Benchmark::Latency(arguments) => latency::run(&arguments),
         Benchmark::Failover(arguments) => failover::run(&arguments),
+        Benchmark::Scale(arguments) => scale::run(&arguments),
     }
 }
 

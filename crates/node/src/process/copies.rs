@@ -53,7 +53,7 @@ pub(super) struct Import {
     pub source: NodeId,
     pieces: mpsc::Receiver<Result<Piece>>,
     offer: Option<Offer>,
-    received: u64,
+    pub received: u64,
     blobs_lost: bool,
 }
 

@@ -116,8 +116,10 @@ impl Process {
     pub(super) fn advance_import(&mut self) -> Result<()> {
         self.import_busy = false;
         let (Some(import), Part::Backup(image)) = (&mut self.import, &mut self.part) else { return Ok(()) };
-        let source = import.source;
-        match import.advance(image, |blobs| self.blob_gate.has_all(source, blobs)) {
+        let (source, received) = (import.source, import.received);
+        let progress = import.advance(image, |blobs| self.blob_gate.has_all(source, blobs));
+        self.counters.copied_bytes += import.received - received;
+        match progress {
             Ok(Progress::Waiting) => return Ok(()),
             Ok(Progress::Percent(percent)) => {
                 self.import_busy = true;

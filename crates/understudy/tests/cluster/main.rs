@@ -21,6 +21,7 @@ mod power;
 mod programs;
 mod replica_process;
 mod reprotection;
+mod scale;
 mod security;
 mod unlike;
 mod zombies;

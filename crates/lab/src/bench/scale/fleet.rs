@@ -1,0 +1,115 @@
+//! The cluster and its services, seen and ordered about as an operator would.
+
+use std::fmt::Write;
+use std::ops::Deref;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use control::health::State;
+use control::status::{NodeStatus, ServiceStatus};
+use wire::Role;
+
+use crate::bench::service::{Cluster, Program};
+use crate::dev::{Lab, Layout, Machine, TemporaryLab};
+use crate::load::{Load, Plan, Target};
+
+/// How long a wait may go on while it comes no nearer to its end.
+const PATIENCE: Duration = Duration::from_secs(120);
+const GLANCE: Duration = Duration::from_millis(500);
+
+pub struct Fleet(Cluster);
+
+impl Fleet {
+    pub fn up(layout: Layout) -> Result<Self> {
+        Ok(Self(Cluster(TemporaryLab::up(layout, &std::env::current_exe()?)?)))
+    }
+
+    /// Starts `s1`, `s2` and so on from one file.
+    pub fn apply(&self, services: u32, heap: u64) -> Result<()> {
+        let command = Program::Dispatch.command_line(heap)?;
+        let (program, flags) = (&command[0], command[1..].join(" "));
+        let mut lines = String::new();
+        for number in 1..=services {
+            writeln!(lines, "s{number} --copy '{program}:/dispatch' -- /dispatch {flags}")?;
+        }
+        fs::write(self.0.0.scratch().join("services"), lines)?;
+        self.order(&["apply", "--file", "services"])
+    }
+
+    pub fn order(&self, arguments: &[&str]) -> Result<()> {
+        self.0.order(arguments).map(drop)
+    }
+
+    pub fn services(&self) -> Result<Vec<ServiceStatus>> {
+        Ok(serde_json::from_slice(&self.0.order(&["status", "--json"])?)?)
+    }
+
+    /// The Nth service gets an Nth of the `busiest` rate.
+    pub fn load(&self, busiest: u32, plan: &Plan) -> Result<Load> {
+        let target = |(service, rank): (&ServiceStatus, u32)| Target {
+            rate: Some((busiest / rank).max(1)),
+            ..Program::Dispatch.target(service.address)
+        };
+        let targets: Vec<_> = self.services()?.iter().zip(1..).map(target).collect();
+        self.network(Machine::Clients)?.within(|| Load::start(&targets, plan))
+    }
+
+    pub fn rack_of_etcds_leader(&self) -> Result<u16> {
+        let (cluster, credentials) = (self.home().cluster()?, self.home().credentials(Role::Admin)?);
+        let leader = self.network(Machine::Clients)?.within(|| {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(control::etcd_leader(&cluster, &credentials)).context("etcd has no leader")
+        })?;
+        let member = self.layout().machines().into_iter().find(|machine| machine.address() == leader.ip());
+        member.and_then(|member| self.layout().rack_of(member)).context("etcd's leader is in no rack")
+    }
+
+    /// Waits until each service has three current copies on machines that run, and none on the move.
+    pub fn await_protection(&self) -> Result<()> {
+        await_none("services are not protected", || {
+            let mut dead = self.layout().machines();
+            dead.retain(|machine| !self.is_running(*machine));
+            let dead: Vec<_> = dead.iter().map(Machine::to_string).collect();
+            let mut services = self.services()?;
+            services.retain(|service| {
+                service.state != State::Protected
+                    || !service.leaving.is_empty()
+                    || service.members.iter().any(|member| dead.iter().any(|name| name == member.as_str()))
+            });
+            Ok(services)
+        })
+    }
+
+    /// Waits until no node is more than two below the mean, in replicas or in primaries.
+    pub fn await_balance(&self) -> Result<()> {
+        await_none("nodes have less than their share", || {
+            let mut nodes: Vec<NodeStatus> = serde_json::from_slice(&self.0.order(&["nodes", "--json"])?)?;
+            let mean = |count: fn(&NodeStatus) -> usize| nodes.iter().map(count).sum::<usize>() / nodes.len();
+            let (replicas, primaries) = (mean(|node| node.replicas), mean(|node| node.primaries));
+            nodes.retain(|node| node.replicas + 2 < replicas || node.primaries + 2 < primaries);
+            Ok(nodes)
+        })
+    }
+}
+
+impl Deref for Fleet {
+    type Target = Lab;
+
+    fn deref(&self) -> &Lab {
+        &self.0.0
+    }
+}
+
+fn await_none<T: std::fmt::Debug>(complaint: &str, left: impl Fn() -> Result<Vec<T>>) -> Result<()> {
+    let (mut fewest, mut since) = (usize::MAX, Instant::now());
+    loop {
+        let left = left()?;
+        let Some(first) = left.first() else { return Ok(()) };
+        if left.len() < fewest {
+            (fewest, since) = (left.len(), Instant::now());
+        }
+        ensure!(since.elapsed() < PATIENCE, "{} {complaint}, such as {first:?}", left.len());
+        thread::sleep(GLANCE);
+    }
+}
