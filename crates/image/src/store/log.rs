@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -23,6 +24,8 @@ const LARGEST_SEGMENT: u64 = 16 << 20;
 const ZEROS_AT_ONCE: u64 = 256 << 10;
 /// How many spare segments are kept though a whole round of the log didn't need them.
 const SLACK: usize = 2;
+/// A log with fewer batches a second than this gains too little from spare segments to pay for their room.
+const QUIET_RATE: f64 = 5.0;
 
 /// Stored logs depend on the order of these.
 #[derive(Serialize, Deserialize)]
@@ -118,6 +121,8 @@ pub struct Log {
     writing: Option<DiskFile>,
     spare: VecDeque<Segment>,
     preparing: Option<JoinHandle<io::Result<Segment>>>,
+    /// When batches were last freed, and the next batch then.
+    round: (Instant, u64),
 }
 
 impl Log {
@@ -129,7 +134,8 @@ impl Log {
         let mut writing = live.back().map(|segment| disk.reopen(&segment_name(segment.file))).transpose()?;
         // The last process may have died between its last write and the sync.
         writing.iter_mut().try_for_each(DiskFile::sync)?;
-        Ok(Self { disk, salt, next_batch, next_file, live, writing, spare, preparing: None })
+        let round = (Instant::now(), next_batch);
+        Ok(Self { disk, salt, next_batch, next_file, live, writing, spare, preparing: None, round })
     }
 
     pub fn next_batch(&self) -> u64 {
@@ -161,9 +167,9 @@ impl Log {
 
     /// Lets the batches before `first_batch` be overwritten.
     pub fn free_before(&mut self, first_batch: u64) -> io::Result<()> {
-        for unused in self.spare.drain(..self.spare.len().saturating_sub(SLACK)) {
-            self.disk.remove(&segment_name(unused.file))?;
-        }
+        let (began, batch) = std::mem::replace(&mut self.round, (Instant::now(), self.next_batch));
+        let is_quiet = ((self.next_batch - batch) as f64) < QUIET_RATE * began.elapsed().as_secs_f64();
+        self.remove_spares(SLACK)?;
         while self.live.get(1).is_some_and(|next| next.first_batch <= first_batch) {
             self.spare.extend(self.live.pop_front());
         }
@@ -171,7 +177,16 @@ impl Log {
         if let Some(oldest) = self.live.front_mut() {
             oldest.first_batch = oldest.first_batch.max(first_batch);
         }
-        Ok(())
+        if is_quiet && first_batch == self.next_batch {
+            self.writing = None;
+            self.spare.extend(self.live.drain(..));
+        }
+        if is_quiet { self.remove_spares(0) } else { Ok(()) }
+    }
+
+    fn remove_spares(&mut self, kept: usize) -> io::Result<()> {
+        let mut unused = self.spare.drain(..self.spare.len().saturating_sub(kept));
+        unused.try_for_each(|segment| self.disk.remove(&segment_name(segment.file)))
     }
 
     /// Has another thread make a segment, if one will soon be needed.

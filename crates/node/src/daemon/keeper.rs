@@ -72,6 +72,8 @@ impl Keeper {
         let mut child = Command::new("/proc/self/exe")
             .arg0("understudy")
             .args([REPLICA_SUBCOMMAND, self.hosted.original.name.as_str()])
+            // Only the first arena can give back all that is free in it.
+            .env("MALLOC_ARENA_MAX", "1")
             .stdin(theirs)
             .spawn()?;
         let limit = self.limit_cpu(&child);

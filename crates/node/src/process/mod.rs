@@ -21,6 +21,7 @@ mod program;
 mod records;
 mod reporting;
 mod throttle;
+mod tidying;
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
@@ -46,6 +47,7 @@ use self::links::Links;
 use self::program::Program;
 pub(crate) use self::records::LOG_BYTES;
 use self::reporting::Reporting;
+use self::tidying::Tidying;
 use crate::channel::{Channel, Life, Notice, Order};
 use crate::folder::{self, Folder};
 use crate::trace::{Event, Trace, packet_hash};
@@ -102,6 +104,7 @@ struct Process {
 
     files_requests: Vec<FilesRequest>,
     reporting: Reporting,
+    tidying: Tidying,
     counters: Counters,
     trace: Trace,
 }
@@ -175,6 +178,7 @@ impl Process {
             import_busy: false,
             files_requests: Vec::new(),
             reporting: Reporting::default(),
+            tidying: Tidying::new(Instant::now()),
             counters: Counters::default(),
             trace,
             assignment,
@@ -205,6 +209,7 @@ impl Process {
         self.disk.checkpoint_if_due(self.part.image(), || self.replica.checkpoint_mark());
         self.fetch_blobs()?;
         self.serve_files()?;
+        self.tidying.note_turn(now);
         self.report()
     }
 
