@@ -2,6 +2,8 @@
 //! cluster down. Figures from different commits are compared, so options are only ever added.
 
 mod failover;
+mod fleet;
+mod gateways;
 mod latency;
 mod meter;
 mod native;
@@ -22,6 +24,7 @@ enum Benchmark {
     Latency(latency::Arguments),
     Failover(failover::Arguments),
     Scale(scale::Arguments),
+    Gateways(gateways::Arguments),
 }
 
 pub fn command(arguments: Arguments) -> Result<()> {
@@ -29,6 +32,7 @@ pub fn command(arguments: Arguments) -> Result<()> {
         Benchmark::Latency(arguments) => latency::run(&arguments),
         Benchmark::Failover(arguments) => failover::run(&arguments),
         Benchmark::Scale(arguments) => scale::run(&arguments),
+        Benchmark::Gateways(arguments) => gateways::run(&arguments),
     }
 }
 

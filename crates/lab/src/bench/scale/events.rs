@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 
-use super::fleet::Fleet;
 use super::unix_seconds;
+use crate::bench::fleet::Fleet;
 use crate::dev::{Action, Machine, Target};
 use crate::load::Load;
 

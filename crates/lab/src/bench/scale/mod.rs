@@ -2,7 +2,7 @@
 //! racks fail and nodes are drained. One connection to each service lasts through all of it.
 
 mod events;
-mod fleet;
+
 mod host;
 mod observer;
 mod plot;
@@ -15,9 +15,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 
 use self::events::{Event, Stage};
-use self::fleet::Fleet;
 use self::observer::Observer;
 use self::summary::{Idle, Summary};
+use super::fleet::Fleet;
 use crate::dev::Layout;
 use crate::load::Plan;
 

@@ -7,8 +7,8 @@ use anyhow::Result;
 use serde::Serialize;
 
 use super::events::Phase;
-use super::fleet::Fleet;
 use super::observer::Sample;
+use crate::bench::fleet::Fleet;
 use crate::bench::meter::{Meter, Usage};
 use crate::bench::{greatest, mebibytes, median};
 use crate::dev::Target;

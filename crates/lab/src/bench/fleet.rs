@@ -1,4 +1,4 @@
-//! The cluster and its services, seen and ordered about as an operator would.
+//! A cluster with many services, seen and ordered about as an operator would.
 
 use std::fmt::Write;
 use std::ops::Deref;
@@ -10,7 +10,7 @@ use control::health::State;
 use control::status::{NodeStatus, ServiceStatus};
 use wire::Role;
 
-use crate::bench::service::{Cluster, Program};
+use super::service::{Cluster, Program};
 use crate::dev::{Lab, Layout, Machine, TemporaryLab};
 use crate::load::{Load, Plan, Target};
 
