@@ -19,7 +19,7 @@ use crate::layout::{BOARD, BOOT, BOOT_SCRIPT, HOST_TOP, PAGE, STUB};
 use crate::listener::Listener;
 use crate::shared::SharedMemory;
 use crate::stub::{self, LABELS};
-use crate::{cpu, filter, frame};
+use crate::{cpu, filter, frame, network};
 
 /// The template's own descriptor for the listener, which the supervisor must have it close.
 pub(crate) const LISTENER: i32 = 0;
@@ -65,6 +65,7 @@ fn await_listener(child: &mut Child, script: &Script) -> Result<Template> {
     let mut failed_step = Vec::new();
     child.stdout.take().expect("it was piped").read_to_end(&mut failed_step).doing("hear from the stub")?;
     // After closing its output it installs the filter, and from then on can't tell us anything.
+    let mut rest = Duration::from_micros(20);
     loop {
         if let Some(status) = child.try_wait().doing("watch the stub")? {
             let step = failed_step.first().map_or(script.purposes.len() - 1, |&step| step.into());
@@ -78,7 +79,8 @@ fn await_listener(child: &mut Child, script: &Script) -> Result<Template> {
             Ok(_) | Err(rustix::io::Errno::BADF | rustix::io::Errno::SRCH) => {}
             Err(cause) => return Err(cause).doing("hand over the stub's listener"),
         }
-        std::thread::sleep(Duration::from_micros(20));
+        std::thread::sleep(rest);
+        rest = (rest * 2).min(Duration::from_millis(2));
     }
 }
 
@@ -137,8 +139,16 @@ impl Script {
     fn give_up_privileges(&mut self) {
         const CAPABILITIES_VERSION_3: u32 = 0x2008_0522;
         let is_root = is_real_root();
-        let namespaces = libc::CLONE_NEWNET | if is_root { 0 } else { libc::CLONE_NEWUSER };
-        self.call("make empty namespaces (try as root)", libc::SYS_unshare, &[namespaces as u64]);
+        if let Some(path) = network::lent().filter(|_| is_root) {
+            // It is opened as descriptor 0, the lowest that is free.
+            let path = self.constant(path.as_bytes_with_nul());
+            self.call("close the board", libc::SYS_close, &[0]);
+            self.call("open the empty network", libc::SYS_open, &[path, libc::O_RDONLY as u64]);
+            self.call("enter the empty network", libc::SYS_setns, &[0, libc::CLONE_NEWNET as u64]);
+        } else {
+            let namespaces = libc::CLONE_NEWNET | if is_root { 0 } else { libc::CLONE_NEWUSER };
+            self.call("make empty namespaces (try as root)", libc::SYS_unshare, &[namespaces as u64]);
+        }
         let here = self.constant(b".\0");
         self.call("enter an empty root", libc::SYS_chroot, &[here]);
         let zeros = self.constant(&[0u64; 3]);

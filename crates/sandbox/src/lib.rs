@@ -26,7 +26,7 @@ pub use abi::Signal;
 use image::Image;
 pub use kernel::{ExitStatus, LaunchError, Stream};
 use kernel::{Host as _, Kernel};
-pub use platform::{CpuFeatures, give_up_counter, host_wall_clock, release_free_memory};
+pub use platform::{CpuFeatures, EmptyNetwork, give_up_counter, host_wall_clock, release_free_memory};
 use state::Format;
 pub use tcp::Mark;
 

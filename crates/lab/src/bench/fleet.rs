@@ -16,7 +16,7 @@ use crate::load::{Load, Plan, Target};
 
 /// How long a wait may go on while it comes no nearer to its end.
 const PATIENCE: Duration = Duration::from_secs(120);
-const GLANCE: Duration = Duration::from_millis(500);
+const GLANCE: Duration = Duration::from_secs(1);
 
 pub struct Fleet(Cluster);
 

@@ -36,6 +36,9 @@ struct Beat {
 /// A service id and a pulse take at most 17 bytes.
 const PULSES_PER_BEAT: usize = tunnel::MAX_MESSAGE / 17 - 1;
 
+/// The least time between two readings of the socket. Waking costs far more than a datagram does.
+const REST: Duration = Duration::from_millis(20);
+
 /// Lets other threads have news sent before the next tick.
 pub(super) struct Pacemaker(OwnedFd);
 
@@ -96,7 +99,11 @@ impl Heart {
                     self.beat(Scope::Changed);
                 }
                 self.listen();
+                if self.rest_until(next_tick.min(Instant::now() + REST)) {
+                    self.beat(Scope::Changed);
+                }
             }
+            self.listen();
             self.detector.tick();
             self.pass_verdicts();
         }
@@ -104,10 +111,18 @@ impl Heart {
 
     /// Waits for a datagram, the pacemaker or the deadline, and says whether it was the pacemaker.
     fn wait_for_news(&self, deadline: Instant) -> bool {
+        self.wait(deadline, PollFlags::IN)
+    }
+
+    /// The same, but datagrams gather.
+    fn rest_until(&self, deadline: Instant) -> bool {
+        self.wait(deadline, PollFlags::empty())
+    }
+
+    fn wait(&self, deadline: Instant, on_socket: PollFlags) -> bool {
         let timeout = Timespec::try_from(deadline.saturating_duration_since(Instant::now())).ok();
         let pacemaker = &self.daemon.pacemaker;
-        let mut sources =
-            [PollFd::new(&pacemaker.0, PollFlags::IN), PollFd::new(&self.socket, PollFlags::IN)];
+        let mut sources = [PollFd::new(&pacemaker.0, PollFlags::IN), PollFd::new(&self.socket, on_socket)];
         rustix::event::poll(&mut sources, timeout.as_ref()).is_ok()
             && !sources[0].revents().is_empty()
             && pacemaker.take()

@@ -69,13 +69,17 @@ impl Keeper {
         }
         let (channel, theirs) = Channel::pair()?;
         // Not the executable's path: after an upgrade in place, that would be another version.
-        let mut child = Command::new("/proc/self/exe")
+        let mut command = Command::new("/proc/self/exe");
+        self.daemon.empty_network.iter().for_each(|network| network.lend_to(&mut command));
+        let mut child = command
             .arg0("understudy")
             .args([REPLICA_SUBCOMMAND, self.hosted.original.name.as_str()])
             // Only the first arena can give back all that is free in it.
             .env("MALLOC_ARENA_MAX", "1")
             .stdin(theirs)
             .spawn()?;
+        // It holds the child's end of the channel.
+        drop(command);
         let limit = self.limit_cpu(&child);
         let outcome = self.attend(&child, Arc::new(channel), found_group);
         let _ = child.kill();

@@ -45,6 +45,8 @@ struct Daemon {
     blobs: blobs::Blobs,
     rebuilds: rebuilds::Rebuilds,
     pacemaker: heartbeat::Pacemaker,
+    /// For the sandboxes. Without the privilege to make it, each makes its own.
+    empty_network: Option<sandbox::EmptyNetwork>,
     /// The heartbeat thread takes this lock, so nothing slow happens under it.
     replicas: Mutex<BTreeMap<ServiceId, Arc<Hosted>>>,
     gateways: Mutex<Vec<GatewayAddress>>,
@@ -77,6 +79,7 @@ impl Node {
             blobs: blobs::Blobs::new(blob_store),
             rebuilds: rebuilds::Rebuilds::new(config.rebuild_rate),
             pacemaker: heartbeat::Pacemaker::new()?,
+            empty_network: sandbox::EmptyNetwork::create().ok(),
             replicas: Mutex::default(),
             gateways: Mutex::new(folder::load(&folder.gateways()).unwrap_or_default()),
             changing: Mutex::default(),

@@ -1,4 +1,4 @@
-//! Looks at the fleet once a second: the control plane's picture, and the nodes' own counts of what they copied.
+//! Looks at the fleet every two seconds: the control plane's picture, and the nodes' own counts of what they copied.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use wire::{NodeId, ServiceId};
 use super::unix_seconds;
 use crate::dev::{Lab, Machine};
 
-const EVERY: Duration = Duration::from_secs(1);
+const EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sample {
@@ -58,7 +58,7 @@ async fn observe(cluster: &Cluster, stop: &AtomicBool) -> Vec<Sample> {
     while !stop.load(Ordering::Relaxed) {
         ticks.tick().await;
         // While etcd elects a leader there is no picture, and the plot has a gap.
-        let Ok(Ok(fleet)) = timeout(2 * EVERY, cluster.fleet(Scope::All)).await else { continue };
+        let Ok(Ok(fleet)) = timeout(EVERY, cluster.fleet(Scope::All)).await else { continue };
         tracker.note_fleet(&fleet);
         for (node, usage) in cluster.usages(&fleet).await {
             for (service, counters) in usage.replicas {
