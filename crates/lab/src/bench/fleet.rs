@@ -18,6 +18,9 @@ use crate::load::{Load, Plan, Target};
 const PATIENCE: Duration = Duration::from_secs(120);
 const GLANCE: Duration = Duration::from_secs(1);
 
+/// A real fleet starts all at once, but here one machine has to fill every heap.
+const STARTS_AT_ONCE: u32 = 200;
+
 pub struct Fleet(Cluster);
 
 impl Fleet {
@@ -25,16 +28,19 @@ impl Fleet {
         Ok(Self(Cluster(TemporaryLab::up(layout, &std::env::current_exe()?)?)))
     }
 
-    /// Starts `s1`, `s2` and so on from one file.
+    /// Starts `s1`, `s2` and so on from one file, which grows and is applied again.
     pub fn apply(&self, services: u32, heap: u64) -> Result<()> {
         let command = Program::Dispatch.command_line(heap)?;
         let (program, flags) = (&command[0], command[1..].join(" "));
         let mut lines = String::new();
         for number in 1..=services {
             writeln!(lines, "s{number} --copy '{program}:/dispatch' -- /dispatch {flags}")?;
+            if number % STARTS_AT_ONCE == 0 || number == services {
+                fs::write(self.0.0.scratch().join("services"), &lines)?;
+                self.order(&["apply", "--file", "services"])?;
+            }
         }
-        fs::write(self.0.0.scratch().join("services"), lines)?;
-        self.order(&["apply", "--file", "services"])
+        Ok(())
     }
 
     pub fn order(&self, arguments: &[&str]) -> Result<()> {

@@ -13,6 +13,7 @@ use control::client::{Cluster, POLL};
 use control::fleet::Scope;
 use control::home::{ClusterConfig, DEFAULT_SERVICE_NETWORK, Home, MachineConfig, default_port, second_port};
 use ipnet::Ipv4Net;
+use rustix::process::{Pid, setpriority_process};
 use wire::{Identity, Role};
 
 use super::namespace::Tool;
@@ -21,6 +22,7 @@ use super::{Lab, Machine, Target, router};
 
 /// Starting a machine is mostly waiting for the kernel, so this needn't follow the number of cores.
 const MACHINES_AT_ONCE: usize = 16;
+const NICENESS: i32 = -15;
 const READY_TIMEOUT: Duration = Duration::from_secs(180);
 
 impl Lab {
@@ -95,7 +97,11 @@ impl Lab {
         if matches!(machine, Machine::Etcd(_)) && self.rejoin_marker(machine).exists() {
             daemon.arg("--rejoin");
         }
-        network.within(|| self.cgroup.child(machine).spawn(&daemon, &self.log(machine)))
+        network.within(|| self.cgroup.child(machine).spawn(&daemon, &self.log(machine)))?;
+        if !matches!(machine, Machine::Node(_)) {
+            self.processes(machine).into_iter().for_each(put_before_nodes);
+        }
+        Ok(())
     }
 
     fn issue(&self, machine: Machine) -> Result<()> {
@@ -142,6 +148,18 @@ impl Lab {
 
     pub(super) fn listeners(&self, target: Target) -> Result<Vec<SocketAddr>> {
         Ok(self.layout().resolve(target)?.into_iter().map(listener).collect())
+    }
+}
+
+/// In production these have machines of their own, and don't queue for a core behind thousands of replicas.
+/// A host that refuses only makes a large cluster slower.
+fn put_before_nodes(pid: u32) {
+    // Linux may share out time by session first.
+    let _ = fs::write(format!("/proc/{pid}/autogroup"), NICENESS.to_string());
+    for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
+        if let Some(id) = thread.file_name().to_str().and_then(|id| Pid::from_raw(id.parse().ok()?)) {
+            let _ = setpriority_process(Some(id), NICENESS);
+        }
     }
 }
 

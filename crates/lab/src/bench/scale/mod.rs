@@ -41,7 +41,7 @@ pub struct Arguments {
     #[arg(long, default_value = "4M", value_parser = dispatch::parse_size)]
     heap: u64,
     /// Requests a second to the busiest service. The Nth gets an Nth of that, and at least one
-    #[arg(long, default_value_t = 400)]
+    #[arg(long, default_value_t = 100)]
     busiest: u32,
     /// What happens, in this order. Give the flag with no value for nothing
     #[arg(long, default_value = "kill,pause,flap,drain", value_delimiter = ',', num_args = 0..)]
