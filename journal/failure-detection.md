@@ -13,6 +13,7 @@ And an idle node's work must follow its own replicas, not the fleet.
 - **A process that ends is reported at once.** One that is stopped is found by a ping (every 250 ms for a primary) and `waitid`;
   one that is stuck, after 1.5 s. It is killed only after 30 s: it may hold the only other current copy in its memory,
   and when a whole machine is resumed, the daemon may wake before it.
+- **The socket is read at most every 20 ms,** since waking costs more than a datagram (`scale.md`).
 - **Links are replaced when heartbeats come back.** TCP's backoff doubles, so after a 10 s partition an old connection could
   stay silent for several seconds more.
 

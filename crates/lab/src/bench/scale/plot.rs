@@ -91,5 +91,5 @@ where
             .legend(move |(x, y)| PathElement::new([(x, y), (x + 15, y)], colour.stroke_width(2)));
     }
     let mut legend = chart.configure_series_labels();
-    Ok(legend.position(SeriesLabelPosition::MiddleRight).background_style(WHITE.mix(0.8)).draw()?)
+    Ok(legend.position(SeriesLabelPosition::MiddleLeft).background_style(WHITE.mix(0.8)).draw()?)
 }
