@@ -30,6 +30,13 @@ bench: build
 	$(UNDERSTUDY) bench failover --program dispatch
 	$(UNDERSTUDY) bench gateways
 	$(UNDERSTUDY) bench scale --nodes 30 --drained 2 --plot target/scale.svg
+	$(UNDERSTUDY) bench sentinel
+	$(UNDERSTUDY) bench latency --program redis --backup paused
+	$(UNDERSTUDY) bench latency --program redis --backup slow
+	$(UNDERSTUDY) bench neighbours
+	$(UNDERSTUDY) bench density --program redis
+	$(UNDERSTUDY) bench density --program dispatch
+	$(UNDERSTUDY) bench latency --program redis --duration 10m
 	scripts/as-root cargo bench --locked -p sandbox
 
 SEED = 1

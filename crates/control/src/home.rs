@@ -57,6 +57,8 @@ pub struct MachineConfig {
     pub rack: Option<String>,
     /// What a node offers to replicas.
     pub memory: Option<ByteSize>,
+    /// The speed of a node's link, in megabits a second.
+    pub link_mbit: Option<u32>,
     /// What a node's rebuilds may send in a second, and what they may receive.
     pub rebuild_rate: Option<ByteSize>,
     /// The networks that a gateway delivers to, besides its own machine. By default, all.
@@ -65,7 +67,15 @@ pub struct MachineConfig {
 
 impl MachineConfig {
     pub fn at(listen: SocketAddr) -> Self {
-        Self { listen, data: None, rack: None, memory: None, rebuild_rate: None, clients: None }
+        Self {
+            listen,
+            data: None,
+            rack: None,
+            memory: None,
+            link_mbit: None,
+            rebuild_rate: None,
+            clients: None,
+        }
     }
 }
 

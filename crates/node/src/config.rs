@@ -17,6 +17,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Each replica takes a UDP port from these, for its tunnel to the gateways.
     pub replica_ports: Range<u16>,
+    /// The speed of the machine's link, of which its replicas take turns to use most.
+    pub link_mbit: u32,
     /// What rebuilds may send from this node, and what they may receive, in bytes a second.
     pub rebuild_rate: u64,
     /// How long a base file that no replica here uses is kept, at least.
@@ -34,7 +36,8 @@ impl Config {
             data,
             listen,
             replica_ports: 12_000..16_000,
-            // Two fifths of a 10 Gb/s link.
+            link_mbit: 10_000,
+            // Two fifths of that.
             rebuild_rate: 500_000_000,
             blob_grace: Duration::from_secs(600),
             commit_traces: None,

@@ -3,7 +3,7 @@
 //! A [`Node`] is the daemon. It runs one process for each replica, [`run_replica`], so that the failure
 //! of one service touches no other.
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod assignment;
 mod channel;
@@ -15,6 +15,7 @@ mod process;
 mod report;
 mod timings;
 pub mod trace;
+mod uplink;
 
 pub use assignment::{Assignment, GatewayAddress, NodeAddress, Placement};
 pub use config::Config;

@@ -104,6 +104,7 @@ impl Sandbox {
     pub fn set_dirty_mark(&mut self, bytes: u64) {
         self.announced.dirty &= bytes <= self.dirty_mark;
         self.dirty_mark = bytes;
+        self.host.paging.suit_epochs_of(bytes);
     }
 
     /// Sleeps at most once, and serves what woke it.

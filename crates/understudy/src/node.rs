@@ -22,6 +22,9 @@ pub struct Arguments {
     /// The memory to offer to replicas [default: seven eighths of the machine's]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
+    /// The speed of this machine's link, which its replicas share fairly [default: 10000]
+    #[arg(long, value_name = "N")]
+    link_mbit: Option<u32>,
     /// What rebuilds may send from this node in a second, and what they may receive
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     rebuild_rate: Option<u64>,
@@ -43,6 +46,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let Setup { cluster, credentials, machine, data } = arguments.daemon.set_up(home, Role::Node)?;
     let rack = arguments.rack.or(machine.rack).context("say which rack this node is in, with --rack")?;
     let mut node = node::Config::new(home.credentials_folder(), data, machine.listen);
+    node.link_mbit = arguments.link_mbit.or(machine.link_mbit).unwrap_or(node.link_mbit);
     node.rebuild_rate =
         arguments.rebuild_rate.or(machine.rebuild_rate.map(|rate| rate.0)).unwrap_or(node.rebuild_rate);
     node.blob_grace = arguments.blob_grace.unwrap_or(node.blob_grace);

@@ -203,13 +203,19 @@ impl Connection {
 
     /// Writes as much as the socket takes.
     pub fn flush(&mut self) -> Result<(), Error> {
-        match self.write_all() {
+        self.flush_at_most(usize::MAX).map(drop)
+    }
+
+    /// As [`flush`](Self::flush), but takes at most `limit` bytes from the backlog. Returns how many it took.
+    pub fn flush_at_most(&mut self, limit: usize) -> Result<usize, Error> {
+        let mut left = limit;
+        match self.write_all(&mut left) {
             Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error.into()),
-            _ => Ok(()),
+            _ => Ok(limit - left),
         }
     }
 
-    fn write_all(&mut self) -> io::Result<()> {
+    fn write_all(&mut self, left: &mut usize) -> io::Result<()> {
         while !self.unsent_route.is_empty() {
             let written = self.socket.write(&self.unsent_route)?;
             self.unsent_route.advance(written);
@@ -218,18 +224,22 @@ impl Connection {
             while self.tls.wants_write() {
                 self.tls.write_tls(&mut self.socket)?;
             }
-            if self.outgoing.is_empty() || self.tls.is_handshaking() {
+            if *left == 0 || self.outgoing.is_empty() || self.tls.is_handshaking() {
                 return Ok(());
             }
-            self.encrypt_batch()?;
+            *left -= self.encrypt_batch(*left)?;
             self.top_up();
         }
     }
 
-    fn encrypt_batch(&mut self) -> io::Result<()> {
+    fn encrypt_batch(&mut self, mut limit: usize) -> io::Result<usize> {
         let mut slices = [IoSlice::new(&[]); 32];
-        slices.iter_mut().zip(&self.outgoing).for_each(|(slice, part)| *slice = IoSlice::new(part));
-        let mut taken = self.tls.writer().write_vectored(&slices[..self.outgoing.len().min(32)])?;
+        for (slice, part) in slices.iter_mut().zip(&self.outgoing) {
+            *slice = IoSlice::new(&part[..part.len().min(limit)]);
+            limit -= slice.len();
+        }
+        let total = self.tls.writer().write_vectored(&slices[..self.outgoing.len().min(32)])?;
+        let mut taken = total;
         self.outgoing_bytes -= taken;
         while let Some(part) = self.outgoing.front_mut() {
             if taken < part.len() {
@@ -239,7 +249,7 @@ impl Connection {
             taken -= part.len();
             self.outgoing.pop_front();
         }
-        Ok(())
+        Ok(total)
     }
 
     /// The next whole frame, or `None` when the socket has no more for now.

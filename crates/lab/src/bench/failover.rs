@@ -5,7 +5,7 @@ use std::fmt;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
-use super::service::{Cluster, Options, checked, primary_of};
+use super::service::{Cluster, Options, checked, machine_of, primary_of};
 use super::{greatest, mebibytes, median};
 use crate::dev::Action;
 use crate::load::{Plan, Target};
@@ -22,17 +22,19 @@ pub struct Arguments {
     #[arg(long, value_name = "SIZE,...", default_value = "200M,2G", value_delimiter = ',')]
     #[arg(value_parser = dispatch::parse_size)]
     heap: Vec<u64>,
-    #[arg(long, default_value = "kill,pause,isolate,drain", value_delimiter = ',')]
+    #[arg(long, default_value = "kill,pause,isolate,drain,kill-beside-slow-backup", value_delimiter = ',')]
     fault: Vec<Fault>,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum, Serialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 enum Fault {
     Kill,
     Pause,
     Isolate,
     Drain,
+    /// The next primary needs that backup for its majority
+    KillBesideSlowBackup,
 }
 
 #[derive(Serialize)]
@@ -73,25 +75,30 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 }
 
 fn measure(cluster: &Cluster, target: Target, rate: u32, fault: Fault) -> Result<f64> {
-    let victim = primary_of(&cluster.await_protection()?)?;
-    let load = cluster.load(target, &Plan { rate, opening: 4, ..Plan::default() })?;
+    let status = cluster.await_protection()?;
+    let victim = primary_of(&status)?;
+    let load = cluster.load(&[target], &Plan { rate, opening: 4, ..Plan::default() })?;
     let wait = || load.wait_for_answers(SECONDS_AROUND_A_FAULT * u64::from(rate));
     let strike = |action| cluster.0.fault(action, &[victim.into()]);
     let order = |command| cluster.order(&[command, &victim.to_string()]).map(drop);
 
+    let slow = matches!(fault, Fault::KillBesideSlowBackup)
+        .then(|| cluster.slow_down(machine_of(status.backups[0])?));
+    let slow = slow.transpose()?;
     wait()?;
     match fault {
-        Fault::Kill => strike(Action::Kill)?,
+        Fault::Kill | Fault::KillBesideSlowBackup => strike(Action::Kill)?,
         Fault::Pause => strike(Action::Pause)?,
         Fault::Isolate => strike(Action::Isolate)?,
         Fault::Drain => order("drain")?,
     }
     let flowed = wait();
+    drop(slow);
     let report = checked(load)?;
     flowed?;
     ensure!(primary_of(&cluster.status()?)? != victim, "{victim} is still the primary");
     match fault {
-        Fault::Kill => strike(Action::Restart)?,
+        Fault::Kill | Fault::KillBesideSlowBackup => strike(Action::Restart)?,
         Fault::Pause => strike(Action::Resume)?,
         Fault::Isolate => strike(Action::Heal)?,
         Fault::Drain => order("undrain")?,

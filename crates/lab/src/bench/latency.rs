@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
@@ -9,7 +10,7 @@ use serde::Serialize;
 use super::meter::{Meter, Usage};
 use super::service::{Cluster, Options, Program, checked, machine_of, primary_of};
 use super::{greatest, mebibytes, median, native};
-use crate::dev::Machine;
+use crate::dev::{Action, Machine};
 use crate::load::{Latency, Plan, Target};
 
 /// Latency at the reference load, and what it costs in bytes, cores and memory
@@ -38,6 +39,15 @@ pub struct Arguments {
     /// Measure Redis without Understudy, with two replicas of its own and `WAIT 1` after each write
     #[arg(long, conflicts_with_all = ["epoch", "durability", "native"])]
     redis_wait: bool,
+    /// Afflict one backup, from the end of the warm-up
+    #[arg(long, conflicts_with_all = ["native", "redis_wait"])]
+    backup: Option<Affliction>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum Affliction {
+    Paused,
+    Slow,
 }
 
 #[derive(Serialize)]
@@ -117,10 +127,13 @@ fn measure(cluster: &Cluster, target: Target, arguments: &Arguments) -> Result<R
     let plan = Plan { rate, warm_up, connections, closed_loop, redis_wait, ..Plan::default() };
     let cast = roles(cluster, arguments)?;
 
-    let load = cluster.load(target, &plan)?;
+    let load = cluster.load(&[target], &plan)?;
     thread::sleep(warm_up);
     let meters: Result<Vec<_>> = cast.iter().map(|(_, machine)| Meter::start(&cluster.0, *machine)).collect();
-    thread::sleep(*arguments.duration);
+    match (arguments.backup, cast.iter().find(|(role, _)| *role == Role::Backup)) {
+        (Some(affliction), Some(&(_, backup))) => afflict(cluster, backup, affliction, *arguments.duration)?,
+        _ => thread::sleep(*arguments.duration),
+    }
     let read = |(&(role, _), meter): (_, Meter)| Ok(MachineUsage { role, usage: meter.read()? });
     let machines = cast.iter().zip(meters?).map(read).collect::<Result<_>>()?;
     let report = checked(load)?;
@@ -129,6 +142,17 @@ fn measure(cluster: &Cluster, target: Target, arguments: &Arguments) -> Result<R
     let (total, send_lag) = (report.total, report.send_lag);
     let (latency, answers_per_second, checked) = (total.latency, total.answers_per_second, total.checked);
     Ok(Run { latency, answers_per_second, checked, send_lag, machines })
+}
+
+fn afflict(cluster: &Cluster, backup: Machine, affliction: Affliction, duration: Duration) -> Result<()> {
+    match affliction {
+        Affliction::Paused => {
+            cluster.0.fault(Action::Pause, &[backup.into()])?;
+            thread::sleep(duration);
+            cluster.0.fault(Action::Resume, &[backup.into()])
+        }
+        Affliction::Slow => cluster.slow_down(backup).map(|_lagging| thread::sleep(duration)),
+    }
 }
 
 /// The machines on a request's path.
@@ -192,8 +216,7 @@ impl fmt::Display for Run {
         for MachineUsage { role, usage } in &self.machines {
             out.write_str("\n  ")?;
             role.serialize(&mut *out)?;
-            let (received, memory) = (usage.received_bytes_per_second / 1e6, mebibytes(usage.memory_bytes));
-            write!(out, "\t{:.3} cores, {received:.2} MB/s received, {memory} MiB of memory", usage.cores)?;
+            write!(out, "\t{usage}")?;
         }
         Ok(())
     }

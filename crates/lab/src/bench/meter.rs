@@ -1,13 +1,14 @@
 //! What a machine uses, read from the host's kernel and not from the daemons' own counters.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
+use std::{fmt, fs};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 
+use super::mebibytes;
 use crate::dev::{Lab, Machine};
 
 /// All of a machine's processes count: its daemon, the replica and the program.
@@ -17,6 +18,13 @@ pub struct Usage {
     /// At its network device, so with headers and heartbeats.
     pub received_bytes_per_second: f64,
     pub memory_bytes: u64,
+}
+
+impl fmt::Display for Usage {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let (received, memory) = (self.received_bytes_per_second / 1e6, mebibytes(self.memory_bytes));
+        write!(out, "{:.3} cores, {received:.2} MB/s received, {memory} MiB of memory", self.cores)
+    }
 }
 
 pub struct Meter<'a> {

@@ -1,6 +1,7 @@
 //! `understudy bench`. Each benchmark starts a cluster of its own, checks every answer, and takes the
 //! cluster down. Figures from different commits are compared, so options are only ever added.
 
+mod density;
 mod failover;
 mod fleet;
 mod gateways;
@@ -8,6 +9,8 @@ mod latency;
 mod meter;
 mod native;
 mod scale;
+mod neighbours;
+mod sentinel;
 mod service;
 
 use anyhow::Result;
@@ -25,6 +28,9 @@ enum Benchmark {
     Failover(failover::Arguments),
     Scale(scale::Arguments),
     Gateways(gateways::Arguments),
+    Sentinel(sentinel::Arguments),
+    Neighbours(neighbours::Arguments),
+    Density(density::Arguments),
 }
 
 pub fn command(arguments: Arguments) -> Result<()> {
@@ -33,6 +39,9 @@ pub fn command(arguments: Arguments) -> Result<()> {
         Benchmark::Failover(arguments) => failover::run(&arguments),
         Benchmark::Scale(arguments) => scale::run(&arguments),
         Benchmark::Gateways(arguments) => gateways::run(&arguments),
+        Benchmark::Sentinel(arguments) => sentinel::run(&arguments),
+        Benchmark::Neighbours(arguments) => neighbours::run(&arguments),
+        Benchmark::Density(arguments) => density::run(&arguments),
     }
 }
 

@@ -11,12 +11,13 @@ use control::status::ServiceStatus;
 use serde::Serialize;
 use wire::{Durability, NodeId};
 
-use crate::dev::{Layout, Machine, TemporaryLab};
+use crate::dev::{Lag, Lagging, Layout, Machine, TemporaryLab};
 use crate::load::{Load, Plan, Protocol, Report, Target};
 
 const NAME: &str = "measured";
 /// Enough to copy a large heap on a slow machine.
 const PATIENCE: Duration = Duration::from_secs(300);
+const SLOWNESS_MS: u32 = 200;
 const GLANCE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
@@ -86,20 +87,30 @@ pub struct Cluster(pub TemporaryLab);
 impl Cluster {
     /// One gateway, and disks with nothing between the node and the file system.
     pub fn start(nodes: u16) -> Result<Self> {
-        let layout = Layout { nodes, gateways: 1, volatile_disks: false, ..Layout::default() };
+        Self::with(Layout { nodes, ..Layout::default() })
+    }
+
+    /// As [`start`](Self::start), with the rest of the layout given.
+    pub fn with(layout: Layout) -> Result<Self> {
+        let layout = Layout { gateways: 1, volatile_disks: false, ..layout };
         Ok(Self(TemporaryLab::up(layout, &std::env::current_exe()?)?))
     }
 
     /// Runs the program as a service.
     pub fn protect(&self, options: &Options, heap: u64) -> Result<Target> {
-        let command = options.program.command_line(heap)?;
+        self.protect_as(NAME, options, heap, &[])
+    }
+
+    /// As [`protect`](Self::protect), with a name, and more flags for the program.
+    pub fn protect_as(&self, name: &str, options: &Options, heap: u64, flags: &[String]) -> Result<Target> {
+        let command = [&options.program.command_line(heap)?, flags].concat();
         let memory = 2 * heap + (1 << 30);
         let mut words = vec![format!("--memory={memory}"), format!("--durability={}", options.durability)];
         words.extend(options.epoch.map(|epoch| format!("--epoch={epoch}")));
         words.extend((options.program == Program::Dispatch).then(|| format!("--copy={0}:{0}", command[0])));
         let words = words.iter().map(String::as_str).chain(["--"]).chain(command.iter().map(String::as_str));
-        self.order(&["run", NAME].into_iter().chain(words).collect::<Vec<_>>())?;
-        Ok(options.program.target(self.status()?.address))
+        self.order(&["run", name].into_iter().chain(words).collect::<Vec<_>>())?;
+        Ok(options.program.target(self.status_of(name)?.address))
     }
 
     /// Runs an `understudy` command, and returns its output.
@@ -110,7 +121,15 @@ impl Cluster {
     }
 
     pub fn status(&self) -> Result<ServiceStatus> {
-        Ok(serde_json::from_slice(&self.order(&["status", NAME, "--json"])?)?)
+        self.status_of(NAME)
+    }
+
+    pub fn status_of(&self, name: &str) -> Result<ServiceStatus> {
+        Ok(serde_json::from_slice(&self.order(&["status", name, "--json"])?)?)
+    }
+
+    pub fn services(&self) -> Result<Vec<ServiceStatus>> {
+        Ok(serde_json::from_slice(&self.order(&["status", "--json"])?)?)
     }
 
     /// Waits for three current copies, with no replica on its way in or out.
@@ -127,14 +146,26 @@ impl Cluster {
     }
 
     /// Returns once the heap is loaded and requests flow.
-    pub fn load(&self, target: Target, plan: &Plan) -> Result<Load> {
+    pub fn load(&self, targets: &[Target], plan: &Plan) -> Result<Load> {
         let plan = Plan { patience: PATIENCE, ..plan.clone() };
-        self.0.network(Machine::Clients)?.within(|| Load::start(&[target], &plan))
+        self.0.network(Machine::Clients)?.within(|| Load::start(targets, &plan))
+    }
+
+    /// Delays all that a node sends to the others, by less than would make its backups count as behind.
+    pub fn slow_down(&self, machine: Machine) -> Result<Lagging> {
+        let others: Vec<_> = self
+            .0
+            .layout()
+            .machines()
+            .into_iter()
+            .filter(|it| matches!(it, Machine::Node(_)) && *it != machine)
+            .collect();
+        self.0.lag(machine, &others, Lag { delay_ms: SLOWNESS_MS, jitter_ms: 0, duplicate_percent: 0 })
     }
 
     /// Fills the heap ahead of the load that is measured.
     pub fn preload(&self, target: Target, heap: u64) -> Result<()> {
-        checked(self.load(target, &Plan { heap: Some(heap), ..Plan::default() })?).map(drop)
+        checked(self.load(&[target], &Plan { heap: Some(heap), ..Plan::default() })?).map(drop)
     }
 }
 

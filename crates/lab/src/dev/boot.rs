@@ -109,6 +109,7 @@ impl Lab {
         let mut config = MachineConfig::at(listener(machine));
         if role == Role::Node {
             config.rack = self.layout().rack_of(machine).map(|rack| format!("r{rack}"));
+            config.link_mbit = self.layout().link_mbit;
             config.memory = self.layout().node_memory.map(ByteSize);
             let two_fifths = self.layout().link_mbit.map(|mbit| u64::from(mbit) * 50_000);
             config.rebuild_rate = self.layout().rebuild_rate.or(two_fifths).map(ByteSize);

@@ -147,7 +147,8 @@ impl Keeper {
             return Ok(false);
         }
         let config = self.daemon.config.clone();
-        process.tell(&Order::Start { config, service: self.hosted.service, life });
+        let start = Order::Start { config, service: self.hosted.service, life };
+        process.channel.try_send(&start, Some(self.daemon.uplink.as_fd()))?;
         process.tell(&Order::Gateways(gateways.clone()));
         process.tell(&Order::Place(status.placement.clone()));
         status.peers.iter().for_each(|(&node, &verdict)| process.tell(&Order::Peer { node, verdict }));

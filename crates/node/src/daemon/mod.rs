@@ -16,7 +16,7 @@ mod reception;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Seek;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
@@ -30,6 +30,7 @@ use self::hosted::Hosted;
 pub use self::machine::{can_hide_cpu_features, cpu_features};
 use crate::channel::{Answer, Order, Question};
 use crate::folder::{self, Folder};
+use crate::uplink::Uplink;
 use crate::{Assignment, Config, GatewayAddress, Logs, ReplicaRole, Report, Surviving, Usage};
 
 /// A handle on the daemon, whose threads run until the process ends. Calls block, most only briefly.
@@ -44,6 +45,8 @@ struct Daemon {
     _claim: File,
     blobs: blobs::Blobs,
     rebuilds: rebuilds::Rebuilds,
+    /// The memory in which replicas book their turns on the link.
+    uplink: OwnedFd,
     pacemaker: heartbeat::Pacemaker,
     /// For the sandboxes. Without the privilege to make it, each makes its own.
     empty_network: Option<sandbox::EmptyNetwork>,
@@ -78,6 +81,7 @@ impl Node {
             _claim: claim,
             blobs: blobs::Blobs::new(blob_store),
             rebuilds: rebuilds::Rebuilds::new(config.rebuild_rate),
+            uplink: Uplink::create()?,
             pacemaker: heartbeat::Pacemaker::new()?,
             empty_network: sandbox::EmptyNetwork::create().ok(),
             replicas: Mutex::default(),

@@ -7,7 +7,7 @@
 
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -23,6 +23,7 @@ use super::links::Heading;
 use super::throttle::{Allowance, Throttle};
 use crate::NodeAddress;
 use crate::channel::Copying;
+use crate::uplink::{Standing, Turns, Uplink};
 
 /// Heartbeats end a copy from a failed source much sooner. This one may be at the back of a long queue.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -100,16 +101,18 @@ pub(super) enum Progress {
 pub(super) struct Copies {
     credentials: Credentials,
     route: Route,
+    uplink: Uplink,
     waker: Arc<Waker>,
     pub sending: Arc<Allowance>,
     pub receiving: Arc<Allowance>,
 }
 
 impl Copies {
-    pub fn new(credentials: Credentials, service: ServiceId, waker: Arc<Waker>) -> Self {
+    pub fn new(credentials: Credentials, service: ServiceId, uplink: Uplink, waker: Arc<Waker>) -> Self {
         Self {
             credentials,
             route: Route::Replica(service),
+            uplink,
             waker,
             sending: Arc::default(),
             receiving: Arc::default(),
@@ -152,11 +155,14 @@ impl Copies {
         let export = image.export(request.since);
         let offer = Offer { mark, blobs: export.blobs(), bytes: image.touched_bytes() };
         connection.send(postcard::to_stdvec(&offer)?.into());
-        let mut throttle = Throttle::new(self.sending.clone());
+        let (mut throttle, mut turns) = (Throttle::new(self.sending.clone()), Turns::new(self.uplink));
         self.in_background(move || {
             for chunk in export {
                 throttle.spend(chunk.len());
                 connection.send(chunk.into());
+                while let Some(next) = turns.flush(&mut connection, Instant::now(), Standing::Behind)? {
+                    thread::sleep(next.saturating_duration_since(Instant::now()));
+                }
                 connection.flush_blocking(PATIENCE)?;
             }
             Ok(())

@@ -19,7 +19,10 @@ use wire::tls::{self, Connection, Route};
 use wire::{Credentials, NodeId, Role, ServiceId};
 
 use super::copies::CopyRequest;
+use super::packing::{self, Packer};
+use super::waiting::Bottleneck;
 use crate::channel::{Life, Verdict};
+use crate::uplink::{Standing, Turns, Uplink};
 use crate::{NodeAddress, Placement};
 
 /// How long a dial has before the next replaces it. It doubles, in case the machines are just slow.
@@ -31,6 +34,11 @@ const PROBE_AFTER: Duration = Duration::from_secs(2);
 const MAX_ARRIVALS: usize = 32;
 /// Far above what a primary sends unacknowledged. Only repeats to a stopped peer add up to it.
 const MAX_BACKLOG: usize = 256 << 20;
+/// A wait for a turn of at least this shows that others want the machine's link too, or that it is slow.
+const TELLING_WAIT: Duration = Duration::from_millis(1);
+const CONTENDED_FOR: Duration = Duration::from_secs(1);
+/// Backlogs that differ by less than this are as good as equal.
+const LEVEL_WITHIN: usize = 128 << 10;
 
 /// Starts each frame. In `Message`, the rest of the frame is the payload.
 #[derive(Serialize, Deserialize)]
@@ -40,6 +48,8 @@ pub(super) enum Heading {
     /// Opens a connection for one copy.
     Copy(CopyRequest),
     Message,
+    /// A message, compressed.
+    Packed,
     /// Replicas pass placements on, so that all know each other's addresses even if only one was told.
     Placement(Placement),
     /// How much of its copy the sender has received, in percent.
@@ -75,6 +85,29 @@ struct Link {
     /// Known once the peer has greeted.
     life: Option<Life>,
     readable: bool,
+    turns: Turns,
+    /// Set while its backlog waits for a turn on the machine's link.
+    turn_at: Option<Instant>,
+    /// Set for a while after it had to wait long for one.
+    contended_until: Option<Instant>,
+    packer: Packer,
+}
+
+impl Link {
+    /// `least` is the smallest backlog of any link.
+    fn flush(&mut self, now: Instant, least: usize) -> Result<(), tls::Error> {
+        let standing = if self.connection.backlog() > 2 * least + LEVEL_WITHIN {
+            Standing::Behind
+        } else {
+            Standing::Level
+        };
+        self.turn_at = self.turns.flush(&mut self.connection, now, standing)?;
+        self.contended_until.take_if(|until| now >= *until);
+        if self.turn_at.is_some_and(|at| at >= now + TELLING_WAIT) {
+            self.contended_until = Some(now + CONTENDED_FOR);
+        }
+        Ok(())
+    }
 }
 
 struct Peer {
@@ -91,6 +124,7 @@ pub(super) struct Links {
     life: Life,
     route: Route,
     credentials: Credentials,
+    uplink: Uplink,
     registry: Registry,
     last_token: Token,
     placement: Placement,
@@ -106,12 +140,25 @@ impl Links {
         life: Life,
         service: ServiceId,
         credentials: Credentials,
+        uplink: Uplink,
         registry: Registry,
         last_token: Token,
     ) -> Self {
         let (placement, peers, arrivals) = Default::default();
         let route = Route::Replica(service);
-        Self { own, life, route, credentials, registry, last_token, placement, peers, arrivals, rejected: 0 }
+        Self {
+            own,
+            life,
+            route,
+            credentials,
+            uplink,
+            registry,
+            last_token,
+            placement,
+            peers,
+            arrivals,
+            rejected: 0,
+        }
     }
 
     pub fn place(&mut self, now: Instant, placement: &Placement) {
@@ -166,11 +213,34 @@ impl Links {
         self.last_token.0 += 1;
         connection.register(&self.registry, self.last_token)?;
         watch_over(&connection)?;
-        Ok(Link { connection, token: self.last_token, life: None, readable: true })
+        Ok(Link {
+            connection,
+            token: self.last_token,
+            life: None,
+            readable: true,
+            turns: Turns::new(self.uplink),
+            turn_at: None,
+            contended_until: None,
+            packer: Packer::default(),
+        })
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.peers.values().filter_map(|peer| peer.dial_at).min()
+        let dials = self.peers.values().filter_map(|peer| peer.dial_at);
+        dials.chain(self.peer_links().filter_map(|link| link.turn_at)).min()
+    }
+
+    /// What epochs are waiting for, if they are.
+    pub fn bottleneck(&self) -> Bottleneck {
+        if self.peer_links().any(|link| link.turn_at.or(link.contended_until).is_some()) {
+            Bottleneck::Link
+        } else {
+            Bottleneck::Backups
+        }
+    }
+
+    fn peer_links(&self) -> impl Iterator<Item = &Link> {
+        self.peers.values().filter_map(|peer| peer.link.as_ref())
     }
 
     pub fn dial(&mut self, now: Instant) {
@@ -198,8 +268,7 @@ impl Links {
 
     /// Whether [`receive`](Self::receive) may have more.
     pub fn is_readable(&self) -> bool {
-        let mut links = self.peers.values().filter_map(|peer| peer.link.as_ref()).chain(&self.arrivals);
-        links.any(|link| link.readable)
+        self.peer_links().chain(&self.arrivals).any(|link| link.readable)
     }
 
     fn link(&mut self, node: NodeId) -> Option<&mut Link> {
@@ -213,7 +282,10 @@ impl Links {
     pub fn send_message(&mut self, to: NodeId, message: &Message) {
         let Some(link) = self.link(to).filter(|link| link.connection.backlog() < MAX_BACKLOG) else { return };
         let mut parts = message.encode();
-        parts.insert(0, Heading::Message.encode());
+        match link.contended_until.and_then(|_| link.packer.pack(&parts)) {
+            Some(packed) => parts = vec![Heading::Packed.encode(), packed],
+            None => parts.insert(0, Heading::Message.encode()),
+        }
         if message.is_urgent() {
             link.connection.send_parts(&parts);
         } else {
@@ -223,8 +295,9 @@ impl Links {
 
     pub fn flush(&mut self, now: Instant) {
         self.arrivals.retain_mut(|link| link.connection.flush().is_ok());
+        let least = self.peer_links().map(|link| link.connection.backlog()).min().unwrap_or(0);
         let flush =
-            |(&node, peer): (&NodeId, &mut Peer)| Some((node, peer.link.as_mut()?.connection.flush().err()?));
+            |(&node, peer): (&NodeId, &mut Peer)| Some((node, peer.link.as_mut()?.flush(now, least).err()?));
         while let Some((node, error)) = self.peers.iter_mut().find_map(flush) {
             self.hang_up(now, node, &error.into());
         }
@@ -299,6 +372,7 @@ impl Peer {
             (Heading::Message, message) => arrived.push(Arrived::Message(node, message)),
             (Heading::Stock(blob), _) => arrived.push(Arrived::Stock(node, blob)),
             (Heading::Stocked(blob), _) => arrived.push(Arrived::Stocked(node, blob)),
+            (Heading::Packed, packed) => arrived.push(Arrived::Message(node, packing::unpack(&packed)?)),
             (Heading::Placement(placement), _) => arrived.push(Arrived::Placement(placement)),
             (Heading::Link(life, placement), _) => {
                 ensure!(link.life.replace(life).is_none(), "{node} greeted twice");

@@ -7,6 +7,7 @@
 //! Any error ends the process, and nothing is committed or released on the way out. The daemon starts another.
 
 mod actions;
+mod backpressure;
 mod blobs;
 mod copies;
 mod disk;
@@ -16,12 +17,14 @@ mod large_files;
 mod links;
 mod orders;
 mod pacing;
+mod packing;
 mod peers;
 mod program;
 mod records;
 mod reporting;
 mod throttle;
 mod tidying;
+mod waiting;
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
@@ -51,6 +54,7 @@ use self::tidying::Tidying;
 use crate::channel::{Channel, Life, Notice, Order};
 use crate::folder::{self, Folder};
 use crate::trace::{Event, Trace, packet_hash};
+use crate::uplink::Uplink;
 use crate::{Assignment, Config, Counters};
 
 const WAKER: Token = Token(0);
@@ -124,8 +128,11 @@ pub fn run_replica() -> Result<()> {
 fn live(daemon: Arc<Channel>) -> Result<()> {
     daemon.wait(Duration::MAX);
     let first = daemon.try_receive().context("only a node starts replicas: run `understudy node`")?;
-    let Some((Order::Start { config, service, life }, _)) = first else { bail!("no order to start") };
-    let mut process = Process::new(daemon, &config, service, life)?;
+    let Some((Order::Start { config, service, life }, Some(uplink))) = first else {
+        bail!("no order to start")
+    };
+    let uplink = Uplink::open(uplink.as_fd(), config.link_mbit)?;
+    let mut process = Process::new(daemon, &config, service, life, uplink)?;
     let _span = tracing::info_span!("replica", service = %process.assignment.name).entered();
     process.obey_daemon(Instant::now())?;
     let mut events = Events::with_capacity(64);
@@ -140,7 +147,13 @@ fn live(daemon: Arc<Channel>) -> Result<()> {
 }
 
 impl Process {
-    fn new(daemon: Arc<Channel>, config: &Config, service: ServiceId, life: Life) -> Result<Self> {
+    fn new(
+        daemon: Arc<Channel>,
+        config: &Config,
+        service: ServiceId,
+        life: Life,
+        uplink: Uplink,
+    ) -> Result<Self> {
         let (folder, credentials) = (Folder(config.data.clone()), Credentials::load(&config.credentials)?);
         let name = credentials.identity().node().context("these are not a node's credentials")?;
         let assignment: Assignment = folder::load(&folder.assignment(service))?;
@@ -167,13 +180,21 @@ impl Process {
             part: Part::Backup(Box::new(image)),
             next_cut: None,
             retired: false,
-            links: Links::new(name, life, service, credentials.clone(), poll.registry().try_clone()?, TUNNEL),
+            links: Links::new(
+                name,
+                life,
+                service,
+                credentials.clone(),
+                uplink,
+                poll.registry().try_clone()?,
+                TUNNEL,
+            ),
             gateways: Gateways::bind(config, &credentials, poll.registry(), TUNNEL)?,
             disk,
             large_files: LargeFiles::new(blobs.clone(), waker.clone()),
             blob_gate: BlobGate::new(blobs.clone()),
             blobs,
-            copies: Copies::new(credentials, service, waker),
+            copies: Copies::new(credentials, service, uplink, waker),
             import: None,
             import_busy: false,
             files_requests: Vec::new(),
@@ -221,10 +242,12 @@ impl Process {
         let next_cut = program.next_cut(now);
         let due = next_cut.is_some_and(|at| at <= now);
         let index = self.replica.next_epoch().filter(|_| program.may_cut());
-        program.set_paused(due && index.is_none());
+        let waits = due && index.is_none();
+        program.set_paused(waits);
+        self.reporting.waiting.note(now, waits.then(|| self.links.bottleneck()));
         match index {
             _ if !due => self.next_cut = next_cut,
-            None => self.reporting.note_throttled(now),
+            None => {}
             Some(index) => {
                 let epoch = program.cut(index, &mut self.counters)?;
                 self.trace.write(|| {

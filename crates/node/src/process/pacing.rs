@@ -16,8 +16,6 @@ const EAGER_EPOCHS: usize = 8;
 const WORTH_SHIPPING: u64 = 1 << 20;
 /// How long that much may wait. The next answer would have to wait for all of it to be shipped.
 const SILENT_EPOCH: Duration = Duration::from_millis(25);
-/// An epoch that has grown this large is cut early, which bounds the pause and the size of a frame.
-const LARGEST_EPOCH: u64 = 32 << 20;
 /// The program gets this many times as long as a cut stops it, up to a limit.
 const RESPITE_FACTOR: u32 = 3;
 const LONGEST_RESPITE: Duration = Duration::from_millis(100);
@@ -28,6 +26,8 @@ pub(super) struct Open {
     /// Whether anything waits to be released: packets, log lines or an exit.
     pub output: bool,
     pub dirty_bytes: u64,
+    /// Whether it is as large as back-pressure lets it be, which bounds the pause and the size of a frame.
+    pub full: bool,
     /// Whether a thread of the program runs, or is ready to.
     pub busy: bool,
     /// Earlier epochs that are not yet committed.
@@ -63,7 +63,7 @@ impl Pacing {
 
     /// When the open epoch should be cut, or `None` while there is no reason to cut it.
     pub fn next_cut(&mut self, now: Instant, open: Open) -> Option<Instant> {
-        if open.dirty_bytes >= LARGEST_EPOCH {
+        if open.full {
             return Some(now);
         }
         self.output_since = self.output_since.or(open.output.then_some(now));
@@ -80,8 +80,8 @@ impl Pacing {
     }
 
     /// The size of the open epoch at which [`next_cut`](Self::next_cut) could next change its mind.
-    pub fn dirty_mark(&self) -> u64 {
-        if self.dirty_since.is_some() { LARGEST_EPOCH } else { WORTH_SHIPPING }
+    pub fn dirty_mark(&self, full: u64) -> u64 {
+        if self.dirty_since.is_some() { full } else { full.min(WORTH_SHIPPING) }
     }
 
     pub fn was_cut(&mut self, now: Instant) {
@@ -108,7 +108,7 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
-    const OUTPUT: Open = Open { output: true, dirty_bytes: 0, busy: false, in_flight: 0 };
+    const OUTPUT: Open = Open { output: true, dirty_bytes: 0, full: false, busy: false, in_flight: 0 };
 
     #[test]
     fn fixed_epochs_end_on_a_grid_however_late_the_last_was_cut() {
@@ -155,6 +155,6 @@ mod tests {
         let silent = |dirty_bytes| Open { dirty_bytes, ..Open::default() };
         assert_eq!(pacing.next_cut(start, silent(4096)), None);
         assert_eq!(pacing.next_cut(start, silent(WORTH_SHIPPING)), Some(start + SILENT_EPOCH));
-        assert_eq!(pacing.next_cut(start, silent(LARGEST_EPOCH)), Some(start));
+        assert_eq!(pacing.next_cut(start, Open { full: true, ..silent(4096) }), Some(start));
     }
 }

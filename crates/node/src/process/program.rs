@@ -12,8 +12,10 @@ use sandbox::{Attention, ExitStatus, NotStarted, Sandbox, Setup};
 use state::StateVersion;
 use wire::{RestartPolicy, ServiceSpec};
 
+use super::backpressure::{Backpressure, Flight, Sizes};
 use super::pacing::{Open, Pacing};
 use super::records::{self, LogTail};
+use super::waiting::Bottleneck;
 use crate::{Counters, Exit, ProgramState};
 
 /// The program waits while this many epochs are uncommitted, as when the service is holding.
@@ -39,6 +41,7 @@ struct Uncommitted {
     /// When it was cut, if it has packets.
     held_since: Option<Instant>,
     mark: Option<sandbox::Mark>,
+    flight: Flight,
     visible: Visible,
 }
 
@@ -58,6 +61,7 @@ pub(super) struct Program {
     run: Run,
     ledger: Ledger,
     pacing: Pacing,
+    backpressure: Backpressure,
     /// When the cut began that the program has not yet resumed from.
     stopped_at: Option<Instant>,
     uncommitted: VecDeque<Uncommitted>,
@@ -100,6 +104,7 @@ impl Program {
             run,
             ledger,
             pacing: Pacing::new(now, spec.epoch),
+            backpressure: Backpressure::new(now),
             stopped_at: None,
             uncommitted: VecDeque::new(),
             committed,
@@ -161,7 +166,7 @@ impl Program {
             }
             return Ok(Some(Attention::Output));
         }
-        sandbox.set_dirty_mark(self.pacing.dirty_mark());
+        sandbox.set_dirty_mark(self.pacing.dirty_mark(self.backpressure.full_epoch()));
         let deadline = deadline.into_iter().chain(self.ledger.restart_at).min();
         Ok(Some(sandbox.run(deadline, interrupt)?))
     }
@@ -180,6 +185,7 @@ impl Program {
             open.output |= sandbox.has_output();
             (open.dirty_bytes, open.busy) = (sandbox.dirty_bytes(), !sandbox.is_idle());
         }
+        open.full = open.dirty_bytes >= self.backpressure.full_epoch();
         self.pacing.next_cut(now, open)
     }
 
@@ -196,7 +202,7 @@ impl Program {
     }
 
     pub fn may_cut(&self) -> bool {
-        self.uncommitted.len() < MOST_UNCOMMITTED
+        self.uncommitted.len() < MOST_UNCOMMITTED && self.backpressure.has_room()
     }
 
     pub fn set_paused(&mut self, paused: bool) {
@@ -205,7 +211,12 @@ impl Program {
         }
     }
 
+    fn dirty_bytes(&mut self) -> u64 {
+        self.sandbox().map_or(0, |sandbox| sandbox.dirty_bytes())
+    }
+
     pub fn cut(&mut self, index: u64, counters: &mut Counters) -> Result<Epoch> {
+        let dirty = self.dirty_bytes();
         let (began, ledger) = (Instant::now(), &mut self.ledger);
         let (epoch, mark) = match &mut self.run {
             Run::Sandbox(sandbox) => {
@@ -226,14 +237,16 @@ impl Program {
         self.stopped_at = Some(began);
         let visible = Visible { state: ledger.state.clone(), log_end: ledger.log.end() };
         let held_since = (!epoch.output.is_empty()).then_some(began);
-        self.uncommitted.push_back(Uncommitted { index, held_since, mark, visible });
+        let sizes = Sizes { dirty, shipped: epoch.payload.len() as u64, still_dirty: self.dirty_bytes() };
+        let flight = self.backpressure.was_cut(began, sizes);
+        self.uncommitted.push_back(Uncommitted { index, held_since, mark, flight, visible });
         counters.epochs += 1;
         counters.epoch_bytes += epoch.payload.len() as u64;
         Ok(epoch)
     }
 
     /// Every epoch up to `index` is committed, and its output is on its way.
-    pub fn settle(&mut self, now: Instant, index: u64, counters: &mut Counters) {
+    pub fn settle(&mut self, now: Instant, index: u64, bottleneck: Bottleneck, counters: &mut Counters) {
         match &mut self.run {
             Run::Sandbox(sandbox) => sandbox.image_mut().settle(index),
             Run::Stillborn(image) => image.settle(index),
@@ -243,6 +256,7 @@ impl Program {
                 sandbox.released(mark);
             }
             epoch.held_since.into_iter().for_each(|since| counters.hold.add(now - since));
+            self.backpressure.committed(now, epoch.flight, bottleneck);
             self.committed = epoch.visible;
         }
     }

@@ -1,26 +1,25 @@
 //! Tells the daemon how the replica is, whenever that changes.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 use replica::{MemberStatus, Role};
 use wire::NodeId;
 
+use super::waiting::Waiting;
 use super::{Part, Process, records};
 use crate::channel::{Copying, Notice};
 use crate::trace::Event;
 use crate::{Counters, MemberReport, ReplicaRole, Report};
 
-/// A program counts as throttled for this long after it last had to wait, so that reports don't flicker.
-const THROTTLED_FOR: Duration = Duration::from_secs(2);
 const PROGRESS_STEP: u8 = 5;
 
 #[derive(Default)]
 pub(super) struct Reporting {
     last: Option<Report>,
     copying: Copying,
-    throttled_at: Option<Instant>,
+    pub waiting: Waiting,
     /// On a primary: how far each copy has come.
     copied: BTreeMap<NodeId, u8>,
     /// On the receiver of a copy: what it last said.
@@ -28,10 +27,6 @@ pub(super) struct Reporting {
 }
 
 impl Reporting {
-    pub fn note_throttled(&mut self, now: Instant) {
-        self.throttled_at = Some(now);
-    }
-
     pub fn note_copied(&mut self, node: NodeId, percent: u8) {
         self.copied.insert(node, percent);
     }
@@ -53,9 +48,9 @@ impl Process {
     pub(super) fn report(&mut self) -> Result<()> {
         let (status, reporting) = (self.replica.status(), &mut self.reporting);
         reporting.copied.retain(|node, _| status.members.iter().any(|it| it.node == *node && it.copying));
-        reporting.throttled_at.take_if(|at| {
-            at.elapsed() > THROTTLED_FOR || status.role != Role::Primary || status.holding.is_some()
-        });
+        if status.role != Role::Primary || status.holding.is_some() {
+            reporting.waiting = Waiting::default();
+        }
 
         // Others estimate: of the live replicas, all but the one that is being copied to.
         let copies =
@@ -87,9 +82,7 @@ impl Process {
             },
             handed_over: status.handed_over,
             holding: status.holding.map(|why| why.to_string()),
-            throttled: reporting
-                .throttled_at
-                .map(|_| "it changes memory faster than its backups can take it".into()),
+            throttled: reporting.waiting.throttled_by(Instant::now()).map(|cause| cause.to_string()),
         };
         if reporting.last.as_ref() != Some(&report) {
             tracing::debug!(?report);

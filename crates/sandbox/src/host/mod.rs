@@ -77,7 +77,7 @@ pub(crate) struct Host {
     pub records: Records,
     pub machine: Machine,
     pub base: BaseFiles,
-    paging: Paging,
+    pub paging: Paging,
     spaces: FxHashMap<SpaceId, Space>,
     spaces_by_process: FxHashMap<ProcessId, SpaceId>,
     threads: FxHashMap<Tid, Thread>,

@@ -49,6 +49,15 @@ pub(crate) enum Resolution {
 struct Sweeps {
     recent: [Range<u64>; 8],
     oldest: usize,
+    /// Set while epochs have to be small.
+    shorter_stride: Option<u64>,
+}
+
+impl Paging {
+    /// Keeps one fault from opening more than a small part of an epoch of this size.
+    pub fn suit_epochs_of(&mut self, bytes: u64) {
+        self.sweeps.shorter_stride = Some((bytes / 4 / PAGE).max(1) * PAGE).filter(|it| *it < LONGEST_STRIDE);
+    }
 }
 
 impl Sweeps {
@@ -60,7 +69,7 @@ impl Sweeps {
             return page..page + PAGE;
         };
         let last = &mut self.recent[index];
-        let stride = (2 * (last.end - last.start)).clamp(PAGE, LONGEST_STRIDE);
+        let stride = (2 * (last.end - last.start)).clamp(PAGE, self.shorter_stride.unwrap_or(LONGEST_STRIDE));
         *last = match last.end == page {
             true => page..window.end.min(page + stride),
             false => window.start.max(last.start.saturating_sub(stride))..last.start,

@@ -15,6 +15,7 @@ mod harness;
 mod limits;
 mod local_cluster;
 mod moves;
+mod neighbours;
 mod operating;
 mod outbound;
 mod power;
