@@ -12,9 +12,9 @@ use control::status::ServiceStatus;
 use serde::Serialize;
 use wire::{NodeId, Role};
 
-use super::mebibytes;
 use super::meter::{Meter, Usage};
 use super::service::{Cluster, Options, Program, checked};
+use super::{greatest, mebibytes};
 use crate::dev::{Layout, Machine};
 use crate::load::{Latency, Plan, Report, Target};
 
@@ -118,7 +118,7 @@ fn measure(arguments: &Arguments, link_mbit: u32, pattern: &str) -> Result<()> {
             crowded: crowded.total.latency,
             send_lag: crowded.send_lag,
             offenders: offenders?.total.latency,
-            longest_hold_ms: longest_hold(&cluster, CROWDED.parse()?)?.as_secs_f64() * 1e3,
+            longest_hold_ms: longest_hold_ms(&cluster, CROWDED.parse()?)?,
             throttled: after.iter().filter(|it| it.throttled.is_some()).count(),
             degraded: after.iter().filter(|it| it.state != State::Protected).count(),
             failovers: before.iter().zip(&after).filter(|(before, after)| before.term != after.term).count(),
@@ -130,7 +130,8 @@ fn measure(arguments: &Arguments, link_mbit: u32, pattern: &str) -> Result<()> {
     Ok(())
 }
 
-fn longest_hold(cluster: &Cluster, node: Machine) -> Result<Duration> {
+/// Rounded up to the bound of a bucket in the node's counters.
+fn longest_hold_ms(cluster: &Cluster, node: Machine) -> Result<f64> {
     let operator = cluster.0.home().credentials(Role::Admin)?;
     let agent = second_port(Home::new(cluster.0.folder(node))?.machine()?.listen);
     let ask = async {
@@ -139,7 +140,8 @@ fn longest_hold(cluster: &Cluster, node: Machine) -> Result<Duration> {
     };
     let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     let usage = cluster.0.network(Machine::Clients)?.within(|| runtime()?.block_on(ask))?;
-    Ok(usage.replicas.iter().map(|(_, counters)| counters.hold.longest).max().unwrap_or_default())
+    let buckets = usage.replicas.iter().flat_map(|(_, counters)| counters.hold.buckets());
+    Ok(greatest(buckets.filter(|(_, count)| *count > 0).map(|(seconds, _)| seconds * 1e3)))
 }
 
 /// Puts primaries on one node. Control spreads them evenly, so every node first gets as many idle ones,
@@ -153,9 +155,12 @@ struct Seats<'a> {
 
 impl<'a> Seats<'a> {
     fn on(cluster: &'a Cluster, node: NodeId, count: usize) -> Result<Self> {
-        for number in 0..count * usize::from(NODES) {
-            cluster.order(&["run", &format!("idle-{number}"), "--", "sleep", "infinity"])?;
-        }
+        let run_idle = |number| cluster.order(&["run", &format!("idle-{number}"), "--", "sleep", "infinity"]);
+        thread::scope(|scope| {
+            let runs: Vec<_> =
+                (0..count * usize::from(NODES)).map(|number| scope.spawn(move || run_idle(number))).collect();
+            runs.into_iter().try_for_each(|run| run.join().expect("a command doesn't panic").map(drop))
+        })?;
         let here = cluster.services()?.into_iter().filter(|service| service.primary == Some(node));
         Ok(Self {
             cluster,
@@ -188,7 +193,7 @@ impl fmt::Display for Case {
             crowded.p99_ms / quiet.p99_ms
         )?;
         writeln!(out, "  quiet:     {quiet}\n  crowded:   {crowded}\n  offenders: {}", self.offenders)?;
-        writeln!(out, "  output was held for at most {:.1} ms", self.longest_hold_ms)?;
+        writeln!(out, "  output was held for at most {:.0} ms", self.longest_hold_ms)?;
         writeln!(out, "  the load's own lag: {}", self.send_lag)?;
         let memory = mebibytes(self.programs_memory_bytes);
         write!(

@@ -48,12 +48,12 @@ pub(super) enum Heading {
     /// Opens a connection for one copy.
     Copy(CopyRequest),
     Message,
-    /// A message, compressed.
-    Packed,
     /// Replicas pass placements on, so that all know each other's addresses even if only one was told.
     Placement(Placement),
     /// How much of its copy the sender has received, in percent.
     Copied(u8),
+    /// As `Message`, but compressed.
+    Packed,
     /// A later epoch will need this large base file.
     Stock(ContentHash),
     Stocked(ContentHash),
@@ -213,6 +213,9 @@ impl Links {
         self.last_token.0 += 1;
         connection.register(&self.registry, self.last_token)?;
         watch_over(&connection)?;
+        // BBR, where it is the default, believes in the shortest round trip of the last ten seconds. If the
+        // path turns slow, it sends next to nothing for that long. A machine without CUBIC keeps its default.
+        let _ = sockopt::set_tcp_congestion(&connection, "cubic");
         Ok(Link {
             connection,
             token: self.last_token,
