@@ -89,11 +89,13 @@ pub(crate) struct Turns {
     debt: usize,
 }
 
-/// A connection that has fallen behind gets two turns in each round, or it would never catch up with
-/// another that carries the same epochs.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Standing {
+    /// It counts as light while it has little to send.
+    Free,
+    /// Its program is throttled, so its backlog is short only for that reason. It gets one turn in a round.
     Level,
+    /// It gets two, or it would never catch up with another connection that carries the same epochs.
     Behind,
 }
 
@@ -128,7 +130,7 @@ impl Turns {
             self.debt -= bytes;
         }
         let (turn, turns) = (self.uplink.turn_bytes(), if standing == Standing::Behind { 2 } else { 1 });
-        if self.debt + backlog <= LIGHT_TURNS * turn {
+        if standing == Standing::Free && self.debt + backlog <= LIGHT_TURNS * turn {
             backlog
         } else if self.debt < turns * turn {
             turn.min(backlog)
@@ -189,7 +191,7 @@ mod tests {
     fn a_light_sender_does_not_wait_until_it_has_had_several_turns() {
         let ([mut heavy, mut light], now) = (senders(), Instant::now());
         send_all_allowed(&mut heavy, now, ENDLESS, Standing::Level);
-        let sent: usize = (0..1000).map(|_| send_all_allowed(&mut light, now, 1024, Standing::Level)).sum();
+        let sent: usize = (0..1000).map(|_| send_all_allowed(&mut light, now, 1024, Standing::Free)).sum();
         assert_eq!(sent, LIGHT_TURNS * SMALLEST_TURN);
     }
 

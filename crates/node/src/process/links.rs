@@ -95,11 +95,13 @@ struct Link {
 
 impl Link {
     /// `least` is the smallest backlog of any link.
-    fn flush(&mut self, now: Instant, least: usize) -> Result<(), tls::Error> {
+    fn flush(&mut self, now: Instant, least: usize, throttled: bool) -> Result<(), tls::Error> {
         let standing = if self.connection.backlog() > 2 * least + LEVEL_WITHIN {
             Standing::Behind
-        } else {
+        } else if throttled {
             Standing::Level
+        } else {
+            Standing::Free
         };
         self.turn_at = self.turns.flush(&mut self.connection, now, standing)?;
         self.contended_until.take_if(|until| now >= *until);
@@ -130,6 +132,8 @@ pub(super) struct Links {
     placement: Placement,
     peers: BTreeMap<NodeId, Peer>,
     arrivals: VecDeque<Link>,
+    /// Whether the program is being slowed down.
+    pub throttled: bool,
     pub rejected: u64,
 }
 
@@ -157,6 +161,7 @@ impl Links {
             placement,
             peers,
             arrivals,
+            throttled: false,
             rejected: 0,
         }
     }
@@ -298,9 +303,11 @@ impl Links {
 
     pub fn flush(&mut self, now: Instant) {
         self.arrivals.retain_mut(|link| link.connection.flush().is_ok());
+        let throttled = self.throttled;
         let least = self.peer_links().map(|link| link.connection.backlog()).min().unwrap_or(0);
-        let flush =
-            |(&node, peer): (&NodeId, &mut Peer)| Some((node, peer.link.as_mut()?.flush(now, least).err()?));
+        let flush = |(&node, peer): (&NodeId, &mut Peer)| {
+            Some((node, peer.link.as_mut()?.flush(now, least, throttled).err()?))
+        };
         while let Some((node, error)) = self.peers.iter_mut().find_map(flush) {
             self.hang_up(now, node, &error.into());
         }

@@ -51,6 +51,8 @@ impl Process {
         if status.role != Role::Primary || status.holding.is_some() {
             reporting.waiting = Waiting::default();
         }
+        let throttled_by = reporting.waiting.throttled_by(Instant::now());
+        self.links.throttled = throttled_by.is_some();
 
         // Others estimate: of the live replicas, all but the one that is being copied to.
         let copies =
@@ -82,7 +84,7 @@ impl Process {
             },
             handed_over: status.handed_over,
             holding: status.holding.map(|why| why.to_string()),
-            throttled: reporting.waiting.throttled_by(Instant::now()).map(|cause| cause.to_string()),
+            throttled: throttled_by.map(|cause| cause.to_string()),
         };
         if reporting.last.as_ref() != Some(&report) {
             tracing::debug!(?report);
