@@ -1,5 +1,6 @@
 //! `understudy bench neighbours`
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::thread;
 use std::time::Duration;
@@ -9,8 +10,9 @@ use control::health::State;
 use control::home::{Home, second_port};
 use control::https::Connection;
 use control::status::ServiceStatus;
+use node::Timings;
 use serde::Serialize;
-use wire::{NodeId, Role};
+use wire::{NodeId, Role, ServiceId};
 
 use super::meter::{Meter, Usage};
 use super::service::{Cluster, Options, Program, checked};
@@ -104,10 +106,12 @@ fn measure(arguments: &Arguments, link_mbit: u32, pattern: &str) -> Result<()> {
         let before = seats.occupants()?;
         let loads = [cluster.load(&offenders, &offenders_plan)?, cluster.load(&[neighbour], &plan)?];
         thread::sleep(WARM_UP);
+        let holds_before = holds(&cluster, CROWDED.parse()?)?;
         let meter = |number| Meter::start(&cluster.0, Machine::Node(number));
         let meters: Vec<_> = (1..=NODES).map(meter).collect::<Result<_>>()?;
         thread::sleep(*arguments.duration);
         let nodes = meters.iter().map(Meter::read).collect::<Result<_>>()?;
+        let holds_after = holds(&cluster, CROWDED.parse()?)?;
         let after = seats.occupants()?;
         let [offenders, crowded]: [Result<Report>; 2] = loads.map(checked);
         let crowded = crowded?;
@@ -118,7 +122,7 @@ fn measure(arguments: &Arguments, link_mbit: u32, pattern: &str) -> Result<()> {
             crowded: crowded.total.latency,
             send_lag: crowded.send_lag,
             offenders: offenders?.total.latency,
-            longest_hold_ms: longest_hold_ms(&cluster, CROWDED.parse()?)?,
+            longest_hold_ms: longest_hold_ms(&holds_before, &holds_after),
             throttled: after.iter().filter(|it| it.throttled.is_some()).count(),
             degraded: after.iter().filter(|it| it.state != State::Protected).count(),
             failovers: before.iter().zip(&after).filter(|(before, after)| before.term != after.term).count(),
@@ -130,8 +134,9 @@ fn measure(arguments: &Arguments, link_mbit: u32, pattern: &str) -> Result<()> {
     Ok(())
 }
 
-/// Rounded up to the bound of a bucket in the node's counters.
-fn longest_hold_ms(cluster: &Cluster, node: Machine) -> Result<f64> {
+type Holds = BTreeMap<ServiceId, Timings>;
+
+fn holds(cluster: &Cluster, node: Machine) -> Result<Holds> {
     let operator = cluster.0.home().credentials(Role::Admin)?;
     let agent = second_port(Home::new(cluster.0.folder(node))?.machine()?.listen);
     let ask = async {
@@ -140,8 +145,15 @@ fn longest_hold_ms(cluster: &Cluster, node: Machine) -> Result<f64> {
     };
     let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     let usage = cluster.0.network(Machine::Clients)?.within(|| runtime()?.block_on(ask))?;
-    let buckets = usage.replicas.iter().flat_map(|(_, counters)| counters.hold.buckets());
-    Ok(greatest(buckets.filter(|(_, count)| *count > 0).map(|(seconds, _)| seconds * 1e3)))
+    Ok(usage.replicas.into_iter().map(|(service, counters)| (service, counters.hold)).collect())
+}
+
+/// Between two readings, rounded up to the bound of a bucket.
+fn longest_hold_ms(before: &Holds, after: &Holds) -> f64 {
+    let between: Vec<_> =
+        after.iter().filter_map(|(service, holds)| Some(holds.since(before.get(service)?))).collect();
+    let used = between.iter().flat_map(Timings::buckets).filter(|(_, count)| *count > 0);
+    greatest(used.map(|(seconds, _)| seconds * 1e3))
 }
 
 /// Puts primaries on one node. Control spreads them evenly, so every node first gets as many idle ones,
