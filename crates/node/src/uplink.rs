@@ -125,6 +125,18 @@ impl Turns {
         }
     }
 
+    /// For a copy, on a thread of its own: waits until the socket has taken everything.
+    pub fn flush_blocking(
+        &mut self,
+        connection: &mut Connection,
+        patience: Duration,
+    ) -> Result<(), tls::Error> {
+        while let Some(next) = self.flush(connection, Instant::now(), Standing::Behind)? {
+            std::thread::sleep(next.saturating_duration_since(Instant::now()));
+        }
+        connection.flush_blocking(patience)
+    }
+
     fn allowance(&mut self, now: Instant, backlog: usize, standing: Standing) -> usize {
         while let Some((_, bytes)) = self.debts.pop_front_if(|(due, _)| *due <= now) {
             self.debt -= bytes;

@@ -8,8 +8,8 @@ mod gateways;
 mod latency;
 mod meter;
 mod native;
-mod scale;
 mod neighbours;
+mod scale;
 mod sentinel;
 mod service;
 

@@ -19,6 +19,7 @@ use wire::{Credentials, NodeId, Role};
 
 use super::Daemon;
 use crate::NodeAddress;
+use crate::uplink::{Turns, Uplink};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 const PIECE: u64 = 256 << 10;
@@ -27,6 +28,7 @@ const MAX_UNPROVEN: usize = 128;
 
 pub(super) struct Blobs {
     store: BlobStore,
+    uplink: Uplink,
     /// By source, so that a source that has died holds up no fetch from another.
     fetching: Mutex<HashSet<(NodeId, ContentHash)>>,
     fetched: Condvar,
@@ -34,8 +36,14 @@ pub(super) struct Blobs {
 }
 
 impl Blobs {
-    pub fn new(store: BlobStore) -> Self {
-        Self { store, fetching: Mutex::default(), fetched: Condvar::new(), unproven: Mutex::default() }
+    pub fn new(store: BlobStore, uplink: Uplink) -> Self {
+        Self {
+            store,
+            uplink,
+            fetching: Mutex::default(),
+            fetched: Condvar::new(),
+            unproven: Mutex::default(),
+        }
     }
 
     pub fn store(&self) -> &BlobStore {
@@ -73,13 +81,14 @@ impl Blobs {
     }
 
     fn upload(&self, connection: &mut Connection, request: &[u8]) -> Result<()> {
+        let mut turns = Turns::new(self.uplink);
         for blob in postcard::from_bytes::<Vec<ContentHash>>(request)? {
             let file = self.store.open_blob(blob).with_context(|| format!("blob {blob}"))?;
             loop {
                 let mut piece = Vec::with_capacity(PIECE as usize);
                 let length = (&file).take(PIECE).read_to_end(&mut piece)?;
                 connection.send(piece.into());
-                connection.flush_blocking(PATIENCE)?;
+                turns.flush_blocking(connection, PATIENCE)?;
                 if length == 0 {
                     break;
                 }

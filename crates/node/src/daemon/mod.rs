@@ -75,13 +75,14 @@ impl Node {
         if config.disk_faults.is_some() {
             blob_store.lose_unsynced()?;
         }
+        let uplink = Uplink::create()?;
         let daemon = Arc::new(Daemon {
             name,
             credentials,
             _claim: claim,
-            blobs: blobs::Blobs::new(blob_store),
+            blobs: blobs::Blobs::new(blob_store, Uplink::open(uplink.as_fd(), config.link_mbit)?),
             rebuilds: rebuilds::Rebuilds::new(config.rebuild_rate),
-            uplink: Uplink::create()?,
+            uplink,
             pacemaker: heartbeat::Pacemaker::new()?,
             empty_network: sandbox::EmptyNetwork::create().ok(),
             replicas: Mutex::default(),

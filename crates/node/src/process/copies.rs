@@ -7,7 +7,7 @@
 
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -23,7 +23,7 @@ use super::links::Heading;
 use super::throttle::{Allowance, Throttle};
 use crate::NodeAddress;
 use crate::channel::Copying;
-use crate::uplink::{Standing, Turns, Uplink};
+use crate::uplink::{Turns, Uplink};
 
 /// Heartbeats end a copy from a failed source much sooner. This one may be at the back of a long queue.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -160,10 +160,7 @@ impl Copies {
             for chunk in export {
                 throttle.spend(chunk.len());
                 connection.send(chunk.into());
-                while let Some(next) = turns.flush(&mut connection, Instant::now(), Standing::Behind)? {
-                    thread::sleep(next.saturating_duration_since(Instant::now()));
-                }
-                connection.flush_blocking(PATIENCE)?;
+                turns.flush_blocking(&mut connection, PATIENCE)?;
             }
             Ok(())
         })
