@@ -66,6 +66,11 @@ impl Uplink {
         })
     }
 
+    /// Whether senders are waiting for their turns.
+    pub fn is_full(self, now: Instant) -> bool {
+        u128::from(self.booked_until.load(Ordering::Relaxed)) > (now - self.boot).as_nanos()
+    }
+
     fn turn_bytes(self) -> usize {
         ((self.bytes_per_second * TURN.as_secs_f64()) as usize).max(SMALLEST_TURN)
     }

@@ -75,6 +75,12 @@ impl Detector {
         link.lateness.note(passage);
     }
 
+    /// Some node, perhaps this one, is sending all that it can. Beats that are lost or late meanwhile may
+    /// have met its traffic, and are no evidence against anyone. Silence still is.
+    pub fn note_full_link(&mut self) {
+        self.links.clear();
+    }
+
     pub fn hear(&mut self, peer: Peer, mut pulse: Pulse) {
         if pulse.primary && matches!(pulse.verdict, Verdict::Alive(_)) && self.is_alone_in_trouble(peer) {
             pulse.verdict = Verdict::Suspected;

@@ -30,6 +30,7 @@ struct Beat {
     serial: u8,
     /// Since the sender started, so that the receiver can tell when beats begin to take longer.
     sent_ms: u64,
+    link_is_full: bool,
     pulses: Pulses,
 }
 
@@ -144,13 +145,17 @@ impl Heart {
         }
         self.detector.watch_only(peers);
         let now = Instant::now();
+        let link_is_full = self.daemon.uplink.is_full(now);
+        if link_is_full {
+            self.detector.note_full_link();
+        }
         let sent_ms = (now - self.started).as_millis() as u64;
         self.serials.retain(|address, _| beats.contains_key(address));
         for (address, pulses) in beats {
             let serial = self.serials.entry(address).or_default();
             for part in pulses.chunks(PULSES_PER_BEAT) {
                 *serial = serial.wrapping_add(1);
-                let beat = Beat { serial: *serial, sent_ms, pulses: part.to_vec() };
+                let beat = Beat { serial: *serial, sent_ms, link_is_full, pulses: part.to_vec() };
                 self.socket.send(now, address, &postcard::to_stdvec(&beat).expect("plain data serializes"));
             }
         }
@@ -190,6 +195,9 @@ fn dispatch(
 ) -> Option<()> {
     if let Some(node) = sender.identity.node() {
         let beat: Beat = postcard::from_bytes(message).ok()?;
+        if beat.link_is_full {
+            detector.note_full_link();
+        }
         detector.count(node, beat.serial, Passage { sent: Duration::from_millis(beat.sent_ms), arrived });
         for (service, pulse) in beat.pulses {
             detector.hear((service, node), pulse);

@@ -148,7 +148,7 @@ impl Keeper {
         }
         let config = self.daemon.config.clone();
         let start = Order::Start { config, service: self.hosted.service, life };
-        process.channel.try_send(&start, Some(self.daemon.uplink.as_fd()))?;
+        process.channel.try_send(&start, Some(self.daemon.uplink_memory.as_fd()))?;
         process.tell(&Order::Gateways(gateways.clone()));
         process.tell(&Order::Place(status.placement.clone()));
         status.peers.iter().for_each(|(&node, &verdict)| process.tell(&Order::Peer { node, verdict }));

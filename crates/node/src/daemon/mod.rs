@@ -45,8 +45,9 @@ struct Daemon {
     _claim: File,
     blobs: blobs::Blobs,
     rebuilds: rebuilds::Rebuilds,
-    /// The memory in which replicas book their turns on the link.
-    uplink: OwnedFd,
+    uplink: Uplink,
+    /// For each replica process to map.
+    uplink_memory: OwnedFd,
     pacemaker: heartbeat::Pacemaker,
     /// For the sandboxes. Without the privilege to make it, each makes its own.
     empty_network: Option<sandbox::EmptyNetwork>,
@@ -75,14 +76,16 @@ impl Node {
         if config.disk_faults.is_some() {
             blob_store.lose_unsynced()?;
         }
-        let uplink = Uplink::create()?;
+        let uplink_memory = Uplink::create()?;
+        let uplink = Uplink::open(uplink_memory.as_fd(), config.link_mbit)?;
         let daemon = Arc::new(Daemon {
             name,
             credentials,
             _claim: claim,
-            blobs: blobs::Blobs::new(blob_store, Uplink::open(uplink.as_fd(), config.link_mbit)?),
+            blobs: blobs::Blobs::new(blob_store, uplink),
             rebuilds: rebuilds::Rebuilds::new(config.rebuild_rate),
             uplink,
+            uplink_memory,
             pacemaker: heartbeat::Pacemaker::new()?,
             empty_network: sandbox::EmptyNetwork::create().ok(),
             replicas: Mutex::default(),

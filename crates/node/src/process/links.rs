@@ -218,9 +218,6 @@ impl Links {
         self.last_token.0 += 1;
         connection.register(&self.registry, self.last_token)?;
         watch_over(&connection)?;
-        // BBR, where it is the default, believes in the shortest round trip of the last ten seconds. If the
-        // path turns slow, it sends next to nothing for that long. A machine without CUBIC keeps its default.
-        let _ = sockopt::set_tcp_congestion(&connection, "cubic");
         Ok(Link {
             connection,
             token: self.last_token,
