@@ -21,7 +21,7 @@ const SHARE_OF_LINK: f64 = 0.8;
 /// How long a turn occupies the link, and so about how long a light sender can find it busy.
 const TURN: Duration = Duration::from_micros(200);
 const SMALLEST_TURN: usize = 8 << 10;
-/// A sender is light while its debt and its backlog together are at most this many turns.
+/// How many turns a light sender gets in a round, and may take in advance.
 const LIGHT_TURNS: usize = 8;
 /// Time that the link stood idle can be booked for this long, which makes up for senders that wake late.
 const GRACE: Duration = Duration::from_micros(800);
@@ -94,14 +94,13 @@ pub(crate) struct Turns {
     debt: usize,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Standing {
-    /// It counts as light while it has little to send.
-    Free,
-    /// Its program is throttled, so its backlog is short only for that reason. It gets one turn in a round.
-    Level,
-    /// It gets two, or it would never catch up with another connection that carries the same epochs.
-    Behind,
+/// Decides how many turns a connection gets in a round.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Standing {
+    /// It always has more to send, however short back-pressure keeps its backlog.
+    pub heavy: bool,
+    /// It gets twice as many, or it would never catch up with another that carries the same epochs.
+    pub behind: bool,
 }
 
 impl Turns {
@@ -136,7 +135,9 @@ impl Turns {
         connection: &mut Connection,
         patience: Duration,
     ) -> Result<(), tls::Error> {
-        while let Some(next) = self.flush(connection, Instant::now(), Standing::Behind)? {
+        while let Some(next) =
+            self.flush(connection, Instant::now(), Standing { heavy: true, behind: true })?
+        {
             std::thread::sleep(next.saturating_duration_since(Instant::now()));
         }
         connection.flush_blocking(patience)
@@ -146,14 +147,9 @@ impl Turns {
         while let Some((_, bytes)) = self.debts.pop_front_if(|(due, _)| *due <= now) {
             self.debt -= bytes;
         }
-        let (turn, turns) = (self.uplink.turn_bytes(), if standing == Standing::Behind { 2 } else { 1 });
-        if standing == Standing::Free && self.debt + backlog <= LIGHT_TURNS * turn {
-            backlog
-        } else if self.debt < turns * turn {
-            turn.min(backlog)
-        } else {
-            0
-        }
+        let turn = self.uplink.turn_bytes();
+        let turns = if standing.heavy { 1 } else { LIGHT_TURNS } * if standing.behind { 2 } else { 1 };
+        if self.debt < turns * turn { turn.min(backlog) } else { 0 }
     }
 
     fn sent(&mut self, now: Instant, bytes: usize) {
@@ -175,6 +171,7 @@ mod tests {
 
     use super::*;
 
+    const HEAVY: Standing = Standing { heavy: true, behind: false };
     const ENDLESS: usize = 1 << 30;
 
     /// Senders that share a link so slow that no booking comes up during a test.
@@ -196,25 +193,29 @@ mod tests {
     #[test]
     fn heavy_senders_go_in_rotation() {
         let ([mut first, mut second], now) = (senders(), Instant::now());
-        assert_eq!(send_all_allowed(&mut first, now, ENDLESS, Standing::Level), SMALLEST_TURN);
-        assert_eq!(send_all_allowed(&mut second, now, ENDLESS, Standing::Level), SMALLEST_TURN);
+        assert_eq!(send_all_allowed(&mut first, now, ENDLESS, HEAVY), SMALLEST_TURN);
+        assert_eq!(send_all_allowed(&mut second, now, ENDLESS, HEAVY), SMALLEST_TURN);
         let next = first.next().unwrap();
-        assert_eq!(send_all_allowed(&mut second, next, ENDLESS, Standing::Level), 0);
-        assert_eq!(send_all_allowed(&mut first, next, ENDLESS, Standing::Level), SMALLEST_TURN);
+        assert_eq!(send_all_allowed(&mut second, next, ENDLESS, HEAVY), 0);
+        assert_eq!(send_all_allowed(&mut first, next, ENDLESS, HEAVY), SMALLEST_TURN);
         assert!(first.next() > second.next());
     }
 
     #[test]
     fn a_light_sender_does_not_wait_until_it_has_had_several_turns() {
         let ([mut heavy, mut light], now) = (senders(), Instant::now());
-        send_all_allowed(&mut heavy, now, ENDLESS, Standing::Level);
-        let sent: usize = (0..1000).map(|_| send_all_allowed(&mut light, now, 1024, Standing::Free)).sum();
+        send_all_allowed(&mut heavy, now, ENDLESS, HEAVY);
+        let sent: usize =
+            (0..1000).map(|_| send_all_allowed(&mut light, now, 1024, Standing::default())).sum();
         assert_eq!(sent, LIGHT_TURNS * SMALLEST_TURN);
     }
 
     #[test]
     fn a_sender_that_is_behind_gets_more() {
         let ([mut behind], now) = (senders(), Instant::now());
-        assert_eq!(send_all_allowed(&mut behind, now, ENDLESS, Standing::Behind), 2 * SMALLEST_TURN);
+        assert_eq!(
+            send_all_allowed(&mut behind, now, ENDLESS, Standing { behind: true, ..HEAVY }),
+            2 * SMALLEST_TURN
+        );
     }
 }

@@ -95,14 +95,8 @@ struct Link {
 
 impl Link {
     /// `least` is the smallest backlog of any link.
-    fn flush(&mut self, now: Instant, least: usize, throttled: bool) -> Result<(), tls::Error> {
-        let standing = if self.connection.backlog() > 2 * least + LEVEL_WITHIN {
-            Standing::Behind
-        } else if throttled {
-            Standing::Level
-        } else {
-            Standing::Free
-        };
+    fn flush(&mut self, now: Instant, least: usize, heavy: bool) -> Result<(), tls::Error> {
+        let standing = Standing { heavy, behind: self.connection.backlog() > 2 * least + LEVEL_WITHIN };
         self.turn_at = self.turns.flush(&mut self.connection, now, standing)?;
         self.contended_until.take_if(|until| now >= *until);
         if self.turn_at.is_some_and(|at| at >= now + TELLING_WAIT) {
@@ -132,8 +126,8 @@ pub(super) struct Links {
     placement: Placement,
     peers: BTreeMap<NodeId, Peer>,
     arrivals: VecDeque<Link>,
-    /// Whether the program is being slowed down.
-    pub throttled: bool,
+    /// Whether the program does little but wait for its epochs to leave.
+    pub heavy: bool,
     pub rejected: u64,
 }
 
@@ -161,7 +155,7 @@ impl Links {
             placement,
             peers,
             arrivals,
-            throttled: false,
+            heavy: false,
             rejected: 0,
         }
     }
@@ -300,10 +294,10 @@ impl Links {
 
     pub fn flush(&mut self, now: Instant) {
         self.arrivals.retain_mut(|link| link.connection.flush().is_ok());
-        let throttled = self.throttled;
+        let heavy = self.heavy;
         let least = self.peer_links().map(|link| link.connection.backlog()).min().unwrap_or(0);
         let flush = |(&node, peer): (&NodeId, &mut Peer)| {
-            Some((node, peer.link.as_mut()?.flush(now, least, throttled).err()?))
+            Some((node, peer.link.as_mut()?.flush(now, least, heavy).err()?))
         };
         while let Some((node, error)) = self.peers.iter_mut().find_map(flush) {
             self.hang_up(now, node, &error.into());

@@ -52,7 +52,7 @@ impl Process {
             reporting.waiting = Waiting::default();
         }
         let throttled_by = reporting.waiting.throttled_by(Instant::now());
-        self.links.throttled = throttled_by.is_some();
+        self.links.heavy = reporting.waiting.is_nearly_all;
 
         // Others estimate: of the live replicas, all but the one that is being copied to.
         let copies =

@@ -6,6 +6,8 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// A program is throttled from a period in which it waits for this long, until one in which it waits for
 /// a quarter of that. So reports don't flicker.
 const THROTTLED_FROM: Duration = Duration::from_millis(200);
+/// A server that is only catching up on requests waits for less, and so keeps its larger share of the link.
+const NEARLY_ALL: Duration = Duration::from_millis(850);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Bottleneck {
@@ -29,6 +31,8 @@ pub(super) struct Waiting {
     for_link: Duration,
     for_backups: Duration,
     verdict: Option<Bottleneck>,
+    /// Whether it did little else in the last period.
+    pub is_nearly_all: bool,
 }
 
 impl Waiting {
@@ -47,7 +51,14 @@ impl Waiting {
             let cause =
                 if self.for_link >= self.for_backups { Bottleneck::Link } else { Bottleneck::Backups };
             let verdict = (self.for_link + self.for_backups >= enough).then_some(cause);
-            *self = Self { current: self.current, period_start: Some(now), verdict, ..Self::default() };
+            let is_nearly_all = self.for_link + self.for_backups >= NEARLY_ALL;
+            *self = Self {
+                current: self.current,
+                period_start: Some(now),
+                verdict,
+                is_nearly_all,
+                ..Self::default()
+            };
         }
         self.verdict
     }
