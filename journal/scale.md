@@ -14,8 +14,9 @@ with 128, with the disks in memory. Both extras were left over from the program'
 never made good. 510 starts and promotions took over a second, and 169 replicas were killed for not answering. Three things were changed at once, so their shares are not known:
 - Each sandbox made a network namespace, which takes host-wide locks. A node now makes one empty namespace, which its sandboxes join. The filter still forbids them every socket call.
   The wait for a new stub also polled every 20 µs, and now backs off.
-- Heartbeats were 29% of the CPU under light load, most of it in waking for each datagram. The socket is now read at most every 20 ms. That can delay news of a crashed
-  process, and a gateway's first contact, by as much.
+- Heartbeats were 29% of the CPU under light load, most of it in waking for each datagram. The socket was then read at most every 20 ms, and the figures in
+  `docs/capacity.md` are from that build. It is 4 ms now: a beat that is 10 ms late counts against its sender, and idle primaries were seen to be
+  deposed with no fault. That this was the cause is likely, and not proven.
 - The benchmark's own observer asked 300 nodes every second. It now asks every two.
 
 **The second run failed in `apply`.** With that lock gone, nothing paced 2,400 starts, and etcd, which had the same share of the machine as one node, lost its leases.

@@ -38,7 +38,9 @@ struct Beat {
 const PULSES_PER_BEAT: usize = tunnel::MAX_MESSAGE / 17 - 1;
 
 /// The least time between two readings of the socket. Waking costs far more than a datagram does.
-const REST: Duration = Duration::from_millis(20);
+const REST: Duration = Duration::from_millis(4);
+/// A beat counts as arrived when it is read, so a rest must not be enough to make it late.
+const _: () = assert!(2 * REST.as_millis() < super::lateness::LATE.as_millis());
 
 /// Lets other threads have news sent before the next tick.
 pub(super) struct Pacemaker(OwnedFd);

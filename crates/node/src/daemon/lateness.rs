@@ -12,7 +12,7 @@ pub(super) struct Passage {
     pub arrived: Duration,
 }
 
-const LATE_SECONDS: f64 = 0.010;
+pub(super) const LATE: Duration = Duration::from_millis(10);
 /// A longer delay is a pause or a restart, or has shown as silence already.
 const LEAP_SECONDS: f64 = 0.200;
 /// The usual transit rises at this rate, to follow clocks that drift and routes that change for good.
@@ -43,7 +43,7 @@ impl Lateness {
         let usual = self.usual_transit.filter(|usual| transit - usual < LEAP_SECONDS);
         let usual = usual.map_or(transit, |usual| transit.min(usual + drift));
         (self.usual_transit, self.last_arrival) = (Some(usual), arrived);
-        self.late = (self.late << 1) | u32::from(transit - usual >= LATE_SECONDS);
+        self.late = (self.late << 1) | u32::from(transit - usual >= LATE.as_secs_f64());
         self.is_slow = self.late.count_ones() >= if self.is_slow { SLOW_UNTIL } else { SLOW_FROM };
         if self.is_slow {
             self.probation_ends = arrived + PROBATION;
