@@ -29,7 +29,7 @@ at most 707 MiB for programs of 423 MiB, with 42 idle replicas besides.
 
 **The target of twice the quiet p99 is missed.** Redis ships about 4.5 MB/s to each backup, which is more than an equal share. It lives on the
 light sender's allowance. In the second row it fell behind once, was given one turn in a round like an offender, and never caught up.
-Letting it keep eight turns unless it waits 85% of the time gave 96 and 10 ms against a quiet 3.1 ms, but two offenders changed node in the first of those runs.
+Now it keeps eight turns unless it waits 85% of the time. That gave 96 and 10 ms against a quiet 3.1 ms, but two offenders changed node in the first of those runs.
 
 **Not measured:** twenty offenders at 10 Gb/s, the sparse pattern with twenty, real disks, and `bench density` at its full size. Nothing shares out
 processors or disks, and nothing limits what several nodes send to one.
