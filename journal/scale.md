@@ -23,6 +23,11 @@ never made good. 510 starts and promotions took over a second, and 169 replicas 
 Only 177 of 3,822 starts and promotions took over a second, though. A local cluster now runs etcd, control and gateways at a higher priority, in place of the machines of
 their own that they would have, and the benchmark starts 200 services at a time. Its busiest service went from 400 requests a second to 100.
 
+**The third run got further, and is still a miss.** `apply` took 67 s, and the calm fleet 64% of the machine: replicas 27%, heartbeats 16%, etcd 4%. A paused rack and 20 drains passed. After
+the kill up to 9,700 threads waited for a core, and overload fed itself: over the run, replicas were suspected 56,000 times and about 3,150 primaries were replaced without a handover, where the faults explain
+some 600. All were protected after 147 s. The run reached its time limit before the clients' report. **Open:** nothing damps failovers when the cause is overload, and each one adds load. The next thing to try is for a
+node that suspects many machines at once to grow more patient.
+
 **The same fleet on 40 machines** (160 cores) had no such trouble, with the 400.
 
 **Not done.**
