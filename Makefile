@@ -24,8 +24,10 @@ bench: build
 	$(UNDERSTUDY) bench latency --program redis --native
 	$(UNDERSTUDY) bench latency --program redis --redis-wait
 	$(UNDERSTUDY) bench latency --program redis
+	$(UNDERSTUDY) bench latency --program redis --durability memory
 	$(UNDERSTUDY) bench latency --program dispatch --native
 	$(UNDERSTUDY) bench latency --program dispatch
+	$(UNDERSTUDY) bench latency --program dispatch --durability memory
 	$(UNDERSTUDY) bench failover --program redis
 	$(UNDERSTUDY) bench failover --program dispatch
 	$(UNDERSTUDY) bench gateways
