@@ -31,4 +31,41 @@ of the code, with disks in memory, on a host that other work kept at 65-90% CPU 
 answer, early release or zombie output. A round's longest stall while servable had a median of 1.75 s, and passed 3 s in 28 rounds
 (and in two more by the checker's mistake); see `failures-campaign.md`. The last nine rounds, at the highest load, all failed so, with
 stalls of up to 15 s. Two changes to pacing had just come in, but side by side at 72% pressure the code with and without them
-passed alike (17 faults each). The 26 rounds with only two light services had one long stall in 533 faults. A run on a quiet host is still owed.
+passed alike (17 faults each). The 26 rounds with only two light services had one long stall in 533 faults.
+
+## On machines of their own
+
+Twenty virtual machines (AMD EPYC, 8 cores, real disks) each played one round at a time, with the default settings. Machine *k*
+(5 to 24) began at seed 1000*k*, and went up by 10 for each round. Each later build began again at the same seeds; the middle one ran on 14 machines. Every round is counted.
+
+| | b743cfc | the same, with `REST` at 2 ms | adf86d2, the last |
+|---|---|---|---|
+| faults, rounds | 3,059 in 120 | 1,121 in 44 | 2,450 in 96 |
+| answers, packets checked | 23.2 M, 83.3 M | 8.3 M, 29.6 M | 18.3 M, 65.2 M |
+| failovers (without a cause) | 2,318 (**222**) | 695 (3) | 1,569 (19) |
+| stalls while servable: 0.1-0.5 s, to 1, to 2, to 3, more | 6,837, 756, 879, 19, **20** | 2,674, 270, 323, 5, **7** | 5,269, 550, 732, 9, **14** |
+| a round's longest: median, worst | 1.16 s, 13.81 s | 1.15 s, 7.55 s | 1.11 s, 7.30 s |
+| rounds with a stall over 3 s | 11 | 3 | 7 |
+| a round's CPU pressure: median, range | 19%, 9-39% | 20%, 14-34% | 20%, 8-37% |
+
+**No reset, gap, repeated effect, forgotten answer, early release or zombie output,** and every service ended `protected`, or holding with cause.
+
+**Needless failovers** were two changes that met. Heartbeats were read only every 20 ms (`REST`), and one that is read 10 ms late
+counts as late. Changing that constant alone, in the binary, confirmed it. adf86d2 has 4 ms.
+
+**The 3 s promise is still broken,** mostly by faults that overlap or follow each other closely. These are all the breaches, as seed and seconds
+while servable; a star marks the last build. None is fixed, and the causes are read from the faults and from some rounds' logs, not from experiments.
+
+| what happened | rounds |
+|---|---|
+| A sync of 4 s that began in a disk fault outlasted it, while another copy was lost. The checker takes the disk for mended, so this is at least partly its mistake. | 18000 (7.33, 7.55, 7.30\*), 19040 (3.45, 3.66\*), 7040 (3.24, 3.25\*), 5050 (3.88) |
+| Delay of 40 ms or jitter of 30 ms, which counts as a working link. Where we looked, only one backup suspected the primary, and it kept its place. | 20020 (4.82, 4.74\*), 7040 (4.14), 7050 (6.06), 5040 (3.49), 14000 (4.42) |
+| 30% loss on one machine just as another came back, and had to copy from it. | 23020 (3.72, 3.95) |
+| **An election took 7.3 s between two healthy backups.** Ten seconds after 30% loss had ended, their TCP connection was still delivering old epochs, seconds apart. Heartbeats were fine, so nothing replaced it. | 6020 (7.55) |
+| Bytes died with a gateway, and the client was then silent for 13.5 s: its own timer, it seems. Other connections went on. | 24010 (13.81) |
+| Both gateways were cut off; not studied. | 10060 (3.90) |
+| A program was killed, and a second copy was lost within 0.1 s. Probably the restarted one could not be seated without the other. | 6010 (3.99\*), 16040 (5.79\*) |
+| A one-way partition of one node, and the kill of a rack; not studied. | 15020 (3.15\*) |
+
+One `no-crash` finding, at b743cfc (5050): a supervisor that had been stopped for 10 s found a host process of its sandbox killed, and
+restarted. No client noticed. We don't know what killed it.

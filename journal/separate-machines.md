@@ -23,7 +23,7 @@ hour's disk work. It barely carried this load here: a trap costs 24 µs on these
 and for the next five seconds stalls of about 1 s kept coming. The other three failovers of that run stayed under 1.8 s.
 Our guess is that the new primary was overloaded while it touched its memory for the first time and worked off its
 backlog, and that a side connection needs several round trips. We did not confirm that. Later commits make traps cheaper
-and give a busy program its share of the supervisor, but **this run has not been repeated with them.**
+and give a busy program its share of the supervisor, and the run was repeated with them: see the last section.
 
 With 2 GB, all three copies were current again 2-4 s after an isolation or pause ended, and 10 s after a restart.
 
@@ -51,3 +51,41 @@ One program at a time, no side connections, one run of 6 s each: too short and t
 |---|---|---|
 | `dispatch`, 200 MB | 2.8 / 40 | 2.4 / 6.5 |
 | Redis, 16 MB | 27 / 105 | 3.2 / 262 |
+
+## The last check, with a whole record
+
+Three virtual machines of 8 cores and a client of 4, with the same two loads and side connections, in `disk` mode; Redis always
+had 200 MB. This time packets and commit traces were kept too, and `campaign --check` judged them on a fifth machine. Each server
+struck itself, and only while both services were `protected`: by dropping packets, by SIGSTOP, or by SIGKILL with its packets
+dropped (so no power was lost). Clocks differed by up to 9 ms, and an earlier release by less than that can't be seen.
+
+| build | `dispatch` | faults | failovers (without cause) | answers checked | worst stall of each fault |
+|---|---|---|---|---|---|
+| b743cfc | 2 GB | its primary: 3 isolated, 2 killed, 3 paused 10 s | 9 (0) | 2,535,926 | 0.37-0.86 s, and one of **3.71 s** |
+| b743cfc | 200 MB | 16 at random | 16 (4) | 3,480,402 | at most 1.52 s |
+| adf86d2 | 2 GB | its primary: 2 isolated, 1 killed, 1 paused 10 s | 4 (0) | 1,536,083 | 0.54-0.86 s |
+| adf86d2 | 200 MB | 3 at random | 1 (0) | 2,018,676 | at most 0.40 s |
+
+**No reset, gap, repeated effect, forgotten answer, early release or zombie output.** The five isolations at 2 GB cost 0.86 s at most,
+so the 4.28 s above did not come back. We had aimed at 100 random faults, and the first of these two breaches kept us from it.
+Neither is fixed.
+
+- **A backup stayed behind for good** (`re-protection`; 4 min 43 s, until the run ended). The primary goes at the pace of its faster
+  backup. The slower one received about 6% fewer epochs a second than were made, fell out of the log, copied the difference from
+  the other backup, and fell behind again, about once a minute. We think that its link was too slow: one short reading later gave 37 MB/s, and 40 to 105 for the others.
+  Clients noticed nothing, but there were two current copies, and `status` gave the wrong reason ("a primary is being elected").
+  **It happened again with adf86d2,** between the same two machines, for the last 3 minutes of the run at 200 MB. The 2 GB service
+  went in and out of `degraded`, which cost that run its last faults.
+- **A failover with a lagging backup took 3.71 s** (`stall`). The election was over in 0.2 s, but the loser was 460 epochs behind, and
+  the winner's log didn't reach back so far. The difference was copied in 0.16 s. A copy ends by writing a whole checkpoint, though,
+  and nothing is acknowledged until that is on disk: 1.8 s for 2 GB. Working off the backlog took 1.5 s more.
+
+With no faults and no side connections, one program at a time with 200 MB, 13 s each, at adf86d2:
+
+| | p50 | p99 |
+|---|---|---|
+| round trip of a datagram, client to server, six readings | 1.1-2.2 ms | 2.5-6.8 ms |
+| `dispatch` | 5.4 ms | 14.2 ms |
+| Redis | 4.8 ms | 9.9 ms |
+
+With both programs and their bulk transfers on these links, p50 was 20-24 ms for `dispatch` and 12-15 ms for Redis.
