@@ -17,3 +17,7 @@ Seed numbers aren't given, because any change to the code changes what a seed do
 
 One weakness of the simulator itself: with the wait for old leases switched off, 1,000 seeds showed no zombie output, because an old packet was rarely on its way
 at the right moment. Now each gateway gets its last packet again whenever a new primary begins to release.
+
+**Open: seed 1932 stalls.** 100,000 seeds passed at fe5b1fc. At c84c3f3, after changes to the gateway and the replica, one of the
+first 20,000 fails: a partial partition heals, the lease is granted again within 20 ms, and one client still waits for over 3 s.
+No safety check fails. The cause is not known, and `make simulate` fails until it is: `cargo run -p simulator -- --replay 1932`.

@@ -11,12 +11,12 @@ use sandbox::{Attention, Sandbox, Setup};
 use wire::ProgramSpec;
 
 fn main() {
-    sandbox::give_up_counter().unwrap();
     let folder = tempfile::tempdir().unwrap();
     let workloads = compile(folder.path());
     let setup = |arguments: &[&str]| setup(&workloads, arguments, folder.path());
 
     let native = Command::new(&workloads).arg("time").output().unwrap().stdout;
+    sandbox::give_up_counter().unwrap();
     let sandboxed = run_until_output(&mut start(setup(&["time"])));
     println!("{:<36}{:>12}{:>12}{:>8}", "microseconds for", "Linux", "sandbox", "ratio");
     for ((what, native), (_, sandboxed)) in timings(&native).into_iter().zip(timings(&sandboxed)) {
@@ -71,7 +71,7 @@ fn run_until_output(sandbox: &mut Sandbox) -> Vec<u8> {
     let mut output = Vec::new();
     while output.is_empty() || !sandbox.is_idle() {
         let soon = (!output.is_empty()).then(|| Instant::now() + Duration::from_millis(1));
-        if sandbox.run(soon, silent.as_fd()).unwrap() != Attention::Output {
+        if sandbox.run(soon, silent.as_fd()).unwrap() != Attention::Output || sandbox.is_idle() {
             output.extend(cut(sandbox).console.into_iter().flat_map(|(_, bytes)| bytes));
         }
     }
