@@ -35,3 +35,11 @@ Test: `executing_a_large_file_holds_up_nothing_else`.
 - The simulator's half-copied bug is caught before any promotion, so nothing showed that the check at promotion can fail. It has
   its own test now.
 - The test that stops host processes from outside would have passed if no signal had reached them. It now counts them.
+
+## Suspected, and neither shown nor fixed
+
+- The protection-key register is not saved. No keys are given out, so only a program that writes it directly could tell.
+- If the host fails to look up or list a base file, for lack of descriptors say, the program gets `EIO` in place of a failover.
+- Writing to a base file that is being run changes its mapped pages, where Linux gives `ETXTBSY`.
+- A hardware memory error would reach the program as its own `SIGBUS`, and its death would be committed.
+- A thread that is stopped inside the vDSO depends on that exact code, so changing it needs a new state version.
