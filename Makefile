@@ -39,6 +39,12 @@ bench: build
 	$(UNDERSTUDY) bench density --program redis
 	$(UNDERSTUDY) bench density --program dispatch
 	$(UNDERSTUDY) bench latency --program redis --duration 10m
+	$(UNDERSTUDY) bench latency --program java --duration 60s --native
+	$(UNDERSTUDY) bench latency --program java --duration 60s
+	$(UNDERSTUDY) bench latency --program threads --connections 64
+	$(UNDERSTUDY) bench latency --program threads --connections 1000
+	$(UNDERSTUDY) bench save --native
+	$(UNDERSTUDY) bench save
 	scripts/as-root cargo bench --locked -p sandbox
 
 SEED = 1

@@ -30,7 +30,7 @@ impl Fleet {
 
     /// Starts `s1`, `s2` and so on from one file, which grows and is applied again.
     pub fn apply(&self, services: u32, heap: u64) -> Result<()> {
-        let command = Program::Dispatch.command_line(heap)?;
+        let command = Program::Dispatch.command_line(heap, self.0.0.scratch())?.words;
         let (program, flags) = (&command[0], command[1..].join(" "));
         let mut lines = String::new();
         for number in 1..=services {

@@ -9,6 +9,7 @@ mod latency;
 mod meter;
 mod native;
 mod neighbours;
+mod save;
 mod scale;
 mod sentinel;
 mod service;
@@ -31,6 +32,7 @@ enum Benchmark {
     Sentinel(sentinel::Arguments),
     Neighbours(neighbours::Arguments),
     Density(density::Arguments),
+    Save(save::Arguments),
 }
 
 pub fn command(arguments: Arguments) -> Result<()> {
@@ -42,6 +44,7 @@ pub fn command(arguments: Arguments) -> Result<()> {
         Benchmark::Sentinel(arguments) => sentinel::run(&arguments),
         Benchmark::Neighbours(arguments) => neighbours::run(&arguments),
         Benchmark::Density(arguments) => density::run(&arguments),
+        Benchmark::Save(arguments) => save::run(&arguments),
     }
 }
 

@@ -7,30 +7,36 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 
 use super::service::Program;
-use crate::dev::{Lab, Machine};
+use crate::dev::{Machine, TemporaryLab};
 use crate::load::Target;
 
 pub const SERVER: Machine = Machine::Node(1);
 pub const REDIS_REPLICAS: [Machine; 2] = [Machine::Node(2), Machine::Node(3)];
 const PATIENCE: Duration = Duration::from_secs(60);
 
-pub fn start(lab: &Lab, program: Program, heap: u64) -> Result<Target> {
-    lab.spawn(SERVER, &command(program, heap)?)?;
+pub fn start(lab: &TemporaryLab, program: Program, heap: u64) -> Result<Target> {
+    lab.spawn(SERVER, &command(lab, program, heap)?)?;
     Ok(program.target(SERVER.address()))
 }
 
+/// Redis, with its files in its machine's folder.
+pub fn start_saving_redis(lab: &TemporaryLab) -> Result<Target> {
+    lab.spawn(SERVER, command(lab, Program::Redis, 0)?.arg("--dir").arg(lab.folder(SERVER)))?;
+    Ok(Program::Redis.target(SERVER.address()))
+}
+
 /// Redis with two replicas of its own. Returns when both follow it.
-pub fn start_replicated_redis(lab: &Lab) -> Result<Target> {
+pub fn start_replicated_redis(lab: &TemporaryLab) -> Result<Target> {
     let (address, port) = (SERVER.address().to_string(), Program::Redis.port().to_string());
     lab.spawn(
         SERVER,
-        command(Program::Redis, 0)?.args(["--repl-diskless-sync-delay", "0"]).args(
+        command(lab, Program::Redis, 0)?.args(["--repl-diskless-sync-delay", "0"]).args(
             // Loading the heap must not outrun the replicas so far that they are dropped.
             ["--client-output-buffer-limit", "replica", "0", "0", "0"],
         ),
     )?;
     for replica in REDIS_REPLICAS {
-        let mut redis = command(Program::Redis, 0)?;
+        let mut redis = command(lab, Program::Redis, 0)?;
         lab.spawn(replica, redis.args(["--replicaof", &address, &port, "--dir"]).arg(lab.folder(replica)))?;
     }
     let ask = || Ok(Command::new("redis-cli").args(["-h", &address, "info", "replication"]).output()?.stdout);
@@ -43,8 +49,8 @@ pub fn start_replicated_redis(lab: &Lab) -> Result<Target> {
     Ok(Program::Redis.target(SERVER.address()))
 }
 
-fn command(program: Program, heap: u64) -> Result<Command> {
-    let words = program.command_line(heap)?;
+fn command(lab: &TemporaryLab, program: Program, heap: u64) -> Result<Command> {
+    let words = program.command_line(heap, lab.scratch())?.words;
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]);
     Ok(command)

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 
 use super::native::{self, REDIS_REPLICAS, SERVER};
 use super::service::{Cluster, Program};
-use crate::dev::{Action, Lab, Machine};
+use crate::dev::{Action, Machine, TemporaryLab};
 
 const PORT: u16 = 26379;
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -37,7 +37,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
-fn measure(lab: &Lab, down_after: Duration) -> Result<Duration> {
+fn measure(lab: &TemporaryLab, down_after: Duration) -> Result<Duration> {
     native::start_replicated_redis(lab)?;
     let (redis_port, down_after) = (Program::Redis.port(), down_after.as_millis());
     let settings = format!(

@@ -1,9 +1,10 @@
 //! The program that is measured, and the cluster that runs it.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
 use std::process::Output;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use control::health::State;
@@ -25,33 +26,64 @@ const GLANCE: Duration = Duration::from_millis(200);
 pub enum Program {
     Redis,
     Dispatch,
+    /// dispatch, with a thread for each connection
+    Threads,
+    /// A store in Java, with its default garbage collector
+    Java,
+}
+
+/// How a program is started, inside the sandbox and outside.
+pub struct CommandLine {
+    pub words: Vec<String>,
+    /// A file that the words name, and that is not among the system's.
+    pub file: Option<PathBuf>,
 }
 
 impl Program {
-    pub fn port(self) -> u16 {
+    fn protocol(self) -> Protocol {
         match self {
-            Self::Redis => 6379,
-            Self::Dispatch => 7000,
+            Self::Redis | Self::Java => Protocol::Redis,
+            Self::Dispatch | Self::Threads => Protocol::Dispatch,
+        }
+    }
+
+    pub fn port(self) -> u16 {
+        match self.protocol() {
+            Protocol::Redis => 6379,
+            Protocol::Dispatch => 7000,
         }
     }
 
     pub fn target(self, address: Ipv4Addr) -> Target {
-        let protocol = match self {
-            Self::Redis => Protocol::Redis,
-            Self::Dispatch => Protocol::Dispatch,
-        };
-        Target { protocol, address: SocketAddr::new(address.into(), self.port()), rate: None }
+        Target {
+            protocol: self.protocol(),
+            address: SocketAddr::new(address.into(), self.port()),
+            rate: None,
+        }
     }
 
-    /// The same inside the sandbox and outside. Redis gets its heap from the load generator.
-    pub fn command_line(self, heap: u64) -> Result<Vec<String>> {
-        let words = |words: &[&str]| Ok(words.iter().map(|word| word.to_string()).collect());
-        if self == Self::Redis {
-            return words(&["redis-server", "--protected-mode", "no", "--save", ""]);
+    /// Redis and Java get their heap from the load generator.
+    pub fn command_line(self, heap: u64, scratch: &Path) -> Result<CommandLine> {
+        let line = |words: &[&str], file| CommandLine {
+            words: words.iter().map(|word| word.to_string()).collect(),
+            file,
+        };
+        match self {
+            Self::Redis => Ok(line(&["redis-server", "--protected-mode", "no", "--save", ""], None)),
+            Self::Java => {
+                let source = scratch.join("Store.java");
+                fs::write(&source, include_str!("Store.java"))?;
+                let with_room_for_garbage = format!("-Xmx{}", heap + heap.max(256 << 20));
+                Ok(line(&["java", &with_room_for_garbage, &source.to_string_lossy()], Some(source.clone())))
+            }
+            Self::Dispatch | Self::Threads => {
+                let path = std::env::current_exe()?.with_file_name("dispatch");
+                ensure!(path.exists(), "there is no {}: build it with `make build`", path.display());
+                let mode = if self == Self::Threads { "threads" } else { "pool" };
+                let words = [&path.to_string_lossy(), "--heap", &heap.to_string(), "--mode", mode];
+                Ok(line(&words, Some(path.clone())))
+            }
         }
-        let path = std::env::current_exe()?.with_file_name("dispatch");
-        ensure!(path.exists(), "there is no {}: build it with `make build`", path.display());
-        words(&[&path.to_string_lossy(), "--heap", &heap.to_string()])
     }
 }
 
@@ -103,11 +135,12 @@ impl Cluster {
 
     /// As [`protect`](Self::protect), with a name, and more flags for the program.
     pub fn protect_as(&self, name: &str, options: &Options, heap: u64, flags: &[String]) -> Result<Target> {
-        let command = [&options.program.command_line(heap)?, flags].concat();
+        let CommandLine { words, file } = options.program.command_line(heap, self.0.scratch())?;
+        let command = [&words, flags].concat();
         let memory = 2 * heap + (1 << 30);
         let mut words = vec![format!("--memory={memory}"), format!("--durability={}", options.durability)];
         words.extend(options.epoch.map(|epoch| format!("--epoch={epoch}")));
-        words.extend((options.program == Program::Dispatch).then(|| format!("--copy={0}:{0}", command[0])));
+        words.extend(file.map(|file| format!("--copy={0}:{0}", file.display())));
         let words = words.iter().map(String::as_str).chain(["--"]).chain(command.iter().map(String::as_str));
         self.order(&["run", name].into_iter().chain(words).collect::<Vec<_>>())?;
         Ok(options.program.target(self.status_of(name)?.address))
@@ -118,6 +151,12 @@ impl Cluster {
         let Output { status, stdout, stderr } = self.0.command().args(arguments).output()?;
         ensure!(status.success(), "{}: {}", arguments[0], String::from_utf8_lossy(&stderr).trim_end());
         Ok(stdout)
+    }
+
+    /// Copies a file out of the service, and returns the folder that it is in.
+    pub fn fetch(&self, path: &str) -> Result<PathBuf> {
+        self.order(&["cp", &format!("{NAME}:{path}"), "."])?;
+        Ok(self.0.scratch().to_owned())
     }
 
     pub fn status(&self) -> Result<ServiceStatus> {

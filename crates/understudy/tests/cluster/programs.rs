@@ -25,7 +25,7 @@ fn store_survives(build: &str, program: &str) {
 
 #[test]
 fn java_survives_a_crash_and_a_drain() {
-    store_survives("javac -d . $PROGRAMS/Store.java", "java Store");
+    store_survives("javac -d . $PROGRAMS/../../crates/lab/src/bench/Store.java", "java Store");
 }
 
 #[test]
