@@ -1,4 +1,5 @@
 .PHONY: deb fixtures simulate build campaign compatibility conformance demo test lint bench disk-use packages
+.PHONY: bench-targets bench-baseline bench-failover bench-crowds bench-endurance bench-fleet bench-programs
 
 build: packages
 	cargo build --release --locked --workspace
@@ -20,32 +21,47 @@ lint: packages
 
 UNDERSTUDY = scripts/as-root target/release/understudy
 
-bench: build
-	$(UNDERSTUDY) bench latency --program redis --native
-	$(UNDERSTUDY) bench latency --program redis --redis-wait
-	$(UNDERSTUDY) bench latency --program redis
-	$(UNDERSTUDY) bench latency --program redis --durability memory
-	$(UNDERSTUDY) bench latency --program dispatch --native
-	$(UNDERSTUDY) bench latency --program dispatch
-	$(UNDERSTUDY) bench latency --program dispatch --durability memory
-	$(UNDERSTUDY) bench failover --program redis
-	$(UNDERSTUDY) bench failover --program dispatch
+# For a first look: make bench-targets DURATION=3s PROGRAMS=dispatch
+PROGRAMS = redis dispatch
+RUNS = 3
+DURATION = 10s
+RUNS_OF = --runs $(RUNS) --duration $(DURATION)
+FOR_EACH = set -e; for program in $(PROGRAMS); do
+
+bench: bench-targets bench-baseline bench-failover bench-crowds bench-endurance bench-fleet bench-programs
+
+bench-targets: build
+	$(FOR_EACH) $(UNDERSTUDY) bench targets --program $$program $(RUNS_OF) --plot target/latency-$$program.svg; done
+	scripts/as-root cargo bench --locked -p sandbox
+
+# With whole pages, loading 1 GB into Redis takes many minutes.
+bench-baseline: build
+	scripts/baseline bench latency --program dispatch $(RUNS_OF)
+	scripts/baseline bench latency --program redis --heap 200M $(RUNS_OF)
+
+bench-failover: build
+	$(FOR_EACH) $(UNDERSTUDY) bench failover --program $$program --runs $(RUNS); done
+	$(UNDERSTUDY) bench sentinel --runs $(RUNS)
+
+bench-crowds: build
+	$(FOR_EACH) $(UNDERSTUDY) bench density --program $$program $(RUNS_OF); done
+	$(FOR_EACH) $(UNDERSTUDY) bench neighbours --program $$program $(RUNS_OF); done
+
+# A failover makes it fail.
+bench-endurance: build
+	$(FOR_EACH) $(UNDERSTUDY) bench latency --program $$program --heap 2G --duration 10m; done
+
+bench-fleet: build
 	$(UNDERSTUDY) bench gateways
 	$(UNDERSTUDY) bench scale --nodes 30 --drained 2 --plot target/scale.svg
-	$(UNDERSTUDY) bench sentinel
-	$(UNDERSTUDY) bench latency --program redis --backup paused
-	$(UNDERSTUDY) bench latency --program redis --backup slow
-	$(UNDERSTUDY) bench neighbours
-	$(UNDERSTUDY) bench density --program redis
-	$(UNDERSTUDY) bench density --program dispatch
-	$(UNDERSTUDY) bench latency --program redis --duration 10m
+
+bench-programs: build
 	$(UNDERSTUDY) bench latency --program java --duration 60s --native
 	$(UNDERSTUDY) bench latency --program java --duration 60s
 	$(UNDERSTUDY) bench latency --program threads --connections 64
 	$(UNDERSTUDY) bench latency --program threads --connections 1000
 	$(UNDERSTUDY) bench save --native
 	$(UNDERSTUDY) bench save
-	scripts/as-root cargo bench --locked -p sandbox
 
 SEED = 1
 FAULTS = 1000

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 
 use super::service::{Cluster, Options, checked};
-use super::{greatest, median};
+use super::{at_once, greatest, median};
 use crate::load::{Plan, Report, Target};
 
 const NODES: u16 = 3;
@@ -30,15 +30,15 @@ pub struct Arguments {
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let (options, cluster) = (&arguments.options, Cluster::start(NODES)?);
-    let start = |number| {
-        let target = cluster.protect_as(&format!("service-{number}"), options, arguments.heap, &[])?;
-        cluster.preload(target, arguments.heap).map(|()| target)
-    };
+    let start = |number| cluster.protect_as(&format!("service-{number}"), options, arguments.heap, &[]);
     let mut targets = vec![start(0)?];
-    let alone_ms = measure(&cluster, &targets, arguments)?.total.latency.p99_ms;
-    for number in 1..NODES * arguments.primaries {
-        targets.push(start(number)?);
-    }
+    cluster.preload(targets[0], arguments.heap)?;
+    let alone = (0..options.runs).map(|_| Ok(measure(&cluster, &targets, arguments)?.total.latency.p99_ms));
+    let alone_ms = median(alone.collect::<Result<Vec<_>>>()?.into_iter());
+    // One at a time, so that they are spread evenly.
+    let others: Vec<_> = (1..NODES * arguments.primaries).map(start).collect::<Result<_>>()?;
+    at_once(&others, |target| cluster.preload(*target, arguments.heap))?;
+    targets.extend(others);
     for _ in 0..options.runs {
         let report = measure(&cluster, &targets, arguments)?;
         let p99s = || report.services.iter().map(|service| service.figures.latency.p99_ms);

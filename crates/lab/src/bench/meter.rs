@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, fs};
 
 use anyhow::{Context, Result};
+use rustix::process::Pid;
 use serde::Serialize;
 
 use super::mebibytes;
@@ -50,6 +51,13 @@ impl<'a> Meter<'a> {
             memory_bytes: memory(&self.lab.processes(self.machine)),
         })
     }
+}
+
+/// Of these processes' threads, as long as they live.
+pub fn cpu_time(processes: &[Pid]) -> Duration {
+    let threads = processes.iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/task"))).flatten();
+    let statistics = threads.flatten().flat_map(|thread| fs::read_to_string(thread.path().join("schedstat")));
+    Duration::from_nanos(statistics.filter_map(|it| it.split(' ').next()?.parse::<u64>().ok()).sum())
 }
 
 fn received_bytes(lab: &Lab, machine: Machine) -> Result<u64> {

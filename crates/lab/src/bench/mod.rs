@@ -13,8 +13,17 @@ mod save;
 mod scale;
 mod sentinel;
 mod service;
+mod subject;
+mod targets;
+
+use std::thread;
 
 use anyhow::Result;
+use plotters::style::RGBColor;
+
+const FONT: &str = "sans-serif";
+/// For plots. The colour-blind can tell them apart.
+const COLOURS: [RGBColor; 3] = [RGBColor(0, 114, 178), RGBColor(230, 159, 0), RGBColor(213, 94, 0)];
 
 /// Measure a service on a temporary local cluster
 #[derive(Debug, clap::Args)]
@@ -25,6 +34,7 @@ pub struct Arguments {
 
 #[derive(Debug, clap::Subcommand)]
 enum Benchmark {
+    Targets(targets::Arguments),
     Latency(latency::Arguments),
     Failover(failover::Arguments),
     Scale(scale::Arguments),
@@ -37,6 +47,7 @@ enum Benchmark {
 
 pub fn command(arguments: Arguments) -> Result<()> {
     match arguments.benchmark {
+        Benchmark::Targets(arguments) => targets::run(&arguments),
         Benchmark::Latency(arguments) => latency::run(&arguments),
         Benchmark::Failover(arguments) => failover::run(&arguments),
         Benchmark::Scale(arguments) => scale::run(&arguments),
@@ -46,6 +57,17 @@ pub fn command(arguments: Arguments) -> Result<()> {
         Benchmark::Density(arguments) => density::run(&arguments),
         Benchmark::Save(arguments) => save::run(&arguments),
     }
+}
+
+/// Does the work for all items at once, each on a thread of its own.
+fn at_once<T: Send, R: Send>(
+    items: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> Result<R> + Sync,
+) -> Result<Vec<R>> {
+    thread::scope(|scope| {
+        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("the work doesn't panic")).collect()
+    })
 }
 
 /// Of an even number, the greater of the middle two.

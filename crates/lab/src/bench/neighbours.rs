@@ -16,7 +16,7 @@ use wire::{NodeId, Role, ServiceId};
 
 use super::meter::{Meter, Usage};
 use super::service::{Cluster, Options, Program, checked};
-use super::{greatest, mebibytes};
+use super::{at_once, greatest, mebibytes};
 use crate::dev::{Layout, Machine};
 use crate::load::{Latency, Plan, Report, Target};
 
@@ -168,11 +168,7 @@ struct Seats<'a> {
 impl<'a> Seats<'a> {
     fn on(cluster: &'a Cluster, node: NodeId, count: usize) -> Result<Self> {
         let run_idle = |number| cluster.order(&["run", &format!("idle-{number}"), "--", "sleep", "infinity"]);
-        thread::scope(|scope| {
-            let runs: Vec<_> =
-                (0..count * usize::from(NODES)).map(|number| scope.spawn(move || run_idle(number))).collect();
-            runs.into_iter().try_for_each(|run| run.join().expect("a command doesn't panic").map(drop))
-        })?;
+        at_once(0..count * usize::from(NODES), run_idle)?;
         let here = cluster.services()?.into_iter().filter(|service| service.primary == Some(node));
         Ok(Self {
             cluster,

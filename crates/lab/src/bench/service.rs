@@ -93,7 +93,7 @@ impl std::fmt::Display for Program {
     }
 }
 
-#[derive(Debug, clap::Args)]
+#[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Options {
     #[arg(long, default_value_t = Program::Redis)]
     pub program: Program,

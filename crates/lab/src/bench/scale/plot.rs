@@ -11,12 +11,10 @@ use plotters::prelude::*;
 
 use super::events::Phase;
 use super::observer::Sample;
-use crate::bench::greatest;
+use crate::bench::{COLOURS, FONT, greatest};
 use crate::load::Report;
 
 const SIZE: (u32, u32) = (1100, 800);
-const FONT: &str = "sans-serif";
-const COLOURS: [RGBColor; 3] = [RGBColor(0, 114, 178), RGBColor(230, 159, 0), RGBColor(213, 94, 0)];
 const LATENCIES_MS: Range<f64> = 0.1..5000.0;
 
 /// A name, and values at seconds since 1970.
