@@ -4,11 +4,12 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use state::{Format, StateVersion};
+use wire::Protocol;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Versions {
     pub release: String,
-    /// See [`wire::VERSION`].
+    /// The newest that it speaks.
     pub protocol: u32,
     pub oldest_state: StateVersion,
     pub newest_state: StateVersion,
@@ -18,7 +19,7 @@ impl Versions {
     pub fn of_this_build() -> Self {
         Self {
             release: env!("CARGO_PKG_VERSION").to_owned(),
-            protocol: wire::VERSION,
+            protocol: Protocol::newest().version,
             oldest_state: Format::oldest().version,
             newest_state: Format::newest().version,
         }
@@ -29,7 +30,8 @@ impl Versions {
     }
 
     pub fn works_with(&self, other: &Self) -> bool {
-        self.protocol == other.protocol && (self.reads(other.newest_state) || other.reads(self.newest_state))
+        Protocol::is_shared(self.protocol, other.protocol)
+            && (self.reads(other.newest_state) || other.reads(self.newest_state))
     }
 }
 

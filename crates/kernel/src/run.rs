@@ -130,7 +130,7 @@ impl Kernel {
                     crate::Stream::Error,
                     b"understudy: killed a process that passed the memory limit\n",
                 );
-                cx.end_process(ExitStatus::Killed(Signal::SIGKILL));
+                cx.end_process(ExitStatus::OutOfMemory);
                 Next::Leave
             }
         };

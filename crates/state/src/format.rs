@@ -118,8 +118,7 @@ fn known() -> &'static [Format] {
     FORMATS
 }
 
-/// A test build plays a later release if `UNDERSTUDY_RELEASES_AHEAD` says how much later. Each such
-/// release scrambles records in a way of its own, so an earlier one really can't read them.
+/// Each rehearsed release scrambles records in a way of its own, so an earlier one really can't read them.
 #[cfg(feature = "rehearsal")]
 fn known() -> &'static [Format] {
     const fn later<const AHEAD: u8>() -> Format {
@@ -128,9 +127,16 @@ fn known() -> &'static [Format] {
         Format { version, translation: Some(Translation { read: scramble, write: scramble }) }
     }
     static FUTURE: [Format; 3] = [FORMATS[FORMATS.len() - 1], later::<1>(), later::<2>()];
+    rehearsed(FORMATS, &FUTURE)
+}
+
+/// A test build plays a later release if `UNDERSTUDY_RELEASES_AHEAD` says how much later. These are the
+/// versions that it then knows, where `future` is the newest real one and the next two.
+#[cfg(feature = "rehearsal")]
+pub fn rehearsed<T>(real: &'static [T], future: &'static [T; 3]) -> &'static [T] {
     match std::env::var("UNDERSTUDY_RELEASES_AHEAD").as_deref() {
-        Ok("1") => &FUTURE[..2],
-        Ok("2") => &FUTURE[1..],
-        _ => FORMATS,
+        Ok("1") => &future[..2],
+        Ok("2") => &future[1..],
+        _ => real,
     }
 }

@@ -12,6 +12,8 @@ mod record;
 mod table;
 mod time;
 
+#[cfg(feature = "rehearsal")]
+pub use format::rehearsed;
 pub use format::{Format, StateVersion};
 pub use names::{ContentHash, ObjectId};
 pub use queues::{ByteQueue, Queues};

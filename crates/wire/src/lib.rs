@@ -7,6 +7,7 @@ mod credentials;
 mod identity;
 mod names;
 pub mod packet;
+mod protocol;
 mod spec;
 pub mod tls;
 pub mod traffic;
@@ -16,7 +17,5 @@ pub use authority::Authority;
 pub use credentials::{Credentials, CredentialsError};
 pub use identity::{Identity, Role};
 pub use names::{BadName, GatewayId, NodeId, ServiceId, ServiceName, Term};
+pub use protocol::{Protocol, Topic};
 pub use spec::{CopiedContent, CopiedFile, Durability, ProgramSpec, RestartPolicy, ServiceSpec, User};
-
-/// The version of everything that crosses the network. Machines with different versions refuse each other.
-pub const VERSION: u32 = 1;

@@ -2,7 +2,7 @@
 //!
 //! A node has one TCP port for many processes, so a connection opens with a few plain bytes, its
 //! [`Route`]. The daemon reads those and passes the socket on; TLS ends in the process that uses it.
-//! The first frame each way is a hello that states the protocol version and repeats the route.
+//! The first frame each way is a hello that states the newest protocol version and repeats the route.
 
 use std::collections::VecDeque;
 use std::io::{self, BufRead, IoSlice, Read, Write};
@@ -16,7 +16,7 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
-use crate::{Credentials, Identity, Role, ServiceId, VERSION};
+use crate::{Credentials, Identity, Protocol, Role, ServiceId, Topic};
 
 /// The largest frame that a peer may send once it is known.
 pub const MAX_FRAME: usize = 1 << 30;
@@ -35,8 +35,8 @@ pub enum Error {
     Tls(#[from] rustls::Error),
     #[error("{0} may not connect here")]
     Forbidden(Identity),
-    #[error("{peer} speaks protocol version {theirs} and this is version {VERSION}: upgrade the older one")]
-    Version { peer: Identity, theirs: u32 },
+    #[error("{peer} speaks protocol version {theirs} and this is version {own}: upgrade the older one")]
+    Version { peer: Identity, theirs: u32, own: u32 },
     #[error("the peer's greeting is garbled")]
     Garbled,
     #[error("a frame of {0} bytes is too large")]
@@ -90,9 +90,13 @@ pub struct Connection {
     roles: &'static [Role],
     /// Known once the peer's hello has arrived.
     peer: Option<Identity>,
+    protocol: Option<Protocol>,
+    /// The parts of frames that wait for that hello, which settles the protocol.
+    early: Vec<Vec<Bytes>>,
     unsent_route: Bytes,
     /// Plain bytes, shared with the caller. They are encrypted only as the socket takes them.
     outgoing: VecDeque<Bytes>,
+    /// Those of `early` too.
     outgoing_bytes: usize,
     /// The parts of frames that wait until `outgoing` is short.
     bulk: VecDeque<Vec<Bytes>>,
@@ -142,6 +146,8 @@ impl Connection {
             route,
             roles,
             peer: None,
+            protocol: None,
+            early: Vec::new(),
             unsent_route: Bytes::new(),
             outgoing: VecDeque::new(),
             outgoing_bytes: 0,
@@ -151,7 +157,7 @@ impl Connection {
             unread: 0..0,
             frame: PartialFrame::default(),
         };
-        connection.send([&VERSION.to_le_bytes()[..], &route.encode()].concat().into());
+        connection.queue(&[[&Protocol::newest().version.to_le_bytes()[..], &route.encode()].concat().into()]);
         Ok(connection)
     }
 
@@ -180,6 +186,21 @@ impl Connection {
 
     /// Queues one frame made of several parts, and copies none of them.
     pub fn send_parts(&mut self, parts: &[Bytes]) {
+        match self.protocol.map(|protocol| protocol.translation) {
+            None => {
+                self.outgoing_bytes += parts.iter().map(Bytes::len).sum::<usize>();
+                self.early.push(parts.to_vec());
+            }
+            Some(None) => self.queue(parts),
+            Some(Some(translation)) => {
+                if let Some(frame) = (translation.write)(Topic::Frame(self.route), &parts.concat()) {
+                    self.queue(&[frame.into()]);
+                }
+            }
+        }
+    }
+
+    fn queue(&mut self, parts: &[Bytes]) {
         let length: usize = parts.iter().map(Bytes::len).sum();
         assert!(length <= MAX_FRAME, "a frame of {length} bytes is too large to send");
         self.outgoing.push_back(Bytes::copy_from_slice(&(length as u32).to_le_bytes()));
@@ -257,8 +278,15 @@ impl Connection {
         loop {
             let limit = if self.peer.is_some() { MAX_FRAME } else { MAX_HELLO };
             match self.frame.fill(&mut self.tls.reader(), limit)? {
-                Some(frame) if self.peer.is_some() => return Ok(Some(frame)),
-                Some(hello) => self.peer = Some(self.admit(&hello)?),
+                Some(hello) if self.peer.is_none() => self.admit(&hello)?,
+                Some(frame) => match self.protocol.and_then(|protocol| protocol.translation) {
+                    None => return Ok(Some(frame)),
+                    Some(translation) => {
+                        if let Some(frame) = (translation.read)(Topic::Frame(self.route), &frame) {
+                            return Ok(Some(frame.into()));
+                        }
+                    }
+                },
                 None if self.decrypt_more()? => {}
                 None => return Ok(None),
             }
@@ -287,21 +315,28 @@ impl Connection {
         Ok(true)
     }
 
-    fn admit(&mut self, hello: &[u8]) -> Result<Identity, Error> {
+    fn admit(&mut self, hello: &[u8]) -> Result<(), Error> {
         let certificate = self.tls.peer_certificates().and_then(<[_]>::first);
         let peer = certificate.and_then(Identity::of).ok_or(Error::Garbled)?;
         if !self.roles.contains(&peer.role()) {
             return Err(Error::Forbidden(peer));
         }
         let (version, route) = hello.split_first_chunk().ok_or(Error::Garbled)?;
-        match u32::from_le_bytes(*version) {
-            VERSION if route == self.route.encode() => Ok(peer),
-            VERSION => Err(Error::Garbled),
-            theirs => {
-                self.flush()?;
-                Err(Error::Version { peer, theirs })
-            }
+        let theirs = u32::from_le_bytes(*version);
+        let Some(protocol) = Protocol::agreed_with(theirs) else {
+            self.flush()?;
+            return Err(Error::Version { peer, theirs, own: Protocol::newest().version });
+        };
+        if !route.starts_with(&self.route.encode()) {
+            return Err(Error::Garbled);
         }
+        (self.peer, self.protocol) = (Some(peer), Some(protocol));
+        for parts in std::mem::take(&mut self.early) {
+            self.outgoing_bytes -= parts.iter().map(Bytes::len).sum::<usize>();
+            self.send_parts(&parts);
+        }
+        self.top_up();
+        Ok(())
     }
 
     /// For a thread of its own: sends what is queued, and waits for a frame. Fails after `patience` of silence.

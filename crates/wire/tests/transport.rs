@@ -138,7 +138,10 @@ fn another_version_is_turned_away_by_name() {
 
 #[test]
 fn an_oversized_frame_is_rejected() {
-    assert!(matches!(verdict_on(&[hello(wire::VERSION), vec![0xff; 4]].concat()), Error::Oversized(_)));
+    assert!(matches!(
+        verdict_on(&[hello(wire::Protocol::newest().version), vec![0xff; 4]].concat()),
+        Error::Oversized(_)
+    ));
 }
 
 /// Two tunnels on a perfect network that records everything.

@@ -76,6 +76,8 @@ pub struct Recovered {
 pub enum StoreError {
     #[error("saved data is damaged: {0}")]
     Corrupt(String),
+    #[error("saved data has format {0}, from a release that this one can't read: install that release again")]
+    Version(u8),
     #[error("the disk failed: {0}")]
     Disk(String),
     #[error("the disk is full")]

@@ -11,8 +11,8 @@ use rustix::fs::Advice;
 use super::disk::{BLOCK, Disk};
 use super::log::{Log, Record, SEGMENT_PREFIX, Salt, Segment, segment_name};
 use super::{Progress, Recovered, StoreError, checkpoint};
-use crate::Image;
 use crate::envelope::{self, Envelope};
+use crate::{Error, Image};
 
 /// This file holds the folder's version and salt, and never changes.
 const FORMAT_NAME: &str = "format";
@@ -110,9 +110,11 @@ impl Scan<'_> {
 fn read_format(disk: &Disk) -> Result<Salt, StoreError> {
     let mut bytes = fs::read(disk.path(FORMAT_NAME))?;
     bytes.truncate(FORMAT.header_len() + envelope::CHECKSUM);
-    let ([salt], _) =
-        FORMAT.unseal(&bytes).map_err(|error| corrupt(disk, FORMAT_NAME, &error.to_string()))?;
-    Ok(Salt(salt))
+    match FORMAT.unseal(&bytes) {
+        Ok(([salt], _)) => Ok(Salt(salt)),
+        Err(Error::Version(version)) => Err(StoreError::Version(version)),
+        Err(error) => Err(corrupt(disk, FORMAT_NAME, &error.to_string())),
+    }
 }
 
 fn write_format(disk: &Arc<Disk>) -> io::Result<Salt> {

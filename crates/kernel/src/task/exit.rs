@@ -17,6 +17,15 @@ impl ExitStatus {
         match self {
             ExitStatus::Exited(code) => (CLD_EXITED, code.into()),
             ExitStatus::Killed(signal) => (CLD_KILLED, signal.number()),
+            ExitStatus::OutOfMemory => (CLD_KILLED, Signal::SIGKILL.number()),
+        }
+    }
+
+    /// As a shell would give it.
+    pub fn code(self) -> u8 {
+        match self.report() {
+            (CLD_EXITED, code) => code as u8,
+            (_, signal) => 128 + signal as u8,
         }
     }
 }

@@ -99,6 +99,8 @@ pub(crate) enum Life {
 pub enum ExitStatus {
     Exited(u8),
     Killed(Signal),
+    /// It passed the memory limit. To other processes, that looks like `SIGKILL`.
+    OutOfMemory,
 }
 
 state::saved! {

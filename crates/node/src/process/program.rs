@@ -307,14 +307,12 @@ impl Ledger {
         if matches!(self.state, ProgramState::Exited(_)) || self.restart_at.is_some() {
             return;
         }
-        let exit = match status {
-            ExitStatus::Exited(code) => {
-                Exit { status: code.into(), reason: format!("exited with status {code}") }
-            }
-            ExitStatus::Killed(signal) => {
-                Exit { status: 128 + signal.number(), reason: format!("was killed by {signal:?}") }
-            }
+        let reason = match status {
+            ExitStatus::Exited(code) => format!("exited with status {code}"),
+            ExitStatus::Killed(signal) => format!("was killed by {signal:?}"),
+            ExitStatus::OutOfMemory => "was killed for passing its memory limit (raise --memory)".to_owned(),
         };
+        let exit = Exit { status: status.code().into(), reason };
         if self.policy == RestartPolicy::Never
             || (self.policy == RestartPolicy::OnFailure && exit.status == 0)
         {

@@ -78,10 +78,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         }
         sandbox = sandbox.replace_image(|image| chain.pass_through(image))?;
     };
-    Ok(ExitCode::from(match status {
-        ExitStatus::Exited(code) => code,
-        ExitStatus::Killed(signal) => 128 + signal.number() as u8,
-    }))
+    Ok(ExitCode::from(status.code()))
 }
 
 /// Runs the program until it ends, or until a restore is due and everything is in the image.

@@ -47,6 +47,8 @@ fn a_program_that_passes_its_memory_limit_fails_alone_and_does_not_fail_over() {
 
     let after = cluster.await_state("hog", State::Exited);
     assert_eq!((after.exit_status, after.term), (Some(137), before.term), "{after:?}");
+    assert!(after.reason.as_ref().is_some_and(|reason| reason.contains("memory limit")), "{after:?}");
+    assert!(cluster.ok("status").contains("memory limit"));
     let logs = cluster.ok("logs hog");
     assert!(
         logs.starts_with("41943040\nunderstudy: killed a process that passed the memory limit"),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use snow::{Builder, HandshakeState};
 
 use super::MAX_DATAGRAM;
-use crate::{Credentials, CredentialsError, Identity, Role, VERSION};
+use crate::{Credentials, CredentialsError, Identity, Protocol, Role};
 
 const PATTERN: &str = "Noise_IX_25519_AESGCM_SHA256";
 /// Keeps these signatures apart from those that the same key makes for TLS.
@@ -28,6 +28,7 @@ struct Introduction<'a> {
 pub(super) struct Introduced {
     pub identity: Identity,
     pub session: SessionId,
+    pub protocol: Protocol,
 }
 
 pub(super) struct Handshaker {
@@ -48,6 +49,10 @@ impl Handshaker {
         Ok(Self { credentials, roles, private_key: key.private, signature })
     }
 
+    pub fn role(&self) -> Role {
+        self.credentials.identity().role()
+    }
+
     pub fn initiator(&self) -> HandshakeState {
         self.keyed().build_initiator().expect("the pattern needs no other keys")
     }
@@ -63,8 +68,12 @@ impl Handshaker {
     /// This end's handshake message.
     pub fn write(&self, state: &mut HandshakeState, session: SessionId) -> Option<Vec<u8>> {
         let certificate = self.credentials.certificate();
-        let introduction =
-            Introduction { version: VERSION, session, certificate, signature: &self.signature };
+        let introduction = Introduction {
+            version: Protocol::newest().version,
+            session,
+            certificate,
+            signature: &self.signature,
+        };
         let mut message = vec![0; MAX_DATAGRAM];
         let length = state.write_message(&postcard::to_stdvec(&introduction).ok()?, &mut message).ok()?;
         message.truncate(length);
@@ -79,7 +88,7 @@ impl Handshaker {
             postcard::from_bytes(&payload[..length]).ok()?;
         let vouched = [CONTEXT, state.get_remote_static()?].concat();
         let identity = self.credentials.signer_of(&vouched, certificate, signature)?;
-        (version == VERSION && self.roles.contains(&identity.role()))
-            .then_some(Introduced { identity, session })
+        let protocol = Protocol::agreed_with(version)?;
+        self.roles.contains(&identity.role()).then_some(Introduced { identity, session, protocol })
     }
 }

@@ -24,7 +24,7 @@ use snow::{HandshakeState, StatelessTransportState};
 use self::handshake::{Handshaker, Introduced, SessionId};
 pub use self::socket::Socket;
 use self::window::ReplayWindow;
-use crate::{Credentials, CredentialsError, Identity, Role};
+use crate::{Credentials, CredentialsError, Identity, Protocol, Role, Topic};
 
 /// Fits an MTU of 1500 under IPv4 or IPv6.
 pub const MAX_DATAGRAM: usize = 1452;
@@ -63,6 +63,7 @@ pub struct Sender {
 struct Session {
     peer: Sender,
     remote_id: SessionId,
+    protocol: Protocol,
     keys: StatelessTransportState,
     sent: u64,
     window: ReplayWindow,
@@ -75,6 +76,7 @@ impl Session {
         Some(Self {
             peer: Sender { address, identity: other.identity },
             remote_id: other.session,
+            protocol: other.protocol,
             keys: state.into_stateless_transport_mode().ok()?,
             sent: 0,
             window: ReplayWindow::default(),
@@ -162,15 +164,10 @@ impl Tunnel {
         if peer.batches.is_empty() {
             self.ready.push(to);
         }
-        if peer.batches.back().is_none_or(|batch| batch.len() + message.len() > MAX_MESSAGE) {
-            if peer.sessions.is_empty() && peer.batches.len() >= MAX_WAITING {
-                peer.batches.pop_front();
-            }
-            peer.batches.push_back(Vec::with_capacity(MAX_BATCH));
+        pack(&mut peer.batches, message);
+        if peer.sessions.is_empty() && peer.batches.len() > MAX_WAITING {
+            peer.batches.pop_front();
         }
-        let batch = peer.batches.back_mut().expect("one was just added");
-        batch.extend((message.len() as u16).to_le_bytes());
-        batch.extend_from_slice(message);
         if peer.sessions.back().is_none_or(|id| self.sessions[id].sent > REKEY_AFTER) {
             self.open(now, to);
         }
@@ -183,6 +180,15 @@ impl Tunnel {
             let Some(session) = peer.sessions.back().and_then(|id| self.sessions.get_mut(id)) else {
                 continue;
             };
+            if let Some(translation) = session.protocol.translation {
+                let topic =
+                    Topic::Tunnelled { from: self.handshaker.role(), to: session.peer.identity.role() };
+                let own = std::mem::take(&mut peer.batches);
+                (own.iter().flat_map(|batch| unpack(batch)))
+                    .filter_map(|message| (translation.write)(topic, message?))
+                    .filter(|message| message.len() <= MAX_MESSAGE)
+                    .for_each(|message| pack(&mut peer.batches, &message));
+            }
             self.datagrams.extend(peer.batches.drain(..).map(|batch| (address, session.seal(&batch))));
         }
         self.datagrams.pop_front()
@@ -223,17 +229,20 @@ impl Tunnel {
         let mut batch = [0; MAX_DATAGRAM];
         let length = session.keys.read_message(counter, sealed, &mut batch).ok()?;
         session.window.admit(counter).then_some(())?;
-        let sender = session.peer;
+        let (sender, translation) = (session.peer, session.protocol.translation);
         if !session.confirmed {
             self.confirm(now, id);
         }
         self.peers.get_mut(&sender.address)?.last_used = now;
 
-        let mut rest = &batch[..length];
-        while let Some((length, tail)) = rest.split_first_chunk() {
-            let (message, tail) = tail.split_at_checked(u16::from_le_bytes(*length).into())?;
-            deliver(&sender, message);
-            rest = tail;
+        let topic = Topic::Tunnelled { from: sender.identity.role(), to: self.handshaker.role() };
+        for message in unpack(&batch[..length]) {
+            match translation {
+                None => deliver(&sender, message?),
+                Some(translation) => {
+                    (translation.read)(topic, message?).iter().for_each(|it| deliver(&sender, it))
+                }
+            }
         }
         Some(())
     }
@@ -310,6 +319,26 @@ impl Tunnel {
             }
         }
     }
+}
+
+/// Adds a message of at most [`MAX_MESSAGE`] bytes to the last batch, or to a new one.
+fn pack(batches: &mut VecDeque<Vec<u8>>, message: &[u8]) {
+    if batches.back().is_none_or(|batch| batch.len() + message.len() > MAX_MESSAGE) {
+        batches.push_back(Vec::with_capacity(MAX_BATCH));
+    }
+    let batch = batches.back_mut().expect("one was just added");
+    batch.extend((message.len() as u16).to_le_bytes());
+    batch.extend_from_slice(message);
+}
+
+/// The messages of a batch. A last one that is cut short is `None`.
+fn unpack(mut batch: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
+    std::iter::from_fn(move || {
+        let (length, rest) = batch.split_first_chunk()?;
+        let split = rest.split_at_checked(u16::from_le_bytes(*length).into());
+        batch = split.map_or(&[], |(_, rest)| rest);
+        Some(split.map(|(message, _)| message))
+    })
 }
 
 fn split_number(bytes: &[u8]) -> Option<(u64, &[u8])> {

@@ -11,16 +11,22 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use image::store::{self, Store};
 use image::{BlobStore, Image, snapshot};
 use rand::prelude::*;
 use sandbox::{ExitStatus, Sandbox, Setup};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use state::{Format, StateVersion};
-use wire::ProgramSpec;
+use wire::tls::Route;
 use wire::traffic::{Inbound, MTU, Outbound};
+use wire::{ProgramSpec, Protocol, Role, ServiceId, Topic};
+
+use crate::harness::await_value;
 
 const PATIENCE: Duration = Duration::from_secs(60);
+const CHANGED: &str = "a format has changed: see `make fixtures`";
+const META: &[u8] = b"a ballot";
 
 fn fixture(name: impl AsRef<Path>) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures").join(name)
@@ -38,18 +44,38 @@ fn a_stored_program_of_each_known_state_version_goes_on() {
         store_program(&folder(newest));
     }
     for folder in (oldest..=newest).map(folder) {
-        let scratch = tempfile::tempdir().unwrap();
-        let image = snapshot::load(&[folder.join("snapshot")]).unwrap();
-        let restored =
-            Sandbox::restore(setup(&folder, scratch.path()), image).map_err(|failure| failure.error);
-        let mut sandbox = restored.expect("saved state has changed: see `make fixtures`");
-        sandbox.give_input(b"\n");
-        let said = run_until(&mut sandbox, |sandbox, _| sandbox.exit_status().is_some());
-        assert_eq!(sandbox.exit_status(), Some(ExitStatus::Exited(0)), "{said}");
+        assert_goes_on(&folder, snapshot::load(&[folder.join("snapshot")]).expect(CHANGED));
+        assert_goes_on(&folder, replay(&folder.join("store")));
     }
 }
 
+fn assert_goes_on(folder: &Path, image: Image) {
+    let scratch = tempfile::tempdir().unwrap();
+    let restored = Sandbox::restore(setup(folder, scratch.path()), image);
+    let mut sandbox = restored.map_err(|failure| failure.error).expect(CHANGED);
+    sandbox.give_input(b"\n");
+    let said = run_until(&mut sandbox, None, |sandbox, _| sandbox.exit_status().is_some());
+    assert_eq!(sandbox.exit_status(), Some(ExitStatus::Exited(0)), "{said}");
+}
+
+/// The image that a replica's checkpoint and log add up to.
+fn replay(stored: &Path) -> Image {
+    // Opening a store writes to it.
+    let copy = tempfile::tempdir().unwrap();
+    for file in fs::read_dir(stored).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+    }
+    let (_, mut found) = Store::open(copy.path(), store::Options::default(), || {}).expect(CHANGED);
+    assert_eq!((found.meta.as_deref(), found.mark.index), (Some(META), 1), "{CHANGED}");
+    assert!(!found.entries.is_empty(), "{CHANGED}");
+    for entry in found.entries {
+        found.image.apply(entry.index, &entry.bytes).expect(CHANGED);
+    }
+    found.image
+}
+
 fn store_program(folder: &Path) {
+    let _ = fs::remove_dir_all(folder);
     fs::create_dir_all(folder).unwrap();
     let mut compiler = Command::new("cc");
     compiler
@@ -60,7 +86,16 @@ fn store_program(folder: &Path) {
     let started = Sandbox::start(setup(folder, scratch.path()), Image::new().unwrap());
     let mut sandbox = started.map_err(|failure| failure.error).unwrap();
     sandbox.upgrade_state(Format::newest().version);
-    let said = run_until(&mut sandbox, |sandbox, said| sandbox.is_idle() && !said.is_empty());
+    // The checkpoint is of the program before it has run, so all that it does is in the log.
+    let (mut store, _) = Store::open(&folder.join("store"), store::Options::default(), || {}).unwrap();
+    sandbox.cut(1).unwrap();
+    sandbox.image_mut().settle(1);
+    store.install(store::Mark { index: 1, term: 1, note: Vec::new() }, sandbox.image());
+    store.set_meta(META);
+    let said =
+        run_until(&mut sandbox, Some(&mut store), |sandbox, said| sandbox.is_idle() && !said.is_empty());
+    let ticket = store.sync();
+    await_value(|| store.durable().unwrap(), |durable| *durable == ticket);
     assert_eq!(said, "waiting\n");
     snapshot::write(&folder.join("snapshot"), sandbox.image().export(0)).unwrap();
 }
@@ -77,7 +112,11 @@ fn setup(folder: &Path, scratch: &Path) -> Setup {
 }
 
 /// Commits epoch after epoch, and returns what the program said.
-fn run_until(sandbox: &mut Sandbox, is_done: impl Fn(&Sandbox, &str) -> bool) -> String {
+fn run_until(
+    sandbox: &mut Sandbox,
+    mut log: Option<&mut Store>,
+    is_done: impl Fn(&Sandbox, &str) -> bool,
+) -> String {
     let (deadline, mut said) = (Instant::now() + PATIENCE, String::new());
     let (never_ready, _writer) = std::io::pipe().unwrap();
     while !is_done(sandbox, &said) {
@@ -87,35 +126,46 @@ fn run_until(sandbox: &mut Sandbox, is_done: impl Fn(&Sandbox, &str) -> bool) ->
         let cut = sandbox.cut(index).unwrap();
         sandbox.image_mut().settle(index);
         sandbox.released(cut.mark);
+        if let Some(log) = &mut log {
+            log.append(store::Entry { index, term: 1, bytes: cut.epoch.into() });
+        }
         said.extend(cut.console.iter().map(|(_, text)| String::from_utf8_lossy(text)));
     }
     said
 }
 
 #[test]
-fn stored_messages_of_this_protocol_version_mean_what_they_did() {
-    check_messages::<replica::Message>("between-replicas");
-    check_messages::<Inbound>("from-gateways");
-    check_messages::<Outbound>("to-gateways");
-    check_messages::<node::Placement>("placements");
-    check_messages::<node::ProgramState>("program-states");
+fn stored_messages_of_each_known_protocol_version_mean_what_they_did() {
+    let (link, tunnel) =
+        (Topic::Frame(Route::Replica(ServiceId(1))), |from, to| Topic::Tunnelled { from, to });
+    check_messages::<replica::Message>("between-replicas", link);
+    check_messages::<node::Placement>("placements", link);
+    check_messages::<node::ProgramState>("program-states", link);
+    check_messages::<Inbound>("from-gateways", tunnel(Role::Gateway, Role::Node));
+    check_messages::<Outbound>("to-gateways", tunnel(Role::Node, Role::Gateway));
 }
 
 /// Each line of a fixture is an encoding in hexadecimal, and what it means.
-fn check_messages<T: Serialize + DeserializeOwned + Debug>(name: &str) {
-    let file = fixture(format!("protocol-{}/{name}.txt", wire::VERSION));
+fn check_messages<T: Serialize + DeserializeOwned + Debug>(name: &str, topic: Topic) {
+    let file = |protocol: &Protocol| fixture(format!("protocol-{}/{name}.txt", protocol.version));
+    let newest = Protocol::newest();
     if is_rewriting() {
-        fs::create_dir_all(file.parent().unwrap()).unwrap();
-        fs::write(&file, samples::<T>()).unwrap();
+        fs::create_dir_all(file(&newest).parent().unwrap()).unwrap();
+        fs::write(file(&newest), samples::<T>()).unwrap();
     }
-    let stored = fs::read_to_string(&file).unwrap();
-    assert!(!stored.is_empty());
-    for line in stored.lines() {
-        let digits = line.split_once(' ').unwrap().0;
-        let byte = |at: usize| u8::from_str_radix(&digits[at..at + 2], 16).unwrap();
-        let bytes: Vec<u8> = (0..digits.len()).step_by(2).map(byte).collect();
-        let read = postcard::from_bytes::<T>(&bytes).ok().map(|message| describe(&message));
-        assert_eq!(read.as_deref(), Some(line), "the protocol has changed: see `make fixtures`");
+    for protocol in Protocol::known() {
+        let stored = fs::read_to_string(file(protocol)).unwrap();
+        assert!(!stored.is_empty());
+        for line in stored.lines() {
+            let digits = line.split_once(' ').unwrap().0;
+            let byte = |at: usize| u8::from_str_radix(&digits[at..at + 2], 16).unwrap();
+            let sent: Vec<u8> = (0..digits.len()).step_by(2).map(byte).collect();
+            let message: T = postcard::from_bytes(&protocol.read(topic, &sent).expect(line)).expect(CHANGED);
+            let sent_back = protocol.write(topic, &postcard::to_stdvec(&message).unwrap());
+            assert_eq!(sent_back, Some(sent), "{CHANGED}");
+            // Fields may have been added or renamed since an older version.
+            assert!(protocol.version < newest.version || describe(&message) == line, "{CHANGED}: {line}");
+        }
     }
 }
 

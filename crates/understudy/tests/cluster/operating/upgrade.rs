@@ -1,4 +1,4 @@
-//! Moving a cluster to a release with a newer state version. The test build plays that release.
+//! Moving a cluster to a release with newer versions of state and protocol. The test build plays that release.
 
 use std::fs;
 
@@ -27,7 +27,7 @@ fn fail_over(cluster: &TestCluster, releases_ahead: impl Fn(Machine) -> u32) {
 }
 
 #[test]
-fn a_cluster_moves_node_by_node_to_a_newer_state_version_and_never_back() {
+fn a_cluster_moves_node_by_node_to_newer_formats_and_never_back() {
     let cluster = TestCluster::with(Layout { nodes: 4, racks: 4, ..Layout::default() });
     let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
     let old = Format::newest().version;
@@ -44,6 +44,8 @@ fn a_cluster_moves_node_by_node_to_a_newer_state_version_and_never_back() {
     };
 
     (1..=3).for_each(|number| start_release(&cluster, Machine::Control(number), 1));
+    // One gateway is of each release for as long as the nodes are.
+    start_release(&cluster, Machine::Gateway(1), 1);
     (1..=3).for_each(|number| replace_release(Machine::Node(number), 1));
     // Meanwhile the new release takes over from the old, and the old from the new.
     for is_to_be_old in [false, true] {
@@ -56,6 +58,8 @@ fn a_cluster_moves_node_by_node_to_a_newer_state_version_and_never_back() {
     assert_eq!(cluster.status("kv").state_version, old);
 
     replace_release(Machine::Node(4), 1);
+    cluster.await_route_via(&[1, 2]);
+    start_release(&cluster, Machine::Gateway(2), 1);
     let logs = || String::from_iter((1..=4).map(|number| log(&cluster, Machine::Node(number))));
     await_value(|| logs().contains("upgraded the saved state"), |has| *has);
     assert_eq!(cluster.status("kv").state_version, new);

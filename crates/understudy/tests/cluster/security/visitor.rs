@@ -100,7 +100,10 @@ pub fn visit(cluster: &TestCluster, door: &Door, credentials: Option<&Credential
     let (mut socket, preamble) = (Recorder(connect(door), Vec::new()), preamble(door));
     socket.write_all(&preamble).unwrap();
     let (hello, mut answer) = match door.kind {
-        Kind::Node(_) => (frame(&[&wire::VERSION.to_le_bytes()[..], &preamble].concat()), vec![0; HELLO + 1]),
+        Kind::Node(_) => (
+            frame(&[&wire::Protocol::newest().version.to_le_bytes()[..], &preamble].concat()),
+            vec![0; HELLO + 1],
+        ),
         _ => (Vec::new(), vec![0]),
     };
     let mut stream = rustls::Stream::new(&mut tls, &mut socket);
