@@ -62,9 +62,10 @@ fn each_write_arrives_once(cluster: &TestCluster, database_name: &str, database:
     // A datagram may be lost with a primary, but none may come from a past that was undone.
     let remembered: BTreeSet<_> = remembered.lines().map(str::as_bytes).collect();
     let datagrams: Vec<_> = datagrams.try_iter().collect();
-    println!("{} writes, {} datagrams", remembered.len(), datagrams.len());
-    assert!(datagrams.iter().all(|token| remembered.contains(&token[..])));
-    assert!(datagrams.len() > remembered.len() / 2 && queries.try_iter().count() >= remembered.len());
+    let distinct: BTreeSet<_> = datagrams.iter().map(Vec::as_slice).collect();
+    println!("{} writes, {} datagrams, {} distinct", remembered.len(), datagrams.len(), distinct.len());
+    assert!(distinct.is_subset(&remembered));
+    assert!(distinct.len() > remembered.len() / 2 && queries.try_iter().count() >= remembered.len());
 }
 
 #[test]
