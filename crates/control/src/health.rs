@@ -57,7 +57,7 @@ impl<'a> Health<'a> {
 
     /// A replica that still believes it leads an earlier term is not the primary.
     pub fn primary(&self) -> Option<NodeId> {
-        self.leader().map(|(node, _)| node)
+        self.primarys_report().map(|(node, _)| node)
     }
 
     /// Each backup that is in touch with the newest term's primary, and that primary.
@@ -70,7 +70,7 @@ impl<'a> Health<'a> {
 
     /// What the primary says of the replica on `node`, if that is in its group.
     pub fn member(&self, node: NodeId) -> Option<&'a MemberReport> {
-        self.leader()?.1.members.iter().find(|member| member.node == node)
+        self.primarys_report()?.1.members.iter().find(|member| member.node == node)
     }
 
     pub fn is_vouched_for(&self, node: NodeId) -> bool {
@@ -87,7 +87,7 @@ impl<'a> Health<'a> {
     /// Whether the group could take in a new member. A lone founder or recovered copy can.
     /// This takes the primary's word, since a node that has lost only etcd still votes.
     pub fn can_change(&self) -> bool {
-        self.leader().is_some_and(|(_, primary)| {
+        self.primarys_report().is_some_and(|(_, primary)| {
             let voters = || primary.members.iter().filter(|member| member.voter);
             voters().filter(|voter| voter.current).count() > voters().count() / 2
         })
@@ -95,7 +95,7 @@ impl<'a> Health<'a> {
 
     /// Whether output is being released.
     pub fn is_serving(&self) -> bool {
-        self.leader().is_some_and(|(_, primary)| primary.holding.is_none())
+        self.primarys_report().is_some_and(|(_, primary)| primary.holding.is_none())
             && self.copies().len() > COPIES / 2
     }
 
@@ -107,15 +107,15 @@ impl<'a> Health<'a> {
     }
 
     pub fn throttled(&self) -> Option<&'a str> {
-        self.leader()?.1.throttled.as_deref()
+        self.primarys_report()?.1.throttled.as_deref()
     }
 
     pub fn unsupported_calls(&self) -> &'a [String] {
-        self.leader().map_or(&[], |(_, report)| &report.unsupported_calls)
+        self.primarys_report().map_or(&[], |(_, report)| &report.unsupported_calls)
     }
 
     pub fn was_handed_over(&self) -> bool {
-        self.leader().is_some_and(|(_, primary)| primary.handed_over)
+        self.primarys_report().is_some_and(|(_, primary)| primary.handed_over)
     }
 
     pub fn memory(&self) -> u64 {
@@ -161,7 +161,7 @@ impl<'a> Health<'a> {
         self.reports.iter().map(|(node, report)| (*node, &report.replica))
     }
 
-    fn leader(&self) -> Option<(NodeId, &'a node::Report)> {
+    fn primarys_report(&self) -> Option<(NodeId, &'a node::Report)> {
         let term = self.term();
         self.replicas().find(|(_, replica)| replica.role == ReplicaRole::Primary && replica.term == term)
     }

@@ -10,11 +10,12 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use bytesize::ByteSize;
 use ipnet::Ipv4Net;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use wire::{Authority, Credentials, Identity, Role};
+
+use crate::size;
 
 pub const DEFAULT_SERVICE_NETWORK: Ipv4Net = Ipv4Net::new_assert(std::net::Ipv4Addr::new(10, 200, 0, 0), 16);
 
@@ -56,11 +57,13 @@ pub struct MachineConfig {
     /// A node's: machines that can fail together share one.
     pub rack: Option<String>,
     /// What a node offers to replicas.
-    pub memory: Option<ByteSize>,
+    #[serde(default, deserialize_with = "size::deserialize")]
+    pub memory: Option<u64>,
     /// The speed of a node's link, in megabits a second.
     pub link_mbit: Option<u32>,
     /// What a node's rebuilds may send in a second, and what they may receive.
-    pub rebuild_rate: Option<ByteSize>,
+    #[serde(default, deserialize_with = "size::deserialize")]
+    pub rebuild_rate: Option<u64>,
     /// The networks that a gateway delivers to, besides its own machine. By default, all.
     pub clients: Option<Vec<Ipv4Net>>,
 }
@@ -106,7 +109,7 @@ impl Home {
             "{} already holds a cluster: set UNDERSTUDY_HOME to another folder",
             self.0.display()
         );
-        self.create()?;
+        create_private_folder(&self.0)?;
         let authority = Authority::open(&self.0.join(AUTHORITY_FOLDER))?;
         authority.issue(Identity::new(Role::Admin, "admin")?, &[])?.save(&self.credentials_folder())?;
         self.write(CLUSTER_FILE, cluster)
@@ -117,7 +120,7 @@ impl Home {
         let cluster = self.cluster()?;
         let authority = self.authority()?;
         let addresses: Vec<IpAddr> = machine.iter().map(|machine| machine.listen.ip()).collect();
-        into.create()?;
+        create_private_folder(&into.0)?;
         authority.issue(holder, &addresses)?.save(&into.credentials_folder())?;
         into.write(CLUSTER_FILE, &cluster)?;
         machine.map_or(Ok(()), |machine| into.write(MACHINE_FILE, machine))
@@ -181,6 +184,11 @@ impl Home {
         Ok(credentials)
     }
 
+    /// The daemon's disk folder, if no flag names another.
+    pub fn data_folder(&self, machine: Option<&MachineConfig>) -> PathBuf {
+        self.0.join(machine.and_then(|machine| machine.data.as_deref()).unwrap_or("data".as_ref()))
+    }
+
     pub fn credentials_folder(&self) -> PathBuf {
         self.0.join("credentials")
     }
@@ -188,10 +196,6 @@ impl Home {
     /// For what can be fetched again.
     pub fn cache_folder(&self) -> PathBuf {
         self.0.join("cache")
-    }
-
-    fn create(&self) -> Result<()> {
-        create_private_folder(&self.0)
     }
 
     fn read<T: DeserializeOwned>(&self, file: &str) -> Result<T> {

@@ -23,8 +23,11 @@ mod metrics;
 pub mod overview;
 pub mod placement;
 pub mod routes;
+mod runtime;
+pub mod size;
 pub mod status;
 mod store;
 pub mod versions;
 
+pub use runtime::block_on;
 pub use store::{LARGEST_VALUE, etcd_leader, readmit_etcd_member};

@@ -57,16 +57,6 @@ pub fn run(listener: &TcpListener, settings: &Settings) -> io::Result<()> {
 }
 
 /// A number of bytes, such as `4096`, `200M` or `2GB`. The units are powers of 1,024.
-pub fn parse_size(text: &str) -> Result<u64, String> {
-    let (number, unit) = text.split_at(text.find(|c: char| !c.is_ascii_digit()).unwrap_or(text.len()));
-    let shift = match unit.to_ascii_uppercase().trim_end_matches(['I', 'B']) {
-        "" => Some(0),
-        "K" => Some(10),
-        "M" => Some(20),
-        "G" => Some(30),
-        _ => None,
-    };
-    let size =
-        number.parse::<u64>().ok().zip(shift).and_then(|(number, shift)| number.checked_mul(1 << shift));
-    size.ok_or_else(|| "expected a size such as 4096, 200M or 2G".to_owned())
+pub fn parse_size(text: &str) -> Result<u64, parse_size::Error> {
+    parse_size::Config::new().with_binary().parse_size(text)
 }

@@ -1,5 +1,6 @@
 //! The gateway on real devices: one thread between a TUN device and the tunnel.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
@@ -44,7 +45,6 @@ pub struct Config {
 enum Request {
     Update(Update),
     Counters(mpsc::Sender<Counters>),
-    Stop,
 }
 
 #[derive(Clone)]
@@ -63,10 +63,6 @@ impl Handle {
         let (reply, answer) = mpsc::channel();
         self.request(Request::Counters(reply));
         answer.recv_timeout(patience).ok()
-    }
-
-    pub fn stop(&self) {
-        self.request(Request::Stop);
     }
 
     /// Either step fails only once the daemon has ended, which `run` reports.
@@ -108,11 +104,12 @@ impl Daemon {
         Ok((daemon, Handle { requests: sender, waker }))
     }
 
-    /// Forwards on this thread until `Handle::stop`.
-    pub fn run(mut self) -> anyhow::Result<()> {
+    /// Forwards on this thread until the device fails.
+    pub fn run(mut self) -> anyhow::Result<Infallible> {
         let mut events = Events::with_capacity(4);
         let (mut from_clients, mut from_replicas) = (true, true);
-        while self.serve_requests() {
+        loop {
+            self.serve_requests();
             from_replicas = from_replicas && self.read_tunnel();
             from_clients = from_clients && self.read_device().context("can't read the TUN device")?;
             self.gateway.advance(now());
@@ -132,11 +129,9 @@ impl Daemon {
             from_clients |= events.iter().any(|event| event.token() == DEVICE);
             from_replicas |= events.iter().any(|event| event.token() == TUNNEL);
         }
-        Ok(())
     }
 
-    /// Returns whether to go on.
-    fn serve_requests(&mut self) -> bool {
+    fn serve_requests(&mut self) {
         while let Ok(request) = self.requests.try_recv() {
             match request {
                 Request::Update(update) => self.gateway.update(update),
@@ -146,10 +141,8 @@ impl Daemon {
                     // The asker may have lost patience.
                     let _ = reply.send(counters);
                 }
-                Request::Stop => return false,
             }
         }
-        true
     }
 
     /// Returns whether there may be more.

@@ -124,10 +124,6 @@ impl Gateway {
         }
     }
 
-    pub fn services(&self) -> impl Iterator<Item = &Service> {
-        self.forwarders.values().map(|forwarder| &forwarder.service)
-    }
-
     pub fn counters(&self) -> Counters {
         self.shared.counters
     }

@@ -106,11 +106,6 @@ impl Export {
         Self { compress: true, ..self }
     }
 
-    /// Whether the last chunk has been taken.
-    pub fn is_finished(&self) -> bool {
-        self.finished
-    }
-
     /// Adds a little to the chunk, or returns false if nothing is left.
     fn step(&mut self, chunk: &mut Chunk) -> bool {
         if let Some((object, page)) = self.position {

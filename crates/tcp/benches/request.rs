@@ -41,7 +41,7 @@ fn measure(idle: usize) {
         carry(&mut client, &mut server);
         carry(&mut server, &mut client);
         carry(&mut client, &mut server);
-        (near, server.accept(NOW, listener).unwrap().0)
+        (near, server.accept(listener).unwrap().0)
     };
     let pairs: Vec<_> = (0..BUSY + idle).map(connect).collect();
     server.save_changes(&mut Bytes(0));

@@ -85,7 +85,7 @@ impl Stack {
         true
     }
 
-    pub fn accept(&mut self, _now: Moment, id: SocketId) -> Result<(SocketId, SocketAddr)> {
+    pub fn accept(&mut self, id: SocketId) -> Result<(SocketId, SocketAddr)> {
         match &self.saved.sockets[id] {
             Socket { protocol: Protocol::Udp, .. } => return Err(Error::NotSupported),
             socket if !socket.is_listening() => return Err(Error::Invalid),

@@ -40,7 +40,7 @@ impl DaemonOptions {
         );
         let data = match self.data {
             Some(data) => std::path::absolute(data)?,
-            None => home.path().join(machine.data.as_deref().unwrap_or("data".as_ref())),
+            None => home.data_folder(Some(&machine)),
         };
         create_private_folder(&data)?;
 
@@ -59,12 +59,4 @@ pub fn start_logging() {
         Ok("json") => logs.json().try_init(),
         _ => logs.with_ansi(std::io::stderr().is_terminal()).try_init(),
     };
-}
-
-/// Runs a daemon's control work on this thread, until it ends.
-pub fn serve<T>(work: impl Future<Output = Result<T>>) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let outcome = runtime.block_on(work);
-    runtime.shutdown_background();
-    outcome.map(drop)
 }

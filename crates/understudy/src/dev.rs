@@ -6,11 +6,11 @@ use std::os::unix::process::CommandExt;
 
 use anyhow::{Context, Result};
 use control::home::Home;
+use control::size::parse_size;
 use ipnet::Ipv4Net;
 use lab::dev::{Action, Lab, Layout, Machine, Target, route_through_healthy_gateways};
 
 use crate::daemon;
-use crate::program::parse_size;
 
 /// Run a whole cluster on this machine, and break it
 #[derive(clap::Args)]

@@ -114,7 +114,7 @@ const CHECKS: &[Check] = &[
 ];
 
 pub fn main(home: &Home, Arguments { data }: Arguments) -> Result<()> {
-    let usual = || home.path().join(home.machine().ok().and_then(|it| it.data).unwrap_or("data".into()));
+    let usual = || home.data_folder(home.machine().ok().as_ref());
     let folders = Folders { home, data: std::path::absolute(data.unwrap_or_else(usual))? };
     let mut failed = Vec::new();
     for Check { name, attempt, is_vital, remedy } in CHECKS {

@@ -6,6 +6,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use control::home::{Home, second_port};
+use futures::FutureExt;
 use wire::{Credentials, Role};
 
 use crate::daemon::{DaemonOptions, Setup};
@@ -30,8 +31,9 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let url = |address: SocketAddr| format!("https://{address}");
     let rejoins = arguments.rejoin && !data.join("member").exists();
     if rejoins {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(control::readmit_etcd_member(&cluster, &credentials, &url(second_port(own))));
+        control::block_on(
+            control::readmit_etcd_member(&cluster, &credentials, &url(second_port(own))).map(Ok),
+        )?;
     }
 
     let members: Vec<_> =

@@ -1,12 +1,12 @@
 //! `understudy gateway`
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use control::home::Home;
 use control::routes;
 use ipnet::Ipv4Net;
 use wire::Role;
 
-use crate::daemon::{self, DaemonOptions, Setup};
+use crate::daemon::{DaemonOptions, Setup};
 
 /// Run a gateway, which carries clients' packets to the services and back
 #[derive(clap::Args)]
@@ -34,11 +34,12 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         services: cluster.service_network,
         clients: clients.unwrap_or_else(|| vec![Ipv4Net::default()]),
     })?;
-    daemon::serve(async {
+    let Err(error) = control::block_on(async {
         let forwarding = tokio::task::spawn_blocking(|| forwarder.run());
         tokio::select! {
             outcome = routes::feed(routes::Config { cluster, credentials, listen: machine.listen, data }, handle) => outcome,
-            outcome = forwarding => outcome?.context("forwarding failed").and(Err(anyhow!("forwarding stopped"))),
+            outcome = forwarding => outcome?.context("forwarding failed"),
         }
-    })
+    });
+    Err(error)
 }

@@ -108,14 +108,16 @@ fn main() -> ExitCode {
     match dispatch(Arguments::parse()) {
         Ok(code) => code,
         // Whoever was reading, such as `head`, has seen enough.
-        Err(error) if error.to_string() == std::io::Error::from(rustix::io::Errno::PIPE).to_string() => {
-            ExitCode::SUCCESS
-        }
+        Err(error) if error.chain().next().is_some_and(is_broken_pipe) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("understudy: {error:#}");
             ExitCode::FAILURE
         }
     }
+}
+
+fn is_broken_pipe(error: &(dyn std::error::Error + 'static)) -> bool {
+    error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == std::io::ErrorKind::BrokenPipe)
 }
 
 fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
@@ -124,7 +126,7 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Home::new(folder.context("set UNDERSTUDY_HOME to the cluster's folder")?)
     };
     let outcome = match command {
-        Command::Sandbox(arguments) => return sandbox::run(arguments),
+        Command::Sandbox(arguments) => return sandbox::main(arguments),
         Command::Run(arguments) => run::main(&home()?, arguments),
         Command::Apply(arguments) => apply::main(&home()?, arguments),
         Command::Status(arguments) => status::main(&home()?, arguments),

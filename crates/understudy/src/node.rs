@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use control::agent;
 use control::home::Home;
+use control::size::parse_size;
 use wire::Role;
 
-use crate::daemon::{self, DaemonOptions, Setup};
-use crate::program::parse_size;
+use crate::daemon::{DaemonOptions, Setup};
 
 /// Run the daemon that hosts replicas on this machine
 #[derive(clap::Args)]
@@ -47,16 +47,22 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let rack = arguments.rack.or(machine.rack).context("say which rack this node is in, with --rack")?;
     let mut node = node::Config::new(home.credentials_folder(), data, machine.listen);
     node.link_mbit = arguments.link_mbit.or(machine.link_mbit).unwrap_or(node.link_mbit);
-    node.rebuild_rate =
-        arguments.rebuild_rate.or(machine.rebuild_rate.map(|rate| rate.0)).unwrap_or(node.rebuild_rate);
+    node.rebuild_rate = arguments.rebuild_rate.or(machine.rebuild_rate).unwrap_or(node.rebuild_rate);
     node.blob_grace = arguments.blob_grace.unwrap_or(node.blob_grace);
     node.disk_faults = arguments.disk_faults;
     node.commit_traces = arguments.commit_traces.map(|folder| home.path().join(folder));
-    let memory = arguments.memory.or(machine.memory.map(|memory| memory.0));
+    let memory = arguments.memory.or(machine.memory);
     let hidden_cpu_features = arguments.hide_cpu_features;
     ensure!(
         hidden_cpu_features.is_empty() || node::can_hide_cpu_features(),
         "this processor can't trap cpuid, so it can hide no feature: leave out --hide-cpu-features"
     );
-    daemon::serve(agent::run(agent::Config { cluster, credentials, node, rack, memory, hidden_cpu_features }))
+    control::block_on(agent::run(agent::Config {
+        cluster,
+        credentials,
+        node,
+        rack,
+        memory,
+        hidden_cpu_features,
+    }))
 }

@@ -17,7 +17,7 @@ pub fn with_cluster<T>(home: &Home, work: impl AsyncFnOnce(&Cluster) -> Result<T
         Lab::open(home)?.network(Machine::Clients)?.enter()?;
     }
     let cluster = Cluster::open(home)?;
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work(&cluster))
+    control::block_on(work(&cluster))
 }
 
 pub fn warn_if_partial(survey: &Survey) {

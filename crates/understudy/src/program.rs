@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use control::size::parse_size;
 use image::BlobStore;
 use sandbox::base::{self, CopySpec};
 use tempfile::TempDir;
@@ -61,32 +62,5 @@ fn parse_variable(text: &str) -> Result<String, &'static str> {
     match text.split_once('=') {
         Some((key, _)) if !key.is_empty() => Ok(text.into()),
         _ => Err("write it as KEY=VALUE"),
-    }
-}
-
-/// Reads a number of bytes such as `512M` or `1.5GiB`. Units are powers of 1024.
-pub fn parse_size(text: &str) -> Result<u64, &'static str> {
-    const ADVICE: &str = "write a size such as 512M or 4G";
-    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
-    let unit = unit.to_ascii_lowercase();
-    let unit = unit.strip_suffix("ib").or(unit.strip_suffix('b')).unwrap_or(&unit);
-    let power = ["", "k", "m", "g", "t"].iter().position(|known| *known == unit).ok_or(ADVICE)?;
-    let bytes = number.parse::<f64>().map_err(|_| ADVICE)? * 1024_f64.powi(power as i32);
-    (1.0..u64::MAX as f64).contains(&bytes).then_some(bytes as u64).ok_or(ADVICE)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::parse_size;
-
-    #[test]
-    fn sizes_are_read_as_docker_writes_them() {
-        assert_eq!(
-            ["4096", "64k", "512MB", "1.5GiB"].map(parse_size),
-            [4096, 64 << 10, 512 << 20, 3 << 29].map(Ok)
-        );
-        assert!(
-            ["", "0", "-1G", "G", "1X", "inf", "99999999999T"].map(parse_size).iter().all(Result::is_err)
-        );
     }
 }

@@ -6,11 +6,12 @@ use anyhow::{Context, Result};
 use control::client::Launch;
 use control::health::State;
 use control::home::Home;
+use control::size::parse_size;
 use image::BlobStore;
 use wire::{Durability, ProgramSpec, RestartPolicy, ServiceName, ServiceSpec};
 
 use crate::operator::{cell, with_cluster};
-use crate::program::{ProgramOptions, parse_size, scratch_blobs};
+use crate::program::{ProgramOptions, scratch_blobs};
 use crate::publish::{self, Ports};
 
 /// Run a program as a service, and return once three replicas hold it

@@ -46,17 +46,6 @@ impl Authority {
         Ok(authority)
     }
 
-    /// Sets up a cluster: the authority in `folder`, and each holder's credentials in `folder/ROLE-NAME`.
-    /// Called again, it adds or renews holders under the same authority.
-    pub fn set_up(folder: &Path, holders: &[(Identity, Vec<IpAddr>)]) -> Result<Self, CredentialsError> {
-        let authority = Self::open(folder)?;
-        for (holder, addresses) in holders {
-            let own_folder = folder.join(format!("{}-{}", holder.role(), holder.name()));
-            authority.issue(*holder, addresses)?.save(&own_folder)?;
-        }
-        Ok(authority)
-    }
-
     /// Understudy itself checks only names. `addresses` are for software that checks those, such as etcd.
     pub fn issue(&self, holder: Identity, addresses: &[IpAddr]) -> Result<Credentials, CredentialsError> {
         self.issue_until(holder, addresses, SystemTime::now() + CREDENTIALS_LIFE)

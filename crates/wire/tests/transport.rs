@@ -25,8 +25,10 @@ fn issue(authority: &Authority, role: Role, name: &str) -> Credentials {
 #[test]
 fn credentials_are_private_and_survive_adding_a_holder() {
     let folder = tempfile::tempdir().unwrap();
-    Authority::set_up(folder.path(), &[(node("n1"), vec![])]).unwrap();
-    Authority::set_up(folder.path(), &[(node("n2"), vec![])]).unwrap();
+    for name in ["n1", "n2"] {
+        let issued = Authority::open(folder.path()).unwrap().issue(node(name), &[]).unwrap();
+        issued.save(&folder.path().join(format!("node-{name}"))).unwrap();
+    }
     let [first, second] =
         ["node-n1", "node-n2"].map(|name| Credentials::load(&folder.path().join(name)).unwrap());
     assert_eq!(second.identity(), node("n2"));

@@ -59,7 +59,7 @@ async fn converge(agent: &Agent, session: &Session, assigned: &BTreeMap<ServiceI
         outcome = outcome.and(host(agent, session, service, hosted.remove(&service.id)).await);
     }
     for unassigned in hosted.into_values() {
-        outcome = outcome.and(release(agent, session, unassigned).await);
+        outcome = outcome.and(remove_if_unwanted(agent, session, unassigned).await);
     }
     outcome
 }
@@ -79,7 +79,7 @@ async fn host(agent: &Agent, session: &Session, service: &Service, hosted: Optio
 }
 
 /// Deletes a replica if etcd says outright that it is no longer wanted here.
-async fn release(agent: &Agent, session: &Session, hosted: Assignment) -> Result<()> {
+async fn remove_if_unwanted(agent: &Agent, session: &Session, hosted: Assignment) -> Result<()> {
     let id = hosted.service;
     let unwanted = match session.get::<Service>(&keys::SERVICES.key(id)).await? {
         Some(service) => {

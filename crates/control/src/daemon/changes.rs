@@ -33,8 +33,8 @@ impl Changes {
         let mut writes = vec![store::put(&keys::SERVICES.key(service.id), service)];
         writes.extend(service.holders().map(|node| store::put(&keys::assignment(node, service.id), service)));
         let earlier = fleet.services.get(&service.id).into_iter().flat_map(Service::holders);
-        let released = earlier.filter(|node| !service.is_held_by(*node));
-        writes.extend(released.map(|node| store::delete(&keys::assignment(node, service.id))));
+        let former = earlier.filter(|node| !service.is_held_by(*node));
+        writes.extend(former.map(|node| store::delete(&keys::assignment(node, service.id))));
         self.step(writes);
     }
 

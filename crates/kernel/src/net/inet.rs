@@ -145,8 +145,7 @@ impl Transport for Inet {
     }
 
     fn accept(&self, cx: &mut Call) -> Outcome<(Socket, Name)> {
-        let now = cx.now();
-        let accepted = cx.kernel.with_stack(|stack| stack.accept(now, self.id));
+        let accepted = cx.kernel.with_stack(|stack| stack.accept(self.id));
         let (id, peer) = accepted.map_err(|error| self.stop(error, Ready::READ))?;
         Ok((Socket::Inet(Inet { id, ..*self }), inet_address::to_name(peer)))
     }

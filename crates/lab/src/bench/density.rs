@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 
 use super::service::{Cluster, Options, checked};
-use super::{at_once, greatest, median};
+use super::{greatest, median};
 use crate::load::{Plan, Report, Target};
+use crate::parallel::at_once;
 
 const NODES: u16 = 3;
 const WARM_UP: Duration = Duration::from_secs(3);

@@ -5,9 +5,9 @@ use std::fmt;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
-use super::service::{Cluster, Options, checked, machine_of, primary_of};
+use super::service::{Cluster, Options, checked, primary_of};
 use super::{greatest, mebibytes, median};
-use crate::dev::Action;
+use crate::dev::{Action, Machine};
 use crate::load::{Plan, Target};
 
 /// How many seconds' worth of answers come before each fault, and after it.
@@ -80,10 +80,10 @@ fn measure(cluster: &Cluster, target: Target, rate: u32, fault: Fault) -> Result
     let load = cluster.load(&[target], &Plan { rate, opening: 4, ..Plan::default() })?;
     let wait = || load.wait_for_answers(SECONDS_AROUND_A_FAULT * u64::from(rate));
     let strike = |action| cluster.0.fault(action, &[victim.into()]);
-    let order = |command| cluster.order(&[command, &victim.to_string()]).map(drop);
+    let order = |command| cluster.order(&[command, victim.to_string().as_str()]).map(drop);
 
     let slow = matches!(fault, Fault::KillBesideSlowBackup)
-        .then(|| cluster.slow_down(machine_of(status.backups[0])?));
+        .then(|| cluster.slow_down(Machine::of(status.backups[0])?));
     let slow = slow.transpose()?;
     wait()?;
     match fault {

@@ -10,8 +10,8 @@ use control::health::State;
 use control::status::{NodeStatus, ServiceStatus};
 use wire::Role;
 
-use super::service::{Cluster, Program};
-use crate::dev::{Lab, Layout, Machine, TemporaryLab};
+use super::service::Program;
+use crate::dev::{Layout, Machine, TemporaryLab};
 use crate::load::{Load, Plan, Target};
 
 /// How long a wait may go on while it comes no nearer to its end.
@@ -21,22 +21,22 @@ const GLANCE: Duration = Duration::from_secs(1);
 /// A real fleet starts all at once, but here one machine has to fill every heap.
 const STARTS_AT_ONCE: u32 = 200;
 
-pub struct Fleet(Cluster);
+pub struct Fleet(TemporaryLab);
 
 impl Fleet {
     pub fn up(layout: Layout) -> Result<Self> {
-        Ok(Self(Cluster(TemporaryLab::up(layout, &std::env::current_exe()?)?)))
+        Ok(Self(TemporaryLab::up(layout, &std::env::current_exe()?)?))
     }
 
     /// Starts `s1`, `s2` and so on from one file, which grows and is applied again.
     pub fn apply(&self, services: u32, heap: u64) -> Result<()> {
-        let command = Program::Dispatch.command_line(heap, self.0.0.scratch())?.words;
+        let command = Program::Dispatch.command_line(heap, self.scratch())?.words;
         let (program, flags) = (&command[0], command[1..].join(" "));
         let mut lines = String::new();
         for number in 1..=services {
             writeln!(lines, "s{number} --copy '{program}:/dispatch' -- /dispatch {flags}")?;
             if number % STARTS_AT_ONCE == 0 || number == services {
-                fs::write(self.0.0.scratch().join("services"), &lines)?;
+                fs::write(self.scratch().join("services"), &lines)?;
                 self.order(&["apply", "--file", "services"])?;
             }
         }
@@ -45,10 +45,6 @@ impl Fleet {
 
     pub fn order(&self, arguments: &[&str]) -> Result<()> {
         self.0.order(arguments).map(drop)
-    }
-
-    pub fn services(&self) -> Result<Vec<ServiceStatus>> {
-        Ok(serde_json::from_slice(&self.0.order(&["status", "--json"])?)?)
     }
 
     /// The Nth service gets an Nth of the `busiest` rate.
@@ -63,9 +59,8 @@ impl Fleet {
 
     pub fn rack_of_etcds_leader(&self) -> Result<u16> {
         let (cluster, credentials) = (self.home().cluster()?, self.home().credentials(Role::Admin)?);
-        let leader = self.network(Machine::Clients)?.within(|| {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            runtime.block_on(control::etcd_leader(&cluster, &credentials)).context("etcd has no leader")
+        let leader = self.network(Machine::Clients)?.block_on(async {
+            control::etcd_leader(&cluster, &credentials).await.context("etcd has no leader")
         })?;
         let member = self.layout().machines().into_iter().find(|machine| machine.address() == leader.ip());
         member.and_then(|member| self.layout().rack_of(member)).context("etcd's leader is in no rack")
@@ -90,7 +85,7 @@ impl Fleet {
     /// Waits until no node is more than two below the mean, in replicas or in primaries.
     pub fn await_balance(&self) -> Result<()> {
         await_none("nodes have less than their share", || {
-            let mut nodes: Vec<NodeStatus> = serde_json::from_slice(&self.0.order(&["nodes", "--json"])?)?;
+            let mut nodes = self.nodes()?;
             let mean = |count: fn(&NodeStatus) -> usize| nodes.iter().map(count).sum::<usize>() / nodes.len();
             let (replicas, primaries) = (mean(|node| node.replicas), mean(|node| node.primaries));
             nodes.retain(|node| node.replicas + 2 < replicas || node.primaries + 2 < primaries);
@@ -100,10 +95,10 @@ impl Fleet {
 }
 
 impl Deref for Fleet {
-    type Target = Lab;
+    type Target = TemporaryLab;
 
-    fn deref(&self) -> &Lab {
-        &self.0.0
+    fn deref(&self) -> &TemporaryLab {
+        &self.0
     }
 }
 

@@ -74,13 +74,8 @@ fn measure(fleet: &Fleet, span: Duration) -> Result<String> {
 
 /// What the gateway has read from its TUN device and written to it, as the host's kernel counts.
 fn forwarded_packets(fleet: &Fleet, gateway: Machine) -> Result<u64> {
-    let devices = fleet.network(gateway)?.within(|| Ok(fs::read_to_string("/proc/thread-self/net/dev")?))?;
-    let line = devices.lines().find_map(|line| line.trim_start().strip_prefix("understudy0:"));
-    let counters: Vec<u64> = line.context("no TUN device")?.split_whitespace().flat_map(str::parse).collect();
-    let [_, received, _, _, _, _, _, _, _, sent, ..] = counters[..] else {
-        anyhow::bail!("too few counters")
-    };
-    Ok(received + sent)
+    let device = fleet.network(gateway)?.devices()?.remove("understudy0").context("no TUN device")?;
+    Ok(device.received_packets + device.sent_packets)
 }
 
 fn while_pinging<T: Send>(fleet: &Fleet, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {

@@ -61,9 +61,7 @@ pub fn cpu_time(processes: &[Pid]) -> Duration {
 }
 
 fn received_bytes(lab: &Lab, machine: Machine) -> Result<u64> {
-    let devices = lab.network(machine)?.within(|| Ok(fs::read_to_string("/proc/thread-self/net/dev")?))?;
-    let counters = devices.lines().find_map(|line| line.trim_start().strip_prefix("eth0:"));
-    Ok(counters.and_then(|counters| counters.split_whitespace().next()).context("no eth0")?.parse()?)
+    Ok(lab.network(machine)?.devices()?.get("eth0").context("no eth0")?.received_bytes)
 }
 
 /// Private pages and page tables, and each memory file once, whether or not its pages are mapped.

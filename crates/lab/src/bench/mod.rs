@@ -16,8 +16,6 @@ mod service;
 mod subject;
 mod targets;
 
-use std::thread;
-
 use anyhow::Result;
 use plotters::style::RGBColor;
 
@@ -57,17 +55,6 @@ pub fn command(arguments: Arguments) -> Result<()> {
         Benchmark::Density(arguments) => density::run(&arguments),
         Benchmark::Save(arguments) => save::run(&arguments),
     }
-}
-
-/// Does the work for all items at once, each on a thread of its own.
-fn at_once<T: Send, R: Send>(
-    items: impl IntoIterator<Item = T>,
-    work: impl Fn(T) -> Result<R> + Sync,
-) -> Result<Vec<R>> {
-    thread::scope(|scope| {
-        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("the work doesn't panic")).collect()
-    })
 }
 
 /// Of an even number, the greater of the middle two.

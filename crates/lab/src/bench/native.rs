@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 
 use super::service::Program;
 use crate::dev::{Machine, TemporaryLab};
-use crate::load::Target;
+use crate::load::{Protocol, Target};
 
 pub const SERVER: Machine = Machine::Node(1);
 pub const REDIS_REPLICAS: [Machine; 2] = [Machine::Node(2), Machine::Node(3)];
@@ -27,7 +27,7 @@ pub fn start_saving_redis(lab: &TemporaryLab) -> Result<Target> {
 
 /// Redis with two replicas of its own. Returns when both follow it.
 pub fn start_replicated_redis(lab: &TemporaryLab) -> Result<Target> {
-    let (address, port) = (SERVER.address().to_string(), Program::Redis.port().to_string());
+    let (address, port) = (SERVER.address().to_string(), Protocol::Redis.port().to_string());
     lab.spawn(
         SERVER,
         command(lab, Program::Redis, 0)?.args(["--repl-diskless-sync-delay", "0"]).args(

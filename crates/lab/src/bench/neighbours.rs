@@ -16,9 +16,10 @@ use wire::{NodeId, Role, ServiceId};
 
 use super::meter::{Meter, Usage};
 use super::service::{Cluster, Options, Program, checked};
-use super::{at_once, greatest, mebibytes};
+use super::{greatest, mebibytes};
 use crate::dev::{Layout, Machine};
 use crate::load::{Latency, Plan, Report, Target};
+use crate::parallel::at_once;
 
 const NODES: u16 = 3;
 const CROWDED: &str = "n1";
@@ -143,8 +144,7 @@ fn holds(cluster: &Cluster, node: Machine) -> Result<Holds> {
         let mut agent = Connection::open(&operator, agent, Role::Node.dns_name()).await?;
         anyhow::Ok(agent.get::<node::Usage>("/v1/usage").await?)
     };
-    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
-    let usage = cluster.0.network(Machine::Clients)?.within(|| runtime()?.block_on(ask))?;
+    let usage = cluster.network(Machine::Clients)?.block_on(ask)?;
     Ok(usage.replicas.into_iter().map(|(service, counters)| (service, counters.hold)).collect())
 }
 

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 
 use super::meter::Meter;
-use super::service::{Cluster, Options, Program, checked, machine_of};
+use super::service::{Cluster, Options, Program, checked};
 use super::{mebibytes, native};
 use crate::dev::Machine;
 use crate::load::{Latency, Plan, Target};
@@ -68,7 +68,7 @@ fn measure(redis: &Redis, arguments: &Arguments) -> Result<Save> {
     let Redis { cluster, target } = *redis;
     let backup = match arguments.native {
         true => native::REDIS_REPLICAS[0],
-        false => machine_of(cluster.await_protection()?.backups[0])?,
+        false => Machine::of(cluster.await_protection()?.backups[0])?,
     };
     let plan = Plan { rate: arguments.options.rate, warm_up: WARM_UP, ..Plan::default() };
     let load = cluster.load(&[target], &plan)?;

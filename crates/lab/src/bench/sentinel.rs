@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 
 use super::native::{self, REDIS_REPLICAS, SERVER};
-use super::service::{Cluster, Program};
+use super::service::Cluster;
 use crate::dev::{Action, Machine, TemporaryLab};
+use crate::load::Protocol;
 
 const PORT: u16 = 26379;
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -39,7 +40,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 
 fn measure(lab: &TemporaryLab, down_after: Duration) -> Result<Duration> {
     native::start_replicated_redis(lab)?;
-    let (redis_port, down_after) = (Program::Redis.port(), down_after.as_millis());
+    let (redis_port, down_after) = (Protocol::Redis.port(), down_after.as_millis());
     let settings = format!(
         "port {PORT}\nprotected-mode no\nsentinel monitor it {} {redis_port} 2\n\
          sentinel down-after-milliseconds it {down_after}\nsentinel failover-timeout it 2000\n",

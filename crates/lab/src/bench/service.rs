@@ -1,8 +1,8 @@
 //! The program that is measured, and the cluster that runs it.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::Ipv4Addr;
+use std::ops::Deref;
 use std::path::{Path, PathBuf};
-use std::process::Output;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use control::health::State;
 use control::status::ServiceStatus;
 use serde::Serialize;
-use wire::{Durability, NodeId};
+use wire::Durability;
 
 use crate::dev::{Lag, Lagging, Layout, Machine, TemporaryLab};
 use crate::load::{Load, Plan, Protocol, Report, Target};
@@ -47,19 +47,8 @@ impl Program {
         }
     }
 
-    pub fn port(self) -> u16 {
-        match self.protocol() {
-            Protocol::Redis => 6379,
-            Protocol::Dispatch => 7000,
-        }
-    }
-
     pub fn target(self, address: Ipv4Addr) -> Target {
-        Target {
-            protocol: self.protocol(),
-            address: SocketAddr::new(address.into(), self.port()),
-            rate: None,
-        }
+        self.protocol().at(address)
     }
 
     /// Redis and Java get their heap from the load generator.
@@ -146,13 +135,6 @@ impl Cluster {
         Ok(options.program.target(self.status_of(name)?.address))
     }
 
-    /// Runs an `understudy` command, and returns its output.
-    pub fn order(&self, arguments: &[&str]) -> Result<Vec<u8>> {
-        let Output { status, stdout, stderr } = self.0.command().args(arguments).output()?;
-        ensure!(status.success(), "{}: {}", arguments[0], String::from_utf8_lossy(&stderr).trim_end());
-        Ok(stdout)
-    }
-
     /// Copies a file out of the service, and returns the folder that it is in.
     pub fn fetch(&self, path: &str) -> Result<PathBuf> {
         self.order(&["cp", &format!("{NAME}:{path}"), "."])?;
@@ -161,14 +143,6 @@ impl Cluster {
 
     pub fn status(&self) -> Result<ServiceStatus> {
         self.status_of(NAME)
-    }
-
-    pub fn status_of(&self, name: &str) -> Result<ServiceStatus> {
-        Ok(serde_json::from_slice(&self.order(&["status", name, "--json"])?)?)
-    }
-
-    pub fn services(&self) -> Result<Vec<ServiceStatus>> {
-        Ok(serde_json::from_slice(&self.order(&["status", "--json"])?)?)
     }
 
     /// Waits for three current copies, with no replica on its way in or out.
@@ -208,6 +182,14 @@ impl Cluster {
     }
 }
 
+impl Deref for Cluster {
+    type Target = TemporaryLab;
+
+    fn deref(&self) -> &TemporaryLab {
+        &self.0
+    }
+}
+
 /// Ends a load. Figures from one with a reset or a wrong answer mean nothing.
 pub fn checked(load: Load) -> Result<Report> {
     let report = load.finish()?;
@@ -215,10 +197,6 @@ pub fn checked(load: Load) -> Result<Report> {
     Ok(report)
 }
 
-pub fn machine_of(node: NodeId) -> Result<Machine> {
-    node.as_str().parse()
-}
-
 pub fn primary_of(status: &ServiceStatus) -> Result<Machine> {
-    machine_of(status.primary.context("the service has no primary")?)
+    Machine::of(status.primary.context("the service has no primary")?)
 }

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 
 use super::meter::{Meter, Usage};
-use super::service::{Cluster, Options, Program, checked, machine_of, primary_of};
+use super::service::{Cluster, Options, Program, checked, primary_of};
 use super::{greatest, mebibytes, median, native};
 use crate::dev::{Action, Machine};
 use crate::load::{Latency, Plan, Target};
@@ -148,7 +148,7 @@ impl Subject {
                 let status = self.cluster.await_protection()?;
                 roles = vec![(Role::Primary, primary_of(&status)?)];
                 for backup in status.backups {
-                    roles.push((Role::Backup, machine_of(backup)?));
+                    roles.push((Role::Backup, Machine::of(backup)?));
                 }
                 roles.push((Role::Gateway, Machine::Gateway(1)));
             }

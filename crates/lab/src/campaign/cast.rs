@@ -24,8 +24,8 @@ impl Program {
         format!("{self:?}").to_lowercase()
     }
 
-    pub fn protocol(self) -> (Protocol, u16) {
-        if self == Self::Dispatch { (Protocol::Dispatch, 7000) } else { (Protocol::Redis, 6379) }
+    pub fn protocol(self) -> Protocol {
+        if self == Self::Dispatch { Protocol::Dispatch } else { Protocol::Redis }
     }
 
     /// The end of its `understudy run` command. Files that it needs are put in `scratch`.

@@ -9,6 +9,9 @@ use rand::prelude::*;
 use super::{Comeback, Fault};
 use crate::dev::{DiskFault, Lag, Layout, Machine, Target};
 
+/// Long enough for a failover to begin and end.
+const SETTLING: Duration = Duration::from_millis(1500);
+
 /// What a fault, or a set piece of several, is drawn from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Kind {
@@ -186,7 +189,7 @@ impl Draw<'_> {
     fn replica(&self, rank: usize) -> Machine {
         let mut members = self.service.members;
         members.sort_by_key(|member| Some(*member) != self.service.primary);
-        members[rank].as_str().parse().expect("a local cluster's nodes are named as its machines")
+        Machine::of(members[rank]).expect("a local cluster's nodes are named as its machines")
     }
 
     fn backup(&mut self) -> Machine {
@@ -213,6 +216,3 @@ impl Draw<'_> {
         Duration::from_millis(self.random.random_range(range))
     }
 }
-
-/// Long enough for a failover to begin and end.
-const SETTLING: Duration = Duration::from_millis(1500);

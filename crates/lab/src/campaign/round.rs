@@ -1,15 +1,12 @@
 //! One round: a fresh cluster, its services and their load, some episodes of faults, and the record.
 
 use std::fs;
-use std::net::SocketAddr;
 use std::path::Path;
-use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::ValueEnum;
-use control::status::ServiceStatus;
 use rand::prelude::*;
 
 use super::cast::Program;
@@ -18,7 +15,8 @@ use super::host::Watch;
 use super::stage::{Stage, is_past_mending};
 use super::{Record, Run};
 use crate::dev::{Layout, Machine, Target, TemporaryLab};
-use crate::load::{self, Load, Plan};
+use crate::load::{Load, Plan};
+use crate::parallel::at_once;
 
 /// Between episodes, so that each failover has fresh state to carry.
 const CALM: Duration = Duration::from_millis(300);
@@ -75,8 +73,8 @@ impl Round<'_> {
     fn play_on(&self, lab: &TemporaryLab) -> Result<()> {
         let output = lab.capture_output(&self.record.path(Record::CAPTURES, "gateways.pcap"))?;
         let surroundings = lab.capture_surroundings(&self.record.0.join("surroundings.pcap"))?;
-        let numbers: Vec<_> = (0..usize::from(self.settings.services)).collect();
-        let loads = at_once(numbers, |number| self.start_service(lab, number))?;
+        let loads =
+            at_once(0..usize::from(self.settings.services), |number| self.start_service(lab, number))?;
 
         let mut stage = Stage::new(lab, self.settings.mending.into())?;
         let mut random = StdRng::seed_from_u64(self.seed);
@@ -118,16 +116,12 @@ impl Round<'_> {
 
         let scratch = lab.scratch().join(&name);
         fs::create_dir_all(&scratch)?;
-        let mut run = lab.command();
-        run.args(["run", &name, "--durability", durability]);
-        run.args(settings.epoch.map(|epoch| format!("--epoch={epoch}")));
-        output_of(run.args(program.arguments(self.understudy, &scratch, settings.heap)?))?;
-        let status = output_of(lab.command().args(["status", &name, "--json"]))?;
-        let status: ServiceStatus = serde_json::from_slice(&status)?;
+        let mut run = vec!["run".into(), name.clone(), format!("--durability={durability}")];
+        run.extend(settings.epoch.map(|epoch| format!("--epoch={epoch}")));
+        run.extend(program.arguments(self.understudy, &scratch, settings.heap)?);
+        lab.order(&run)?;
 
-        let (protocol, port) = program.protocol();
-        let target =
-            load::Target { protocol, address: SocketAddr::new(status.address.into(), port), rate: None };
+        let target = program.protocol().at(lab.status_of(&name)?.address);
         // Bulk transfers would fill the disk with captures if every service had them.
         let bulk = usize::from(self.seed % u64::from(settings.services) == number as u64);
         let plan = Plan {
@@ -148,19 +142,6 @@ impl Round<'_> {
     }
 }
 
-fn output_of(command: &mut Command) -> Result<Vec<u8>> {
-    let output = command.output()?;
-    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(output.stdout)
-}
-
 fn or_all<T: ValueEnum>(chosen: &[T]) -> &[T] {
     if chosen.is_empty() { T::value_variants() } else { chosen }
-}
-
-fn at_once<T: Send, U: Send>(items: Vec<T>, work: impl Fn(T) -> Result<U> + Sync) -> Result<Vec<U>> {
-    thread::scope(|scope| {
-        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a service's thread panicked")).collect()
-    })
 }

@@ -17,6 +17,7 @@ use super::draw::Step;
 use super::record::now;
 use super::{Comeback, Fault, Strike};
 use crate::dev::{Action, Lab, Lagging, Machine, Target};
+use crate::parallel::at_once;
 
 /// Each look opens a connection to every node.
 const POLL: Duration = Duration::from_millis(250);
@@ -62,13 +63,7 @@ impl<'a> Stage<'a> {
                 thread::sleep(AGEING);
             }
         }
-        let played = thread::scope(|scope| {
-            let threads: Vec<_> = steps.iter().map(|step| scope.spawn(|| self.play_step(step))).collect();
-            threads
-                .into_iter()
-                .map(|thread| thread.join().expect("a step panicked"))
-                .collect::<Result<Vec<_>>>()
-        })?;
+        let played = at_once(steps, |step| self.play_step(step))?;
         for (strike, is_stuck) in played.into_iter().flatten() {
             self.stuck_drains.extend(strike.fault.machines().iter().filter(|_| is_stuck));
             self.strikes.push(strike);

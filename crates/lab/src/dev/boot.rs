@@ -3,12 +3,9 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::process::Command;
-use std::sync::Mutex;
-use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use bytesize::ByteSize;
 use control::client::{Cluster, POLL};
 use control::fleet::Scope;
 use control::home::{ClusterConfig, DEFAULT_SERVICE_NETWORK, Home, MachineConfig, default_port, second_port};
@@ -19,6 +16,7 @@ use wire::{Identity, Role};
 use super::namespace::Tool;
 use super::switch::Switch;
 use super::{Lab, Machine, Target, router};
+use crate::parallel::some_at_once;
 
 /// Starting a machine is mostly waiting for the kernel, so this needn't follow the number of cores.
 const MACHINES_AT_ONCE: usize = 16;
@@ -44,10 +42,7 @@ impl Lab {
             self.issue(machine)?;
             self.boot(&switch, machine)
         })?;
-        self.network(Machine::Clients)?.within(|| {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            runtime.block_on(self.await_ready(&machines))
-        })
+        self.network(Machine::Clients)?.block_on(self.await_ready(&machines))
     }
 
     /// Starts a machine that is off and unplugged.
@@ -110,9 +105,9 @@ impl Lab {
         if role == Role::Node {
             config.rack = self.layout().rack_of(machine).map(|rack| format!("r{rack}"));
             config.link_mbit = self.layout().link_mbit;
-            config.memory = self.layout().node_memory.map(ByteSize);
+            config.memory = self.layout().node_memory;
             let two_fifths = self.layout().link_mbit.map(|mbit| u64::from(mbit) * 50_000);
-            config.rebuild_rate = self.layout().rebuild_rate.or(two_fifths).map(ByteSize);
+            config.rebuild_rate = self.layout().rebuild_rate.or(two_fifths);
         }
         if role == Role::Gateway {
             config.clients = Some(vec![Ipv4Net::from(Machine::Clients.address())]);
@@ -182,13 +177,6 @@ pub(super) fn for_each_at_once(
     machines: &[Machine],
     work: impl Fn(Machine) -> Result<()> + Sync,
 ) -> Result<()> {
-    let queue = Mutex::new(machines.iter().copied());
-    let next = || queue.lock().expect("nothing panics while holding it").next();
-    let worker = || {
-        std::iter::from_fn(next).try_for_each(|machine| work(machine).with_context(|| machine.to_string()))
-    };
-    thread::scope(|scope| {
-        let workers: Vec<_> = machines.iter().take(MACHINES_AT_ONCE).map(|_| scope.spawn(worker)).collect();
-        workers.into_iter().try_for_each(|worker| worker.join().expect("a worker panicked"))
-    })
+    let work = |machine: &Machine| work(*machine).with_context(|| machine.to_string());
+    some_at_once(machines, MACHINES_AT_ONCE, work).map(drop)
 }

@@ -61,7 +61,7 @@ impl Lab {
             }
             Action::Resume => self.set_frozen(&machines, false),
             Action::Isolate => self.isolate(targets),
-            Action::Heal => self.change_cuts(|cuts| cuts.iter_mut().for_each(|cut| cut.release(&machines))),
+            Action::Heal => self.change_cuts(|cuts| cuts.iter_mut().for_each(|cut| cut.heal(&machines))),
         }
     }
 

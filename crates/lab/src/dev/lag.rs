@@ -6,7 +6,6 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::net::SocketAddrV4;
-use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::mpsc::{self, TryRecvError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -94,9 +93,8 @@ fn relay(lag: Lag, device: &SyncDevice, socket: &Socket, alive: &mpsc::Receiver<
             waiting.pop();
         }
         let sleep = waiting.peek().map_or(LONGEST_SLEEP, |Reverse((due, _))| LONGEST_SLEEP.min(*due - now));
-        // SAFETY: the device is open for as long as it is borrowed.
-        let descriptor = unsafe { BorrowedFd::borrow_raw(device.as_raw_fd()) };
-        let _ = poll(&mut [PollFd::new(&descriptor, PollFlags::IN)], Timespec::try_from(sleep).ok().as_ref());
+
+        let _ = poll(&mut [PollFd::new(device, PollFlags::IN)], Timespec::try_from(sleep).ok().as_ref());
     }
     while let Some(Reverse((_, packet))) = waiting.pop() {
         send(&packet);

@@ -7,6 +7,7 @@ use std::str::FromStr;
 
 use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
+use wire::NodeId;
 
 use super::Oddity;
 
@@ -127,6 +128,10 @@ pub enum Machine {
 
 impl Machine {
     pub(super) const PREFIX_LENGTH: u8 = 16;
+
+    pub fn of(node: NodeId) -> Result<Self> {
+        node.as_str().parse().map_err(|_| anyhow!("nodes must be named n1, n2 and so on, and not {node}"))
+    }
 
     pub fn address(self) -> Ipv4Addr {
         let host = match self {

@@ -34,7 +34,7 @@ use control::home::{Home, replace_file};
 pub use faults::{Action, DiskFault};
 pub use lag::{Lag, Lagging};
 pub use layout::{Layout, Machine, Target};
-pub use namespace::Namespace;
+pub use namespace::{Namespace, Traffic};
 pub use oddity::Oddity;
 pub use router::route_through_healthy_gateways;
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,7 @@ use self::switch::Switch;
 
 const FOLDER: &str = "dev";
 const SETTINGS_FILE: &str = "settings.json";
+const BROKEN: &str = "the local cluster is not running: `understudy dev down`, and then `understudy dev up`";
 
 #[derive(Serialize, Deserialize)]
 struct Settings {
@@ -155,7 +156,7 @@ impl Lab {
 
     /// Has `dev down` end a process too.
     pub fn adopt(&self, pid: u32) -> Result<()> {
-        self.cgroup.child("helpers").adopt(pid)
+        self.cgroup.child("adopted").adopt(pid)
     }
 
     /// A machine's own home.
@@ -191,8 +192,6 @@ impl Lab {
         Ok(file)
     }
 }
-
-const BROKEN: &str = "the local cluster is not running: `understudy dev down`, and then `understudy dev up`";
 
 fn settings_file(home: &Home) -> PathBuf {
     home.path().join(FOLDER).join(SETTINGS_FILE)

@@ -1,5 +1,6 @@
 //! Network namespaces that have no name and no mount: each lasts as long as the processes in it.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::fd::{AsFd, AsRawFd};
@@ -11,6 +12,14 @@ use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space,
 
 #[derive(Debug)]
 pub struct Namespace(File);
+
+/// What a network device has carried, as the host's kernel counts.
+#[derive(Clone, Copy, Debug)]
+pub struct Traffic {
+    pub received_bytes: u64,
+    pub received_packets: u64,
+    pub sent_packets: u64,
+}
 
 impl Namespace {
     pub(super) fn create() -> Result<Self> {
@@ -40,6 +49,25 @@ impl Namespace {
     /// Does `work` here, and leaves the caller where it is. Sockets and processes that it makes stay here.
     pub fn within<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
         on_a_new_thread(|| self.enter().and_then(|()| work()))
+    }
+
+    /// As [`within`](Self::within), for work that is asynchronous.
+    pub fn block_on<T: Send>(&self, work: impl Future<Output = Result<T>> + Send) -> Result<T> {
+        self.within(|| control::block_on(work))
+    }
+
+    /// Its network devices, by name.
+    pub fn devices(&self) -> Result<BTreeMap<String, Traffic>> {
+        let table = self.within(|| Ok(fs::read_to_string("/proc/thread-self/net/dev")?))?;
+        let device = |line: &str| {
+            let (name, counts) = line.split_once(':')?;
+            let counts: Vec<u64> = counts.split_whitespace().flat_map(str::parse).collect();
+            let [received_bytes, received_packets, _, _, _, _, _, _, _, sent_packets, ..] = counts[..] else {
+                return None;
+            };
+            Some((name.trim().to_owned(), Traffic { received_bytes, received_packets, sent_packets }))
+        };
+        Ok(table.lines().filter_map(device).collect())
     }
 
     /// A path by which another program can open this namespace.

@@ -64,10 +64,8 @@ impl Switch {
     }
 
     fn ports_of(&self, machines: &[Machine]) -> Result<Vec<String>> {
-        let devices = self.0.within(|| Ok(std::fs::read_to_string("/proc/thread-self/net/dev")?))?;
-        let ports: BTreeSet<_> =
-            devices.lines().filter_map(|line| Some(line.split_once(':')?.0.trim())).collect();
-        Ok(machines.iter().map(Machine::to_string).filter(|port| ports.contains(port.as_str())).collect())
+        let ports = self.0.devices()?;
+        Ok(machines.iter().map(Machine::to_string).filter(|port| ports.contains_key(port)).collect())
     }
 
     /// Replaces all earlier cuts, in one step.
@@ -91,11 +89,11 @@ pub(super) enum Cut {
 }
 
 impl Cut {
-    pub fn release(&mut self, machines: &[Machine]) {
-        let release = |side: &mut BTreeSet<Machine>| side.retain(|machine| !machines.contains(machine));
+    pub fn heal(&mut self, machines: &[Machine]) {
+        let heal = |side: &mut BTreeSet<Machine>| side.retain(|machine| !machines.contains(machine));
         match self {
-            Self::Island(island) => release(island),
-            Self::Loss { from, to, .. } => [from, to].into_iter().for_each(release),
+            Self::Island(island) => heal(island),
+            Self::Loss { from, to, .. } => [from, to].into_iter().for_each(heal),
         }
     }
 

@@ -3,10 +3,11 @@
 use std::ops::Deref;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 
 use anyhow::{Result, ensure};
 use control::home::Home;
+use control::status::{NodeStatus, ServiceStatus};
 use tempfile::TempDir;
 
 use super::{Lab, Layout};
@@ -36,6 +37,31 @@ impl TemporaryLab {
         let mut command = Command::new(&self.lab.settings.program);
         command.env("UNDERSTUDY_HOME", self.lab.home().path()).current_dir(self.scratch());
         command
+    }
+
+    /// Runs an `understudy` command that must succeed, and returns its output.
+    pub fn order(&self, arguments: &[impl AsRef<str>]) -> Result<Vec<u8>> {
+        let Output { status, stdout, stderr } =
+            self.command().args(arguments.iter().map(AsRef::as_ref)).output()?;
+        ensure!(
+            status.success(),
+            "{}: {}",
+            arguments[0].as_ref(),
+            String::from_utf8_lossy(&stderr).trim_end()
+        );
+        Ok(stdout)
+    }
+
+    pub fn status_of(&self, name: &str) -> Result<ServiceStatus> {
+        Ok(serde_json::from_slice(&self.order(&["status", name, "--json"])?)?)
+    }
+
+    pub fn services(&self) -> Result<Vec<ServiceStatus>> {
+        Ok(serde_json::from_slice(&self.order(&["status", "--json"])?)?)
+    }
+
+    pub fn nodes(&self) -> Result<Vec<NodeStatus>> {
+        Ok(serde_json::from_slice(&self.order(&["nodes", "--json"])?)?)
     }
 
     /// Does now what dropping it would do, and says whether that worked.

@@ -52,7 +52,7 @@ pub fn command(arguments: Arguments) -> Result<()> {
         signal_hook::flag::register(signal, signalled.clone())?;
     }
     if let Some(path) = &arguments.ready_file {
-        fs::write(path, "").with_context(|| format!("cannot create {}", path.display()))?;
+        fs::write(path, "").with_context(|| format!("can't create {}", path.display()))?;
     }
     eprintln!("load: running");
 
@@ -70,6 +70,6 @@ pub fn command(arguments: Arguments) -> Result<()> {
 }
 
 fn read_targets(path: &Path) -> Result<Vec<Target>> {
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text = fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))?;
     text.split_whitespace().map(str::parse).collect()
 }

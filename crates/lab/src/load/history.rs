@@ -97,7 +97,7 @@ impl Recorder {
 
 pub(super) fn record(path: &Path, batches: Receiver<Vec<Entry>>) -> Result<JoinHandle<Result<()>>> {
     let mut file =
-        BufWriter::new(File::create(path).with_context(|| format!("cannot create {}", path.display()))?);
+        BufWriter::new(File::create(path).with_context(|| format!("can't create {}", path.display()))?);
     Ok(thread::spawn(move || {
         for entry in batches.into_iter().flatten() {
             serde_json::to_writer(&mut file, &entry)?;
@@ -108,7 +108,7 @@ pub(super) fn record(path: &Path, batches: Receiver<Vec<Entry>>) -> Result<JoinH
 }
 
 pub fn read_history(path: &Path) -> Result<impl Iterator<Item = Result<Entry>> + use<>> {
-    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let file = File::open(path).with_context(|| format!("can't read {}", path.display()))?;
     Ok(BufReader::new(file).lines().map(|line| Ok(serde_json::from_str(&line?)?)))
 }
 

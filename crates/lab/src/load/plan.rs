@@ -1,7 +1,7 @@
 //! Where the load goes, and what it is. The defaults are the reference load.
 
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
@@ -14,6 +14,20 @@ use serde::{Deserialize, Serialize};
 pub enum Protocol {
     Dispatch,
     Redis,
+}
+
+impl Protocol {
+    /// Where its servers listen unless they are told otherwise.
+    pub fn port(self) -> u16 {
+        match self {
+            Self::Dispatch => 7000,
+            Self::Redis => 6379,
+        }
+    }
+
+    pub fn at(self, address: Ipv4Addr) -> Target {
+        Target { protocol: self, address: (address, self.port()).into(), rate: None }
+    }
 }
 
 /// Written `dispatch://ADDRESS:PORT` or `redis://ADDRESS:PORT`, with `?rate=N` for a rate of its own.

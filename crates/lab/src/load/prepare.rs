@@ -10,6 +10,7 @@ use dispatch::protocol::{self, Answer, Operation, stamped_value};
 
 use super::codec::{Reply, redis_key, write_redis_command};
 use super::{Plan, Protocol, Target};
+use crate::parallel::some_at_once;
 
 const MOST_THREADS: usize = 64;
 const RETRY: Duration = Duration::from_millis(20);
@@ -42,7 +43,7 @@ impl Client {
                 Err(error) if error.kind() == ErrorKind::ConnectionRefused && start.elapsed() < patience => {
                     thread::sleep(RETRY)
                 }
-                connected => break connected.context("cannot connect")?,
+                connected => break connected.context("can't connect")?,
             }
         };
         stream.set_nodelay(true)?;
@@ -98,13 +99,8 @@ pub(super) struct Prepared {
 }
 
 pub(super) fn prepare_all(targets: &[Target], plan: &Plan) -> Result<Vec<Prepared>> {
-    let prepare_one =
-        |target: &Target| prepare(*target, plan).with_context(|| format!("cannot prepare {target}"));
-    thread::scope(|scope| {
-        let shares = targets.chunks(targets.len().div_ceil(MOST_THREADS));
-        let threads: Vec<_> =
-            shares.map(|share| scope.spawn(|| share.iter().map(prepare_one).collect::<Vec<_>>())).collect();
-        threads.into_iter().flat_map(|thread| thread.join().expect("preparing doesn't panic")).collect()
+    some_at_once(targets, MOST_THREADS, |target| {
+        prepare(*target, plan).with_context(|| format!("can't prepare {target}"))
     })
 }
 

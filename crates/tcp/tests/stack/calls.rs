@@ -37,7 +37,7 @@ fn pair() -> (Stack, SocketId, SocketId) {
     let mut stack = new_stack(SERVICE, 1400);
     let listener = listen(&mut stack, "0.0.0.0:80", Options::default()).unwrap();
     let client = connect(&mut stack, "10.200.0.1:80").unwrap();
-    let (server, _) = stack.accept(NOW, listener).unwrap();
+    let (server, _) = stack.accept(listener).unwrap();
     events(&mut stack);
     (stack, client, server)
 }
@@ -128,13 +128,13 @@ fn an_ipv6_listener_takes_ipv4_unless_it_is_v6_only() {
     let dual = listen(&mut stack, "[::]:80", Options::default()).unwrap();
     assert_eq!(listen(&mut stack, "0.0.0.0:80", Options::default()), Err(Error::AddressInUse));
     connect(&mut stack, "127.0.0.1:80").unwrap();
-    assert_eq!(stack.accept(NOW, dual).unwrap().1.ip(), at("[::ffff:127.0.0.1]:0").ip());
+    assert_eq!(stack.accept(dual).unwrap().1.ip(), at("[::ffff:127.0.0.1]:0").ip());
 
     let v6 = listen(&mut stack, "[::]:81", Options { v6_only: true, ..Options::default() }).unwrap();
     let v4 = listen(&mut stack, "0.0.0.0:81", Options::default()).unwrap();
     for (address, listener) in [("[::1]:81", v6), ("[::ffff:127.0.0.1]:81", v4)] {
         connect(&mut stack, address).unwrap();
-        stack.accept(NOW, listener).unwrap();
+        stack.accept(listener).unwrap();
     }
     let id = stack.open(Protocol::Tcp, Family::V6);
     assert_eq!(stack.connect(NOW, id, at("[2001:db8::1]:80")), Err(Error::NetworkUnreachable));

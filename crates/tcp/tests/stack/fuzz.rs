@@ -71,7 +71,7 @@ fn socket_call(script: &mut Script, open: &mut Vec<SocketId>, random: &mut StdRn
         1 => stack.bind(id, address),
         2 => stack.listen(id, 1),
         3..6 => stack.connect(now, id, address),
-        6..9 => stack.accept(now, id).map(|(id, _)| open.push(id)),
+        6..9 => stack.accept(id).map(|(id, _)| open.push(id)),
         9..20 => stack.recv(now, id, &mut [0; 3000]).map(drop),
         20..37 => stack.send(now, id, &vec![0; random.random_range(0..9000)], Some(address)).map(drop),
         choice => {

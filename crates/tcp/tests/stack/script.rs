@@ -84,7 +84,7 @@ impl Script {
         self.expect(&["S. 0 ack 1"]);
         self.wait_ms(1);
         self.inject(". 1 ack 1");
-        self.stack.accept(self.now, self.listener).unwrap().0
+        self.stack.accept(self.listener).unwrap().0
     }
 
     /// The payload's bytes are their own offsets, modulo 256.

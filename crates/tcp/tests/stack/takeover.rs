@@ -24,7 +24,7 @@ fn a_passive_connection_survives_a_takeover_in_each_state() {
     script.inject(". 1:3 ack 1");
     script.take_over();
     script.expect(&[". 1 ack 3"]);
-    let (id, _) = script.stack.accept(script.now, listener).unwrap();
+    let (id, _) = script.stack.accept(listener).unwrap();
     script.write(id, 4);
     script.inject("F. 5:7 ack 1");
     script.expect(&[". 1:5 ack 3", ". 5 ack 3 sack 5:7"]);
@@ -87,7 +87,7 @@ fn replaying_a_live_connection_changes_nothing() {
     }
     script.expect(&[". 6 ack 6 sack 1:4"]);
     assert_eq!(script.read(id), Ok(vec![4, 5]));
-    assert_eq!(script.stack.accept(script.now, script.listener), Err(Error::WouldBlock));
+    assert_eq!(script.stack.accept(script.listener), Err(Error::WouldBlock));
 }
 
 /// Runs a connection to its end, and returns the packets that the client sent.
@@ -125,7 +125,7 @@ fn replaying_an_earlier_connection_does_not_disturb_a_later_one_on_the_same_port
     script.inject(". 1 ack 1");
     old.iter().for_each(|packet| script.stack.receive(script.now, packet));
     script.expect(&[". 1 ack 1"]);
-    let (id, _) = script.stack.accept(script.now, script.listener).unwrap();
+    let (id, _) = script.stack.accept(script.listener).unwrap();
     assert_eq!(script.read(id), Err(Error::WouldBlock));
 }
 

@@ -35,7 +35,7 @@ pub struct Program {
 
 impl Program {
     fn run(&mut self, stack: &mut Stack, now: Moment) {
-        if let Some((socket, _)) = self.listener.and_then(|listener| stack.accept(now, listener).ok()) {
+        if let Some((socket, _)) = self.listener.and_then(|listener| stack.accept(listener).ok()) {
             assert_eq!(self.socket.replace(socket), None, "one connection was accepted twice");
         }
         let Some(socket) = self.socket.filter(|_| !self.done) else { return };

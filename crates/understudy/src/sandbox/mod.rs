@@ -60,7 +60,7 @@ impl FromStr for Restores {
     }
 }
 
-pub fn run(arguments: Arguments) -> Result<ExitCode> {
+pub fn main(arguments: Arguments) -> Result<ExitCode> {
     start_logging(arguments.trace);
     let folder =
         tempfile::Builder::new().prefix("understudy-").tempdir().context("can't make a temporary folder")?;

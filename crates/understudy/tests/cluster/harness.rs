@@ -15,14 +15,14 @@ use control::client::Cluster;
 use control::fleet::{Fleet, Scope};
 use control::health::State;
 use control::status::{NodeStatus, ServiceStatus};
+pub use lab::PROMISED_STALL;
 use lab::dev::{Layout, Machine, TemporaryLab};
 use lab::load::{Load, Plan, Protocol, Report, Target};
 use rustix::process::Pid;
 use wire::NodeId;
 
 pub const UNDERSTUDY: &str = env!("CARGO_BIN_EXE_understudy");
-/// The longest that any connection may stall, whatever fails.
-pub const PROMISED_STALL: Duration = Duration::from_secs(3);
+
 /// How long a condition may take to come about before it is taken never to.
 const PATIENCE: Duration = Duration::from_secs(90);
 const CORES_FOR_A_CLUSTER: usize = 4;
@@ -93,12 +93,7 @@ impl TestCluster {
         let lines = (0..count).map(|number| format!("s{number} {} {flags}\n", dispatch_words()));
         fs::write(self.scratch("many"), String::from_iter(lines)).unwrap();
         self.ok("apply -f many");
-        let target = |service: &ServiceStatus| Target {
-            protocol: Protocol::Dispatch,
-            address: (service.address, 7000).into(),
-            rate: None,
-        };
-        self.services().iter().map(target).collect()
+        self.services().iter().map(|service| Protocol::Dispatch.at(service.address)).collect()
     }
 
     /// Does `work` in the clients' network.
@@ -107,10 +102,7 @@ impl TestCluster {
     }
 
     pub fn as_operator<T: Send>(&self, work: impl AsyncFnOnce(Cluster) -> anyhow::Result<T> + Send) -> T {
-        self.among_clients(|| {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-            runtime.block_on(work(Cluster::open(self.lab.home()).unwrap())).unwrap()
-        })
+        self.among_clients(|| control::block_on(work(Cluster::open(self.lab.home())?))).unwrap()
     }
 
     /// What etcd holds.
@@ -127,16 +119,15 @@ impl TestCluster {
 
     #[track_caller]
     pub fn status(&self, name: &str) -> ServiceStatus {
-        serde_json::from_str(&self.ok(&format!("status {name} --json"))).unwrap()
+        self.lab.status_of(name).unwrap()
     }
 
     pub fn services(&self) -> Vec<ServiceStatus> {
-        serde_json::from_str(&self.ok("status --json")).unwrap()
+        self.lab.services().unwrap()
     }
 
     pub fn node(&self, name: NodeId) -> NodeStatus {
-        let nodes: Vec<NodeStatus> = serde_json::from_str(&self.ok("nodes --json")).unwrap();
-        nodes.into_iter().find(|node| node.name == name).unwrap()
+        self.lab.nodes().unwrap().into_iter().find(|node| node.name == name).unwrap()
     }
 
     #[track_caller]
@@ -245,7 +236,7 @@ pub fn await_flow(load: &Load, seconds: u64) {
 }
 
 pub fn machine(node: NodeId) -> Machine {
-    node.as_str().parse().unwrap()
+    Machine::of(node).unwrap()
 }
 
 /// Checks that a load still flows, and that it never saw a reset, a wrong answer or too long a stall.

@@ -23,12 +23,8 @@ fn is_protected_without(status: &ServiceStatus, node: NodeId) -> bool {
 
 /// What a machine has received from the network since it was switched on.
 fn bytes_received(cluster: &TestCluster, machine: Machine) -> u64 {
-    let read = || Ok(fs::read_to_string("/proc/thread-self/net/dev")?);
-    let devices = cluster.lab.network(machine).unwrap().within(read).unwrap();
-    devices
-        .lines()
-        .filter_map(|line| line.split_once(':')?.1.split_whitespace().next()?.parse::<u64>().ok())
-        .sum()
+    let devices = cluster.lab.network(machine).unwrap().devices().unwrap();
+    devices.values().map(|device| device.received_bytes).sum()
 }
 
 #[test]

@@ -35,10 +35,6 @@ impl Socket {
         registry.register(&mut self.socket, token, Interest::READABLE)
     }
 
-    pub fn local_address(&self) -> io::Result<SocketAddr> {
-        self.socket.local_addr()
-    }
-
     /// See [`Tunnel::rejected`].
     pub fn rejected(&self) -> u64 {
         self.tunnel.rejected()

@@ -18,10 +18,10 @@ use self::events::{Event, Stage};
 use self::observer::Observer;
 use self::summary::{Idle, Summary};
 use super::fleet::Fleet;
+use crate::PROMISED_STALL;
 use crate::dev::Layout;
 use crate::load::Plan;
 
-const PROMISED_STALL: Duration = Duration::from_secs(3);
 const PRIMARIES_PER_NODE: u32 = 8;
 
 /// Stalls, repair times and idle cost of a whole fleet, while racks fail and nodes are drained

@@ -38,11 +38,7 @@ impl Observer {
         let (cluster, network) = (Cluster::open(lab.home())?, lab.network(Machine::Clients)?);
         let stop = Arc::new(AtomicBool::new(false));
         let stopped = stop.clone();
-        let thread = thread::spawn(move || {
-            network.enter()?;
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            Ok(runtime.block_on(observe(&cluster, &stopped)))
-        });
+        let thread = thread::spawn(move || network.block_on(async { Ok(observe(&cluster, &stopped).await) }));
         Ok(Self { stop, thread })
     }
 

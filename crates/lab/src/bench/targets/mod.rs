@@ -14,10 +14,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use wire::Durability;
 
-use super::at_once;
 use super::service::{Options, Program};
 use super::subject::{Outcome, Setup, Subject, Trial};
 use crate::load::Plan;
+use crate::parallel::at_once;
 
 const BASELINES_EPOCH: Duration = Duration::from_millis(25);
 

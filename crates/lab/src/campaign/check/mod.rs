@@ -26,7 +26,7 @@ use super::record::{Micros, SECOND, seconds};
 use super::{Record, Run};
 use crate::load::{ServiceReport, ViolationKind};
 
-const PROMISED_STALL: Micros = 3 * SECOND;
+const PROMISED_STALL: Micros = crate::PROMISED_STALL.as_micros() as Micros;
 /// Of each promise, for each service. The first breach tends to bring thousands after it.
 const FINDINGS_KEPT: usize = 3;
 

@@ -115,10 +115,10 @@ impl Circumstances<'_> {
                 && gateways.iter().all(|gateway| self.are_linked(*voter, *gateway, at))
         };
         let fit: Vec<_> = voters.iter().copied().filter(is_fit).collect();
-        let following = |leader: Machine| {
-            fit.iter().filter(|it| **it == leader || self.are_linked(leader, **it, at)).count()
+        let following = |primary: Machine| {
+            fit.iter().filter(|it| **it == primary || self.are_linked(primary, **it, at)).count()
         };
-        fit.iter().any(|leader| is_majority(following(*leader), &voters))
+        fit.iter().any(|primary| is_majority(following(*primary), &voters))
     }
 
     /// As the latest primary had them.

@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use node::ReplicaRole;
 use node::trace::{Event, Line};
-use wire::{Durability, NodeId, ServiceName, Term};
+use wire::{Durability, ServiceName, Term};
 
 use crate::campaign::Record;
 use crate::campaign::record::Micros;
@@ -115,18 +115,12 @@ fn read_trace(path: &Path, all: &mut BTreeMap<ServiceName, Testimony>) -> Result
             line => line?,
         };
         if let Event::Started { service, node, .. } = line.event {
-            speaker = Some((service, machine_of(node)?));
+            speaker = Some((service, Machine::of(node)?));
         }
         let (service, machine) = speaker.context("it doesn't begin with a start")?;
         all.entry(service).or_default().hear(machine, line)?;
     }
     Ok(())
-}
-
-fn machine_of(node: NodeId) -> Result<Machine> {
-    node.as_str()
-        .parse()
-        .with_context(|| format!("the checker needs nodes named n1, n2 and so on, not {node}"))
 }
 
 impl Testimony {
@@ -150,7 +144,7 @@ impl Testimony {
                 if report.role == ReplicaRole::Primary {
                     let reign = Reign { machine, began: micros, abdicated: false, voters: Vec::new() };
                     let voters = report.members.iter().filter(|member| member.voter);
-                    let voters = voters.map(|member| machine_of(member.node)).collect::<Result<_>>()?;
+                    let voters = voters.map(|member| Machine::of(member.node)).collect::<Result<_>>()?;
                     self.reigns.entry(report.term).or_insert(reign).voters.push((micros, voters));
                 } else if let Some(reign) =
                     self.reigns.get_mut(&report.term).filter(|it| it.machine == machine)

@@ -101,12 +101,11 @@ impl Door {
 
     fn ask<T: DeserializeOwned>(&self, cluster: &TestCluster, port: u16, path: &str) -> T {
         let operator = cluster.lab.home().credentials(Role::Admin).unwrap();
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        runtime.block_on(async {
-            let address = SocketAddr::new(self.address.ip(), port);
-            let mut server = Connection::open(&operator, address, self.role().dns_name()).await.unwrap();
-            server.get(path).await.unwrap()
-        })
+        let address = SocketAddr::new(self.address.ip(), port);
+        let ask = async {
+            Ok(Connection::open(&operator, address, self.role().dns_name()).await?.get(path).await?)
+        };
+        control::block_on(ask).unwrap()
     }
 }
 
