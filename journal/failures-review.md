@@ -28,6 +28,13 @@ machine's fault. It gives `EFAULT` now. Test: `a_call_faults_on_a_mapping_far_pa
 way, also for a script's interpreter. `truncate` by path and the launch itself still copy on the spot.
 Test: `executing_a_large_file_holds_up_nothing_else`.
 
+**A program could make its supervisor panic with a pipe that was open for neither reading nor writing.** `open` allows that mode,
+and through `/proc/self/fd` it reached a pipe. Such an end counted as no reader and no writer, so the pipe was freed beneath it, and
+closing it looked the pipe up. It is refused with `EINVAL`, as on Linux. Test: `a_pipe_cannot_be_opened_for_neither_reading_nor_writing`.
+
+**`memory = "4G"` in `machine.toml` meant 7% less than `--memory 4G`,** because one library read it in powers of 1,000 and our own
+parser in powers of 1,024. One parser now reads both. Test: `a_setting_means_what_its_flag_does`.
+
 ## Tests that had become less strict
 
 - TCP's lossy test against Linux went from a takeover every 300 ms to one every 20 ms. A takeover resends everything, so it could
@@ -35,6 +42,9 @@ Test: `executing_a_large_file_holds_up_nothing_else`.
 - The simulator's half-copied bug is caught before any promotion, so nothing showed that the check at promotion can fail. It has
   its own test now.
 - The test that stops host processes from outside would have passed if no signal had reached them. It now counts them.
+- The test of calls to the outside allowed any number of repeated datagrams, and counted repeats as arrivals. It now counts distinct
+  ones and allows a tenth as many repeats, since a primary does send again what a gateway is slow to confirm. That a takeover repeats
+  none has a test of its own.
 
 ## Suspected, and neither shown nor fixed
 

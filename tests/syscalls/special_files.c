@@ -53,6 +53,15 @@ TEST(descriptor_links_lead_to_the_file_itself) {
     CHECK_ERRNO(access(descriptor_link(999), F_OK), ENOENT);
 }
 
+TEST(a_pipe_cannot_be_opened_for_neither_reading_nor_writing) {
+    int ends[2];
+    CHECK_EQ(pipe(ends), 0);
+    int neither = open(descriptor_link(ends[0]), O_ACCMODE), reason = errno;
+    CHECK_EQ(close(ends[0]) | close(ends[1]), 0);
+    close(neither);
+    CHECK(neither == -1 && reason == EINVAL);
+}
+
 TEST(a_process_can_read_about_itself) {
     CHECK_EQ(atoi(target_of("/proc/self")), getpid());
     CHECK_TEXT(target_of("/proc/self/cwd"), getcwd(bytes, sizeof bytes));

@@ -155,6 +155,7 @@ fn install_special(cx: &mut Call, id: InodeId, body: Body, flags: OpenFlags) -> 
 
 /// Opens a pipe or a standard stream through `/proc/self/fd`.
 fn reopen_pipe(cx: &mut Call, file: FileId, flags: OpenFlags) -> Result<Fd, Errno> {
+    require(flags.readable() || flags.writable(), Errno::EINVAL)?;
     let body = match cx.kernel.files.open[file].body {
         Body::Pipe(pipe) => Body::Pipe(pipe.reopen(cx, flags)),
         console @ Body::Console(_) => console,
