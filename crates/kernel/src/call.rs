@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use abi::{Errno, GuestAddr, UserPtr};
+use abi::{Errno, GuestAddr, TimeSpec, UserPtr};
 use serde::{Deserialize, Serialize};
 use state::Moment;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -131,6 +131,11 @@ impl<'a> Call<'a> {
         from: UserPtr<T>,
     ) -> Result<Option<T>, Errno> {
         if from.is_null() { Ok(None) } else { self.read(from).map(Some) }
+    }
+
+    /// A null pointer is no timeout.
+    pub fn read_timeout(&mut self, from: UserPtr<TimeSpec>) -> Result<Option<Duration>, Errno> {
+        self.read_unless_null(from)?.map(TimeSpec::to_duration).transpose()
     }
 
     /// The caller bounds `count`.

@@ -20,17 +20,17 @@ struct End {
 }
 
 impl End {
-    fn offset(self, cx: &mut Call) -> Result<Option<u64>, Errno> {
-        cx.read_unless_null(self.offset)?.map(u64::try_from).transpose().map_err(|_| Errno::EINVAL)
-    }
-
     fn position(self, cx: &mut Call) -> Result<u64, Errno> {
-        Ok(self.offset(cx)?.unwrap_or(cx.file(self.fd)?.position))
+        Ok(read_offset(cx, self.offset)?.unwrap_or(cx.file(self.fd)?.position))
     }
 }
 
+pub(super) fn read_offset(cx: &mut Call, from: UserPtr<i64>) -> Result<Option<u64>, Errno> {
+    cx.read_unless_null(from)?.map(u64::try_from).transpose().map_err(|_| Errno::EINVAL)
+}
+
 fn sendfile(cx: &mut Call, to: Fd, from: Fd, offset: UserPtr<i64>, count: u64) -> Outcome {
-    let (source, sink) = ends(cx, from, to)?;
+    let (source, sink) = source_and_sink(cx, from, to)?;
     require(offset.is_null() || source.body.can_seek(), Errno::ESPIPE)?;
     let is_file = source.body.can_seek() && !matches!(source.body, Body::Directory(_));
     require(is_file && !sink.flags.contains(OpenFlags::APPEND) && count as i64 >= 0, Errno::EINVAL)?;
@@ -46,7 +46,7 @@ fn copy_file_range(
     count: u64,
     flags: u32,
 ) -> Outcome {
-    let (source, sink) = ends(cx, from, to)?;
+    let (source, sink) = source_and_sink(cx, from, to)?;
     require(flags == 0, Errno::EINVAL)?;
     let (read, written) = match (source.body, sink.body) {
         (Body::Regular(read), Body::Regular(written)) => (read.0, written.0),
@@ -66,7 +66,7 @@ fn copy_file_range(
     copy(cx, from, to, count)
 }
 
-fn ends(cx: &Call, from: Fd, to: Fd) -> Result<(OpenFile, OpenFile), Errno> {
+pub(super) fn source_and_sink(cx: &Call, from: Fd, to: Fd) -> Result<(OpenFile, OpenFile), Errno> {
     let (source, sink) = (cx.file(from)?, cx.file(to)?);
     require(source.flags.readable() && sink.flags.writable(), Errno::EBADF)?;
     Ok((source, sink))
@@ -99,7 +99,7 @@ fn copy(cx: &mut Call, from: End, to: End, count: u64) -> Outcome {
 /// Moves what the sink will take without blocking, and advances both ends by that much.
 fn copy_chunk(cx: &mut Call, from: End, to: End, len: u64) -> Outcome {
     let (source, sink) = (cx.file(from.fd)?, cx.file(to.fd)?);
-    let (start, destination) = (from.position(cx)?, to.offset(cx)?);
+    let (start, destination) = (from.position(cx)?, read_offset(cx, to.offset)?);
     let mut chunk = Buffer::kernel(vec![0; len as usize]);
     if source.body.read(cx, &source, &mut chunk, Transfer { offset: Some(start), nonblocking: true })? == 0 {
         return Ok(0);

@@ -130,7 +130,7 @@ fn sendmmsg(cx: &mut Call, fd: Fd, batch: UserPtr<BatchEntry>, count: u32, flags
 
 fn recvmmsg(cx: &mut Call, fd: Fd, batch: UserPtr<BatchEntry>, count: u32, flags: Flags, time: UserPtr<TimeSpec>) -> Outcome {
     cx.socket(fd)?;
-    let timeout = cx.read_unless_null(time)?.map(TimeSpec::to_duration).transpose()?;
+    let timeout = cx.read_timeout(time)?;
     let deadline = timeout.map(|timeout| cx.deadline_after(timeout));
     each_message(cx, batch, count, |cx, message| {
         let has_enough = flags.contains(Flags::WAIT_FOR_ONE) && cx.progress.note > 0;

@@ -4,6 +4,7 @@ use abi::{Errno, IoVec, UserPtr};
 use linux_raw_sys::general::{SPLICE_F_GIFT, SPLICE_F_MORE, SPLICE_F_MOVE, SPLICE_F_NONBLOCK};
 
 use super::calls;
+use super::copying::{read_offset, source_and_sink};
 use crate::call::{Call, Outcome, Stop, fail, require};
 use crate::file::{Body, Buffer, Fd, OpenFile, OpenFlags, Ready, Transfer};
 use crate::pipe::Pipe;
@@ -70,7 +71,7 @@ fn splice(
 
 /// Reads or writes the side of a splice that is no pipe. It waits only if nothing could be moved.
 fn transfer(cx: &mut Call, file: &OpenFile, at: UserPtr<i64>, way: Ready, buffer: &mut Buffer) -> Outcome {
-    let offset = cx.read_unless_null(at)?.map(u64::try_from).transpose().map_err(|_| Errno::EINVAL)?;
+    let offset = read_offset(cx, at)?;
     require(offset.is_none() || file.body.can_seek(), Errno::EINVAL)?;
     let how = Transfer { offset, nonblocking: true };
     let outcome = match way {
@@ -120,10 +121,4 @@ fn vmsplice(cx: &mut Call, fd: Fd, vector: UserPtr<IoVec>, count: u64, flags: u3
 fn is_nonblocking(flags: u32) -> Result<bool, Errno> {
     require(flags & !(SPLICE_F_MOVE | SPLICE_F_NONBLOCK | SPLICE_F_MORE | SPLICE_F_GIFT) == 0, Errno::EINVAL)?;
     Ok(flags & SPLICE_F_NONBLOCK != 0)
-}
-
-fn source_and_sink(cx: &Call, from: Fd, to: Fd) -> Result<(OpenFile, OpenFile), Errno> {
-    let (source, sink) = (cx.file(from)?, cx.file(to)?);
-    require(source.flags.readable() && sink.flags.writable(), Errno::EBADF)?;
-    Ok((source, sink))
 }

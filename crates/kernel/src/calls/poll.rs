@@ -66,10 +66,6 @@ fn from_millis(timeout: i32) -> Option<Duration> {
     u64::try_from(timeout).ok().map(Duration::from_millis)
 }
 
-fn read_timeout(cx: &mut Call, timeout: UserPtr<TimeSpec>) -> Result<Option<Duration>, Errno> {
-    cx.read_unless_null(timeout)?.map(TimeSpec::to_duration).transpose()
-}
-
 /// Tells the program how much of its timeout is left, if the call ends here. As on Linux, that may fail.
 fn leave_time<T: From<Duration> + IntoBytes + Immutable>(cx: &mut Call, to: UserPtr<T>, outcome: Outcome) -> Outcome {
     if let Some(deadline) = cx.progress.deadline.filter(|_| outcome.is_ok() || cx.is_interrupted()) {
@@ -90,7 +86,7 @@ fn ppoll(
     mask: UserPtr<SigSet>,
     mask_size: u64,
 ) -> Outcome {
-    let timeout = read_timeout(cx, time)?;
+    let timeout = cx.read_timeout(time)?;
     cx.mask_signals_for_call(mask, mask_size)?;
     let outcome = poll_list(cx, list, count, timeout);
     leave_time(cx, time, outcome)
@@ -143,7 +139,7 @@ fn pselect6(
     mask: UserPtr<MaskArgument>,
 ) -> Outcome {
     let MaskArgument { mask, size } = cx.read_unless_null(mask)?.unwrap_or_default();
-    let timeout = read_timeout(cx, time)?;
+    let timeout = cx.read_timeout(time)?;
     cx.mask_signals_for_call(mask.cast(), size)?;
     let outcome = select_sets(cx, count, [readable, writable, exceptional], timeout);
     leave_time(cx, time, outcome)
@@ -231,7 +227,7 @@ fn epoll_pwait2(
     mask: UserPtr<SigSet>,
     mask_size: u64,
 ) -> Outcome {
-    let timeout = read_timeout(cx, time)?;
+    let timeout = cx.read_timeout(time)?;
     cx.mask_signals_for_call(mask, mask_size)?;
     await_events(cx, epoll, to, most, timeout)
 }

@@ -21,7 +21,6 @@ calls![
 
 const NAMESPACES: u32 =
     CLONE_NEWNS | CLONE_NEWCGROUP | CLONE_NEWUTS | CLONE_NEWIPC | CLONE_NEWUSER | CLONE_NEWPID | CLONE_NEWNET;
-const LONGEST_PATH: usize = 4096;
 /// Linux's `MAX_ARG_STRLEN`, and the most that it takes for all strings whatever the stack's size.
 const LONGEST_ARGUMENT: usize = 128 << 10;
 const ALL_ARGUMENTS: usize = 6 << 20;
@@ -138,7 +137,7 @@ fn execveat(
     flags: u32,
 ) -> Outcome {
     require(flags & !(AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW) == 0, Errno::EINVAL)?;
-    let path = cx.read_string(path, LONGEST_PATH)?;
+    let path = cx.read_path(path)?;
     let (arguments, environment) = (read_strings(cx, arguments)?, read_strings(cx, environment)?);
     match cx.execute(Program { directory, path, flags, arguments, environment, may_wait: true }) {
         Ok(()) => Err(Stop::Diverted),

@@ -64,7 +64,7 @@ fn semtimedop(cx: &mut Call, id: IpcId, operations: UserPtr<Operation>, count: u
     require(count > 0, Errno::EINVAL)?;
     require(count <= MOST_OPERATIONS, Errno::E2BIG)?;
     let operations = cx.read_array(operations, count)?;
-    let timeout = cx.read_unless_null(timeout)?.map(TimeSpec::to_duration).transpose()?;
+    let timeout = cx.read_timeout(timeout)?;
     let alters = operations.iter().any(|operation| operation.change != 0);
     let channel = cx.resource(Family::Semaphores, id, if alters { WRITE } else { READ })?.channel;
     let size = cx.kernel.system_v.semaphores.sets[id].size;

@@ -73,7 +73,7 @@ fn pause(_: &mut Call) -> Outcome {
 fn rt_sigtimedwait(cx: &mut Call, set: UserPtr<SigSet>, to: GuestAddr, timeout: UserPtr<TimeSpec>, size: u64) -> Outcome {
     require(size == SET_SIZE, Errno::EINVAL)?;
     let wanted = cx.read(set)?.blockable();
-    let timeout = cx.read_unless_null(timeout)?.map(TimeSpec::to_duration).transpose()?;
+    let timeout = cx.read_timeout(timeout)?;
     if let Some(info) = cx.kernel.take_signal(cx.tid, wanted) {
         if !to.is_null() {
             cx.write_signal_info(to, &info)?;

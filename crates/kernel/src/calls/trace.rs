@@ -153,10 +153,7 @@ pub(super) fn run(cx: &mut Call, entry: &Entry, arguments: [u64; 6]) -> Outcome 
             format!(") = {address:#x}")
         }
         Ok(value) => format!(") = {}", *value as i64),
-        Err(Stop::Fail(errno)) => {
-            let meaning = std::io::Error::from_raw_os_error(errno.0.into()).to_string();
-            format!(") = -1 {errno:?} ({})", meaning.split(" (os").next().unwrap_or_default())
-        }
+        Err(Stop::Fail(errno)) => format!(") = -1 {errno:?} ({errno})"),
         Err(Stop::Block(_)) if cx.progress.resumed => return outcome,
         Err(Stop::Block(_)) => " <unfinished ...>".into(),
         Err(Stop::Diverted) if matches!(call, Sysno::execve | Sysno::execveat) => ") = 0".into(),
@@ -186,10 +183,10 @@ fn show(cx: &mut Call, form: Form, values: &[u64]) -> String {
         Form::Address => {
             cx.read_array(pointer.cast(), values[1].min(128) as usize).ok().and_then(|bytes| address(&bytes))
         }
-        Form::Time => cx.read::<TimeSpec>(pointer.cast()).ok().map(|time| {
-            let [seconds, nanoseconds]: [i64; 2] = zerocopy::transmute!(time);
-            format!("{{tv_sec={seconds}, tv_nsec={nanoseconds}}}")
-        }),
+        Form::Time => cx
+            .read::<TimeSpec>(pointer.cast())
+            .ok()
+            .map(|TimeSpec { seconds, nanos }| format!("{{tv_sec={seconds}, tv_nsec={nanos}}}")),
         Form::SignalNumber => {
             Some(Signal::new(value as i32).map_or(value.to_string(), |signal| format!("{signal:?}")))
         }
