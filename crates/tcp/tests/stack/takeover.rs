@@ -153,3 +153,19 @@ fn aborting_resets_connections_and_keeps_listeners() {
     script.own_isn = 0;
     script.handshake();
 }
+
+#[test]
+fn a_takeover_repeats_no_datagram() {
+    let mut script = Script::listening();
+    let id = script.stack.open(Protocol::Udp, Family::V4);
+    let transmit = |script: &mut Script| {
+        let mut count = 0;
+        script.stack.transmit(script.now, &mut |_| count += 1);
+        count
+    };
+    script.stack.send(script.now, id, b"once", Some((CLIENT, 9).into())).unwrap();
+    assert_eq!(transmit(&mut script), 1);
+    script.take_over();
+    script.wait_ms(60_000);
+    assert_eq!(transmit(&mut script), 0);
+}

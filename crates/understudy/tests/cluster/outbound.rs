@@ -65,6 +65,8 @@ fn each_write_arrives_once(cluster: &TestCluster, database_name: &str, database:
     let distinct: BTreeSet<_> = datagrams.iter().map(Vec::as_slice).collect();
     println!("{} writes, {} datagrams, {} distinct", remembered.len(), datagrams.len(), distinct.len());
     assert!(distinct.is_subset(&remembered));
+    // A takeover repeats none. Only those that a gateway is slow to confirm are sent again.
+    assert!(datagrams.len() - distinct.len() <= distinct.len() / 10);
     assert!(distinct.len() > remembered.len() / 2 && queries.try_iter().count() >= remembered.len());
 }
 
