@@ -26,7 +26,9 @@ pub use abi::Signal;
 use image::Image;
 pub use kernel::{ExitStatus, LaunchError, Stream};
 use kernel::{Host as _, Kernel};
-pub use platform::{CpuFeatures, EmptyNetwork, give_up_counter, host_wall_clock, release_free_memory};
+pub use platform::{
+    CpuFeatures, EmptyNetwork, give_up_counter, host_wall_clock, release_free_memory, run_in_real_time,
+};
 use state::Format;
 pub use tcp::Mark;
 

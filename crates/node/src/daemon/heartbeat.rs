@@ -1,7 +1,7 @@
 //! The node's UDP port. Nodes that share a service send each other heartbeats here: one datagram says how
 //! all their shared replicas are. Gateways write here until they have learned a replica's own port.
 //!
-//! It has its own thread and a high priority, so that epochs and rebuilds can't delay a heartbeat.
+//! It has its own thread, which runs in real time, so that a machine that is only busy never falls silent.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -38,9 +38,7 @@ struct Beat {
 const PULSES_PER_BEAT: usize = tunnel::MAX_MESSAGE / 17 - 1;
 
 /// The least time between two readings of the socket. Waking costs far more than a datagram does.
-const REST: Duration = Duration::from_millis(4);
-/// A beat counts as arrived when it is read, so a rest must not be enough to make it late.
-const _: () = assert!(2 * REST.as_millis() < super::lateness::LATE.as_millis());
+const REST: Duration = Duration::from_millis(20);
 
 /// Lets other threads have news sent before the next tick.
 pub(super) struct Pacemaker(OwnedFd);
@@ -79,6 +77,7 @@ struct Heart {
 pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
     let socket =
         tunnel::Socket::bind(daemon.config.listen, daemon.credentials.clone(), &[Role::Node, Role::Gateway])?;
+    socket.time_arrivals()?;
     let heart = Heart {
         daemon,
         socket,
@@ -91,7 +90,8 @@ pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
 
 impl Heart {
     fn run(mut self) {
-        if let Err(error) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20) {
+        let be_least_nice = |_| rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20);
+        if let Err(error) = sandbox::run_in_real_time().or_else(be_least_nice) {
             tracing::warn!("heartbeats run at ordinary priority: {error}");
         }
         for tick in 0.. {
@@ -166,13 +166,14 @@ impl Heart {
 
     fn listen(&mut self) {
         let (now, rejected) = (Instant::now(), self.socket.rejected());
-        let mut handle = |sender: &tunnel::Sender, message: &[u8]| {
-            if dispatch(&self.daemon, &mut self.detector, self.started.elapsed(), sender, message).is_none() {
+        let mut handle = |sender: &tunnel::Sender, message: &[u8], waited| {
+            let arrived = self.started.elapsed().saturating_sub(waited);
+            if dispatch(&self.daemon, &mut self.detector, arrived, sender, message).is_none() {
                 self.daemon.count_rejections(1);
             }
         };
         // A flood of datagrams must not keep this node from sending its own.
-        while self.socket.receive(now, &mut handle) && now.elapsed() < TICK {}
+        while self.socket.receive_timed(now, &mut handle) && now.elapsed() < TICK {}
         self.socket.flush();
         self.daemon.count_rejections(self.socket.rejected() - rejected);
         self.pass_verdicts();

@@ -12,7 +12,7 @@ pub(super) struct Passage {
     pub arrived: Duration,
 }
 
-pub(super) const LATE: Duration = Duration::from_millis(10);
+const LATE: Duration = Duration::from_millis(10);
 /// A longer delay is a pause or a restart, or has shown as silence already.
 const LEAP_SECONDS: f64 = 0.200;
 /// The usual transit rises at this rate, to follow clocks that drift and routes that change for good.

@@ -1,12 +1,15 @@
 //! A tunnel on a non-blocking UDP socket.
 
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, BorrowedFd};
-use std::time::Instant;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::time::{Duration, Instant, SystemTime};
 
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
+use nix::sys::socket::sockopt::ReceiveTimestampns;
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt};
+use nix::sys::time::TimeSpec;
 use rustix::net::sockopt;
 
 use super::{MAX_DATAGRAM, Sender, Tunnel};
@@ -65,6 +68,37 @@ impl Socket {
         self.tunnel.handle(now, from, &datagram[..length], deliver);
         true
     }
+
+    /// Has Linux note when each datagram arrives, for [`receive_timed`](Self::receive_timed).
+    pub fn time_arrivals(&self) -> io::Result<()> {
+        Ok(setsockopt(&self.socket, ReceiveTimestampns, &true)?)
+    }
+
+    /// Like [`receive`](Self::receive), and also tells how long each message has waited to be read.
+    pub fn receive_timed(&mut self, now: Instant, mut deliver: impl FnMut(&Sender, &[u8], Duration)) -> bool {
+        let (mut datagram, mut notes) = ([0; MAX_DATAGRAM + 1], nix::cmsg_space!(TimeSpec));
+        let (socket, parts) = (self.socket.as_raw_fd(), &mut [IoSliceMut::new(&mut datagram)]);
+        let Ok(read) = recvmsg::<SockaddrStorage>(socket, parts, Some(&mut notes), MsgFlags::empty()) else {
+            return false;
+        };
+        let waited = read.cmsgs().into_iter().flatten().find_map(|note| match note {
+            ControlMessageOwned::ScmTimestampns(time) => {
+                (SystemTime::UNIX_EPOCH + Duration::from(time)).elapsed().ok()
+            }
+            _ => None,
+        });
+        let (length, waited) = (read.bytes, waited.unwrap_or_default());
+        if let Some(from) = read.address.as_ref().and_then(internet_address) {
+            self.tunnel
+                .handle(now, from, &datagram[..length], |sender, message| deliver(sender, message, waited));
+        }
+        true
+    }
+}
+
+fn internet_address(address: &SockaddrStorage) -> Option<SocketAddr> {
+    let v6 = || address.as_sockaddr_in6().map(|&v6| v6.into());
+    address.as_sockaddr_in().map(|&v4| v4.into()).or_else(v6)
 }
 
 impl AsFd for Socket {
