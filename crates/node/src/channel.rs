@@ -74,7 +74,10 @@ pub(crate) enum Order {
     },
     /// The machine is about to stop.
     Resign,
-    Ping,
+    Ping {
+        /// Whether the machine is short of processor time.
+        overloaded: bool,
+    },
     Ask {
         id: u64,
         question: Question,

@@ -17,6 +17,9 @@ use crate::{Action, Entry, Position, Replica};
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// A primary that has just woken thinks itself stranded until its backups answer.
 const STRANDED_GRACE: Duration = Duration::from_millis(300);
+/// A replica on an overloaded machine would be no better a primary, and taking over would add to the load.
+/// So it waits this many times as long. A primary that has failed is still reported by heartbeats.
+const OVERLOAD_FACTOR: u32 = 4;
 
 pub(crate) struct Following {
     pub leader: Member,
@@ -58,8 +61,10 @@ impl Following {
         self.expected_by.get_or_insert(now + PATIENCE);
     }
 
-    fn trust_ends(&self) -> Option<Moment> {
-        self.expected_by.into_iter().chain(self.stranded_since.map(|since| since + STRANDED_GRACE)).min()
+    fn trust_ends(&self, overloaded: bool) -> Option<Moment> {
+        let factor = if overloaded && self.confirmed { OVERLOAD_FACTOR } else { 1 };
+        let unanswered = self.expected_by.map(|by| by + PATIENCE * (factor - 1));
+        unanswered.into_iter().chain(self.stranded_since.map(|since| since + STRANDED_GRACE * factor)).min()
     }
 }
 
@@ -69,7 +74,7 @@ impl Replica {
         self.following.as_ref().filter(|following| {
             !following.gone.is_believed()
                 && !self.local.suspects(following.leader.node)
-                && following.trust_ends().is_none_or(|end| now < end)
+                && following.trust_ends(self.local.overloaded).is_none_or(|end| now < end)
         })
     }
 
@@ -167,7 +172,7 @@ impl Replica {
         let local = &mut self.local;
         local.settle(false);
         let Some(following) = &mut self.following else { return };
-        if let Some(end) = following.trust_ends().filter(|end| now < *end) {
+        if let Some(end) = following.trust_ends(local.overloaded).filter(|end| now < *end) {
             local.wake_at(end);
         }
         if !following.confirmed {

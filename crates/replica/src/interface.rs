@@ -99,6 +99,8 @@ pub enum Input {
     Desired(Desired),
     /// This machine is about to stop. From now on a primary hands over as soon as a backup is fit.
     Resign,
+    /// Whether this machine is so short of processor time that a slow primary is no reason to take over.
+    Overloaded(bool),
     /// Every gateway of the cluster.
     Gateways(Vec<GatewayId>),
     /// This sync, and each before it, is done.

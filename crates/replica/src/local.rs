@@ -42,6 +42,7 @@ pub(crate) struct Local {
 
     pub desired: Option<Desired>,
     pub resigning: bool,
+    pub overloaded: bool,
     pub suspected: Vec<NodeId>,
     pub gateways: Vec<GatewayId>,
 
@@ -78,6 +79,7 @@ impl Local {
             leases_until: Moment::default(),
             desired: None,
             resigning: false,
+            overloaded: false,
             suspected: Vec::new(),
             gateways: Vec::new(),
             actions: VecDeque::new(),

@@ -76,6 +76,7 @@ impl Replica {
                     self.local.greet(following.leader.node, false);
                 }
             }
+            Input::Overloaded(overloaded) => self.local.overloaded = overloaded,
             Input::Resign => self.local.resigning = true,
             Input::Gateways(gateways) => self.local.gateways = gateways,
             Input::Synced(id) => self.local.disk.note_synced(id),

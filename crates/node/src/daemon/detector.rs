@@ -13,13 +13,13 @@ use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId};
 
 use super::lateness::{Lateness, Passage};
+use super::patience::Patience;
 use super::reception::Reception;
 use crate::channel::Verdict;
 
 pub(super) const TICK: Duration = Duration::from_millis(40);
 /// Primaries beat at every tick. Nothing waits on another replica's failure, so those beat this seldom.
 pub(super) const TICKS_PER_SLOW_BEAT: u64 = 5;
-const PRIMARY_PATIENCE: u32 = 5;
 const OTHERS_PATIENCE: u32 = 25;
 
 /// What a node says of one of its replicas.
@@ -32,10 +32,12 @@ pub(super) struct Pulse {
 /// The replica of a service on another node.
 pub(super) type Peer = (ServiceId, NodeId);
 
+#[derive(Default)]
 struct Watch {
     /// `None` until the first beat, or until patience runs out.
     verdict: Option<Verdict>,
-    ticks_left: u32,
+    is_primary: bool,
+    silent_ticks: u32,
 }
 
 /// The way from another node to this one.
@@ -56,6 +58,7 @@ impl Link {
 pub(super) struct Detector {
     watches: BTreeMap<Peer, Watch>,
     links: BTreeMap<NodeId, Link>,
+    patience: Patience,
     /// Verdicts that have changed, for the caller to take.
     pub changes: Vec<(Peer, Verdict)>,
 }
@@ -63,9 +66,8 @@ pub(super) struct Detector {
 impl Detector {
     pub fn watch_only(&mut self, peers: impl IntoIterator<Item = Peer>) {
         let mut before = std::mem::take(&mut self.watches);
-        let new = || Watch { verdict: None, ticks_left: OTHERS_PATIENCE };
         self.watches =
-            peers.into_iter().map(|peer| (peer, before.remove(&peer).unwrap_or_else(new))).collect();
+            peers.into_iter().map(|peer| (peer, before.remove(&peer).unwrap_or_default())).collect();
     }
 
     /// Takes the serial and the times of a node's beat, before its pulses.
@@ -86,7 +88,10 @@ impl Detector {
             pulse.verdict = Verdict::Suspected;
         }
         let Some(watch) = self.watches.get_mut(&peer) else { return };
-        watch.ticks_left = if pulse.primary { PRIMARY_PATIENCE } else { OTHERS_PATIENCE };
+        if watch.is_primary && pulse.primary {
+            self.patience.note_silence(peer.1, watch.silent_ticks);
+        }
+        (watch.is_primary, watch.silent_ticks) = (pulse.primary, 0);
         if watch.verdict.replace(pulse.verdict) != Some(pulse.verdict) {
             self.changes.push((peer, pulse.verdict));
         }
@@ -103,9 +108,12 @@ impl Detector {
     }
 
     pub fn tick(&mut self) {
+        self.patience.tick();
         for (peer, watch) in &mut self.watches {
-            watch.ticks_left = watch.ticks_left.saturating_sub(1);
-            if watch.ticks_left == 0 && watch.verdict.replace(Verdict::Suspected) != Some(Verdict::Suspected)
+            watch.silent_ticks = watch.silent_ticks.saturating_add(1);
+            let patience = if watch.is_primary { self.patience.ticks_for(peer.1) } else { OTHERS_PATIENCE };
+            if watch.silent_ticks >= patience
+                && watch.verdict.replace(Verdict::Suspected) != Some(Verdict::Suspected)
             {
                 self.changes.push((*peer, Verdict::Suspected));
             }
@@ -151,6 +159,18 @@ mod tests {
     fn a_silent_primary_is_suspected_sooner_than_a_silent_backup() {
         assert_eq!(time_to_suspect(&mut after_hearing(Some(PRIMARY))), 200);
         assert_eq!(time_to_suspect(&mut after_hearing(Some(BACKUP))), 1000);
+    }
+
+    #[test]
+    fn a_primary_that_was_suspected_in_vain_gets_longer_but_no_more_than_a_second() {
+        let mut detector = after_hearing(Some(PRIMARY));
+        let mut suspect_in_vain = || {
+            let time = time_to_suspect(&mut detector);
+            detector.hear(peer(), PRIMARY);
+            detector.changes.clear();
+            time
+        };
+        assert_eq!([(); 4].map(|()| suspect_in_vain()), [200, 600, 1000, 1000]);
     }
 
     #[test]

@@ -19,8 +19,8 @@ use super::Daemon;
 use super::detector::{Detector, Pulse, TICK, TICKS_PER_SLOW_BEAT};
 use super::hosted::{Condition, Status};
 use super::lateness::Passage;
-use crate::ReplicaRole;
 use crate::channel::Verdict;
+use crate::{NodeAddress, ReplicaRole};
 
 type Pulses = Vec<(ServiceId, Pulse)>;
 
@@ -66,10 +66,20 @@ enum Scope {
     All,
 }
 
+/// What the heart last saw of one of this node's replicas.
+#[derive(Default)]
+struct Known {
+    pulse: Option<Pulse>,
+    /// Whether its peers have yet to be told of that pulse.
+    is_news: bool,
+    peers: Vec<NodeAddress>,
+}
+
 struct Heart {
     daemon: Arc<Daemon>,
     socket: tunnel::Socket,
     detector: Detector,
+    replicas: BTreeMap<ServiceId, Known>,
     serials: BTreeMap<SocketAddr, u8>,
     started: Instant,
 }
@@ -82,6 +92,7 @@ pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
         daemon,
         socket,
         detector: Detector::default(),
+        replicas: BTreeMap::new(),
         serials: BTreeMap::new(),
         started: Instant::now(),
     };
@@ -131,21 +142,42 @@ impl Heart {
             && pacemaker.take()
     }
 
-    fn beat(&mut self, scope: Scope) {
-        let (mut beats, mut peers) = (BTreeMap::<SocketAddr, Pulses>::new(), Vec::new());
-        for hosted in self.daemon.all_hosted() {
-            let mut status = hosted.status();
-            let pulse = pulse(&status);
-            let changed = std::mem::replace(&mut status.last_pulse, pulse) != pulse;
-            let due = pulse.filter(|pulse| {
-                changed || scope >= if pulse.primary { Scope::Primaries } else { Scope::All }
-            });
-            for peer in status.placement.nodes().filter(|peer| peer.node != self.daemon.name) {
-                peers.push((hosted.service, peer.node));
-                beats.entry(peer.address).or_default().extend(due.map(|pulse| (hosted.service, pulse)));
+    /// It waits for no lock, whose holder may itself be waiting for a core. The next beat is soon enough.
+    fn look_at_replicas(&mut self) {
+        let Some(all_hosted) = self.daemon.replicas.try_lock() else { return };
+        let count = self.replicas.len();
+        self.replicas.retain(|service, _| all_hosted.contains_key(service));
+        let mut peers_changed = self.replicas.len() != count;
+        for (service, hosted) in all_hosted.iter() {
+            let Some(status) = hosted.status_if_free() else { continue };
+            let (known, pulse) = (self.replicas.entry(*service).or_default(), pulse(&status));
+            known.is_news |= std::mem::replace(&mut known.pulse, pulse) != pulse;
+            let peers = || status.placement.nodes().filter(|peer| peer.node != self.daemon.name);
+            if !peers().eq(&known.peers) {
+                (known.peers, peers_changed) = (peers().copied().collect(), true);
             }
         }
-        self.detector.watch_only(peers);
+        if peers_changed {
+            let peers = self
+                .replicas
+                .iter()
+                .flat_map(|(service, known)| known.peers.iter().map(|peer| (*service, peer.node)));
+            self.detector.watch_only(peers);
+        }
+    }
+
+    fn beat(&mut self, scope: Scope) {
+        self.look_at_replicas();
+        let mut beats = BTreeMap::<SocketAddr, Pulses>::new();
+        for (service, known) in &mut self.replicas {
+            let is_news = std::mem::take(&mut known.is_news);
+            let due = known.pulse.filter(|pulse| {
+                is_news || scope >= if pulse.primary { Scope::Primaries } else { Scope::All }
+            });
+            for peer in &known.peers {
+                beats.entry(peer.address).or_default().extend(due.map(|pulse| (*service, pulse)));
+            }
+        }
         let now = Instant::now();
         let link_is_full = self.daemon.uplink.is_full(now);
         if link_is_full {

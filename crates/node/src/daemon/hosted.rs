@@ -11,7 +11,6 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::process::Signal;
 use wire::{GatewayId, NodeId, ServiceId};
 
-use super::detector::Pulse;
 use crate::channel::{Answer, Channel, Life, Order, Question, Verdict};
 use crate::folder::{self, Folder};
 use crate::{Assignment, Counters, Placement, Report};
@@ -35,14 +34,12 @@ pub(super) struct Status {
     pub peers: BTreeMap<NodeId, Verdict>,
     /// The life of the latest process that has ended.
     pub last_life: Option<Life>,
-    pub last_pulse: Option<Pulse>,
     pub ended: bool,
 }
 
 pub(super) struct Process {
     pub life: Life,
-    pub channel: Arc<Channel>,
-    pub pidfd: OwnedFd,
+    pub line: Arc<Line>,
     pub condition: Condition,
     pub questions: HashMap<u64, mpsc::Sender<Result<Answer, String>>>,
 }
@@ -55,7 +52,13 @@ pub(super) enum Condition {
     Stuck,
 }
 
-impl Process {
+/// The daemon's hold on a process.
+pub(super) struct Line {
+    pub channel: Channel,
+    pub pidfd: OwnedFd,
+}
+
+impl Line {
     /// A process that can't be told things would act on stale knowledge, so it is replaced.
     pub fn tell(&self, order: &Order) {
         if self.channel.try_send(order, None).is_err() {
@@ -83,7 +86,6 @@ impl Hosted {
             counters: Counters::default(),
             peers: BTreeMap::new(),
             last_life: None,
-            last_pulse: None,
             ended: false,
         };
         Self {
@@ -96,6 +98,10 @@ impl Hosted {
 
     pub fn status(&self) -> MutexGuard<'_, Status> {
         self.status.lock()
+    }
+
+    pub fn status_if_free(&self) -> Option<MutexGuard<'_, Status>> {
+        self.status.try_lock()
     }
 
     pub fn assignment(&self) -> Assignment {
@@ -126,9 +132,14 @@ impl Hosted {
     }
 
     pub fn tell(&self, order: &Order) {
-        if let Some(process) = &self.status().process {
-            process.tell(order);
+        if let Some(line) = self.line() {
+            line.tell(order);
         }
+    }
+
+    /// For use without the lock: a message wakes the process, which may take the sender's core for a long time.
+    fn line(&self) -> Option<Arc<Line>> {
+        self.status().process.as_ref().map(|process| process.line.clone())
     }
 
     pub fn judge_peer(&self, node: NodeId, verdict: Verdict) {
@@ -138,14 +149,14 @@ impl Hosted {
 
     /// The socket just closes if there is no process to take it.
     pub fn hand_over(&self, socket: TcpStream) {
-        if let Some(process) = &self.status().process {
-            process.offer(&Order::Accept, Some(socket.as_fd()));
+        if let Some(line) = self.line() {
+            line.offer(&Order::Accept, Some(socket.as_fd()));
         }
     }
 
     pub fn forward(&self, from: GatewayId, message: &[u8]) {
-        if let Some(process) = &self.status().process {
-            process.offer(&Order::FromGateway(from, message.to_vec()), None);
+        if let Some(line) = self.line() {
+            line.offer(&Order::FromGateway(from, message.to_vec()), None);
         }
     }
 
@@ -156,7 +167,7 @@ impl Hosted {
         match &mut self.status().process {
             Some(process)
                 if process.condition == Condition::Answering
-                    && process.offer(&Order::Ask { id, question }, file) =>
+                    && process.line.offer(&Order::Ask { id, question }, file) =>
             {
                 process.questions.insert(id, sender)
             }
@@ -171,7 +182,7 @@ impl Hosted {
         status.ended = true;
         self.changed.notify_all();
         while let Some(process) = &status.process {
-            process.kill();
+            process.line.kill();
             self.changed.wait(&mut status);
         }
     }

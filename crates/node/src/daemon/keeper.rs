@@ -17,7 +17,7 @@ use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions};
 
 use super::Daemon;
 use super::cpu_limit::CpuLimit;
-use super::hosted::{Condition, Hosted, Process};
+use super::hosted::{Condition, Hosted, Line, Process};
 use crate::channel::{Channel, Copying, Life, Notice, Order};
 use crate::{Counters, REPLICA_SUBCOMMAND, ReplicaRole, Report};
 
@@ -27,6 +27,8 @@ const PING_OTHERS: Duration = Duration::from_secs(1);
 /// Lateness is counted in these steps, and not by the clock, so a pause of the whole machine is one step.
 const STEP: Duration = Duration::from_millis(100);
 const STEPS_UNTIL_STUCK: u32 = 15;
+/// On an overloaded machine it is more likely waiting for a core. Its backups can still depose it sooner.
+const STEPS_UNTIL_STUCK_IN_OVERLOAD: u32 = 60;
 /// A process may hold the only other current copy in its memory, so it gets long to come back.
 const STEPS_UNTIL_KILLED: u32 = 300;
 
@@ -81,7 +83,7 @@ impl Keeper {
         // It holds the child's end of the channel.
         drop(command);
         let limit = self.limit_cpu(&child);
-        let outcome = self.attend(&child, Arc::new(channel), found_group);
+        let outcome = self.attend(&child, channel, found_group);
         let _ = child.kill();
         // Freeing a large image takes a while, and the peers need not wait for that.
         self.set_condition(Condition::Stuck);
@@ -109,17 +111,21 @@ impl Keeper {
     }
 
     /// Returns when the process has closed its channel.
-    fn attend(&self, child: &Child, channel: Arc<Channel>, found_group: bool) -> Result<()> {
-        if !self.introduce(child, channel.clone(), found_group)? {
+    fn attend(&self, child: &Child, channel: Channel, found_group: bool) -> Result<()> {
+        let pidfd = rustix::process::pidfd_open(Pid::from_child(child), PidfdFlags::empty())?;
+        let line = Arc::new(Line { channel, pidfd });
+        if !self.introduce(&line, found_group)? {
             return Ok(());
         }
+        let channel = &line.channel;
         // Loading a large image from disk takes as long as it takes, so pings start after the first report.
         channel.wait(Duration::MAX);
-        let (mut due, mut late_steps) = (Instant::now(), None);
+        let (mut due, mut pinged, mut late_steps) = (Instant::now(), Instant::now(), None);
         loop {
             while channel.wait(due.saturating_duration_since(Instant::now())) {
                 let Ok(Some((notice, _))) = channel.try_receive() else { return Ok(()) };
                 if matches!(notice, Notice::Pong(_)) {
+                    self.daemon.overload.note_answer(self.hosted.service, pinged, Instant::now());
                     late_steps = None;
                 }
                 self.handle(notice)?;
@@ -129,47 +135,48 @@ impl Keeper {
                 }
             }
             match late_steps {
-                None => self.hosted.tell(&Order::Ping),
-                Some(steps) => self.judge_lateness(steps)?,
+                None => {
+                    pinged = Instant::now();
+                    self.hosted.tell(&Order::Ping { overloaded: self.daemon.overload.holds(pinged) });
+                }
+                Some(steps) => self.judge_lateness(&line, steps)?,
             }
             (due, late_steps) = (Instant::now() + STEP, Some(late_steps.unwrap_or(0) + 1));
         }
     }
 
     /// Tells a new process all that the daemon knows. Returns `false` if it is no longer wanted.
-    fn introduce(&self, child: &Child, channel: Arc<Channel>, found_group: bool) -> Result<bool> {
-        let pidfd = rustix::process::pidfd_open(Pid::from_child(child), PidfdFlags::empty())?;
+    fn introduce(&self, line: &Arc<Line>, found_group: bool) -> Result<bool> {
         let life = Life(rand::random());
-        let process =
-            Process { life, channel, pidfd, condition: Condition::Starting, questions: HashMap::new() };
         let (gateways, mut status) = (self.daemon.gateways.lock(), self.hosted.status());
         if status.ended {
             return Ok(false);
         }
         let config = self.daemon.config.clone();
         let start = Order::Start { config, service: self.hosted.service, life };
-        process.channel.try_send(&start, Some(self.daemon.uplink_memory.as_fd()))?;
-        process.tell(&Order::Gateways(gateways.clone()));
-        process.tell(&Order::Place(status.placement.clone()));
-        status.peers.iter().for_each(|(&node, &verdict)| process.tell(&Order::Peer { node, verdict }));
+        line.channel.try_send(&start, Some(self.daemon.uplink_memory.as_fd()))?;
+        line.tell(&Order::Gateways(gateways.clone()));
+        line.tell(&Order::Place(status.placement.clone()));
+        status.peers.iter().for_each(|(&node, &verdict)| line.tell(&Order::Peer { node, verdict }));
         if found_group {
-            process.tell(&Order::Found);
+            line.tell(&Order::Found);
         }
-        status.process = Some(process);
+        let (line, questions) = (line.clone(), HashMap::new());
+        status.process = Some(Process { life, line, condition: Condition::Starting, questions });
         Ok(true)
     }
 
-    fn judge_lateness(&self, steps: u32) -> Result<()> {
+    fn judge_lateness(&self, line: &Line, steps: u32) -> Result<()> {
         if steps >= STEPS_UNTIL_KILLED {
             bail!("its process has not answered for {:?}", STEP * steps);
         }
-        if let Some(process) = &mut self.hosted.status().process {
-            let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-            let stopped =
-                matches!(rustix::process::waitid(WaitId::PidFd(process.pidfd.as_fd()), options), Ok(Some(_)));
-            if stopped || steps >= STEPS_UNTIL_STUCK {
-                process.condition = Condition::Stuck;
-            }
+        let overloaded = self.daemon.overload.holds(Instant::now());
+        let patience = if overloaded { STEPS_UNTIL_STUCK_IN_OVERLOAD } else { STEPS_UNTIL_STUCK };
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let stopped =
+            matches!(rustix::process::waitid(WaitId::PidFd(line.pidfd.as_fd()), options), Ok(Some(_)));
+        if stopped || steps >= patience {
+            self.set_condition(Condition::Stuck);
         }
         Ok(())
     }

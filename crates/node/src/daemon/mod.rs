@@ -10,6 +10,8 @@ mod keeper;
 mod lateness;
 mod listener;
 mod machine;
+mod overload;
+mod patience;
 mod rebuilds;
 mod reception;
 
@@ -49,6 +51,7 @@ struct Daemon {
     /// For each replica process to map.
     uplink_memory: OwnedFd,
     pacemaker: heartbeat::Pacemaker,
+    overload: overload::Overload,
     /// For the sandboxes. Without the privilege to make it, each makes its own.
     empty_network: Option<sandbox::EmptyNetwork>,
     /// The heartbeat thread takes this lock, so nothing slow happens under it.
@@ -87,6 +90,7 @@ impl Node {
             uplink,
             uplink_memory,
             pacemaker: heartbeat::Pacemaker::new()?,
+            overload: overload::Overload::default(),
             empty_network: sandbox::EmptyNetwork::create().ok(),
             replicas: Mutex::default(),
             gateways: Mutex::new(folder::load(&folder.gateways()).unwrap_or_default()),

@@ -51,7 +51,8 @@ impl Process {
                 self.copies.receiving.set(receiving);
             }
             Order::Resign => self.tell(Input::Resign),
-            Order::Ping => {
+            Order::Ping { overloaded } => {
+                self.tell(Input::Overloaded(overloaded));
                 let counters = self.count();
                 tracing::trace!(?counters);
                 self.daemon.send(&Notice::Pong(counters))?;
