@@ -197,6 +197,9 @@ pub struct Service {
     pub cpu: CpuFeatures,
     /// Whether it has ever served.
     pub started: bool,
+    /// Set while a replica should be replaced, and no node can take it: what rules the nodes out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub no_room: Option<String>,
     pub placement: Placement,
 }
 

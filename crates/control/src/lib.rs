@@ -27,6 +27,7 @@ mod runtime;
 pub mod size;
 pub mod status;
 mod store;
+pub mod usages;
 pub mod versions;
 
 pub use runtime::block_on;

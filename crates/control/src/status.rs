@@ -51,6 +51,7 @@ impl ServiceStatus {
         backups.sort_by_key(|node| natural_order(node.as_str()));
 
         let mut reasons = health.troubles(&members);
+        reasons.extend(service.no_room.iter().map(|why| format!("no room for another replica ({why})")));
         if racks < COPIES {
             reasons.push(format!("in only {racks} of {COPIES} racks"));
         }

@@ -16,7 +16,7 @@ const THREADS: usize = 4;
 pub struct Arguments {
     #[command(flatten)]
     daemon: DaemonOptions,
-    /// How long a node may be down, after its five-second lease, before its replicas are replaced [default: 10s]
+    /// How long a node may be down, after the seven seconds that it takes to tell, before its replicas are replaced [default: 8s]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     grace: Option<Duration>,
     /// How long a node must be up before load is moved to it for balance [default: 30s]

@@ -128,6 +128,7 @@ pub fn remembered(assignment: Assignment) -> Option<Service> {
         reserve: 0,
         cpu: Default::default(),
         started: generation > 1,
+        no_room: None,
         placement,
     })
 }

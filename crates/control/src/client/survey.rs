@@ -11,7 +11,6 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use axum::http::Method;
 use futures::future::join_all;
-use node::Usage;
 use tokio::time::{Instant, sleep};
 use wire::{NodeId, ServiceName};
 
@@ -99,15 +98,6 @@ impl Cluster {
         let alive = service.holders().filter(|node| fleet.is_alive(*node)).collect();
         let answers = self.ask(fleet, alive, |_| ANSWER_TIMEOUT).await;
         answers.values().any(|holdings| holdings.reports.contains_key(&service.id))
-    }
-
-    /// The counters of the nodes that are up and answer promptly.
-    pub async fn usages(&self, fleet: &Fleet) -> BTreeMap<NodeId, Usage> {
-        let ask_one = async |&node: &NodeId| {
-            let usage = async { self.agent(fleet, node).await?.get("/v1/usage").await };
-            Some((node, within(ANSWER_TIMEOUT, usage).await.ok()?))
-        };
-        join_all(fleet.reports.keys().map(ask_one)).await.into_iter().flatten().collect()
     }
 
     /// Pieces the fleet together from the nodes that an earlier command heard of, if any of them answers.

@@ -118,7 +118,8 @@ fn place(
             changes.put_spec(digest, contents).map_err(Failure::refused)?;
         }
         let (id, name, spec, reserve) = (*id, *name, spec.clone(), *reserve);
-        let service = Service { id, name, address, spec, reserve, cpu, started: false, placement };
+        let service =
+            Service { id, name, address, spec, reserve, cpu, started: false, no_room: None, placement };
         changes.plan.last_address = Some(address);
         changes.put_service(fleet, &service);
         Ok(service)

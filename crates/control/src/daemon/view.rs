@@ -1,5 +1,6 @@
 //! A control daemon's copy of the fleet, and the one way in which it changes the real one.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -9,7 +10,8 @@ use anyhow::{Context, Result};
 use etcd_client::Compare;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
+use wire::NodeId;
 
 use super::changes::Changes;
 use crate::fleet::Fleet;
@@ -17,6 +19,9 @@ use crate::https::Failure;
 use crate::store::{self, Change, Revision, Session, keys};
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a node's reports outlive its lease. An etcd leader that wakes from a pause revokes every lease
+/// that it thinks is overdue, and the living take this long to notice and write their reports again.
+const LINGER: Duration = Duration::from_secs(2);
 
 /// The value at [`keys::PLAN`].
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -31,16 +36,25 @@ pub struct Mirror {
     pub plan: Plan,
     plan_revision: Revision,
     pub controllers_lease: Option<i64>,
+    /// When each node that has lost its lease is to be taken for down.
+    lingering: BTreeMap<NodeId, Instant>,
 }
 
 impl Mirror {
     fn apply(&mut self, change: &Change) -> Result<()> {
         let fleet = &mut self.fleet;
         change.apply(keys::NODES.0, &mut fleet.nodes)?;
-        change.apply(keys::REPORTS.0, &mut fleet.reports)?;
         change.apply(keys::GATEWAYS.0, &mut fleet.gateways)?;
         change.apply(keys::SERVICES.0, &mut fleet.services)?;
-        if let Some(node) = change.name(keys::DRAINS.0) {
+        if let Some(node) = change.name(keys::REPORTS.0) {
+            match change.value()? {
+                Some(reports) => {
+                    fleet.reports.insert(node, reports);
+                    self.lingering.remove(&node);
+                }
+                None => drop(self.lingering.insert(node, Instant::now() + LINGER)),
+            }
+        } else if let Some(node) = change.name(keys::DRAINS.0) {
             match change.value()? {
                 Some(()) => fleet.draining.insert(node),
                 None => fleet.draining.remove(&node),
@@ -49,6 +63,15 @@ impl Mirror {
             (self.plan, self.plan_revision) = (change.value()?.unwrap_or_default(), change.revision());
         } else if change.key() == keys::CONTROLLER {
             (fleet.controller, self.controllers_lease) = (change.value()?, change.lease());
+        }
+        Ok(())
+    }
+
+    fn take_in(&mut self, changes: &[Change]) -> Result<()> {
+        changes.iter().try_for_each(|change| self.apply(change))?;
+        let now = Instant::now();
+        for (node, _) in self.lingering.extract_if(.., |_, until| *until <= now) {
+            self.fleet.reports.remove(&node);
         }
         Ok(())
     }
@@ -78,10 +101,13 @@ impl View {
         let (feeder, mirror) = watch::channel(mirror);
         let feed = async move {
             loop {
-                let batch = changes.next().await?;
+                let deadline = feeder.borrow().lingering.values().min().copied();
+                let batch = match deadline {
+                    Some(deadline) => timeout_at(deadline, changes.next()).await.unwrap_or(Ok(Vec::new()))?,
+                    None => changes.next().await?,
+                };
                 let mut outcome = Ok(());
-                feeder
-                    .send_modify(|mirror| outcome = batch.iter().try_for_each(|change| mirror.apply(change)));
+                feeder.send_modify(|mirror| outcome = mirror.take_in(&batch));
                 outcome?;
             }
         };

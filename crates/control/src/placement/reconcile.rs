@@ -38,8 +38,12 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
     stuck.iter_mut().for_each(|(service, health)| pass.relieve_silent_primary(service, health));
     let mut urgent_moves_wait = false;
     for (service, health) in &mut cases {
-        if let Some(member) = pass.member_to_replace(service, health) {
-            urgent_moves_wait |= pass.try_move(service, member, COPIES_AT_ONCE, |_| true) == Outcome::Busy;
+        service.no_room = None;
+        let Some(member) = pass.member_to_replace(service, health) else { continue };
+        match pass.try_move(service, member, COPIES_AT_ONCE, |_| true) {
+            Outcome::Moved => {}
+            Outcome::Busy => urgent_moves_wait = true,
+            Outcome::Nowhere => service.no_room = Some(pass.why_nowhere(service, member)),
         }
     }
     let settled = pass.planner.loads.values().filter(|load| load.is_open() && timers.has_settled(load.id));
@@ -203,6 +207,11 @@ impl Pass<'_> {
             }
             _ => Outcome::Busy,
         }
+    }
+
+    fn why_nowhere(&self, service: &Service, member: NodeId) -> String {
+        let beside = others(&service.placement, member);
+        self.planner.obstacles(self.planner.need(service, &beside, member)).to_string()
     }
 
     fn is_free(&self, node: NodeId, limit: usize) -> bool {

@@ -70,6 +70,7 @@ impl World {
                     reserve,
                     cpu,
                     started: false,
+                    no_room: None,
                     placement,
                 },
             );
@@ -189,7 +190,7 @@ fn a_rack_that_flaps_causes_no_storm() {
         }
         copies
     };
-    assert_eq!(flap(8, 8), [0; 6]);
+    assert_eq!(flap(6, 8), [0; 6]);
     assert_eq!(flap(20, 50)[2..], [0; 4]);
 }
 
@@ -264,6 +265,10 @@ fn survivors_that_lack_room_are_not_overfilled() {
     world.set_rack("r1", false);
     world.pass(60);
     assert_eq!(world.copies_made, 0);
+    assert!(world.fleet.services.values().all(|it| it.no_room.as_ref().unwrap().contains("short of memory")));
+    world.set_rack("r1", true);
+    world.pass(1);
+    assert!(world.fleet.services.values().all(|it| it.no_room.is_none()));
 }
 
 #[test]

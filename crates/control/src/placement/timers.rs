@@ -15,7 +15,7 @@ const MOST_DOUBLINGS: u32 = 6;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Patience {
-    /// How long after its lease has run out a node's replicas are replaced. A node that is back
+    /// How long after a node is seen to be down its replicas are replaced. A node that is back
     /// sooner catches up by what changed, which costs far less than a copy.
     pub grace: Duration,
     /// How long a node must have been up before load is moved to it for balance alone. This doubles
@@ -27,7 +27,7 @@ pub struct Patience {
 
 impl Default for Patience {
     fn default() -> Self {
-        Self { grace: Duration::from_secs(10), settle: Duration::from_secs(30), lag: Duration::from_secs(45) }
+        Self { grace: Duration::from_secs(8), settle: Duration::from_secs(30), lag: Duration::from_secs(45) }
     }
 }
 

@@ -2,12 +2,12 @@
 //!
 //! The fetcher sends one frame of hashes. Each blob comes back as frames of bytes, then an empty frame.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, Read};
 use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::{Buf, Bytes};
@@ -22,6 +22,8 @@ use crate::NodeAddress;
 use crate::uplink::{Turns, Uplink};
 
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A fetch that has brought nothing for this long holds up no fetch from another source.
+const STALLED_AFTER: Duration = Duration::from_millis(300);
 const PIECE: u64 = 256 << 10;
 /// Connections that have not proved who they are. The oldest gives way, so strangers block nobody.
 const MAX_UNPROVEN: usize = 128;
@@ -29,10 +31,25 @@ const MAX_UNPROVEN: usize = 128;
 pub(super) struct Blobs {
     store: BlobStore,
     uplink: Uplink,
-    /// By source, so that a source that has died holds up no fetch from another.
-    fetching: Mutex<HashSet<(NodeId, ContentHash)>>,
+    fetching: Mutex<Vec<Arc<Fetch>>>,
     fetched: Condvar,
     unproven: Mutex<VecDeque<Arc<TcpStream>>>,
+}
+
+struct Fetch {
+    source: NodeId,
+    blobs: BTreeSet<ContentHash>,
+    last_progress: Mutex<Instant>,
+}
+
+impl Fetch {
+    /// Replicas of one program have their primaries all over the fleet, and each asks its own for the same files.
+    fn is_worth_awaiting(&self, source: NodeId, needed: &BTreeSet<ContentHash>) -> bool {
+        if source == self.source {
+            return !self.blobs.is_disjoint(needed);
+        }
+        self.blobs.is_subset(needed) && self.last_progress.lock().elapsed() < STALLED_AFTER
+    }
 }
 
 impl Blobs {
@@ -51,31 +68,32 @@ impl Blobs {
     }
 
     pub fn fetch(&self, credentials: &Credentials, from: NodeAddress, blobs: &[ContentHash]) -> Result<()> {
+        let mut needed = BTreeSet::from_iter(blobs.iter().copied());
         let mut fetching = self.fetching.lock();
-        self.fetched.wait_while(&mut fetching, |fetching| {
-            blobs.iter().any(|blob| fetching.contains(&(from.node, *blob)))
-        });
-        let missing: Vec<_> = blobs.iter().copied().filter(|blob| !self.store.contains(*blob)).collect();
-        if missing.is_empty() {
+        while fetching.iter().any(|other| other.is_worth_awaiting(from.node, &needed)) {
+            self.fetched.wait_for(&mut fetching, STALLED_AFTER / 4);
+        }
+        needed.retain(|blob| !self.store.contains(*blob));
+        if needed.is_empty() {
             return Ok(());
         }
-        fetching.extend(missing.iter().map(|blob| (from.node, *blob)));
+        let fetch =
+            Arc::new(Fetch { source: from.node, blobs: needed, last_progress: Instant::now().into() });
+        fetching.push(fetch.clone());
         drop(fetching);
 
-        let outcome = self.download(credentials, from, &missing);
-        self.fetching.lock().retain(|(node, blob)| *node != from.node || !missing.contains(blob));
+        let outcome = self.download(credentials, from, &fetch);
+        self.fetching.lock().retain(|other| !Arc::ptr_eq(other, &fetch));
         self.fetched.notify_all();
         outcome.with_context(|| format!("can't fetch base files from {}", from.node))
     }
 
-    fn download(&self, credentials: &Credentials, from: NodeAddress, blobs: &[ContentHash]) -> Result<()> {
+    fn download(&self, credentials: &Credentials, from: NodeAddress, fetch: &Fetch) -> Result<()> {
         let mut connection = Connection::connect(credentials, from.address, from.node.into(), Route::Daemon)?;
-        connection.send(postcard::to_stdvec(blobs)?.into());
-        for blob in blobs {
-            self.store.ingest(
-                Incoming { connection: &mut connection, piece: Bytes::new(), ended: false },
-                Some(*blob),
-            )?;
+        connection.send(postcard::to_stdvec(&Vec::from_iter(&fetch.blobs))?.into());
+        for blob in &fetch.blobs {
+            let incoming = Incoming { connection: &mut connection, fetch, piece: Bytes::new(), ended: false };
+            self.store.ingest(incoming, Some(*blob))?;
         }
         Ok(())
     }
@@ -156,6 +174,7 @@ fn read_request(credentials: &Credentials, socket: TcpStream) -> Result<(Connect
 /// One blob, as it arrives.
 struct Incoming<'a> {
     connection: &'a mut Connection,
+    fetch: &'a Fetch,
     piece: Bytes,
     ended: bool,
 }
@@ -164,6 +183,7 @@ impl Read for Incoming<'_> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         if self.piece.is_empty() && !self.ended {
             self.piece = self.connection.receive_blocking(PATIENCE).map_err(io::Error::other)?;
+            *self.fetch.last_progress.lock() = Instant::now();
             self.ended = self.piece.is_empty();
         }
         let count = into.len().min(self.piece.len());

@@ -1,26 +1,31 @@
-//! Looks at the fleet every two seconds: the control plane's picture, and the nodes' own counts of what they copied.
+//! Looks at the fleet every two seconds: what `status` says and how soon, and the nodes' own counts of what they copied.
 
 use std::collections::BTreeMap;
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use control::client::Cluster;
-use control::fleet::{COPIES, Fleet, Scope};
+use control::fleet::{COPIES, Scope};
 use control::health::State;
-use tokio::time::{MissedTickBehavior, interval, timeout};
-use wire::{NodeId, ServiceId};
+use control::status::ServiceStatus;
+use control::usages::Usages;
+use tokio::time::{MissedTickBehavior, interval};
+use wire::{NodeId, Role, ServiceId, ServiceName};
 
 use super::unix_seconds;
-use crate::dev::{Lab, Machine};
+use crate::bench::fleet::Fleet;
+use crate::dev::Machine;
 
 const EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sample {
     pub unix_seconds: f64,
+    pub status_ms: f64,
     pub unprotected: usize,
     /// These three count from the start.
     pub new_primaries: u64,
@@ -34,11 +39,13 @@ pub struct Observer {
 }
 
 impl Observer {
-    pub fn start(lab: &Lab) -> Result<Self> {
-        let (cluster, network) = (Cluster::open(lab.home())?, lab.network(Machine::Clients)?);
+    pub fn start(fleet: &Fleet) -> Result<Self> {
+        let (cluster, network) = (Cluster::open(fleet.home())?, fleet.network(Machine::Clients)?);
+        let (usages, mut status) = (Usages::new(fleet.home().credentials(Role::Admin)?), fleet.command());
+        status.args(["status", "--json"]);
         let stop = Arc::new(AtomicBool::new(false));
         let stopped = stop.clone();
-        let thread = thread::spawn(move || network.block_on(async { Ok(observe(&cluster, &stopped).await) }));
+        let thread = thread::spawn(move || network.block_on(observe(&cluster, usages, status, &stopped)));
         Ok(Self { stop, thread })
     }
 
@@ -48,42 +55,51 @@ impl Observer {
     }
 }
 
-async fn observe(cluster: &Cluster, stop: &AtomicBool) -> Vec<Sample> {
+async fn observe(
+    cluster: &Cluster,
+    mut usages: Usages,
+    mut status: Command,
+    stop: &AtomicBool,
+) -> Result<Vec<Sample>> {
+    let nodes = cluster.fleet(Scope::All).await?.nodes;
+    let agents: Vec<_> = nodes.iter().map(|(name, node)| (*name, node.agent)).collect();
     let (mut tracker, mut samples, mut ticks) = (Tracker::default(), Vec::new(), interval(EVERY));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     while !stop.load(Ordering::Relaxed) {
         ticks.tick().await;
-        // While etcd elects a leader there is no picture, and the plot has a gap.
-        let Ok(Ok(fleet)) = timeout(EVERY, cluster.fleet(Scope::All)).await else { continue };
-        tracker.note_fleet(&fleet);
-        for (node, usage) in cluster.usages(&fleet).await {
+        let asked = Instant::now();
+        let answer = status.output()?.stdout;
+        (tracker.sample.unix_seconds, tracker.sample.status_ms) =
+            (unix_seconds(), asked.elapsed().as_secs_f64() * 1e3);
+        // If it failed, the plot has a gap.
+        let Ok(services) = serde_json::from_slice::<Vec<_>>(&answer) else { continue };
+        tracker.note_services(&services);
+        for (node, usage) in usages.read(&agents).await {
             for (service, counters) in usage.replicas {
                 tracker.note_copied((node, service), counters.copied_bytes);
             }
         }
         samples.push(tracker.sample);
     }
-    samples
+    Ok(samples)
 }
 
 #[derive(Default)]
 struct Tracker {
     sample: Sample,
-    members: BTreeMap<ServiceId, [NodeId; COPIES]>,
-    primaries: BTreeMap<ServiceId, NodeId>,
+    members: BTreeMap<ServiceName, [NodeId; COPIES]>,
+    primaries: BTreeMap<ServiceName, NodeId>,
     copied: BTreeMap<(NodeId, ServiceId), u64>,
 }
 
 impl Tracker {
-    fn note_fleet(&mut self, fleet: &Fleet) {
-        (self.sample.unix_seconds, self.sample.unprotected) = (unix_seconds(), 0);
-        for service in fleet.services.values() {
-            let (health, members) = (fleet.health(service), service.placement.members);
-            self.sample.unprotected += usize::from(health.state(service.started) != State::Protected);
-            let before = self.members.insert(service.id, members).unwrap_or(members);
+    fn note_services(&mut self, services: &[ServiceStatus]) {
+        self.sample.unprotected = services.iter().filter(|service| service.state != State::Protected).count();
+        for &ServiceStatus { name, members, primary, .. } in services {
+            let before = self.members.insert(name, members).unwrap_or(members);
             self.sample.moves += members.iter().filter(|member| !before.contains(member)).count() as u64;
-            if let Some(primary) = health.primary() {
-                let before = self.primaries.insert(service.id, primary).unwrap_or(primary);
+            if let Some(primary) = primary {
+                let before = self.primaries.insert(name, primary).unwrap_or(primary);
                 self.sample.new_primaries += u64::from(before != primary);
             }
         }

@@ -55,6 +55,7 @@ struct PhaseFigures {
     stalled: usize,
     median_stall_ms: f64,
     longest_stall_ms: f64,
+    slowest_status_ms: f64,
     most_unprotected: usize,
     new_primaries: u64,
     moves: u64,
@@ -85,6 +86,7 @@ impl PhaseFigures {
             stalled: stalls.len(),
             median_stall_ms: if stalls.is_empty() { 0.0 } else { median(stalls.iter().copied()) },
             longest_stall_ms: greatest(stalls.into_iter()),
+            slowest_status_ms: greatest(within.clone().map(|sample| sample.status_ms)),
             most_unprotected: within.map(|sample| sample.unprotected).max().unwrap_or(0),
             new_primaries: last.new_primaries - first.new_primaries,
             moves: last.moves - first.moves,
@@ -136,12 +138,16 @@ impl fmt::Display for Summary {
         writeln!(out, "idle node  {percent:.2}% of a core, {received:.1} kB/s received, {memory} MiB")?;
         writeln!(
             out,
-            "PHASE   SECONDS STALLED MEDIAN_MS LONGEST_MS UNPROTECTED NEW_PRIMARIES MOVES COPIED_MIB"
+            "PHASE   SECONDS STALLED MEDIAN_MS LONGEST_MS STATUS_MS UNPROTECTED NEW_PRIMARIES MOVES COPIED_MIB"
         )?;
         for phase in &self.phases {
             let PhaseFigures { name, seconds, stalled, most_unprotected, new_primaries, moves, .. } = phase;
             let (median, longest) = (phase.median_stall_ms, phase.longest_stall_ms);
-            write!(out, "{name:7} {seconds:7.1} {stalled:7} {median:9.0} {longest:10.0} ")?;
+            write!(
+                out,
+                "{name:7} {seconds:7.1} {stalled:7} {median:9.0} {longest:10.0} {:9.0} ",
+                phase.slowest_status_ms
+            )?;
             let copied = mebibytes(phase.copied_bytes);
             writeln!(out, "{most_unprotected:11} {new_primaries:13} {moves:5} {copied:10}")?;
         }
