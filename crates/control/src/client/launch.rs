@@ -98,6 +98,18 @@ impl Cluster {
         for service in services {
             by_founder.entry(service.placement.members[0]).or_default().push(service);
         }
+        // A founder is a backup of other services too, and would fetch from their primaries what it is about to
+        // be sent. What fails here is tried again below.
+        let supply = async |(node, services): (&NodeId, &Vec<Service>)| {
+            let mut agent = self.agent(fleet, *node).await?;
+            for digest in BTreeSet::from_iter(services.iter().map(|service| &service.spec)) {
+                upload_missing(&mut agent, &specs[digest], blobs).await?;
+            }
+            Ok::<_, Failure>(())
+        };
+        if by_founder.len() > 1 {
+            stream::iter(&by_founder).map(supply).buffer_unordered(NODES_AT_ONCE).count().await;
+        }
         let found_on = |(node, services): (NodeId, Vec<Service>)| async move {
             let mut outcomes = Vec::new();
             let mut agent = self.agent(fleet, node).await.map_err(|failure| failure.to_string());
@@ -185,6 +197,16 @@ async fn found(
     spec: &ServiceSpec,
     blobs: &BlobStore,
 ) -> Result<(), Failure> {
+    upload_missing(agent, spec, blobs).await?;
+    let founding = Founding { service: service.clone(), spec: spec.clone() };
+    within(CALL_TIMEOUT, agent.call(Method::POST, "/v1/replicas", &founding)).await
+}
+
+async fn upload_missing(
+    agent: &mut Connection,
+    spec: &ServiceSpec,
+    blobs: &BlobStore,
+) -> Result<(), Failure> {
     let program = node::listing::unstow(&spec.program, blobs).map_err(Failure::refused)?;
     let needed: BTreeSet<_> = program.blobs().collect();
     let missing: Vec<ContentHash> =
@@ -196,6 +218,5 @@ async fn found(
         let body = Body::from_stream(ReaderStream::with_capacity(tokio::fs::File::from_std(file), 1 << 18));
         within(limit, agent.upload::<ContentHash>("/v1/blobs", body)).await?;
     }
-    let founding = Founding { service: service.clone(), spec: spec.clone() };
-    within(CALL_TIMEOUT, agent.call(Method::POST, "/v1/replicas", &founding)).await
+    Ok(())
 }

@@ -2,6 +2,7 @@
 //!
 //! It keeps no plan from one call to the next, so a controller may die at any step.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use wire::NodeId;
@@ -16,6 +17,8 @@ use crate::health::Health;
 const COPIES_AT_ONCE: usize = 4;
 /// Balance is never urgent, and leaves most of that for repairs.
 const BALANCING_COPIES_AT_ONCE: usize = 1;
+/// In replicas.
+const NEARLY_AS_EMPTY: i32 = 2;
 
 /// The services whose records should change, most urgent first.
 pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
@@ -46,10 +49,9 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
             Outcome::Nowhere => service.no_room = Some(pass.why_nowhere(service, member)),
         }
     }
-    let settled = pass.planner.loads.values().filter(|load| load.is_open() && timers.has_settled(load.id));
-    if !urgent_moves_wait && let Some(lightest) = settled.map(|load| load.replicas).min() {
+    if !urgent_moves_wait && let Some(fair_share) = pass.fair_share() {
         for (service, health) in cases.iter_mut().filter(|(service, health)| is_at_rest(service, health)) {
-            pass.balance(service, health, lightest);
+            pass.balance(service, health, fair_share);
         }
     }
 
@@ -135,16 +137,26 @@ impl Pass<'_> {
         members.into_iter().find(is_lost).or(members.into_iter().filter(is_unwanted).find(may_leave))
     }
 
+    /// The most replicas that a node may have without giving any to another. `None` if no node could take one.
+    fn fair_share(&self) -> Option<i32> {
+        let open = || self.planner.loads.values().filter(|load| load.is_open());
+        let lightest =
+            open().filter(|load| self.timers.has_settled(load.id)).map(|load| load.replicas).min()?;
+        let mean = open().map(|load| load.replicas).sum::<i32>() / open().count() as i32;
+        Some(mean.max(lightest + 1))
+    }
+
     /// Makes at most one change for the better: to more racks, off a full node, or towards even load.
-    /// `lightest` is the fewest replicas on any node that could take more.
-    fn balance(&mut self, service: &mut Service, health: &Health, lightest: i32) {
-        let members = service.placement.members;
-        let timers = self.timers;
+    fn balance(&mut self, service: &mut Service, health: &Health, fair_share: i32) {
+        let (mut members, timers) = (service.placement.members, self.timers);
+        // The fullest node gives first, and among equals a backup, whose move no client notices.
+        let replicas_on = |node| self.planner.loads.get(&node).map_or(0, |load| load.replicas);
+        members.sort_by_cached_key(|node| (Reverse(replicas_on(*node)), health.primary() == Some(*node)));
         let is_free = members.iter().all(|node| self.is_free(*node, BALANCING_COPIES_AT_ONCE));
         if is_free
             && members
                 .into_iter()
-                .any(|member| self.try_balancing_move(service, member, lightest) == Outcome::Moved)
+                .any(|member| self.try_balancing_move(service, member, fair_share) == Outcome::Moved)
         {
             return;
         }
@@ -160,12 +172,12 @@ impl Pass<'_> {
         }
     }
 
-    fn try_balancing_move(&mut self, service: &mut Service, member: NodeId, lightest: i32) -> Outcome {
+    fn try_balancing_move(&mut self, service: &mut Service, member: NodeId, fair_share: i32) -> Outcome {
         let Some(source) = self.planner.loads.get(&member) else { return Outcome::Nowhere };
         let (timers, fleet) = (self.timers, self.planner.fleet);
         let (replicas, overfull) = (source.replicas, source.is_overfull());
         let racks = fleet.racks_among(service.placement.members);
-        if racks == COPIES && !overfull && replicas < lightest + 2 {
+        if racks == COPIES && !overfull && replicas <= fair_share {
             return Outcome::Nowhere;
         }
         let beside = others(&service.placement, member);
@@ -177,7 +189,14 @@ impl Pass<'_> {
                 racks_beside.len() + usize::from(!racks_beside.contains(target.node.rack.as_str()));
             (racks_after > racks || (racks_after == racks && evens_out)) && timers.has_settled(target.id)
         };
-        self.try_move(service, member, BALANCING_COPIES_AT_ONCE, is_better)
+        // It waits for the emptiest nodes. A replica that went to a fuller one would soon move again.
+        let Some(ideal) = self.planner.choose(self.planner.need(service, &beside, member), is_better) else {
+            return Outcome::Nowhere;
+        };
+        let most = self.planner.loads[&ideal].replicas + NEARLY_AS_EMPTY;
+        self.try_move(service, member, BALANCING_COPIES_AT_ONCE, |load| {
+            is_better(load) && load.replicas <= most
+        })
     }
 
     fn try_move(

@@ -154,8 +154,10 @@ fn a_fleet_is_spread_evenly_and_heals_and_evens_out_after_a_lost_rack() {
     world.pass(20);
     assert!(world.all_are_protected_in(3));
 
+    let repairs = std::mem::take(&mut world.copies_made);
     world.set_rack("r1", true);
     world.pass(80);
+    assert!(world.copies_made < repairs * 5 / 4, "{} moves undo {repairs} repairs", world.copies_made);
     assert!(world.all_are_protected_in(3));
     let (replicas, primaries) = (world.range(|load| load.replicas), world.range(|load| load.primaries));
     assert!(replicas.0 >= 23 && replicas.1 <= 25, "{replicas:?}");

@@ -5,10 +5,9 @@ use std::ops::Deref;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use control::health::State;
 use control::status::{NodeStatus, ServiceStatus};
-use wire::Role;
 
 use super::service::Program;
 use crate::dev::{Layout, Machine, TemporaryLab};
@@ -55,15 +54,6 @@ impl Fleet {
         };
         let targets: Vec<_> = self.services()?.iter().zip(1..).map(target).collect();
         self.network(Machine::Clients)?.within(|| Load::start(&targets, plan))
-    }
-
-    pub fn rack_of_etcds_leader(&self) -> Result<u16> {
-        let (cluster, credentials) = (self.home().cluster()?, self.home().credentials(Role::Admin)?);
-        let leader = self.network(Machine::Clients)?.block_on(async {
-            control::etcd_leader(&cluster, &credentials).await.context("etcd has no leader")
-        })?;
-        let member = self.layout().machines().into_iter().find(|machine| machine.address() == leader.ip());
-        member.and_then(|member| self.layout().rack_of(member)).context("etcd's leader is in no rack")
     }
 
     /// Waits until each service has three current copies on machines that run, and none on the move.

@@ -135,6 +135,14 @@ impl Lab {
         })
     }
 
+    pub fn etcds_leader(&self) -> Result<Machine> {
+        let (cluster, credentials) = (self.home.cluster()?, self.home.credentials(wire::Role::Admin)?);
+        let ask = async { Ok(control::etcd_leader(&cluster, &credentials).await) };
+        let leader = self.network(Machine::Clients)?.block_on(ask)?;
+        let is_leader = |machine: &Machine| leader.is_some_and(|leader| leader.ip() == machine.address());
+        self.layout().machines().into_iter().find(is_leader).context("etcd has no leader")
+    }
+
     pub fn is_running(&self, machine: Machine) -> bool {
         self.cgroup.child(machine).is_populated()
     }

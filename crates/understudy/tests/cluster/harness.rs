@@ -160,6 +160,12 @@ impl TestCluster {
         await_value(look, |route| (1..=2).all(|number| is_used(route, number) == gateways.contains(&number)));
     }
 
+    /// What a machine has received from the network since it was switched on.
+    pub fn bytes_received(&self, machine: Machine) -> u64 {
+        let devices = self.lab.network(machine).unwrap().devices().unwrap();
+        devices.values().map(|device| device.received_bytes).sum()
+    }
+
     /// The processes of a machine whose name starts so.
     pub fn processes(&self, machine: Machine, name: &str) -> Vec<Pid> {
         let is_named =

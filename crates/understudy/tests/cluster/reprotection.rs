@@ -21,12 +21,6 @@ fn is_protected_without(status: &ServiceStatus, node: NodeId) -> bool {
     status.state == State::Protected && !status.members.contains(&node)
 }
 
-/// What a machine has received from the network since it was switched on.
-fn bytes_received(cluster: &TestCluster, machine: Machine) -> u64 {
-    let devices = cluster.lab.network(machine).unwrap().devices().unwrap();
-    devices.values().map(|device| device.received_bytes).sum()
-}
-
 #[test]
 fn the_first_connections_outlive_all_three_of_the_first_machines() {
     let cluster = TestCluster::with(impatient());
@@ -98,16 +92,16 @@ fn a_replica_that_was_briefly_away_is_sent_only_what_changed() {
     let load = cluster.load(&[target], Plan { rate: 100, ..light_load() });
     // Its heap was filled after `run` returned.
     let backup = cluster.await_state("depot", State::Protected).backups[0];
-    await_value(|| bytes_received(&cluster, machine(backup)), |bytes| *bytes > HEAP * 9 / 10);
+    await_value(|| cluster.bytes_received(machine(backup)), |bytes| *bytes > HEAP * 9 / 10);
 
     for (fault, cure) in [("pause", "resume"), ("isolate", "heal"), ("kill", "restart")] {
         load.wait_for_answers(100).unwrap();
-        let before = if fault == "kill" { 0 } else { bytes_received(&cluster, machine(backup)) };
+        let before = if fault == "kill" { 0 } else { cluster.bytes_received(machine(backup)) };
         cluster.ok(&format!("dev fault {fault} {backup}"));
         load.wait_for_answers(400).unwrap();
         cluster.ok(&format!("dev fault {cure} {backup}"));
         cluster.await_state("depot", State::Protected);
-        let sent = bytes_received(&cluster, machine(backup)) - before;
+        let sent = cluster.bytes_received(machine(backup)) - before;
         println!("after {fault}: {sent} bytes");
         assert!(sent < HEAP / 4, "{sent} bytes after {fault}");
     }
@@ -138,7 +132,7 @@ fn rebuilds_that_crowd_a_thin_link_keep_to_their_budget_and_depose_nobody() {
     let began = Instant::now();
     cluster.ok("undrain n4");
     let after = await_value(|| cluster.services(), |all| all.iter().all(|it| is_protected_without(it, lost)));
-    let (took, received) = (began.elapsed(), bytes_received(&cluster, Machine::Node(4)));
+    let (took, received) = (began.elapsed(), cluster.bytes_received(Machine::Node(4)));
     println!("{SERVICES} rebuilds took {took:?}, and {received} bytes");
     assert!(took.as_secs_f64() > ((HEAP - FREE) * SERVICES as u64 / RATE) as f64, "{took:?}");
 

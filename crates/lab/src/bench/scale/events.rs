@@ -49,7 +49,9 @@ impl<'a> Stage<'a> {
 
     pub fn play(&mut self, event: Event) -> Result<()> {
         let fleet = self.fleet;
-        let rack = Target::Rack(fleet.rack_of_etcds_leader()?);
+        let rack = Target::Rack(
+            fleet.layout().rack_of(fleet.etcds_leader()?).context("etcd's leader is in no rack")?,
+        );
         let strike = |action| fleet.fault(action, &[rack]);
         let strike_for = |action, span| strike(action).map(|()| thread::sleep(span));
         match event {
