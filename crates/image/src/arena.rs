@@ -263,7 +263,7 @@ impl Home {
             // SAFETY: the page is inside the mapping, and as a hole it is no frame's.
             None => unsafe { self.arena.address(place).write_volatile(0) },
             // A thread of the program may read the page as soon as it exists, and only a system call
-            // creates and fills it in one step. That needs a source that cannot fault: our stack.
+            // creates and fills it in one step. That needs a source that can't fault: our stack.
             Some(frame) => {
                 let bytes = std::hint::black_box(*frame.bytes());
                 self.arena.file.write_all_at(&bytes, place.file_offset()).expect("the host is out of memory");

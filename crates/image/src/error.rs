@@ -17,7 +17,7 @@ pub enum Error {
     Full,
     #[error("the data is damaged: {0}")]
     Damaged(&'static str),
-    #[error("the data has format version {0}, which this build cannot read")]
+    #[error("the data has format version {0}, which this build can't read")]
     Version(u8),
     #[error("the data leads from epoch {from} to {to}, but the image is at {at}")]
     OutOfOrder { from: u64, to: u64, at: u64 },

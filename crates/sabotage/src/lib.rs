@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "sabotage", derive(clap::ValueEnum))]
 pub enum Bug {
     ReleaseBeforeCommit,
     /// Only bare ACKs are released before their epoch is committed.
@@ -42,21 +43,11 @@ pub fn strikes_now_and_then(bug: Bug) -> bool {
 mod chosen {
     use std::cell::Cell;
 
-    use super::Bug::{self, *};
+    use clap::ValueEnum;
+
+    use super::Bug;
 
     pub const VARIABLE: &str = "UNDERSTUDY_SABOTAGE";
-
-    const ALL: [Bug; 9] = [
-        ReleaseBeforeCommit,
-        EarlyAck,
-        GatewayIgnoresTerms,
-        IgnoreOldLeases,
-        SkipDirtyPage,
-        SkipRecord,
-        PromoteStale,
-        PromoteHalfCopied,
-        ClockGoesBack,
-    ];
 
     thread_local! {
         static CHOSEN: Cell<Option<Bug>> = std::env::var(VARIABLE).ok().map(named).into();
@@ -64,9 +55,9 @@ mod chosen {
 
     /// A misspelt name must not pass for a bug that nothing caught.
     fn named(name: String) -> Bug {
-        let found =
-            ALL.into_iter().find(|bug| format!("{bug:?}").eq_ignore_ascii_case(&name.replace('-', "")));
-        found.unwrap_or_else(|| panic!("{VARIABLE} must be one of {ALL:?}"))
+        let (all, name) = (Bug::value_variants(), name.replace('-', ""));
+        let found = all.iter().find(|bug| format!("{bug:?}").eq_ignore_ascii_case(&name));
+        *found.unwrap_or_else(|| panic!("{VARIABLE} must be one of {all:?}"))
     }
 
     pub fn is(bug: Bug) -> bool {

@@ -1,3 +1,5 @@
+//! Placement and its upkeep, on made-up fleets.
+
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};

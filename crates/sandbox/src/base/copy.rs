@@ -32,7 +32,7 @@ impl FromStr for CopySpec {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("cannot copy {}: {cause}", path.display())]
+#[error("can't copy {}: {cause}", path.display())]
 pub struct CopyError {
     path: PathBuf,
     cause: io::Error,

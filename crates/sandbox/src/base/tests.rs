@@ -1,3 +1,5 @@
+//! What a program sees of the machine, of its copies and of an image.
+
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;

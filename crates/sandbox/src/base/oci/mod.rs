@@ -18,7 +18,7 @@ const MAX_ACCOUNTS_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ImageError {
-    #[error("cannot read the image: {0}")]
+    #[error("can't read the image: {0}")]
     Io(#[from] io::Error),
     #[error("this is not an OCI image layout, or a tar of one; convert it with `skopeo copy`")]
     NotOci,
@@ -28,7 +28,7 @@ pub enum ImageError {
     WrongDigest(String),
     #[error("the image is not for linux/amd64")]
     WrongPlatform,
-    #[error("the image has a path that escapes it or cannot be followed: {0:?}")]
+    #[error("the image has a path that escapes it or can't be followed: {0:?}")]
     BadPath(String),
     #[error("the image runs as {0:?}, whom it does not define")]
     UnknownUser(String),

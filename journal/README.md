@@ -1,0 +1,20 @@
+# Journal
+
+Why each part is as it is: the problem, the options, what was measured, and what went wrong. An entry tells of the
+commits that it names, and later ones may overtake it. [`docs/`](../docs) says how things are now.
+
+Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [replication](replication.md).
+
+| Decisions | |
+|---|---|
+| Running a program | [the trap](trap.md), [the kernel as records](kernel-as-records.md), [files](file-system.md), [pipes and sockets](pipes-and-sockets.md), [epoll](epoll.md), [TCP](tcp.md), [ordinary programs](ordinary-programs.md) |
+| Epochs | [the baseline](baseline.md), [when to cut](epochs.md), [finding writes](shared-mapping.md), [copy-on-write frames](image-shared-frames.md), [the disk log](disk-log.md), [the default durability](default-durability.md) |
+| Failover | [replication](replication.md), [the fence](fence.md), [noticing failures](failure-detection.md), [the stall](failover-stall.md), [transport](transport.md) |
+| Sharing machines | [fair shares](fair-shares.md), [rebuilds](rebuild-bandwidth.md), [300 nodes](scale.md) |
+| Operating | [the control plane](control-plane.md), [observation](observation.md), [upgrades](upgrades.md) |
+| Testing | [the load generator](load-generator.md), [the local cluster](local-cluster.md), [the campaign](campaign.md), [drains](testing-drains.md), [zombies](zombie-tests.md), [separate machines](separate-machines.md) |
+
+| Bugs, each with its cause and its test | |
+|---|---|
+| By where they were | [the sandbox](failures-sandbox.md), [TCP](failures-tcp.md), [the node](failures-node.md), [the control plane](failures-control.md), [drains and ports](failures-fleet.md) |
+| By what found them | [the simulator](failures-replication.md), [the campaign](failures-campaign.md), [failover tests](failures-failover.md), [power cuts](failures-durability.md), [real programs](failures-programs.md), [reading](failures-review.md) |
