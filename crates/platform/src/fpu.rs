@@ -1,7 +1,7 @@
 //! Floating-point and vector registers, in a layout that is the same on every machine.
 //!
-//! It is the standard XSAVE layout of Intel processors, up to AVX-512. AMD puts the AVX-512 registers
-//! elsewhere. Protection keys and AMX tiles are left out: a program can use neither.
+//! It is the standard XSAVE layout of Intel processors, up to the protection-key register. AMD puts that
+//! and the AVX-512 registers elsewhere. AMX tiles are left out: a program can't use them.
 
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -11,7 +11,7 @@ use zerocopy::IntoBytes;
 use crate::cpu::host_cpuid;
 use crate::shared::SharedMemory;
 
-pub const FPU_SIZE: usize = 2688;
+pub const FPU_SIZE: usize = 2752;
 
 const X87_AND_SSE: Range<usize> = 0..416;
 const CONTROL_WORD: usize = 0;
@@ -24,14 +24,23 @@ const CLOSING_MAGIC: u32 = 0x4650_5845;
 /// The header's first word: which components hold something other than their initial values.
 const IN_USE: usize = 512;
 const ALWAYS_IN_USE: u64 = 0b11;
-/// The bit and the place of AVX, and of the three parts of AVX-512.
-const COMPONENTS: [(u32, Range<usize>); 4] =
-    [(2, 576..832), (5, 1088..1152), (6, 1152..1664), (7, 1664..2688)];
+const AVX: u32 = 2;
+/// No protection keys are given out, but any program can write their register.
+const KEY_RIGHTS: (u32, Range<usize>) = (9, 2688..2696);
+/// Linux starts a program with access to the first key only.
+const INITIAL_KEY_RIGHTS: u32 = 0x5555_5554;
+/// The bit and the place of AVX, of the three parts of AVX-512, and of the keys.
+const COMPONENTS: [(u32, Range<usize>); 5] =
+    [(AVX, 576..832), (5, 1088..1152), (6, 1152..1664), (7, 1664..2688), KEY_RIGHTS];
 
 /// Where this machine keeps each of `COMPONENTS`, if it has it.
-static HOST_OFFSETS: LazyLock<[Option<usize>; 4]> = LazyLock::new(|| {
-    let has_avx512 = is_x86_feature_detected!("avx512f");
-    let enabled = |bit| if bit == 2 { is_x86_feature_detected!("avx") } else { has_avx512 };
+static HOST_OFFSETS: LazyLock<[Option<usize>; COMPONENTS.len()]> = LazyLock::new(|| {
+    const KEYS_ARE_ON: u32 = 1 << 4;
+    let enabled = |bit| match bit {
+        AVX => is_x86_feature_detected!("avx"),
+        _ if bit == KEY_RIGHTS.0 => host_cpuid(7, 0)[2] & KEYS_ARE_ON != 0,
+        _ => is_x86_feature_detected!("avx512f"),
+    };
     COMPONENTS.map(|(bit, _)| enabled(bit).then(|| host_cpuid(0xd, bit)[1] as usize))
 });
 
@@ -45,7 +54,8 @@ impl Default for Fpu {
         fpu.put(CONTROL_WORD, &0x037f_u16.to_le_bytes());
         fpu.put(MXCSR, &0x1f80_u32.to_le_bytes());
         fpu.put(MXCSR_MASK, &0xffff_u32.to_le_bytes());
-        fpu.put(IN_USE, &ALWAYS_IN_USE.to_le_bytes());
+        fpu.put(KEY_RIGHTS.1.start, &INITIAL_KEY_RIGHTS.to_le_bytes());
+        fpu.put(IN_USE, &(ALWAYS_IN_USE | 1 << KEY_RIGHTS.0).to_le_bytes());
         fpu
     }
 }
@@ -117,9 +127,8 @@ impl Fpu {
 /// Adjusts an answer of `cpuid` leaf 0xd. A program sizes its own XSAVE areas by it once, and they must
 /// be large enough on every machine that it moves to.
 pub(crate) fn describe_with_room_to_move(subleaf: u32, mut answer: [u32; 4]) -> [u32; 4] {
-    const WITH_PROTECTION_KEYS: u32 = FPU_SIZE as u32 + 8;
     if subleaf <= 1 {
-        answer[1] = answer[1].max(WITH_PROTECTION_KEYS);
+        answer[1] = answer[1].max(KEY_RIGHTS.1.end as u32);
     } else if let Some((_, place)) = COMPONENTS.iter().find(|(bit, _)| *bit == subleaf && answer[0] == 0) {
         answer = [place.len() as u32, place.start as u32, 0, 0];
     }

@@ -84,6 +84,11 @@ impl Fault {
         self.exception == 14
     }
 
+    /// The hardware found that a page has lost its contents.
+    pub fn is_memory_error(&self) -> bool {
+        self.signal == libc::SIGBUS && [libc::BUS_MCEERR_AR, libc::BUS_MCEERR_AO].contains(&self.code)
+    }
+
     /// What a privileged instruction raises, and so a trapped `cpuid` or `rdtsc`.
     pub fn is_general_protection(&self) -> bool {
         self.exception == 13

@@ -14,8 +14,10 @@ pub enum Error {
     MissingFeatures(String),
     #[error("can't read the base file {0}: {1}")]
     Blob(ContentHash, io::Error),
-    #[error("can't keep a copy of the system file {0}")]
-    Pin(io::Error),
+    #[error("can't read or keep a copy of the system file {0}")]
+    SystemFile(io::Error),
+    #[error("this machine's memory has a hardware error, under the program's address {0:#x}")]
+    MemoryError(u64),
     #[error(transparent)]
     Platform(#[from] platform::Error),
     #[error(transparent)]

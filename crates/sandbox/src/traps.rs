@@ -131,6 +131,7 @@ impl Sandbox {
                 registers.rax = Errno::ENOSYS.to_register();
                 Some(Trap::Interrupted)
             }
+            Stop::Fault(fault) if fault.is_memory_error() => return Err(Error::MemoryError(fault.address)),
             Stop::Fault(fault) => self.serve_fault(space, &fault, &mut registers)?,
             Stop::Kicked => Some(Trap::Interrupted),
         };

@@ -29,7 +29,7 @@ impl Stack {
         (socket.owner, socket.read_shut, socket.write_shut) = (Owner::Nobody, true, true);
         self.orphans += 1;
         // RFC 2525, 2.17: the peer must learn that its data was never read.
-        let unread = !self.saved.buffers.incoming(id).is_empty();
+        let unread = self.saved.buffers.readable(id, &socket.options).iter().any(|piece| !piece.is_empty());
         let abrupt = unread || socket.options.linger == Some(Duration::ZERO) || self.orphans > MOST_ORPHANS;
         let connected = self.drive(id, now, |stream, _| {
             if abrupt || stream.connection.state.is_opening() {
@@ -76,13 +76,20 @@ impl Stack {
 
     /// Takes as many bytes as fit, or one whole datagram. TCP ignores `to`.
     pub fn send(&mut self, now: Moment, id: SocketId, bytes: &[u8], to: Option<SocketAddr>) -> Result<usize> {
-        if let Some(error) = self.take_error(id) {
-            return Err(error);
+        self.take_error(id).map_or(Ok(()), Err)?;
+        match self.saved.sockets[id].protocol {
+            Protocol::Tcp => self.send_stream(now, id, bytes, false),
+            Protocol::Udp => self.send_datagram(now, id, bytes, to),
         }
-        let socket = &self.saved.sockets[id];
-        if socket.protocol == Protocol::Udp {
-            return self.send_datagram(now, id, bytes, to);
-        }
+    }
+
+    /// As `send` on a TCP socket, and the last byte that it takes is urgent.
+    pub fn send_urgent(&mut self, now: Moment, id: SocketId, bytes: &[u8]) -> Result<usize> {
+        self.take_error(id).map_or(Ok(()), Err)?;
+        self.send_stream(now, id, bytes, true)
+    }
+
+    fn send_stream(&mut self, now: Moment, id: SocketId, bytes: &[u8], is_urgent: bool) -> Result<usize> {
         match self.state(id) {
             State::Established | State::CloseWait => {}
             State::SynSent | State::SynReceived => return Err(Error::WouldBlock),
@@ -92,7 +99,12 @@ impl Stack {
         if taken == 0 {
             return if bytes.is_empty() { Ok(0) } else { Err(Error::WouldBlock) };
         }
-        self.drive(id, now, |stream, _| stream.write(&bytes[..taken]));
+        self.drive(id, now, |stream, _| {
+            stream.write(&bytes[..taken]);
+            if is_urgent {
+                stream.mark_urgent();
+            }
+        });
         self.loop_back(now);
         Ok(taken)
     }
@@ -121,13 +133,32 @@ impl Stack {
 
     /// What a TCP socket has to read, in place. If there is nothing, `peek` tells why.
     pub fn unread(&self, id: SocketId) -> [&[u8]; 2] {
-        self.saved.buffers.incoming(id).slices(0, usize::MAX)
+        self.saved.buffers.readable(id, self.options(id))
+    }
+
+    fn unread_len(&self, id: SocketId) -> usize {
+        self.unread(id).iter().map(|piece| piece.len()).sum()
+    }
+
+    /// `recv` with `MSG_OOB`, which never waits.
+    pub fn recv_urgent(&mut self, id: SocketId, peek: bool) -> Result<u8> {
+        match (self.options(id).urgent_inline, peek) {
+            (true, _) => Err(Error::Invalid),
+            (false, true) => self.saved.buffers.urgent_byte(id),
+            (false, false) => self.saved.buffers.take_urgent_byte(id),
+        }
+    }
+
+    /// `SIOCATMARK`: whether all before the urgent byte has been read.
+    pub fn is_at_mark(&self, id: SocketId) -> bool {
+        self.saved.buffers.is_at_mark(id)
     }
 
     /// Drops bytes that the program has read from a TCP socket.
     pub fn consume(&mut self, now: Moment, id: SocketId, count: usize) {
         if count > 0 {
-            self.saved.buffers.consume_incoming(id, count);
+            let passed_over = self.saved.buffers.passed_over(id, self.options(id));
+            self.saved.buffers.consume_incoming(id, passed_over + count);
             self.drive(id, now, |stream, _| stream.reconsider_window());
             self.loop_back(now);
         }
@@ -137,14 +168,16 @@ impl Stack {
     pub fn peek(&mut self, id: SocketId, into: &mut [u8]) -> Result<Received> {
         let of_stream = |copied| Ok(Received { copied, length: copied, from: None });
         let (socket, incoming) = (&self.saved.sockets[id], self.saved.buffers.incoming(id));
-        if socket.protocol == Protocol::Tcp && !incoming.is_empty() {
-            return of_stream(incoming.peek(0, into));
+        let readable = self.unread_len(id);
+        if socket.protocol == Protocol::Tcp && readable > 0 {
+            let (passed_over, room) = (self.saved.buffers.passed_over(id, &socket.options), into.len());
+            return of_stream(incoming.peek(passed_over, &mut into[..readable.min(room)]));
         }
         // A reset that followed the peer's FIN is news only to a writer.
         if socket.error.is_some_and(|error| error != Error::BrokenPipe) {
             return self.take_error(id).map_or(of_stream(0), Err);
         }
-        if !incoming.is_empty() {
+        if readable > 0 {
             return Ok(self.peek_datagram(id, into));
         }
         match (socket.protocol, self.state(id)) {
@@ -218,7 +251,7 @@ impl Stack {
             peer: socket.peer.map(|peer| socket.shown(peer)),
             unread: match socket.protocol {
                 Protocol::Udp if !buffers.incoming(id).is_empty() => self.peek_datagram(id, &mut []).length,
-                _ => buffers.incoming(id).len(),
+                _ => self.unread_len(id),
             },
             unacknowledged: buffers.outgoing(id).len(),
             segment_size: connection
@@ -247,6 +280,7 @@ impl Stack {
             has_room_to_write(buffers.outgoing(id).len(), buffers.limit(socket.options.send_buffer));
         let mut ready = Ready::empty();
         ready.set(Ready::READ, read_shut || has_data);
+        ready.set(Ready::URGENT, buffers.urgent_byte(id).is_ok());
         ready.set(Ready::READ_HANGUP, read_shut);
         ready.set(Ready::WRITE, !state.is_opening() && (socket.write_shut || has_room));
         ready.set(Ready::HANGUP, (read_shut && socket.write_shut) || (is_tcp && state == State::Closed));

@@ -15,6 +15,8 @@ pub struct Options {
     pub broadcast: bool,
     pub no_delay: bool,
     pub cork: bool,
+    /// Whether an urgent byte is read among the others (`SO_OOBINLINE`).
+    pub urgent_inline: bool,
     pub keep_alive: bool,
     pub keep_idle_seconds: u16,
     pub keep_interval_seconds: u16,
@@ -40,6 +42,7 @@ impl Default for Options {
             broadcast: false,
             no_delay: false,
             cork: false,
+            urgent_inline: false,
             keep_alive: false,
             keep_idle_seconds: 7200,
             keep_interval_seconds: 75,

@@ -58,6 +58,8 @@ pub(crate) struct Segment<'a> {
     pub window_shift: Option<u8>,
     pub sack_permitted: bool,
     pub sacks: [Option<(u32, u32)>; 3],
+    /// How far from `seq` the urgent byte ends.
+    pub urgent: Option<u16>,
     pub payload: &'a [u8],
 }
 
@@ -72,6 +74,7 @@ impl<'a> Segment<'a> {
             window_shift: None,
             sack_permitted: false,
             sacks: [None; 3],
+            urgent: None,
             payload: &[],
         }
     }
@@ -91,7 +94,8 @@ impl<'a> Segment<'a> {
 
     pub fn parse(from: Ipv4Addr, to: Ipv4Addr, bytes: &'a [u8]) -> Result<(Route, Self), Malformed> {
         let checksums = ChecksumCapabilities::default();
-        let tcp = TcpRepr::parse(&TcpPacket::new_checked(bytes)?, &from.into(), &to.into(), &checksums)?;
+        let header = TcpPacket::new_checked(bytes)?;
+        let tcp = TcpRepr::parse(&header, &from.into(), &to.into(), &checksums)?;
         let route = Route { local: (to, tcp.dst_port).into(), peer: (from, tcp.src_port).into() };
         let segment = Self {
             control: tcp.control,
@@ -102,6 +106,7 @@ impl<'a> Segment<'a> {
             window_shift: tcp.window_scale,
             sack_permitted: tcp.sack_permitted,
             sacks: tcp.sack_ranges,
+            urgent: header.urg().then(|| header.urgent_at()),
             payload: tcp.payload,
         };
         Ok((route, segment))
@@ -126,7 +131,13 @@ impl<'a> Segment<'a> {
         let (from, to) = route.ipv4();
         let body = start_packet(packet, from, to, IpProtocol::Tcp, tcp.buffer_len());
         let checksums = ChecksumCapabilities::default();
-        tcp.emit(&mut TcpPacket::new_unchecked(body), &from.into(), &to.into(), &checksums);
+        let mut header = TcpPacket::new_unchecked(body);
+        tcp.emit(&mut header, &from.into(), &to.into(), &checksums);
+        if let Some(pointer) = self.urgent {
+            header.set_urg(true);
+            header.set_urgent_at(pointer);
+            header.fill_checksum(&from.into(), &to.into());
+        }
     }
 
     pub fn is_reset(&self) -> bool {

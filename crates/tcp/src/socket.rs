@@ -26,14 +26,17 @@ pub enum Family {
 }
 
 bitflags::bitflags! {
-    /// The bits have the values of `POLLIN`, `POLLOUT`, `POLLERR`, `POLLHUP` and `POLLRDHUP`.
+    /// The bits have the values of `POLLIN`, `POLLPRI`, `POLLOUT`, `POLLERR`, `POLLHUP` and `POLLRDHUP`.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     pub struct Ready: u16 {
         const READ = 0x1;
+        const URGENT = 0x2;
         const WRITE = 0x4;
         const ERROR = 0x8;
         const HANGUP = 0x10;
         const READ_HANGUP = 0x2000;
+        /// Only ever news: the peer has announced an urgent byte, which may be yet to come.
+        const MARKED = 0x8000;
     }
 }
 

@@ -1,16 +1,17 @@
 //! Calls that work on a descriptor of any kind.
 
-use abi::{Errno, GuestAddr, IoVec, UserPtr};
+use abi::{Errno, GuestAddr, IoVec, Signal, UserPtr};
 use linux_raw_sys::general::*;
 use linux_raw_sys::ioctl::{FIOASYNC, FIOCLEX, FIONBIO, FIONCLEX};
 
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
-use crate::file::{Buffer, Descriptor, Fd, OpenFile, OpenFlags, Transfer};
+use crate::file::{Buffer, Descriptor, Fd, OpenFile, OpenFlags, Target, Transfer};
+use crate::{Pid, Tid};
 
 calls![
     read, write, pread64, pwrite64, readv, writev, preadv, pwritev, preadv2, pwritev2, lseek, close,
-    close_range, dup, dup2, dup3, ioctl, fcntl: "no F_SETSIG or leases or F_NOTIFY",
+    close_range, dup, dup2, dup3, ioctl, fcntl: "no leases",
 ];
 
 fn read(cx: &mut Call, fd: Fd, to: GuestAddr, len: u64) -> Outcome {
@@ -146,13 +147,56 @@ fn fcntl(cx: &mut Call, fd: Fd, command: u32, argument: u64) -> Outcome {
                 | OpenFlags::DIRECT
                 | OpenFlags::NO_ACCESS_TIME;
             let wanted = OpenFlags::from_bits_truncate(argument as u32) & changeable;
-            cx.kernel.set_file_flags(file.id, (file.flags - changeable) | wanted);
+            cx.kernel.change_file(file.id, |file| file.flags = (file.flags - changeable) | wanted);
         }
-        F_GETOWN => return Ok(file.owner as u64),
-        F_SETOWN => cx.kernel.files.open[file.id].owner = argument as i32,
+        F_GETOWN => return Ok(file.owner.target.number() as u64),
+        F_SETOWN => cx.kernel.change_file(file.id, |file| file.owner.target = Target::numbered(argument as i32)),
+        F_GETOWN_EX => cx.write(GuestAddr(argument).cast(), &TypedOwner::from(file.owner.target))?,
+        F_SETOWN_EX => {
+            let target = cx.read(GuestAddr(argument).cast::<TypedOwner>())?.try_into()?;
+            cx.kernel.change_file(file.id, |file| file.owner.target = target);
+        }
+        F_GETSIG => return Ok(file.owner.signal.map_or(0, |(signal, _)| signal.number() as u64)),
+        F_SETSIG => {
+            let signal = (argument as i32 != 0).then(|| Signal::new(argument as i32)).transpose()?;
+            cx.kernel.change_file(file.id, |file| file.owner.signal = signal.map(|signal| (signal, fd)));
+        }
+        F_NOTIFY => crate::fs::watch_directory(cx, &file, argument as u32)?,
         _ => return file.body.control(cx, &file, command, argument),
     }
     Ok(0)
+}
+
+abi::user_struct! {
+    /// `struct f_owner_ex`.
+    struct TypedOwner {
+        kind: u32,
+        id: i32,
+    }
+}
+
+impl From<Target> for TypedOwner {
+    fn from(target: Target) -> Self {
+        match target {
+            Target::Nobody | Target::Thread(_) => Self { kind: F_OWNER_TID, id: target.number() },
+            Target::Process(pid) => Self { kind: F_OWNER_PID, id: pid.0 },
+            Target::Group(group) => Self { kind: F_OWNER_PGRP, id: group.0 },
+        }
+    }
+}
+
+impl TryFrom<TypedOwner> for Target {
+    type Error = Errno;
+
+    fn try_from(TypedOwner { kind, id }: TypedOwner) -> Result<Self, Errno> {
+        match kind {
+            F_OWNER_TID | F_OWNER_PID | F_OWNER_PGRP if id == 0 => Ok(Target::Nobody),
+            F_OWNER_TID => Ok(Target::Thread(Tid(id))),
+            F_OWNER_PID => Ok(Target::Process(Pid(id))),
+            F_OWNER_PGRP => Ok(Target::Group(Pid(id))),
+            _ => Err(Errno::EINVAL),
+        }
+    }
 }
 
 fn ioctl(cx: &mut Call, fd: Fd, request: u32, argument: GuestAddr) -> Outcome {
@@ -162,7 +206,7 @@ fn ioctl(cx: &mut Call, fd: Fd, request: u32, argument: GuestAddr) -> Outcome {
         FIONBIO | FIOASYNC => {
             let on = cx.read(argument.cast::<i32>())? != 0;
             let flag = if request == FIONBIO { OpenFlags::NONBLOCK } else { OpenFlags::ASYNC };
-            cx.kernel.set_file_flags(file.id, if on { file.flags | flag } else { file.flags - flag });
+            cx.kernel.change_file(file.id, |file| file.flags.set(flag, on));
         }
         _ => return file.body.ioctl(cx, &file, request, argument),
     }

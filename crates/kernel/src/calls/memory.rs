@@ -6,14 +6,14 @@ use abi::{Errno, GuestAddr, PAGE_SIZE, Protection, UserPtr};
 use linux_raw_sys::general::*;
 
 use super::calls;
-use crate::call::{Call, Outcome, fail, require};
+use crate::call::{Call, Outcome, Stop, fail, require};
 use crate::file::{Body, Contents, Fd, OpenFlags};
 use crate::memory::{Area, Backing, OnFork, Placement, SharedMemory, Sharing, View, page_range};
 
 calls![
     brk, munmap, mprotect, pkey_mprotect, msync, mlock, mlock2 = mlock, munlock = mlock, mlockall, munlockall,
-    mmap: "no huge pages; MAP_GROWSDOWN doesn't grow",
-    mremap: "no MREMAP_DONTUNMAP",
+    mmap: "no huge pages; MAP_GROWSDOWN doesn't grow; a private mapping of a file is copied whole once it is writable",
+    mremap: "no MREMAP_DONTUNMAP; a writable private mapping of a file grows by at most 256 MiB at a time",
     madvise: "no guard regions",
     mincore: "every mapped page counts as resident",
     pkey_alloc: "there are no protection keys to give",
@@ -40,6 +40,10 @@ fn brk(cx: &mut Call, wanted: GuestAddr) -> Outcome {
 }
 
 fn mmap(cx: &mut Call, addr: GuestAddr, len: u64, protection: u32, flags: u32, fd: Fd, offset: u64) -> Outcome {
+    let protection = Protection::from_bits_truncate(protection as u8);
+    if cx.progress.resumed {
+        return finish_private_mapping(cx, page_range(GuestAddr(cx.progress.note), len)?, protection);
+    }
     require(offset.is_multiple_of(PAGE_SIZE), Errno::EINVAL)?;
     let file = (flags & MAP_ANONYMOUS == 0).then(|| cx.file(fd)).transpose()?;
     let shared = match flags & MAP_TYPE {
@@ -55,7 +59,7 @@ fn mmap(cx: &mut Call, addr: GuestAddr, len: u64, protection: u32, flags: u32, f
         _ if flags & MAP_32BIT != 0 => Placement::Low,
         _ => Placement::Near(addr),
     };
-    let area = Area::anonymous(cx.place(placement, len)?, Protection::from_bits_truncate(protection as u8));
+    let area = Area::anonymous(cx.place(placement, len)?, protection);
 
     let mut view = None;
     if let Some(file) = file {
@@ -72,11 +76,30 @@ fn mmap(cx: &mut Call, addr: GuestAddr, len: u64, protection: u32, flags: u32, f
         let sharing = if shared { Sharing::Shared { may_write } } else { Sharing::Private };
         view = Some(View { file: file.id, contents: contents?, offset, sharing });
     }
-    match view.filter(|view| view.contents != Contents::Zeros) {
+    let area = Area { view: view.filter(|view| view.contents != Contents::Zeros), ..area };
+    match area.view {
         None if shared => map_shared_memory(cx, area)?,
-        view => cx.map(Area { view, ..area })?,
+        _ if area.needs_copy_for(protection) => {
+            cx.map(Area { protection: Protection::empty(), ..area })?;
+            cx.progress.note = area.start.0;
+            return finish_private_mapping(cx, area.start..area.end, protection);
+        }
+        _ => cx.map(area)?,
     }
     Ok(area.start.0)
+}
+
+/// A writable private mapping of a file is first mapped with no rights, and gets them as it is copied.
+fn finish_private_mapping(cx: &mut Call, range: Range<GuestAddr>, protection: Protection) -> Outcome {
+    let outcome = protect(cx, &range, protection);
+    if let Err(Stop::Fail(_)) = outcome {
+        cx.unmap(&range);
+    }
+    outcome.map(|_| range.start.0)
+}
+
+fn protect(cx: &mut Call, range: &Range<GuestAddr>, protection: Protection) -> Outcome {
+    cx.in_steps(range, |part| part.needs_copy_for(protection), |cx, step| cx.protect(step, protection))
 }
 
 fn map_shared_memory(cx: &mut Call, area: Area) -> Result<(), Errno> {
@@ -105,8 +128,7 @@ fn mprotect(cx: &mut Call, addr: GuestAddr, len: u64, protection: u32) -> Outcom
     if protection & PROT_GROWSDOWN != 0 {
         range.start = cx.kernel.memory.area_at(cx.space, addr).ok_or(Errno::ENOMEM)?.start;
     }
-    cx.protect(&range, rights.ok_or(Errno::EINVAL)?)?;
-    Ok(0)
+    protect(cx, &range, rights.ok_or(Errno::EINVAL)?)
 }
 
 fn pkey_mprotect(cx: &mut Call, addr: GuestAddr, len: u64, protection: u32, key: i32) -> Outcome {
@@ -168,9 +190,8 @@ fn madvise(cx: &mut Call, addr: GuestAddr, len: u64, advice: u32) -> Outcome {
         _ => return fail(Errno::EINVAL),
     };
     let range = page_range(addr, len)?;
-    for part in cx.kernel.memory.parts(cx.space, &range) {
-        act(cx, &part)?;
-    }
+    let copies = |part: &Area| matches!(advice, MADV_DONTNEED | MADV_DONTNEED_LOCKED) && part.is_private_memory();
+    cx.in_steps(&range, copies, |cx, step| cx.kernel.memory.parts(cx.space, step).iter().try_for_each(|part| act(cx, part)))?;
     // madvise(2) acts on what is mapped, and reports the gaps afterwards.
     mapped(cx, &range)
 }

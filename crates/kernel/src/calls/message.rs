@@ -12,7 +12,7 @@ use crate::net::control::{self, Delivery};
 use crate::net::{Envelope, Flags, Received};
 
 calls![
-    sendto: "no urgent data", sendmsg: "no urgent data", sendmmsg: "no urgent data",
+    sendto: "urgent data only over TCP", sendmsg: "as sendto", sendmmsg: "as sendto",
     recvfrom,
     recvmsg: "no error queue; a datagram's hop limit and class are not kept",
     recvmmsg: "no error queue; a datagram's hop limit and class are not kept",
@@ -108,7 +108,7 @@ fn recvmsg(cx: &mut Call, fd: Fd, message: UserPtr<Header>, flags: Flags) -> Out
     let room = if header.control.is_null() { 0 } else { header.control_len };
     let control = Delivery::new(cx, socket, received.envelope, room, flags);
 
-    let mut report = flags & Flags::CLOSE_ON_EXEC;
+    let mut report = flags & (Flags::CLOSE_ON_EXEC | Flags::OUT_OF_BAND);
     report.set(Flags::TRUNCATED, received.length > received.copied);
     report.set(Flags::CONTROL_TRUNCATED, control.truncated);
     cx.write_bytes(header.control, &control.bytes)?;

@@ -22,6 +22,7 @@ fn truncate(cx: &mut Call, path: GuestAddr, size: i64) -> Outcome {
         _ => return fail(Errno::EINVAL),
     };
     Identity::effective(cx).check(cx, &node.stat(cx.kernel), Access::WRITE)?;
+    require(!fs::is_running(cx.kernel, id), Errno::ETXTBSY)?;
     if size > 0 {
         fs::copy_ahead(cx, id)?;
     }

@@ -19,6 +19,7 @@ pub(crate) use self::buffer::Buffer;
 pub(crate) use self::console::Console;
 pub(crate) use self::descriptors::{Descriptor, Descriptors, Fd, MOST_DESCRIPTORS, TableId};
 pub(crate) use self::operations::{Contents, FileOps, Ready, Stat, Transfer};
+pub(crate) use self::signal_driven::{Owner, Target};
 use crate::call::{Call, Outcome, require};
 use crate::task::Tid;
 use crate::wait::{Channel, Wait};
@@ -122,8 +123,7 @@ pub(crate) struct OpenFile {
     pub flags: OpenFlags,
     /// For bodies that can seek, which keep it up to date themselves.
     pub position: u64,
-    /// What `F_SETOWN` was given.
-    pub owner: i32,
+    pub owner: Owner,
     /// Descriptors, mappings and messages in flight.
     pub references: u32,
 }
@@ -151,7 +151,7 @@ state::saved! {
     derived {
         /// References that [`Call::release_files`] is about to give up. Empty between calls.
         releasing: Vec<FileId>,
-        /// The files with `O_ASYNC`.
+        /// The files that have an owner to signal.
         signal_driven: BTreeSet<(Channel, FileId)>,
     }
 }
@@ -165,7 +165,7 @@ impl Call<'_> {
     pub fn open_file(&mut self, body: Body, flags: OpenFlags) -> FileId {
         let id = FileId(self.kernel.fresh_id());
         let flags = flags - OpenFlags::CLOSE_ON_EXEC;
-        self.kernel.files.open.insert(id, OpenFile { id, body, flags, position: 0, owner: 0, references: 1 });
+        self.kernel.files.open.insert(id, OpenFile { id, body, flags, position: 0, owner: Owner::default(), references: 1 });
         id
     }
 

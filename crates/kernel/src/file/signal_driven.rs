@@ -1,18 +1,65 @@
-//! `O_ASYNC`: pipes, sockets and terminals that send their owner `SIGIO` when there is news.
+//! Signals to a file's owner: `SIGIO` for `O_ASYNC` and `F_NOTIFY`, and `SIGURG` for urgent data.
 
-use abi::{SigInfo, Signal};
+use abi::{Errno, SigInfo, Signal};
+use linux_raw_sys::general::{POLL_ERR, POLL_HUP, POLL_IN, POLL_MSG, POLL_OUT, POLL_PRI, POLLMSG};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Body, FileId, OpenFile, OpenFlags, Ready};
+use super::{Body, Fd, FileId, OpenFile, OpenFlags, Ready};
 use crate::Kernel;
 use crate::net::Socket;
 use crate::task::{Pid, Tid};
 use crate::wait::Channel;
 
+/// Each kind of news, most pressing first, with its `si_code`.
+const NEWS: [(Ready, u32); 5] = [
+    (Ready::ERROR, POLL_ERR),
+    (Ready::HANG_UP, POLL_HUP),
+    (Ready::READ, POLL_IN),
+    (Ready::PRIORITY, POLL_PRI),
+    (Ready::WRITE, POLL_OUT),
+];
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Owner {
+    pub target: Target,
+    /// What `F_SETSIG` chose in place of `SIGIO`, and the descriptor that it will name.
+    pub signal: Option<(Signal, Fd)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Target {
+    #[default]
+    Nobody,
+    Thread(Tid),
+    Process(Pid),
+    Group(Pid),
+}
+
+impl Target {
+    /// As `F_SETOWN` takes it.
+    pub fn numbered(number: i32) -> Target {
+        match number {
+            0 => Target::Nobody,
+            1.. => Target::Process(Pid(number)),
+            _ => Target::Group(Pid(number.wrapping_neg())),
+        }
+    }
+
+    pub fn number(self) -> i32 {
+        match self {
+            Target::Nobody => 0,
+            Target::Thread(Tid(id)) | Target::Process(Pid(id)) => id,
+            Target::Group(group) => group.0.wrapping_neg(),
+        }
+    }
+}
+
 impl Kernel {
-    pub(crate) fn set_file_flags(&mut self, id: FileId, flags: OpenFlags) {
+    /// Every change to a file's flags or owner goes through here.
+    pub(crate) fn change_file(&mut self, id: FileId, change: impl FnOnce(&mut OpenFile)) {
         self.forget_signal_driven(&{ self.files.open[id] });
-        self.files.open[id].flags = flags;
+        change(&mut self.files.open[id]);
         self.files.signal_driven.extend(self.signal_driven_entry(&self.files.open[id]));
     }
 
@@ -29,24 +76,54 @@ impl Kernel {
 
     fn signal_driven_entry(&self, file: &OpenFile) -> Option<(Channel, FileId)> {
         // These have the same channel whoever asks.
-        let can_signal = matches!(file.body, Body::Pipe(_) | Body::Socket(_) | Body::Terminal(_));
-        let channel =
-            (can_signal && file.flags.contains(OpenFlags::ASYNC)).then(|| file.body.channel(self, Tid(0)))?;
+        let can_signal = matches!(file.body, Body::Pipe(_) | Body::Socket(_) | Body::Terminal(_) | Body::Inotify(_));
+        let channel = (can_signal && file.owner.target != Target::Nobody).then(|| file.body.channel(self, Tid(0)))?;
         Some((channel?, file.id))
     }
 
-    pub(crate) fn signal_owners(&mut self, channel: Channel, events: Ready) {
+    fn owned_files(&self, channel: Channel) -> SmallVec<[OpenFile; 1]> {
         let files = self.files.signal_driven.range((channel, FileId(0))..=(channel, FileId(u64::MAX)));
-        let concerned =
-            files.map(|&(_, id)| &self.files.open[id]).filter(|file| events.intersects(news_for(file)));
-        for owner in concerned.map(|file| file.owner).collect::<SmallVec<[i32; 1]>>() {
-            let info = SigInfo::from_kernel(Signal::SIGIO);
-            match owner {
-                0 => {}
-                1.. => self.signal_process(Pid(owner), info),
-                _ => self.signal_group(Pid(owner.wrapping_neg()), info),
+        files.map(|&(_, id)| self.files.open[id]).collect()
+    }
+
+    pub(crate) fn signal_owners(&mut self, channel: Channel, events: Ready) {
+        for file in self.owned_files(channel).iter().filter(|file| file.flags.contains(OpenFlags::ASYNC)) {
+            let news = events & news_for(file);
+            if let Some(&(band, code)) = NEWS.iter().find(|(band, _)| news.intersects(*band)) {
+                self.signal_owner(file.owner, code, band.bits());
             }
         }
+    }
+
+    pub(crate) fn signal_urgency(&mut self, channel: Channel) {
+        for file in self.owned_files(channel) {
+            let _ = self.signal_target(file.owner.target, SigInfo::from_kernel(Signal::SIGURG));
+        }
+    }
+
+    pub(crate) fn signal_directory_change(&mut self, file: FileId) {
+        self.signal_owner(self.files.open[file].owner, POLL_MSG, Ready::READ.bits() | POLLMSG);
+    }
+
+    /// fcntl(2): when the chosen signal's queue is full, a plain `SIGIO` tells the program to poll.
+    fn signal_owner(&mut self, Owner { target, signal }: Owner, code: u32, band: u32) {
+        let chosen = signal.map(|(signal, fd)| SigInfo::new(signal, code as i32, band.into(), fd.into()));
+        if chosen.is_none_or(|info| self.signal_target(target, info).is_err()) {
+            let _ = self.signal_target(target, SigInfo::from_kernel(Signal::SIGIO));
+        }
+    }
+
+    fn signal_target(&mut self, target: Target, info: SigInfo) -> Result<(), Errno> {
+        match target {
+            Target::Nobody => {}
+            Target::Thread(tid) => {
+                let pid = self.tasks.threads.get(&tid).ok_or(Errno::ESRCH)?.pid;
+                self.send_signal((pid, tid), info)?
+            }
+            Target::Process(pid) => self.send_signal((pid, crate::signal::ANY_THREAD), info)?,
+            Target::Group(group) => self.signal_group(group, info),
+        }
+        Ok(())
     }
 }
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use state::ContentHash;
 
 /// Paths are absolute, and hold no `.`, `..` or symbolic link: the kernel resolves those itself.
+/// Any error but `NotFound` is a fault of the machine, after which the host must not let the program go on.
 pub trait Base {
     fn entry(&mut self, path: &[u8]) -> io::Result<Option<BaseEntry>>;
 

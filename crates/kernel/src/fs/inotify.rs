@@ -54,7 +54,7 @@ abi::user_struct! {
 /// Tells those who watch a file, or the directory that it is in, what happened to it.
 pub(crate) fn report(cx: &mut Call, id: InodeId, event: u32) {
     let fs = &cx.kernel.fs;
-    if fs.inotify.watches.is_empty() {
+    if fs.inotify.watches.is_empty() && fs.directory_watches.is_empty() {
         return;
     }
     if id != InodeId::ROOT && fs.tree.is_at_home(id) {
@@ -101,6 +101,7 @@ fn watches_on(kernel: &Kernel, id: InodeId) -> SmallVec<[(Inotify, Watch); 2]> {
 }
 
 fn deliver(cx: &mut Call, watched: InodeId, event: u32, cookie: u32, name: &[u8]) {
+    super::dnotify::deliver(cx, watched, event);
     for (instance, watch) in watches_on(cx.kernel, watched) {
         if watch.mask & event & IN_ALL_EVENTS != 0 {
             instance.enqueue(cx.kernel, encode(watch.number, event, cookie, name));

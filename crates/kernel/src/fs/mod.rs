@@ -8,6 +8,7 @@ mod contents;
 mod context;
 mod device;
 mod directory;
+mod dnotify;
 mod export;
 mod inode;
 mod inotify;
@@ -32,13 +33,14 @@ pub(crate) use self::contents::{CHUNK, STEP, allocate, copy_ahead, free_space, p
 pub(crate) use self::context::{ContextId, inherit_context, release_context};
 pub(crate) use self::device::{Device, DeviceFile};
 pub(crate) use self::directory::{DirectoryFile, Listed, list};
+pub(crate) use self::dnotify::watch_directory;
 pub use self::export::{ExportedFile, ExportedKind};
 pub(crate) use self::inode::{Inode, InodeId, Kind, Regular, Timestamp};
 pub(crate) use self::inotify::{Inotify, report};
 pub(crate) use self::locks::lock_whole_file;
 pub(crate) use self::names::{Renaming, create, find_socket, link, make_socket, most_inodes, remove, rename};
 pub(crate) use self::node::Node;
-pub(crate) use self::open::{PathFile, open, open_executable, open_memory_file, wait_for_base_file};
+pub(crate) use self::open::{PathFile, is_running, open, open_executable, open_memory_file, wait_for_base_file};
 pub(crate) use self::permission::{Access, Identity};
 pub(crate) use self::proc::ProcFile;
 pub(crate) use self::regular::RegularFile;
@@ -61,6 +63,8 @@ state::saved! {
         snapshots: Table<FileId, Vec<u8>, 38>,
         locks: locks::Locks,
         inotify: inotify::Watchers,
+        /// What each open directory has asked of `F_NOTIFY`.
+        directory_watches: Table<(InodeId, FileId), u32, 45>,
     }
 }
 
@@ -81,6 +85,7 @@ pub(crate) fn file_released(cx: &mut Call, file: &OpenFile) {
         locks::drop_file_locks(cx, inode, file.id);
         inotify::report_close(cx, inode, file.flags);
     }
+    dnotify::forget(cx, node, file.id);
     cx.kernel.fs.special_files.remove(&file.id);
     cx.kernel.fs.snapshots.remove(&file.id);
     node.release(cx);

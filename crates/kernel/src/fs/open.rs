@@ -110,6 +110,7 @@ fn open_existing(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {
     let body = match (node, file_type) {
         (_, S_IFDIR) => Body::Directory(DirectoryFile(node)),
         (Node::Inode(id), S_IFREG) => {
+            require(!access.contains(Access::WRITE) || !is_running(cx.kernel, id), Errno::ETXTBSY)?;
             if flags.contains(OpenFlags::TRUNCATE) {
                 resize(cx, id, 0)?;
             }
@@ -211,10 +212,25 @@ pub(crate) fn open_executable(
         _ => return Err(Errno::EACCES),
     };
     Identity::effective(cx).check(cx, &node.stat(cx.kernel), Access::EXECUTE)?;
+    require(!is_being_written(cx.kernel, id), Errno::ETXTBSY)?;
     require(!(may_wait && cx.kernel.fs.tree.is_preparing(cx.host.base(), id)), Errno::EAGAIN)?;
     cx.kernel.fs.tree.pin(cx.host.base(), id)?;
     node.hold(cx);
     Ok(cx.open_file(Body::Regular(RegularFile(id)), OpenFlags::LARGE_FILE))
+}
+
+/// Whether a file is some process's program, which must not change under it.
+pub(crate) fn is_running(kernel: &Kernel, id: InodeId) -> bool {
+    let mut programs = kernel.memory.spaces.values().filter_map(|space| space.executable);
+    kernel.fs.tree.inodes[id].holds > 0
+        && programs.any(|file| Node::of(kernel, &kernel.files.open[file]) == Node::Inode(id))
+}
+
+/// The descriptor that `memfd_create` gives doesn't count, so that a memory file can be run.
+fn is_being_written(kernel: &Kernel, id: InodeId) -> bool {
+    let inode = &kernel.fs.tree.inodes[id];
+    let writes = |file: &OpenFile| file.flags.writable() && matches!(file.body, Body::Regular(it) if it.0 == id);
+    inode.holds > 0 && inode.regular().seals.is_none() && kernel.files.open.values().any(writes)
 }
 
 /// The hold lasts until [`super::file_released`].

@@ -197,10 +197,7 @@ fn push_name(path: &mut Vec<u8>, name: &[u8]) {
     path.extend_from_slice(name);
 }
 
+/// The program never gets to see `EIO`: see [`Base`].
 fn base_failure(error: io::Error) -> Errno {
-    if error.kind() == io::ErrorKind::NotFound {
-        return Errno::ENOENT;
-    }
-    tracing::warn!("cannot read a base file: {error}");
-    Errno::EIO
+    if error.kind() == io::ErrorKind::NotFound { Errno::ENOENT } else { Errno::EIO }
 }

@@ -6,7 +6,8 @@ use abi::{Errno, GuestAddr, PAGE_SIZE, Protection, USER_BOTTOM, USER_TOP};
 use linux_raw_sys::general::RLIMIT_AS;
 
 use super::{Area, Memory, Sharing, SpaceId, View};
-use crate::call::{Call, require};
+use crate::call::{Call, Outcome, require};
+use crate::fs;
 
 /// Like `vm.max_map_count`.
 const MOST_AREAS: u32 = 65530;
@@ -15,7 +16,7 @@ const STACK_GUARD: u64 = 128 << 20;
 /// The addresses that `MAP_32BIT` gives.
 const LOW_MEMORY: Range<GuestAddr> = GuestAddr(0x4000_0000)..GuestAddr(0x8000_0000);
 const COPY_STEP: usize = 64 << 10;
-/// A writable private mapping is copied from its file at once, and so into one epoch, which must be sendable.
+/// What is copied from a file at once goes into one epoch, which must be sendable. Most calls copy in steps.
 const LARGEST_PRIVATE_COPY: u64 = 256 << 20;
 
 #[derive(Clone, Copy, Debug)]
@@ -46,6 +47,11 @@ impl Area {
 
     pub fn is_private_memory(&self) -> bool {
         self.view.is_none_or(|view| view.sharing == Sharing::Copied)
+    }
+
+    /// Whether it shows a file, and needs its own copy of that to be given this protection.
+    pub fn needs_copy_for(&self, protection: Protection) -> bool {
+        protection.contains(Protection::WRITE) && self.view.is_some_and(|view| view.sharing == Sharing::Private)
     }
 
     /// The one area that this and the next make, if they differ only in place.
@@ -163,6 +169,32 @@ impl Call<'_> {
         Ok(())
     }
 
+    /// Works on a range from its start, and pauses whenever that has meant copying a step's worth of files.
+    /// `copies` says for which areas `work` does that.
+    pub fn in_steps(
+        &mut self,
+        range: &Range<GuestAddr>,
+        copies: impl Fn(&Area) -> bool,
+        work: impl FnOnce(&mut Self, &Range<GuestAddr>) -> Result<(), Errno>,
+    ) -> Outcome {
+        let mut step = range.start + self.progress.done..range.end;
+        let mut room = fs::STEP;
+        for part in self.kernel.memory.parts(self.space, &step).iter().filter(|part| copies(part)) {
+            let Some(left) = room.checked_sub(self.file_bytes(part).next_multiple_of(PAGE_SIZE)) else {
+                step.end = part.start + room;
+                break;
+            };
+            room = left;
+        }
+        work(self, &step)?;
+        if step.end < range.end { fs::pause(self, step.end - range.start) } else { Ok(0) }
+    }
+
+    /// How much of an area lies before the end of its file.
+    fn file_bytes(&self, area: &Area) -> u64 {
+        area.view.map_or(0, |view| area.len().min(self.kernel.file_size(view.file).saturating_sub(view.offset)))
+    }
+
     /// Forgets what was written to the private pages of a part, as `MADV_DONTNEED` does.
     pub fn discard_pages(&mut self, part: &Area) -> Result<(), Errno> {
         if part.is_private_memory() {
@@ -175,7 +207,7 @@ impl Call<'_> {
     /// Gives a private view of a file its own pages, if it is about to become writable.
     fn copy_if_written(&mut self, area: Area) -> Result<Area, Errno> {
         match area.view {
-            Some(view) if view.sharing == Sharing::Private && area.protection.contains(Protection::WRITE) => {
+            Some(view) if area.needs_copy_for(area.protection) => {
                 self.copy_from_file(&area)?;
                 Ok(Area { view: Some(View { sharing: Sharing::Copied, ..view }), ..area })
             }
@@ -188,7 +220,7 @@ impl Call<'_> {
         let Some(view) = area.view else { return Ok(()) };
         let original = Area { view: Some(View { sharing: Sharing::Private, ..view }), ..*area };
         let (backing, offset) = original.locate(self.space, area.start);
-        let len = area.len().min(self.kernel.file_size(view.file).saturating_sub(offset));
+        let len = self.file_bytes(area);
         require(len <= LARGEST_PRIVATE_COPY, Errno::ENOMEM)?;
         let mut buffer = vec![0; COPY_STEP.min(len as usize)];
         let copied = (0..len).step_by(COPY_STEP).try_for_each(|done| {

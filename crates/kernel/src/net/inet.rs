@@ -26,7 +26,7 @@ pub(crate) struct Inet {
 
 impl From<tcp::Ready> for Ready {
     fn from(events: tcp::Ready) -> Ready {
-        let mut ready = Ready::from_bits_retain(events.bits().into());
+        let mut ready = Ready::from_bits_truncate(events.bits().into());
         ready.set(Ready::READ, events.contains(tcp::Ready::READ));
         ready.set(Ready::WRITE, events.contains(tcp::Ready::WRITE));
         ready
@@ -55,6 +55,29 @@ impl Inet {
             tcp::Error::WouldBlock => Stop::Block(self.wait_for(awaited)),
             error => errno(error).into(),
         }
+    }
+
+    /// Gives `send` a whole datagram, or as much of a stream as fits.
+    fn send_step(
+        &self,
+        cx: &mut Call,
+        buffer: &mut Buffer,
+        send: impl FnOnce(&mut tcp::Stack, &[u8]) -> tcp::Result<usize>,
+    ) -> Outcome<usize> {
+        cx.kernel.net.transfers += 1;
+        let len = match self.protocol {
+            // With no room, one byte finds out why.
+            Protocol::Tcp => cx.kernel.net.stack.send_room(self.id).clamp(1, STEP).min(buffer.remaining()),
+            Protocol::Udp if buffer.remaining() >= STEP => return fail(Errno::EMSGSIZE),
+            Protocol::Udp => buffer.remaining(),
+        };
+        let mut scratch = std::mem::take(&mut cx.kernel.net.scratch);
+        scratch.resize(len.max(scratch.len()), 0);
+        let taken = buffer.take(&mut cx.guest(), &mut scratch[..len])?;
+        require(taken == len || self.protocol == Protocol::Tcp, Errno::EFAULT)?;
+        let sent = cx.kernel.with_stack(|stack| send(stack, &scratch[..taken]));
+        cx.kernel.net.scratch = scratch;
+        sent.map_err(|error| self.stop(error, Ready::WRITE))
     }
 
     fn receive_stream(&self, cx: &mut Call, buffer: &mut Buffer, flags: Flags) -> Outcome<Received> {
@@ -156,24 +179,24 @@ impl Transport for Inet {
     }
 
     fn send(&self, cx: &mut Call, buffer: &mut Buffer, envelope: &Envelope) -> Outcome<usize> {
-        cx.kernel.net.transfers += 1;
-        let (len, to) = match self.protocol {
-            // With no room, one byte finds out why.
-            Protocol::Tcp => {
-                (cx.kernel.net.stack.send_room(self.id).clamp(1, STEP).min(buffer.remaining()), None)
-            }
-            Protocol::Udp if buffer.remaining() >= STEP => return fail(Errno::EMSGSIZE),
-            Protocol::Udp if envelope.name.is_empty() => (buffer.remaining(), None),
-            Protocol::Udp => (buffer.remaining(), Some(inet_address::destination(self, &envelope.name)?)),
-        };
-        let mut scratch = std::mem::take(&mut cx.kernel.net.scratch);
-        scratch.resize(len.max(scratch.len()), 0);
-        let taken = buffer.take(&mut cx.guest(), &mut scratch[..len])?;
-        require(taken == len || self.protocol == Protocol::Tcp, Errno::EFAULT)?;
+        let is_addressed = self.protocol == Protocol::Udp && !envelope.name.is_empty();
+        let to = is_addressed.then(|| inet_address::destination(self, &envelope.name)).transpose()?;
         let now = cx.now();
-        let sent = cx.kernel.with_stack(|stack| stack.send(now, self.id, &scratch[..taken], to));
-        cx.kernel.net.scratch = scratch;
-        sent.map_err(|error| self.stop(error, Ready::WRITE))
+        self.send_step(cx, buffer, |stack, bytes| stack.send(now, self.id, bytes, to))
+    }
+
+    fn send_urgent(&self, cx: &mut Call, buffer: &mut Buffer) -> Outcome<usize> {
+        require(self.protocol == Protocol::Tcp, Errno::EOPNOTSUPP)?;
+        let (now, remaining) = (cx.now(), buffer.remaining());
+        self.send_step(cx, buffer, |stack, bytes| match bytes.len() == remaining {
+            true => stack.send_urgent(now, self.id, bytes),
+            false => stack.send(now, self.id, bytes, None),
+        })
+    }
+
+    fn receive_urgent(&self, cx: &mut Call, peek: bool) -> Result<u8, Errno> {
+        require(self.protocol == Protocol::Tcp, Errno::EOPNOTSUPP)?;
+        cx.kernel.with_stack(|stack| stack.recv_urgent(self.id, peek)).map_err(errno)
     }
 
     fn receive(&self, cx: &mut Call, buffer: &mut Buffer, flags: Flags) -> Outcome<Received> {

@@ -61,6 +61,7 @@ fn switch(options: &mut Options, option: OptionName) -> Option<&mut bool> {
         (SOL_SOCKET, SO_REUSEPORT) => &mut options.reuse_port,
         (SOL_SOCKET, SO_BROADCAST) => &mut options.broadcast,
         (SOL_SOCKET, SO_KEEPALIVE) => &mut options.keep_alive,
+        (SOL_SOCKET, SO_OOBINLINE) => &mut options.urgent_inline,
         (SOL_IPV6, IPV6_V6ONLY) => &mut options.v6_only,
         (SOL_TCP, TCP_NODELAY) => &mut options.no_delay,
         (SOL_TCP, TCP_CORK) => &mut options.cork,

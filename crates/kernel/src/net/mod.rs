@@ -126,6 +126,9 @@ impl Kernel {
     pub(crate) fn with_stack<T>(&mut self, change: impl FnOnce(&mut tcp::Stack) -> T) -> T {
         let result = change(&mut self.net.stack);
         while let Some((socket, events)) = self.net.stack.next_event() {
+            if events.contains(tcp::Ready::MARKED) {
+                self.signal_urgency(Channel::Inet(socket));
+            }
             self.notify(Channel::Inet(socket), events.into());
         }
         result

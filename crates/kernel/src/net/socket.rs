@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::transport::{Envelope, Flags, Kind, Name, Received, Transport};
 use super::{Inet, Netlink, Unix, interfaces};
 use crate::Kernel;
-use crate::call::{Call, Outcome, Stop, fail, require};
-use crate::file::{Body, Buffer, Fd, FileId, FileOps, OpenFile, OpenFlags, Ready, Stat, Transfer};
+use crate::call::{Call, Outcome, Stop, require};
+use crate::file::{Body, Buffer, Fd, FileId, FileOps, OpenFile, OpenFlags, Ready, Stat, Target, Transfer};
 use crate::task::Tid;
 use crate::wait::{Channel, OnSignal};
 
@@ -73,14 +73,18 @@ impl OpenSocket {
     }
 
     pub fn send(self, cx: &mut Call, buffer: &mut Buffer, envelope: Envelope, flags: Flags) -> Outcome {
-        require(!flags.intersects(Flags::OUT_OF_BAND | Flags::FAST_OPEN), Errno::EOPNOTSUPP)?;
+        require(!flags.contains(Flags::FAST_OPEN), Errno::EOPNOTSUPP)?;
         let (mut sent, mut envelope) = (cx.progress.done, envelope);
         buffer.skip(sent as usize);
         let stop = loop {
             if sent > 0 {
                 envelope.files.clear();
             }
-            match self.socket.send(cx, buffer, &envelope) {
+            let step = match flags.contains(Flags::OUT_OF_BAND) {
+                true => self.socket.send_urgent(cx, buffer),
+                false => self.socket.send(cx, buffer, &envelope),
+            };
+            match step {
                 Ok(count) if buffer.remaining() == 0 => return Ok(sent + count as u64),
                 Ok(count) => sent += count as u64,
                 Err(stop) => break self.with(flags).limit_wait(cx, Ready::WRITE, stop),
@@ -97,7 +101,9 @@ impl OpenSocket {
         let is_stream = self.socket.kind() == Kind::Stream;
         require(!flags.contains(Flags::ERROR_QUEUE), Errno::EAGAIN)?;
         if flags.contains(Flags::OUT_OF_BAND) {
-            return fail(if is_stream { Errno::EINVAL } else { Errno::EOPNOTSUPP });
+            let byte = self.socket.receive_urgent(cx, flags.contains(Flags::PEEK))?;
+            let copied = buffer.put(&mut cx.guest(), &[byte])?;
+            return Ok(Received { copied, length: 1, ..Received::default() });
         }
         if is_stream && flags.contains(Flags::WAIT_ALL) {
             return self.with(flags).receive_all(cx, buffer, flags);
@@ -190,12 +196,13 @@ impl FileOps for Socket {
         let answer = match request {
             FIONREAD => self.queued(cx.kernel).0 as i32,
             TIOCOUTQ => self.queued(cx.kernel).1 as i32,
-            FIOGETOWN | SIOCGPGRP => file.owner,
+            FIOGETOWN | SIOCGPGRP => file.owner.target.number(),
             FIOSETOWN | SIOCSPGRP => {
-                cx.kernel.files.open[file.id].owner = cx.read(argument.cast())?;
+                let target = Target::numbered(cx.read(argument.cast())?);
+                cx.kernel.change_file(file.id, |file| file.owner.target = target);
                 return Ok(0);
             }
-            SIOCATMARK => 0,
+            SIOCATMARK => matches!(self, Socket::Inet(it) if cx.kernel.net.stack.is_at_mark(it.id)).into(),
             _ => return interfaces::ioctl(cx, request, argument),
         };
         cx.write(argument.cast(), &answer)?;

@@ -108,6 +108,15 @@ pub(crate) trait Transport {
     fn send(&self, cx: &mut Call, buffer: &mut Buffer, envelope: &Envelope) -> Outcome<usize>;
     fn receive(&self, cx: &mut Call, buffer: &mut Buffer, flags: Flags) -> Outcome<Received>;
 
+    /// As `send`, and the buffer's last byte is urgent.
+    fn send_urgent(&self, _cx: &mut Call, _buffer: &mut Buffer) -> Outcome<usize> {
+        fail(Errno::EOPNOTSUPP)
+    }
+
+    fn receive_urgent(&self, _cx: &mut Call, _peek: bool) -> Result<u8, Errno> {
+        Err(if self.kind() == Kind::Stream { Errno::EINVAL } else { Errno::EOPNOTSUPP })
+    }
+
     /// The bytes that wait to be read here, and those that the other side has not yet taken.
     fn queued(&self, kernel: &Kernel) -> (usize, usize);
 

@@ -68,9 +68,27 @@ impl BaseFiles {
         std::mem::take(&mut self.pinned)
     }
 
-    /// Why a file could not be pinned, if this machine's disk is to blame. The program must not learn of that.
+    /// Why a system file could not be found or pinned, if this machine is to blame. The program must not
+    /// learn of that.
     pub(crate) fn take_failure(&mut self) -> Option<io::Error> {
         self.failure.take()
+    }
+
+    /// Asks the machine's folders, if there are any. Their only answer that is not a fault is "no such file".
+    fn ask_system<T>(
+        &mut self,
+        path: &[u8],
+        ask: impl FnOnce(&SystemFolders) -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
+        match self.system.as_ref().map(ask).transpose() {
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => Err(self.fail(path, cause)),
+            answer => answer,
+        }
+    }
+
+    fn fail(&mut self, path: &[u8], cause: io::Error) -> io::Error {
+        self.failure = Some(io::Error::other(format!("{}: {cause}", path.escape_ascii())));
+        cause
     }
 
     /// Fills `into` from a blob. Bytes past its end read as zero.
@@ -102,7 +120,7 @@ impl Base for BaseFiles {
         if let Some(file) = text.and_then(|path| self.manifest.get(path)) {
             return Ok(Some(manifest::describe(file)));
         }
-        let beneath = self.system.as_ref().map_or(Ok(None), |system| system.entry(path))?;
+        let beneath = self.ask_system(path, |system| system.entry(path))?.flatten();
         if text.is_some_and(|path| self.manifest.has_files_beneath(path)) {
             return Ok(beneath.filter(|entry| entry.kind == BaseKind::Directory).or(Some(IMPLIED_DIRECTORY)));
         }
@@ -110,7 +128,7 @@ impl Base for BaseFiles {
     }
 
     fn list(&mut self, path: &[u8]) -> io::Result<Vec<(Vec<u8>, BaseEntry)>> {
-        let beneath = self.system.as_ref().map_or(Ok(Vec::new()), |system| system.list(path))?;
+        let beneath = self.ask_system(path, |system| system.list(path))?.unwrap_or_default();
         let mut entries: BTreeMap<_, _> = beneath.into_iter().collect();
         if let Ok(directory) = str::from_utf8(path) {
             let names: Vec<_> = self.manifest.names(directory).into_iter().map(str::to_owned).collect();
@@ -132,12 +150,13 @@ impl Base for BaseFiles {
 
     fn pin(&mut self, path: &[u8]) -> io::Result<Blob> {
         let copied = str::from_utf8(path).ok().and_then(|path| self.manifest.get(path));
-        let (hash, size) = match (copied.map(|file| &file.content), &self.system) {
-            (Some(&CopiedContent::File { hash, size }), _) => (hash, size),
-            (None, Some(system)) => self.blobs.ingest_file(&system.open(path)?).inspect_err(|cause| {
-                self.failure = Some(io::Error::other(format!("{}: {cause}", path.escape_ascii())));
-            })?,
-            _ => return Err(io::ErrorKind::NotFound.into()),
+        let (hash, size) = match copied.map(|file| &file.content) {
+            Some(&CopiedContent::File { hash, size }) => (hash, size),
+            Some(_) => return Err(io::ErrorKind::NotFound.into()),
+            None => {
+                let file = self.ask_system(path, |system| system.open(path))?.ok_or(io::ErrorKind::NotFound)?;
+                self.blobs.ingest_file(&file).map_err(|cause| self.fail(path, cause))?
+            }
         };
         self.pinned.push(hash);
         Ok(Blob { hash, size })

@@ -143,7 +143,7 @@ impl Host {
     }
 
     pub fn check(&mut self) -> Result<(), Error> {
-        self.failure.take().or_else(|| self.base.take_failure().map(Error::Pin)).map_or(Ok(()), Err)
+        self.failure.take().or_else(|| self.base.take_failure().map(Error::SystemFile)).map_or(Ok(()), Err)
     }
 
     /// Serves a request of the kernel, unless an earlier one has failed.

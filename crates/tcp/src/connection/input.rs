@@ -114,7 +114,18 @@ impl Stream<'_> {
             self.input_duplicate(start, end);
         } else if segment.length() > 0 && self.ending.is_none() && !self.connection.state.peer_has_finished()
         {
+            if let Some(pointer @ 1..) = segment.urgent {
+                self.input_urgent(start + i64::from(pointer) - 1);
+            }
             self.input_data(start, segment);
+        }
+    }
+
+    /// Only a byte that has not yet arrived can become urgent.
+    fn input_urgent(&mut self, offset: i64) {
+        let Ok(missing) = usize::try_from(offset - self.connection.received) else { return };
+        if self.buffers.advance_mark(self.id, missing, &self.socket.options) {
+            self.news |= Ready::MARKED;
         }
     }
 
@@ -228,6 +239,9 @@ impl Stream<'_> {
         self.ack_soon();
         if self.buffers.is_readable(self.id, &self.socket.options) {
             self.news |= Ready::READ;
+        }
+        if self.buffers.urgent_byte(self.id).is_ok() {
+            self.news |= Ready::URGENT;
         }
     }
 

@@ -48,6 +48,8 @@ pub(crate) struct Connection {
     /// The end of the peer's window. It never moves back, so old ACKs can't close it.
     peer_edge: i64,
     largest_peer_window: i64,
+    /// The end of the last urgent byte that we were given to send.
+    urgent_end: i64,
 
     pub peer_isn: u32,
     received: i64,
@@ -73,6 +75,7 @@ impl Connection {
             sent: 0,
             peer_edge: 1,
             largest_peer_window: 0,
+            urgent_end: 0,
             peer_isn: 0,
             received: 0,
             announced: 0,
@@ -208,6 +211,11 @@ impl Stream<'_> {
         if self.socket.options.cork {
             self.unsaved.corked_until.get_or_insert(self.now + timers::CORK_LIMIT);
         }
+    }
+
+    /// Makes the last byte that was written urgent.
+    pub fn mark_urgent(&mut self) {
+        self.connection.urgent_end = self.written();
     }
 
     /// Queues our FIN.

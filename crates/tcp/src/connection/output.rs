@@ -102,7 +102,8 @@ impl Stream<'_> {
             0 => Control::Psh,
             _ => Control::None,
         };
-        let header = self.segment(control, range.start, window);
+        let urgent = u16::try_from(connection.urgent_end - range.start).ok().filter(|&pointer| pointer > 0);
+        let header = Segment { urgent, ..self.segment(control, range.start, window) };
         let (skipped, length) = (range.start - connection.buffer_start(), range.end - range.start);
         match self.buffers.outgoing(self.id).slices(skipped as usize, length as usize) {
             [payload, []] | [[], payload] => emit(&Segment { payload, ..header }),

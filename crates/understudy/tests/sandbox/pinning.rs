@@ -49,7 +49,7 @@ fn a_failing_disk_is_never_shown_to_the_program() {
     std::fs::remove_dir(folder.path().join("incoming")).unwrap();
     sandbox.give_input(b"go\n");
     let outcome = run_until(&mut sandbox, has_spoken).map(|cut| (cut.console, cut.exit));
-    assert!(matches!(outcome, Err(Error::Pin(_))), "{outcome:?}");
+    assert!(matches!(outcome, Err(Error::SystemFile(_))), "{outcome:?}");
 }
 
 fn executing_a_large_file_holds_up_nothing_else() {

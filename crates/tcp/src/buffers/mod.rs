@@ -1,5 +1,7 @@
 //! The bytes that sockets hold, and the bound on all of them together.
 
+mod urgent;
+
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
@@ -21,6 +23,7 @@ state::saved! {
         incoming: Queues<SocketId, 101>,
         /// Received beyond a gap, by offset. Saved, since a SACK block is a promise like any ACK.
         early: Table<(SocketId, u64), Bytes, 102>,
+        marks: Table<SocketId, urgent::Mark, 104>,
     }
     derived {
         total: usize,
@@ -56,7 +59,7 @@ impl Buffers {
     /// A low-water mark counts only up to half the buffer, which is sure to fill.
     pub fn is_readable(&self, id: SocketId, options: &Options) -> bool {
         let enough = (options.receive_low_water as usize).clamp(1, self.limit(options.receive_buffer) / 2);
-        self.incoming(id).len() >= enough
+        self.incoming(id).len() - self.passed_over(id, options) >= enough
     }
 
     pub fn outgoing(&self, id: SocketId) -> &ByteQueue {
@@ -86,6 +89,7 @@ impl Buffers {
     }
 
     pub fn consume_incoming(&mut self, id: SocketId, count: usize) {
+        self.approach_mark(id, count);
         let count = count.min(self.incoming(id).len());
         if count > 0 {
             self.total -= count;
