@@ -92,7 +92,10 @@ TEST(paths_out_of_the_root) {
 }
 
 TEST(files_that_only_the_hosts_root_may_read) {
-    CHECK_EQ(open("/etc/shadow", O_RDONLY), -1);
+    // The service has one of its own, with no passwords or dates.
+    char line[256];
+    for (FILE *shadow = fopen("/etc/shadow", "r"); fgets(line, sizeof line, shadow);)
+        CHECK_EQ(strcmp(strchr(line, ':'), ":*:::::::\n"), 0);
     CHECK_EQ(open("/usr/../etc/gshadow", O_RDONLY), -1);
     CHECK_EQ(open("/proc/kcore", O_RDONLY), -1);
     CHECK_EQ(open("/dev/mem", O_RDONLY), -1);

@@ -63,6 +63,8 @@ pub trait Processor {
     fn drop_space(&mut self, space: SpaceId);
     /// Stops the thread if it runs, and forgets it. It traps no more.
     fn drop_thread(&mut self, thread: Tid);
+    /// Makes every running thread finish its stores, and fetch its next instruction afresh.
+    fn fence(&mut self);
     /// The floating-point state of a thread that is not running, as Linux lays it out in a signal frame:
     /// an XSAVE area with its `sw_reserved` words and closing magic, [`Machine::float_state_size`] long.
     fn float_state(&mut self, thread: Tid) -> Vec<u8>;

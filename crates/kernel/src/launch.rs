@@ -42,6 +42,7 @@ pub enum LaunchError {
 impl Kernel {
     pub fn start(host: &mut dyn Host, launch: &Launch) -> Result<Kernel, LaunchError> {
         let mut kernel = Kernel::default();
+        host.fill_random(&mut kernel.tasks.system.boot_id);
         crate::net::start(&mut kernel, host, launch);
         kernel.restart(host, launch)?;
         Ok(kernel)

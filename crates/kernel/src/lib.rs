@@ -23,6 +23,7 @@ mod launch;
 mod memory;
 mod net;
 mod pipe;
+mod posix_queue;
 mod run;
 mod signal;
 mod system_v;
@@ -52,6 +53,7 @@ state::saved! {
         memory: memory::Memory,
         files: file::Files,
         system_v: system_v::SystemV,
+        posix_queues: posix_queue::PosixQueues,
 
         fs: fs::FileSystem,
 

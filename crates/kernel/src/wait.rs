@@ -40,6 +40,11 @@ pub(crate) enum Channel {
     UnixRoom(u64),
     /// One side of a pseudo-terminal.
     Terminal(crate::terminal::TerminalFile),
+
+    /// Nothing is announced on these two. A thread also waits on one in order to be counted: as held up by one
+    /// semaphore of a set, or as receiving from a POSIX message queue.
+    Semaphore(crate::system_v::IpcId, u16),
+    Receiving(crate::posix_queue::QueueId),
 }
 
 /// What a signal handler does to a blocked call. See signal(7).

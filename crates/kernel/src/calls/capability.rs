@@ -35,7 +35,7 @@ fn read_header(cx: &mut Call, at: UserPtr<Header>) -> Outcome<(Tid, usize)> {
         cx.write(at.addr.cast(), &VERSIONS[2])?;
         return fail(Errno::EINVAL);
     };
-    Ok((cx.named_thread(Tid(header.thread))?, if version == 0 { 1 } else { 2 }))
+    Ok((Tid(header.thread), if version == 0 { 1 } else { 2 }))
 }
 
 fn capget(cx: &mut Call, header: UserPtr<Header>, to: UserPtr<Words>) -> Outcome {
@@ -45,7 +45,7 @@ fn capget(cx: &mut Call, header: UserPtr<Header>, to: UserPtr<Words>) -> Outcome
         return Ok(0);
     }
     let (tid, count) = named?;
-    let held = cx.kernel.tasks.threads[tid].credentials.capabilities;
+    let held = cx.inspected_thread(tid)?.credentials.capabilities;
     let words = [0, 32].map(|shift| {
         let word = |set: Powers| (set.bits() >> shift) as u32;
         Words { effective: word(held.effective), permitted: word(held.permitted), inheritable: word(held.inheritable) }
@@ -56,7 +56,7 @@ fn capget(cx: &mut Call, header: UserPtr<Header>, to: UserPtr<Words>) -> Outcome
 
 fn capset(cx: &mut Call, header: UserPtr<Header>, from: UserPtr<Words>) -> Outcome {
     let (tid, count) = read_header(cx, header)?;
-    require(tid == cx.tid, Errno::EPERM)?;
+    require(cx.named_thread(tid)? == cx.tid, Errno::EPERM)?;
     let words = cx.read_array(from, count)?;
     let set = |word: fn(&Words) -> u32| {
         Powers::from_bits_truncate(words.iter().rev().fold(0, |high, low| high << 32 | u64::from(word(low))))

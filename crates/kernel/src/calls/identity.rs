@@ -33,7 +33,7 @@ fn getppid(cx: &mut Call) -> Outcome {
 }
 
 fn getpgid(cx: &mut Call, pid: Pid) -> Outcome {
-    Ok(cx.kernel.tasks.processes[cx.named_process(pid)?].group.0 as u64)
+    Ok(cx.inspected_process(pid)?.group.0 as u64)
 }
 
 fn getpgrp(cx: &mut Call) -> Outcome {
@@ -41,7 +41,7 @@ fn getpgrp(cx: &mut Call) -> Outcome {
 }
 
 fn getsid(cx: &mut Call, pid: Pid) -> Outcome {
-    Ok(cx.kernel.tasks.processes[cx.named_process(pid)?].session.0 as u64)
+    Ok(cx.inspected_process(pid)?.session.0 as u64)
 }
 
 fn setpgid(cx: &mut Call, pid: Pid, group: Pid) -> Outcome {

@@ -5,15 +5,15 @@ use abi::{Errno, GuestAddr, UserPtr};
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::Ready;
-use crate::system_v::messages::{Message, Queue};
-use crate::system_v::{Family, Found, IpcId, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE};
+use crate::system_v::messages::{DEFAULT_CAPACITY, LONGEST_MESSAGE, Message, Queue};
+use crate::system_v::{Family, Found, INFO, IpcId, MOST_RESOURCES, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE};
+use crate::task::Powers;
 use crate::wait::{Channel, OnSignal, Wait};
 
-calls![msgget, msgsnd, msgrcv, msgctl: "no listing of all queues; a queue's capacity is fixed"];
+calls![msgget, msgsnd, msgrcv, msgctl];
 
-/// Linux's defaults for `kernel.msgmax` and `kernel.msgmnb`.
-const LONGEST_MESSAGE: usize = 8192;
-const CAPACITY: u64 = 16384;
+/// What a message takes of the host's memory, besides its text.
+const MESSAGE_OVERHEAD: u64 = 64;
 
 abi::user_struct! {
     struct Status {
@@ -35,7 +35,7 @@ fn msgget(cx: &mut Call, key: i32, flags: u32) -> Outcome {
         return Ok(id.0 as u64);
     }
     let id = cx.create_resource(Family::Messages, key, flags)?;
-    cx.kernel.system_v.messages.queues.insert(id, Queue::default());
+    cx.kernel.system_v.messages.queues.insert(id, Queue { capacity: DEFAULT_CAPACITY, ..Queue::default() });
     Ok(id.0 as u64)
 }
 
@@ -46,8 +46,12 @@ fn msgsnd(cx: &mut Call, id: IpcId, from: UserPtr<i64>, len: usize, flags: u32) 
     let channel = cx.resource(Family::Messages, id, WRITE)?.channel;
     let queue = cx.kernel.system_v.messages.queues[id];
     let (bytes, count) = (queue.bytes + len as u64, queue.count + 1);
-    if bytes.max(count) > CAPACITY {
+    if bytes.max(count) > queue.capacity {
         return wait(channel, Ready::WRITE, flags, Errno::EAGAIN);
+    }
+    if bytes.max(count) > DEFAULT_CAPACITY {
+        let loads = cx.kernel.system_v.messages.queues.values().map(|queue| queue.bytes + queue.count * MESSAGE_OVERHEAD);
+        cx.check_buffer_budget(loads.sum::<u64>() as usize).map_err(|_| Errno::ENOMEM)?;
     }
     let serial = cx.kernel.fresh_id();
     cx.kernel.system_v.messages.waiting.insert((id, serial), Message { kind, text });
@@ -89,8 +93,32 @@ fn wait(channel: Channel, events: Ready, flags: u32, if_impatient: Errno) -> Out
 }
 
 fn msgctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome {
+    const STAT_AT: u32 = 11;
+    const USAGE: u32 = 12;
+    const STAT_ANY_AT: u32 = 13;
     match command {
-        SET => cx.set_permissions(Family::Messages, id, status.cast())?,
+        INFO | USAGE => {
+            let queues = &cx.kernel.system_v.messages.queues;
+            let [pool, map, total] = match command {
+                INFO => [0; 3],
+                _ => [queues.len() as u64, queues.values().map(|it| it.count).sum(), queues.values().map(|it| it.bytes).sum()],
+            };
+            // `struct msginfo`.
+            let info = [pool, map, LONGEST_MESSAGE as u64, DEFAULT_CAPACITY, MOST_RESOURCES as u64, 0, total, 0];
+            cx.write(status.cast(), &info.map(|figure| figure as u32))?;
+            return Ok(cx.kernel.system_v.last_position(Family::Messages));
+        }
+        STAT_AT | STAT_ANY_AT => {
+            let id = cx.kernel.system_v.at_position(Family::Messages, id)?;
+            return msgctl(cx, id, STAT, status).map(|_| id.0 as u64);
+        }
+        SET => {
+            let (capacity, channel) = (cx.read(status.cast::<Status>())?.capacity, cx.resource(Family::Messages, id, 0)?.channel);
+            require(capacity <= DEFAULT_CAPACITY || cx.credentials().has(Powers::SYS_RESOURCE), Errno::EPERM)?;
+            cx.set_permissions(Family::Messages, id, status.cast())?;
+            cx.kernel.system_v.messages.queues[id].capacity = capacity;
+            cx.kernel.notify(channel, Ready::WRITE);
+        }
         REMOVE => {
             cx.remove_resource(Family::Messages, id)?;
             cx.kernel.system_v.messages.queues.remove(&id);
@@ -98,7 +126,7 @@ fn msgctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome 
         }
         STAT => {
             let resource = cx.resource(Family::Messages, id, READ)?;
-            let Queue { bytes, count, last_send, last_receive } = cx.kernel.system_v.messages.queues[id];
+            let Queue { capacity, bytes, count, last_send, last_receive } = cx.kernel.system_v.messages.queues[id];
             let report = Status {
                 permissions: resource.permissions,
                 sent: last_send.0,
@@ -106,7 +134,7 @@ fn msgctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome 
                 changed: resource.changed,
                 bytes,
                 count,
-                capacity: CAPACITY,
+                capacity,
                 sender: last_send.1.0,
                 receiver: last_receive.1.0,
                 unused: [0; 2],

@@ -31,6 +31,7 @@ families! {
     identity,
     memory,
     message_queue,
+    posix_queue,
     process,
     scheduling,
     segment,

@@ -5,15 +5,18 @@ use linux_raw_sys::general::*;
 
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
-use crate::task::Powers;
+use crate::task::{Powers, Thread};
 use crate::wait::{OnSignal, Wait};
 use crate::{Pid, Tid};
 
 calls![
-    sched_yield, sched_getaffinity, sched_getscheduler, sched_getparam, sched_setparam, sched_get_priority_max,
+    sched_yield, sched_getaffinity, sched_getscheduler, sched_getparam, sched_getattr, sched_get_priority_max,
     sched_get_priority_min, sched_rr_get_interval, getpriority, ioprio_get = no_io_priority,
     sched_setaffinity: "has no effect",
-    sched_setscheduler: "has no effect; real-time policies are not permitted",
+    sched_setscheduler: "has no effect",
+    sched_setparam: "has no effect",
+    sched_setattr: "has no effect; no SCHED_DEADLINE",
+    membarrier: "needs no registration; nothing for rseq",
     setpriority: "has no effect",
     ioprio_set = no_io_priority: "has no effect",
     getcpu: "always CPU 0",
@@ -33,7 +36,7 @@ fn all_cpus(cx: &Call) -> u64 {
 
 fn sched_getaffinity(cx: &mut Call, tid: Tid, size: u32, to: UserPtr<u64>) -> Outcome {
     require(size > 0 && size.is_multiple_of(8), Errno::EINVAL)?;
-    let shunned = cx.kernel.tasks.threads[cx.named_thread(tid)?].shunned_cpus;
+    let shunned = cx.inspected_thread(tid)?.shunned_cpus;
     cx.write(to, &(all_cpus(cx) & !shunned))?;
     Ok(8)
 }
@@ -55,30 +58,76 @@ fn getcpu(cx: &mut Call, cpu: UserPtr<u32>, node: UserPtr<u32>) -> Outcome {
 
 fn sched_getscheduler(cx: &mut Call, tid: Tid) -> Outcome {
     require(tid.0 >= 0, Errno::EINVAL)?;
-    // The first process's parent has no record, but it is there to be asked about.
-    if tid != Tid(1) {
-        cx.named_thread(tid)?;
-    }
-    Ok(SCHED_NORMAL.into())
+    Ok(cx.inspected_thread(tid)?.policy.into())
 }
 
 fn sched_setscheduler(cx: &mut Call, tid: Tid, policy: u32, priority: UserPtr<u32>) -> Outcome {
-    sched_getscheduler(cx, tid)?;
     let priority = cx.read_unless_null(priority)?.ok_or(Errno::EINVAL)?;
-    let policy = policy & !SCHED_RESET_ON_FORK;
-    require((sched_get_priority_min(cx, policy)?..=sched_get_priority_max(cx, policy)?).contains(&priority.into()), Errno::EINVAL)?;
-    require(priority == 0, Errno::EPERM)?;
+    set_policy(cx, tid, policy & !SCHED_RESET_ON_FORK, priority)
+}
+
+fn set_policy(cx: &mut Call, tid: Tid, policy: u32, priority: u32) -> Outcome {
+    sched_getscheduler(cx, tid)?;
+    let priorities = sched_get_priority_min(cx, policy)?..=sched_get_priority_max(cx, policy)?;
+    require(policy != SCHED_DEADLINE && priorities.contains(&priority.into()), Errno::EINVAL)?;
+    let (target, caller) = (cx.inspected_thread(tid)?, cx.credentials());
+    let is_own = [target.credentials.user.real, target.credentials.user.effective].contains(&caller.user.effective);
+    let is_modest = u64::from(priority) <= cx.limit(RLIMIT_RTPRIO).max(target.priority.into());
+    require(is_own && is_modest || caller.has(Powers::SYS_NICE), Errno::EPERM)?;
+    let tid = cx.named_thread(tid).map_err(|_| Errno::EPERM)?;
+    let thread = &mut cx.kernel.tasks.threads[tid];
+    (thread.policy, thread.priority) = (policy, priority);
     Ok(0)
 }
 
 fn sched_setparam(cx: &mut Call, tid: Tid, priority: UserPtr<u32>) -> Outcome {
-    sched_setscheduler(cx, tid, SCHED_NORMAL, priority)
+    let policy = sched_getscheduler(cx, tid)?;
+    sched_setscheduler(cx, tid, policy as u32, priority)
 }
 
-fn sched_getparam(cx: &mut Call, tid: Tid, priority: UserPtr<i32>) -> Outcome {
-    sched_getscheduler(cx, tid)?;
-    cx.write(priority, &0)?;
+fn sched_getparam(cx: &mut Call, tid: Tid, priority: UserPtr<u32>) -> Outcome {
+    require(tid.0 >= 0 && !priority.is_null(), Errno::EINVAL)?;
+    cx.write(priority, &{ cx.inspected_thread(tid)?.priority })?;
     Ok(0)
+}
+
+abi::user_struct! {
+    /// `struct sched_attr`, in its first version.
+    struct Attributes {
+        size: u32,
+        policy: u32,
+        flags: u64,
+        nice: i32,
+        priority: u32,
+        deadline_parameters: [u64; 3],
+    }
+}
+
+fn sched_getattr(cx: &mut Call, tid: Tid, to: UserPtr<Attributes>, room: u32, flags: u32) -> Outcome {
+    let size = size_of::<Attributes>() as u32;
+    require(tid.0 >= 0 && room >= size && flags == 0, Errno::EINVAL)?;
+    let &Thread { policy, nice, priority, .. } = cx.inspected_thread(tid)?;
+    cx.write(to, &Attributes { size, policy, nice, priority, ..Attributes::default() })?;
+    Ok(0)
+}
+
+fn sched_setattr(cx: &mut Call, tid: Tid, from: UserPtr<Attributes>, flags: u32) -> Outcome {
+    require(flags == 0, Errno::EINVAL)?;
+    let Attributes { policy, nice, priority, .. } = cx.read_unless_null(from)?.ok_or(Errno::EINVAL)?;
+    set_policy(cx, tid, policy, priority)?;
+    if priority == 0 { setpriority(cx, PRIO_PROCESS, tid.0, nice) } else { Ok(0) }
+}
+
+fn membarrier(cx: &mut Call, command: u32, flags: u32) -> Outcome {
+    /// The bits of `MEMBARRIER_CMD_*`, of which each but the first is followed by the one that registers for it.
+    const BARRIERS: [u32; 4] = [1, 1 << 1, 1 << 3, 1 << 5];
+    const SUPPORTED: u32 = (1 << 7) - 1;
+    const QUERY: u32 = 0;
+    require(flags == 0 && command & !SUPPORTED == 0 && command.count_ones() <= 1, Errno::EINVAL)?;
+    if BARRIERS.contains(&command) {
+        cx.host.fence();
+    }
+    Ok(if command == QUERY { SUPPORTED.into() } else { 0 })
 }
 
 fn sched_get_priority_max(_: &mut Call, policy: u32) -> Outcome {

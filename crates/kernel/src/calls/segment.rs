@@ -1,15 +1,15 @@
 //! System V shared memory.
 
-use abi::{Errno, GuestAddr, Protection};
+use abi::{Errno, GuestAddr, PAGE_SIZE, Protection};
 
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Body, Contents, OpenFlags};
 use crate::memory::{Area, Placement, Sharing, View};
-use crate::system_v::segments::Segment;
-use crate::system_v::{Family, Found, IpcId, Permissions, READ, REMOVE, SET, STAT, WRITE};
+use crate::system_v::segments::{LARGEST_SEGMENT, Segment};
+use crate::system_v::{Family, Found, INFO, IpcId, MOST_RESOURCES, Permissions, READ, REMOVE, SET, STAT, WRITE};
 
-calls![shmget, shmat, shmdt, shmctl: "no listing of all segments"];
+calls![shmget, shmat, shmdt, shmctl];
 
 abi::user_struct! {
     struct Status {
@@ -31,7 +31,7 @@ fn shmget(cx: &mut Call, key: i32, size: u64, flags: u32) -> Outcome {
         require(size <= cx.kernel.system_v.segments[id].size, Errno::EINVAL)?;
         return Ok(id.0 as u64);
     }
-    require((1..abi::USER_TOP.0).contains(&size), Errno::EINVAL)?;
+    require((1..=LARGEST_SEGMENT).contains(&size), Errno::EINVAL)?;
     require(flags & HUGE_PAGES == 0, Errno::ENOMEM)?;
     let id = cx.create_resource(Family::Segment, key, flags)?;
     let (object, file) = (cx.create_object(), cx.open_file(Body::Segment(id), OpenFlags::READ_WRITE));
@@ -84,7 +84,28 @@ fn shmdt(cx: &mut Call, addr: GuestAddr) -> Outcome {
 fn shmctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome {
     const LOCK: u32 = 11;
     const UNLOCK: u32 = 12;
+    const STAT_AT: u32 = 13;
+    const USAGE: u32 = 14;
+    const STAT_ANY_AT: u32 = 15;
     match command {
+        INFO => {
+            // `struct shminfo64`.
+            let most = MOST_RESOURCES as u64;
+            cx.write(status.cast(), &[LARGEST_SEGMENT, 1, most, most, LARGEST_SEGMENT / PAGE_SIZE, 0, 0, 0, 0])?;
+            return Ok(cx.kernel.system_v.last_position(Family::Segment));
+        }
+        USAGE => {
+            let segments = &cx.kernel.system_v.segments;
+            let pages = segments.values().map(|segment| segment.size.div_ceil(PAGE_SIZE)).sum();
+            let resident = segments.values().map(|segment| cx.host.object_bytes(segment.object) / PAGE_SIZE).sum();
+            // `struct shm_info`.
+            cx.write(status.cast(), &[segments.len() as u64, pages, resident, 0, 0, 0])?;
+            return Ok(cx.kernel.system_v.last_position(Family::Segment));
+        }
+        STAT_AT | STAT_ANY_AT => {
+            let id = cx.kernel.system_v.at_position(Family::Segment, id)?;
+            return shmctl(cx, id, STAT, status).map(|_| id.0 as u64);
+        }
         REMOVE => cx.doom_segment(id)?,
         SET => cx.set_permissions(Family::Segment, id, status.cast())?,
         STAT => {

@@ -8,15 +8,12 @@ use zerocopy::IntoBytes;
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::Ready;
-use crate::system_v::semaphores::{LARGEST_VALUE, Semaphore, Set};
-use crate::system_v::{Family, Found, IpcId, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE};
-use crate::wait::{OnSignal, Wait};
+use crate::system_v::semaphores::{LARGEST_SET, LARGEST_VALUE, MOST_OPERATIONS, MOST_SEMAPHORES, Semaphore, Set};
+use crate::system_v::{Family, Found, INFO, IpcId, MOST_RESOURCES, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE};
+use crate::wait::{Channel, OnSignal, Wait};
 
-calls![semget, semop, semtimedop, semctl: "no listing of all sets; waiters are counted for the whole set"];
+calls![semget, semop, semtimedop, semctl];
 
-const LARGEST_SET: i32 = 32000;
-const MOST_SEMAPHORES: usize = 1 << 20;
-const MOST_OPERATIONS: usize = 500;
 const UNDO: u16 = 0x1000;
 
 /// What a blocked operation waits for, as the events of its wait.
@@ -78,7 +75,8 @@ fn semtimedop(cx: &mut Call, id: IpcId, operations: UserPtr<Operation>, count: u
         if *value < 0 || change == 0 && *value != 0 {
             let deadline = timeout.map(|timeout| cx.deadline_after(timeout));
             require(u32::from(flags) & NO_WAIT == 0 && deadline.is_none_or(|deadline| cx.now() < deadline), Errno::EAGAIN)?;
-            let wait = Wait::default().or(channel, if change == 0 { FOR_ZERO } else { FOR_INCREASE });
+            let events = if change == 0 { FOR_ZERO } else { FOR_INCREASE };
+            let wait = Wait::default().or(channel, events).or(Channel::Semaphore(id, member), events);
             return wait.until(deadline).on_signal(OnSignal::Interrupt).block();
         }
     }
@@ -99,6 +97,28 @@ fn semtimedop(cx: &mut Call, id: IpcId, operations: UserPtr<Operation>, count: u
 }
 
 fn semctl(cx: &mut Call, id: IpcId, member: i32, command: u32, argument: GuestAddr) -> Outcome {
+    const STAT_AT: u32 = 18;
+    const USAGE: u32 = 19;
+    const STAT_ANY_AT: u32 = 20;
+    match command {
+        INFO | USAGE => {
+            let semaphores = &cx.kernel.system_v.semaphores;
+            let (sets, members) = if command == USAGE { (semaphores.sets.len(), semaphores.members.len()) } else { (0, 0) };
+            // `struct seminfo`.
+            let (largest_set, largest_value) = (LARGEST_SET as usize, LARGEST_VALUE as usize);
+            let info = [0, MOST_RESOURCES, MOST_SEMAPHORES, 0, largest_set, MOST_OPERATIONS, 0, sets, largest_value, members];
+            cx.write(argument.cast(), &info.map(|figure| figure as u32))?;
+            Ok(cx.kernel.system_v.last_position(Family::Semaphores))
+        }
+        STAT_AT | STAT_ANY_AT => {
+            let id = cx.kernel.system_v.at_position(Family::Semaphores, id)?;
+            control_set(cx, id, member, STAT, argument).map(|_| id.0 as u64)
+        }
+        _ => control_set(cx, id, member, command, argument),
+    }
+}
+
+fn control_set(cx: &mut Call, id: IpcId, member: i32, command: u32, argument: GuestAddr) -> Outcome {
     const GET_PID: u32 = 11;
     const GET_VALUE: u32 = 12;
     const GET_ALL: u32 = 13;
@@ -115,12 +135,12 @@ fn semctl(cx: &mut Call, id: IpcId, member: i32, command: u32, argument: GuestAd
     let semaphores = &cx.kernel.system_v.semaphores;
     let set = semaphores.sets[id];
     let member = u16::try_from(member).ok().filter(|&member| member < set.size).ok_or(Errno::EINVAL);
-    let waiting = |events: Ready| cx.kernel.waits.waiters(resource.channel, events.bits()).count() as u64;
+    let waiting = |member, events: Ready| cx.kernel.waits.waiters(Channel::Semaphore(id, member), events.bits()).count() as u64;
     match command {
         GET_PID => return Ok(semaphores.members[(id, member?)].last_user.0 as u64),
         GET_VALUE => return Ok(semaphores.members[(id, member?)].value.into()),
-        COUNT_FOR_INCREASE => return Ok(waiting(FOR_INCREASE)),
-        COUNT_FOR_ZERO => return Ok(waiting(FOR_ZERO)),
+        COUNT_FOR_INCREASE => return Ok(waiting(member?, FOR_INCREASE)),
+        COUNT_FOR_ZERO => return Ok(waiting(member?, FOR_ZERO)),
         GET_ALL => {
             let values: Vec<u16> = (0..set.size).map(|member| semaphores.members[(id, member)].value).collect();
             cx.write_bytes(argument, values.as_bytes())?;

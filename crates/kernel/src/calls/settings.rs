@@ -1,7 +1,7 @@
 //! A process's limits and odd settings.
 
 use abi::{Errno, GuestAddr, Signal, USER_TOP, UserPtr};
-use linux_raw_sys::general::{RLIM_NLIMITS, RLIMIT_NOFILE};
+use linux_raw_sys::general::{RLIM_NLIMITS, RLIMIT_CPU, RLIMIT_NOFILE};
 use linux_raw_sys::prctl::*;
 
 use super::calls;
@@ -10,11 +10,10 @@ use crate::call::{Call, Outcome, fail, require};
 use crate::task::{Limit, Powers};
 
 calls![
-    getrlimit, setrlimit,
-    prlimit64: "RLIMIT_CPU is not enforced",
+    getrlimit, setrlimit, prlimit64,
     prctl: "no seccomp, no changes to the memory map, and of the secure bits only KEEP_CAPS",
     arch_prctl: "only the FS and GS bases",
-    personality: "only Linux's own",
+    personality: "only Linux's own, with or without ADDR_NO_RANDOMIZE",
 ];
 
 const NAME_SIZE: usize = 16;
@@ -40,6 +39,9 @@ fn prlimit64(cx: &mut Call, pid: Pid, resource: u32, new: UserPtr<Limit>, old: U
         require(new.hard <= before.hard || is_privileged, Errno::EPERM)?;
         require(resource != RLIMIT_NOFILE || new.hard <= Limit::MOST_FILES, Errno::EPERM)?;
         cx.kernel.tasks.processes[pid].limits.0[resource as usize] = new;
+        if resource == RLIMIT_CPU {
+            cx.kernel.enforce_cpu_limit(pid, cx.host.now());
+        }
     }
     cx.write_unless_null(old, &before)?;
     Ok(0)
@@ -95,8 +97,13 @@ fn arch_prctl(cx: &mut Call, option: u32, argument: GuestAddr) -> Outcome {
     Ok(0)
 }
 
-fn personality(_: &mut Call, wanted: u32) -> Outcome {
+fn personality(cx: &mut Call, wanted: u32) -> Outcome {
     const QUERY: u32 = u32::MAX;
-    require(wanted == QUERY || wanted == 0, Errno::EINVAL)?;
-    Ok(0)
+    const FIXED_LAYOUT: u32 = 0x4_0000;
+    let before = if cx.process().has_fixed_layout { FIXED_LAYOUT } else { 0 };
+    if wanted != QUERY {
+        require(wanted & !FIXED_LAYOUT == 0, Errno::EINVAL)?;
+        cx.process_mut().has_fixed_layout = wanted == FIXED_LAYOUT;
+    }
+    Ok(before.into())
 }

@@ -9,7 +9,7 @@ use crate::call::{Call, Outcome, fail, require};
 use crate::task::Powers;
 
 calls![
-    uname, sethostname, sysinfo, getrandom,
+    uname, sethostname, setdomainname, sysinfo, getrandom,
     rseq = absent: "always ENOSYS, which C libraries expect",
 ];
 
@@ -31,8 +31,9 @@ abi::user_struct! {
 }
 
 fn uname(cx: &mut Call, to: GuestAddr) -> Outcome {
-    let hostname = &cx.kernel.tasks.system.hostname[..];
-    let fields = [b"Linux", hostname, crate::RELEASE.as_bytes(), b"#1 SMP Understudy", b"x86_64", b"(none)"];
+    let system = &cx.kernel.tasks.system;
+    let (hostname, domain) = (&system.hostname[..], system.domain_name.as_deref().unwrap_or(b"(none)"));
+    let fields = [b"Linux", hostname, crate::RELEASE.as_bytes(), b"#1 SMP Understudy", b"x86_64", domain];
     let padded = |field: &&[u8]| field.iter().copied().take(FIELD_SIZE - 1).chain(std::iter::repeat(0)).take(FIELD_SIZE).collect::<Vec<_>>();
     let bytes: Vec<u8> = fields.iter().flat_map(padded).collect();
     cx.write_bytes(to, &bytes)?;
@@ -40,10 +41,19 @@ fn uname(cx: &mut Call, to: GuestAddr) -> Outcome {
 }
 
 fn sethostname(cx: &mut Call, from: UserPtr<u8>, len: usize) -> Outcome {
+    cx.kernel.tasks.system.hostname = read_new_name(cx, from, len)?;
+    Ok(0)
+}
+
+fn setdomainname(cx: &mut Call, from: UserPtr<u8>, len: usize) -> Outcome {
+    cx.kernel.tasks.system.domain_name = Some(read_new_name(cx, from, len)?);
+    Ok(0)
+}
+
+fn read_new_name(cx: &mut Call, from: UserPtr<u8>, len: usize) -> Result<Vec<u8>, Errno> {
     require(cx.credentials().has(Powers::SYS_ADMIN), Errno::EPERM)?;
     require(len < FIELD_SIZE, Errno::EINVAL)?;
-    cx.kernel.tasks.system.hostname = cx.read_array(from, len)?;
-    Ok(0)
+    cx.read_array(from, len)
 }
 
 fn sysinfo(cx: &mut Call, to: UserPtr<SystemInfo>) -> Outcome {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use abi::{Errno, TimeSpec, TimeVal, UserPtr};
-use linux_raw_sys::general::{CLOCK_MONOTONIC, TIMER_ABSTIME};
+use linux_raw_sys::general::{CLOCK_MONOTONIC, CLOCK_REALTIME, TIMER_ABSTIME};
 
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
@@ -14,6 +14,8 @@ calls![
     clock_nanosleep: "not on CPU clocks",
     clock_settime = set_clock: "never permitted",
     settimeofday = set_clock: "never permitted",
+    adjtimex: "only reads, and says that the clock is not synchronized",
+    clock_adjtime: "as adjtimex",
 ];
 
 fn clock_gettime(cx: &mut Call, clock: i32, to: UserPtr<TimeSpec>) -> Outcome {
@@ -41,6 +43,45 @@ fn time(cx: &mut Call, to: UserPtr<u64>) -> Outcome {
 
 fn set_clock(_: &mut Call) -> Outcome {
     fail(Errno::EPERM)
+}
+
+abi::user_struct! {
+    /// `struct timex`. Its `int`s are padded to eight bytes.
+    struct Adjustment {
+        modes: [u32; 2],
+        offset_and_frequency: [i64; 2],
+        greatest_and_likely_error: [u64; 2],
+        status: u64,
+        loop_parameters: [u64; 3],
+        time: TimeVal,
+        tick_micros: u64,
+        pulse_statistics: [u64; 14],
+    }
+}
+
+fn adjtimex(cx: &mut Call, at: UserPtr<Adjustment>) -> Outcome {
+    const READ_PENDING_OFFSET: u32 = 0xa001;
+    const UNSYNCHRONIZED: u64 = 0x40;
+    const UNKNOWN_ERROR_MICROS: u64 = 16_000_000;
+    const TIME_ERROR: u64 = 5;
+    let modes = cx.read(at)?.modes;
+    require(matches!(modes[0], 0 | READ_PENDING_OFFSET), Errno::EPERM)?;
+    let report = Adjustment {
+        modes,
+        greatest_and_likely_error: [UNKNOWN_ERROR_MICROS; 2],
+        status: UNSYNCHRONIZED,
+        time: cx.wall_time().into(),
+        tick_micros: 10_000,
+        ..Adjustment::default()
+    };
+    cx.write(at, &report)?;
+    Ok(TIME_ERROR)
+}
+
+fn clock_adjtime(cx: &mut Call, clock: i32, at: UserPtr<Adjustment>) -> Outcome {
+    cx.clock(clock)?;
+    require(clock == CLOCK_REALTIME as i32, Errno::EOPNOTSUPP)?;
+    adjtimex(cx, at)
 }
 
 fn nanosleep(cx: &mut Call, span: UserPtr<TimeSpec>, remaining: UserPtr<TimeSpec>) -> Outcome {

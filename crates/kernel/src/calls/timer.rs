@@ -21,10 +21,10 @@ type IntervalVal = [TimeVal; 2];
 
 abi::user_struct! {
     /// The start of `sigevent`.
-    struct Event {
-        value: u64,
-        signal: i32,
-        notify: u32,
+    pub(super) struct Event {
+        pub value: u64,
+        pub signal: i32,
+        pub notify: u32,
         thread: i32,
         padding: u32,
     }

@@ -5,12 +5,13 @@ mod elf;
 mod stack;
 
 use abi::{Errno, Registers, SigStack, Signal};
-use linux_raw_sys::general::AT_FDCWD;
+use linux_raw_sys::general::{AT_FDCWD, S_ISGID, S_ISUID, S_IXGRP};
 
 use crate::call::{Call, require};
 use crate::file::{Contents, Descriptors, Fd, FileId, Ready};
 use crate::fs;
 use crate::memory::Backing;
+use crate::task::Credentials;
 use crate::wait::Channel;
 
 /// How much of a script's first line counts, and how many scripts may name one another.
@@ -67,6 +68,14 @@ impl Binary {
         result
     }
 
+    /// Who the caller will be once it runs this file.
+    fn credentials(&self, cx: &Call) -> Credentials {
+        let file = &cx.kernel.files.open[self.file];
+        let status = file.body.stat(cx.kernel, file);
+        let has = |bits| status.mode & bits == bits && !cx.process().no_new_privileges;
+        cx.credentials().after_exec(has(S_ISUID).then_some(status.uid), has(S_ISGID | S_IXGRP).then_some(status.gid))
+    }
+
     /// Up to `len` bytes from `offset` on.
     fn read(&self, cx: &mut Call, offset: u64, len: usize) -> Result<Vec<u8>, Errno> {
         let mut bytes = vec![0; self.size.saturating_sub(offset).min(len as u64) as usize];
@@ -90,7 +99,7 @@ impl Call<'_> {
         self.space = self.create_space();
         let loaded = load(self, program, &name, 0);
         let new_space = std::mem::replace(&mut self.space, old_space);
-        let registers = loaded.inspect_err(|_| self.leave_space(new_space))?;
+        let (registers, credentials) = loaded.inspect_err(|_| self.leave_space(new_space))?;
 
         self.end_other_threads();
         self.release_futexes();
@@ -103,13 +112,11 @@ impl Call<'_> {
         thread.space = new_space;
         thread.name = file_name[..file_name.len().min(LONGEST_NAME)].to_vec();
         thread.signal_stack = SigStack::default();
-        for ids in [&mut thread.credentials.user, &mut thread.credentials.group] {
-            (ids.saved, ids.file_system) = (ids.effective, ids.effective);
-        }
-        thread.credentials.capabilities.follow_exec(thread.credentials.user);
+        let is_borrowed = credentials.is_borrowed();
+        thread.credentials = credentials;
         let process = self.process_mut();
         (process.has_executed, process.undumpable, process.exit_signal) =
-            (true, false, Some(Signal::SIGCHLD));
+            (true, is_borrowed, Some(Signal::SIGCHLD));
 
         self.unshare_table();
         let doomed: Vec<Fd> = self
@@ -127,15 +134,16 @@ impl Call<'_> {
 }
 
 /// Loads a program into the caller's empty space, going through the interpreters of scripts.
-fn load(cx: &mut Call, program: Program, name: &[u8], depth: usize) -> Result<Registers, Errno> {
+fn load(cx: &mut Call, program: Program, name: &[u8], depth: usize) -> Result<(Registers, Credentials), Errno> {
     require(depth <= DEEPEST_SCRIPT, Errno::ELOOP)?;
     Binary::with(cx, (program.directory, &program.path, program.flags), program.may_wait, |cx, binary| {
         let start = binary.read(cx, 0, FIRST_LINE)?;
         let Some(line) = start.strip_prefix(b"#!") else {
             stack::create(cx)?;
             let loaded = elf::load_program(cx, binary)?;
-            let rsp = stack::fill(cx, &program, name, &loaded)?.0;
-            return Ok(Registers { rip: loaded.first_instruction.0, rsp, ..Registers::default() });
+            let credentials = binary.credentials(cx);
+            let rsp = stack::fill(cx, &program, name, &loaded, &credentials)?.0;
+            return Ok((Registers { rip: loaded.first_instruction.0, rsp, ..Registers::default() }, credentials));
         };
         let mut arguments = interpreter_line(line)?;
         let path = arguments[0].clone();

@@ -9,6 +9,7 @@ use super::Program;
 use super::elf::Loaded;
 use crate::call::{Call, require};
 use crate::memory::Area;
+use crate::task::Credentials;
 
 /// A stack doesn't grow: it is mapped whole, and costs only what is touched.
 const STACK_SIZES: std::ops::RangeInclusive<u64> = 256 << 10..=1 << 30;
@@ -20,7 +21,9 @@ const TICKS_PER_SECOND: u64 = 100;
 /// A random multiple of 2 MiB, below 128 GiB.
 pub(super) fn random_slide(cx: &mut Call) -> u64 {
     let mut slide = 0u16;
-    cx.host.fill_random(slide.as_mut_bytes());
+    if !cx.process().has_fixed_layout {
+        cx.host.fill_random(slide.as_mut_bytes());
+    }
     u64::from(slide) << 21
 }
 
@@ -38,6 +41,7 @@ pub(super) fn fill(
     program: &Program,
     name: &[u8],
     loaded: &Loaded,
+    credentials: &Credentials,
 ) -> Result<GuestAddr, Errno> {
     let stack = cx.kernel.memory.spaces[cx.space].stack.clone();
     let mut top =
@@ -50,7 +54,7 @@ pub(super) fn fill(
     cx.host.fill_random(&mut seed);
     let seed = top.push(cx, &seed)?;
 
-    let (machine, credentials) = (cx.host.machine(), cx.credentials());
+    let machine = cx.host.machine();
     let vdso = (!machine.vdso.is_null()).then_some((AT_SYSINFO_EHDR, machine.vdso.0));
     let facts = vdso.into_iter().chain([
         (AT_MINSIGSTKSZ, machine.float_state_size as u64 + SIGNAL_FRAME),
@@ -68,7 +72,7 @@ pub(super) fn fill(
         (AT_EUID, credentials.user.effective.into()),
         (AT_GID, credentials.group.real.into()),
         (AT_EGID, credentials.group.effective.into()),
-        (AT_SECURE, 0),
+        (AT_SECURE, credentials.is_borrowed().into()),
         (AT_RANDOM, seed.0),
         (AT_EXECFN, name.0),
         (AT_PLATFORM, platform.0),

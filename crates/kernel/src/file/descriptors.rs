@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use state::Table;
 
-use super::{FileId, OpenFile, OpenFlags};
+use super::{Body, FileId, OpenFile, OpenFlags};
 use crate::call::{Call, require};
 
 state::id! {
@@ -137,6 +137,9 @@ impl Call<'_> {
 
     fn discard(&mut self, descriptor: Descriptor) {
         crate::fs::descriptor_closed(self, descriptor.file);
+        if let Body::PosixQueue(queue) = self.kernel.files.open[descriptor.file].body {
+            queue.stop_listening(self);
+        }
         self.release_file(descriptor.file);
     }
 

@@ -71,6 +71,7 @@ bodies! {
     Epoll(crate::epoll::Epoll),
     Socket(crate::net::Socket),
     Terminal(crate::terminal::TerminalFile),
+    PosixQueue(crate::posix_queue::QueueId),
 }
 
 bitflags::bitflags! {

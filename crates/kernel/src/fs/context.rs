@@ -61,6 +61,10 @@ impl Call<'_> {
         &mut self.kernel.fs.contexts[id]
     }
 
+    pub fn umask(&self) -> u32 {
+        self.context().umask
+    }
+
     pub fn replace_umask(&mut self, umask: u32) -> u32 {
         std::mem::replace(&mut self.context_mut().umask, umask & 0o777)
     }

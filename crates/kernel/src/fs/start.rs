@@ -1,6 +1,7 @@
 //! What a new service finds in its file system besides the base.
 
 use abi::Errno;
+use linux_raw_sys::general::S_IFREG;
 
 use super::device::DEVICES;
 use super::proc::MOUNTS;
@@ -78,19 +79,42 @@ fn furnish(cx: &mut Call, launch: &Launch) {
         let _ = ensure(cx, path.as_bytes(), Kind::Symlink(target.into()), 0o777, ROOT_USER);
     }
     let _ = add_own_name(cx, launch);
+    let _ = add_shadow(cx);
 }
 
 /// Many servers look up their own host name as they start, and no name server knows this one.
 fn add_own_name(cx: &mut Call, launch: &Launch) -> Result<(), Errno> {
-    let Node::Inode(hosts) = ensure(cx, b"/etc/hosts", Kind::empty_file(), 0o644, ROOT_USER)? else {
-        return Ok(());
-    };
-    let Kind::Regular(_) = cx.kernel.fs.tree.inodes[hosts].kind else { return Ok(()) };
-    cx.kernel.fs.tree.pin(cx.host.base(), hosts)?;
-    let size = cx.kernel.fs.tree.inodes[hosts].regular().size;
+    let hosts = ensure(cx, b"/etc/hosts", Kind::empty_file(), 0o644, ROOT_USER)?;
+    let (hosts, size) = pin(cx, hosts)?;
     let localhost = if size == 0 { "127.0.0.1\tlocalhost" } else { "" };
     let lines = format!("{localhost}\n{}\t{}\n", launch.address, launch.hostname);
     contents::write_at(cx, hosts, size, lines.as_bytes())
+}
+
+/// The machine's `/etc/shadow` is private, and PAM refuses an account that has no line there, even to root.
+/// So each account gets a line that no password matches.
+fn add_shadow(cx: &mut Call) -> Result<(), Errno> {
+    let find = |cx: &mut Call, path| Walk::new(cx, Fd::WORKING_DIRECTORY).acting_as(ROOT_USER).find(path, 0);
+    if find(cx, b"/etc/shadow").is_ok() {
+        return Ok(());
+    }
+    let passwd = find(cx, b"/etc/passwd")?;
+    let (passwd, size) = pin(cx, passwd)?;
+    let mut accounts = vec![0; size.min(contents::STEP) as usize];
+    contents::read_at(cx, passwd, 0, &mut accounts)?;
+    let accounts = String::from_utf8_lossy(&accounts);
+    let names = accounts.lines().filter_map(|line| Some(line.split_once(':')?.0));
+    let lines: String = names.map(|name| format!("{name}:*:::::::\n")).collect();
+    let shadow = ensure(cx, b"/etc/shadow", Kind::empty_file(), 0o600, ROOT_USER)?;
+    let (shadow, _) = pin(cx, shadow)?;
+    contents::write_at(cx, shadow, 0, lines.as_bytes())
+}
+
+/// Readies a regular file for use, and gives its size.
+fn pin(cx: &mut Call, node: Node) -> Result<(InodeId, u64), Errno> {
+    let (Node::Inode(id), S_IFREG) = (node, node.file_type(cx.kernel)) else { return Err(Errno::EINVAL) };
+    cx.kernel.fs.tree.pin(cx.host.base(), id)?;
+    Ok((id, cx.kernel.fs.tree.inodes[id].regular().size))
 }
 
 /// What is at a path. If nothing is, it is made, along with the directories above it.

@@ -170,7 +170,6 @@ impl Netlink {
     }
 
     fn answer(&self, cx: &mut Call, request: Header, family: u32) -> Result<(), Errno> {
-        require(self.inbox.load(cx.kernel) < DEFAULT_BUFFER as usize, Errno::ENOBUFS)?;
         let port = self.port(cx.kernel);
         let frame = |kind, flags: u32, body: &[u8]| {
             let len = (size_of::<Header>() + body.len()) as u32;
@@ -188,7 +187,13 @@ impl Netlink {
                 frame(NLMSG_ERROR as u16, 0, &[error.as_bytes(), request.as_bytes()].concat())
             }
         };
-        self.inbox.push(cx, &reply, Envelope { name: name(0), ..Envelope::default() }, false)?;
+        self.deliver(cx, &reply)
+    }
+
+    /// Queues a message from the kernel.
+    pub fn deliver(&self, cx: &mut Call, message: &[u8]) -> Result<(), Errno> {
+        require(self.inbox.load(cx.kernel) < DEFAULT_BUFFER as usize, Errno::ENOBUFS)?;
+        self.inbox.push(cx, message, Envelope { name: name(0), ..Envelope::default() }, false)?;
         cx.kernel.notify(self.changes(), Ready::READ);
         Ok(())
     }

@@ -1,14 +1,16 @@
-//! Timers that send signals: those of `timer_create`, and, under negative ids, those of `setitimer`.
+//! Timers that send signals: those of `timer_create`, and, under negative ids, those of `setitimer` and
+//! `RLIMIT_CPU`.
 
 use std::time::Duration;
 
 use abi::{SigInfo, Signal};
-use linux_raw_sys::general::SI_TIMER;
+use linux_raw_sys::general::{RLIMIT_CPU, SI_TIMER};
 use serde::{Deserialize, Serialize};
 use state::Moment;
 
 use crate::alarm::Alarm;
 use crate::clock::Clock;
+use crate::task::Limit;
 use crate::{Kernel, Pid, Tid};
 
 /// How often, at most, a timer on a CPU clock is looked at.
@@ -72,6 +74,20 @@ impl Kernel {
         timer.due = setting.remaining.map(|remaining| reading.saturating_add(remaining));
         timer.interval = if timer.due.is_some() { setting.interval } else { Duration::ZERO };
         self.alarms.set(Alarm::Timer(pid, id), setting.remaining.map(|remaining| now + remaining));
+    }
+
+    /// getrlimit(2): `SIGXCPU` each second from the soft limit on, and `SIGKILL` at the hard one.
+    pub(crate) fn enforce_cpu_limit(&mut self, pid: Pid, now: Moment) {
+        let Limit { soft, hard } = self.tasks.processes[pid].limits.0[RLIMIT_CPU as usize];
+        for (id, seconds, signal) in [(i32::MIN, soft, Signal::SIGXCPU), (i32::MIN + 1, hard, Signal::SIGKILL)] {
+            self.delete_timers(pid, id..=id);
+            if seconds != Limit::NONE {
+                let expiry = Expiry { signal, thread: super::ANY_THREAD, value: 0 };
+                self.signals.timers.insert((pid, id), Timer::new(Clock::Process(pid), Some(expiry)));
+                let remaining = Duration::from_secs(seconds).saturating_sub(self.tasks.process_run_time(pid));
+                self.set_timer(pid, id, Setting { remaining: Some(remaining), interval: Duration::from_secs(1) }, now);
+            }
+        }
     }
 
     pub(crate) fn delete_timers(&mut self, pid: Pid, ids: std::ops::RangeInclusive<i32>) {

@@ -17,13 +17,15 @@ pub(crate) const NO_WAIT: u32 = 0o4000;
 pub(crate) const REMOVE: u32 = 0;
 pub(crate) const SET: u32 = 1;
 pub(crate) const STAT: u32 = 2;
+/// Asks for the limits.
+pub(crate) const INFO: u32 = 3;
 pub(crate) const READ: u32 = 0o4;
 pub(crate) const WRITE: u32 = 0o2;
 
 const PRIVATE_KEY: i32 = 0;
 const CREATE: u32 = 0o1000;
 const EXCLUSIVE: u32 = 0o2000;
-const MOST_RESOURCES: usize = 4096;
+pub(crate) const MOST_RESOURCES: usize = 4096;
 
 state::id! {
     pub(crate) struct IpcId(i32);
@@ -68,6 +70,21 @@ state::saved! {
         pub segments: Table<IpcId, segments::Segment, 24>,
         pub semaphores: semaphores::Semaphores,
         pub messages: messages::Messages,
+    }
+}
+
+impl SystemV {
+    /// `ipcs` goes through a family by position.
+    pub fn listed(&self, family: Family) -> impl Iterator<Item = IpcId> + '_ {
+        self.resources.iter().filter(move |(_, resource)| resource.family == family).map(|(id, _)| *id)
+    }
+
+    pub fn at_position(&self, family: Family, position: IpcId) -> Result<IpcId, Errno> {
+        self.listed(family).nth(position.0 as usize).ok_or(Errno::EINVAL)
+    }
+
+    pub fn last_position(&self, family: Family) -> u64 {
+        self.listed(family).count().saturating_sub(1) as u64
     }
 }
 

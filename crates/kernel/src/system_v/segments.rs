@@ -13,6 +13,8 @@ use crate::{Kernel, Pid};
 /// In a segment's mode: it goes at its last detach.
 const DOOMED: u32 = 0o1000;
 
+pub(crate) const LARGEST_SEGMENT: u64 = abi::USER_TOP.0 - 1;
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Segment {
     pub file: FileId,

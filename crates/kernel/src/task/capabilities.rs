@@ -1,4 +1,4 @@
-//! The powers of root, one by one, as capabilities(7) has them. Files carry none, and no set-user-ID bit counts.
+//! The powers of root, one by one, as capabilities(7) has them. Files carry none.
 
 use linux_raw_sys::general::*;
 use serde::{Deserialize, Serialize};

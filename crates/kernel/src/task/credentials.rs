@@ -36,6 +36,22 @@ impl Credentials {
         Self { user, group: Ids::all(gid), groups: Vec::new(), capabilities: Capabilities::at_launch(user) }
     }
 
+    /// After running a program whose set-ID bits name this user and group.
+    pub fn after_exec(&self, uid: Option<u32>, gid: Option<u32>) -> Self {
+        let take = |ids: Ids, id: Option<u32>| Ids { real: ids.real, ..Ids::all(id.unwrap_or(ids.effective)) };
+        let mut after = Self { user: take(self.user, uid), group: take(self.group, gid), ..self.clone() };
+        if uid.or(gid).is_some() {
+            after.capabilities.ambient = Powers::empty();
+        }
+        after.capabilities.follow_exec(after.user);
+        after
+    }
+
+    /// Whether it acts as another than its real user or group, and so must not trust its environment.
+    pub fn is_borrowed(&self) -> bool {
+        self.user.effective != self.user.real || self.group.effective != self.group.real
+    }
+
     pub fn has(&self, power: Powers) -> bool {
         self.capabilities.effective.contains(power)
     }

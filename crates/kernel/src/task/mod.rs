@@ -7,6 +7,7 @@ mod futex;
 mod limits;
 mod spawn;
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use abi::{Errno, GuestAddr, Registers, SigSet, SigStack, Signal};
@@ -31,7 +32,7 @@ state::id! {
 }
 
 impl Pid {
-    /// The parent of the program and of orphans. It has no record, and reaps its children at once.
+    /// The parent of the program and of orphans. It runs no code, and reaps its children at once.
     pub(crate) const INIT: Pid = Pid(1);
     /// The program that the service was started with. If it exits with 0, as one that turns itself into
     /// a daemon does, the service lasts until its other processes end. If it fails, they are killed.
@@ -59,6 +60,9 @@ pub(crate) struct Thread {
     pub clear_on_exit: GuestAddr,
     pub robust_list: GuestAddr,
     pub nice: i32,
+    /// Its `SCHED_*` policy and real-time priority. They are only reported back.
+    pub policy: u32,
+    pub priority: u32,
     /// Bits for the CPUs that it asked not to run on. They are only reported back.
     pub shunned_cpus: u64,
 }
@@ -78,6 +82,8 @@ pub(crate) struct Process {
     pub has_executed: bool,
     pub no_new_privileges: bool,
     pub undumpable: bool,
+    /// Whether the programs that it runs get the same addresses every time.
+    pub has_fixed_layout: bool,
     pub limits: Limits,
     pub started: Moment,
     /// Its real user, kept here because a zombie has no threads.
@@ -120,12 +126,31 @@ state::saved! {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct System {
     pub hostname: Vec<u8>,
+    pub domain_name: Option<Vec<u8>>,
+    pub boot_id: [u8; 16],
     pub last_pid: i32,
     /// How the first process ended.
     pub first_exit: Option<ExitStatus>,
 }
 
+/// What programs see of [`Pid::INIT`]. It never changes, and so has no records.
+static INIT: LazyLock<(Process, Thread)> = LazyLock::new(|| {
+    let (pid, credentials) = (Pid::INIT, Credentials::of(0, 0));
+    let process = Process { group: pid, session: pid, ..Process::default() };
+    (process, Thread { pid, credentials, name: b"init".into(), ..Thread::default() })
+});
+
 impl Tasks {
+    /// Any process that a program can ask about, which [`Pid::INIT`] is too.
+    pub fn visible_process(&self, pid: Pid) -> Option<&Process> {
+        if pid == Pid::INIT { Some(&INIT.0) } else { self.processes.get(&pid) }
+    }
+
+    /// As [`Tasks::visible_process`]. Of the thread of [`Pid::INIT`], only the name and the credentials mean anything.
+    pub fn visible_thread(&self, tid: Tid) -> Option<&Thread> {
+        if tid == Pid::INIT.first_thread() { Some(&INIT.1) } else { self.threads.get(&tid) }
+    }
+
     pub fn threads_of(&self, pid: Pid) -> impl Iterator<Item = Tid> + '_ {
         self.members.range((pid, Tid(0))..=(pid, Tid(i32::MAX))).map(|((_, tid), ())| *tid)
     }
@@ -140,7 +165,8 @@ impl Tasks {
     }
 
     pub fn process_run_time(&self, pid: Pid) -> Duration {
-        self.processes[pid].past_run_time + self.threads_of(pid).map(|tid| self.run_time[tid]).sum()
+        let past = self.processes.get(&pid).map_or(Duration::ZERO, |process| process.past_run_time);
+        past + self.threads_of(pid).map(|tid| self.run_time[tid]).sum()
     }
 
     /// Logs an unsupported call the first time that it is tried.
@@ -174,6 +200,17 @@ impl Call<'_> {
     pub fn named_thread(&self, tid: Tid) -> Result<Tid, Errno> {
         let tid = if tid == Tid(0) { self.tid } else { tid };
         self.kernel.tasks.threads.contains_key(&tid).then_some(tid).ok_or(Errno::ESRCH)
+    }
+
+    /// As [`Call::named_thread`], for a call that only looks.
+    pub fn inspected_thread(&self, tid: Tid) -> Result<&Thread, Errno> {
+        self.kernel.tasks.visible_thread(if tid == Tid(0) { self.tid } else { tid }).ok_or(Errno::ESRCH)
+    }
+
+    /// As [`Call::named_process`], for a call that only looks.
+    pub fn inspected_process(&self, pid: Pid) -> Result<&Process, Errno> {
+        let tasks = &self.kernel.tasks;
+        tasks.visible_process(pid).map_or_else(|| Ok(&tasks.processes[self.named_process(pid)?]), Ok)
     }
 
     /// The process that a call's argument names, by its own id or a thread's; 0 is the caller.

@@ -154,12 +154,14 @@ impl Call<'_> {
             exit_signal: if how.has(CLONE_PARENT) { own.exit_signal } else { how.exit_signal },
             no_new_privileges: own.no_new_privileges,
             undumpable: own.undumpable,
+            has_fixed_layout: own.has_fixed_layout,
             limits: own.limits.clone(),
             started: self.now(),
             uid: self.credentials().user.real,
             ..Process::default()
         };
         self.kernel.add_process(pid, process);
+        self.kernel.enforce_cpu_limit(pid, self.host.now());
         for (signal, action) in self.kernel.signals.actions_of(self.pid) {
             self.kernel.signals.set_action(pid, signal, action);
         }

@@ -21,6 +21,21 @@ abi::user_struct! {
         discipline: u8,
         keys: [u8; 19],
     }
+
+    /// System V's `struct termio`, which has the start of each part.
+    pub(super) struct OldSettings {
+        flags: [u16; 4],
+        discipline: u8,
+        keys: [u8; 8],
+        padding: u8,
+    }
+}
+
+impl From<Settings> for OldSettings {
+    fn from(Settings { input, output, control, local, discipline, keys }: Settings) -> Self {
+        let flags = [input, output, control, local].map(|flags| flags as u16);
+        Self { flags, discipline, keys: std::array::from_fn(|index| keys[index]), padding: 0 }
+    }
 }
 
 impl Settings {
@@ -32,6 +47,14 @@ impl Settings {
         discipline: 0,
         keys: *b"\x03\x1c\x7f\x15\x04\x00\x01\x00\x11\x13\x1a\x00\x12\x0f\x17\x16\x00\x00\x00",
     };
+
+    pub fn changed_by(mut self, old: OldSettings) -> Settings {
+        for (flags, low) in [&mut self.input, &mut self.output, &mut self.control, &mut self.local].into_iter().zip(old.flags) {
+            *flags = *flags & !0xffff | u32::from(low);
+        }
+        self.keys[..old.keys.len()].copy_from_slice(&old.keys);
+        self
+    }
 
     fn has(&self, local: u32) -> bool {
         self.local & local == local

@@ -5,6 +5,7 @@ use linux_raw_sys::general::{TCIFLUSH, TCIOFLUSH, TCION, TCOFLUSH};
 use linux_raw_sys::ioctl::*;
 
 use super::TerminalFile;
+use super::discipline::OldSettings;
 use crate::call::{Call, require};
 use crate::file::Ready;
 use crate::task::Pid;
@@ -18,6 +19,7 @@ impl TerminalFile {
         let job = terminal.job.filter(|&(session, _)| self.is_master || session == cx.process().session);
         let answer = match request {
             TCGETS => return cx.write(argument.cast(), &settings),
+            TCGETA => return cx.write(argument.cast(), &OldSettings::from(settings)),
             TIOCGWINSZ => return cx.write(argument.cast(), &window),
             TIOCGPTN if self.is_master => self.number.into(),
             TIOCGPGRP if self.is_master && job.is_none() => 0,
@@ -34,10 +36,13 @@ impl TerminalFile {
     fn obey(self, cx: &mut Call, request: u32, argument: GuestAddr) -> Result<(), Errno> {
         let is_own = cx.kernel.terminals.controlling(cx.process().session) == Some(self.number);
         match request {
-            TCSETS | TCSETSW | TCSETSF => {
-                let settings = cx.read(argument.cast())?;
+            TCSETS | TCSETSW | TCSETSF | TCSETA | TCSETAW | TCSETAF => {
+                let settings = match request {
+                    TCSETS | TCSETSW | TCSETSF => cx.read(argument.cast())?,
+                    _ => self.terminal(cx.kernel).discipline.settings().changed_by(cx.read(argument.cast())?),
+                };
                 let discipline = &mut self.terminal_mut(cx.kernel).discipline;
-                if request == TCSETSF {
+                if matches!(request, TCSETSF | TCSETAF) {
                     discipline.discard_input();
                 }
                 discipline.change(settings);

@@ -144,6 +144,8 @@ impl Processor for FakeHost {
         self.running.retain(|&other| other != thread);
     }
 
+    fn fence(&mut self) {}
+
     fn float_state(&mut self, _: Tid) -> Vec<u8> {
         vec![0; self.machine.float_state_size]
     }

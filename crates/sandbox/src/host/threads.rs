@@ -182,6 +182,10 @@ impl Processor for Host {
         self.set_float_state(tid, None);
     }
 
+    fn fence(&mut self) {
+        self.attempt(|host| Ok(host.queue.running.iter().try_for_each(|turn| host.platform.halt_carrier(turn.carrier))?));
+    }
+
     fn float_state(&mut self, tid: Tid) -> Vec<u8> {
         self.collect_floats_of(tid);
         self.records.floats.get(tid).to_signal_frame()

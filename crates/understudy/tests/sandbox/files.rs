@@ -107,7 +107,7 @@ fn no_path_leads_to_a_private_file_of_the_machine() {
     symlink(format!("../../..{file}"), opt.path().join("relative")).unwrap();
     let script = format!(
         "cat private closed/file absolute relative {file} ../..{file} /proc/self/root{file} /proc/self/cwd/../..{file} \
-         /etc/shadow || cat public"
+         /etc/gshadow || cat public"
     );
     assert_eq!(Running::start(&mut with_opt(opt.path(), &script)).finish().expect_success(), "shown");
 }

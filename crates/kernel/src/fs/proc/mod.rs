@@ -151,9 +151,10 @@ impl ProcNode {
                 let fixed =
                     (0..ITEMS.len()).filter(|&item| split(ITEMS[item].0).0 == path).map(ProcNode::System);
                 match path {
-                    "/proc" => fixed
-                        .chain(kernel.tasks.processes.keys().map(|&pid| directory_of(Task::process(pid))))
-                        .collect(),
+                    "/proc" => {
+                        let pids = [Pid::INIT].iter().chain(kernel.tasks.processes.keys());
+                        fixed.chain(pids.map(|&pid| directory_of(Task::process(pid)))).collect()
+                    }
                     CPU_DIRECTORY => fixed.chain((0..cx.host.machine().cpus).map(ProcNode::Cpu)).collect(),
                     _ => fixed.collect(),
                 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use abi::PAGE_SIZE;
 use state::Moment;
 use tcp::{Family, Protocol};
 
@@ -9,6 +10,8 @@ use self::Item::{Computed, Directory, Link, Text};
 use crate::RELEASE;
 use crate::call::Call;
 use crate::net::listing;
+use crate::system_v::semaphores::{LARGEST_SET, MOST_OPERATIONS, MOST_SEMAPHORES};
+use crate::system_v::{MOST_RESOURCES, messages, segments};
 
 #[derive(Clone, Copy)]
 pub(super) enum Item {
@@ -91,6 +94,16 @@ pub(super) const ITEMS: &[(&str, Item)] = &[
     ("/proc/net/tcp6", Computed(|cx| listing::sockets(cx.kernel, Protocol::Tcp, Family::V6))),
     ("/proc/net/udp", Computed(|cx| listing::sockets(cx.kernel, Protocol::Udp, Family::V4))),
     ("/proc/net/udp6", Computed(|cx| listing::sockets(cx.kernel, Protocol::Udp, Family::V6))),
+    ("/proc/sys/kernel/msgmax", Computed(|_| format!("{}\n", messages::LONGEST_MESSAGE))),
+    ("/proc/sys/kernel/msgmnb", Computed(|_| format!("{}\n", messages::DEFAULT_CAPACITY))),
+    ("/proc/sys/kernel/msgmni", Computed(|_| format!("{MOST_RESOURCES}\n"))),
+    ("/proc/sys/kernel/sem", Computed(|_| format!("{LARGEST_SET}\t{MOST_SEMAPHORES}\t{MOST_OPERATIONS}\t{MOST_RESOURCES}\n"))),
+    ("/proc/sys/kernel/shmall", Computed(|_| format!("{}\n", segments::LARGEST_SEGMENT / PAGE_SIZE))),
+    ("/proc/sys/kernel/shmmax", Computed(|_| format!("{}\n", segments::LARGEST_SEGMENT))),
+    ("/proc/sys/kernel/shmmni", Computed(|_| format!("{MOST_RESOURCES}\n"))),
+    ("/proc/sys/kernel/random/boot_id", Computed(|cx| uuid(cx.kernel.tasks.system.boot_id) )),
+    ("/proc/sys/net/core/rmem_max", Computed(|_| format!("{}\n", tcp::MAX_BUFFER / 2))),
+    ("/proc/sys/net/core/wmem_max", Computed(|_| format!("{}\n", tcp::MAX_BUFFER / 2))),
 ];
 
 /// A time in the unit of `USER_HZ`.
@@ -175,6 +188,10 @@ fn stat(cx: &mut Call) -> String {
 fn random_uuid(cx: &mut Call) -> String {
     let mut bytes = [0; 16];
     cx.host.fill_random(&mut bytes);
+    uuid(bytes)
+}
+
+fn uuid(mut bytes: [u8; 16]) -> String {
     // Version 4, variant 1.
     (bytes[6], bytes[8]) = (bytes[6] & 0x0f | 0x40, bytes[8] & 0x3f | 0x80);
     let hex = format!("{:032x}", u128::from_be_bytes(bytes));

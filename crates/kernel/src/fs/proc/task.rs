@@ -12,7 +12,7 @@ use crate::Kernel;
 use crate::call::Call;
 use crate::file::{Fd, FileId};
 use crate::memory::{Area, Guest, Space};
-use crate::task::{Ids, Life, Limit, Pid, Thread, Tid};
+use crate::task::{Ids, Life, Limit, Pid, Process, Thread, Tid};
 
 /// A process, or one of its threads. It may have ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,7 +30,10 @@ pub(super) const FILES: &[(&str, u32, Generator)] = &[
         task.space(cx.kernel).map_or(Vec::new(), |space| space.auxiliary_vector.as_bytes().to_vec())
     }),
     ("cgroup", 0o444, |_, _| "0::/\n".into()),
-    ("cmdline", 0o444, |cx, task| read_memory(cx, task, |space| space.arguments.clone())),
+    ("cmdline", 0o444, |cx, task| match task.pid {
+        Pid::INIT => [task.name(cx.kernel), b"\0"].concat(),
+        _ => read_memory(cx, task, |space| space.arguments.clone()),
+    }),
     ("comm", 0o644, |cx, task| [task.name(cx.kernel), b"\n"].concat()),
     ("environ", 0o400, |cx, task| read_memory(cx, task, |space| space.environment.clone())),
     ("limits", 0o444, limits),
@@ -86,7 +89,7 @@ impl Task {
     pub(super) fn exists(self, kernel: &Kernel) -> bool {
         match self.thread {
             Some(tid) => kernel.tasks.threads.get(&tid).is_some_and(|thread| thread.pid == self.pid),
-            None => kernel.tasks.processes.contains_key(&self.pid),
+            None => kernel.tasks.visible_process(self.pid).is_some(),
         }
     }
 
@@ -112,12 +115,22 @@ impl Task {
         Some(kernel.files.descriptors.entries.get(&(self.speaker(kernel)?.files, fd))?.file)
     }
 
+    fn record(self, kernel: &Kernel) -> &Process {
+        kernel.tasks.visible_process(self.pid).expect("the task exists")
+    }
+
+    /// As [`Task::speaker`], for what process 1 has too.
+    fn persona(self, kernel: &Kernel) -> Option<&Thread> {
+        kernel.tasks.visible_thread(self.speaking_thread(kernel).unwrap_or(Tid(self.number())))
+    }
+
     fn name(self, kernel: &Kernel) -> &[u8] {
-        self.speaker(kernel).map_or(&[], |thread| &thread.name)
+        self.persona(kernel).map_or(&[], |thread| &thread.name)
     }
 
     fn state(self, kernel: &Kernel) -> &'static str {
-        match (kernel.tasks.processes[self.pid].life, self.speaking_thread(kernel)) {
+        match (self.record(kernel).life, self.speaking_thread(kernel)) {
+            _ if self.pid == Pid::INIT => "S (sleeping)",
             (Life::Zombie(_), _) | (_, None) => "Z (zombie)",
             (Life::Stopped, _) => "T (stopped)",
             (Life::Running, Some(tid)) if kernel.waits.is_asleep(tid) => "S (sleeping)",
@@ -146,7 +159,7 @@ fn limits(cx: &mut Call, task: Task) -> Vec<u8> {
     };
     let show = |value: u64| if value == Limit::NONE { "unlimited".to_owned() } else { value.to_string() };
     let mut text = line("Limit", "Soft Limit", "Hard Limit", "Units");
-    for ((name, unit), limit) in LIMITS.iter().zip(cx.kernel.tasks.processes[task.pid].limits.0) {
+    for ((name, unit), limit) in LIMITS.iter().zip(task.record(cx.kernel).limits.0) {
         text += &line(&format!("Max {name}"), &show(limit.soft), &show(limit.hard), unit);
     }
     text.into_bytes()
@@ -202,7 +215,7 @@ fn area_details(area: &Area) -> String {
 
 fn stat(cx: &mut Call, task: Task) -> Vec<u8> {
     let kernel = &*cx.kernel;
-    let (process, nothing) = (&kernel.tasks.processes[task.pid], Space::default());
+    let (process, nothing) = (task.record(kernel), Space::default());
     let Space { heap, stack, arguments, environment, .. } = task.space(kernel).unwrap_or(&nothing);
     let run_time =
         task.thread.map_or_else(|| kernel.tasks.process_run_time(task.pid), |tid| kernel.tasks.run_time[tid]);
@@ -238,7 +251,7 @@ fn status(cx: &mut Call, task: Task) -> Vec<u8> {
     const IGNORE: u64 = 1;
     let cpus = cpu_list(cx);
     let kernel = &*cx.kernel;
-    let process = &kernel.tasks.processes[task.pid];
+    let process = task.record(kernel);
     let mut rows = vec![
         ("Name", task.name(kernel).escape_ascii().to_string()),
         ("State", task.state(kernel).to_owned()),
@@ -247,8 +260,8 @@ fn status(cx: &mut Call, task: Task) -> Vec<u8> {
         ("PPid", process.parent.0.to_string()),
         ("TracerPid", "0".to_owned()),
     ];
-    if let Some(tid) = task.speaking_thread(kernel) {
-        let Thread { credentials, fs, mask, .. } = &kernel.tasks.threads[tid];
+    if let Some(Thread { credentials, fs, mask, .. }) = task.persona(kernel) {
+        let tid = task.speaking_thread(kernel).unwrap_or(Tid(task.number()));
         let ids = |ids: Ids| format!("{}\t{}\t{}\t{}", ids.real, ids.effective, ids.saved, ids.file_system);
         let signals_with = |wanted: fn(u64) -> bool| {
             let actions = kernel.signals.actions_of(task.pid).into_iter();
@@ -259,7 +272,7 @@ fn status(cx: &mut Call, task: Task) -> Vec<u8> {
         let kilobytes = |bytes: u64| format!("{:>8} kB", bytes >> 10);
         let (mapped, resident) = task.memory(cx);
         rows.extend([
-            ("Umask", format!("{:04o}", kernel.fs.contexts[*fs].umask)),
+            ("Umask", format!("{:04o}", kernel.fs.contexts.get(fs).map_or(0, |context| context.umask))),
             ("Uid", ids(credentials.user)),
             ("Gid", ids(credentials.group)),
             ("Groups", credentials.groups.iter().map(|gid| format!("{gid} ")).collect()),
@@ -269,7 +282,7 @@ fn status(cx: &mut Call, task: Task) -> Vec<u8> {
             ("VmRSS", kilobytes(resident)),
             ("RssAnon", kilobytes(resident)),
             ("VmSwap", kilobytes(0)),
-            ("Threads", kernel.tasks.threads_of(task.pid).count().to_string()),
+            ("Threads", kernel.tasks.threads_of(task.pid).count().max(1).to_string()),
             ("SigPnd", format!("{:016x}", kernel.pending_signals(tid).bits)),
             ("SigBlk", format!("{:016x}", mask.bits)),
             ("SigIgn", signals_with(|handler| handler == IGNORE)),
