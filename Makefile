@@ -79,6 +79,7 @@ disk-use: build
 conformance: build
 	scripts/as-root tests/conformance/run cpython
 	scripts/as-root tests/conformance/run libuv
+	scripts/as-root tests/conformance/run posix
 	scripts/as-root tests/conformance/run redis
 
 compatibility:

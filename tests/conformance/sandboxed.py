@@ -1,10 +1,11 @@
-"""The suites that run inside the sandbox: CPython's and libuv's.
+"""The suites that run inside the sandbox: CPython's, libuv's, and the Open POSIX Test Suite.
 
 Each runs as nobody, with no network but loopback, in batches. A batch prints `verdict CASE passed|failed`
 as it goes. If it dies or hangs, the case that it was in has failed, and the rest make a new batch.
 """
 
 import fnmatch
+import itertools
 import os
 import re
 import shutil
@@ -23,8 +24,8 @@ NOBODY = 65534
 AS_NOBODY = f"setpriv --reuid {NOBODY} --regid {NOBODY} --clear-groups".split()
 ENVIRONMENT = "env -i PATH=/usr/bin:/bin LANG=C.UTF-8 HOME=/nonexistent UV_TEST_TIMEOUT_MULTIPLIER=4".split()
 # Its processes end with it, and it has a /tmp of its own.
-APART = "unshare --net --pid --fork --kill-child --mount-proc sh -c".split() + [
-    'ip link set lo up && mount -t tmpfs none /tmp && cp -a . /tmp/suite && cd /tmp/suite && "$@"',
+APART = "unshare --net --ipc --pid --fork --kill-child --mount-proc sh -c".split() + [
+    'ip link set lo up && mount -t tmpfs none /tmp && mount -t tmpfs none /dev/shm && cp -a . /tmp/suite && cd /tmp/suite && "$@"',
     "sh",
 ]
 
@@ -43,11 +44,36 @@ def libuv(options):
     subprocess.check_call(["make", "-s", "-C", source / "build", f"-j{options.jobs}", "uv_run_tests_a"])
     runner = source / "build/uv_run_tests_a"
     listed = subprocess.check_output([runner, "--list"], env={"UV_RUN_AS_ROOT": "1"}, text=True)
-    cases = [line.split()[0] for line in listed.splitlines()]
-    cases = [case for case in cases if any(fnmatch.fnmatch(case, part) for part in options.parts or ["*"])]
-    script = 'for case; do ./runner $case 2>&1 && it=passed || it=failed; echo; echo verdict $case $it; done'
+    cases = chosen(options, [line.split()[0] for line in listed.splitlines()])
     files = {"runner": runner, "test/fixtures": source / "test/fixtures"}
-    return run_each_way(options, files, ["sh", "-c", script, "sh"], cases)
+    return run_each_way(options, files, one_by_one("./runner $case"), cases)
+
+
+def posix(options):
+    source = debian_source("posixtestsuite")
+    sources = {f"{file.parent.name}.{file.stem}": file for file in source.glob("conformance/interfaces/*/[0-9]*-*.c")}
+    built = source / "built"
+    built.mkdir(exist_ok=True)
+
+    def builds(case):
+        compiler = ["cc", "-w", "-s", "-D_GNU_SOURCE", "-I", source / "include", sources[case], "-o", built / case]
+        return (built / case).exists() or subprocess.call(compiler, stderr=subprocess.DEVNULL) == 0
+
+    cases = chosen(options, sorted(sources))
+    with ThreadPoolExecutor(options.jobs) as pool:
+        cases = list(itertools.compress(cases, pool.map(builds, cases)))
+    # Some cases signal their whole process group.
+    return run_each_way(options, {"built": built}, one_by_one("timeout -s KILL 60 setsid --wait built/$case"), cases)
+
+
+def chosen(options, cases):
+    return [case for case in cases if any(fnmatch.fnmatch(case, part) for part in options.parts or ["*"])]
+
+
+def one_by_one(command):
+    """For a suite in which each case is a command that succeeds or fails."""
+    script = f"for case; do {command} 2>&1 && it=passed || it=failed; echo; echo verdict $case $it; done"
+    return ["sh", "-c", script, "sh"]
 
 
 def run_each_way(options, files, command, cases):

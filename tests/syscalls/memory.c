@@ -150,3 +150,13 @@ TEST(a_call_faults_on_a_mapping_far_past_the_end_of_its_file) {
     CHECK_ERRNO(pread(fd, far, 1, 0), EFAULT);
     CHECK_ERRNO(access(far, F_OK), EFAULT);
 }
+
+TEST(a_large_private_view_of_a_file_is_whole) {
+    const size_t len = 9 << 20;
+    int fd = file_of('f', len);
+    char *at_once = mmap(NULL, len, RW, MAP_PRIVATE, fd, 0), *later = mmap(NULL, len, PROT_READ, MAP_PRIVATE, fd, 0);
+    CHECK(at_once != MAP_FAILED && mprotect(later, len, RW) == 0);
+    at_once[len - 1] = later[len - 1] = 'p';
+    CHECK(memcmp(at_once, later, len) == 0 && madvise(later, len, MADV_DONTNEED) == 0);
+    for (size_t at = PAGE - 1; at < len; at += PAGE) CHECK_EQ(later[at], 'f');
+}

@@ -2,10 +2,14 @@
 #include "check.h"
 #include <poll.h>
 #include <pthread.h>
+#include <sched.h>
 #include <spawn.h>
+#include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
+#include <sys/timex.h>
 #include <sys/utsname.h>
 
 extern char **environ;
@@ -205,4 +209,73 @@ TEST(bad_numbers_and_pointers_get_errors) {
     CHECK_EQ(prctl(PR_SET_NAME, "a name that is far too long"), 0);
     CHECK_EQ(prctl(PR_GET_NAME, name), 0);
     CHECK_EQ(strcmp(name, "a name that is "), 0);
+}
+
+/* Gives a descriptor that is open for writing. */
+static int copy_program(const char *original, const char *copy) {
+    int from = open(original, O_RDONLY), to = open(copy, O_WRONLY | O_CREAT, 0755);
+    while (sendfile(to, from, NULL, 1 << 20) > 0) {}
+    return to;
+}
+
+TEST(a_file_is_not_written_and_run_at_once) {
+    int writer = copy_program("/bin/sleep", "sleep");
+    CHECK_ERRNO(execl("sleep", "sleep", "0", NULL), ETXTBSY);
+    close(writer);
+    pid_t child;
+    CHECK_EQ(posix_spawn(&child, "sleep", NULL, NULL, (char *[]){"sleep", "1000", NULL}, environ), 0);
+    CHECK_ERRNO(open("sleep", O_WRONLY), ETXTBSY);
+    CHECK_ERRNO(truncate("sleep", 0), ETXTBSY);
+    CHECK(open("sleep", O_RDONLY) >= 0);
+    kill(child, SIGKILL);
+    CHECK_EQ(outcome_of(child), -SIGKILL);
+    CHECK_EQ(truncate("sleep", 0), 0);
+}
+
+TEST(a_set_user_id_program_runs_as_its_owner) {
+    close(copy_program("/usr/bin/test", "test"));
+    CHECK(chmod(".", 0755) == 0 && chown("test", 1234, 0) == 0 && chmod("test", 04755) == 0);
+    for (int gives_up = 0; gives_up <= 1; gives_up++) {
+        CHECK_EQ(outcome_of(IN_CHILD({
+            CHECK(setuid(4321) == 0 && (!gives_up || prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0));
+            execl("test", "test", "-O", "test", NULL);
+            _exit(2);
+        })), gives_up);
+    }
+}
+
+TEST(a_process_is_signalled_at_its_limits_of_cpu_time) {
+    CHECK_EQ(outcome_of(IN_CHILD({
+        CHECK_EQ(setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0}), 0);
+        CHECK_EQ(setrlimit(RLIMIT_CPU, &(struct rlimit){0, 100}), 0);
+        for (;;) {}
+    })), -SIGXCPU);
+    CHECK_EQ(outcome_of(IN_CHILD({
+        signal(SIGXCPU, SIG_IGN);
+        CHECK_EQ(setrlimit(RLIMIT_CPU, &(struct rlimit){0, 0}), 0);
+        for (;;) {}
+    })), -SIGKILL);
+}
+
+TEST(a_scheduling_policy_is_inherited_and_reported) {
+    struct { uint32_t size, policy, flags[2], nice, priority, rest[6]; } attributes;
+    CHECK_EQ(sched_setscheduler(0, SCHED_BATCH, &(struct sched_param){0}), 0);
+    CHECK_EQ(outcome_of(IN_CHILD(_exit(sched_getscheduler(0)))), SCHED_BATCH);
+    CHECK_EQ(syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0), 0);
+    CHECK_EQ(attributes.policy, SCHED_BATCH);
+    CHECK_EQ(outcome_of(IN_CHILD({
+        CHECK(setrlimit(RLIMIT_RTPRIO, &(struct rlimit){0, 0}) == 0 && setuid(4321) == 0);
+        CHECK_ERRNO(sched_setscheduler(0, SCHED_FIFO, &(struct sched_param){1}), EPERM);
+    })), 0);
+}
+
+TEST(a_program_can_ask_for_the_same_addresses_every_time) {
+    CHECK_EQ(personality(ADDR_NO_RANDOMIZE), 0);
+    CHECK_EQ(system("stack() { grep -F [stack /proc/self/maps; }; test \"$(stack)\" = \"$(stack)\""), 0);
+}
+
+TEST(process_one_and_the_clocks_state_can_be_asked_about) {
+    struct timex state = {0};
+    CHECK(getpgid(1) >= 0 && getsid(1) >= 0 && access("/proc/1/stat", R_OK) == 0);
+    CHECK(adjtimex(&state) >= 0 && labs(state.time.tv_sec - time(NULL)) < 100 && state.tick > 0);
 }

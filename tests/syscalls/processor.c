@@ -166,3 +166,18 @@ TEST(a_handler_sees_and_changes_the_vector_registers) {
     __asm__ volatile("movd %0, %%xmm7; ud2; movd %%xmm7, %0" : "+r"(value) : : "xmm7");
     CHECK_EQ(value, 42);
 }
+
+static void *keep_key_rights(void *argument) {
+    unsigned own = (long)argument << 4, found;
+    __asm__ volatile("wrpkru" : : "a"(own), "c"(0), "d"(0));
+    usleep(1000);
+    __asm__ volatile("rdpkru" : "=a"(found) : "c"(0) : "rdx");
+    CHECK_EQ(found, own);
+    return NULL;
+}
+
+TEST(each_thread_keeps_its_protection_key_register) {
+    unsigned ignored, features = 0;
+    __get_cpuid_count(7, 0, &ignored, &ignored, &features, &ignored);
+    if (features & bit_OSPKE) in_threads(keep_key_rights);
+}

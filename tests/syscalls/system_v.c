@@ -68,3 +68,24 @@ TEST(messages_are_chosen_by_type) {
     CHECK_ERRNO(msgrcv(id, &got, 8, 0, IPC_NOWAIT), ENOMSG);
     CHECK_EQ(msgctl(id, IPC_RMID, NULL), 0);
 }
+
+TEST(a_queues_capacity_can_be_changed) {
+    struct { long kind; char text[100]; } message = {1};
+    struct msqid_ds status;
+    int id = msgget(IPC_PRIVATE, 0600);
+    CHECK_EQ(msgctl(id, IPC_STAT, &status), 0);
+    status.msg_qbytes = 150;
+    CHECK_EQ(msgctl(id, IPC_SET, &status), 0);
+    CHECK_EQ(msgsnd(id, &message, sizeof message.text, IPC_NOWAIT), 0);
+    CHECK_ERRNO(msgsnd(id, &message, sizeof message.text, IPC_NOWAIT), EAGAIN);
+    CHECK_EQ(msgctl(id, IPC_RMID, NULL), 0);
+}
+
+TEST(waiters_are_counted_for_each_semaphore) {
+    int id = semget(IPC_PRIVATE, 2, 0600);
+    pid_t waiter = IN_CHILD(CHECK_ERRNO(semop(id, &(struct sembuf){1, -1, 0}, 1), EIDRM));
+    while (semctl(id, 1, GETNCNT) == 0) usleep(1000);
+    CHECK_EQ(semctl(id, 0, GETNCNT), 0);
+    CHECK_EQ(semctl(id, 0, IPC_RMID), 0);
+    CHECK_EQ(outcome_of(waiter), 0);
+}

@@ -80,3 +80,13 @@ TEST(a_controlling_terminal_signals_its_session) {
     close(master);
     reap(child);
 }
+
+TEST(the_requests_of_system_v_work_on_the_same_settings) {
+    struct termio old;
+    struct termios new;
+    open_terminal();
+    CHECK(ioctl(slave, TCGETA, &old) == 0 && old.c_lflag & ECHO && old.c_cc[VINTR] == 3);
+    old.c_lflag &= ~ECHO;
+    CHECK(ioctl(slave, TCSETA, &old) == 0 && tcgetattr(slave, &new) == 0);
+    CHECK(!(new.c_lflag & ECHO) && new.c_lflag & ICANON && new.c_cc[VSUSP] == 26);
+}

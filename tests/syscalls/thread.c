@@ -1,6 +1,7 @@
 /* Threads, futexes and clocks. */
 #include "check.h"
 #include <linux/futex.h>
+#include <linux/membarrier.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <sys/mman.h>
@@ -138,4 +139,32 @@ TEST(an_absolute_sleep_ends_at_its_time) {
     CHECK_EQ(clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &(struct timespec){until / 1000000000, until % 1000000000}, NULL), 0);
     CHECK(nanos(CLOCK_REALTIME) >= until);
     CHECK_ERRNO(nanosleep(&(struct timespec){0, 1000000000}, NULL), EINVAL);
+}
+
+static volatile int flags_raised[2], round_begun, round_done, seen_by_other;
+
+static void *raise_and_look(void *rounds) {
+    for (int round = 1; round <= (long)rounds; round++) {
+        while (round_begun != round) sched_yield();
+        flags_raised[1] = round;
+        seen_by_other = flags_raised[0];
+        round_done = round;
+    }
+    return NULL;
+}
+
+TEST(membarrier_orders_the_stores_of_another_thread) {
+    const long rounds = 10;
+    pthread_t other;
+    CHECK(syscall(SYS_membarrier, MEMBARRIER_CMD_QUERY, 0, 0) & MEMBARRIER_CMD_PRIVATE_EXPEDITED_SYNC_CORE);
+    CHECK_ERRNO(syscall(SYS_membarrier, 3, 0, 0), EINVAL);
+    CHECK_EQ(syscall(SYS_membarrier, MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED, 0, 0), 0);
+    CHECK_EQ(pthread_create(&other, NULL, raise_and_look, (void *)rounds), 0);
+    for (int round = 1; round <= rounds; round++) {
+        flags_raised[0] = round_begun = round;
+        CHECK_EQ(syscall(SYS_membarrier, MEMBARRIER_CMD_PRIVATE_EXPEDITED, 0, 0), 0);
+        int seen = flags_raised[1];
+        while (round_done != round) sched_yield();
+        CHECK(seen == round || seen_by_other == round);
+    }
 }

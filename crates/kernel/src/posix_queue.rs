@@ -5,12 +5,12 @@ use linux_raw_sys::general::{S_IFREG, SI_MESGQ};
 use serde::{Deserialize, Serialize};
 use state::Table;
 
+use crate::Kernel;
 use crate::call::{Call, require};
 use crate::file::{Body, FileId, FileOps, OpenFile, Ready, Stat};
 use crate::net::Socket;
 use crate::task::{Pid, Tid};
 use crate::wait::Channel;
-use crate::Kernel;
 
 pub(crate) const PRIORITIES: u32 = 32768;
 /// A message's place in line has its priority above its serial number.
@@ -121,12 +121,15 @@ impl QueueId {
         const WITHDRAWN: u8 = 2;
         match cx.kernel.posix_queues.all[self].listener.take() {
             Some((pid, Notice::Signal(signal, value))) if has_message => {
-                let info = SigInfo::from_process(signal, SI_MESGQ, cx.pid.0, cx.credentials().user.real, value);
+                let info =
+                    SigInfo::from_process(signal, SI_MESGQ, cx.pid.0, cx.credentials().user.real, value);
                 cx.kernel.signal_process(pid, info);
             }
             Some((_, Notice::Cookie(file, mut cookie))) => {
                 cookie[cookie.len() - 1] = if has_message { WOKEN } else { WITHDRAWN };
-                if let Some(Body::Socket(Socket::Netlink(socket))) = cx.kernel.files.open.get(&file).map(|file| file.body) {
+                if let Some(Body::Socket(Socket::Netlink(socket))) =
+                    cx.kernel.files.open.get(&file).map(|file| file.body)
+                {
                     // It is lost only if the socket is full, which is not the sender's concern.
                     let _ = socket.deliver(cx, &cookie);
                 }

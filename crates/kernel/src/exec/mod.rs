@@ -73,7 +73,8 @@ impl Binary {
         let file = &cx.kernel.files.open[self.file];
         let status = file.body.stat(cx.kernel, file);
         let has = |bits| status.mode & bits == bits && !cx.process().no_new_privileges;
-        cx.credentials().after_exec(has(S_ISUID).then_some(status.uid), has(S_ISGID | S_IXGRP).then_some(status.gid))
+        cx.credentials()
+            .after_exec(has(S_ISUID).then_some(status.uid), has(S_ISGID | S_IXGRP).then_some(status.gid))
     }
 
     /// Up to `len` bytes from `offset` on.
@@ -134,7 +135,12 @@ impl Call<'_> {
 }
 
 /// Loads a program into the caller's empty space, going through the interpreters of scripts.
-fn load(cx: &mut Call, program: Program, name: &[u8], depth: usize) -> Result<(Registers, Credentials), Errno> {
+fn load(
+    cx: &mut Call,
+    program: Program,
+    name: &[u8],
+    depth: usize,
+) -> Result<(Registers, Credentials), Errno> {
     require(depth <= DEEPEST_SCRIPT, Errno::ELOOP)?;
     Binary::with(cx, (program.directory, &program.path, program.flags), program.may_wait, |cx, binary| {
         let start = binary.read(cx, 0, FIRST_LINE)?;
@@ -143,7 +149,10 @@ fn load(cx: &mut Call, program: Program, name: &[u8], depth: usize) -> Result<(R
             let loaded = elf::load_program(cx, binary)?;
             let credentials = binary.credentials(cx);
             let rsp = stack::fill(cx, &program, name, &loaded, &credentials)?.0;
-            return Ok((Registers { rip: loaded.first_instruction.0, rsp, ..Registers::default() }, credentials));
+            return Ok((
+                Registers { rip: loaded.first_instruction.0, rsp, ..Registers::default() },
+                credentials,
+            ));
         };
         let mut arguments = interpreter_line(line)?;
         let path = arguments[0].clone();

@@ -166,7 +166,10 @@ impl Call<'_> {
     pub fn open_file(&mut self, body: Body, flags: OpenFlags) -> FileId {
         let id = FileId(self.kernel.fresh_id());
         let flags = flags - OpenFlags::CLOSE_ON_EXEC;
-        self.kernel.files.open.insert(id, OpenFile { id, body, flags, position: 0, owner: Owner::default(), references: 1 });
+        self.kernel
+            .files
+            .open
+            .insert(id, OpenFile { id, body, flags, position: 0, owner: Owner::default(), references: 1 });
         id
     }
 

@@ -76,8 +76,10 @@ impl Kernel {
 
     fn signal_driven_entry(&self, file: &OpenFile) -> Option<(Channel, FileId)> {
         // These have the same channel whoever asks.
-        let can_signal = matches!(file.body, Body::Pipe(_) | Body::Socket(_) | Body::Terminal(_) | Body::Inotify(_));
-        let channel = (can_signal && file.owner.target != Target::Nobody).then(|| file.body.channel(self, Tid(0)))?;
+        let can_signal =
+            matches!(file.body, Body::Pipe(_) | Body::Socket(_) | Body::Terminal(_) | Body::Inotify(_));
+        let channel =
+            (can_signal && file.owner.target != Target::Nobody).then(|| file.body.channel(self, Tid(0)))?;
         Some((channel?, file.id))
     }
 

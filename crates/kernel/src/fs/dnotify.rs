@@ -41,9 +41,12 @@ pub(super) fn forget(cx: &mut Call, node: Node, file: FileId) {
 }
 
 pub(super) fn deliver(cx: &mut Call, directory: InodeId, event: u32) {
-    let watches = cx.kernel.fs.directory_watches.range((directory, FileId(0))..=(directory, FileId(u64::MAX)));
-    let is_wanted = |wanted: u32| EVENTS.iter().any(|(asked, meant)| wanted & asked != 0 && event & meant != 0);
-    let concerned = watches.filter(|(_, wanted)| is_wanted(**wanted)).map(|(&(_, file), &wanted)| (file, wanted));
+    let watches =
+        cx.kernel.fs.directory_watches.range((directory, FileId(0))..=(directory, FileId(u64::MAX)));
+    let is_wanted =
+        |wanted: u32| EVENTS.iter().any(|(asked, meant)| wanted & asked != 0 && event & meant != 0);
+    let concerned =
+        watches.filter(|(_, wanted)| is_wanted(**wanted)).map(|(&(_, file), &wanted)| (file, wanted));
     for (file, wanted) in concerned.collect::<SmallVec<[_; 1]>>() {
         if wanted & DN_MULTISHOT == 0 {
             forget(cx, Node::Inode(directory), file);

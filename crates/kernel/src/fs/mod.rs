@@ -40,7 +40,9 @@ pub(crate) use self::inotify::{Inotify, report};
 pub(crate) use self::locks::lock_whole_file;
 pub(crate) use self::names::{Renaming, create, find_socket, link, make_socket, most_inodes, remove, rename};
 pub(crate) use self::node::Node;
-pub(crate) use self::open::{PathFile, is_running, open, open_executable, open_memory_file, wait_for_base_file};
+pub(crate) use self::open::{
+    PathFile, is_running, open, open_executable, open_memory_file, wait_for_base_file,
+};
 pub(crate) use self::permission::{Access, Identity};
 pub(crate) use self::proc::ProcFile;
 pub(crate) use self::regular::RegularFile;

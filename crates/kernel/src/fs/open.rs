@@ -229,7 +229,8 @@ pub(crate) fn is_running(kernel: &Kernel, id: InodeId) -> bool {
 /// The descriptor that `memfd_create` gives doesn't count, so that a memory file can be run.
 fn is_being_written(kernel: &Kernel, id: InodeId) -> bool {
     let inode = &kernel.fs.tree.inodes[id];
-    let writes = |file: &OpenFile| file.flags.writable() && matches!(file.body, Body::Regular(it) if it.0 == id);
+    let writes =
+        |file: &OpenFile| file.flags.writable() && matches!(file.body, Body::Regular(it) if it.0 == id);
     inode.holds > 0 && inode.regular().seals.is_none() && kernel.files.open.values().any(writes)
 }
 

@@ -51,7 +51,8 @@ impl Area {
 
     /// Whether it shows a file, and needs its own copy of that to be given this protection.
     pub fn needs_copy_for(&self, protection: Protection) -> bool {
-        protection.contains(Protection::WRITE) && self.view.is_some_and(|view| view.sharing == Sharing::Private)
+        protection.contains(Protection::WRITE)
+            && self.view.is_some_and(|view| view.sharing == Sharing::Private)
     }
 
     /// The one area that this and the next make, if they differ only in place.
@@ -192,7 +193,8 @@ impl Call<'_> {
 
     /// How much of an area lies before the end of its file.
     fn file_bytes(&self, area: &Area) -> u64 {
-        area.view.map_or(0, |view| area.len().min(self.kernel.file_size(view.file).saturating_sub(view.offset)))
+        area.view
+            .map_or(0, |view| area.len().min(self.kernel.file_size(view.file).saturating_sub(view.offset)))
     }
 
     /// Forgets what was written to the private pages of a part, as `MADV_DONTNEED` does.

@@ -79,13 +79,20 @@ impl Kernel {
     /// getrlimit(2): `SIGXCPU` each second from the soft limit on, and `SIGKILL` at the hard one.
     pub(crate) fn enforce_cpu_limit(&mut self, pid: Pid, now: Moment) {
         let Limit { soft, hard } = self.tasks.processes[pid].limits.0[RLIMIT_CPU as usize];
-        for (id, seconds, signal) in [(i32::MIN, soft, Signal::SIGXCPU), (i32::MIN + 1, hard, Signal::SIGKILL)] {
+        for (id, seconds, signal) in
+            [(i32::MIN, soft, Signal::SIGXCPU), (i32::MIN + 1, hard, Signal::SIGKILL)]
+        {
             self.delete_timers(pid, id..=id);
             if seconds != Limit::NONE {
                 let expiry = Expiry { signal, thread: super::ANY_THREAD, value: 0 };
                 self.signals.timers.insert((pid, id), Timer::new(Clock::Process(pid), Some(expiry)));
                 let remaining = Duration::from_secs(seconds).saturating_sub(self.tasks.process_run_time(pid));
-                self.set_timer(pid, id, Setting { remaining: Some(remaining), interval: Duration::from_secs(1) }, now);
+                self.set_timer(
+                    pid,
+                    id,
+                    Setting { remaining: Some(remaining), interval: Duration::from_secs(1) },
+                    now,
+                );
             }
         }
     }

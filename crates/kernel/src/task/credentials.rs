@@ -38,7 +38,8 @@ impl Credentials {
 
     /// After running a program whose set-ID bits name this user and group.
     pub fn after_exec(&self, uid: Option<u32>, gid: Option<u32>) -> Self {
-        let take = |ids: Ids, id: Option<u32>| Ids { real: ids.real, ..Ids::all(id.unwrap_or(ids.effective)) };
+        let take =
+            |ids: Ids, id: Option<u32>| Ids { real: ids.real, ..Ids::all(id.unwrap_or(ids.effective)) };
         let mut after = Self { user: take(self.user, uid), group: take(self.group, gid), ..self.clone() };
         if uid.or(gid).is_some() {
             after.capabilities.ambient = Powers::empty();

@@ -49,7 +49,9 @@ impl Settings {
     };
 
     pub fn changed_by(mut self, old: OldSettings) -> Settings {
-        for (flags, low) in [&mut self.input, &mut self.output, &mut self.control, &mut self.local].into_iter().zip(old.flags) {
+        for (flags, low) in
+            [&mut self.input, &mut self.output, &mut self.control, &mut self.local].into_iter().zip(old.flags)
+        {
             *flags = *flags & !0xffff | u32::from(low);
         }
         self.keys[..old.keys.len()].copy_from_slice(&old.keys);

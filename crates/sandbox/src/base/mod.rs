@@ -154,7 +154,8 @@ impl Base for BaseFiles {
             Some(&CopiedContent::File { hash, size }) => (hash, size),
             Some(_) => return Err(io::ErrorKind::NotFound.into()),
             None => {
-                let file = self.ask_system(path, |system| system.open(path))?.ok_or(io::ErrorKind::NotFound)?;
+                let file =
+                    self.ask_system(path, |system| system.open(path))?.ok_or(io::ErrorKind::NotFound)?;
                 self.blobs.ingest_file(&file).map_err(|cause| self.fail(path, cause))?
             }
         };

@@ -183,7 +183,9 @@ impl Processor for Host {
     }
 
     fn fence(&mut self) {
-        self.attempt(|host| Ok(host.queue.running.iter().try_for_each(|turn| host.platform.halt_carrier(turn.carrier))?));
+        self.attempt(|host| {
+            Ok(host.queue.running.iter().try_for_each(|turn| host.platform.halt_carrier(turn.carrier))?)
+        });
     }
 
     fn float_state(&mut self, tid: Tid) -> Vec<u8> {

@@ -15,6 +15,8 @@ pub fn all() -> Vec<Trial> {
         calls_are_traced_as_strace_prints_them,
         a_packages_directories_are_there_without_their_files,
         privileges_can_be_dropped_with_the_usual_tools,
+        the_usual_tools_list_processes_and_system_v_resources,
+        a_private_mapping_of_a_large_file_can_be_written,
     ]
 }
 
@@ -89,8 +91,28 @@ fn a_packages_directories_are_there_without_their_files() {
 }
 
 fn privileges_can_be_dropped_with_the_usual_tools() {
-    let script = "runuser -u nobody -- id -un
+    let script = "runuser -u nobody -- id -un; su -s /bin/sh -c 'id -un' daemon
         setpriv --reuid 70 --regid 80 --clear-groups sh -c 'id -u; id -g; grep CapPrm /proc/self/status'";
     let output = Running::start(&mut sandbox(&["--", "sh", "-c", script])).finish().expect_success();
-    assert_eq!(output, "nobody\n70\n80\nCapPrm:\t0000000000000000\n");
+    assert_eq!(output, "nobody\ndaemon\n70\n80\nCapPrm:\t0000000000000000\n");
+}
+
+fn the_usual_tools_list_processes_and_system_v_resources() {
+    let script =
+        "ps -o user=,s=,args= -p 1; { ipcmk -M 5000; ipcmk -S 3; ipcmk -Q; } >/dev/null; ipcs | grep -c ^0x";
+    let output = Running::start(&mut sandbox(&["--", "sh", "-c", script])).finish().expect_success();
+    assert_eq!(Vec::from_iter(output.split_whitespace()), ["root", "S", "init", "3"]);
+}
+
+fn a_private_mapping_of_a_large_file_can_be_written() {
+    let script = "import mmap
+file = open('/tmp/large', 'w+b', 0)
+for megabyte in range(600): file.seek(megabyte << 20); file.write(b'%03d' % megabyte)
+view = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+view[-3:] = b'new'
+print(view[:3], view[-3:])
+view.madvise(mmap.MADV_DONTNEED)
+print(all(view[at << 20:(at << 20) + 3] == b'%03d' % at for at in range(600)))";
+    let mut python = sandbox(&["--restore-every", "50ms", "--", "python3", "-c", script]);
+    assert_eq!(Running::start(&mut python).finish().expect_success(), "b'000' b'new'\nTrue\n");
 }

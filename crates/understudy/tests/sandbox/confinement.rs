@@ -15,6 +15,7 @@ pub fn all() -> Vec<Trial> {
     let mut trials = crate::trials![
         host_processes_have_no_privileges_files_or_network,
         a_kill_from_outside_is_not_the_programs_exit,
+        a_hardware_memory_error_is_not_the_programs_crash,
         host_processes_die_with_their_supervisor,
         stopping_host_processes_from_outside_only_costs_time,
     ];
@@ -105,6 +106,18 @@ fn a_kill_from_outside_is_not_the_programs_exit() {
     let finished = running.finish();
     assert_eq!(finished.status.code(), Some(1));
     assert!(finished.stderr.contains("killed from outside"), "{}", finished.stderr);
+}
+
+fn a_hardware_memory_error_is_not_the_programs_crash() {
+    let mut running = Running::start(&mut sandbox(&["--", "dash", "-c", "echo ready; while :; do :; done"]));
+    running.wait_for("the program", |running| running.stdout().contains("ready").then_some(()));
+    let mut strike = Command::new(compile(&folder("sandbox/memory_error.c")));
+    Running::start(strike.arg(host_processes(&running)[1].as_raw_pid().to_string()))
+        .finish()
+        .expect_success();
+    let finished = running.finish();
+    assert_eq!(finished.status.code(), Some(1));
+    assert!(finished.stderr.contains("hardware error"), "{}", finished.stderr);
 }
 
 fn host_processes_die_with_their_supervisor() {

@@ -1,20 +1,27 @@
 //! Pinning a system file copies it to the machine's disk, which may be slow or fail.
 
+use std::io::Write;
 use std::net::Ipv4Addr;
 use std::os::fd::AsFd;
 use std::path::Path;
+use std::process::Stdio;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use image::{BlobStore, Image};
 use libtest_mimic::Trial;
+use rustix::process::{Resource, Rlimit, prlimit};
 use sandbox::{Cut, Error, ExitStatus, Sandbox, Setup};
 use wire::ProgramSpec;
 
-use crate::programs::PATIENCE;
+use crate::programs::{PATIENCE, Running, sandbox};
 
 pub fn all() -> Vec<Trial> {
-    crate::trials![a_failing_disk_is_never_shown_to_the_program, executing_a_large_file_holds_up_nothing_else]
+    crate::trials![
+        a_failing_disk_is_never_shown_to_the_program,
+        a_failed_look_up_is_never_shown_to_the_program,
+        executing_a_large_file_holds_up_nothing_else
+    ]
 }
 
 fn start(script: &str, folder: &Path) -> Sandbox {
@@ -50,6 +57,22 @@ fn a_failing_disk_is_never_shown_to_the_program() {
     sandbox.give_input(b"go\n");
     let outcome = run_until(&mut sandbox, has_spoken).map(|cut| (cut.console, cut.exit));
     assert!(matches!(outcome, Err(Error::SystemFile(_))), "{outcome:?}");
+}
+
+fn a_failed_look_up_is_never_shown_to_the_program() {
+    for look_up in ["test -e /usr/share/misc", "echo /usr/share/*", ": < /usr/bin/yes"] {
+        let script =
+            format!("test -e /usr/share -a -e /usr/bin/yes; echo ready; read go; {look_up}; echo seen");
+        let mut running = Running::start(sandbox(&["--", "dash", "-c", &script]).stdin(Stdio::piped()));
+        running.wait_for("the program", |running| running.stdout().contains("ready").then_some(()));
+        // Not none, since `poll` takes no more than the limit.
+        let none_free = Rlimit { current: Some(3), maximum: Some(3) };
+        prlimit(Some(running.pid()), Resource::Nofile, none_free).unwrap();
+        running.child.stdin.take().unwrap().write_all(b"go\n").unwrap();
+        let finished = running.finish();
+        assert_eq!(finished.stdout, "ready\n", "{look_up}");
+        assert!(finished.stderr.contains("the system file /usr/"), "{look_up}: {}", finished.stderr);
+    }
 }
 
 fn executing_a_large_file_holds_up_nothing_else() {

@@ -8,6 +8,7 @@ use std::process::Command;
 
 use dispatch::protocol::{Answer, Operation, Request, fill, stamped_value};
 use libtest_mimic::Trial;
+use rustix::net::{RecvFlags, SendFlags};
 use rustix::thread::UnshareFlags;
 use sha2::{Digest, Sha256};
 
@@ -21,12 +22,13 @@ const REQUESTS: u64 = 150;
 type Test = fn(&[&str]);
 
 pub fn all() -> Vec<Trial> {
-    let servers: [(&str, Test); 5] = [
+    let servers: [(&str, Test); 6] = [
         ("dispatch", dispatch),
         ("redis", redis),
         ("memcached", memcached),
         ("asyncio", asyncio),
         ("nginx", nginx),
+        ("urgent_echo", urgent_echo),
     ];
     let mut trials = Vec::new();
     for (name, test) in servers {
@@ -204,4 +206,22 @@ fn nginx(options: &[&str]) {
         client.0.read_exact(&mut body).unwrap();
         assert!(body == file);
     });
+}
+
+/// Urgent bytes cross between our TCP and Linux's, both ways.
+fn urgent_echo(options: &[&str]) {
+    const SERVER: &str = "from socket import *; from select import select
+client, _ = create_server(('', 7000)).accept()
+while select([], [], [client]):
+    urgent = client.recv(1, MSG_OOB)
+    client.send(client.recv(100) + urgent, MSG_OOB)";
+    let mut server = Running::start(sandbox(options).args(["--", "python3", "-c", SERVER]));
+    let mut client = Client::connect(&mut server, 7000);
+    for number in 0..REQUESTS as u8 {
+        rustix::net::send(client.0.get_ref(), &[b'x', b'\n', number], SendFlags::OOB).unwrap();
+        assert_eq!(client.line(), "x");
+        let mut urgent = [0];
+        rustix::net::recv(client.0.get_ref(), &mut urgent, RecvFlags::OOB).unwrap();
+        assert_eq!(urgent, [number]);
+    }
 }

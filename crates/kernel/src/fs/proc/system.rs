@@ -97,11 +97,14 @@ pub(super) const ITEMS: &[(&str, Item)] = &[
     ("/proc/sys/kernel/msgmax", Computed(|_| format!("{}\n", messages::LONGEST_MESSAGE))),
     ("/proc/sys/kernel/msgmnb", Computed(|_| format!("{}\n", messages::DEFAULT_CAPACITY))),
     ("/proc/sys/kernel/msgmni", Computed(|_| format!("{MOST_RESOURCES}\n"))),
-    ("/proc/sys/kernel/sem", Computed(|_| format!("{LARGEST_SET}\t{MOST_SEMAPHORES}\t{MOST_OPERATIONS}\t{MOST_RESOURCES}\n"))),
+    (
+        "/proc/sys/kernel/sem",
+        Computed(|_| format!("{LARGEST_SET}\t{MOST_SEMAPHORES}\t{MOST_OPERATIONS}\t{MOST_RESOURCES}\n")),
+    ),
     ("/proc/sys/kernel/shmall", Computed(|_| format!("{}\n", segments::LARGEST_SEGMENT / PAGE_SIZE))),
     ("/proc/sys/kernel/shmmax", Computed(|_| format!("{}\n", segments::LARGEST_SEGMENT))),
     ("/proc/sys/kernel/shmmni", Computed(|_| format!("{MOST_RESOURCES}\n"))),
-    ("/proc/sys/kernel/random/boot_id", Computed(|cx| uuid(cx.kernel.tasks.system.boot_id) )),
+    ("/proc/sys/kernel/random/boot_id", Computed(|cx| uuid(cx.kernel.tasks.system.boot_id))),
     ("/proc/sys/net/core/rmem_max", Computed(|_| format!("{}\n", tcp::MAX_BUFFER / 2))),
     ("/proc/sys/net/core/wmem_max", Computed(|_| format!("{}\n", tcp::MAX_BUFFER / 2))),
 ];
