@@ -79,7 +79,7 @@ fn measure(cluster: &Cluster, target: Target, rate: u32, fault: Fault) -> Result
     let victim = primary_of(&status)?;
     let load = cluster.load(&[target], &Plan { rate, opening: 4, ..Plan::default() })?;
     let wait = || load.wait_for_answers(SECONDS_AROUND_A_FAULT * u64::from(rate));
-    let strike = |action| cluster.0.fault(action, &[victim.into()]);
+    let strike = |action| cluster.fault(action, &[victim.into()]);
     let order = |command| cluster.order(&[command, victim.to_string().as_str()]).map(drop);
 
     let slow = matches!(fault, Fault::KillBesideSlowBackup)

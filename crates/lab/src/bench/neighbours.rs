@@ -108,7 +108,7 @@ fn measure(arguments: &Arguments, link_mbit: u32, pattern: &str) -> Result<()> {
         let loads = [cluster.load(&offenders, &offenders_plan)?, cluster.load(&[neighbour], &plan)?];
         thread::sleep(WARM_UP);
         let holds_before = holds(&cluster, CROWDED.parse()?)?;
-        let meter = |number| Meter::start(&cluster.0, Machine::Node(number));
+        let meter = |number| Meter::start(&cluster, Machine::Node(number));
         let meters: Vec<_> = (1..=NODES).map(meter).collect::<Result<_>>()?;
         thread::sleep(*arguments.duration);
         let nodes = meters.iter().map(Meter::read).collect::<Result<_>>()?;
@@ -138,8 +138,8 @@ fn measure(arguments: &Arguments, link_mbit: u32, pattern: &str) -> Result<()> {
 type Holds = BTreeMap<ServiceId, Timings>;
 
 fn holds(cluster: &Cluster, node: Machine) -> Result<Holds> {
-    let operator = cluster.0.home().credentials(Role::Admin)?;
-    let agent = second_port(Home::new(cluster.0.folder(node))?.machine()?.listen);
+    let operator = cluster.home().credentials(Role::Admin)?;
+    let agent = second_port(Home::new(cluster.folder(node))?.machine()?.listen);
     let ask = async {
         let mut agent = Connection::open(&operator, agent, Role::Node.dns_name()).await?;
         anyhow::Ok(agent.get::<node::Usage>("/v1/usage").await?)

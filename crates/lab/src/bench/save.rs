@@ -53,7 +53,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     ensure!(arguments.options.program == Program::Redis, "only Redis saves in the background");
     let cluster = Cluster::start(3)?;
     let target = match arguments.native {
-        true => native::start_saving_redis(&cluster.0)?,
+        true => native::start_saving_redis(&cluster)?,
         false => cluster.protect(&arguments.options, arguments.heap)?,
     };
     cluster.preload(target, arguments.heap)?;
@@ -72,16 +72,16 @@ fn measure(redis: &Redis, arguments: &Arguments) -> Result<Save> {
     };
     let plan = Plan { rate: arguments.options.rate, warm_up: WARM_UP, ..Plan::default() };
     let load = cluster.load(&[target], &plan)?;
-    let before = Meter::start(&cluster.0, backup)?;
+    let before = Meter::start(&cluster, backup)?;
     thread::sleep(WARM_UP);
     let usual_rate = before.read()?.received_bytes_per_second;
 
-    let (meter, start) = (Meter::start(&cluster.0, backup)?, Instant::now());
+    let (meter, start) = (Meter::start(&cluster, backup)?, Instant::now());
     redis.save()?;
     let (seconds, rate) = (start.elapsed().as_secs_f64(), meter.read()?.received_bytes_per_second);
     let latency = checked(load)?.total.latency;
     let folder = match arguments.native {
-        true => cluster.0.folder(native::SERVER),
+        true => cluster.folder(native::SERVER),
         false => cluster.fetch("/dump.rdb")?,
     };
     Ok(Save {
@@ -98,7 +98,7 @@ impl Redis<'_> {
     fn ask(&self, words: &[&str]) -> Result<String> {
         let address = self.target.address.ip().to_string();
         let ask = || Ok(Command::new("redis-cli").args(["-h", &address]).args(words).output()?.stdout);
-        Ok(String::from_utf8(self.cluster.0.network(Machine::Clients)?.within(ask)?)?)
+        Ok(String::from_utf8(self.cluster.network(Machine::Clients)?.within(ask)?)?)
     }
 
     fn save(&self) -> Result<()> {

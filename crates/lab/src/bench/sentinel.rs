@@ -28,7 +28,7 @@ pub struct Arguments {
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     for _ in 0..arguments.runs {
-        let took = measure(&Cluster::start(3)?.0, *arguments.down_after)?;
+        let took = measure(&*Cluster::start(3)?, *arguments.down_after)?;
         println!(
             "Redis Sentinel, down after {}: a new master in {} ms",
             arguments.down_after,

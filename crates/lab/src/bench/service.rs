@@ -103,7 +103,7 @@ pub struct Options {
     pub json: bool,
 }
 
-pub struct Cluster(pub TemporaryLab);
+pub struct Cluster(TemporaryLab);
 
 impl Cluster {
     /// One gateway, and disks with nothing between the node and the file system.
@@ -124,7 +124,7 @@ impl Cluster {
 
     /// As [`protect`](Self::protect), with a name, and more flags for the program.
     pub fn protect_as(&self, name: &str, options: &Options, heap: u64, flags: &[String]) -> Result<Target> {
-        let CommandLine { words, file } = options.program.command_line(heap, self.0.scratch())?;
+        let CommandLine { words, file } = options.program.command_line(heap, self.scratch())?;
         let command = [&words, flags].concat();
         let memory = 2 * heap + (1 << 30);
         let mut words = vec![format!("--memory={memory}"), format!("--durability={}", options.durability)];
@@ -138,7 +138,7 @@ impl Cluster {
     /// Copies a file out of the service, and returns the folder that it is in.
     pub fn fetch(&self, path: &str) -> Result<PathBuf> {
         self.order(&["cp", &format!("{NAME}:{path}"), "."])?;
-        Ok(self.0.scratch().to_owned())
+        Ok(self.scratch().to_owned())
     }
 
     pub fn status(&self) -> Result<ServiceStatus> {

@@ -96,8 +96,8 @@ impl Subject {
     pub fn start(setup: Setup, options: Options, heap: u64) -> Result<Self> {
         let cluster = Cluster::start(3)?;
         let target = match setup {
-            Setup::Native => native::start(&cluster.0, options.program, heap)?,
-            Setup::RedisWait => native::start_replicated_redis(&cluster.0)?,
+            Setup::Native => native::start(&cluster, options.program, heap)?,
+            Setup::RedisWait => native::start_replicated_redis(&cluster)?,
             Setup::Protected => cluster.protect(&options, heap)?,
         };
         cluster.preload(target, heap)?;
@@ -112,7 +112,7 @@ impl Subject {
         let load = self.cluster.load(&[self.target], &plan)?;
         thread::sleep(plan.warm_up);
         let meters: Result<Vec<_>> =
-            cast.iter().map(|(_, machine)| Meter::start(&self.cluster.0, *machine)).collect();
+            cast.iter().map(|(_, machine)| Meter::start(&self.cluster, *machine)).collect();
         match (trial.backup, cast.iter().find(|(role, _)| *role == Role::Backup)) {
             (Some(affliction), Some(&(_, backup))) => self.afflict(backup, affliction, trial.duration)?,
             _ => thread::sleep(trial.duration),
@@ -130,9 +130,9 @@ impl Subject {
     fn afflict(&self, backup: Machine, affliction: Affliction, duration: Duration) -> Result<()> {
         match affliction {
             Affliction::Paused => {
-                self.cluster.0.fault(Action::Pause, &[backup.into()])?;
+                self.cluster.fault(Action::Pause, &[backup.into()])?;
                 thread::sleep(duration);
-                self.cluster.0.fault(Action::Resume, &[backup.into()])
+                self.cluster.fault(Action::Resume, &[backup.into()])
             }
             Affliction::Slow => self.cluster.slow_down(backup).map(|_lagging| thread::sleep(duration)),
         }

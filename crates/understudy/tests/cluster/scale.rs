@@ -86,13 +86,8 @@ fn services_that_find_no_room_stay_degraded_say_why_and_fill_no_node() {
         all.iter().any(lacks_room) && all.iter().all(|status| is_protected(status) || lacks_room(status))
     };
     let short = await_value(|| cluster.services(), is_settled);
-    assert!(
-        short.iter().filter(|it| lacks_room(it)).any(|it| it
-            .reason
-            .as_ref()
-            .unwrap()
-            .contains("short of memory"))
-    );
+    let mut reasons = short.iter().filter(|it| lacks_room(it)).flat_map(|it| &it.reason);
+    assert!(reasons.any(|reason| reason.contains("short of memory")));
     let nodes = cluster.lab.nodes().unwrap();
     assert!(nodes.iter().all(|node| node.state == NodeState::Down || node.replicas <= 3), "{nodes:?}");
 

@@ -109,7 +109,7 @@ impl Field<'_> {
 
 /// The share of a core that a service with no clients uses: by its own processes, and by its whole machines.
 fn idle_percent(subject: &Subject, trial: &Trial) -> Result<(f64, f64)> {
-    let (lab, name) = (&subject.cluster.0, subject.cluster.status()?.name);
+    let (lab, name) = (&subject.cluster, subject.cluster.status()?.name);
     let machines: Vec<_> = subject.roles()?.into_iter().map(|(_, machine)| machine).collect();
     let of_machine =
         |&machine| lab.supervisor(machine, name).into_iter().chain(lab.program_processes(machine, name));
@@ -134,7 +134,7 @@ fn redis_benchmark(subject: &Subject, requests: u64) -> Result<f64> {
     );
     let run =
         || Command::new("redis-benchmark").args(flags.split(' ')).output().context("no redis-benchmark");
-    let output = subject.cluster.0.network(Machine::Clients)?.within(run)?;
+    let output = subject.cluster.network(Machine::Clients)?.within(run)?;
     let table = String::from_utf8(output.stdout)?;
     let rates: Vec<f64> =
         table.lines().filter_map(|row| row.split(',').nth(1)?.trim_matches('"').parse().ok()).collect();
