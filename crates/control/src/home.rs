@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use ipnet::Ipv4Net;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use wire::{Authority, Credentials, Identity, Role};
+use wire::{Authority, Credentials, Identity, Revoked, Role};
 
 use crate::size;
 
@@ -117,11 +117,13 @@ impl Home {
 
     /// Fills `into` with all that one daemon or operator needs.
     pub fn issue(&self, holder: Identity, machine: Option<&MachineConfig>, into: &Home) -> Result<()> {
-        let cluster = self.cluster()?;
+        let (cluster, revoked) = (self.cluster()?, Revoked::in_folder(&self.credentials_folder()).holders());
+        ensure!(!revoked.contains(&holder), "{holder} has been revoked for good: choose another name");
         let authority = self.authority()?;
         let addresses: Vec<IpAddr> = machine.iter().map(|machine| machine.listen.ip()).collect();
         create_private_folder(&into.0)?;
         authority.issue(holder, &addresses)?.save(&into.credentials_folder())?;
+        Revoked::in_folder(&into.credentials_folder()).extend(&revoked)?;
         into.write(CLUSTER_FILE, &cluster)?;
         machine.map_or(Ok(()), |machine| into.write(MACHINE_FILE, machine))
     }

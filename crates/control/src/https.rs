@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use axum::Router;
 use axum::body::Body;
 use axum::extract::DefaultBodyLimit;
 use axum::http::{Method, Request, StatusCode, header};
+use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Router};
 use hyper::client::conn::http1::SendRequest;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
@@ -76,24 +77,40 @@ pub struct Routes {
     pub for_operators: Router,
     /// For monitors and control daemons too. They only count things.
     pub for_onlookers: Router,
+    /// For nodes and gateways alone.
+    pub for_members: Option<Router>,
 }
 
+/// A handler can take its caller's [`Identity`] as an [`Extension`].
 pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Routes) -> Infallible {
     let acceptor = TlsAcceptor::from(credentials.server_config());
-    let Routes { for_operators, for_onlookers } = routes;
+    let Routes { for_operators, for_onlookers, for_members } = routes;
     let all = for_operators.merge(for_onlookers.clone()).layer(DefaultBodyLimit::max(LARGEST_JSON));
     accept_all(listener, |stream| {
         let (acceptor, all, for_onlookers) = (acceptor.clone(), all.clone(), for_onlookers.clone());
+        let (for_members, list) = (for_members.clone(), credentials.revoked().clone());
         async move {
             let (peer, stream) = identify(&acceptor, stream).await?;
-            match peer.role() {
-                Role::Admin => converse(stream, all).await,
-                Role::Monitor | Role::Control => converse(stream, for_onlookers).await,
+            let routes = match (peer.role(), for_members) {
+                (Role::Admin, _) => all,
+                (Role::Monitor | Role::Control, _) => for_onlookers,
+                (Role::Node | Role::Gateway, Some(for_members)) => for_members,
                 _ => bail!("{peer} is not an operator"),
-            }
+            };
+            // At each call, since a connection can be kept open for ever.
+            let check = middleware::from_fn(move |request, next: Next| {
+                let is_revoked = list.contains(peer);
+                async move { if is_revoked { Err(revoked(peer)) } else { Ok(next.run(request).await) } }
+            });
+            converse(stream, routes.layer(check).layer(Extension(peer))).await
         }
     })
     .await
+}
+
+pub fn revoked(holder: Identity) -> Failure {
+    let role = holder.role();
+    Failure::Refused(format!("{holder} has been revoked: use `understudy issue {role}` with a new name"))
 }
 
 /// Serves `routes` to anyone, without TLS, and to nobody for long.

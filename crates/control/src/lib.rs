@@ -19,6 +19,7 @@ pub mod fleet;
 pub mod health;
 pub mod home;
 pub mod https;
+mod membership;
 mod metrics;
 pub mod overview;
 pub mod placement;

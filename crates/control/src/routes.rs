@@ -21,8 +21,8 @@ use wire::{Credentials, ServiceId, ServiceName};
 
 use crate::fleet::Service;
 use crate::home::{ClusterConfig, replace_file, second_port};
-use crate::store::{Session, Store, keys};
-use crate::{https, metrics};
+use crate::store::{Session, keys};
+use crate::{https, membership, metrics};
 
 /// Bounds the work that a stream of changes makes, since each hands over and saves the whole table.
 const BETWEEN_UPDATES: Duration = Duration::from_millis(20);
@@ -61,18 +61,19 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
             tokio::time::sleep(BETWEEN_UPDATES).await;
         }
     };
-    let store = Store::new(&config.cluster.etcd, &config.credentials);
     let (table, forwarder, key) =
         (&table, &gateway, &keys::GATEWAYS.key(config.credentials.identity().name()));
-    let follow = store.while_connected(|session| async move {
-        session.register(key, &config.listen).await?;
-        tokio::select! {
-            outcome = follow(&session, table) => outcome,
-            never = vouch_for_table(&session, forwarder) => Ok(never),
-        }
-    });
+    let is_in_use = || !table.borrow().is_empty();
+    let follow =
+        membership::take_part(&config.cluster, &config.credentials, is_in_use, |session| async move {
+            session.register(key, &config.listen).await?;
+            tokio::select! {
+                outcome = follow(&session, table) => outcome,
+                never = vouch_for_table(&session, forwarder) => Ok(never),
+            }
+        });
     tokio::select! {
-        never = follow => Ok(never),
+        dismissal = follow => Err(dismissal),
         outcome = keep_installed => outcome,
         outcome = keep_saved(to_save, file) => outcome,
         never = serve_counters(health, &config.credentials, gateway.clone(), ready.clone()) => Ok(never),

@@ -10,7 +10,7 @@ use crate::operator::{cell, with_cluster};
 /// Take a machine that is gone for good off the cluster's lists
 #[derive(clap::Args)]
 #[command(after_help = "\
-This does not revoke its certificate: if it is started again, it joins again.
+If it is started again it joins again, unless you also `understudy revoke` it.
 
 Example:
   understudy drain n7      # then stop it

@@ -21,6 +21,7 @@ mod program;
 mod publish;
 mod recover;
 mod renew;
+mod revoke;
 mod rm;
 mod run;
 mod sandbox;
@@ -85,6 +86,7 @@ enum Command {
     Init(init::Arguments),
     Issue(issue::Arguments),
     Renew(renew::Arguments),
+    Revoke(revoke::Arguments),
     Doctor(doctor::Arguments),
     Node(node::Arguments),
     Gateway(gateway::Arguments),
@@ -148,6 +150,7 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Init(arguments) => init::main(&home()?, arguments),
         Command::Issue(arguments) => issue::main(&home()?, arguments),
         Command::Renew(arguments) => renew::main(&home()?, arguments),
+        Command::Revoke(arguments) => revoke::main(&home()?, arguments),
         Command::Doctor(arguments) => doctor::main(&home()?, arguments),
         Command::Node(arguments) => node::main(&home()?, arguments),
         Command::Gateway(arguments) => gateway::main(&home()?, arguments),

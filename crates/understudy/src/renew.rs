@@ -9,7 +9,8 @@ use control::home::Home;
 /// Give folders that this cluster issued new keys and certificates, even if theirs have expired
 #[derive(clap::Args)]
 #[command(after_help = "\
-Run it where the cluster's authority is. The old certificates stay valid until they expire.
+Run it where the cluster's authority is. The old certificates stay valid until they expire:
+if one was stolen, use `understudy revoke`.
 
 Examples:
   understudy renew

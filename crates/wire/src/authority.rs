@@ -64,8 +64,7 @@ impl Authority {
         addresses: &[IpAddr],
         expiry: SystemTime,
     ) -> Result<Credentials, CredentialsError> {
-        // etcd takes the common name for the user's.
-        let mut params = params(&holder.role().dns_name(), expiry);
+        let mut params = params(&holder.common_name(), expiry);
         for name in [holder.dns_name(), holder.role().dns_name()] {
             params.subject_alt_names.push(SanType::DnsName(name.try_into()?));
         }

@@ -16,7 +16,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig, SignatureScheme};
 use webpki::ring::ECDSA_P256_SHA256;
 use webpki::{EndEntityCert, KeyUsage};
 
-use crate::identity::Identity;
+use crate::{Identity, Revoked};
 
 #[derive(Debug, thiserror::Error)]
 pub enum CredentialsError {
@@ -44,7 +44,7 @@ fn damaged(cause: impl ToString) -> CredentialsError {
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub struct Credentials(Arc<Parts>);
+pub struct Credentials(Arc<Parts>, Revoked);
 
 struct Parts {
     identity: Identity,
@@ -70,7 +70,9 @@ impl Credentials {
             return Err(CredentialsError::Exposed(key));
         }
         let authority = read(&folder.join(Self::AUTHORITY_FILE))?;
-        Self::from_pem(authority, read(&folder.join(Self::CERTIFICATE_FILE))?, read(&key)?)
+        let Self(parts, _) =
+            Self::from_pem(authority, read(&folder.join(Self::CERTIFICATE_FILE))?, read(&key)?)?;
+        Ok(Self(parts, Revoked::in_folder(folder)))
     }
 
     pub fn save(&self, folder: &Path) -> Result<(), CredentialsError> {
@@ -99,7 +101,7 @@ impl Credentials {
             .choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256])
             .ok_or_else(|| damaged("the key is not an ECDSA P-256 key"))?;
         let (client, server) = tls_configs(provider, &roots, &certificate, key).map_err(damaged)?;
-        Ok(Self(Arc::new(Parts {
+        let parts = Parts {
             identity,
             expiry,
             authority_pem,
@@ -110,7 +112,8 @@ impl Credentials {
             signer,
             client: Arc::new(client),
             server: Arc::new(server),
-        })))
+        };
+        Ok(Self(Arc::new(parts), Revoked::default()))
     }
 
     pub fn identity(&self) -> Identity {
@@ -119,6 +122,10 @@ impl Credentials {
 
     pub fn expiry(&self) -> SystemTime {
         self.0.expiry
+    }
+
+    pub fn revoked(&self) -> &Revoked {
+        &self.1
     }
 
     pub fn authority_pem(&self) -> &str {
@@ -137,7 +144,7 @@ impl Credentials {
         self.0.client.clone()
     }
 
-    /// Admits any holder of this cluster's credentials. The caller checks the role, with [`Identity::of`].
+    /// Admits any holder of this cluster's credentials. The caller checks the role, and [`Self::revoked`].
     pub fn server_config(&self) -> Arc<ServerConfig> {
         self.0.server.clone()
     }
@@ -155,7 +162,8 @@ impl Credentials {
         let certificate = CertificateDer::from(certificate);
         let identity = verify_certificate(&self.0.roots, &certificate, UnixTime::now()).ok()?;
         let signer = EndEntityCert::try_from(&certificate).ok()?;
-        signer.verify_signature(ECDSA_P256_SHA256, message, signature).ok().map(|()| identity)
+        signer.verify_signature(ECDSA_P256_SHA256, message, signature).ok()?;
+        (!self.revoked().contains(identity)).then_some(identity)
     }
 }
 

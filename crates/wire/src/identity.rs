@@ -41,6 +41,11 @@ impl Role {
         !matches!(self, Role::Admin | Role::Monitor)
     }
 
+    /// Control daemons and etcd members can rewrite the list of the revoked, so it can't hold them back.
+    pub fn is_revocable(self) -> bool {
+        !matches!(self, Role::Control | Role::Etcd)
+    }
+
     /// The name that all holders of this role answer to, for a client that will talk to any of them.
     pub fn dns_name(self) -> String {
         format!("{self}.{DOMAIN}")
@@ -75,10 +80,12 @@ impl Identity {
 
     /// Reads the identity of a certificate that has already been verified.
     pub fn of(certificate: &CertificateDer) -> Option<Self> {
-        webpki::EndEntityCert::try_from(certificate).ok()?.valid_dns_names().find_map(|dns_name| {
-            let (name, role) = dns_name.strip_suffix(DOMAIN)?.strip_suffix('.')?.split_once('.')?;
-            Self::new(role.parse().ok()?, name).ok()
-        })
+        webpki::EndEntityCert::try_from(certificate).ok()?.valid_dns_names().find_map(Self::from_dns_name)
+    }
+
+    pub fn from_dns_name(dns_name: &str) -> Option<Self> {
+        let (name, role) = dns_name.strip_suffix(DOMAIN)?.strip_suffix('.')?.split_once('.')?;
+        Self::new(role.parse().ok()?, name).ok()
     }
 
     pub fn role(&self) -> Role {
@@ -99,6 +106,11 @@ impl Identity {
 
     pub fn dns_name(&self) -> String {
         format!("{}.{}", self.name(), self.role.dns_name())
+    }
+
+    /// What etcd knows this holder as. Each node and gateway has rights of its own there.
+    pub fn common_name(&self) -> String {
+        if matches!(self.role, Role::Node | Role::Gateway) { self.dns_name() } else { self.role.dns_name() }
     }
 
     pub fn server_name(&self) -> ServerName<'static> {

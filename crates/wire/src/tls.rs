@@ -16,7 +16,7 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
-use crate::{Credentials, Identity, Protocol, Role, ServiceId, Topic};
+use crate::{Credentials, Identity, Protocol, Revoked, Role, ServiceId, Topic};
 
 /// The largest frame that a peer may send once it is known.
 pub const MAX_FRAME: usize = 1 << 30;
@@ -88,6 +88,7 @@ pub struct Connection {
     tls: rustls::Connection,
     route: Route,
     roles: &'static [Role],
+    revoked: Revoked,
     /// Known once the peer's hello has arrived.
     peer: Option<Identity>,
     protocol: Option<Protocol>,
@@ -115,7 +116,8 @@ impl Connection {
         route: Route,
     ) -> Result<Self, Error> {
         let tls = rustls::ClientConnection::new(credentials.client_config(), peer.server_name())?;
-        let mut connection = Self::new(TcpStream::connect(address)?, tls.into(), route, &Role::ALL)?;
+        let mut connection =
+            Self::new(credentials, TcpStream::connect(address)?, tls.into(), route, &Role::ALL)?;
         connection.unsent_route = Bytes::copy_from_slice(&route.encode());
         Ok(connection)
     }
@@ -129,10 +131,11 @@ impl Connection {
     ) -> Result<Self, Error> {
         socket.set_nonblocking(true)?;
         let tls = rustls::ServerConnection::new(credentials.server_config())?;
-        Self::new(TcpStream::from_std(socket), tls.into(), route, roles)
+        Self::new(credentials, TcpStream::from_std(socket), tls.into(), route, roles)
     }
 
     fn new(
+        credentials: &Credentials,
         socket: TcpStream,
         mut tls: rustls::Connection,
         route: Route,
@@ -145,6 +148,7 @@ impl Connection {
             tls,
             route,
             roles,
+            revoked: credentials.revoked().clone(),
             peer: None,
             protocol: None,
             early: Vec::new(),
@@ -318,7 +322,7 @@ impl Connection {
     fn admit(&mut self, hello: &[u8]) -> Result<(), Error> {
         let certificate = self.tls.peer_certificates().and_then(<[_]>::first);
         let peer = certificate.and_then(Identity::of).ok_or(Error::Garbled)?;
-        if !self.roles.contains(&peer.role()) {
+        if !self.roles.contains(&peer.role()) || self.revoked.contains(peer) {
             return Err(Error::Forbidden(peer));
         }
         let (version, route) = hello.split_first_chunk().ok_or(Error::Garbled)?;

@@ -48,7 +48,7 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/replicas/{id}/surviving", get(surviving))
         .route("/v1/replicas/{id}/recover", post(recover))
         .with_state(agent);
-    Routes { for_operators, for_onlookers }
+    Routes { for_operators, for_onlookers, for_members: None }
 }
 
 impl Agent {

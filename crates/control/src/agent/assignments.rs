@@ -27,7 +27,7 @@ pub async fn follow(agent: &Agent, session: &Session) -> Result<Infallible> {
     loop {
         for change in &changes {
             change.apply(&prefix, &mut assigned)?;
-            change.apply(keys::GATEWAYS.0, &mut gateways)?;
+            change.apply_claim(keys::GATEWAYS.0, &mut gateways);
         }
         let mut outcome = Ok(());
         // A wiped etcd lists none, and the gateways that the node remembers are still out there.

@@ -5,22 +5,22 @@
 
 mod api;
 mod assignments;
-mod joining;
 mod reports;
 mod stopping;
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 pub use api::{Founding, Holdings};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::Notify;
 use wire::{Credentials, NodeId};
 
 use crate::fleet;
 use crate::home::{ClusterConfig, second_port};
 use crate::https;
-use crate::store::{Store, keys};
+use crate::membership;
+use crate::store::keys;
 use crate::versions::Versions;
 
 pub struct Config {
@@ -58,28 +58,29 @@ pub async fn run(config: Config) -> Result<()> {
     let credentials = config.credentials.clone();
     let agent = Agent { name: node.name(), node, credentials, reports_changed, founded: Arc::default() };
 
-    let store = Store::new(&config.cluster.etcd, &config.credentials);
-    let (object, mut objections) = mpsc::channel(1);
-    let (agent, record, object) = (&agent, &record, &object);
-    let follow = store.while_connected(|session| async move {
-        if let Some(objection) = joining::objection(agent, &session).await? {
-            object.send(objection).await?;
-            return std::future::pending().await;
-        }
-        session.register(&keys::NODES.key(agent.name), record).await?;
-        tokio::select! {
-            outcome = reports::publish(agent, &session) => outcome,
-            outcome = assignments::follow(agent, &session) => outcome,
-        }
-    });
+    let (agent, record, is_in_use) = (&agent, &record, || !agent.node.reports().is_empty());
+    let follow =
+        membership::take_part(&config.cluster, &config.credentials, is_in_use, |session| async move {
+            session.register(&keys::NODES.key(agent.name), record).await?;
+            tokio::select! {
+                outcome = reports::publish(agent, &session) => outcome,
+                outcome = assignments::follow(agent, &session) => outcome,
+            }
+        });
+    tokio::pin!(follow);
     let stop = async {
-        told_to_stop.recv().await;
-        stopping::hand_over(agent).await
+        let outcome = tokio::select! {
+            _ = told_to_stop.recv() => Ok(()),
+            dismissal = &mut follow => Err(dismissal),
+        };
+        // Reports go on meanwhile, so that the handovers are seen for what they are.
+        tokio::select! {
+            handed_over = stopping::hand_over(agent) => handed_over.and(outcome),
+            dismissal = &mut follow, if outcome.is_ok() => Err(dismissal),
+        }
     };
     tokio::select! {
         outcome = stop => outcome,
-        Some(objection) = objections.recv() => bail!(objection),
-        never = follow => match never {},
         never = https::serve(listener, &config.credentials, api::routes(agent.clone())) => match never {},
     }
 }

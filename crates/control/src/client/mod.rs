@@ -68,6 +68,11 @@ impl Cluster {
         self.decide(Method::DELETE, "/v1/gateways", &gateway).await
     }
 
+    pub async fn revoke(&self, holder: Identity) -> Result<()> {
+        self.decide::<()>(Method::POST, "/v1/revocations", &(holder.role(), holder.name())).await?;
+        Ok(self.credentials.revoked().extend(&[holder])?)
+    }
+
     /// Oldest first.
     pub async fn events(&self, after: Time) -> Result<Vec<Event>> {
         self.decide(Method::POST, "/v1/events", &after).await
@@ -113,12 +118,15 @@ impl Cluster {
                         Connection::open(&self.credentials, address, Role::Control.dns_name()).await?;
                     control.get::<()>("/v1/ready").await.map(|()| control)
                 };
-                within(CONNECT_TIMEOUT, connect)
-                    .await
-                    .with_context(|| format!("the control daemon at {address}"))
+                within(CONNECT_TIMEOUT, connect).await.map_err(|failure| match failure {
+                    Failure::Unavailable(cause) => {
+                        cause.context(format!("the control daemon at {address}")).into()
+                    }
+                    refusal => refusal,
+                })
             })
         });
-        Ok(select_ok(attempts).await?.0)
+        select_ok(attempts).await.map(|(control, _)| control)
     }
 
     async fn agent(&self, fleet: &Fleet, node: NodeId) -> Result<Connection, Failure> {

@@ -8,6 +8,7 @@ mod api;
 mod changes;
 mod controller;
 mod history;
+mod holders;
 mod observation;
 mod view;
 
@@ -20,10 +21,10 @@ pub use api::{Admission, Wanted};
 use wire::Credentials;
 
 use crate::home::ClusterConfig;
-use crate::https;
 use crate::placement::Patience;
 use crate::store::{self, Store, keys};
 use crate::versions::Versions;
+use crate::{https, membership};
 use api::Api;
 use history::History;
 use view::View;
@@ -39,22 +40,26 @@ pub async fn run(
     let history = Arc::new(History::default());
     let api = Api { view: current.clone(), service_network: cluster.service_network };
     let mut routes = observation::routes(api.clone(), credentials.clone(), history.clone());
-    routes.for_operators = routes.for_operators.merge(api::routes(api));
-    let (name, current, history) = (credentials.identity(), &current, &history);
-    let store = Store::new(&cluster.etcd, &credentials);
+    routes.for_operators =
+        routes.for_operators.merge(api::routes(api.clone())).merge(holders::for_operators(api.clone()));
+    routes.for_members = Some(holders::for_members(api));
+    let (name, credentials, current, history) = (credentials.identity(), &credentials, &current, &history);
+    let store = Store::new(&cluster.etcd, credentials);
     let follow = store.while_connected(|session| async move {
         session.restrict_access().await?;
+        holders::repeat_revocations(&session, credentials).await?;
         session.transact(Vec::new(), vec![store::put(keys::VERSIONS, &Versions::of_this_build())]).await?;
-        let (view, feed) = View::load(session).await?;
+        let (view, feed) = View::load(session.clone()).await?;
         *current.lock().expect("nothing panics while holding it") = Arc::downgrade(&view);
         tokio::select! {
             outcome = feed => outcome,
+            Err(error) = membership::follow_revocations(&session, credentials) => Err(error),
             outcome = history.follow(&view) => outcome,
             outcome = controller::stand(&view, name.name(), patience) => outcome,
         }
     });
     tokio::select! {
         never = follow => Ok(never),
-        never = https::serve(listener, &credentials, routes) => Ok(never),
+        never = https::serve(listener, credentials, routes) => Ok(never),
     }
 }

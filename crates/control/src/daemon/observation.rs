@@ -46,7 +46,7 @@ pub fn routes(api: Api, credentials: Credentials, history: Arc<History>) -> Rout
         .route("/v1/targets/nodes", get(node_targets))
         .route("/v1/targets/gateways", get(gateway_targets))
         .with_state(observer);
-    Routes { for_operators, for_onlookers }
+    Routes { for_operators, for_onlookers, for_members: None }
 }
 
 fn file(kind: &'static str, text: &'static str) -> MethodRouter<Arc<Observer>> {

@@ -43,11 +43,11 @@ pub struct Mirror {
 impl Mirror {
     fn apply(&mut self, change: &Change) -> Result<()> {
         let fleet = &mut self.fleet;
-        change.apply(keys::NODES.0, &mut fleet.nodes)?;
-        change.apply(keys::GATEWAYS.0, &mut fleet.gateways)?;
+        change.apply_claim(keys::NODES.0, &mut fleet.nodes);
+        change.apply_claim(keys::GATEWAYS.0, &mut fleet.gateways);
         change.apply(keys::SERVICES.0, &mut fleet.services)?;
         if let Some(node) = change.name(keys::REPORTS.0) {
-            match change.value()? {
+            match change.claim() {
                 Some(reports) => {
                     fleet.reports.insert(node, reports);
                     self.lingering.remove(&node);

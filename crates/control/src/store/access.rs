@@ -1,8 +1,8 @@
-//! Who may do what in etcd. It knows a client by the common name in its certificate, which is its role.
+//! Who may do what in etcd. It knows a client by the common name in its certificate.
 
 use anyhow::Result;
 use etcd_client::{Error, Permission, UserAddOptions};
-use wire::Role;
+use wire::{Identity, Role};
 
 use super::{Session, keys, put};
 
@@ -10,58 +10,84 @@ use super::{Session, keys, put};
 const ROOT: &str = "root";
 
 impl Session {
-    /// Confines nodes and gateways to the keys that they need, and shuts operators out. Several control
-    /// daemons may do this at once, and one may finish what another began.
+    /// Shuts out all but the control plane, and those whom it enrols. Several control daemons may do this
+    /// at once, and one may finish what another began.
     pub async fn restrict_access(&self) -> Result<()> {
         if self.revision_of(keys::RESTRICTED).await? != 0 {
             return Ok(());
         }
-        let read = |prefix: &str| Permission::read(prefix).with_prefix();
-        let write = |prefix: &str| Permission::read_write(prefix).with_prefix();
-        let both = [read(keys::SERVICES.0), read(keys::REMOVED.0)];
-        let node = [
-            write(keys::NODES.0),
-            write(keys::REPORTS.0),
-            read(keys::GATEWAYS.0),
-            read(keys::ASSIGNMENTS),
-            read(keys::SPECS),
-            read(keys::VERSIONS),
-        ];
+        let readers = |prefixes: &[&str]| {
+            let for_all = [keys::SERVICES.0, keys::REMOVED.0, keys::REVOKED.0, keys::VERSIONS];
+            Vec::from_iter(for_all.iter().chain(prefixes).map(|it| Permission::read(*it).with_prefix()))
+        };
         self.add_role(ROOT, &[]).await?;
-        self.add_role(Role::Node.as_str(), &[&both[..], &node].concat()).await?;
-        self.add_role(Role::Gateway.as_str(), &[&both[..], &[write(keys::GATEWAYS.0)]].concat()).await?;
-
-        self.add_user(ROOT, ROOT).await?;
-        for role in [Role::Control, Role::Etcd] {
-            self.add_user(&role.dns_name(), ROOT).await?;
-        }
-        for role in [Role::Node, Role::Gateway] {
-            self.add_user(&role.dns_name(), role.as_str()).await?;
+        self.add_role(Role::Node.as_str(), &readers(&[keys::GATEWAYS.0, keys::ASSIGNMENTS, keys::SPECS]))
+            .await?;
+        self.add_role(Role::Gateway.as_str(), &readers(&[])).await?;
+        for user in [ROOT, &Role::Control.dns_name(), &Role::Etcd.dns_name()] {
+            self.add_user(user, &[ROOT]).await?;
         }
         self.client.auth_client().auth_enable().await?;
         self.transact(Vec::new(), vec![put(keys::RESTRICTED, &())]).await.map(drop)
     }
 
+    /// Lets a node or gateway read what its role needs, and write its own records.
+    pub async fn enrol(&self, member: Identity) -> Result<()> {
+        let folders: &[_] =
+            if member.role() == Role::Node { &[keys::NODES, keys::REPORTS] } else { &[keys::GATEWAYS] };
+        let own =
+            Vec::from_iter(folders.iter().map(|folder| Permission::read_write(folder.key(member.name()))));
+        let name = member.common_name();
+        self.add_role(&name, &own).await?;
+        // In this order, a member that can read knows that it has all its rights.
+        self.add_user(&name, &[&name, member.role().as_str()]).await
+    }
+
+    pub async fn expel(&self, member: Identity) -> Result<()> {
+        Ok(allow("user name not found", self.client.auth_client().user_delete(member.common_name()).await)?)
+    }
+
     async fn add_role(&self, role: &str, permissions: &[Permission]) -> Result<()> {
         let mut auth = self.client.auth_client();
-        allow_existing(auth.role_add(role).await)?;
+        allow("already exists", auth.role_add(role).await)?;
         for permission in permissions {
             auth.role_grant_permission(role, permission.clone()).await?;
         }
         Ok(())
     }
 
-    async fn add_user(&self, user: &str, role: &str) -> Result<()> {
+    async fn add_user(&self, user: &str, roles: &[&str]) -> Result<()> {
         let mut auth = self.client.auth_client();
-        allow_existing(auth.user_add(user, "", Some(UserAddOptions::new().with_no_pwd())).await)?;
-        auth.user_grant_role(user, role).await?;
+        allow("already exists", auth.user_add(user, "", Some(UserAddOptions::new().with_no_pwd())).await)?;
+        for role in roles {
+            auth.user_grant_role(user, *role).await?;
+        }
         Ok(())
     }
 }
 
-fn allow_existing<T>(outcome: Result<T, Error>) -> Result<(), Error> {
-    match outcome {
-        Err(Error::GRpcStatus(status)) if status.message().ends_with("already exists") => Ok(()),
-        other => other.map(drop),
+/// Whether a call failed because etcd doesn't know the caller, or gives it no such right.
+pub fn is_denial(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|error| says(error, "permission denied"))
+}
+
+/// etcd turns down the calls that are under way when anyone's rights change. They had no effect.
+pub(super) async fn outlasting_enrolments<T, F>(call: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    loop {
+        match call().await {
+            Err(error) if says(&error, "is old") => {}
+            outcome => return outcome,
+        }
     }
+}
+
+fn allow<T>(complaint: &str, outcome: Result<T, Error>) -> Result<(), Error> {
+    outcome.map(drop).or_else(|error| if says(&error, complaint) { Ok(()) } else { Err(error) })
+}
+
+fn says(error: &Error, ending: &str) -> bool {
+    matches!(error, Error::GRpcStatus(status) if status.message().ends_with(ending))
 }

@@ -30,6 +30,9 @@ pub const SERVICES: Folder = Folder("understudy/fleet/services/");
 /// a record is missing: etcd may have been wiped, or restored from a backup.
 pub const REMOVED: Folder = Folder("understudy/removed/");
 
+/// The holders whose certificates no longer count, by their DNS names.
+pub const REVOKED: Folder = Folder("understudy/revoked/");
+
 /// Written once each role has been confined to its own keys.
 pub const RESTRICTED: &str = "understudy/restricted";
 /// Those of the control daemon that connected last.

@@ -21,6 +21,8 @@ use wire::{Credentials, Role, ServiceSpec};
 
 use crate::fleet::SpecDigest;
 use crate::home::ClusterConfig;
+pub use access::is_denial;
+use access::outlasting_enrolments;
 pub use watch::Change;
 
 /// Long enough to give up on a dead member and renew through the next.
@@ -49,11 +51,11 @@ impl Store {
         Self { members: members.to_vec(), options }
     }
 
-    /// Runs `work` whenever etcd is in reach. It is dropped when contact is lost, and begun afresh, so
-    /// it must read again all that it relies on. The lease outlives a short break.
-    pub async fn while_connected<F>(&self, mut work: impl FnMut(Session) -> F) -> Infallible
+    /// Runs `work` whenever etcd is in reach, until it succeeds. It is dropped when contact is lost, and begun
+    /// afresh, so it must read again all that it relies on. The lease outlives a short break.
+    pub async fn while_connected<T, F>(&self, mut work: impl FnMut(Session) -> F) -> T
     where
-        F: Future<Output = Result<Infallible>>,
+        F: Future<Output = Result<T>>,
     {
         let mut lease = None;
         let mut next = rand::random_range(0..self.members.len());
@@ -68,11 +70,14 @@ impl Store {
                 Ok(session) => {
                     tracing::info!(%member, "connected to etcd");
                     failures = 0;
-                    let Err(error) = tokio::select! {
-                        outcome = session.keep_lease() => outcome,
+                    let outcome = tokio::select! {
+                        Err(error) = session.keep_lease() => Err(error),
                         outcome = work(session.clone()) => outcome,
                     };
-                    tracing::warn!(%member, "lost etcd: {error:#}");
+                    match outcome {
+                        Ok(result) => return result,
+                        Err(error) => tracing::warn!(%member, "lost etcd: {error:#}"),
+                    }
                 }
                 Err(error) => {
                     failures += 1;
@@ -126,7 +131,8 @@ impl Session {
 
     /// Makes all of `writes` if all of `guards` hold, and says at which revision.
     pub async fn transact(&self, guards: Vec<Compare>, writes: Vec<TxnOp>) -> Result<Option<Revision>> {
-        let response = self.kv().txn(Txn::new().when(guards).and_then(writes)).await?;
+        let transaction = &Txn::new().when(guards).and_then(writes);
+        let response = outlasting_enrolments(|| async { self.kv().txn(transaction.clone()).await }).await?;
         let revision = response.header().context("etcd sent no revision")?.revision();
         Ok(response.succeeded().then_some(revision))
     }
@@ -156,7 +162,7 @@ impl Session {
     }
 
     async fn entry(&self, key: &str) -> Result<Option<KeyValue>> {
-        Ok(self.kv().get(key, None).await?.take_kvs().pop())
+        Ok(outlasting_enrolments(|| async { self.kv().get(key, None).await }).await?.take_kvs().pop())
     }
 
     fn kv(&self) -> KvClient {

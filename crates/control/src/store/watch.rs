@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use etcd_client::{EventType, GetOptions, KeyValue, WatchOptions, WatchStream};
 use serde::de::DeserializeOwned;
 
-use super::{Revision, Session, decode};
+use super::{Revision, Session, decode, outlasting_enrolments};
 
 pub struct Watch {
     at_first: Option<Vec<Change>>,
@@ -16,7 +16,8 @@ pub struct Watch {
 
 impl Session {
     pub async fn watch(&self, prefix: &str) -> Result<Watch> {
-        let mut listing = self.kv().get(prefix, Some(GetOptions::new().with_prefix())).await?;
+        let list = || async { self.kv().get(prefix, Some(GetOptions::new().with_prefix())).await };
+        let mut listing = outlasting_enrolments(list).await?;
         let listed_at = listing.header().context("etcd sent no revision")?.revision();
         let options = WatchOptions::new().with_prefix().with_start_revision(listed_at + 1);
         let mut watches = self.client.watch_client().max_decoding_message_size(usize::MAX);
@@ -72,6 +73,20 @@ impl Change {
     /// The rest of the key, if it starts with `prefix`.
     pub fn name<K: FromStr>(&self, prefix: &str) -> Option<K> {
         self.key().strip_prefix(prefix)?.parse().ok()
+    }
+
+    /// As [`Self::value`], for what a node or gateway wrote. Its nonsense must not stop anyone else.
+    pub fn claim<T: DeserializeOwned>(&self) -> Option<T> {
+        self.value().inspect_err(|error| tracing::warn!("{error:#}")).ok().flatten()
+    }
+
+    /// As [`Self::apply`], for a [claim](Self::claim).
+    pub fn apply_claim<K: FromStr + Ord, V: DeserializeOwned>(&self, prefix: &str, map: &mut BTreeMap<K, V>) {
+        let Some(name) = self.name(prefix) else { return };
+        match self.claim() {
+            Some(value) => map.insert(name, value),
+            None => map.remove(&name),
+        };
     }
 
     /// Makes this change in `map`, if the key starts with `prefix`.

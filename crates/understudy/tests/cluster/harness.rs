@@ -24,7 +24,7 @@ use wire::NodeId;
 pub const UNDERSTUDY: &str = env!("CARGO_BIN_EXE_understudy");
 
 /// How long a condition may take to come about before it is taken never to.
-const PATIENCE: Duration = Duration::from_secs(90);
+pub const PATIENCE: Duration = Duration::from_secs(90);
 const CORES_FOR_A_CLUSTER: usize = 4;
 const LOG_LINES_SHOWN: usize = 25;
 

@@ -67,7 +67,8 @@ impl Door {
             Kind::Node(_) | Kind::GatewayTunnel => &[Role::Node],
             Kind::Heartbeats => &[Role::Node, Role::Gateway],
             Kind::ReplicaTunnel => &[Role::Gateway],
-            Kind::Agent | Kind::Control => &[Role::Admin, Role::Monitor, Role::Control],
+            Kind::Agent => &[Role::Admin, Role::Monitor, Role::Control],
+            Kind::Control => &[Role::Admin, Role::Monitor, Role::Control, Role::Node, Role::Gateway],
             Kind::EtcdPeers => &[Role::Etcd],
             Kind::EtcdClients | Kind::GatewayHealth => &Role::ALL,
         }

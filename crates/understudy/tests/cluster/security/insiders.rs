@@ -4,7 +4,6 @@ use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use control::health::State;
-use etcd_client::{Certificate, Client, ConnectOptions, GetOptions, Identity, TlsOptions};
 use lab::dev::{Layout, Machine};
 use wire::tls::Route;
 use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody, Stamp};
@@ -160,47 +159,4 @@ fn a_gateway_lets_out_only_a_services_own_address_in_its_current_term() {
         assert!(client.recv(&mut []).is_err());
     });
     assert_unharmed(load);
-}
-
-#[test]
-fn etcd_confines_each_role_to_its_own_keys() {
-    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
-    let folders = [
-        "fleet/services/",
-        "fleet/drains/",
-        "fleet/reports/",
-        "fleet/gateways/",
-        "assignments/",
-        "specs/",
-        "removed/",
-    ];
-    let rights = async |role| {
-        let credentials = issue(&cluster, role);
-        let tls = TlsOptions::new()
-            .ca_certificate(Certificate::from_pem(credentials.authority_pem()))
-            .identity(Identity::from_pem(credentials.certificate_pem(), credentials.key_pem()));
-        let member = format!("https://{}:2379", Machine::Etcd(1).address());
-        let mut etcd = Client::connect([member], Some(ConnectOptions::new().with_tls(tls))).await.unwrap();
-        let mut rights = Vec::new();
-        for folder in folders {
-            let key = format!("understudy/{folder}");
-            let reads = etcd.get(key.as_str(), Some(GetOptions::new().with_prefix())).await.is_ok();
-            rights.push(if etcd.delete(key, None).await.is_ok() {
-                'w'
-            } else if reads {
-                'r'
-            } else {
-                '-'
-            });
-        }
-        assert!(role == Role::Control || etcd.auth_disable().await.is_err());
-        String::from_iter(rights)
-    };
-    cluster.as_operator(async |_| {
-        assert_eq!(rights(Role::Control).await, "wwwwwww");
-        assert_eq!(rights(Role::Node).await, "r-wrrrr");
-        assert_eq!(rights(Role::Gateway).await, "r--w--r");
-        assert_eq!(rights(Role::Admin).await, "-------");
-        Ok(())
-    });
 }

@@ -3,5 +3,6 @@
 mod confinement;
 mod doors;
 mod insiders;
+mod rights;
 mod strangers;
 mod visitor;

@@ -1,0 +1,39 @@
+//! `understudy revoke`
+
+use anyhow::{Result, ensure};
+use control::fleet::Scope;
+use control::home::Home;
+use wire::{Identity, Role};
+
+use crate::operator::with_cluster;
+
+/// Shut out every certificate of one holder, for good
+#[derive(clap::Args)]
+#[command(after_help = "\
+The name can't be used again. A daemon that runs under it stops.
+
+Examples:
+  understudy revoke admin alice
+  understudy drain n7 && understudy revoke node n7")]
+pub struct Arguments {
+    /// node, gateway, admin or monitor
+    role: Role,
+    name: String,
+    /// Revoke a node although it holds replicas. They are lost, as if its machine had died
+    #[arg(long)]
+    force: bool,
+}
+
+pub fn main(home: &Home, Arguments { role, name, force }: Arguments) -> Result<()> {
+    let holder = Identity::new(role, &name)?;
+    with_cluster(home, async |cluster| {
+        if let Some(node) = holder.node().filter(|_| !force) {
+            let count = cluster.fleet(Scope::All).await?.replicas_on(node);
+            ensure!(
+                count == 0,
+                "{count} services count on {node}: run `understudy drain {node}` first, or add --force"
+            );
+        }
+        cluster.revoke(holder).await.map(|()| println!("{holder} is revoked"))
+    })
+}

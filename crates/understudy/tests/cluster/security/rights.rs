@@ -1,0 +1,131 @@
+//! What each holder may do in etcd and at the API, and that a revoked one may do nothing.
+
+use std::fs;
+
+use control::health::State;
+use control::https::Connection;
+use etcd_client::{Certificate, Client, ConnectOptions, GetOptions, Identity, TlsOptions};
+use lab::dev::{Layout, Machine};
+use wire::tls::Route;
+use wire::{Credentials, Role};
+
+use super::doors::{Door, Kind, credentials_of};
+use super::visitor::{Tunneller, issue, visit};
+use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
+
+async fn etcd_as(credentials: &Credentials) -> Client {
+    let tls = TlsOptions::new()
+        .ca_certificate(Certificate::from_pem(credentials.authority_pem()))
+        .identity(Identity::from_pem(credentials.certificate_pem(), credentials.key_pem()));
+    let member = format!("https://{}:2379", Machine::Etcd(1).address());
+    Client::connect([member], Some(ConnectOptions::new().with_tls(tls))).await.unwrap()
+}
+
+async fn control_as(credentials: &Credentials) -> Connection {
+    let address = (Machine::Control(1).address(), 7420).into();
+    Connection::open(credentials, address, Role::Control.dns_name()).await.unwrap()
+}
+
+/// For each folder of keys, whether a holder may write in it, only read it, or neither.
+async fn rights(credentials: &Credentials) -> String {
+    let folders = "fleet/services fleet/drains fleet/nodes fleet/reports fleet/gateways assignments specs removed revoked";
+    let (mut etcd, mut rights) = (etcd_as(credentials).await, String::new());
+    for folder in folders.split(' ') {
+        let key = format!("understudy/{folder}/");
+        let reads = etcd.get(key.as_str(), Some(GetOptions::new().with_prefix())).await.is_ok();
+        let writes = etcd.delete(key + "other", None).await.is_ok();
+        rights.push(if writes { 'w' } else { ['-', 'r'][usize::from(reads)] });
+    }
+    assert!(credentials.identity().role() == Role::Control || etcd.auth_disable().await.is_err());
+    rights
+}
+
+#[test]
+fn etcd_confines_each_holder_to_its_own_keys() {
+    let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
+    let [node, gateway] = [Machine::Node(1), Machine::Gateway(1)].map(|it| credentials_of(&cluster, it));
+    cluster.as_operator(async |_| {
+        assert_eq!(rights(&issue(&cluster, Role::Control)).await, "wwwwwwwww");
+        assert_eq!(rights(&node).await, "r---rrrrr");
+        assert_eq!(rights(&gateway).await, "r------rr");
+        assert_eq!(rights(&issue(&cluster, Role::Admin)).await, "---------");
+        for member in [&node, &gateway] {
+            for key in ["nodes/n2", "nodes/n10", "reports/n2", "gateways/g2"] {
+                assert!(
+                    etcd_as(member).await.put(format!("understudy/fleet/{key}"), "", None).await.is_err()
+                );
+            }
+            for path in ["/v1/fleet", "/metrics"] {
+                assert!(control_as(member).await.send(Default::default(), path, "".into()).await.is_err());
+            }
+        }
+        etcd_as(&node).await.put("understudy/fleet/nodes/n1", "nonsense", None).await?;
+        Ok(())
+    });
+    // Nonsense in its own record harms only itself.
+    await_value(|| cluster.fleet().nodes.len(), |count| *count == 3);
+    cluster.ok("run late -- sleep 600");
+}
+
+#[test]
+fn a_revoked_node_or_gateway_stops_and_its_certificate_opens_nothing() {
+    let cluster = TestCluster::with(Layout { nodes: 4, racks: 4, ..Layout::default() });
+    let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+    let status = cluster.status("kv");
+    let (victim, peer) = (machine(status.primary.unwrap()), machine(status.backups[0]));
+    let (stolen, id) = (credentials_of(&cluster, victim), *cluster.fleet().services.keys().next().unwrap());
+    let door = |kind| Door { machine: peer, address: (peer.address(), 7400).into(), kind };
+    let gets_the_image = || {
+        let (door, request) =
+            (door(Kind::Node(Route::Replica(id))), super::insiders::request_for_the_image());
+        cluster.among_clients(|| visit(&cluster, &door, Some(&stolen), &request).answered)
+    };
+    assert!(gets_the_image());
+
+    cluster.refused(&format!("revoke node {victim}"), "understudy drain");
+    cluster.ok(&format!("revoke node {victim} --force"));
+    await_value(gets_the_image, |gets| !gets);
+    cluster.ok("revoke gateway g2");
+    for gone in [victim, Machine::Gateway(2)] {
+        await_value(|| cluster.lab.is_running(gone), |is_running| !is_running);
+        assert!(fs::read_to_string(cluster.lab.log(gone)).unwrap().contains("has been revoked"));
+    }
+    let is_clear = |it: &control::status::ServiceStatus| {
+        it.state == State::Protected && !it.members.map(machine).contains(&victim)
+    };
+    await_value(|| cluster.status("kv"), is_clear);
+
+    cluster.among_clients(|| {
+        let knock = Tunneller::knock(door(Kind::Heartbeats).address, &stolen);
+        // This is answered after the knock would have been.
+        Tunneller::open(door(Kind::Heartbeats).address, &issue(&cluster, Role::Node));
+        assert!(!knock.has_mail());
+    });
+    assert_eq!(cluster.as_operator(async |_| Ok(rights(&stolen).await)), "---------");
+    cluster.refused(&format!("issue node {victim} --address 192.0.2.1 --rack r1"), "another name");
+    assert_unharmed(load);
+
+    cluster.ok("dev fault wipe etcd");
+    await_value(|| cluster.fleet().reports.len(), |count| *count == 3);
+    cluster.ok(&format!("dev fault restart {victim}"));
+    await_value(|| cluster.lab.is_running(victim), |is_running| !is_running);
+}
+
+#[test]
+fn a_revoked_operator_is_cut_off_in_mid_conversation() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.refused("revoke admin admin", "another admin");
+    cluster.refused("revoke control c1", "new cluster");
+    let thief = issue(&cluster, Role::Admin);
+    cluster.as_operator(async |operator| {
+        let mut control = control_as(&thief).await;
+        control.get::<()>("/v1/ready").await?;
+        operator.revoke(thief.identity()).await?;
+        let refusal = async {
+            while control.get::<()>("/v1/ready").await.is_ok() {}
+            control.get::<()>("/v1/ready").await.unwrap_err().to_string()
+        };
+        assert!(tokio::time::timeout(crate::harness::PATIENCE, refusal).await?.contains("has been revoked"));
+        Ok(())
+    });
+}

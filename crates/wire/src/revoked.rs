@@ -1,0 +1,36 @@
+//! The holders whose certificates no longer count, in a file beside one's own credentials.
+//!
+//! It is read at each handshake, so all of a machine's processes follow it without being told.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use crate::credentials::write_private;
+use crate::{CredentialsError, Identity};
+
+/// Credentials that are not on disk have an empty list.
+#[derive(Clone, Default)]
+pub struct Revoked(Option<PathBuf>);
+
+impl Revoked {
+    pub fn in_folder(credentials: &Path) -> Self {
+        Self(Some(credentials.join("revoked")))
+    }
+
+    pub fn holders(&self) -> Vec<Identity> {
+        let text = self.0.as_ref().and_then(|file| fs::read_to_string(file).ok()).unwrap_or_default();
+        text.lines().filter_map(Identity::from_dns_name).collect()
+    }
+
+    pub fn contains(&self, holder: Identity) -> bool {
+        self.holders().contains(&holder)
+    }
+
+    /// The list only grows.
+    pub fn extend(&self, holders: &[Identity]) -> Result<(), CredentialsError> {
+        let known = self.holders();
+        let new: Vec<_> = holders.iter().filter(|holder| !known.contains(holder)).collect();
+        let Some(file) = self.0.as_ref().filter(|_| !new.is_empty()) else { return Ok(()) };
+        write_private(file, &String::from_iter(known.iter().chain(new).map(|it| it.dns_name() + "\n")))
+    }
+}
