@@ -1,7 +1,8 @@
 .PHONY: deb fixtures simulate build campaign compatibility conformance demo test lint bench disk-use packages
 .PHONY: bench-targets bench-baseline bench-failover bench-crowds bench-endurance bench-fleet bench-programs
 
-build: packages
+build:
+	@scripts/install-packages scripts/packages-to-build.txt
 	cargo build --release --locked --workspace
 	@! grep -q -e UNDERSTUDY_SABOTAGE -e UNDERSTUDY_RELEASES_AHEAD target/release/understudy || { echo "test hooks are in the release build"; exit 1; }
 
@@ -13,9 +14,11 @@ demo: build
 
 test: lint
 	cargo build --locked --workspace
-	scripts/as-root cargo test --locked --workspace
+	scripts/as-root cargo test --locked --workspace --no-fail-fast
 
 lint: packages
+	@cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
+	@cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
 
@@ -30,32 +33,32 @@ FOR_EACH = set -e; for program in $(PROGRAMS); do
 
 bench: bench-targets bench-baseline bench-failover bench-crowds bench-endurance bench-fleet bench-programs
 
-bench-targets: build
+bench-targets: packages build
 	$(FOR_EACH) $(UNDERSTUDY) bench targets --program $$program $(RUNS_OF) --plot target/latency-$$program.svg; done
 	scripts/as-root cargo bench --locked -p sandbox
 
 # With whole pages, loading 1 GB into Redis takes many minutes.
-bench-baseline: build
+bench-baseline: packages build
 	scripts/baseline bench latency --program dispatch $(RUNS_OF)
 	scripts/baseline bench latency --program redis --heap 200M $(RUNS_OF)
 
-bench-failover: build
+bench-failover: packages build
 	$(FOR_EACH) $(UNDERSTUDY) bench failover --program $$program --runs $(RUNS); done
 	$(UNDERSTUDY) bench sentinel --runs $(RUNS)
 
-bench-crowds: build
+bench-crowds: packages build
 	$(FOR_EACH) $(UNDERSTUDY) bench density --program $$program $(RUNS_OF); done
 	$(FOR_EACH) $(UNDERSTUDY) bench neighbours --program $$program $(RUNS_OF); done
 
 # A failover makes it fail.
-bench-endurance: build
+bench-endurance: packages build
 	$(FOR_EACH) $(UNDERSTUDY) bench latency --program $$program --heap 2G --duration 10m; done
 
-bench-fleet: build
+bench-fleet: packages build
 	$(UNDERSTUDY) bench gateways
 	$(UNDERSTUDY) bench scale --nodes 30 --drained 2 --plot target/scale.svg
 
-bench-programs: build
+bench-programs: packages build
 	$(UNDERSTUDY) bench latency --program java --duration 60s --native
 	$(UNDERSTUDY) bench latency --program java --duration 60s
 	$(UNDERSTUDY) bench latency --program threads --connections 64
@@ -66,17 +69,17 @@ bench-programs: build
 SEED = 1
 FAULTS = 1000
 
-campaign: build
+campaign: packages build
 	rm -rf target/campaign
 	$(UNDERSTUDY) campaign --seed $(SEED) --faults $(FAULTS) --out target/campaign
 
 simulate: packages
 	cargo run --locked -p simulator -- --seeds 100000
 
-disk-use: build
+disk-use: packages build
 	scripts/as-root scripts/disk-use
 
-conformance: build
+conformance: packages build
 	scripts/as-root tests/conformance/run cpython
 	scripts/as-root tests/conformance/run libuv
 	scripts/as-root tests/conformance/run posix
@@ -90,4 +93,4 @@ fixtures: packages
 	scripts/as-root env UNDERSTUDY_REWRITE_FIXTURES=1 cargo test --locked --workspace --test cluster operating::fixtures
 
 packages:
-	@scripts/install-packages
+	@scripts/install-packages scripts/packages-to-build.txt scripts/packages.txt

@@ -9,6 +9,7 @@ mod assignment;
 mod channel;
 mod config;
 mod daemon;
+mod damage;
 mod folder;
 pub mod listing;
 mod process;

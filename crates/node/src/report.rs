@@ -84,6 +84,8 @@ pub struct Logs {
 pub struct Surviving {
     pub term: Term,
     pub index: u64,
+    /// Whether it is what can be read of files that were found damaged.
+    pub was_set_aside: bool,
 }
 
 /// A replica's use of its machine. Counters start again with its process.

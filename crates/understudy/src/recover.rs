@@ -15,6 +15,10 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Show what each copy of a holding service has, and go on from the best if told to
 #[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  understudy recover kv                  # changes nothing
+  understudy recover kv --accept-loss")]
 pub struct Arguments {
     name: ServiceName,
     /// Go on from the best copy. Answers given after it are forgotten, and all connections are reset
@@ -35,7 +39,10 @@ pub fn main(home: &Home, Arguments { name, accept_loss }: Arguments) -> Result<(
         let ask = async |node| (node, cluster.surviving(fleet, service, node).await);
         let copies = join_all(service.holders().map(ask)).await;
         let rows = copies.iter().map(|(node, copy)| match copy {
-            Ok(Some(copy)) => [node.to_string(), format!("term {}, epoch {}", copy.term, copy.index)],
+            Ok(Some(copy)) => {
+                let source = if copy.was_set_aside { ", in files that were set aside" } else { "" };
+                [node.to_string(), format!("term {}, epoch {}{source}", copy.term, copy.index)]
+            }
             Ok(None) => [node.to_string(), "nothing usable".to_owned()],
             Err(error) => [node.to_string(), format!("unknown, and perhaps the newest: {error:#}")],
         });

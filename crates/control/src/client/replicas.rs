@@ -59,7 +59,7 @@ impl Cluster {
         node: NodeId,
     ) -> Result<Option<Surviving>> {
         let mut agent = self.agent(fleet, node).await?;
-        Ok(within(CALL_TIMEOUT, agent.get(&format!("/v1/replicas/{}/surviving", service.id))).await?)
+        Ok(within(SLOW_TIMEOUT, agent.get(&format!("/v1/replicas/{}/surviving", service.id))).await?)
     }
 
     /// Goes on from the copy on `node`, and gives up whatever came after it.

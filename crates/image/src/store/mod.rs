@@ -25,6 +25,7 @@ use state::ContentHash;
 
 use self::disk::Disk;
 use self::log::Record;
+pub use self::recovery::salvage;
 use self::writer::{Job, Writer};
 use crate::{BlobStore, Image};
 

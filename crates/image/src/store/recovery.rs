@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -20,6 +21,35 @@ const UNFINISHED_FORMAT: &str = "format.new";
 const FORMAT: Envelope<1> = Envelope(b'F');
 
 pub fn recover(disk: &Arc<Disk>, progress: &Progress) -> Result<(Log, Recovered), StoreError> {
+    let Found { recovered, salt, segments, next_batch, is_whole, checkpoint_size } = read(disk)?;
+    if !is_whole {
+        return Err(corrupt(
+            disk,
+            "",
+            &format!("batch {next_batch} of the log was synced, but is not there"),
+        ));
+    }
+    progress.checkpoint_size.store(checkpoint_size, Ordering::Relaxed);
+    progress.log_size.store(segments.iter().map(|segment| segment.used).sum(), Ordering::Relaxed);
+    Ok((Log::resume(Arc::clone(disk), salt, next_batch, segments)?, recovered))
+}
+
+/// What is left of a damaged folder: its checkpoint, which must be sound, and its log as far as the damage.
+pub fn salvage(folder: &Path) -> Result<Recovered, StoreError> {
+    Ok(read(&Disk::open(folder, None)?)?.recovered)
+}
+
+struct Found {
+    recovered: Recovered,
+    salt: Salt,
+    segments: Vec<Segment>,
+    next_batch: u64,
+    /// Whether the log has every batch that is known to have been synced.
+    is_whole: bool,
+    checkpoint_size: u64,
+}
+
+fn read(disk: &Arc<Disk>) -> Result<Found, StoreError> {
     let names = disk.names()?;
     let has = |name: &str| names.iter().any(|found| found == name);
     let files: Vec<u64> =
@@ -41,17 +71,12 @@ pub fn recover(disk: &Arc<Disk>, progress: &Progress) -> Result<(Log, Recovered)
         records.into_iter().for_each(|record| recovered.replay(record));
         next_batch += 1;
     }
-    if next_batch < scan.begun.max(header.next_batch) {
-        return Err(corrupt(
-            disk,
-            "",
-            &format!("batch {next_batch} of the log was synced, but is not there"),
-        ));
+    if next_batch < header.next_batch {
+        // These may have been replaced before the checkpoint was taken.
+        recovered.entries.clear();
     }
-
-    progress.checkpoint_size.store(checkpoint_size, Ordering::Relaxed);
-    progress.log_size.store(segments.iter().map(|segment| segment.used).sum(), Ordering::Relaxed);
-    Ok((Log::resume(Arc::clone(disk), salt, next_batch, segments)?, recovered))
+    let is_whole = next_batch >= scan.begun.max(header.next_batch);
+    Ok(Found { recovered, salt, segments, next_batch, is_whole, checkpoint_size })
 }
 
 impl Recovered {

@@ -295,3 +295,22 @@ fn a_long_log_asks_for_a_checkpoint() {
     running.checkpoint(65, &recovered.image);
     assert!(!running.store.wants_checkpoint());
 }
+
+#[test]
+fn a_log_is_salvaged_as_far_as_its_damage() {
+    let machine = Machine::new();
+    let (mut running, _) = machine.start();
+    for index in 1..=4 {
+        running.store.append(entry(2 * index, 100));
+        running.sync().unwrap();
+    }
+    drop(running);
+    for file in machine.files() {
+        let third = entry(6, 100).bytes;
+        if let Some(at) = fs::read(&file).unwrap().windows(third.len()).position(|bytes| bytes == third) {
+            OpenOptions::new().write(true).open(file).unwrap().write_all_at(&[0], at as u64 + 50).unwrap();
+        }
+    }
+    assert!(matches!(machine.start_with(None), Err(StoreError::Corrupt(_))));
+    assert_eq!(image::store::salvage(&machine.folder()).unwrap().entries, [entry(2, 100), entry(4, 100)]);
+}

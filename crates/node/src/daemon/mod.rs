@@ -14,6 +14,7 @@ mod overload;
 mod patience;
 mod rebuilds;
 mod reception;
+mod recovery;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -33,7 +34,7 @@ pub use self::machine::{can_hide_cpu_features, cpu_features};
 use crate::channel::{Answer, Order, Question};
 use crate::folder::{self, Folder};
 use crate::uplink::Uplink;
-use crate::{Assignment, Config, GatewayAddress, Logs, ReplicaRole, Report, Surviving, Usage};
+use crate::{Assignment, Config, GatewayAddress, Logs, ReplicaRole, Report, Usage};
 
 /// A handle on the daemon, whose threads run until the process ends. Calls block, most only briefly.
 #[derive(Clone)]
@@ -219,19 +220,6 @@ impl Node {
         self.0.hosted(service)?.ask(Question::Files { path: path.to_owned() }, Some(archive.as_fd()))?;
         archive.rewind()?;
         Ok(archive)
-    }
-
-    /// What this node's copy holds, or `None` if it has nothing usable.
-    pub fn surviving(&self, service: ServiceId) -> Result<Option<Surviving>> {
-        match self.0.hosted(service)?.ask(Question::Surviving, None)? {
-            Answer::Surviving(copy) => Ok(copy),
-            _ => bail!("the replica answered another question"),
-        }
-    }
-
-    /// Goes on from this node's copy, accepting the loss of anything later. Old connections are reset.
-    pub fn recover(&self, service: ServiceId) -> Result<()> {
-        self.0.hosted(service)?.ask(Question::Recover, None).map(drop)
     }
 }
 

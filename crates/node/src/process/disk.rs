@@ -1,18 +1,17 @@
 //! The replica's log and checkpoints, in the terms of [`replica`].
 
-use std::collections::{BTreeSet, VecDeque};
-use std::fs;
+use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use image::store::{self, Recovered, Store, StoreError, Ticket};
 use image::{BlobStore, Image};
 use mio::Waker;
 use replica::{Entry, Mark, Position, Saved, SyncId};
 use wire::Term;
 
-const ASIDE: &str = "damaged";
+use crate::damage::{self, check_blobs, set_aside};
 
 pub(super) struct Disk {
     folder: PathBuf,
@@ -36,10 +35,10 @@ impl Disk {
             Err(damage @ StoreError::Corrupt(_)) => return Err(set_aside(folder, damage.into())),
             opened => opened?,
         };
+        check_blobs(blobs, &image, &entries).map_err(|damage| set_aside(folder, damage))?;
         let entry = |store::Entry { index, term, bytes }| Entry { index, term: Term(term), bytes };
         let mark = Mark { index: mark.index, term: Term(mark.term), note: mark.note };
         let saved = Saved { meta, mark, entries: entries.into_iter().map(entry).collect() };
-        check_blobs(blobs, &image, &saved.entries).map_err(|damage| set_aside(folder, damage))?;
         Ok((
             Self { folder: folder.to_owned(), store, written: Position::default(), syncs: VecDeque::new() },
             image,
@@ -73,10 +72,7 @@ impl Disk {
 
     /// The replica has its vote again.
     pub fn repaired(&self) {
-        let aside = self.folder.with_extension(ASIDE);
-        if aside.exists() {
-            std::thread::spawn(|| fs::remove_dir_all(aside));
-        }
+        damage::discard(&self.folder);
     }
 
     pub fn sync(&mut self, id: SyncId) {
@@ -98,26 +94,4 @@ impl Disk {
 
 fn stored(mark: Mark) -> store::Mark {
     store::Mark { index: mark.index, term: mark.term.0, note: mark.note }
-}
-
-fn check_blobs(blobs: &BlobStore, image: &Image, entries: &[Entry]) -> Result<()> {
-    let mut needed: BTreeSet<_> = image.blobs().collect();
-    for epoch in entries.iter().filter_map(Entry::epoch) {
-        needed.extend(image::blobs_needed(&epoch)?);
-    }
-    // Each is checked, since that is what removes the damaged ones.
-    let lost = needed.into_iter().filter(|blob| !blobs.verify(*blob).unwrap_or(false)).count();
-    ensure!(lost == 0, "{lost} base files are damaged or missing");
-    Ok(())
-}
-
-/// Damaged data is kept until the replica is repaired, in case the other copies are lost too and someone
-/// must salvage it. If some is kept already, what was written since was never a whole copy.
-pub(super) fn set_aside(folder: &Path, damage: anyhow::Error) -> anyhow::Error {
-    let aside = folder.with_extension(ASIDE);
-    let moved = if aside.exists() { fs::remove_dir_all(folder) } else { fs::rename(folder, &aside) };
-    match moved.context("can't set damaged data aside") {
-        Ok(()) => damage.context(format!("moved the replica's data to {}", aside.display())),
-        Err(error) => error,
-    }
 }

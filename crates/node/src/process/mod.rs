@@ -52,6 +52,7 @@ pub(crate) use self::records::LOG_BYTES;
 use self::reporting::Reporting;
 use self::tidying::Tidying;
 use crate::channel::{Channel, Life, Notice, Order};
+use crate::damage::set_aside;
 use crate::folder::{self, Folder};
 use crate::trace::{Event, Trace, packet_hash};
 use crate::uplink::Uplink;
@@ -170,7 +171,7 @@ impl Process {
         let replica_config =
             replica::Config { service, node: name, id, durability, limits: Limits::default() };
         let replica = Replica::new(Moment(0), replica_config, saved)
-            .map_err(|damage| disk::set_aside(&folder.store(service), damage.into()))?;
+            .map_err(|damage| set_aside(&folder.store(service), damage.into()))?;
         Ok(Self {
             name,
             origin: Instant::now(),

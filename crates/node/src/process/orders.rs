@@ -117,9 +117,11 @@ impl Process {
             }
             Question::Surviving => {
                 let last = self.replica.last();
-                Answer::Surviving(
-                    (last.index > 0).then_some(Surviving { term: last.term, index: last.index }),
-                )
+                Answer::Surviving((last.index > 0).then_some(Surviving {
+                    term: last.term,
+                    index: last.index,
+                    was_set_aside: false,
+                }))
             }
             Question::Recover => {
                 self.replica

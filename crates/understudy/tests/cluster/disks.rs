@@ -1,8 +1,10 @@
 //! One replica's disk is damaged, full, failing or slow: the service goes on, and the replica is repaired.
 
 use std::fs::{self, OpenOptions};
+use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use control::health::State;
 use lab::dev::{Action, DiskFault, Machine, Target};
@@ -193,6 +195,36 @@ fn in_disk_mode_a_full_or_failing_disk_takes_its_replica_out_until_it_is_mended(
 #[test]
 fn in_memory_mode_a_full_or_failing_disk_takes_its_replica_out_until_it_is_mended() {
     survive_broken_disks("memory");
+}
+
+#[test]
+fn recover_goes_on_from_files_that_were_set_aside_if_nothing_else_is_left() {
+    let (cluster, nodes) = (three_nodes(), [1, 2, 3].map(Machine::Node));
+    let target = cluster.run_redis("kv", "--durability disk");
+    let redis = |command| cluster.ok(&format!("dev exec -- redis-cli -h {} {command}", target.address.ip()));
+    drop(cluster.connect("kv", 6379));
+    redis("set kept yes");
+    let store = |node| files(&cluster.lab.disk(node).join("replicas"), "").remove(0).join("store");
+    let await_setting_aside = |node| await_value(|| store(node).with_extension("damaged").exists(), |it| *it);
+    let before = cluster.await_state("kv", State::Protected);
+    let (primary, backups) = (machine(before.primary.unwrap()), before.backups.iter().map(|it| machine(*it)));
+
+    // Both backups' writes fail, and then the primary's disk is lost.
+    backups.clone().for_each(|node| cluster.lab.set_disk_fault(node, Some(DiskFault::Failing)).unwrap());
+    let _unanswered =
+        cluster.among_clients(|| TcpStream::connect_timeout(&target.address, Duration::from_secs(1)));
+    backups.clone().for_each(|node| assert!(await_setting_aside(node)));
+    cluster.lab.fault(Action::Kill, &[Target::Nodes]).unwrap();
+    nodes.into_iter().for_each(|node| cluster.lab.set_disk_fault(node, None).unwrap());
+    cluster.ok(&format!("dev fault wipe {primary}"));
+    backups.for_each(|node| cluster.lab.fault(Action::Restart, &[node.into()]).unwrap());
+
+    let shown = || String::from_utf8(cluster.command("recover kv").output().unwrap().stdout).unwrap();
+    await_value(shown, |table| table.matches("set aside").count() == 2 && table.contains("nothing usable"));
+    assert_eq!(cluster.status("kv").state, State::Holding);
+    cluster.ok("recover kv --accept-loss");
+    cluster.await_state("kv", State::Protected);
+    assert_eq!(redis("get kept"), "yes\n");
 }
 
 /// Each sync takes longer than the load allows for a stall, so no answer can have waited for one.
