@@ -125,7 +125,7 @@ fn mq_timedreceive(cx: &mut Call, fd: Fd, to: GuestAddr, room: u64, priority_to:
 
 fn block(cx: &mut Call, file: &OpenFile, wait: Wait, until: UserPtr<TimeSpec>) -> Outcome {
     require(!file.is_nonblocking(), Errno::EAGAIN)?;
-    let until = cx.read_unless_null(until)?.map(TimeSpec::to_duration).transpose()?;
+    let until = cx.read_timeout(until)?;
     let deadline = until.map(|reading| cx.moment_at(Clock::Wall, reading));
     require(deadline.is_none_or(|deadline| cx.now() < deadline), Errno::ETIMEDOUT)?;
     wait.until(deadline).block()

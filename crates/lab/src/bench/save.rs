@@ -72,11 +72,11 @@ fn measure(redis: &Redis, arguments: &Arguments) -> Result<Save> {
     };
     let plan = Plan { rate: arguments.options.rate, warm_up: WARM_UP, ..Plan::default() };
     let load = cluster.load(&[target], &plan)?;
-    let before = Meter::start(&cluster, backup)?;
+    let before = Meter::start(cluster, backup)?;
     thread::sleep(WARM_UP);
     let usual_rate = before.read()?.received_bytes_per_second;
 
-    let (meter, start) = (Meter::start(&cluster, backup)?, Instant::now());
+    let (meter, start) = (Meter::start(cluster, backup)?, Instant::now());
     redis.save()?;
     let (seconds, rate) = (start.elapsed().as_secs_f64(), meter.read()?.received_bytes_per_second);
     let latency = checked(load)?.total.latency;

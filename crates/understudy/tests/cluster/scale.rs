@@ -154,8 +154,8 @@ fn a_fleet_that_keeps_stumbling_stops_failing_over_and_still_replaces_a_dead_mac
         }
         await_all(&cluster, is_protected).iter().map(|status| status.term.0).sum::<u64>()
     };
-    let learned = (0..2).map(|_| stumble_and_count_terms()).last();
-    assert_eq!((0..3).map(|_| stumble_and_count_terms()).last(), learned);
+    let [_, learned, _, _, last] = [(); 5].map(|()| stumble_and_count_terms());
+    assert_eq!(last, learned);
 
     cluster.ok("dev fault kill r4");
     assert_unharmed(load);

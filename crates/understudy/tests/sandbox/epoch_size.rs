@@ -1,14 +1,11 @@
 //! No single call makes a large epoch, however long its replica has to wait before it may cut one.
 
-use std::net::Ipv4Addr;
-use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
-use image::{BlobStore, Image};
 use libtest_mimic::Trial;
-use sandbox::{ExitStatus, Sandbox, Setup};
-use wire::ProgramSpec;
+use sandbox::ExitStatus;
 
+use crate::embedded::{self, run_for};
 use crate::programs::PATIENCE;
 
 const DIRTY_MARK: u64 = 8 << 20;
@@ -28,25 +25,19 @@ pub fn all() -> Vec<Trial> {
 
 fn run_with_slow_backups(script: &str) {
     let folder = tempfile::tempdir().unwrap();
-    let (blobs, large) = (BlobStore::open(folder.path()).unwrap(), folder.path().join("large"));
+    let large = folder.path().join("large");
     std::fs::write(&large, vec![b'a'; FILE_SIZE]).unwrap();
-    let command = ["/bin/sh", "-c", script].map(String::from).into();
-    let mut program = ProgramSpec { command, memory: 1 << 30, ..ProgramSpec::default() };
-    let copy = format!("{}:/large", large.display());
-    sandbox::base::add_copy(&mut program, &copy.parse().unwrap(), &blobs).unwrap();
-    let setup =
-        Setup { program, blobs, hostname: "test".into(), address: Ipv4Addr::new(10, 0, 0, 1), mtu: 1500 };
+    let setup = embedded::setup(&["/bin/sh", "-c", script], &[(&large, "/large")], folder.path());
 
-    let mut sandbox = Sandbox::start(setup, Image::new().unwrap()).map_err(|failure| failure.error).unwrap();
-    let (silent, _writer) = std::io::pipe().unwrap();
+    let mut sandbox = embedded::start(setup);
     let start = Instant::now();
     let exit = loop {
         assert!(start.elapsed() < PATIENCE);
         sandbox.set_dirty_mark(DIRTY_MARK);
-        sandbox.run(Some(Instant::now() + Duration::from_millis(50)), silent.as_fd()).unwrap();
+        run_for(&mut sandbox, Duration::from_millis(50)).unwrap();
         sandbox.set_paused(true);
         for _ in 0..20 {
-            sandbox.run(Some(Instant::now()), silent.as_fd()).unwrap();
+            run_for(&mut sandbox, Duration::ZERO).unwrap();
         }
         sandbox.set_paused(false);
         let index = sandbox.image().index() + 1;

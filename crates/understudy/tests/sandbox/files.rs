@@ -2,17 +2,14 @@
 
 use std::fs::{self, Permissions};
 use std::io::Write;
-use std::os::fd::AsFd;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use image::{BlobStore, Image};
 use libtest_mimic::Trial;
-use sandbox::base::{CopySpec, add_copy};
-use sandbox::{Sandbox, Setup, archive_files};
-use wire::ProgramSpec;
+use sandbox::archive_files;
 
+use crate::embedded::{self, run_for};
 use crate::programs::{Running, sandbox};
 
 pub fn all() -> Vec<Trial> {
@@ -150,18 +147,12 @@ fn an_image_supplies_the_files_command_environment_and_user() {
 
 fn written_and_copied_files_are_archived_from_an_image() {
     let folder = folder_of(&[("data/unopened", "copied")]);
-    let blobs = BlobStore::open(&folder.path().join("blobs")).unwrap();
+    let (data, blobs) = (folder.path().join("data"), folder.path().join("blobs"));
     let script = "cd /data; mkdir deep; seq 9999 > deep/written; truncate -s 3 hole; ln -s deep link";
-    let command = ["sh", "-ec", script].map(String::from).to_vec();
-    let mut program = ProgramSpec { command, memory: 1 << 30, ..ProgramSpec::default() };
-    add_copy(&mut program, &CopySpec { host: folder.path().join("data"), guest: "/data".into() }, &blobs)
-        .unwrap();
-    let setup = Setup { program, blobs, hostname: "test".into(), address: [10, 0, 0, 1].into(), mtu: 1500 };
-    let mut sandbox =
-        Sandbox::start(setup.clone(), Image::new().unwrap()).map_err(|failure| failure.error).unwrap();
-    let (never_ready, _writer) = std::io::pipe().unwrap();
+    let setup = embedded::setup(&["sh", "-ec", script], &[(&data, "/data")], &blobs);
+    let mut sandbox = embedded::start(setup.clone());
     while sandbox.exit_status().is_none() {
-        sandbox.run(None, never_ready.as_fd()).unwrap();
+        run_for(&mut sandbox, crate::programs::PATIENCE).unwrap();
     }
     sandbox.cut(1).unwrap();
 

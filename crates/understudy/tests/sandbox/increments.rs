@@ -1,18 +1,16 @@
 //! Images that are built from increments hold what the program sees, byte for byte.
 
-use std::net::Ipv4Addr;
-use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 use abi::GuestAddr;
-use image::{BlobStore, Image};
+use image::Image;
 use kernel::{Backing, Kernel, Tid};
 use libtest_mimic::Trial;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use sandbox::{ExitStatus, Sandbox, Setup, Stream};
-use wire::ProgramSpec;
+use sandbox::{ExitStatus, Stream};
 
+use crate::embedded::{self, run_for};
 use crate::programs::{PATIENCE, compile, folder};
 
 const ROUNDS: usize = 12;
@@ -61,24 +59,16 @@ impl<'a> Showing<'a> {
 
 fn compare(seed: u64) {
     let blobs = tempfile::tempdir().unwrap();
-    let blobs = BlobStore::open(blobs.path()).unwrap();
-    let command = vec!["/shuffle".into(), seed.to_string(), ROUNDS.to_string()];
-    let mut program = ProgramSpec { command, memory: 1 << 30, ..ProgramSpec::default() };
-    let copy = format!("{}:/shuffle", compile(&folder("sandbox/shuffle_memory.c")).display());
-    sandbox::base::add_copy(&mut program, &copy.parse().unwrap(), &blobs).unwrap();
-    let setup =
-        Setup { program, blobs, hostname: "test".into(), address: Ipv4Addr::new(10, 0, 0, 1), mtu: 1500 };
-
-    let mut sandbox = Sandbox::start(setup, Image::new().unwrap()).map_err(|failure| failure.error).unwrap();
+    let program = compile(&folder("sandbox/shuffle_memory.c"));
+    let command = ["/shuffle", &seed.to_string(), &ROUNDS.to_string()];
+    let mut sandbox = embedded::start(embedded::setup(&command, &[(&program, "/shuffle")], blobs.path()));
     let [mut from_epochs, mut from_exports] = [(); 2].map(|()| Image::new().unwrap());
-    let (silent, _writer) = std::io::pipe().unwrap();
     let mut random = StdRng::seed_from_u64(seed);
     let (mut printed, mut showings) = (Vec::new(), 0);
     let start = Instant::now();
     let exit = loop {
         assert!(start.elapsed() < PATIENCE);
-        let deadline = Instant::now() + Duration::from_micros(random.random_range(0..2000));
-        sandbox.run(Some(deadline), silent.as_fd()).unwrap();
+        run_for(&mut sandbox, Duration::from_micros(random.random_range(0..2000))).unwrap();
         let index = sandbox.image().index() + 1;
         let cut = sandbox.cut(index).unwrap();
         sandbox.image_mut().settle(index);

@@ -3,6 +3,7 @@
 mod command;
 mod compatibility;
 mod confinement;
+mod embedded;
 mod epoch_size;
 mod files;
 mod increments;

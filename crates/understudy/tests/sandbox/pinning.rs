@@ -1,19 +1,16 @@
 //! Pinning a system file copies it to the machine's disk, which may be slow or fail.
 
 use std::io::Write;
-use std::net::Ipv4Addr;
-use std::os::fd::AsFd;
 use std::path::Path;
 use std::process::Stdio;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use image::{BlobStore, Image};
 use libtest_mimic::Trial;
 use rustix::process::{Resource, Rlimit, prlimit};
-use sandbox::{Cut, Error, ExitStatus, Sandbox, Setup};
-use wire::ProgramSpec;
+use sandbox::{Cut, Error, ExitStatus, Sandbox};
 
+use crate::embedded::{self, run_for};
 use crate::programs::{PATIENCE, Running, sandbox};
 
 pub fn all() -> Vec<Trial> {
@@ -25,19 +22,14 @@ pub fn all() -> Vec<Trial> {
 }
 
 fn start(script: &str, folder: &Path) -> Sandbox {
-    let command = ["/bin/sh", "-c", script].map(String::from).into();
-    let program = ProgramSpec { command, memory: 1 << 30, ..ProgramSpec::default() };
-    let blobs = BlobStore::open(folder).unwrap();
-    let setup =
-        Setup { program, blobs, hostname: "test".into(), address: Ipv4Addr::new(10, 0, 0, 1), mtu: 1500 };
-    Sandbox::start(setup, Image::new().unwrap()).map_err(|failure| failure.error).unwrap()
+    embedded::start(embedded::setup(&["/bin/sh", "-c", script], &[], folder))
 }
 
 fn run_until(sandbox: &mut Sandbox, mut is_enough: impl FnMut(&Cut) -> bool) -> Result<Cut, Error> {
-    let ((silent, _writer), start) = (std::io::pipe().unwrap(), Instant::now());
+    let start = Instant::now();
     loop {
         assert!(start.elapsed() < PATIENCE);
-        sandbox.run(Some(Instant::now() + Duration::from_millis(10)), silent.as_fd())?;
+        run_for(sandbox, Duration::from_millis(10))?;
         let cut = sandbox.cut(sandbox.image().index() + 1)?;
         if is_enough(&cut) || cut.exit.is_some() {
             return Ok(cut);

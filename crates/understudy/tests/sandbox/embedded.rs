@@ -1,0 +1,34 @@
+//! Sandboxes inside the test's own process, for tests that cut epochs or look at the image.
+
+use std::io::{PipeReader, PipeWriter};
+use std::net::Ipv4Addr;
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use image::{BlobStore, Image};
+use sandbox::base::{CopySpec, add_copy};
+use sandbox::{Error, Sandbox, Setup};
+use wire::ProgramSpec;
+
+/// `copies` are this machine's files, each with its path inside. Their contents are kept in `blobs`.
+pub fn setup(command: &[&str], copies: &[(&Path, &str)], blobs: &Path) -> Setup {
+    let blobs = BlobStore::open(blobs).unwrap();
+    let command = command.iter().map(|word| word.to_string()).collect();
+    let mut program = ProgramSpec { command, memory: 1 << 30, ..ProgramSpec::default() };
+    for &(host, guest) in copies {
+        add_copy(&mut program, &CopySpec { host: host.into(), guest: guest.into() }, &blobs).unwrap();
+    }
+    Setup { program, blobs, hostname: "test".into(), address: Ipv4Addr::new(10, 0, 0, 1), mtu: 1500 }
+}
+
+pub fn start(setup: Setup) -> Sandbox {
+    Sandbox::start(setup, Image::new().unwrap()).map_err(|failure| failure.error).unwrap()
+}
+
+/// Returns sooner if the sandbox wants attention.
+pub fn run_for(sandbox: &mut Sandbox, span: Duration) -> Result<(), Error> {
+    static SILENT: LazyLock<(PipeReader, PipeWriter)> = LazyLock::new(|| std::io::pipe().unwrap());
+    sandbox.run(Some(Instant::now() + span), SILENT.0.as_fd()).map(drop)
+}
