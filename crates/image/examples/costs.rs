@@ -116,7 +116,8 @@ impl Pair {
 fn disk(image: &Image) {
     let folder = tempfile::tempdir().unwrap();
     let (wake, news) = mpsc::channel();
-    let (mut store, _) = Store::open(folder.path(), Options::default(), move || _ = wake.send(())).unwrap();
+    let (mut store, _) =
+        Store::open(folder.path(), Options::default(), |_| None, move || _ = wake.send(())).unwrap();
     let mut index = 0;
     let mut commit = |store: &mut Store| {
         std::thread::sleep(Duration::from_micros(400));
@@ -137,7 +138,7 @@ fn disk(image: &Image) {
     }
     report("log commit, afterwards", (0..3000).map(|_| commit(&mut store)).collect());
     drop(store);
-    timed("load the folder", || Store::open(folder.path(), Options::default(), || {}).unwrap());
+    timed("load the folder", || Store::open(folder.path(), Options::default(), |_| None, || {}).unwrap());
 }
 
 fn memfd(image: &Image) -> File {

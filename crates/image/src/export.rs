@@ -106,6 +106,26 @@ impl Export {
         Self { compress: true, ..self }
     }
 
+    pub(crate) fn since(&self) -> u64 {
+        self.since
+    }
+
+    /// Whether this is no increment, or one with over half of the pages. It looks at each page's stamp.
+    pub(crate) fn is_mostly_changed(&self) -> bool {
+        let (mut pages, mut changed) = (0, 0);
+        for granule in self.view.granules.values() {
+            pages += granule.table().frame_count();
+            changed +=
+                granule.table().frames().filter(|(page, _)| granule.changed(*page) > self.since).count();
+        }
+        self.since == 0 || changed > pages / 2
+    }
+
+    /// The same state, with what has not changed too. No chunk may have been taken.
+    pub(crate) fn whole(self) -> Self {
+        Self { since: 0, ..self }
+    }
+
     /// Adds a little to the chunk, or returns false if nothing is left.
     fn step(&mut self, chunk: &mut Chunk) -> bool {
         if let Some((object, page)) = self.position {

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use image::store::{self, Recovered, Store};
 use image::{BlobStore, Image};
 use replica::Entry;
@@ -37,11 +38,13 @@ pub(crate) fn discard(store: &Path) {
     }
 }
 
+pub(crate) fn epoch_in(store::Entry { index, term, bytes }: store::Entry) -> Option<Bytes> {
+    Entry { index, term: Term(term), bytes }.epoch()
+}
+
 pub(crate) fn check_blobs(blobs: &BlobStore, image: &Image, entries: &[store::Entry]) -> Result<()> {
     let mut needed: BTreeSet<_> = image.blobs().collect();
-    let epoch =
-        |it: &store::Entry| Entry { index: it.index, term: Term(it.term), bytes: it.bytes.clone() }.epoch();
-    for epoch in entries.iter().filter_map(epoch) {
+    for epoch in entries.iter().cloned().filter_map(epoch_in) {
         needed.extend(image::blobs_needed(&epoch)?);
     }
     // Each is checked, since that is what removes the damaged ones.
@@ -57,7 +60,7 @@ impl Salvage {
     pub fn beside(store: &Path, blobs: &BlobStore) -> Option<Self> {
         let aside = Some(aside(store)).filter(|aside| aside.exists())?;
         let read = || -> Result<Self> {
-            let found = store::salvage(&aside)?;
+            let found = store::salvage(&aside, epoch_in)?;
             check_blobs(blobs, &found.image, &found.entries).map(|()| Self(found))
         };
         let salvage = read().inspect_err(|error| tracing::warn!("nothing can be salvaged: {error:#}"));
@@ -78,10 +81,10 @@ impl Salvage {
         }
         let (wake, woken) = mpsc::channel();
         let (mut store, _) =
-            Store::open(store, store::Options::default(), move || wake.send(()).unwrap_or(()))?;
+            Store::open(store, store::Options::default(), epoch_in, move || wake.send(()).unwrap_or(()))?;
         let Recovered { image, mark, entries, .. } = self.0;
         if mark.index > 0 {
-            store.install(mark, &image);
+            store.install(mark, 0, &image);
         }
         entries.into_iter().for_each(|entry| store.append(entry));
         let ticket = store.sync();

@@ -178,7 +178,8 @@ impl Replica {
         if !following.confirmed {
             return;
         }
-        local.compact(local.floor_for(following.floor, local.config.limits.log));
+        // If this replica takes over, the other backup will want from it what it now wants from the primary.
+        local.compact(local.floor_for(following.floor, local.config.limits.log_for_catch_up));
 
         let stored = following.matched.min(local.disk.stored(local.log().last().index));
         if (following.ack_due || stored > following.acknowledged) && local.is_vote_saved() {

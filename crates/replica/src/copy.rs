@@ -70,8 +70,9 @@ impl Replica {
             return self.on_copy_failed();
         } else {
             let (term, vote) = (local.term(), local.consensus.vote());
+            let kept = if same_history { local.consensus.committed() } else { 0 };
             local.consensus = Consensus::new(local.config.id, Log::after(&summary), term, vote);
-            local.disk.note_replaced(position.index);
+            local.disk.note_replaced(position.index, kept);
         }
         (local.settled, local.lineage, local.spoiled) = (summary, order.lineage, false);
         self.failed_copies = 0;

@@ -38,7 +38,8 @@ pub(crate) struct Disk {
     durable_ballot: Ballot,
     /// The first and last entry that wait for the disk although the service's durability is `memory`.
     demanded: Option<(u64, u64)>,
-    needs_image: bool,
+    /// Set while the disk needs the image. Up to this index, it has that image's past.
+    basis: Option<u64>,
     needs_sync: bool,
     /// Written since the last sync was asked for.
     loose_bytes: u64,
@@ -58,7 +59,7 @@ impl Disk {
             written_ballot: ballot,
             durable_ballot: Ballot::default(),
             demanded: (last > 0).then_some((1, last)),
-            needs_image: false,
+            basis: None,
             needs_sync: last > 0 || ballot != Ballot::default(),
             loose_bytes: 0,
             backlog: 0,
@@ -82,7 +83,7 @@ impl Disk {
 
     /// How far the disk's log goes, unless it has to be replaced.
     pub fn written(&self) -> Option<u64> {
-        (!self.needs_image).then_some(self.written)
+        self.basis.is_none().then_some(self.written)
     }
 
     pub fn is_stuck(&self, now: Moment, patience: Duration) -> bool {
@@ -107,11 +108,11 @@ impl Disk {
             self.demanded.filter(|(first, _)| *first <= index).map(|(first, last)| (first, last.min(index)));
     }
 
-    /// The log was replaced by an image at `index`.
-    pub fn note_replaced(&mut self, index: u64) {
+    /// The log was replaced by an image at `index`, which grew from the log's entries up to `kept`.
+    pub fn note_replaced(&mut self, index: u64, kept: u64) {
+        self.basis = Some(self.basis.unwrap_or(self.written).min(kept));
         self.note_dropped_after(0);
         self.demanded = (index > 0).then_some((1, index));
-        self.needs_image = true;
     }
 
     pub fn note_synced(&mut self, id: SyncId) {
@@ -136,13 +137,13 @@ impl Disk {
             actions.push_back(Action::SetMeta(encode(&ballot)));
             (self.written_ballot, self.needs_sync) = (ballot, true);
         }
-        self.needs_image |= self.written < log.base().index;
-        if let Some(image) = image.filter(|_| self.needs_image && self.syncs.is_empty()) {
-            actions.push_back(Action::Install(image.to_mark()));
-            (self.written, self.needs_image, self.needs_sync) = (image.position.index, false, true);
+        self.basis = self.basis.or((self.written < log.base().index).then_some(self.written));
+        if let Some((image, basis)) = image.zip(self.basis).filter(|_| self.syncs.is_empty()) {
+            actions.push_back(Action::Install { mark: image.to_mark(), basis });
+            (self.written, self.basis, self.needs_sync) = (image.position.index, None, true);
         }
         while let Some(entry) = log.get(self.written + 1) {
-            if self.needs_image || self.backlog >= self.backlog_limit {
+            if self.basis.is_some() || self.backlog >= self.backlog_limit {
                 break;
             }
             let bytes = log.bytes_between(self.written, entry.index);

@@ -26,7 +26,7 @@ pub struct Limits {
     pub window: u64,
     /// Committed epochs, kept for a backup that is away.
     pub log: u64,
-    /// The same on a primary, while a backup is there and catching up.
+    /// The same, while a backup is there and catching up.
     pub log_for_catch_up: u64,
     /// Handed to the disk and not yet synced.
     pub disk_backlog: u64,
@@ -154,8 +154,12 @@ pub enum Action {
     /// Write to the disk's log, replacing any entries from this index on.
     Append(Entry),
     SetMeta(Vec<u8>),
-    /// Replace the disk's checkpoint and log by the image as it is now.
-    Install(Mark),
+    /// Bring the disk up to the image as it is now, and end its log. The disk's entries up to `basis` are
+    /// part of this image's past, so only what changed after that need be written. 0 is no basis.
+    Install {
+        mark: Mark,
+        basis: u64,
+    },
     /// Make everything so far durable, and then report [`Input::Synced`].
     Sync(SyncId),
 

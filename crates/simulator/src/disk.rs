@@ -13,11 +13,19 @@ pub struct Contents {
     pub image: EpochId,
 }
 
+impl Contents {
+    /// What the checkpoint and the entries up to `index` come to, if the disk has them.
+    fn image_at(&self, index: u64) -> Option<EpochId> {
+        let entries = self.saved.entries.get(..index.checked_sub(self.saved.mark.index)? as usize)?;
+        Some(entries.iter().rev().find_map(Entry::epoch).map_or(self.image, |payload| EpochId::of(&payload)))
+    }
+}
+
 pub enum Write {
     Append(Entry),
     Meta(Vec<u8>),
     Checkpoint(Mark, EpochId),
-    Install(Mark, EpochId),
+    Install { mark: Mark, image: EpochId, basis: u64 },
     Sync(SyncId),
 }
 
@@ -54,9 +62,14 @@ impl Disk {
                     saved.entries.retain(|entry| entry.index > mark.index);
                     (saved.mark, contents.image) = (mark, image);
                 }
-                Write::Install(mark, image) => {
+                Write::Install { mark, image, basis } => {
+                    let fits = contents.image_at(basis).is_some_and(|past| oracle.descends(image, past));
+                    oracle.require(basis == 0 || fits, "an increment was saved on the wrong basis");
                     oracle.note_on_disk(image, machine);
-                    (saved.mark, saved.entries, contents.image) = (mark, Vec::new(), image);
+                    *contents = Contents {
+                        saved: Saved { meta: contents.saved.meta.take(), mark, entries: Vec::new() },
+                        image,
+                    };
                 }
                 Write::Sync(id) => synced = Some(id),
             }

@@ -307,8 +307,8 @@ impl World {
             Action::Append(entry) => pending.push_back(Write::Append(entry)),
             Action::SetMeta(meta) => pending.push_back(Write::Meta(meta)),
             Action::Sync(id) => pending.push_back(Write::Sync(id)),
-            Action::Install(mark) => match process.whole_image() {
-                Some(image) => pending.push_back(Write::Install(mark, image)),
+            Action::Install { mark, basis } => match process.whole_image() {
+                Some(image) => pending.push_back(Write::Install { mark, image, basis }),
                 None => self.oracle.fail("a half-copied replica was saved as whole"),
             },
             Action::Send { to, message } => {

@@ -35,6 +35,12 @@ impl Image {
         self.import.is_some()
     }
 
+    /// Goes on to a later index, when it is known that no epoch came between.
+    pub(crate) fn skip_to(&mut self, index: u64) {
+        self.reach(index.max(self.index));
+        self.settled = self.index;
+    }
+
     pub(crate) fn abandon_import(&mut self) {
         if let Some(import) = self.import.take() {
             self.contents = import.before.share(Role::Live);

@@ -10,11 +10,12 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Instant;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Entry;
 use super::disk::{BLOCK, Disk, DiskFile, gently};
+use super::{Entry, Mark};
 use crate::envelope;
 
 pub const SEGMENT_PREFIX: &str = "segment-";
@@ -32,6 +33,11 @@ const QUIET_RATE: f64 = 5.0;
 pub enum Record {
     Entry(Entry),
     Meta(Vec<u8>),
+    /// Begins an export of what changed after this index. One that is not followed by `Installed` is void.
+    Increment(u64),
+    Chunk(Bytes),
+    /// The increment is whole. It takes the place of all the entries before it.
+    Installed(Mark),
 }
 
 impl Record {
@@ -39,14 +45,16 @@ impl Record {
     pub fn size(&self) -> u64 {
         16 + match self {
             Record::Entry(entry) => entry.bytes.len() as u64,
-            Record::Meta(meta) => meta.len() as u64,
+            Record::Meta(bytes) | Record::Installed(Mark { note: bytes, .. }) => bytes.len() as u64,
+            Record::Chunk(chunk) => chunk.len() as u64,
+            Record::Increment(_) => 0,
         }
     }
 
     fn index(&self) -> Option<u64> {
         match self {
             Record::Entry(entry) => Some(entry.index),
-            Record::Meta(_) => None,
+            _ => None,
         }
     }
 }

@@ -3,6 +3,7 @@
 //! The event loop holds a [`Store`], whose calls only queue work; none but `open` blocks. One thread
 //! (`writer`) appends to the `log`, as many entries to a flush as have gathered. Once the log has grown,
 //! another writes a `checkpoint`, and the log before that is reused. All writes go through `disk`.
+//! An image that was copied from a peer goes into the log too, as an *increment*, unless most of it is new.
 //!
 //! The folder levels off at two checkpoints, and a log of about half the image's size.
 
@@ -44,6 +45,9 @@ pub struct Entry {
     pub bytes: Bytes,
 }
 
+/// Finds the epoch in an entry, if it has one.
+pub type EpochIn = fn(Entry) -> Option<Bytes>;
+
 /// The place in the log that a checkpoint stands for, and whatever else the caller keeps with it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
@@ -66,7 +70,7 @@ pub struct Options {
 pub struct Recovered {
     /// The last `set_meta`.
     pub meta: Option<Vec<u8>>,
-    /// The checkpoint: an empty image and a zero mark if there is none.
+    /// The checkpoint, or the last image that was installed: an empty one and a zero mark if there is none.
     pub image: Image,
     pub mark: Mark,
     /// The entries after the mark, not applied.
@@ -132,11 +136,12 @@ impl Store {
     pub fn open(
         folder: &Path,
         options: Options,
+        epoch_in: EpochIn,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), StoreError> {
         let disk = Disk::open(folder, options.fault_file)?;
         let progress = Arc::new(Progress::default());
-        let (log, recovered) = recovery::recover(&disk, &progress)?;
+        let (log, recovered) = recovery::recover(&disk, &progress, epoch_in)?;
         let (jobs, queue) = mpsc::channel();
         let writer = Writer::new(disk, log, recovered.meta.clone(), options.blobs, &progress, jobs.clone());
         let thread = std::thread::Builder::new().name("store-log".into());
@@ -208,11 +213,12 @@ impl Store {
         }
     }
 
-    /// Replaces checkpoint and log by an imported image. Later syncs wait for it.
-    pub fn install(&mut self, mark: Mark, image: &Image) {
-        self.last_checkpoint = Instant::now();
+    /// Ends the log with an image that it doesn't lead to. Later syncs wait for it. The entries up to `basis`
+    /// are part of that image's past, so it costs what changed after them.
+    pub fn install(&mut self, mark: Mark, basis: u64, image: &Image) {
         self.send_records(None);
-        self.send(Job::Install(mark, Box::new(image.export(0))));
+        let changes = Box::new(image.export(basis.min(image.settled_index())));
+        self.send(Job::Install(mark, changes));
     }
 
     fn push(&mut self, record: Record) {

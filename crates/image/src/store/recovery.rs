@@ -7,11 +7,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use bytes::Bytes;
 use rustix::fs::Advice;
 
 use super::disk::{BLOCK, Disk};
 use super::log::{Log, Record, SEGMENT_PREFIX, Salt, Segment, segment_name};
-use super::{Progress, Recovered, StoreError, checkpoint};
+use super::{EpochIn, Mark, Progress, Recovered, StoreError, checkpoint};
 use crate::envelope::{self, Envelope};
 use crate::{Error, Image};
 
@@ -20,8 +21,12 @@ const FORMAT_NAME: &str = "format";
 const UNFINISHED_FORMAT: &str = "format.new";
 const FORMAT: Envelope<1> = Envelope(b'F');
 
-pub fn recover(disk: &Arc<Disk>, progress: &Progress) -> Result<(Log, Recovered), StoreError> {
-    let Found { recovered, salt, segments, next_batch, is_whole, checkpoint_size } = read(disk)?;
+pub fn recover(
+    disk: &Arc<Disk>,
+    progress: &Progress,
+    epoch_in: EpochIn,
+) -> Result<(Log, Recovered), StoreError> {
+    let Found { recovered, salt, segments, next_batch, is_whole, checkpoint_size } = read(disk, epoch_in)?;
     if !is_whole {
         return Err(corrupt(
             disk,
@@ -35,8 +40,8 @@ pub fn recover(disk: &Arc<Disk>, progress: &Progress) -> Result<(Log, Recovered)
 }
 
 /// What is left of a damaged folder: its checkpoint, which must be sound, and its log as far as the damage.
-pub fn salvage(folder: &Path) -> Result<Recovered, StoreError> {
-    Ok(read(&Disk::open(folder, None)?)?.recovered)
+pub fn salvage(folder: &Path, epoch_in: EpochIn) -> Result<Recovered, StoreError> {
+    Ok(read(&Disk::open(folder, None)?, epoch_in)?.recovered)
 }
 
 struct Found {
@@ -49,7 +54,7 @@ struct Found {
     checkpoint_size: u64,
 }
 
-fn read(disk: &Arc<Disk>) -> Result<Found, StoreError> {
+fn read(disk: &Arc<Disk>, epoch_in: EpochIn) -> Result<Found, StoreError> {
     let names = disk.names()?;
     let has = |name: &str| names.iter().any(|found| found == name);
     let files: Vec<u64> =
@@ -65,12 +70,15 @@ fn read(disk: &Arc<Disk>) -> Result<Found, StoreError> {
     let mut scan = Scan { disk, salt, first: header.first_batch, begun: 0, batches: BTreeMap::new() };
     let segments = files.into_iter().map(|file| scan.segment(file)).collect::<Result<Vec<_>, _>>()?;
 
-    let mut recovered = Recovered { meta: header.meta, image, mark: header.mark, entries: Vec::new() };
+    let recovered = Recovered { meta: header.meta, image, mark: header.mark, entries: Vec::new() };
+    let mut replay = Replay { recovered, epoch_in, since: 0, chunks: Vec::new() };
     let mut next_batch = header.first_batch;
     while let Some(records) = scan.batches.remove(&next_batch) {
-        records.into_iter().for_each(|record| recovered.replay(record));
+        let replayed = records.into_iter().try_for_each(|record| replay.take(record));
+        replayed.map_err(|error| corrupt(disk, "", &format!("an increment in the log: {error}")))?;
         next_batch += 1;
     }
+    let mut recovered = replay.recovered;
     if next_batch < header.next_batch {
         // These may have been replaced before the checkpoint was taken.
         recovered.entries.clear();
@@ -79,17 +87,44 @@ fn read(disk: &Arc<Disk>) -> Result<Found, StoreError> {
     Ok(Found { recovered, salt, segments, next_batch, is_whole, checkpoint_size })
 }
 
-impl Recovered {
-    fn replay(&mut self, record: Record) {
+struct Replay {
+    recovered: Recovered,
+    epoch_in: EpochIn,
+    /// The increment that was begun last.
+    since: u64,
+    chunks: Vec<Bytes>,
+}
+
+impl Replay {
+    fn take(&mut self, record: Record) -> Result<(), Error> {
+        let Recovered { meta, mark, entries, .. } = &mut self.recovered;
         match record {
-            Record::Meta(meta) => self.meta = Some(meta),
+            Record::Meta(bytes) => *meta = Some(bytes),
             Record::Entry(entry) => {
-                self.entries.truncate(self.entries.partition_point(|kept| kept.index < entry.index));
-                if entry.index > self.mark.index {
-                    self.entries.push(entry);
+                entries.truncate(entries.partition_point(|kept| kept.index < entry.index));
+                if entry.index > mark.index {
+                    entries.push(entry);
                 }
             }
+            Record::Increment(since) => (self.since, self.chunks) = (since, Vec::new()),
+            Record::Chunk(chunk) => self.chunks.push(chunk),
+            // The checkpoint was made later, and the increment's beginning may be gone.
+            Record::Installed(installed) if installed.index <= mark.index => entries.clear(),
+            Record::Installed(installed) => self.install(installed)?,
         }
+        Ok(())
+    }
+
+    fn install(&mut self, installed: Mark) -> Result<(), Error> {
+        let Recovered { image, mark, entries, .. } = &mut self.recovered;
+        for entry in entries.drain(..).take_while(|entry| entry.index <= self.since) {
+            let index = entry.index;
+            (self.epoch_in)(entry).map_or(Ok(()), |epoch| image.apply(index, &epoch))?;
+        }
+        image.skip_to(self.since);
+        let reached = self.chunks.drain(..).try_fold(None, |_, chunk| image.import(&chunk))?;
+        *mark = installed;
+        reached.map(drop).ok_or(Error::Damaged("it ends too soon"))
     }
 }
 

@@ -103,7 +103,7 @@ impl Writer {
                 Job::Write(records, ticket) => self.gather(records, ticket),
                 Job::Blob(blob) => self.make_durable(blob)?,
                 Job::Checkpoint(mark, export) => self.start_checkpoint(mark, *export)?,
-                Job::Install(mark, export) => self.install(mark, *export)?,
+                Job::Install(mark, export) => self.install(mark, *export, wake)?,
                 Job::CheckpointEnded(number) => {
                     if let Some(background) = self.background.take_if(|running| running.number == number) {
                         self.end_checkpoint(background)?;
@@ -203,7 +203,23 @@ impl Writer {
     }
 
     /// Nothing else is written meanwhile, since later entries make sense only on top of this image.
-    fn install(&mut self, mark: Mark, export: Export) -> io::Result<()> {
+    fn install(&mut self, mark: Mark, changes: Export, wake: &dyn Fn()) -> io::Result<()> {
+        if changes.is_mostly_changed() {
+            return self.install_checkpoint(mark, changes.whole());
+        }
+        changes.blobs().into_iter().try_for_each(|blob| self.make_durable(blob))?;
+        self.gather(vec![Record::Increment(changes.since())], None);
+        for chunk in changes {
+            self.gather(vec![Record::Chunk(chunk.into())], None);
+            if self.gathered_size >= LARGE_BATCH {
+                self.flush(wake)?;
+            }
+        }
+        self.gather(vec![Record::Installed(mark)], None);
+        Ok(())
+    }
+
+    fn install_checkpoint(&mut self, mark: Mark, export: Export) -> io::Result<()> {
         self.abandon_checkpoint()?;
         let first_batch = self.log.next_batch();
         let size = self.plan_checkpoint(mark, export, first_batch, || Pace::Hurried)()?;

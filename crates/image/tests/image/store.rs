@@ -9,7 +9,7 @@ use std::time::Duration;
 use image::store::{Entry, Mark, Options, Recovered, Store, StoreError, Ticket};
 use image::{BlobStore, Image};
 use rand::prelude::*;
-use state::ContentHash;
+use state::{ContentHash, ObjectId};
 use tempfile::TempDir;
 
 use crate::model::{Model, Primary};
@@ -38,7 +38,8 @@ impl Machine {
         self.set_fault("");
         let (wake, news) = mpsc::channel();
         let options = Options { blobs, fault_file: Some(self.0.path().join("fault")) };
-        let (store, recovered) = Store::open(&self.folder(), options, move || _ = wake.send(()))?;
+        let (store, recovered) =
+            Store::open(&self.folder(), options, |entry| Some(entry.bytes), move || _ = wake.send(()))?;
         Ok((Running { store, news }, recovered))
     }
 
@@ -116,7 +117,8 @@ fn work(store: &mut Store, primary: &mut Primary, now: &mut Expected) {
             primary.image.settle(now.index);
             (now.model, now.doomed) = (primary.model.clone(), None);
             match choice {
-                11 => store.install(mark(now.index), &primary.image),
+                11 => store.install(mark(now.index), 0, &primary.image),
+                12..16 => store.install(mark(now.index), now.index - 1, &primary.image),
                 _ => store.append(Entry { index: now.index, term: 1, bytes }),
             }
         }
@@ -285,6 +287,33 @@ fn disk_use_starts_small_and_levels_off() {
 }
 
 #[test]
+fn installing_an_image_writes_only_what_changed_after_the_basis() {
+    const HEAP: ObjectId = ObjectId(1);
+    let (machine, mut image) = (Machine::new(), Image::new().unwrap());
+    let (mut running, _) = machine.start();
+    image.create(HEAP).unwrap();
+    let mut change = |index: u64, len| {
+        image.write(HEAP, index << 12, &vec![index as u8; len]).unwrap();
+        let bytes = image.cut(index).into();
+        image.settle(index);
+        Entry { index, term: 1, bytes }
+    };
+    running.store.append(change(1, 32 << 20));
+    running.store.append(change(2, 100));
+    running.store.append(Entry { term: 2, ..entry(3, 100) });
+    (3..=9).for_each(|index| drop(change(index, 100)));
+    running.sync().unwrap();
+
+    running.store.install(mark(9), 2, &image);
+    running.sync().unwrap();
+    assert!(!machine.folder().join("checkpoint").exists());
+    drop(running);
+    let Recovered { image: recovered, mark: at, entries, .. } = machine.start().1;
+    assert_eq!((at, entries), (mark(9), Vec::new()));
+    assert!(recovered.export(0).eq(image.export(0)));
+}
+
+#[test]
 fn a_long_log_asks_for_a_checkpoint() {
     let machine = Machine::new();
     let (mut running, recovered) = machine.start();
@@ -312,5 +341,8 @@ fn a_log_is_salvaged_as_far_as_its_damage() {
         }
     }
     assert!(matches!(machine.start_with(None), Err(StoreError::Corrupt(_))));
-    assert_eq!(image::store::salvage(&machine.folder()).unwrap().entries, [entry(2, 100), entry(4, 100)]);
+    assert_eq!(
+        image::store::salvage(&machine.folder(), |_| None).unwrap().entries,
+        [entry(2, 100), entry(4, 100)]
+    );
 }

@@ -45,7 +45,7 @@ impl Process {
 
                 (Action::Append(entry), _) => self.disk.append(entry)?,
                 (Action::SetMeta(meta), _) => self.disk.set_meta(&meta),
-                (Action::Install(mark), part) => self.disk.install(mark, part.image()),
+                (Action::Install { mark, basis }, part) => self.disk.install(mark, basis, part.image()),
                 (Action::Sync(id), _) => self.disk.sync(id),
                 (Action::Retire, _) => self.retired = true,
 

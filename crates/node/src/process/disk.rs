@@ -11,7 +11,7 @@ use mio::Waker;
 use replica::{Entry, Mark, Position, Saved, SyncId};
 use wire::Term;
 
-use crate::damage::{self, check_blobs, set_aside};
+use crate::damage::{self, check_blobs, epoch_in, set_aside};
 
 pub(super) struct Disk {
     folder: PathBuf,
@@ -31,12 +31,12 @@ impl Disk {
         waker: Arc<Waker>,
     ) -> Result<(Self, Image, Saved)> {
         let wake = move || drop(waker.wake());
-        let (store, Recovered { meta, image, mark, entries }) = match Store::open(folder, options, wake) {
-            Err(damage @ StoreError::Corrupt(_)) => return Err(set_aside(folder, damage.into())),
-            opened => opened?,
-        };
+        let (store, Recovered { meta, image, mark, entries }) =
+            match Store::open(folder, options, epoch_in, wake) {
+                Err(damage @ StoreError::Corrupt(_)) => return Err(set_aside(folder, damage.into())),
+                opened => opened?,
+            };
         check_blobs(blobs, &image, &entries).map_err(|damage| set_aside(folder, damage))?;
-        let entry = |store::Entry { index, term, bytes }| Entry { index, term: Term(term), bytes };
         let mark = Mark { index: mark.index, term: Term(mark.term), note: mark.note };
         let saved = Saved { meta, mark, entries: entries.into_iter().map(entry).collect() };
         Ok((
@@ -59,9 +59,9 @@ impl Disk {
         self.store.set_meta(meta);
     }
 
-    pub fn install(&mut self, mark: Mark, image: &Image) {
+    pub fn install(&mut self, mark: Mark, basis: u64, image: &Image) {
         self.written = Position { term: mark.term, index: mark.index };
-        self.store.install(stored(mark), image);
+        self.store.install(stored(mark), basis, image);
     }
 
     pub fn checkpoint_if_due(&mut self, image: &Image, mark: impl FnOnce() -> Option<Mark>) {
@@ -90,6 +90,10 @@ impl Disk {
         let finished = std::iter::from_fn(|| self.syncs.pop_front_if(|(ticket, ..)| *ticket <= durable));
         Ok(finished.last().map(|(_, id, written)| (id, written)))
     }
+}
+
+fn entry(store::Entry { index, term, bytes }: store::Entry) -> Entry {
+    Entry { index, term: Term(term), bytes }
 }
 
 fn stored(mark: Mark) -> store::Mark {

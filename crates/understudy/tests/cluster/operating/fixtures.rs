@@ -65,7 +65,8 @@ fn replay(stored: &Path) -> Image {
     for file in fs::read_dir(stored).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
     }
-    let (_, mut found) = Store::open(copy.path(), store::Options::default(), || {}).expect(CHANGED);
+    let (_, mut found) =
+        Store::open(copy.path(), store::Options::default(), |entry| Some(entry.bytes), || {}).expect(CHANGED);
     assert_eq!((found.meta.as_deref(), found.mark.index), (Some(META), 1), "{CHANGED}");
     assert!(!found.entries.is_empty(), "{CHANGED}");
     for entry in found.entries {
@@ -87,10 +88,12 @@ fn store_program(folder: &Path) {
     let mut sandbox = started.map_err(|failure| failure.error).unwrap();
     sandbox.upgrade_state(Format::newest().version);
     // The checkpoint is of the program before it has run, so all that it does is in the log.
-    let (mut store, _) = Store::open(&folder.join("store"), store::Options::default(), || {}).unwrap();
+    let (mut store, _) =
+        Store::open(&folder.join("store"), store::Options::default(), |entry| Some(entry.bytes), || {})
+            .unwrap();
     sandbox.cut(1).unwrap();
     sandbox.image_mut().settle(1);
-    store.install(store::Mark { index: 1, term: 1, note: Vec::new() }, sandbox.image());
+    store.install(store::Mark { index: 1, term: 1, note: Vec::new() }, 0, sandbox.image());
     store.set_meta(META);
     let said =
         run_until(&mut sandbox, Some(&mut store), |sandbox, said| sandbox.is_idle() && !said.is_empty());
