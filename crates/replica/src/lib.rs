@@ -36,7 +36,7 @@ pub use entry::{Entry, Mark, Position};
 pub use interface::{
     Action, Config, Desired, Epoch, Input, Limits, Malformed, Refusal, Saved, Start, SyncId,
 };
-pub use message::Message;
+pub use message::{Message, Urgency};
 pub use replica::Replica;
 pub use roster::ReplicaId;
 pub use status::{Holding, MemberStatus, Role, Status};

@@ -1,5 +1,7 @@
 //! The replica itself: inputs go to the part that they concern, and `advance` acts on what changed.
 
+use std::time::Duration;
+
 use raft::StateRole;
 use state::Moment;
 use wire::traffic::{Inbound, Outbound};
@@ -101,6 +103,11 @@ impl Replica {
     /// The index for the next epoch. `None` on a backup, during a handover, and while too much is uncommitted.
     pub fn next_epoch(&self) -> Option<u64> {
         self.primary.as_ref()?.takes_epochs(&self.local).then(|| self.last().index + 1)
+    }
+
+    /// The least time to leave between epochs, so that a slow backup keeps up. Usually none.
+    pub fn epoch_spacing(&self) -> Duration {
+        self.primary.as_ref().map_or(Duration::ZERO, |primary| primary.epoch_spacing(&self.local))
     }
 
     /// Takes the epoch that was cut as `next_epoch`, with no other call between the two.

@@ -95,6 +95,16 @@ impl From<io::Error> for StoreError {
     }
 }
 
+/// Whether the log has grown enough for a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    None,
+    Due,
+    /// It has grown by half again, and should wait no longer.
+    Overdue,
+    BeingMet,
+}
+
 /// Names a call of `sync`. Later ones are greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub u64);
@@ -192,11 +202,20 @@ impl Store {
         self.taken - self.progress.written.load(Ordering::Relaxed)
     }
 
-    /// Whether the log has grown enough for `checkpoint`. Cheap: ask after every apply or settle.
-    pub fn wants_checkpoint(&self) -> bool {
-        !self.is_checkpointing()
-            && self.progress.log_exceeds(SHORT_LOG)
-            && (self.progress.log_exceeds(LONG_LOG) || self.last_checkpoint.elapsed() > CHECKPOINT_GAP)
+    /// Cheap: ask after every apply or settle.
+    pub fn checkpoint_need(&self) -> Need {
+        let is_due =
+            || self.progress.log_exceeds(LONG_LOG) || self.last_checkpoint.elapsed() > CHECKPOINT_GAP;
+        let longest = LONG_LOG.max(self.progress.checkpoint_size.load(Ordering::Relaxed) / 2) * 3 / 2;
+        if self.is_checkpointing() {
+            Need::BeingMet
+        } else if self.progress.log_exceeds(longest) {
+            Need::Overdue
+        } else if self.progress.log_exceeds(SHORT_LOG) && is_due() {
+            Need::Due
+        } else {
+            Need::None
+        }
     }
 
     pub fn is_checkpointing(&self) -> bool {

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use image::store::{Entry, Mark, Options, Recovered, Store, StoreError, Ticket};
+use image::store::{Entry, Mark, Need, Options, Recovered, Store, StoreError, Ticket};
 use image::{BlobStore, Image};
 use rand::prelude::*;
 use state::{ContentHash, ObjectId};
@@ -317,12 +317,12 @@ fn installing_an_image_writes_only_what_changed_after_the_basis() {
 fn a_long_log_asks_for_a_checkpoint() {
     let machine = Machine::new();
     let (mut running, recovered) = machine.start();
-    assert!(!running.store.wants_checkpoint());
+    assert_eq!(running.store.checkpoint_need(), Need::None);
     (1..=65).for_each(|index| running.store.append(entry(index, 1 << 20)));
     running.sync().unwrap();
-    assert!(running.store.wants_checkpoint() && running.store.backlog() == 0);
+    assert!(running.store.checkpoint_need() == Need::Due && running.store.backlog() == 0);
     running.checkpoint(65, &recovered.image);
-    assert!(!running.store.wants_checkpoint());
+    assert_eq!(running.store.checkpoint_need(), Need::None);
 }
 
 #[test]

@@ -24,7 +24,7 @@ impl Process {
             }
             let Some(action) = action else { return Ok(()) };
             match (action, &mut self.part) {
-                (Action::Send { to, message }, _) => self.links.send_message(to, &message),
+                (Action::Send { to, message }, _) => self.links.send_message(now, to, &message),
                 (Action::ToGateway { to, message }, _) => self.send_to_gateway(now, to, message)?,
                 (Action::Deliver(packet), Part::Primary(program, _)) => {
                     self.counters.packets_in += 1;

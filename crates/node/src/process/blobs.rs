@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::Result;
 use image::BlobStore;
-use replica::Message;
+use replica::{Message, Urgency};
 use state::ContentHash;
 use wire::NodeId;
 
@@ -29,7 +29,7 @@ impl BlobGate {
 
     /// Returns the message if it can be handled now, and otherwise keeps it for [`next_ready`](Self::next_ready).
     pub fn admit(&mut self, from: NodeId, message: Message) -> Result<Option<Message>> {
-        if message.is_urgent() {
+        if message.urgency() != Urgency::InOrder {
             return Ok(Some(message));
         }
         let mut needed = Vec::new();

@@ -64,10 +64,12 @@ impl Disk {
         self.store.install(stored(mark), basis, image);
     }
 
-    pub fn checkpoint_if_due(&mut self, image: &Image, mark: impl FnOnce() -> Option<Mark>) {
-        if let Some(mark) = self.store.wants_checkpoint().then(mark).flatten() {
-            self.store.checkpoint(stored(mark), image);
-        }
+    pub fn checkpoint_need(&self) -> store::Need {
+        self.store.checkpoint_need()
+    }
+
+    pub fn checkpoint(&mut self, mark: Mark, image: &Image) {
+        self.store.checkpoint(stored(mark), image);
     }
 
     /// The replica has its vote again.

@@ -1,11 +1,10 @@
 //! A replica's own tunnel to the gateways.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::net::SocketAddr;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use mio::{Registry, Token};
 use wire::traffic::{Inbound, Outbound};
 use wire::{Credentials, GatewayId, Role, tunnel};
@@ -30,21 +29,7 @@ impl Gateways {
         registry: &Registry,
         token: Token,
     ) -> Result<Self> {
-        // From a random place, so that a new process seldom inherits the port that an old one had.
-        let ports = config.replica_ports.clone();
-        let ports = ports.clone().cycle().skip(rand::random_range(0..ports.len().max(1))).take(ports.len());
-        let bind = |port| {
-            tunnel::Socket::bind(
-                SocketAddr::new(config.listen.ip(), port),
-                credentials.clone(),
-                &[Role::Gateway],
-            )
-        };
-        let taken = |bound: &io::Result<_>| {
-            bound.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse)
-        };
-        let mut socket =
-            ports.map(bind).find(|bound| !taken(bound)).context("every port for replicas is taken")??;
+        let mut socket = super::ports::bind(config, credentials, &[Role::Gateway])?;
         socket.register(registry, token)?;
         Ok(Self { socket, addresses: BTreeMap::new(), readable: true, garbled: 0, buffer: Vec::new() })
     }

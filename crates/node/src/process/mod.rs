@@ -9,6 +9,7 @@
 mod actions;
 mod backpressure;
 mod blobs;
+mod checkpoint_turns;
 mod copies;
 mod disk;
 mod files;
@@ -17,8 +18,8 @@ mod large_files;
 mod links;
 mod orders;
 mod pacing;
-mod packing;
 mod peers;
+mod ports;
 mod program;
 mod records;
 mod reporting;
@@ -32,7 +33,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use image::{BlobStore, Image, store};
+use image::store::{self, Need};
+use image::{BlobStore, Image};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
 use replica::{Input, Limits, Position, Replica, ReplicaId};
@@ -41,12 +43,13 @@ use state::Moment;
 use wire::{Credentials, NodeId, ServiceId, Term};
 
 use self::blobs::BlobGate;
+use self::checkpoint_turns::CheckpointTurns;
 use self::copies::{Copies, Import};
 use self::disk::Disk;
 use self::files::FilesRequest;
 use self::gateways::Gateways;
 use self::large_files::LargeFiles;
-use self::links::Links;
+use self::links::{Links, Shortcut};
 use self::program::Program;
 pub(crate) use self::records::LOG_BYTES;
 use self::reporting::Reporting;
@@ -61,6 +64,7 @@ use crate::{Assignment, Config, Counters};
 const WAKER: Token = Token(0);
 const DAEMON: Token = Token(1);
 const TUNNEL: Token = Token(2);
+const SHORTCUT: Token = Token(3);
 
 /// Who has the image.
 enum Part {
@@ -93,12 +97,14 @@ struct Process {
     part: Part,
     /// When the open epoch is to be cut, if it can be.
     next_cut: Option<Instant>,
+    last_cut: Instant,
     /// Whether the group has dismissed this replica.
     retired: bool,
 
     links: Links,
     gateways: Gateways,
     disk: Disk,
+    checkpoint_turns: CheckpointTurns,
     blobs: BlobStore,
     blob_gate: BlobGate,
     large_files: LargeFiles,
@@ -180,6 +186,7 @@ impl Process {
             replica,
             part: Part::Backup(Box::new(image)),
             next_cut: None,
+            last_cut: Instant::now(),
             retired: false,
             links: Links::new(
                 name,
@@ -188,10 +195,11 @@ impl Process {
                 credentials.clone(),
                 uplink,
                 poll.registry().try_clone()?,
-                TUNNEL,
+                Shortcut::bind(config, &credentials, service, poll.registry(), SHORTCUT)?,
             ),
             gateways: Gateways::bind(config, &credentials, poll.registry(), TUNNEL)?,
             disk,
+            checkpoint_turns: CheckpointTurns::default(),
             large_files: LargeFiles::new(blobs.clone(), waker.clone()),
             blob_gate: BlobGate::new(blobs.clone()),
             blobs,
@@ -227,8 +235,8 @@ impl Process {
         self.cut_if_due()?;
         self.announce_large_files();
         self.links.dial(now);
+        self.checkpoint_if_due(now);
         self.flush();
-        self.disk.checkpoint_if_due(self.part.image(), || self.replica.checkpoint_mark());
         self.fetch_blobs()?;
         self.serve_files()?;
         self.tidying.note_turn(now);
@@ -240,16 +248,18 @@ impl Process {
         self.next_cut = None;
         let Part::Primary(program, term) = &mut self.part else { return Ok(()) };
         let now = Instant::now();
-        let next_cut = program.next_cut(now);
+        let not_before = self.last_cut + self.replica.epoch_spacing();
+        let next_cut = program.next_cut(now).map(|at| at.max(not_before));
         let due = next_cut.is_some_and(|at| at <= now);
         let index = self.replica.next_epoch().filter(|_| program.may_cut());
-        let waits = due && index.is_none();
+        let waits = if due { index.is_none() } else { now < not_before && program.is_full() };
         program.set_paused(waits);
         self.reporting.waiting.note(now, waits.then(|| self.links.bottleneck()));
         match index {
             _ if !due => self.next_cut = next_cut,
             None => {}
             Some(index) => {
+                self.last_cut = now;
                 let epoch = program.cut(index, &mut self.counters)?;
                 self.trace.write(|| {
                     let packets = epoch.output.iter().map(|packet| packet_hash(packet)).collect();
@@ -260,6 +270,22 @@ impl Process {
             }
         }
         Ok(())
+    }
+
+    fn checkpoint_if_due(&mut self, now: Instant) {
+        let (need, links) = (self.disk.checkpoint_need(), &self.links);
+        let has_turn = self.checkpoint_turns.has_come(
+            now,
+            need == Need::Due,
+            links.is_a_peer_checkpointing(),
+            links.rank(),
+        );
+        if (has_turn || need == Need::Overdue)
+            && let Some(mark) = self.replica.checkpoint_mark()
+        {
+            self.disk.checkpoint(mark, self.part.image());
+        }
+        self.links.announce_checkpointing(self.disk.checkpoint_need() == Need::BeingMet);
     }
 
     fn flush(&mut self) {

@@ -201,6 +201,10 @@ impl Program {
         }
     }
 
+    pub fn is_full(&mut self) -> bool {
+        self.dirty_bytes() >= self.backpressure.full_epoch()
+    }
+
     pub fn may_cut(&self) -> bool {
         self.uncommitted.len() < MOST_UNCOMMITTED && self.backpressure.has_room()
     }

@@ -106,7 +106,7 @@ impl Process {
             memory_bytes: self.part.image().touched_bytes(),
             uncommitted_bytes: self.replica.uncommitted_bytes(),
             lag: self.replica.lag(),
-            rejected: self.links.rejected + self.gateways.rejected(),
+            rejected: self.links.rejected() + self.gateways.rejected(),
             ..self.counters.clone()
         }
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use state::Moment;
 use wire::NodeId;
 
+use super::stride::Stride;
 use crate::gone::Gone;
 use crate::local::Local;
 use crate::message::{Ack, Body, ImageState, Pulse};
@@ -56,6 +57,7 @@ pub(super) struct Feed {
     keeps_up: bool,
     pub reachable: bool,
     pub current_since: Option<Moment>,
+    pub stride: Stride,
 }
 
 impl Feed {
@@ -82,6 +84,7 @@ impl Feed {
             keeps_up: false,
             reachable: true,
             current_since: None,
+            stride: Stride::default(),
         }
     }
 
@@ -162,6 +165,7 @@ impl Feed {
             && self.owed_since.is_none_or(|since| now < since + SILENCE);
         let current = self.reachable && self.keeps_up && self.image == ImageState::Whole;
         self.current_since = current.then(|| self.current_since.unwrap_or(now));
+        self.stride.review(now, local.log(), self.stored);
     }
 
     /// Sends whatever is due. `source` is where a copy should come from.

@@ -16,6 +16,8 @@ use crate::roster::{Member, Roster};
 
 /// How long epochs may be refused while a successor takes the last of them.
 const HANDOVER_PATIENCE: Duration = Duration::from_millis(200);
+/// A primary that must leave doubles that after every second failure, so that slow successors will do too.
+const MOST_PATIENCE_DOUBLINGS: u32 = 2;
 /// The time between two tries, and how long a preferred node must have been current.
 const STEADY: Duration = Duration::from_millis(1000);
 /// Each try stalls clients, so one that is only for balance waits twice as long after each failure.
@@ -56,7 +58,9 @@ impl Primary {
 
         let (successor, not_before) = self.choose_successor(local)?;
         if local.is_due(now, not_before.max(self.succession.not_before)) {
-            self.succession.under_way = Some((successor, now + HANDOVER_PATIENCE));
+            let doublings = if must_leave(local) { self.succession.failures / 2 } else { 0 };
+            let patience = HANDOVER_PATIENCE * (1 << doublings.min(MOST_PATIENCE_DOUBLINGS));
+            self.succession.under_way = Some((successor, now + patience));
             return self.pursue_handover(now, local);
         }
         None
@@ -101,7 +105,7 @@ impl Primary {
         let is_preferred = |member: &Member| Some(member.node) == local.preferred_primary();
         let mut fit =
             roster.voters.iter().filter_map(|voter| Some((*voter, self.feed(voter.id)?.current_since?)));
-        if roster.voters.contains(&local.me()) && !local.resigning {
+        if !must_leave(local) {
             let (preferred, since) = fit.find(|(voter, _)| is_preferred(voter) && !roster.is_joint())?;
             return Some((preferred, since + STEADY));
         }
@@ -116,7 +120,7 @@ impl Primary {
         let (successor, ends) = self.succession.under_way?;
         if local.is_due(now, ends) {
             let failures = self.succession.failures;
-            let doublings = if local.roster().is_joint() { 0 } else { failures.min(MOST_DOUBLINGS) };
+            let doublings = if must_leave(local) { 0 } else { failures.min(MOST_DOUBLINGS) };
             let not_before = now + STEADY * (1 << doublings);
             self.succession = Succession { under_way: None, not_before, failures: failures + 1 };
             local.wake_at(self.succession.not_before);
@@ -126,4 +130,8 @@ impl Primary {
         let is_ready = self.feed(successor.id).is_some_and(|feed| feed.is_current() && feed.stored == last);
         (is_ready && local.consensus.committed() == last).then_some(successor)
     }
+}
+
+fn must_leave(local: &Local) -> bool {
+    local.resigning || !local.roster().voters.contains(&local.me())
 }

@@ -2,6 +2,7 @@
 
 mod feed;
 mod membership;
+mod stride;
 
 use std::time::Duration;
 
@@ -60,6 +61,12 @@ impl Primary {
         self.running
             && !self.succession.is_under_way()
             && uncommitted + self.output.held_bytes() < local.config.limits.uncommitted
+    }
+
+    pub fn epoch_spacing(&self, local: &Local) -> Duration {
+        let wanted =
+            self.feeds.iter().filter(|feed| !feed.stride.spacing.is_zero() && local.wants(feed.node));
+        wanted.map(|feed| feed.stride.spacing).max().unwrap_or_default()
     }
 
     pub fn propose(&mut self, local: &mut Local, epoch: Epoch) {

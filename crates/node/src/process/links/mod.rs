@@ -2,7 +2,12 @@
 //!
 //! Of two nodes, the one with the lesser name dials. A link is replaced as soon as heartbeats show that
 //! its peer is back or has restarted: left to itself, TCP would back off for as long again as the
-//! outage lasted. Frames sent while there is no link are dropped.
+//! outage lasted. Frames sent while there is no link are dropped. A [`Watch`] finds the links that are
+//! slow for reasons that heartbeats don't show, and small messages also take the [`Shortcut`].
+
+mod packing;
+mod shortcut;
+mod watch;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{SocketAddr, TcpStream};
@@ -11,15 +16,17 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use mio::{Registry, Token};
-use replica::Message;
-use rustix::net::sockopt;
+use replica::{Message, Urgency};
 use serde::{Deserialize, Serialize};
 use state::ContentHash;
 use wire::tls::{self, Connection, Route};
 use wire::{Credentials, NodeId, Role, ServiceId};
 
+use self::packing::Packer;
+pub(super) use self::shortcut::Shortcut;
+use self::shortcut::Twin;
+use self::watch::Watch;
 use super::copies::CopyRequest;
-use super::packing::{self, Packer};
 use super::waiting::Bottleneck;
 use crate::channel::{Life, Verdict};
 use crate::uplink::{Standing, Turns, Uplink};
@@ -28,8 +35,6 @@ use crate::{NodeAddress, Placement};
 /// How long a dial has before the next replaces it. It doubles, in case the machines are just slow.
 const FIRST_PATIENCE: Duration = Duration::from_millis(250);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
-const UNACKNOWLEDGED_LIMIT_MS: u32 = 3000;
-const PROBE_AFTER: Duration = Duration::from_secs(2);
 /// Connections that have not said who they are. The oldest gives way, so strangers block nobody.
 const MAX_ARRIVALS: usize = 32;
 /// Far above what a primary sends unacknowledged. Only repeats to a stopped peer add up to it.
@@ -44,7 +49,7 @@ const LEVEL_WITHIN: usize = 128 << 10;
 #[derive(Serialize, Deserialize)]
 pub(super) enum Heading {
     /// Opens a link, each way.
-    Link(Life, Placement),
+    Link(Greeting),
     /// Opens a connection for one copy.
     Copy(CopyRequest),
     Message,
@@ -57,6 +62,17 @@ pub(super) enum Heading {
     /// A later epoch will need this large base file.
     Stock(ContentHash),
     Stocked(ContentHash),
+    /// As `Message`, but it has also gone by the shortcut.
+    Twin(Twin),
+    /// Whether the sender is now writing a checkpoint.
+    Checkpointing(bool),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Greeting {
+    life: Life,
+    placement: Placement,
+    shortcut_port: u16,
 }
 
 impl Heading {
@@ -91,13 +107,21 @@ struct Link {
     /// Set for a while after it had to wait long for one.
     contended_until: Option<Instant>,
     packer: Packer,
+    watch: Watch,
+    /// What was last said about checkpoints, by this end and by the peer.
+    told_checkpointing: bool,
+    peer_is_checkpointing: bool,
 }
 
 impl Link {
     /// `least` is the smallest backlog of any link.
     fn flush(&mut self, now: Instant, least: usize, heavy: bool) -> Result<(), tls::Error> {
         let standing = Standing { heavy, behind: self.connection.backlog() > 2 * least + LEVEL_WITHIN };
+        if self.connection.backlog() > 0 {
+            self.watch.note_sending(now);
+        }
         self.turn_at = self.turns.flush(&mut self.connection, now, standing)?;
+        self.watch.look(now, &self.connection)?;
         self.contended_until.take_if(|until| now >= *until);
         if self.turn_at.is_some_and(|at| at >= now + TELLING_WAIT) {
             self.contended_until = Some(now + CONTENDED_FOR);
@@ -109,6 +133,8 @@ impl Link {
 struct Peer {
     address: SocketAddr,
     link: Option<Link>,
+    /// From its last greeting.
+    shortcut: Option<SocketAddr>,
     suspected: bool,
     /// Set while this end should dial, and has no greeted link.
     dial_at: Option<Instant>,
@@ -122,6 +148,7 @@ pub(super) struct Links {
     credentials: Credentials,
     uplink: Uplink,
     registry: Registry,
+    shortcut: Shortcut,
     last_token: Token,
     placement: Placement,
     peers: BTreeMap<NodeId, Peer>,
@@ -132,7 +159,7 @@ pub(super) struct Links {
 }
 
 impl Links {
-    /// Uses the tokens above `last_token`.
+    /// Uses the tokens above the shortcut's.
     pub fn new(
         own: NodeId,
         life: Life,
@@ -140,7 +167,7 @@ impl Links {
         credentials: Credentials,
         uplink: Uplink,
         registry: Registry,
-        last_token: Token,
+        shortcut: Shortcut,
     ) -> Self {
         let (placement, peers, arrivals) = Default::default();
         let route = Route::Replica(service);
@@ -151,7 +178,8 @@ impl Links {
             credentials,
             uplink,
             registry,
-            last_token,
+            last_token: shortcut.token,
+            shortcut,
             placement,
             peers,
             arrivals,
@@ -164,7 +192,14 @@ impl Links {
         self.peers.retain(|node, _| placement.nodes().any(|it| it.node == *node));
         for &NodeAddress { node, address } in placement.nodes().filter(|it| it.node != self.own) {
             let dial_at = (self.own < node).then_some(now);
-            let peer = Peer { address, link: None, suspected: false, dial_at, patience: FIRST_PATIENCE };
+            let peer = Peer {
+                address,
+                link: None,
+                shortcut: None,
+                suspected: false,
+                dial_at,
+                patience: FIRST_PATIENCE,
+            };
             self.peers.entry(node).or_insert(peer).address = address;
         }
         self.placement = placement.clone();
@@ -211,8 +246,8 @@ impl Links {
     fn register(&mut self, mut connection: Connection) -> Result<Link, tls::Error> {
         self.last_token.0 += 1;
         connection.register(&self.registry, self.last_token)?;
-        watch_over(&connection)?;
         Ok(Link {
+            watch: Watch::new(Instant::now(), &connection)?,
             connection,
             token: self.last_token,
             life: None,
@@ -221,12 +256,14 @@ impl Links {
             turn_at: None,
             contended_until: None,
             packer: Packer::default(),
+            told_checkpointing: false,
+            peer_is_checkpointing: false,
         })
     }
 
     pub fn deadline(&self) -> Option<Instant> {
         let dials = self.peers.values().filter_map(|peer| peer.dial_at);
-        dials.chain(self.peer_links().filter_map(|link| link.turn_at)).min()
+        dials.chain(self.peer_links().flat_map(|link| [link.turn_at, link.watch.next_look]).flatten()).min()
     }
 
     /// What epochs are waiting for, if they are.
@@ -256,18 +293,20 @@ impl Links {
     }
 
     fn greet(&self, mut link: Link) -> Link {
-        link.connection.send(Heading::Link(self.life, self.placement.clone()).encode());
+        let (life, placement, shortcut_port) = (self.life, self.placement.clone(), self.shortcut.port);
+        link.connection.send(Heading::Link(Greeting { life, placement, shortcut_port }).encode());
         link
     }
 
     pub fn mark_readable(&mut self, token: Token) {
+        self.shortcut.readable |= token == self.shortcut.token;
         let links = self.peers.values_mut().filter_map(|peer| peer.link.as_mut()).chain(&mut self.arrivals);
         links.filter(|link| link.token == token).for_each(|link| link.readable = true);
     }
 
     /// Whether [`receive`](Self::receive) may have more.
     pub fn is_readable(&self) -> bool {
-        self.peer_links().chain(&self.arrivals).any(|link| link.readable)
+        self.shortcut.readable || self.peer_links().chain(&self.arrivals).any(|link| link.readable)
     }
 
     fn link(&mut self, node: NodeId) -> Option<&mut Link> {
@@ -278,21 +317,55 @@ impl Links {
         self.link(to).into_iter().for_each(|link| link.connection.send(heading.encode()));
     }
 
-    pub fn send_message(&mut self, to: NodeId, message: &Message) {
-        let Some(link) = self.link(to).filter(|link| link.connection.backlog() < MAX_BACKLOG) else { return };
-        let mut parts = message.encode();
+    pub fn send_message(&mut self, now: Instant, to: NodeId, message: &Message) {
+        let Some(peer) = self.peers.get_mut(&to) else { return };
+        let (mut parts, urgency) = (message.encode(), message.urgency());
+        let takes_shortcut = match urgency {
+            Urgency::Rare => true,
+            // With no link at all, a backup should seem out of reach: it can't be sent anything.
+            Urgency::Frequent => peer.link.as_ref().is_some_and(|link| link.watch.is_held_up()),
+            Urgency::Relayed | Urgency::InOrder => false,
+        };
+        let twin = peer.shortcut.filter(|_| takes_shortcut).map(|to| self.shortcut.send(now, to, &parts));
+        let Some(link) = peer.link.as_mut().filter(|link| link.connection.backlog() < MAX_BACKLOG) else {
+            return;
+        };
         match link.contended_until.and_then(|_| link.packer.pack(&parts)) {
             Some(packed) => parts = vec![Heading::Packed.encode(), packed],
-            None => parts.insert(0, Heading::Message.encode()),
+            None => parts.insert(0, twin.map_or(Heading::Message, Heading::Twin).encode()),
         }
-        if message.is_urgent() {
-            link.connection.send_parts(&parts);
-        } else {
+        if urgency == Urgency::InOrder {
             link.connection.send_bulk(parts);
+        } else {
+            link.connection.send_parts(&parts);
         }
     }
 
+    /// Tells the peers that don't know it yet whether this replica is writing a checkpoint.
+    pub fn announce_checkpointing(&mut self, is_writing: bool) {
+        for link in self.peers.values_mut().filter_map(|peer| peer.link.as_mut()) {
+            if std::mem::replace(&mut link.told_checkpointing, is_writing) != is_writing {
+                link.connection.send(Heading::Checkpointing(is_writing).encode());
+            }
+        }
+    }
+
+    pub fn is_a_peer_checkpointing(&self) -> bool {
+        let heard = self.peers.values().filter(|peer| !peer.suspected);
+        heard.filter_map(|peer| peer.link.as_ref()).any(|link| link.peer_is_checkpointing)
+    }
+
+    /// This node's place among the service's nodes, by name.
+    pub fn rank(&self) -> usize {
+        self.peers.range(..self.own).count()
+    }
+
+    pub fn rejected(&self) -> u64 {
+        self.rejected + self.shortcut.rejected()
+    }
+
     pub fn flush(&mut self, now: Instant) {
+        self.shortcut.flush();
         self.arrivals.retain_mut(|link| link.connection.flush().is_ok());
         let heavy = self.heavy;
         let least = self.peer_links().map(|link| link.connection.backlog()).min().unwrap_or(0);
@@ -325,20 +398,27 @@ impl Links {
 
     /// Adds what has arrived to `arrived`: at most one frame from each connection.
     pub fn receive(&mut self, now: Instant, arrived: &mut Vec<Arrived>) {
+        for (node, twin, message) in self.shortcut.receive(now) {
+            if self.peers.contains_key(&node) && self.shortcut.is_first(twin) {
+                arrived.push(Arrived::Message(node, message));
+            }
+        }
         while let Some(place) = self.arrivals.iter().position(|link| link.readable) {
             let link = self.arrivals.remove(place).expect("it was just found");
-            if let Err(cause) = self.receive_opening(link, arrived) {
+            if let Err(cause) = self.receive_opening(now, link, arrived) {
                 self.note_failure(&cause);
             }
         }
         let mut failed = Vec::new();
         for (&node, peer) in &mut self.peers {
-            failed.extend(peer.receive(node, arrived).err().map(|cause| (node, cause)));
+            failed.extend(
+                peer.receive(now, node, &mut self.shortcut, arrived).err().map(|cause| (node, cause)),
+            );
         }
         failed.into_iter().for_each(|(node, cause)| self.hang_up(now, node, &cause));
     }
 
-    fn receive_opening(&mut self, mut link: Link, arrived: &mut Vec<Arrived>) -> Result<()> {
+    fn receive_opening(&mut self, now: Instant, mut link: Link, arrived: &mut Vec<Arrived>) -> Result<()> {
         let Some(frame) = link.connection.receive()? else {
             self.arrivals.push_back(Link { readable: false, ..link });
             return Ok(());
@@ -351,10 +431,12 @@ impl Links {
                 link.connection.deregister(&self.registry)?;
                 arrived.push(Arrived::CopyRequest(request, Box::new(link.connection)));
             }
-            (Heading::Link(life, placement), _) => {
-                let link = self.greet(Link { life: Some(life), ..link });
-                self.peers.entry(from).and_modify(|peer| peer.link = Some(link));
-                arrived.push(Arrived::Placement(placement));
+            (Heading::Link(greeting), _) => {
+                let link = self.greet(Link { life: Some(greeting.life), ..link });
+                let peer = self.peers.get_mut(&from).expect("it was just found");
+                peer.link = Some(link);
+                peer.shortcut = Some(SocketAddr::new(peer.address.ip(), greeting.shortcut_port));
+                arrived.push(Arrived::Placement(greeting.placement));
             }
             _ => bail!("{from} did not greet"),
         }
@@ -363,7 +445,13 @@ impl Links {
 }
 
 impl Peer {
-    fn receive(&mut self, node: NodeId, arrived: &mut Vec<Arrived>) -> Result<()> {
+    fn receive(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        shortcut: &mut Shortcut,
+        arrived: &mut Vec<Arrived>,
+    ) -> Result<()> {
         let Some(link) = self.link.as_mut().filter(|link| link.readable) else { return Ok(()) };
         let Some(frame) = link.connection.receive()? else {
             link.readable = false;
@@ -375,9 +463,15 @@ impl Peer {
             (Heading::Stocked(blob), _) => arrived.push(Arrived::Stocked(node, blob)),
             (Heading::Packed, packed) => arrived.push(Arrived::Message(node, packing::unpack(&packed)?)),
             (Heading::Placement(placement), _) => arrived.push(Arrived::Placement(placement)),
-            (Heading::Link(life, placement), _) => {
+            (Heading::Twin(twin), message) => {
+                arrived.extend(shortcut.is_first(twin).then_some(Arrived::Message(node, message)));
+            }
+            (Heading::Checkpointing(is_writing), _) => link.peer_is_checkpointing = is_writing,
+            (Heading::Link(Greeting { life, placement, shortcut_port }), _) => {
                 ensure!(link.life.replace(life).is_none(), "{node} greeted twice");
                 (self.dial_at, self.patience) = (None, FIRST_PATIENCE);
+                shortcut
+                    .prepare(now, *self.shortcut.insert(SocketAddr::new(self.address.ip(), shortcut_port)));
                 arrived.push(Arrived::Placement(placement));
             }
             (Heading::Copied(percent), _) => arrived.push(Arrived::Copied(node, percent)),
@@ -385,13 +479,4 @@ impl Peer {
         }
         Ok(())
     }
-}
-
-/// Has Linux end a dead connection that heartbeats don't show. A machine that was paused suspects nobody,
-/// and would never learn that its peer has given up on an idle link.
-fn watch_over(connection: &Connection) -> std::io::Result<()> {
-    sockopt::set_tcp_user_timeout(connection, UNACKNOWLEDGED_LIMIT_MS)?;
-    sockopt::set_tcp_keepidle(connection, PROBE_AFTER)?;
-    sockopt::set_tcp_keepintvl(connection, Duration::from_secs(1))?;
-    Ok(sockopt::set_socket_keepalive(connection, true)?)
 }

@@ -1,0 +1,137 @@
+//! Keeps a link's TCP from living in the past.
+//!
+//! After loss or an outage, TCP backs off for as long again. After a path has grown longer, BBR keeps to
+//! a window that suited the short one for ten seconds. Either would outlast the stall that is promised.
+//! So a link that has bytes on their way is looked at, and one that is late with them starts afresh.
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::{Duration, Instant};
+
+use rustix::net::sockopt;
+
+/// The time between looks. A link is late if it takes longer than this to have a byte acknowledged.
+const LOOK: Duration = Duration::from_millis(100);
+/// Two retransmissions have failed by then, and the third is far off.
+const STUCK_AFTER: Duration = Duration::from_millis(700);
+/// How long a link goes on hurrying after it was last late.
+const HURRY_FOR: Duration = Duration::from_secs(5);
+const HURRIED_BUFFER: usize = 4 << 20;
+const UNACKNOWLEDGED_LIMIT_MS: u32 = 3000;
+const PROBE_AFTER: Duration = Duration::from_secs(2);
+
+pub(super) struct Watch {
+    /// `None` while every byte is acknowledged, so an idle link has no timer.
+    pub next_look: Option<Instant>,
+    last: Progress,
+    moved_at: Instant,
+    /// While it hurries: when it was last late, and the machine's own congestion control.
+    hurry: Option<(Instant, String)>,
+}
+
+impl Watch {
+    /// Also has Linux end a dead connection that heartbeats don't show. A machine that was paused suspects
+    /// nobody, and would never learn that its peer has given up on an idle link.
+    pub fn new(now: Instant, socket: impl AsFd) -> io::Result<Self> {
+        sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_LIMIT_MS)?;
+        sockopt::set_tcp_keepidle(&socket, PROBE_AFTER)?;
+        sockopt::set_tcp_keepintvl(&socket, Duration::from_secs(1))?;
+        sockopt::set_socket_keepalive(&socket, true)?;
+        Ok(Self { next_look: Some(now), last: Progress::default(), moved_at: now, hurry: None })
+    }
+
+    pub fn note_sending(&mut self, now: Instant) {
+        if self.next_look.is_none() {
+            (self.next_look, self.moved_at) = (Some(now), now);
+        }
+    }
+
+    /// Whether it has lately been late.
+    pub fn is_held_up(&self) -> bool {
+        self.hurry.is_some()
+    }
+
+    /// Fails if the connection should be replaced. Dropping it will then reset its other end.
+    pub fn look(&mut self, now: Instant, socket: impl AsFd) -> io::Result<()> {
+        if self.next_look.is_none_or(|at| now < at) {
+            return Ok(());
+        }
+        let seen = Progress::of(&socket)?;
+        let before = std::mem::replace(&mut self.last, seen);
+        self.next_look =
+            (seen.acknowledged < seen.written || seen.written > before.written).then_some(now + LOOK);
+        // A peer that doesn't read is not the connection's fault.
+        if seen.acknowledged >= before.written || seen.is_shut_out {
+            self.moved_at = now;
+            return self.calm_down(now, socket);
+        }
+        if seen.acknowledged > before.acknowledged {
+            self.moved_at = now;
+        }
+        if now > self.moved_at + STUCK_AFTER + seen.round_trip {
+            sockopt::set_socket_linger(&socket, Some(Duration::ZERO))?;
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        self.hurry(now, socket)
+    }
+
+    /// Goes back to slow start, which doubles the window in each round trip until something is lost.
+    fn hurry(&mut self, now: Instant, socket: impl AsFd) -> io::Result<()> {
+        if let Some((late_at, _)) = &mut self.hurry {
+            *late_at = now;
+            return Ok(());
+        }
+        self.hurry = Some((now, sockopt::tcp_congestion(&socket)?));
+        // Reno believes nothing but loss. Starting BBR, where there is one, forgets where slow start ended.
+        for algorithm in ["reno", "bbr", "reno"] {
+            let _ = sockopt::set_tcp_congestion(&socket, algorithm);
+        }
+        // These take privilege. Without it, Linux grows the buffers by itself, more slowly.
+        let _ = sockopt::set_socket_send_buffer_size_force(&socket, HURRIED_BUFFER);
+        let _ = sockopt::set_socket_recv_buffer_size_force(&socket, HURRIED_BUFFER);
+        Ok(())
+    }
+
+    /// Reno would keep a queue in the network, for everyone to wait in.
+    fn calm_down(&mut self, now: Instant, socket: impl AsFd) -> io::Result<()> {
+        match self.hurry.take_if(|(late_at, _)| now > *late_at + HURRY_FOR) {
+            Some((_, usual)) => Ok(sockopt::set_tcp_congestion(socket, &usual)?),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Bytes since the connection began, of which its SYN may be one.
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    written: u64,
+    acknowledged: u64,
+    /// Whether the peer's window is closed.
+    is_shut_out: bool,
+    round_trip: Duration,
+}
+
+impl Progress {
+    #[expect(unsafe_code)]
+    fn of(socket: impl AsFd) -> io::Result<Self> {
+        let (socket, mut len) = (socket.as_fd().as_raw_fd(), size_of::<libc::tcp_info>() as libc::socklen_t);
+        // SAFETY: the structure is all integers, and Linux fills at most `len` bytes of it.
+        let (failed, info) = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            (libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut len), info)
+        };
+        if failed != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        let sent = info.tcpi_bytes_sent - info.tcpi_bytes_retrans;
+        let sent = sent.max(info.tcpi_bytes_acked + u64::from(info.tcpi_unacked > 0));
+        Ok(Self {
+            written: sent + u64::from(info.tcpi_notsent_bytes),
+            acknowledged: info.tcpi_bytes_acked,
+            is_shut_out: info.tcpi_unacked == 0
+                && info.tcpi_notsent_bytes > 0
+                && info.tcpi_snd_wnd < info.tcpi_snd_mss,
+            round_trip: Duration::from_micros(info.tcpi_rtt.into()).min(STUCK_AFTER),
+        })
+    }
+}
