@@ -17,8 +17,17 @@ struct Group {
     cut_off: [bool; 3],
     /// For a disk that is stuck, the last sync that it was asked for.
     stuck_disks: [Option<SyncId>; 3],
+    slow_disks: [SlowDisk; 3],
     messages: usize,
     settled: u64,
+}
+
+#[derive(Default)]
+struct SlowDisk {
+    per_entry: Duration,
+    per_sync: Duration,
+    busy_until: Moment,
+    syncs: VecDeque<(Moment, SyncId)>,
 }
 
 fn node(index: usize) -> NodeId {
@@ -43,8 +52,15 @@ impl Group {
             replica
         };
         let replicas = (0..3).map(start).collect();
-        let mut group =
-            Self { now, replicas, cut_off: [false; 3], stuck_disks: [None; 3], messages: 0, settled: 0 };
+        let mut group = Self {
+            now,
+            replicas,
+            cut_off: [false; 3],
+            stuck_disks: [None; 3],
+            slow_disks: Default::default(),
+            messages: 0,
+            settled: 0,
+        };
         group.replicas[0].create(now).unwrap();
         group.wait(Duration::from_secs(1));
         assert_eq!(group.replicas[0].status().current_voters(), 3);
@@ -56,6 +72,7 @@ impl Group {
         let mut inputs = VecDeque::new();
         loop {
             for (index, replica) in self.replicas.iter_mut().enumerate() {
+                let disk = &mut self.slow_disks[index];
                 while let Some(action) = replica.poll(self.now) {
                     match (action, &mut self.stuck_disks[index]) {
                         (Action::Send { to, message }, _) => {
@@ -67,10 +84,18 @@ impl Group {
                             }
                         }
                         (Action::Sync(id), Some(last)) => *last = id,
-                        (Action::Sync(id), None) => inputs.push_back((index, Input::Synced(id))),
+                        (Action::Sync(id), None) => {
+                            disk.syncs.push_back((disk.busy_until.max(self.now + disk.per_sync), id))
+                        }
+                        (Action::Append(_), _) => {
+                            disk.busy_until = disk.busy_until.max(self.now) + disk.per_entry
+                        }
                         (Action::Settle(settled), _) => self.settled = settled,
                         _ => {}
                     }
+                }
+                while let Some((_, id)) = disk.syncs.pop_front_if(|(done, _)| *done <= self.now) {
+                    inputs.push_back((index, Input::Synced(id)));
                 }
             }
             let Some((to, input)) = inputs.pop_front() else { return };
@@ -81,13 +106,28 @@ impl Group {
     fn wait(&mut self, span: Duration) {
         let end = self.now + span;
         self.run();
-        while let Some(next) =
-            self.replicas.iter().filter_map(Replica::deadline).min().filter(|next| *next <= end)
-        {
+        while let Some(next) = self.deadline().filter(|next| *next <= end) {
             self.now = next;
             self.run();
         }
         self.now = end;
+    }
+
+    fn deadline(&self) -> Option<Moment> {
+        let syncs = self.slow_disks.iter().filter_map(|disk| Some(disk.syncs.front()?.0));
+        self.replicas.iter().filter_map(Replica::deadline).chain(syncs).min()
+    }
+
+    /// Proposes an epoch in each millisecond, unless they are to be further apart. Returns the widest gap.
+    fn work(&mut self, span: Duration) -> Duration {
+        let (end, mut widest) = (self.now + span, Duration::ZERO);
+        while self.now < end {
+            self.propose(false);
+            let spacing = self.replicas[0].epoch_spacing();
+            self.wait(spacing.saturating_sub(Duration::from_millis(1)));
+            widest = widest.max(spacing);
+        }
+        widest
     }
 
     fn propose(&mut self, synced: bool) -> u64 {
@@ -137,6 +177,55 @@ fn a_stuck_disk_on_any_one_replica_delays_no_commit() {
         }
         assert_eq!(group.replicas[0].status().current_voters(), if stuck == 0 { 3 } else { 2 });
     }
+}
+
+#[test]
+fn epochs_are_spaced_out_for_as_long_as_a_backup_would_fall_behind() {
+    let mut group = Group::new(Durability::Disk);
+    group.slow_disks[2].per_entry = Duration::from_millis(3);
+    group.work(Duration::from_secs(10));
+    for _ in 0..300 {
+        assert!(group.work(Duration::from_millis(100)) < Duration::from_millis(20));
+        assert_eq!(group.replicas[0].status().current_voters(), 3);
+    }
+    group.slow_disks[2].per_entry = Duration::ZERO;
+    group.work(Duration::from_secs(10));
+    assert_eq!(group.replicas[0].epoch_spacing(), Duration::ZERO);
+}
+
+#[test]
+fn epochs_are_not_spaced_out_for_a_backup_that_is_far_away_or_has_stopped() {
+    let mut group = Group::new(Durability::Disk);
+    group.slow_disks[2].per_sync = Duration::from_millis(200);
+    assert_eq!(group.work(Duration::from_secs(3)), Duration::ZERO);
+    group.stick_disk(2);
+    assert!(group.work(Duration::from_secs(5)) <= Duration::from_millis(1));
+}
+
+#[test]
+fn a_backup_that_is_beyond_help_stops_slowing_the_service() {
+    let mut group = Group::new(Durability::Disk);
+    group.slow_disks[2].per_entry = Duration::from_millis(100);
+    assert!(group.work(Duration::from_secs(6)) > Duration::ZERO);
+    assert_eq!(group.work(Duration::from_secs(5)), Duration::ZERO);
+}
+
+#[test]
+fn a_busy_primary_that_must_leave_hands_over_though_every_successor_is_slow() {
+    let mut group = Group::new(Durability::Disk);
+    (1..3).for_each(|backup| group.slow_disks[backup].per_sync = Duration::from_millis(300));
+    group.propose(false);
+    group.replicas[0].handle(group.now, Input::Resign);
+    let give_up = group.now + Duration::from_secs(10);
+    while group.replicas[0].status().role == Role::Primary {
+        assert!(group.now < give_up);
+        if group.replicas[0].next_epoch().is_some() {
+            group.propose(false);
+        }
+        group.wait(Duration::from_millis(40));
+    }
+    group.wait(Duration::from_secs(2));
+    assert!(group.replicas[1..].iter().any(|replica| replica.status().handed_over));
 }
 
 #[test]

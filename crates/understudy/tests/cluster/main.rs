@@ -12,6 +12,7 @@ mod failover;
 mod fleet;
 mod gateways;
 mod harness;
+mod lagging;
 mod limits;
 mod local_cluster;
 mod moves;

@@ -38,6 +38,10 @@ impl Socket {
         registry.register(&mut self.socket, token, Interest::READABLE)
     }
 
+    pub fn port(&self) -> io::Result<u16> {
+        Ok(self.socket.local_addr()?.port())
+    }
+
     /// See [`Tunnel::rejected`].
     pub fn rejected(&self) -> u64 {
         self.tunnel.rejected()

@@ -405,7 +405,7 @@ impl Links {
         }
         while let Some(place) = self.arrivals.iter().position(|link| link.readable) {
             let link = self.arrivals.remove(place).expect("it was just found");
-            if let Err(cause) = self.receive_opening(now, link, arrived) {
+            if let Err(cause) = self.receive_opening(link, arrived) {
                 self.note_failure(&cause);
             }
         }
@@ -418,7 +418,7 @@ impl Links {
         failed.into_iter().for_each(|(node, cause)| self.hang_up(now, node, &cause));
     }
 
-    fn receive_opening(&mut self, now: Instant, mut link: Link, arrived: &mut Vec<Arrived>) -> Result<()> {
+    fn receive_opening(&mut self, mut link: Link, arrived: &mut Vec<Arrived>) -> Result<()> {
         let Some(frame) = link.connection.receive()? else {
             self.arrivals.push_back(Link { readable: false, ..link });
             return Ok(());

@@ -44,7 +44,7 @@ impl Shortcut {
     ) -> Result<Self> {
         let mut socket = crate::process::ports::bind(config, credentials, &[Role::Node])?;
         socket.register(registry, token)?;
-        let port = socket.local_address()?.port();
+        let port = socket.port()?;
         Ok(Self { socket, service, token, port, readable: false, seen: VecDeque::new() })
     }
 

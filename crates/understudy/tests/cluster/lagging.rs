@@ -1,0 +1,96 @@
+//! The primary's machine fails while the backup that its successor needs is behind, far away, or hard to reach.
+
+use std::fs;
+use std::process::Command;
+
+use control::health::State;
+use lab::dev::{DiskFault, Lag, Layout, Machine};
+use lab::load::{Load, Plan};
+
+use crate::harness::{TestCluster, assert_unharmed, await_flow, await_value, reference_load};
+
+/// Three nodes, so that nothing can take a backup's place.
+struct Scene {
+    load: Load,
+    primary: Machine,
+    backups: [Machine; 2],
+    cluster: TestCluster,
+}
+
+impl Scene {
+    fn new(heap: u64) -> Self {
+        let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+        let target = cluster.run_dispatch("service", "", &format!("--heap {heap}"));
+        let status = await_value(
+            || cluster.status("service"),
+            |now| now.state == State::Protected && now.memory > heap / 10 * 9,
+        );
+        let load = cluster.load(&[target], Plan { transfers: 0, ..reference_load() });
+        let machine = |node| Machine::of(node).unwrap();
+        let backups = [status.backups[0], status.backups[1]].map(machine);
+        Self { load, primary: machine(status.primary.unwrap()), backups, cluster }
+    }
+
+    fn strike(&self, fault: &str, machine: Machine) {
+        self.cluster.ok(&format!("dev fault {fault} {machine}"));
+    }
+}
+
+/// Its disk is so slow that saving the whole image would take 5 s.
+#[test]
+fn a_backup_that_must_copy_saves_only_what_it_missed() {
+    let scene = Scene::new(400 << 20);
+    let late = scene.backups[0];
+    scene.strike("pause", late);
+    scene.cluster.await_state("service", State::Degraded);
+    await_flow(&scene.load, 10);
+    scene.cluster.lab.set_disk_fault(late, Some(DiskFault::Slow(50))).unwrap();
+    scene.strike("kill", scene.primary);
+    scene.strike("resume", late);
+    await_flow(&scene.load, 2);
+    assert_unharmed(scene.load);
+    assert!(fs::read_to_string(scene.cluster.lab.log(late)).unwrap().contains("copied"));
+}
+
+#[test]
+fn a_backup_whose_packets_turn_200_ms_late_stays_fit_for_a_failover() {
+    let scene = Scene::new(16 << 20);
+    let [slow, other] = scene.backups;
+    let lag = Lag { delay_ms: 200, jitter_ms: 0, duplicate_percent: 0 };
+    let _lagging = scene.cluster.lab.lag(slow, &[scene.primary, other], lag).unwrap();
+    await_flow(&scene.load, 2);
+    scene.cluster.await_state("service", State::Protected);
+    scene.strike("kill", scene.primary);
+    await_flow(&scene.load, 3);
+    assert_unharmed(scene.load);
+}
+
+/// Heartbeats and new connections pass, as they do when an old connection has backed off after loss.
+#[test]
+fn a_connection_between_the_backups_that_carries_nothing_delays_no_failover() {
+    let scene = Scene::new(16 << 20);
+    let [one, other] = scene.backups;
+    deafen_connections(&scene.cluster, one, other);
+    deafen_connections(&scene.cluster, other, one);
+    scene.strike("kill", scene.primary);
+    await_flow(&scene.load, 2);
+    assert_unharmed(scene.load);
+}
+
+/// Has `machine` drop all that comes from `peer` on the connections that they have now.
+fn deafen_connections(cluster: &TestCluster, machine: Machine, peer: Machine) {
+    let deafen = || {
+        let remote = format!("{:08X}:", u32::from_le_bytes(peer.address().octets()));
+        let port = |address: &str| u16::from_str_radix(&address[remote.len()..], 16).unwrap();
+        let table = fs::read_to_string("/proc/thread-self/net/tcp")?;
+        let rows = table.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
+        let rules = rows
+            .filter(|row| row[2].starts_with(&remote))
+            .map(|row| format!("tcp dport {} tcp sport {} drop;", port(row[1]), port(row[2])));
+        let rules = String::from_iter(rules);
+        assert!(!rules.is_empty(), "{machine} has no connection to {peer}");
+        let chain = format!("add chain ip deaf in {{ type filter hook input priority 0; {rules} }}");
+        Ok(Command::new("nft").arg(format!("add table ip deaf; {chain}")).status()?)
+    };
+    assert!(cluster.lab.network(machine).unwrap().within(deafen).unwrap().success());
+}
