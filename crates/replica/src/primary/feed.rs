@@ -165,7 +165,7 @@ impl Feed {
             && self.owed_since.is_none_or(|since| now < since + SILENCE);
         let current = self.reachable && self.keeps_up && self.image == ImageState::Whole;
         self.current_since = current.then(|| self.current_since.unwrap_or(now));
-        self.stride.review(now, local.log(), self.stored);
+        self.stride.review(now, last, self.stored);
     }
 
     /// Sends whatever is due. `source` is where a copy should come from.

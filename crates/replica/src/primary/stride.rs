@@ -8,8 +8,6 @@ use std::time::Duration;
 
 use state::Moment;
 
-use crate::log::Log;
-
 /// A backup is behind if, at the end of a period, it lacks what there was at its start.
 const PERIOD: Duration = Duration::from_millis(500);
 const SHORTEST: Duration = Duration::from_millis(1);
@@ -24,31 +22,28 @@ pub(super) struct Stride {
     /// The least time between two epochs.
     pub spacing: Duration,
     period_ends: Moment,
-    /// When the period began: the log's end, how far the backup had stored it, and the bytes between.
+    /// When the period began: the log's end, and how far the backup had stored it.
     goal: u64,
     stored: u64,
-    lag: u64,
     chances_used: u32,
 }
 
 impl Stride {
-    /// `stored` is how far the backup is now.
-    pub fn review(&mut self, now: Moment, log: &Log, stored: u64) {
+    /// The log ends at `last`, and the backup has come to `stored`.
+    pub fn review(&mut self, now: Moment, last: u64, stored: u64) {
         if now < self.period_ends {
             return;
         }
-        let last = log.last().index;
-        let (lag, made) = (log.bytes_between(stored, last), log.bytes_between(self.goal, last));
-        let (is_behind, has_stopped) = (stored < self.goal, stored == self.stored);
+        let (made, taken) = (last - self.goal, stored - self.stored);
         let mut period = PERIOD;
-        if has_stopped || stored < log.base().index {
+        if taken == 0 {
             self.spacing /= 2;
-        } else if !is_behind {
+        } else if stored >= self.goal {
             self.chances_used = 0;
-            if lag <= self.lag.max(made / 4) {
+            if taken >= made || last - stored <= made / 4 {
                 self.spacing = self.spacing * 3 / 4;
             }
-        } else if lag + made / 4 > self.lag {
+        } else if taken <= made + made / 4 {
             self.chances_used += u32::from(self.spacing == LONGEST);
             self.spacing = (self.spacing * 2).clamp(SHORTEST, LONGEST);
         }
@@ -58,6 +53,6 @@ impl Stride {
         if self.spacing < SHORTEST / 4 {
             self.spacing = Duration::ZERO;
         }
-        (self.period_ends, self.goal, self.stored, self.lag) = (now + period, last, stored, lag);
+        (self.period_ends, self.goal, self.stored) = (now + period, last, stored);
     }
 }

@@ -11,6 +11,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use mio::{Registry, Token};
 use serde::{Deserialize, Serialize};
+use wire::tls::Route;
 use wire::{Credentials, NodeId, Role, ServiceId, tunnel};
 
 use crate::Config;
@@ -26,8 +27,8 @@ pub(in crate::process) struct Twin(u64);
 
 pub(in crate::process) struct Shortcut {
     socket: tunnel::Socket,
-    /// Ports pass from one service's replica to another's.
-    service: ServiceId,
+    /// Starts each datagram, since ports pass from one service's replica to another's.
+    route: [u8; Route::SIZE],
     pub(super) token: Token,
     pub(super) port: u16,
     pub(super) readable: bool,
@@ -45,7 +46,14 @@ impl Shortcut {
         let mut socket = crate::process::ports::bind(config, credentials, &[Role::Node])?;
         socket.register(registry, token)?;
         let port = socket.port()?;
-        Ok(Self { socket, service, token, port, readable: false, seen: VecDeque::new() })
+        Ok(Self {
+            socket,
+            route: Route::Replica(service).encode(),
+            token,
+            port,
+            readable: false,
+            seen: VecDeque::new(),
+        })
     }
 
     /// Makes a session, so that an election has no handshake to wait for.
@@ -56,7 +64,7 @@ impl Shortcut {
     /// Returns the name under which the message should also go on the link.
     pub(super) fn send(&mut self, now: Instant, to: SocketAddr, parts: &[Bytes]) -> Twin {
         let twin = Twin(rand::random());
-        let mut datagram = postcard::to_stdvec(&(self.service, twin)).expect("plain data serializes");
+        let mut datagram = postcard::to_stdvec(&(self.route, twin)).expect("plain data serializes");
         parts.iter().for_each(|part| datagram.extend_from_slice(part));
         self.socket.send(now, to, &datagram);
         twin
@@ -69,8 +77,9 @@ impl Shortcut {
     pub(super) fn receive(&mut self, now: Instant) -> Vec<(NodeId, Twin, Bytes)> {
         let mut messages = Vec::new();
         let mut decode = |sender: &tunnel::Sender, datagram: &[u8]| {
-            if let Ok(((service, twin), message)) = postcard::take_from_bytes::<(ServiceId, Twin)>(datagram)
-                && let Some(node) = sender.identity.node().filter(|_| service == self.service)
+            if let Some(Ok((twin, message))) =
+                datagram.strip_prefix(&self.route).map(postcard::take_from_bytes)
+                && let Some(node) = sender.identity.node()
             {
                 messages.push((node, twin, Bytes::copy_from_slice(message)));
             }
