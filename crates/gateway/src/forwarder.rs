@@ -60,6 +60,8 @@ struct Hop {
     relays: bool,
     chosen: Moment,
     last_direct: Moment,
+    /// An answer that came directly speaks for that way until then. When commits are slow, all answers are.
+    proven_until: Moment,
 }
 
 /// Something needs the primary, and no grant has shown since that there is one.
@@ -190,8 +192,9 @@ impl Forwarder {
 
     /// Prefers the direct way, and takes a relay only when that has gone quiet. Returns whether the hop changed.
     fn choose_hop(&mut self, now: Moment, address: SocketAddr, relays: bool, is_answer: bool) -> bool {
-        let mut offered =
-            Hop { address, relays, chosen: now, last_direct: if relays { Moment::default() } else { now } };
+        let last_direct = if relays { Moment::default() } else { now };
+        let proven_until = if is_answer && !relays { now + OUTAGE } else { Moment::default() };
+        let mut offered = Hop { address, relays, chosen: now, last_direct, proven_until };
         let is_seeking = self.is_seeking();
         let Some(hop) = &mut self.hop else {
             self.hop = Some(offered);
@@ -199,8 +202,10 @@ impl Forwarder {
         };
         offered.last_direct = offered.last_direct.max(hop.last_direct);
         hop.last_direct = offered.last_direct;
+        hop.proven_until = hop.proven_until.max(proven_until);
         let is_better = if relays {
-            (is_answer && is_seeking) || now >= hop.chosen.max(hop.last_direct) + STICKY
+            (is_answer && is_seeking && now >= hop.proven_until)
+                || now >= hop.chosen.max(hop.last_direct) + STICKY
         } else {
             // Only an answer shows that the direct way works in both directions.
             is_answer

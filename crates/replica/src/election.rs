@@ -19,6 +19,8 @@ use crate::{Position, Replica, ReplicaId};
 const RANK_GAP: Duration = Duration::from_millis(20);
 const FIRST_RETRY: Duration = Duration::from_millis(40);
 const LAST_RETRY: Duration = Duration::from_millis(250);
+/// How long a voter stands aside for a better candidate. With less than their round trip, both would stand.
+const DEFERENCE: Duration = Duration::from_millis(700);
 /// How long a candidate is given. Its vote and its voter's must each reach a disk in that time.
 pub(crate) const CANDIDACY: Duration = Duration::from_millis(1200);
 /// How long a primary that hands over gives its successor to ask for its vote.
@@ -27,6 +29,8 @@ const SUCCESSION: Duration = Duration::from_millis(600);
 pub(crate) struct Election {
     next_try: Option<Moment>,
     tries: u32,
+    /// It stands aside only once, since the better candidate may be unable to win.
+    has_deferred: bool,
     /// Until then a candidate keeps asking for votes in its term, and doesn't start another.
     candidacy_ends: Moment,
     /// What the last primary said about leases, and the one term that this is good for.
@@ -39,10 +43,15 @@ impl Election {
         Self {
             next_try: None,
             tries: 0,
+            has_deferred: false,
             candidacy_ends: Moment::default(),
             handed_over: None,
             noise: id.number(),
         }
+    }
+
+    fn start_over(&mut self, next_try: Option<Moment>) {
+        (self.next_try, self.tries, self.has_deferred) = (next_try, 0, false);
     }
 
     /// Grows with each try, and varies, so that two voters don't stay in step.
@@ -56,8 +65,7 @@ impl Election {
 impl Replica {
     pub(crate) fn advance_election(&mut self, now: Moment) {
         if self.primary.is_some() || self.trusted(now).is_some() || !self.may_campaign() {
-            (self.election.next_try, self.election.tries) = (None, 0);
-            return;
+            return self.election.start_over(None);
         }
         let next_try = self.election.next_try.unwrap_or_else(|| now + RANK_GAP * self.rank(self.local.me()));
         self.election.next_try = Some(next_try);
@@ -118,13 +126,11 @@ impl Replica {
             if self.following.as_ref().is_none_or(|following| !following.confirmed) {
                 self.following = Some(Following::awaiting(from, term, now + CANDIDACY));
             }
-        } else if self.election.tries < 3 && self.primary.is_none() {
-            // After a few tries, the better candidate has shown that it can't win.
+        } else if !self.election.has_deferred && self.primary.is_none() {
             if granted && (last > own_last || self.rank(from) < my_rank) {
                 self.local.consensus.step_down(self.local.term());
-                self.election.next_try = Some(now + 2 * FIRST_RETRY);
-                self.election.tries += 1;
-            } else if last < own_last {
+                (self.election.next_try, self.election.has_deferred) = (Some(now + DEFERENCE), true);
+            } else if last < own_last && self.election.tries < 3 {
                 self.election.next_try = Some(now);
             }
         }
@@ -186,7 +192,7 @@ impl Replica {
     fn stand(&mut self, now: Moment) {
         self.following = None;
         self.election.candidacy_ends = now + CANDIDACY;
-        (self.election.next_try, self.election.tries) = (Some(now + 2 * FIRST_RETRY), 0);
+        self.election.start_over(Some(now + 2 * FIRST_RETRY));
         self.canvass();
     }
 

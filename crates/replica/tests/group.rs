@@ -18,6 +18,9 @@ struct Group {
     /// For a disk that is stuck, the last sync that it was asked for.
     stuck_disks: [Option<SyncId>; 3],
     slow_disks: [SlowDisk; 3],
+    /// How late all that each sends is, and what is on its way.
+    lateness: [Duration; 3],
+    late: VecDeque<(Moment, usize, Input)>,
     messages: usize,
     settled: u64,
 }
@@ -58,6 +61,8 @@ impl Group {
             cut_off: [false; 3],
             stuck_disks: [None; 3],
             slow_disks: Default::default(),
+            lateness: Default::default(),
+            late: VecDeque::new(),
             messages: 0,
             settled: 0,
         };
@@ -80,7 +85,10 @@ impl Group {
                             let to = (0..3).find(|other| node(*other) == to).unwrap();
                             let message = Message::decode(message.encode().concat().into()).unwrap();
                             if !self.cut_off[index] && !self.cut_off[to] {
-                                inputs.push_back((to, Input::Peer { from: node(index), message }));
+                                let arrival = self.now + self.lateness[index];
+                                let place = self.late.partition_point(|(at, ..)| *at <= arrival);
+                                self.late
+                                    .insert(place, (arrival, to, Input::Peer { from: node(index), message }));
                             }
                         }
                         (Action::Sync(id), Some(last)) => *last = id,
@@ -97,6 +105,9 @@ impl Group {
                 while let Some((_, id)) = disk.syncs.pop_front_if(|(done, _)| *done <= self.now) {
                     inputs.push_back((index, Input::Synced(id)));
                 }
+            }
+            while let Some((_, to, input)) = self.late.pop_front_if(|(at, ..)| *at <= self.now) {
+                inputs.push_back((to, input));
             }
             let Some((to, input)) = inputs.pop_front() else { return };
             self.replicas[to].handle(self.now, input);
@@ -115,7 +126,12 @@ impl Group {
 
     fn deadline(&self) -> Option<Moment> {
         let syncs = self.slow_disks.iter().filter_map(|disk| Some(disk.syncs.front()?.0));
-        self.replicas.iter().filter_map(Replica::deadline).chain(syncs).min()
+        self.replicas
+            .iter()
+            .filter_map(Replica::deadline)
+            .chain(syncs)
+            .chain(self.late.front().map(|(at, ..)| *at))
+            .min()
     }
 
     /// Proposes an epoch in each millisecond, unless they are to be further apart. Returns the widest gap.
@@ -273,6 +289,19 @@ fn the_last_messages_of_a_dead_primary_do_not_delay_the_election() {
     group.cut_off[0] = true;
     group.wait(Duration::from_millis(100));
     assert!(group.replicas[1..].iter().any(|replica| replica.status().role == Role::Primary));
+}
+
+#[test]
+fn backups_that_are_far_apart_do_not_split_the_vote() {
+    for lateness in [[0, 0, 200], [0, 200, 0], [0, 100, 100], [0, 150, 150]] {
+        let mut group = Group::new(Durability::Disk);
+        let term = group.replicas[0].status().term;
+        (group.cut_off[0], group.lateness) = (true, lateness.map(Duration::from_millis));
+        (1..3).for_each(|backup| group.replicas[backup].handle(group.now, Input::Suspected(node(0))));
+        group.wait(Duration::from_millis(1300));
+        let winner = group.replicas[1..].iter().map(Replica::status).find(|it| it.role == Role::Primary);
+        assert_eq!(winner.map(|status| status.term.0), Some(term.0 + 1), "{lateness:?}");
+    }
 }
 
 #[test]

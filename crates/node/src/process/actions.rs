@@ -33,6 +33,7 @@ impl Process {
 
                 (Action::Apply { index, epoch }, Part::Backup(_)) => unapplied.push((index, epoch)),
                 (Action::Settle(index), Part::Primary(program, _)) => {
+                    program.backpressure.delay = self.links.delay();
                     program.settle(now, index, self.links.bottleneck(), &mut self.counters);
                 }
                 (Action::Promote { term, start }, _) => self.promote(term, start)?,

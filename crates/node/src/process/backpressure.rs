@@ -40,6 +40,8 @@ pub(super) struct Sizes {
 }
 
 pub(super) struct Backpressure {
+    /// The round trip to the nearest backup. No window makes a commit quicker than that.
+    pub delay: Duration,
     window: u64,
     in_flight: u64,
     adjusted_at: Instant,
@@ -50,7 +52,14 @@ pub(super) struct Backpressure {
 
 impl Backpressure {
     pub fn new(now: Instant) -> Self {
-        Self { window: USUAL_WINDOW, in_flight: 0, adjusted_at: now, density: 1.0, still_dirty: 0 }
+        Self {
+            delay: Duration::ZERO,
+            window: USUAL_WINDOW,
+            in_flight: 0,
+            adjusted_at: now,
+            density: 1.0,
+            still_dirty: 0,
+        }
     }
 
     pub fn has_room(&self) -> bool {
@@ -78,8 +87,9 @@ impl Backpressure {
             return;
         }
         let took = (now - flight.cut_at).max(Duration::from_micros(1));
-        let fitting = (flight.queued as f64 * COMMIT_TIME.div_duration_f64(took)) as u64;
-        let least = if took > COMMIT_TIME { self.window / 2 } else { self.window / 16 * 15 };
+        let aim = COMMIT_TIME + 2 * self.delay;
+        let fitting = (flight.queued as f64 * aim.div_duration_f64(took)) as u64;
+        let least = if took > aim { self.window / 2 } else { self.window / 16 * 15 };
         let smallest = match bottleneck {
             Bottleneck::Link => SMALLEST_WINDOW,
             Bottleneck::Backups => USUAL_WINDOW,
@@ -152,6 +162,14 @@ mod tests {
         let mut path = Path::new();
         let (longest, achieved) = path.run(10e6, 200 * MS, Bottleneck::Backups);
         assert!(longest < 350 * MS && achieved > 3e6, "{longest:?}, {achieved}");
+    }
+
+    #[test]
+    fn a_long_path_whose_round_trip_is_known_is_kept_full() {
+        let mut path = Path::new();
+        path.backpressure.delay = 200 * MS;
+        let (longest, achieved) = path.run(10e6, 200 * MS, Bottleneck::Backups);
+        assert!(longest < 800 * MS && achieved > 9e6, "{longest:?}, {achieved}");
     }
 
     #[test]

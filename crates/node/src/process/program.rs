@@ -61,7 +61,7 @@ pub(super) struct Program {
     run: Run,
     ledger: Ledger,
     pacing: Pacing,
-    backpressure: Backpressure,
+    pub backpressure: Backpressure,
     /// When the cut began that the program has not yet resumed from.
     stopped_at: Option<Instant>,
     uncommitted: VecDeque<Uncommitted>,

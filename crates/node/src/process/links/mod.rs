@@ -275,6 +275,12 @@ impl Links {
         }
     }
 
+    /// What the network adds to a commit, however small the epoch.
+    pub fn delay(&self) -> Duration {
+        let heard = self.peers.values().filter(|peer| !peer.suspected);
+        heard.filter_map(|peer| Some(peer.link.as_ref()?.watch.delay())).min().unwrap_or_default()
+    }
+
     fn peer_links(&self) -> impl Iterator<Item = &Link> {
         self.peers.values().filter_map(|peer| peer.link.as_ref())
     }

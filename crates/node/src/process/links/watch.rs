@@ -51,6 +51,11 @@ impl Watch {
         self.hurry.is_some()
     }
 
+    /// Its round trip if it is held up, and otherwise too little to matter.
+    pub fn delay(&self) -> Duration {
+        if self.is_held_up() { self.last.round_trip } else { Duration::ZERO }
+    }
+
     /// Fails if the connection should be replaced. Dropping it will then reset its other end.
     pub fn look(&mut self, now: Instant, socket: impl AsFd) -> io::Result<()> {
         if self.next_look.is_none_or(|at| now < at) {
