@@ -8,7 +8,7 @@ use wire::{Credentials, Role, tunnel};
 
 use crate::Config;
 
-/// Takes a free one, for a tunnel to holders of `roles`.
+/// Takes a free one, for a tunnel to holders of `roles`. Those for gateways are even, and those for nodes are odd.
 pub(super) fn bind(
     config: &Config,
     credentials: &Credentials,
@@ -17,6 +17,7 @@ pub(super) fn bind(
     // From a random place, so that a new process seldom inherits the port that an old one had.
     let ports = config.replica_ports.clone();
     let ports = ports.clone().cycle().skip(rand::random_range(0..ports.len().max(1))).take(ports.len());
+    let ports = ports.filter(|port| port.is_multiple_of(2) == roles.contains(&Role::Gateway));
     let bind =
         |port| tunnel::Socket::bind(SocketAddr::new(config.listen.ip(), port), credentials.clone(), roles);
     let taken =

@@ -33,6 +33,7 @@ pub(in crate::process) struct Shortcut {
     pub(super) port: u16,
     pub(super) readable: bool,
     seen: VecDeque<Twin>,
+    garbled: u64,
 }
 
 impl Shortcut {
@@ -52,6 +53,7 @@ impl Shortcut {
             token,
             port,
             readable: false,
+            garbled: 0,
             seen: VecDeque::new(),
         })
     }
@@ -82,6 +84,8 @@ impl Shortcut {
                 && let Some(node) = sender.identity.node()
             {
                 messages.push((node, twin, Bytes::copy_from_slice(message)));
+            } else {
+                self.garbled += 1;
             }
         };
         self.readable = self.readable && (0..BURST).all(|_| self.socket.receive(now, &mut decode));
@@ -99,6 +103,6 @@ impl Shortcut {
     }
 
     pub fn rejected(&self) -> u64 {
-        self.socket.rejected()
+        self.socket.rejected() + self.garbled
     }
 }

@@ -19,6 +19,7 @@ pub enum Kind {
     Node(Route),
     Heartbeats,
     ReplicaTunnel,
+    ReplicaShortcut,
     Agent,
     GatewayTunnel,
     GatewayHealth,
@@ -45,7 +46,9 @@ impl Door {
                         (Machine::Node(_), "tcp", 7400) => routes(cluster, machine).map(Kind::Node).collect(),
                         (Machine::Node(_), "udp", 7400) => vec![Kind::Heartbeats],
                         (Machine::Node(_), "tcp", 7401) => vec![Kind::Agent],
-                        (Machine::Node(_), "udp", 12_000..16_000) => vec![Kind::ReplicaTunnel],
+                        (Machine::Node(_), "udp", port @ 12_000..16_000) => {
+                            vec![if port % 2 == 0 { Kind::ReplicaTunnel } else { Kind::ReplicaShortcut }]
+                        }
                         (Machine::Gateway(_), "udp", 7410) => vec![Kind::GatewayTunnel],
                         (Machine::Gateway(_), "tcp", 7411) => vec![Kind::GatewayHealth],
                         (Machine::Control(_), "tcp", 7420) => vec![Kind::Control],
@@ -64,7 +67,7 @@ impl Door {
     /// Who gets past the handshake.
     pub fn admits(&self) -> &'static [Role] {
         match self.kind {
-            Kind::Node(_) | Kind::GatewayTunnel => &[Role::Node],
+            Kind::Node(_) | Kind::ReplicaShortcut | Kind::GatewayTunnel => &[Role::Node],
             Kind::Heartbeats => &[Role::Node, Role::Gateway],
             Kind::ReplicaTunnel => &[Role::Gateway],
             Kind::Agent => &[Role::Admin, Role::Monitor, Role::Control],
@@ -88,7 +91,7 @@ impl Door {
         let usage = || -> node::Usage { self.ask(cluster, 7401, "/v1/usage") };
         match self.kind {
             Kind::Node(Route::Daemon) | Kind::Heartbeats | Kind::Agent => usage().rejected,
-            Kind::Node(Route::Replica(_)) | Kind::ReplicaTunnel => {
+            Kind::Node(Route::Replica(_)) | Kind::ReplicaTunnel | Kind::ReplicaShortcut => {
                 usage().replicas.iter().map(|(_, counters)| counters.rejected).sum()
             }
             Kind::GatewayTunnel | Kind::GatewayHealth => gateway_counters(self.machine).rejected,

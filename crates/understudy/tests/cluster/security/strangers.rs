@@ -28,7 +28,7 @@ fn every_port_turns_strangers_away_and_counts_them() {
     let (before, doors) = (cluster.status("depot"), Door::all(&cluster));
     let processes = || BTreeSet::from_iter(doors.iter().flat_map(|door| cluster.lab.processes(door.machine)));
     let at_first = processes();
-    assert_eq!(doors.len(), 3 * 5 + 2 * 2 + 3 + 3 * 2, "{doors:#?}");
+    assert_eq!(doors.len(), 3 * 6 + 2 * 2 + 3 + 3 * 2, "{doors:#?}");
 
     let mut siege =
         Siege { cluster: &cluster, random: StdRng::seed_from_u64(4), other: Authority::generate().unwrap() };
@@ -36,7 +36,9 @@ fn every_port_turns_strangers_away_and_counts_them() {
         for door in &doors {
             let counted = door.rejections(&cluster);
             let (attacks, knocks) = match door.kind {
-                Kind::Heartbeats | Kind::ReplicaTunnel | Kind::GatewayTunnel => siege.on_tunnel(door),
+                Kind::Heartbeats | Kind::ReplicaTunnel | Kind::ReplicaShortcut | Kind::GatewayTunnel => {
+                    siege.on_tunnel(door)
+                }
                 Kind::GatewayHealth => (siege.with_garbage(door), Vec::new()),
                 _ => (siege.with_garbage(door) + siege.on_tls(door), Vec::new()),
             };
