@@ -199,13 +199,13 @@ fn a_stuck_disk_on_any_one_replica_delays_no_commit() {
 fn epochs_are_spaced_out_for_as_long_as_a_backup_would_fall_behind() {
     let mut group = Group::new(Durability::Disk);
     group.slow_disks[2].per_entry = Duration::from_millis(3);
-    group.work(Duration::from_secs(10));
+    group.work(Duration::from_secs(20));
     for _ in 0..300 {
         assert!(group.work(Duration::from_millis(100)) < Duration::from_millis(20));
         assert_eq!(group.replicas[0].status().current_voters(), 3);
     }
     group.slow_disks[2].per_entry = Duration::ZERO;
-    group.work(Duration::from_secs(10));
+    group.work(Duration::from_secs(20));
     assert_eq!(group.replicas[0].epoch_spacing(), Duration::ZERO);
 }
 

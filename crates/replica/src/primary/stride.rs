@@ -40,8 +40,10 @@ impl Stride {
             self.spacing /= 2;
         } else if stored >= self.goal {
             self.chances_used = 0;
-            if taken >= made || last - stored <= made / 4 {
-                self.spacing = self.spacing * 3 / 4;
+            if taken >= made || last - stored <= made / 8 {
+                self.spacing = self.spacing * 7 / 8;
+            } else if last - stored > made / 2 {
+                self.spacing = (self.spacing * 5 / 4).min(LONGEST);
             }
         } else if taken <= made + made / 4 {
             self.chances_used += u32::from(self.spacing == LONGEST);

@@ -25,8 +25,8 @@ pub fn request_for_the_image() -> Vec<u8> {
 }
 
 fn greeting(placement: &node::Placement) -> Vec<u8> {
-    let life = 1u64;
-    frame(&postcard::to_stdvec(&(LINK, life, placement)).unwrap())
+    let (life, shortcut_port) = (1u64, 9u16);
+    frame(&postcard::to_stdvec(&(LINK, life, placement, shortcut_port)).unwrap())
 }
 
 /// A primary's heartbeat, as `replica::Message` encodes it.
