@@ -5,6 +5,7 @@
 //! outage lasted. Frames sent while there is no link are dropped. A [`Watch`] finds the links that are
 //! slow for reasons that heartbeats don't show, and small messages also take the [`Shortcut`].
 
+mod head_start;
 mod packing;
 mod shortcut;
 mod watch;
@@ -22,6 +23,7 @@ use state::ContentHash;
 use wire::tls::{self, Connection, Route};
 use wire::{Credentials, NodeId, Role, ServiceId};
 
+use self::head_start::HeadStart;
 use self::packing::Packer;
 pub(super) use self::shortcut::Shortcut;
 use self::shortcut::Twin;
@@ -108,6 +110,7 @@ struct Link {
     contended_until: Option<Instant>,
     packer: Packer,
     watch: Watch,
+    head_start: HeadStart,
     /// What was last said about checkpoints, by this end and by the peer.
     told_checkpointing: bool,
     peer_is_checkpointing: bool,
@@ -256,6 +259,7 @@ impl Links {
             turn_at: None,
             contended_until: None,
             packer: Packer::default(),
+            head_start: HeadStart::default(),
             told_checkpointing: false,
             peer_is_checkpointing: false,
         })
@@ -326,17 +330,11 @@ impl Links {
     pub fn send_message(&mut self, now: Instant, to: NodeId, message: &Message) {
         let Some(peer) = self.peers.get_mut(&to) else { return };
         let (mut parts, urgency) = (message.encode(), message.urgency());
-        let takes_shortcut = match urgency {
-            Urgency::Rare => true,
-            // With no link at all, a backup should seem out of reach: it can't be sent anything.
-            Urgency::Frequent => peer.link.as_ref().is_some_and(|link| link.watch.is_held_up()),
-            Urgency::Relayed | Urgency::InOrder => false,
-        };
-        let twin = peer.shortcut.filter(|_| takes_shortcut).map(|to| self.shortcut.send(now, to, &parts));
+        let twin = peer.send_ahead(now, &mut self.shortcut, urgency, &parts);
         let Some(link) = peer.link.as_mut().filter(|link| link.connection.backlog() < MAX_BACKLOG) else {
             return;
         };
-        match link.contended_until.and_then(|_| link.packer.pack(&parts)) {
+        match link.contended_until.filter(|_| twin.is_none()).and_then(|_| link.packer.pack(&parts)) {
             Some(packed) => parts = vec![Heading::Packed.encode(), packed],
             None => parts.insert(0, twin.map_or(Heading::Message, Heading::Twin).encode()),
         }
@@ -404,11 +402,8 @@ impl Links {
 
     /// Adds what has arrived to `arrived`: at most one frame from each connection.
     pub fn receive(&mut self, now: Instant, arrived: &mut Vec<Arrived>) {
-        for (node, twin, message) in self.shortcut.receive(now) {
-            if self.peers.contains_key(&node) && self.shortcut.is_first(twin) {
-                arrived.push(Arrived::Message(node, message));
-            }
-        }
+        let early = self.shortcut.receive(now).into_iter().filter(|(node, _)| self.peers.contains_key(node));
+        arrived.extend(early.map(|(node, message)| Arrived::Message(node, message)));
         while let Some(place) = self.arrivals.iter().position(|link| link.readable) {
             let link = self.arrivals.remove(place).expect("it was just found");
             if let Err(cause) = self.receive_opening(link, arrived) {
@@ -451,6 +446,30 @@ impl Links {
 }
 
 impl Peer {
+    /// Sends a message by the shortcut, if the link might keep it waiting.
+    fn send_ahead(
+        &mut self,
+        now: Instant,
+        shortcut: &mut Shortcut,
+        urgency: Urgency,
+        parts: &[Bytes],
+    ) -> Option<Twin> {
+        let to = self.shortcut?;
+        match (urgency, &mut self.link) {
+            (Urgency::Rare, _) => Some(shortcut.send(now, to, None, parts)),
+            // With no link at all, a backup should seem out of reach: it can't be sent any epoch.
+            (Urgency::Relayed, _) | (_, None) => None,
+            (Urgency::Frequent, Some(link)) => {
+                link.watch.is_held_up().then(|| shortcut.send(now, to, None, parts))
+            }
+            (Urgency::InOrder, Some(Link { watch, head_start, .. })) => {
+                (head_start.covers(now, parts.iter().map(Bytes::len).sum()) && watch.is_held_up())
+                    .then_some(())?;
+                Some(*head_start.last.insert(shortcut.send(now, to, head_start.last, parts)))
+            }
+        }
+    }
+
     fn receive(
         &mut self,
         now: Instant,
