@@ -58,13 +58,13 @@ fn pwritev2(cx: &mut Call, fd: Fd, vector: UserPtr<IoVec>, count: u64, offset: i
     send(cx, fd, buffer, (offset != -1).then_some(offset), flags)
 }
 
-fn receive(cx: &mut Call, fd: Fd, mut buffer: Buffer, offset: Option<i64>, flags: u32) -> Outcome {
+pub(super) fn receive(cx: &mut Call, fd: Fd, mut buffer: Buffer, offset: Option<i64>, flags: u32) -> Outcome {
     let (file, how) = prepare(cx, fd, offset, flags)?;
     require(file.flags.readable(), Errno::EBADF)?;
     file.body.read(cx, &file, &mut buffer, how)
 }
 
-fn send(cx: &mut Call, fd: Fd, mut buffer: Buffer, offset: Option<i64>, flags: u32) -> Outcome {
+pub(super) fn send(cx: &mut Call, fd: Fd, mut buffer: Buffer, offset: Option<i64>, flags: u32) -> Outcome {
     let (file, how) = prepare(cx, fd, offset, flags)?;
     require(file.flags.writable(), Errno::EBADF)?;
     file.body.write(cx, &file, &mut buffer, how)

@@ -217,7 +217,14 @@ fn punch_hole(cx: &mut Call, part: &Area) -> Result<(), Errno> {
 fn msync(cx: &mut Call, addr: GuestAddr, len: u64, flags: u32) -> Outcome {
     let both = MS_ASYNC | MS_SYNC;
     require(flags & !(both | MS_INVALIDATE) == 0 && flags & both != both, Errno::EINVAL)?;
-    mapped(cx, &page_range(addr, len)?)?;
+    for part in cx.kernel.memory.covering(cx.space, &page_range(addr, len)?)? {
+        // Stores are not seen as they happen, so this is when a file counts as changed.
+        let written = part.view.filter(|_| part.is_shared() && part.protection.contains(Protection::WRITE));
+        if let Some(Body::Regular(file)) = written.map(|view| cx.kernel.files.open[view.file].body) {
+            let now = cx.wall_time().into();
+            cx.kernel.fs.tree.inodes[file.0].mark_modified(now);
+        }
+    }
     if flags & MS_SYNC != 0 {
         cx.host.require_disk();
     }

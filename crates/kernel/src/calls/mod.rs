@@ -22,6 +22,7 @@ families! {
     xattr,
     storage,
     copying,
+    aio,
     inotify,
 
     // Descriptors, memory, processes and time.

@@ -98,9 +98,7 @@ fn kill(cx: &mut Call, target: i32, number: i32) -> Outcome {
     let processes = cx.kernel.tasks.processes.iter();
     let in_group = |group: Pid| processes.clone().filter(move |(_, process)| process.group == group).map(|(pid, _)| *pid);
     let targets: Vec<Pid> = match target {
-        // The first process's parent takes no signals, as init doesn't.
-        1 => return message(cx, number, SI_USER as i32).map(|_| 0).map_err(Into::into),
-        2.. => vec![cx.kernel.tasks.threads.get(&Tid(target)).map_or(Pid(target), |thread| thread.pid)],
+        1.. => vec![cx.kernel.tasks.threads.get(&Tid(target)).map_or(Pid(target), |thread| thread.pid)],
         0 => in_group(cx.process().group).collect(),
         -1 => processes.map(|(pid, _)| *pid).filter(|&pid| pid != cx.pid).collect(),
         _ => in_group(Pid(target.wrapping_neg())).collect(),
@@ -153,7 +151,7 @@ fn message(cx: &Call, number: i32, code: i32) -> Result<Option<SigInfo>, Errno> 
 
 fn send(cx: &mut Call, (pid, tid): Recipient, info: Option<SigInfo>) -> Outcome {
     let tasks = &cx.kernel.tasks;
-    let process = tasks.processes.get(&pid).ok_or(Errno::ESRCH)?;
+    let process = tasks.visible_process(pid).ok_or(Errno::ESRCH)?;
     require(tid == ANY_THREAD || tasks.threads.get(&tid).is_some_and(|thread| thread.pid == pid), Errno::ESRCH)?;
 
     let own = cx.credentials().user;

@@ -64,7 +64,7 @@ fn fallocate(cx: &mut Call, fd: Fd, mode: u32, offset: i64, len: i64) -> Outcome
 
 /// The call returns at once. What the program says next is held until the disks have its epoch, so
 /// no one outside can tell that it didn't wait.
-fn fsync(cx: &mut Call, fd: Fd) -> Outcome {
+pub(super) fn fsync(cx: &mut Call, fd: Fd) -> Outcome {
     require(matches!(cx.file(fd)?.body, Body::Regular(_) | Body::Directory(_)), Errno::EINVAL)?;
     sync(cx)
 }

@@ -12,8 +12,8 @@ use crate::wait::{OnSignal, Wait};
 calls![
     clock_gettime, clock_getres, gettimeofday, time, nanosleep,
     clock_nanosleep: "not on CPU clocks",
-    clock_settime = set_clock: "never permitted",
-    settimeofday = set_clock: "never permitted",
+    clock_settime: "never permitted",
+    settimeofday: "never permitted",
     adjtimex: "only reads, and says that the clock is not synchronized",
     clock_adjtime: "as adjtimex",
 ];
@@ -41,7 +41,13 @@ fn time(cx: &mut Call, to: UserPtr<u64>) -> Outcome {
     Ok(seconds)
 }
 
-fn set_clock(_: &mut Call) -> Outcome {
+fn clock_settime(cx: &mut Call, clock: i32, time: UserPtr<TimeSpec>) -> Outcome {
+    cx.read(time)?.to_duration()?;
+    require(clock == CLOCK_REALTIME as i32 || cx.clock(clock)?.is_cpu(), Errno::EINVAL)?;
+    settimeofday(cx)
+}
+
+fn settimeofday(_: &mut Call) -> Outcome {
     fail(Errno::EPERM)
 }
 

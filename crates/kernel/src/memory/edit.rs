@@ -80,41 +80,31 @@ impl Memory {
     pub fn is_free(&self, space: SpaceId, range: &Range<GuestAddr>) -> bool {
         self.areas_from(space, range.start).next().is_none_or(|area| area.start >= range.end)
     }
-
-    /// The highest free `len` bytes within `bounds`.
-    fn highest_gap(&self, space: SpaceId, bounds: Range<GuestAddr>, len: u64) -> Option<GuestAddr> {
-        let mut top = bounds.end;
-        for area in self.areas_from(space, bounds.start).rev().skip_while(|area| area.start >= bounds.end) {
-            if top.0.saturating_sub(area.end.0) >= len {
-                break;
-            }
-            top = area.start;
-        }
-        top.0.checked_sub(len).map(GuestAddr).filter(|&start| start >= bounds.start)
-    }
 }
 
 impl Call<'_> {
     /// Chooses the pages for a new mapping of `len` bytes, and checks the limits.
-    pub fn place(&self, placement: Placement, len: u64) -> Result<Range<GuestAddr>, Errno> {
+    pub fn place(&mut self, placement: Placement, len: u64) -> Result<Range<GuestAddr>, Errno> {
         let len = page_range(GuestAddr(0), len)?.end.0;
-        let (memory, space) = (&self.kernel.memory, &self.kernel.memory.spaces[self.space]);
-        let is_free = |start| page_range(start, len).is_ok_and(|range| memory.is_free(self.space, &range));
+        let memory = &mut self.kernel.memory;
+        let (stack, mapped_bytes) =
+            (memory.spaces[self.space].stack.start, memory.spaces[self.space].mapped_bytes);
+        let is_free = |memory: &Memory, start| {
+            page_range(start, len).is_ok_and(|range| memory.is_free(self.space, &range))
+        };
         let start = match placement {
             Placement::Over(start) | Placement::Only(start) => Some(start),
-            Placement::Near(hint) if hint >= USER_BOTTOM && is_free(hint.page_floor()) => {
+            Placement::Near(hint) if hint >= USER_BOTTOM && is_free(memory, hint.page_floor()) => {
                 Some(hint.page_floor())
             }
-            Placement::Near(_) => {
-                memory.highest_gap(self.space, USER_BOTTOM..space.stack.start - STACK_GUARD, len)
-            }
+            Placement::Near(_) => memory.next_gap(self.space, USER_BOTTOM..stack - STACK_GUARD, len),
             Placement::Low => memory.highest_gap(self.space, LOW_MEMORY, len),
         };
         let range = page_range(start.ok_or(Errno::ENOMEM)?, len)?;
         require(range.start >= USER_BOTTOM, Errno::EPERM)?;
-        require(!matches!(placement, Placement::Only(_)) || is_free(range.start), Errno::EEXIST)?;
+        require(!matches!(placement, Placement::Only(_)) || is_free(memory, range.start), Errno::EEXIST)?;
         let replaced: u64 = memory.parts(self.space, &range).iter().map(Area::len).sum();
-        require(space.mapped_bytes + len - replaced <= self.limit(RLIMIT_AS), Errno::ENOMEM)?;
+        require(mapped_bytes + len - replaced <= self.limit(RLIMIT_AS), Errno::ENOMEM)?;
         self.check_area_count()?;
         Ok(range)
     }
@@ -240,6 +230,9 @@ impl Call<'_> {
     /// Takes a part out of the area that holds it, and puts `new`, which may lie anywhere free, in the map.
     pub fn replace_part(&mut self, part: &Area, new: Option<Area>) {
         let whole = *self.kernel.memory.area_at(self.space, part.start).expect("the part is mapped");
+        if new.is_none_or(|new| new.start != part.start) {
+            self.kernel.memory.gaps.forget(self.space);
+        }
         let rest = [whole.part(&(whole.start..part.start)), whole.part(&(part.end..whole.end))];
         self.holding_file_of(whole, |cx| {
             cx.remove_area(cx.space, &whole);

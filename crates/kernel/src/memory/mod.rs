@@ -4,7 +4,9 @@
 //! nothing private is mapped, that object is zero. Any other area shows a file's contents directly.
 //! A private mapping of a file is copied into private memory when it becomes writable.
 
+pub(crate) mod aio;
 mod edit;
+mod gaps;
 mod guest;
 mod remap;
 mod space;
@@ -146,6 +148,10 @@ state::saved! {
         pub spaces: Table<SpaceId, Space, 17>,
         /// By where they end, so that the first key above an address finds its area.
         areas: Table<(SpaceId, u64), Area, 18>,
+        pub aio: aio::Contexts,
+    }
+    derived {
+        gaps: gaps::Gaps,
     }
 }
 

@@ -19,7 +19,7 @@ impl Call<'_> {
     }
 
     /// Finds a new place for a part that is growing, with room to grow again.
-    pub fn roomy_place(&self, part: &Area, len: u64) -> Result<Range<GuestAddr>, Errno> {
+    pub fn roomy_place(&mut self, part: &Area, len: u64) -> Result<Range<GuestAddr>, Errno> {
         require(len < abi::USER_TOP.0, Errno::ENOMEM)?;
         let anywhere = Placement::Near(GuestAddr(0));
         match self.place(anywhere, 2 * len + GRANULE) {

@@ -53,6 +53,8 @@ impl Call<'_> {
         if self.kernel.memory.spaces[space].users > 0 {
             return;
         }
+        self.kernel.memory.aio.destroy(space, 0..=u64::MAX);
+        self.kernel.memory.gaps.forget(space);
         self.host.drop_space(space);
         self.host.drop_object(space.object());
         let executable = self.kernel.memory.spaces.remove(&space).and_then(|space| space.executable);
