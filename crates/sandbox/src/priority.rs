@@ -11,9 +11,12 @@ use state::Moment;
 
 /// A thread is judged by this many of its latest traps.
 const HISTORY: u32 = 1000;
-/// However busy the others are, background threads run for this long in each period.
-const ALLOWANCE: Duration = Duration::from_micros(500);
-const PERIOD: Duration = Duration::from_millis(5);
+/// However busy the others are, background threads get one part in this many of the supervisor's time.
+const PARTS: u32 = 8;
+/// They can't save up, or owe, more than their part of this.
+const PERIOD: Duration = Duration::from_millis(4);
+/// What a trap takes before the supervisor sees it.
+const SWITCH: Duration = Duration::from_micros(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Rank {
@@ -62,15 +65,35 @@ impl Ranks {
     }
 }
 
-/// The first moment from `now` on at which background threads may run beside serving ones.
-pub(crate) fn next_allowance(now: Moment) -> Moment {
-    let into_period = Duration::from_nanos(now.0 % PERIOD.as_nanos() as u64);
-    if into_period < ALLOWANCE { now } else { now + (PERIOD - into_period) }
+/// When background threads may next run beside serving ones. Only traps that were served use it up: a thread
+/// that is started, and stopped for a cut before it has got anywhere, has not had its turn.
+#[derive(Default)]
+pub(crate) struct Allowance {
+    pub resumes: Moment,
+}
+
+impl Allowance {
+    pub fn spend(&mut self, from: Moment, until: Moment) {
+        let long_ago = Moment(from.0.saturating_sub(PERIOD.as_nanos() as u64));
+        self.resumes = (self.resumes.max(long_ago) + (until - from + SWITCH) * PARTS).min(until + PERIOD);
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn background_threads_get_their_part_of_the_time_whatever_a_trap_costs() {
+        for cost in [Duration::from_micros(5), Duration::from_micros(300)] {
+            let (mut allowance, mut now, mut spent) = (Allowance::default(), Moment(0), Duration::ZERO);
+            while spent < Duration::from_secs(1) {
+                allowance.spend(now, now + cost);
+                (now, spent) = (allowance.resumes.max(now + cost), spent + cost + SWITCH);
+            }
+            assert_eq!((now - Moment(0)).as_secs_f64().round(), f64::from(PARTS));
+        }
+    }
 
     #[test]
     fn a_thread_sinks_as_it_traps_and_rises_when_it_blocks_or_serves() {

@@ -7,7 +7,7 @@ use kernel::Tid;
 use platform::CarrierId;
 use state::Moment;
 
-use crate::priority::{Rank, Ranks, next_allowance};
+use crate::priority::{Allowance, Rank, Ranks};
 
 /// How long a thread keeps its CPU while others wait for one.
 pub(crate) const TIME_SLICE: Duration = Duration::from_millis(2);
@@ -35,6 +35,7 @@ pub(crate) struct RunQueue {
     cpus: usize,
     last_start: Moment,
     pub ranks: Ranks,
+    pub allowance: Allowance,
     pub waiting: VecDeque<Tid>,
     pub running: Vec<Turn>,
     /// Threads that may not run, even if they are waiting: see [`Sandbox::step`](crate::Sandbox::step).
@@ -47,6 +48,7 @@ impl RunQueue {
             cpus,
             last_start: Moment(0),
             ranks: Ranks::default(),
+            allowance: Allowance::default(),
             waiting: VecDeque::new(),
             running: Vec::new(),
             benched: Vec::new(),
@@ -73,7 +75,7 @@ impl RunQueue {
     /// When a thread may next have the supervisor's attention.
     pub fn permits(&self, tid: Tid, now: Moment) -> Moment {
         let gives_way = self.ranks.of(tid) == Rank::Background && self.is_serving();
-        if gives_way { next_allowance(now) } else { now }
+        if gives_way { now.max(self.allowance.resumes) } else { now }
     }
 
     /// The next thread to run, if a CPU is free.

@@ -8,6 +8,7 @@ use platform::{CarrierId, Event, Fault, Stop};
 use state::Moment;
 
 use crate::host::Resolution;
+use crate::priority::Rank;
 use crate::run_queue::{FIRST_TIME_SLICE, TIME_SLICE, Turn};
 use crate::{Error, Sandbox};
 
@@ -124,6 +125,17 @@ impl Sandbox {
         let now = self.host.now();
         let Some((tid, space)) = self.host.take_stop(carrier, now) else { return Ok(()) };
         let turn = self.host.queue.end_turn(tid).expect("a thread on a busy carrier has a turn");
+        let is_charged = stop != Stop::Kicked && self.host.queue.ranks.of(tid) == Rank::Background;
+        self.serve_turn(turn, space, stop, now)?;
+        if is_charged {
+            self.host.queue.allowance.spend(now, self.host.clock.now());
+        }
+        Ok(())
+    }
+
+    /// Deals with what has interrupted a turn, and goes on with it if it can.
+    fn serve_turn(&mut self, turn: Turn, space: SpaceId, stop: Stop, now: Moment) -> Result<(), Error> {
+        let Turn { tid, carrier, .. } = turn;
         let mut registers = self.host.platform.registers(carrier);
         let trap = match stop {
             Stop::Call => Some(Trap::Call),

@@ -11,6 +11,8 @@ use super::{BaseEntry, BaseKind};
 use crate::file::Stat;
 
 const TREE_DEVICE: u64 = 1;
+/// Libraries size their buffers by `st_blksize`, and a call costs more here than on Linux.
+const BEST_TRANSFER: u64 = 64 << 10;
 const NANOS_PER_SECOND: i64 = 1_000_000_000;
 
 state::id! {
@@ -196,7 +198,7 @@ impl Inode {
             gid: self.gid,
             special_device,
             size,
-            block_size: PAGE_SIZE,
+            block_size: if matches!(self.kind, Kind::Regular(_)) { BEST_TRANSFER } else { PAGE_SIZE },
             blocks: allocated.next_multiple_of(PAGE_SIZE) / 512,
             accessed: self.accessed.into(),
             modified: self.modified.into(),

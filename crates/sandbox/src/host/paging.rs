@@ -102,7 +102,7 @@ impl Host {
                     start..start + (pages.end - pages.start)
                 };
                 if !fault.is_write() {
-                    self.image.populate(object, in_object(&pages))?;
+                    self.image.populate_around(object, in_object(&pages))?;
                     return Ok(Resolution::Resolved);
                 }
                 let fits = |pages: &Range<u64>| self.check_room(object, in_object(pages)).is_ok();
