@@ -21,6 +21,8 @@ const CALL_INSTRUCTION: u64 = 2;
 pub enum Trap {
     /// A 64-bit system call: its number is in `rax`, and `rip` is past the instruction.
     Call,
+    /// A call of the 32-bit interface, which a 64-bit program can make too.
+    Call32,
     /// A fault that is the program's own, as the host's `siginfo` and `sigcontext` gave it. For
     /// `SIGSEGV` at an address, the kernel works out the signal and code again from its memory map.
     Fault { signal: Signal, code: i32, address: GuestAddr, trap_number: u64, error: u64 },
@@ -116,6 +118,10 @@ impl Kernel {
         let mut cx = Call::new(self, host, tid);
         let next = match trap {
             Trap::Call => cx.attempt(),
+            Trap::Call32 => {
+                cx.kernel.tasks.note_unsupported("a 32-bit system call".into());
+                cx.finish(Err(Errno::ENOSYS))
+            }
             Trap::Interrupted => cx.return_to_program(),
             Trap::Fault { signal, code, address, trap_number, error } => {
                 cx.raise_fault(signal, code, address, [trap_number, error]);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use abi::{Errno, GuestAddr, Registers, Signal};
+use abi::{GuestAddr, Registers, Signal};
 use kernel::{Backing, Host as _, Next, Objects as _, SpaceId, Tid, Trap};
 use platform::{CarrierId, Event, Fault, Stop};
 use state::Moment;
@@ -139,10 +139,7 @@ impl Sandbox {
         let mut registers = self.host.platform.registers(carrier);
         let trap = match stop {
             Stop::Call => Some(Trap::Call),
-            Stop::Call32 => {
-                registers.rax = Errno::ENOSYS.to_register();
-                Some(Trap::Interrupted)
-            }
+            Stop::Call32 => Some(Trap::Call32),
             Stop::Fault(fault) if fault.is_memory_error() => return Err(Error::MemoryError(fault.address)),
             Stop::Fault(fault) => self.serve_fault(space, &fault, &mut registers)?,
             Stop::Kicked => Some(Trap::Interrupted),

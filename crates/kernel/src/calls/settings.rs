@@ -85,6 +85,7 @@ fn arch_prctl(cx: &mut Call, option: u32, argument: GuestAddr) -> Outcome {
     const SET_FS: u32 = 0x1002;
     const GET_FS: u32 = 0x1003;
     const GET_GS: u32 = 0x1004;
+    const REQUEST_MORE_REGISTERS: u32 = 0x1023;
     let registers = *cx.kernel.registers(cx.tid);
     match option {
         SET_FS | SET_GS if argument >= USER_TOP => return fail(Errno::EPERM),
@@ -92,6 +93,10 @@ fn arch_prctl(cx: &mut Call, option: u32, argument: GuestAddr) -> Outcome {
         SET_GS => cx.registers_mut().gs_base = argument.0,
         GET_FS => cx.write(argument.cast(), &registers.fs_base)?,
         GET_GS => cx.write(argument.cast(), &registers.gs_base)?,
+        REQUEST_MORE_REGISTERS => {
+            cx.kernel.tasks.note_unsupported("arch_prctl for the CPU feature AMX".into());
+            return fail(Errno::EOPNOTSUPP);
+        }
         _ => return fail(Errno::EINVAL),
     }
     Ok(0)

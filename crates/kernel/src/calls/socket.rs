@@ -49,14 +49,18 @@ fn kind_and_flags(bits: u32) -> Result<(Kind, OpenFlags), Errno> {
 fn socket(cx: &mut Call, family: u32, kind: u32, protocol: u32) -> Outcome {
     let (kind, flags) = kind_and_flags(kind)?;
     let socket = match family {
-        AF_INET => Socket::Inet(Inet::create(cx.kernel, Family::V4, kind, protocol)?),
-        AF_INET6 => Socket::Inet(Inet::create(cx.kernel, Family::V6, kind, protocol)?),
+        AF_INET => Inet::create(cx.kernel, Family::V4, kind, protocol).map(Socket::Inet),
+        AF_INET6 => Inet::create(cx.kernel, Family::V6, kind, protocol).map(Socket::Inet),
         AF_UNIX if protocol > AF_UNIX => return fail(Errno::EPROTONOSUPPORT),
-        AF_UNIX => Socket::Unix(Unix::create(cx.kernel, kind)),
-        AF_NETLINK => Socket::Netlink(Netlink::create(cx.kernel, kind, protocol)?),
-        _ => return fail(Errno::EAFNOSUPPORT),
+        AF_UNIX => Ok(Socket::Unix(Unix::create(cx.kernel, kind))),
+        AF_NETLINK => Netlink::create(cx.kernel, kind, protocol).map(Socket::Netlink),
+        _ => Err(Errno::EAFNOSUPPORT),
     };
-    Ok(cx.install(Body::Socket(socket), flags)?.into())
+    // PAM tries the audit socket at every login, and does without it.
+    if socket.is_err() && (family, protocol) != (AF_NETLINK, linux_raw_sys::netlink::NETLINK_AUDIT) {
+        cx.kernel.tasks.note_unsupported(format!("socket of family {family} with type {} and protocol {protocol}", kind as u32));
+    }
+    Ok(cx.install(Body::Socket(socket?), flags)?.into())
 }
 
 fn socketpair(cx: &mut Call, family: u32, kind: u32, protocol: u32, ends: UserPtr<[i32; 2]>) -> Outcome {

@@ -53,7 +53,7 @@ pub(crate) fn dispatch(cx: &mut Call) -> Outcome {
     let registers = &cx.kernel.tasks.registers[cx.tid];
     let (number, arguments) = (registers.rax as u32, registers.call_arguments());
     let Some(Some(entry)) = BY_NUMBER.get(number as usize) else {
-        cx.kernel.tasks.note_unsupported(number);
+        cx.kernel.tasks.note_unsupported(call_name(number));
         tracing::trace!(target: "calls", "[pid {:5}] {}(...) = -1 ENOSYS (not supported)", cx.tid.0, call_name(number));
         return fail(Errno::ENOSYS);
     };

@@ -83,6 +83,7 @@ impl Elf {
         let start = binary.read(cx, 0, size_of::<FileHeader64<LE>>())?;
         if start.starts_with(&[0x7f, b'E', b'L', b'F', elf::ELFCLASS32]) {
             cx.host.write_console(Stream::Error, b"understudy: 32-bit programs are not supported\n");
+            cx.kernel.tasks.note_unsupported("execve of a 32-bit program".into());
         }
         let header = FileHeader64::<LE>::parse(&start[..]).map_err(|_| Errno::ENOEXEC)?;
         let (kind, count) = (header.e_type.get(LE), usize::from(header.e_phnum.get(LE)));

@@ -72,7 +72,12 @@ pub(crate) fn open(
             let id = create(cx, &target, Kind::empty_file(), mode)?;
             return Ok(install(cx, Node::Inode(id), Body::Regular(RegularFile(id)), flags)?);
         }
-        None => return fail(Errno::ENOENT),
+        None => {
+            if path.strip_prefix(b"/dev/").is_some_and(|name| !name.contains(&b'/')) {
+                note_refused_device(cx, path);
+            }
+            return fail(Errno::ENOENT);
+        }
     };
     require(!flags.contains(OpenFlags::DIRECTORY) || node.is_directory(cx.kernel), Errno::ENOTDIR)?;
     if is_temporary {
@@ -84,7 +89,22 @@ pub(crate) fn open(
     {
         cx.kernel.fs.tree.remember_name(id, directory, &target.name);
     }
+    let is_foreign = match node.file_type(cx.kernel) {
+        S_IFCHR => !is_known_device(node.stat(cx.kernel).special_device),
+        file_type => file_type == S_IFBLK,
+    };
+    if is_foreign && !flags.contains(OpenFlags::PATH) {
+        note_refused_device(cx, path);
+    }
     open_existing(cx, node, flags)
+}
+
+fn is_known_device(number: u64) -> bool {
+    Device::numbered(number).is_some() || TerminalFile::answers_to(number)
+}
+
+fn note_refused_device(cx: &mut Call, path: &[u8]) {
+    cx.kernel.tasks.note_unsupported(format!("open of the device {}", path.escape_ascii()));
 }
 
 fn open_existing(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {

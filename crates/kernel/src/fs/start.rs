@@ -9,7 +9,7 @@ use super::{Follow, Identity, Inode, InodeId, Kind, Node, Walk, contents, contex
 use crate::Launch;
 use crate::call::Call;
 use crate::file::Fd;
-use crate::task::Powers;
+use crate::task::{Credentials, Powers};
 
 /// Directories that every program finds, whatever its base has, with their permissions.
 const STANDARD_DIRECTORIES: &[(&str, u32)] = &[
@@ -80,6 +80,7 @@ fn furnish(cx: &mut Call, launch: &Launch) {
     }
     let _ = add_own_name(cx, launch);
     let _ = add_shadow(cx);
+    let _ = add_system_log(cx);
 }
 
 /// Many servers look up their own host name as they start, and no name server knows this one.
@@ -108,6 +109,16 @@ fn add_shadow(cx: &mut Call) -> Result<(), Errno> {
     let shadow = ensure(cx, b"/etc/shadow", Kind::empty_file(), 0o600, ROOT_USER)?;
     let (shadow, _) = pin(cx, shadow)?;
     contents::write_at(cx, shadow, 0, lines.as_bytes())
+}
+
+/// It belongs to root, whoever the first process is.
+fn add_system_log(cx: &mut Call) -> Result<(), Errno> {
+    let own = std::mem::replace(&mut cx.thread_mut().credentials, Credentials::of(0, 0));
+    let umask = cx.replace_umask(0o111);
+    let opened = crate::net::open_system_log(cx);
+    cx.replace_umask(umask);
+    cx.thread_mut().credentials = own;
+    opened
 }
 
 /// Readies a regular file for use, and gives its size.

@@ -27,7 +27,7 @@ pub(crate) use self::inet::{Inet, close_and_linger};
 pub(crate) use self::netlink::Netlink;
 pub(crate) use self::socket::{OpenSocket, Socket};
 pub(crate) use self::transport::{Envelope, Flags, Kind, Name, Received};
-pub(crate) use self::unix::Unix;
+pub(crate) use self::unix::{Unix, open_system_log};
 use crate::file::FileId;
 use crate::wait::Channel;
 use crate::{Host, Kernel, Launch};

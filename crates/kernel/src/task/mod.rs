@@ -7,6 +7,7 @@ mod futex;
 mod limits;
 mod spawn;
 
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -119,7 +120,8 @@ state::saved! {
         members: Table<(Pid, Tid), (), 13>,
         children: Table<(Pid, Pid), (), 14>,
         pub system: Single<System, 15>,
-        unsupported: Table<u32, (), 16>,
+        /// What the program has asked for and can't have, for its operator to read.
+        unsupported: Single<BTreeSet<String>, 16>,
     }
 }
 
@@ -170,11 +172,12 @@ impl Tasks {
     }
 
     /// Logs an unsupported call the first time that it is tried.
-    pub fn note_unsupported(&mut self, number: u32) {
-        let number = number.min(1024);
-        if !self.unsupported.contains_key(&number) {
-            self.unsupported.insert(number, ());
-            tracing::warn!("the program tried {}, which is not supported", call_name(number));
+    pub fn note_unsupported(&mut self, call: String) {
+        const MOST: usize = 64;
+        const LONGEST: usize = 80;
+        if self.unsupported.len() < MOST && call.len() <= LONGEST && !self.unsupported.contains(&call) {
+            tracing::warn!("the program tried {call}, which is not supported");
+            self.unsupported.insert(call);
         }
     }
 }
@@ -191,7 +194,7 @@ impl Kernel {
 
     /// The calls that the program has tried and that are not supported.
     pub fn unsupported_calls(&self) -> Vec<String> {
-        self.tasks.unsupported.keys().copied().map(call_name).collect()
+        self.tasks.unsupported.iter().cloned().collect()
     }
 }
 

@@ -65,6 +65,12 @@ pub(crate) struct TerminalFile {
 
 impl TerminalFile {
     /// Opens a device by its number.
+    /// Whether a device number is one of a terminal that there may be.
+    pub fn answers_to(device: u64) -> bool {
+        [MULTIPLEXER, OWN_TERMINAL].contains(&device)
+            || (FIRST_SLAVE..=FIRST_SLAVE + u64::from(u8::MAX)).contains(&device)
+    }
+
     pub fn open(cx: &mut Call, device: u64, flags: OpenFlags) -> Result<TerminalFile, Errno> {
         let terminals = &cx.kernel.terminals;
         let number = match device {

@@ -86,7 +86,7 @@ fn postgresql_keeps_its_balances_through_a_crash_and_a_drain() {
     const START: &str = "cd; PATH=$(echo /usr/lib/postgresql/*/bin):$PATH; initdb --auth trust --no-sync data \
         && echo host all all all trust >> data/pg_hba.conf && exec postgres -D data -h 0.0.0.0";
     let cluster = TestCluster::with(four_nodes());
-    cluster.ok(&format!("run bank -- runuser postgres -c '{START}'"));
+    cluster.ok(&format!("run bank -- su postgres -c '{START}'"));
     let database = format!("postgres://postgres@{}", cluster.status("bank").address);
     let is_ready = || cluster.command(&format!("dev exec -- pg_isready -d {database}")).output().unwrap();
     await_value(is_ready, |asked| asked.status.success());

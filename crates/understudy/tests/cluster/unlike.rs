@@ -114,7 +114,8 @@ fn what_cannot_be_replicated_is_refused_by_name_when_it_is_asked_for() {
         || cluster.status("curious").unsupported_calls,
         |calls| calls.iter().any(|call| call == "mount"),
     );
-    assert!(cluster.ok("status curious").contains("tried unsupported calls: mount"));
+    let refused = "tried unsupported calls: mount, open of the device /dev/kvm, open of the device /tmp/kvm";
+    assert!(cluster.ok("status curious").contains(refused));
     let logs = await_value(|| cluster.ok("logs curious"), |logs| logs.contains("mount"));
     assert!(logs.contains("/dev/kvm: No such file") && logs.contains("/tmp/kvm: No such device"), "{logs}");
 }

@@ -16,6 +16,8 @@ pub fn all() -> Vec<Trial> {
         a_packages_directories_are_there_without_their_files,
         privileges_can_be_dropped_with_the_usual_tools,
         the_usual_tools_list_processes_and_system_v_resources,
+        what_is_sent_to_syslog_is_in_the_log,
+        what_cannot_be_had_is_named,
         a_private_mapping_of_a_large_file_can_be_written,
     ]
 }
@@ -115,4 +117,24 @@ view.madvise(mmap.MADV_DONTNEED)
 print(all(view[at << 20:(at << 20) + 3] == b'%03d' % at for at in range(600)))";
     let mut python = sandbox(&["--restore-every", "50ms", "--", "python3", "-c", script]);
     assert_eq!(Running::start(&mut python).finish().expect_success(), "b'000' b'new'\nTrue\n");
+}
+
+fn what_is_sent_to_syslog_is_in_the_log() {
+    let command =
+        ["--restore-every", "call", "--", "setpriv", "--reuid", "70", "logger", "-t", "old", "news"];
+    let log = Running::start(&mut sandbox(&command)).finish().stderr;
+    assert!(log.ends_with(" old: news\n") && !log.contains('<'), "{log}");
+}
+
+fn what_cannot_be_had_is_named() {
+    let script = "import ctypes, mmap, os, socket
+code = mmap.mmap(-1, 4096, prot=7); code.write(bytes.fromhex('b814000000 cd80 c3'))
+for ask in [lambda: open('/dev/sda'), lambda: socket.socket(socket.AF_PACKET), lambda: open('/dev/tty'),
+            lambda: ctypes.CDLL(None).syscall(158, 0x1023, 18),
+            ctypes.CFUNCTYPE(None)(ctypes.addressof(ctypes.c_char.from_buffer(code)))]:
+    try: ask()
+    except OSError: pass";
+    let log = Running::start(&mut sandbox(&["--", "python3", "-c", script])).finish().stderr;
+    let named = ["the device /dev/sda", "socket of family 17", "AMX", "a 32-bit system call"];
+    assert!(named.iter().all(|name| log.contains(name)) && log.lines().count() == named.len(), "{log}");
 }

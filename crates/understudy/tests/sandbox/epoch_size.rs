@@ -17,6 +17,14 @@ pub fn all() -> Vec<Trial> {
         ("one_large_read_and_write", "dd if=/large of=/tmp/copy bs=96M count=1 && cmp /large /tmp/copy"),
         ("appending_to_a_large_base_file", "echo x >> /large && [ $(tr -d a < /large) = x ]"),
         ("shortening_a_large_base_file", "truncate -s -1 /large && [ $(tr -d a < /large | wc -c) = 0 ]"),
+        (
+            "a_private_mapping_of_a_large_file",
+            r#"python3 -c "import mmap; f = open('/large'); mmap.mmap(f.fileno(), 0, access=mmap.ACCESS_COPY)""#,
+        ),
+        (
+            "a_huge_sparse_reservation",
+            r#"python3 -c "import mmap; mmap.mmap(-1, 1 << 45, mmap.MAP_PRIVATE)[::1 << 40] = bytes(range(32))""#,
+        ),
     ];
     cases
         .map(|(name, script)| crate::trial(module_path!(), name, move || run_with_slow_backups(script)))

@@ -2,6 +2,7 @@
 
 mod connection;
 mod name;
+mod system_log;
 
 use std::collections::BTreeMap;
 use std::net::Shutdown;
@@ -10,10 +11,11 @@ use abi::Errno;
 use linux_raw_sys::net::*;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use state::Table;
+use state::{Single, Table};
 use zerocopy::IntoBytes;
 
 use self::name::Binding;
+pub(crate) use self::system_log::open_system_log;
 use super::Socket;
 use super::inbox::Inbox;
 use super::options::{DEFAULT_BUFFER, buffer_size, integer};
@@ -61,6 +63,7 @@ state::saved! {
         senders: Table<(Inbox, Inbox), (), 78>,
         /// Each listener with its connections that are not yet accepted, which ids put in order of age.
         unaccepted: Table<(Inbox, Inbox), (), 79>,
+        system_log: Single<Option<Unix>, 83>,
     }
     derived {
         bound: BTreeMap<Binding, Unix>,
@@ -260,8 +263,12 @@ impl Transport for Unix {
         let mut bytes = vec![0; if is_stream { buffer.remaining().min(room) } else { buffer.remaining() }];
         let taken = buffer.take(&mut cx.guest(), &mut bytes)?;
         require(is_stream || taken == bytes.len(), Errno::EFAULT)?;
-        receiver.inbox.push(cx, &bytes[..taken], envelope, is_stream)?;
-        cx.kernel.notify(receiver.changes(), Ready::READ);
+        if *cx.kernel.net.unix.system_log == Some(receiver) {
+            system_log::write(cx, &bytes);
+        } else {
+            receiver.inbox.push(cx, &bytes[..taken], envelope, is_stream)?;
+            cx.kernel.notify(receiver.changes(), Ready::READ);
+        }
         Ok(taken)
     }
 
