@@ -10,6 +10,8 @@ use tcp::{Error, Family, Options, Protocol, Ready, SocketId, Stack};
 use crate::script::ip_packet;
 use crate::{CLIENT, SERVICE, new_stack, reload};
 
+const ENDED: Ready = Ready::READ.union(Ready::WRITE).union(Ready::HANGUP).union(Ready::READ_HANGUP);
+
 const NOW: Moment = Moment(1);
 
 fn at(text: &str) -> SocketAddr {
@@ -85,7 +87,7 @@ fn writing_to_a_closed_peer_succeeds_once() {
     let (mut stack, client, server) = pair();
     stack.close(NOW, server);
     assert_eq!(stack.send(NOW, client, b"a", None), Ok(1));
-    assert_eq!(stack.readiness(client), Ready::all());
+    assert_eq!(stack.readiness(client), ENDED | Ready::ERROR);
     assert_eq!(stack.recv(NOW, client, &mut [0]).map(|got| got.copied), Ok(0));
     assert_eq!(stack.send(NOW, client, b"b", None), Err(Error::BrokenPipe));
 }
@@ -107,7 +109,7 @@ fn shutting_both_directions_is_a_hangup() {
     stack.shutdown(NOW, client, Shutdown::Write).unwrap();
     assert!(events(&mut stack).contains(&(server, Ready::READ | Ready::READ_HANGUP)));
     stack.shutdown(NOW, server, Shutdown::Write).unwrap();
-    assert_eq!(stack.readiness(client), Ready::all() - Ready::ERROR);
+    assert_eq!(stack.readiness(client), ENDED);
     assert_eq!(stack.shutdown(NOW, client, Shutdown::Read), Err(Error::NotConnected));
 }
 
