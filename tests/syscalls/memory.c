@@ -160,3 +160,17 @@ TEST(a_large_private_view_of_a_file_is_whole) {
     CHECK(memcmp(at_once, later, len) == 0 && madvise(later, len, MADV_DONTNEED) == 0);
     for (size_t at = PAGE - 1; at < len; at += PAGE) CHECK_EQ(later[at], 'f');
 }
+
+TEST(the_stack_grows_to_a_limit_that_is_raised) {
+    struct rlimit limit;
+    CHECK_EQ(getrlimit(RLIMIT_STACK, &limit), 0);
+    limit.rlim_cur = 64 << 20;
+    CHECK_EQ(setrlimit(RLIMIT_STACK, &limit), 0);
+    volatile char *deep = alloca(60 << 20);
+    CHECK_EQ(*deep = 1, 1);
+}
+
+TEST(the_highest_free_addresses_are_used_first) {
+    char *first = anonymous(1 << 20, MAP_SHARED), *second = anonymous(1 << 20, MAP_SHARED);
+    CHECK(second < first && munmap(first, 1 << 20) == 0 && anonymous(1 << 20, MAP_SHARED) == first);
+}

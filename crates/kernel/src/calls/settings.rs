@@ -1,7 +1,7 @@
 //! A process's limits and odd settings.
 
 use abi::{Errno, GuestAddr, Signal, USER_TOP, UserPtr};
-use linux_raw_sys::general::{RLIM_NLIMITS, RLIMIT_CPU, RLIMIT_NOFILE};
+use linux_raw_sys::general::{RLIM_NLIMITS, RLIMIT_CPU, RLIMIT_NOFILE, RLIMIT_STACK};
 use linux_raw_sys::prctl::*;
 
 use super::calls;
@@ -39,8 +39,10 @@ fn prlimit64(cx: &mut Call, pid: Pid, resource: u32, new: UserPtr<Limit>, old: U
         require(new.hard <= before.hard || is_privileged, Errno::EPERM)?;
         require(resource != RLIMIT_NOFILE || new.hard <= Limit::MOST_FILES, Errno::EPERM)?;
         cx.kernel.tasks.processes[pid].limits.0[resource as usize] = new;
-        if resource == RLIMIT_CPU {
-            cx.kernel.enforce_cpu_limit(pid, cx.host.now());
+        match resource {
+            RLIMIT_CPU => cx.kernel.enforce_cpu_limit(pid, cx.host.now()),
+            RLIMIT_STACK if pid == cx.pid => crate::exec::grow_stack(cx)?,
+            _ => {}
         }
     }
     cx.write_unless_null(old, &before)?;

@@ -7,6 +7,7 @@ mod stack;
 use abi::{Errno, Registers, SigStack, Signal};
 use linux_raw_sys::general::{AT_FDCWD, S_ISGID, S_ISUID, S_IXGRP};
 
+pub(crate) use self::stack::grow_stack;
 use crate::call::{Call, require};
 use crate::file::{Contents, Descriptors, Fd, FileId, Ready};
 use crate::fs;

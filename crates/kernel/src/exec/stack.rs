@@ -11,8 +11,10 @@ use crate::call::{Call, require};
 use crate::memory::Area;
 use crate::task::Credentials;
 
-/// A stack doesn't grow: it is mapped whole, and costs only what is touched.
+/// A stack is mapped whole, and costs only what is touched. It grows only when its limit is raised.
 const STACK_SIZES: std::ops::RangeInclusive<u64> = 256 << 10..=1 << 30;
+/// Like `stack_guard_gap`.
+const LEAST_GUARD: u64 = 1 << 20;
 /// What a signal frame takes besides the floating-point state.
 const SIGNAL_FRAME: u64 = 1024;
 const PROGRAM_HEADER_SIZE: u64 = 56;
@@ -33,6 +35,19 @@ pub(super) fn create(cx: &mut Call) -> Result<(), Errno> {
     let stack = (top - size).page_floor()..top;
     cx.kernel.memory.spaces[cx.space].stack = stack.clone();
     cx.map(Area::anonymous(stack, Protection::READ | Protection::WRITE))
+}
+
+/// Extends the caller's first stack to its limit, or as far towards that as there is room.
+pub(crate) fn grow_stack(cx: &mut Call) -> Result<(), Errno> {
+    let stack = cx.kernel.memory.spaces[cx.space].stack.clone();
+    let wanted = (stack.end - cx.limit(RLIMIT_STACK).min(*STACK_SIZES.end())).page_floor();
+    let in_the_way = cx.kernel.memory.parts(cx.space, &(wanted - LEAST_GUARD..stack.start)).pop();
+    let start = in_the_way.map_or(wanted, |area| wanted.max(area.end + LEAST_GUARD));
+    if let Some(&bottom) = cx.kernel.memory.area_at(cx.space, stack.start).filter(|_| start < stack.start) {
+        cx.kernel.memory.spaces[cx.space].stack.start = start;
+        cx.map(Area::anonymous(start..stack.start, bottom.protection))?;
+    }
+    Ok(())
 }
 
 /// Returns the stack pointer.

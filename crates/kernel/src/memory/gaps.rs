@@ -44,7 +44,7 @@ impl Memory {
         top.0.checked_sub(len).map(GuestAddr).filter(|&start| start >= bounds.start)
     }
 
-    /// As [`Memory::highest_gap`], for bounds that are always the same in one space.
+    /// As [`Memory::highest_gap`], for bounds that never widen in one space.
     pub(super) fn next_gap(
         &mut self,
         space: SpaceId,
@@ -52,7 +52,11 @@ impl Memory {
         len: u64,
     ) -> Option<GuestAddr> {
         let last = self.gaps.0.get(&space).filter(|last| last.len <= len);
-        let start = self.highest_gap(space, bounds.start..last.map_or(bounds.end, |last| last.end), len)?;
+        let start = self.highest_gap(
+            space,
+            bounds.start..last.map_or(bounds.end, |last| last.end.min(bounds.end)),
+            len,
+        )?;
         self.gaps.0.insert(space, Searched { len, end: start + len });
         Some(start)
     }

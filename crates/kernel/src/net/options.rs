@@ -139,6 +139,11 @@ pub(crate) fn set(cx: &mut Call, open: OpenSocket, option: OptionName, value: &[
         (SOL_SOCKET, SO_SNDBUF | SO_RCVBUF) => {
             settings.remembered.insert(option, buffer_size(value)? as i32);
         }
+        (SOL_IP, IP_ADD_MEMBERSHIP | MCAST_JOIN_GROUP)
+        | (SOL_IPV6, IPV6_ADD_MEMBERSHIP | MCAST_JOIN_GROUP) => {
+            cx.kernel.tasks.note_unsupported("setsockopt to join a multicast group".into());
+            return Err(Errno::ENODEV);
+        }
         _ => {
             default_of(option)?;
             // ip(7): a single byte will do.
