@@ -40,7 +40,7 @@ pub(crate) enum Verdict {
 /// From the daemon.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Order {
-    /// The first message, which comes with the uplink's memory. The assignment, which may be large, is on disk.
+    /// The first message, which comes with the machine's slate. The assignment, which may be large, is on disk.
     Start {
         config: Config,
         service: ServiceId,

@@ -14,6 +14,7 @@ mod folder;
 pub mod listing;
 mod process;
 mod report;
+mod slate;
 mod timings;
 pub mod trace;
 mod uplink;

@@ -1,20 +1,16 @@
 //! Turns on the machine's link, shared by all of its replica processes.
 //!
-//! A queue in the link delays everyone, so replicas queue here instead. The machine has one number in
-//! shared memory: the time up to which its link is booked. A sender books what it has just sent, and sends
+//! A queue in the link delays everyone, so replicas queue here instead. The machine has one number on
+//! its [`Slate`]: the time up to which its link is booked. A sender books what it has just sent, and sends
 //! more when that booking has come up. So heavy senders go in rotation, and the link is never quite full.
 //! A light sender may run a few turns into debt, and so waits for nobody while it keeps within its share.
 
 use std::collections::VecDeque;
-use std::io;
-use std::os::fd::{BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use rustix::fs::MemfdFlags;
-use rustix::mm::{Advice, MapFlags, ProtFlags};
-use rustix::time::ClockId;
 use wire::tls::{self, Connection};
+
+use crate::slate::{SharedInstant, Slate};
 
 /// The rest is for packet headers, client traffic and heartbeats.
 const SHARE_OF_LINK: f64 = 0.8;
@@ -28,47 +24,19 @@ const GRACE: Duration = Duration::from_micros(800);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Uplink {
-    /// In nanoseconds since `boot`.
-    booked_until: &'static AtomicU64,
-    /// The zero of the monotonic clock, which all processes agree on.
-    boot: Instant,
+    booked_until: SharedInstant,
     bytes_per_second: f64,
 }
 
 impl Uplink {
-    /// Makes the memory that a machine's replicas share.
-    pub fn create() -> io::Result<OwnedFd> {
-        let file = rustix::fs::memfd_create("uplink", MemfdFlags::CLOEXEC)?;
-        rustix::fs::ftruncate(&file, size_of::<u64>() as u64)?;
-        Ok(file)
-    }
-
-    /// Maps what [`create`](Self::create) made, for the rest of the process's life.
-    #[expect(unsafe_code)]
-    pub fn open(file: BorrowedFd, link_mbit: u32) -> io::Result<Self> {
-        let (size, access) = (size_of::<u64>(), ProtFlags::READ | ProtFlags::WRITE);
-        // SAFETY: the mapping is new, aligned to a page and never removed, and all who share it use it atomically.
-        let booked_until = unsafe {
-            let memory = rustix::mm::mmap(std::ptr::null_mut(), size, access, MapFlags::SHARED, file, 0)?;
-            rustix::mm::madvise(memory, size, Advice::LinuxDontFork)?;
-            AtomicU64::from_ptr(memory.cast())
-        };
-        let reckon_boot = |_| {
-            let uptime = rustix::time::clock_gettime(ClockId::Monotonic);
-            Instant::now() - Duration::new(uptime.tv_sec as u64, uptime.tv_nsec as u32)
-        };
-        // Being preempted between the two readings makes it seem later.
-        let boot = (0..3).map(reckon_boot).min().expect("there are three");
-        Ok(Self {
-            booked_until,
-            boot,
-            bytes_per_second: f64::from(link_mbit.max(1)) * 1e6 / 8.0 * SHARE_OF_LINK,
-        })
+    pub fn new(slate: Slate, link_mbit: u32) -> Self {
+        let bytes_per_second = f64::from(link_mbit.max(1)) * 1e6 / 8.0 * SHARE_OF_LINK;
+        Self { booked_until: slate.link_booked_until(), bytes_per_second }
     }
 
     /// Whether senders are waiting for their turns.
     pub fn is_full(self, now: Instant) -> bool {
-        u128::from(self.booked_until.load(Ordering::Relaxed)) > (now - self.boot).as_nanos()
+        self.booked_until.get() > now
     }
 
     fn turn_bytes(self) -> usize {
@@ -77,12 +45,8 @@ impl Uplink {
 
     /// Books the time for these bytes, and returns how long it is until that is over.
     fn book(self, now: Instant, bytes: usize) -> Duration {
-        let now = (now - self.boot).as_nanos() as u64;
-        let length = (bytes as f64 / self.bytes_per_second * 1e9) as u64;
-        let end = |booked: u64| booked.max(now.saturating_sub(GRACE.as_nanos() as u64)) + length;
-        let (Ok(before) | Err(before)) =
-            self.booked_until.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |booked| Some(end(booked)));
-        Duration::from_nanos(end(before).saturating_sub(now))
+        let length = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
+        self.booked_until.update(|booked| booked.max(now - GRACE) + length) - now
     }
 }
 
@@ -176,8 +140,8 @@ mod tests {
 
     /// Senders that share a link so slow that no booking comes up during a test.
     fn senders<const N: usize>() -> [Turns; N] {
-        let file = Uplink::create().unwrap();
-        let open = || Uplink { bytes_per_second: 1.0, ..Uplink::open(file.as_fd(), 1).unwrap() };
+        let file = Slate::create().unwrap();
+        let open = || Uplink { bytes_per_second: 1.0, ..Uplink::new(Slate::open(file.as_fd()).unwrap(), 1) };
         std::array::from_fn(|_| Turns::new(open()))
     }
 

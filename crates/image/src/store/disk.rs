@@ -14,9 +14,13 @@ use rand::prelude::*;
 use rustix::fs::{OFlags, RenameFlags};
 use rustix::io::Errno;
 
+use super::NextTurn;
+
 pub const BLOCK: usize = 4096;
 const SECTOR: usize = 512;
 const LARGEST_WRITE: usize = 1 << 20;
+/// Smaller writes, such as a vote, never wait for a turn.
+const LARGE_WRITE: usize = 16 << 10;
 /// How long the folder's last user may take to die.
 const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 const LONGEST_REST: Duration = Duration::from_millis(20);
@@ -38,10 +42,15 @@ pub struct Disk {
     /// Locked for as long as the store is open.
     folder: File,
     fault_file: Option<PathBuf>,
+    next_turn: Option<NextTurn>,
 }
 
 impl Disk {
-    pub fn open(path: &Path, fault_file: Option<PathBuf>) -> io::Result<Arc<Self>> {
+    pub fn open(
+        path: &Path,
+        fault_file: Option<PathBuf>,
+        next_turn: Option<NextTurn>,
+    ) -> io::Result<Arc<Self>> {
         let path = std::path::absolute(path)?;
         let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
         DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
@@ -50,7 +59,7 @@ impl Disk {
         let (folder, start) = (File::open(&path)?, Instant::now());
         loop {
             match folder.try_lock() {
-                Ok(()) => return Ok(Arc::new(Self { path, folder, fault_file })),
+                Ok(()) => return Ok(Arc::new(Self { path, folder, fault_file, next_turn })),
                 Err(TryLockError::Error(error)) => return Err(error),
                 Err(TryLockError::WouldBlock) if start.elapsed() > LOCK_PATIENCE => {
                     return Err(io::Error::other(format!("another process is using {}", path.display())));
@@ -82,7 +91,13 @@ impl Disk {
             Ok(()) | Err(Errno::INVAL) => {}
             Err(error) => return Err(error.into()),
         }
-        Ok(DiskFile { disk: Arc::clone(self), file, aligned: Vec::new(), unsynced: Vec::new() })
+        Ok(DiskFile {
+            disk: Arc::clone(self),
+            file,
+            aligned: Vec::new(),
+            unsynced: Vec::new(),
+            turn: Turn::Free,
+        })
     }
 
     /// Syncs a file, and then gives it another name for good. A file with that name gets the old one.
@@ -130,11 +145,26 @@ pub struct DiskFile {
     aligned: Vec<u8>,
     /// On the faulty disk writes wait here, so that killing the process loses them as a power cut would.
     unsynced: Vec<(u64, Vec<u8>)>,
+    turn: Turn,
+}
+
+#[derive(Clone, Copy)]
+enum Turn {
+    Free,
+    /// A large write began then, and has not been synced.
+    Began(Instant),
+    Comes(Instant),
 }
 
 impl DiskFile {
     /// Writes at the start of a block, and pads to the end of one.
     pub fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if bytes.len() >= LARGE_WRITE {
+            if let Turn::Comes(at) = self.turn {
+                std::thread::sleep(at.saturating_duration_since(Instant::now()));
+            }
+            self.turn = Turn::Began(Instant::now());
+        }
         if self.disk.fault_file.is_none() {
             return self.write_through(offset, bytes);
         }
@@ -157,7 +187,11 @@ impl DiskFile {
             self.write_through(offset + split as u64, &bytes[split..])?;
             self.write_through(offset, &bytes[..split])?;
         }
-        self.file.sync_data()
+        self.file.sync_data()?;
+        if let (Turn::Began(at), Some(next_turn)) = (self.turn, &self.disk.next_turn) {
+            self.turn = Turn::Comes(next_turn(at.elapsed()));
+        }
+        Ok(())
     }
 
     /// Gives back the room beyond `len`, if that is much: freeing blocks can stall the whole disk.

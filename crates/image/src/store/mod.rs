@@ -56,13 +56,18 @@ pub struct Mark {
     pub note: Vec<u8>,
 }
 
-#[derive(Clone, Debug, Default)]
+/// Is told how long a large write has taken, with its flush, and says when that file may have the next.
+pub type NextTurn = Arc<dyn Fn(Duration) -> Instant + Send + Sync>;
+
+#[derive(Clone, Default)]
 pub struct Options {
     /// Made durable before entries and checkpoints that need them.
     pub blobs: Option<BlobStore>,
     /// Turns on the faulty disk, on which unsynced writes die with the process. While this file holds
     /// `slow` (or `slow MILLISECONDS`), `full` or `failing`, the disk is so.
     pub fault_file: Option<PathBuf>,
+    /// For a disk that is shared.
+    pub next_turn: Option<NextTurn>,
 }
 
 /// What a folder held. Damage to its very last write can't be told from a power cut in mid-write, nor
@@ -149,7 +154,7 @@ impl Store {
         epoch_in: EpochIn,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), StoreError> {
-        let disk = Disk::open(folder, options.fault_file)?;
+        let disk = Disk::open(folder, options.fault_file, options.next_turn)?;
         let progress = Arc::new(Progress::default());
         let (log, recovered) = recovery::recover(&disk, &progress, epoch_in)?;
         let (jobs, queue) = mpsc::channel();

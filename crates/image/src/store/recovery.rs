@@ -41,7 +41,7 @@ pub fn recover(
 
 /// What is left of a damaged folder: its checkpoint, which must be sound, and its log as far as the damage.
 pub fn salvage(folder: &Path, epoch_in: EpochIn) -> Result<Recovered, StoreError> {
-    Ok(read(&Disk::open(folder, None)?, epoch_in)?.recovered)
+    Ok(read(&Disk::open(folder, None, None)?, epoch_in)?.recovered)
 }
 
 struct Found {

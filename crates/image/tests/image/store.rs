@@ -37,7 +37,7 @@ impl Machine {
     fn start_with(&self, blobs: Option<BlobStore>) -> Result<(Running, Recovered), StoreError> {
         self.set_fault("");
         let (wake, news) = mpsc::channel();
-        let options = Options { blobs, fault_file: Some(self.0.path().join("fault")) };
+        let options = Options { blobs, fault_file: Some(self.0.path().join("fault")), next_turn: None };
         let (store, recovered) =
             Store::open(&self.folder(), options, |entry| Some(entry.bytes), move || _ = wake.send(()))?;
         Ok((Running { store, news }, recovered))

@@ -64,7 +64,8 @@ struct Case {
     offenders: Latency,
     /// Of any output on the crowded node, from its cut to its release.
     longest_hold_ms: f64,
-    throttled: usize,
+    /// How many services `status` gives each reason for.
+    throttled: BTreeMap<String, usize>,
     degraded: usize,
     failovers: usize,
     /// The crowded node is the first.
@@ -83,7 +84,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 
 fn measure(arguments: &Arguments, link_mbit: u32, pattern: &str) -> Result<()> {
     let options = &arguments.options;
-    let cluster = Cluster::with(Layout { nodes: NODES, link_mbit: Some(link_mbit), ..Layout::default() })?;
+    let cluster =
+        Cluster::with(Layout { nodes: NODES, gateways: 1, link_mbit: Some(link_mbit), ..Layout::default() })?;
     let mut seats = Seats::on(&cluster, CROWDED.parse()?, usize::from(arguments.offenders) + 1)?;
     let neighbour = seats.take(|name| cluster.protect_as(name, options, NEIGHBOURS_HEAP, &[]))?;
     cluster.preload(neighbour, NEIGHBOURS_HEAP)?;
@@ -116,6 +118,10 @@ fn measure(arguments: &Arguments, link_mbit: u32, pattern: &str) -> Result<()> {
         let after = seats.occupants()?;
         let [offenders, crowded]: [Result<Report>; 2] = loads.map(checked);
         let crowded = crowded?;
+        let mut throttled = BTreeMap::new();
+        for why in after.iter().filter_map(|it| it.throttled.clone()) {
+            *throttled.entry(why).or_default() += 1;
+        }
         let case = Case {
             link_mbit,
             pattern: pattern.into(),
@@ -124,7 +130,7 @@ fn measure(arguments: &Arguments, link_mbit: u32, pattern: &str) -> Result<()> {
             send_lag: crowded.send_lag,
             offenders: offenders?.total.latency,
             longest_hold_ms: longest_hold_ms(&holds_before, &holds_after),
-            throttled: after.iter().filter(|it| it.throttled.is_some()).count(),
+            throttled,
             degraded: after.iter().filter(|it| it.state != State::Protected).count(),
             failovers: before.iter().zip(&after).filter(|(before, after)| before.term != after.term).count(),
             nodes,
@@ -203,11 +209,9 @@ impl fmt::Display for Case {
         writeln!(out, "  quiet:     {quiet}\n  crowded:   {crowded}\n  offenders: {}", self.offenders)?;
         writeln!(out, "  output was held for at most {:.0} ms", self.longest_hold_ms)?;
         writeln!(out, "  the load's own lag: {}", self.send_lag)?;
+        throttled.iter().try_for_each(|(why, count)| writeln!(out, "  {count} throttled: {why}"))?;
         let memory = mebibytes(self.programs_memory_bytes);
-        write!(
-            out,
-            "  {throttled} throttled, {degraded} degraded, {failovers} failed over; programs hold {memory} MiB"
-        )?;
+        write!(out, "  {degraded} degraded, {failovers} failed over; programs hold {memory} MiB")?;
         self.nodes.iter().zip(1..).try_for_each(|(usage, number)| write!(out, "\n  n{number}\t{usage}"))
     }
 }

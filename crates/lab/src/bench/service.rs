@@ -108,12 +108,12 @@ pub struct Cluster(TemporaryLab);
 impl Cluster {
     /// One gateway, and disks with nothing between the node and the file system.
     pub fn start(nodes: u16) -> Result<Self> {
-        Self::with(Layout { nodes, ..Layout::default() })
+        Self::with(Layout { nodes, gateways: 1, ..Layout::default() })
     }
 
     /// As [`start`](Self::start), with the rest of the layout given.
     pub fn with(layout: Layout) -> Result<Self> {
-        let layout = Layout { gateways: 1, volatile_disks: false, ..layout };
+        let layout = Layout { volatile_disks: false, ..layout };
         Ok(Self(TemporaryLab::up(layout, &std::env::current_exe()?)?))
     }
 

@@ -154,7 +154,7 @@ impl Keeper {
         }
         let config = self.daemon.config.clone();
         let start = Order::Start { config, service: self.hosted.service, life };
-        line.channel.try_send(&start, Some(self.daemon.uplink_memory.as_fd()))?;
+        line.channel.try_send(&start, Some(self.daemon.slate.as_fd()))?;
         line.tell(&Order::Gateways(gateways.clone()));
         line.tell(&Order::Place(status.placement.clone()));
         status.peers.iter().for_each(|(&node, &verdict)| line.tell(&Order::Peer { node, verdict }));

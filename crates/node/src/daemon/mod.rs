@@ -33,6 +33,7 @@ use self::hosted::Hosted;
 pub use self::machine::{can_hide_cpu_features, cpu_features};
 use crate::channel::{Answer, Order, Question};
 use crate::folder::{self, Folder};
+use crate::slate::Slate;
 use crate::uplink::Uplink;
 use crate::{Assignment, Config, GatewayAddress, Logs, ReplicaRole, Report, Usage};
 
@@ -50,7 +51,7 @@ struct Daemon {
     rebuilds: rebuilds::Rebuilds,
     uplink: Uplink,
     /// For each replica process to map.
-    uplink_memory: OwnedFd,
+    slate: OwnedFd,
     pacemaker: heartbeat::Pacemaker,
     overload: overload::Overload,
     /// For the sandboxes. Without the privilege to make it, each makes its own.
@@ -80,8 +81,8 @@ impl Node {
         if config.disk_faults.is_some() {
             blob_store.lose_unsynced()?;
         }
-        let uplink_memory = Uplink::create()?;
-        let uplink = Uplink::open(uplink_memory.as_fd(), config.link_mbit)?;
+        let slate = Slate::create()?;
+        let uplink = Uplink::new(Slate::open(slate.as_fd())?, config.link_mbit);
         let daemon = Arc::new(Daemon {
             name,
             credentials,
@@ -89,7 +90,7 @@ impl Node {
             blobs: blobs::Blobs::new(blob_store, uplink),
             rebuilds: rebuilds::Rebuilds::new(config.rebuild_rate),
             uplink,
-            uplink_memory,
+            slate,
             pacemaker: heartbeat::Pacemaker::new()?,
             overload: overload::Overload::default(),
             empty_network: sandbox::EmptyNetwork::create().ok(),

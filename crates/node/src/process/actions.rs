@@ -34,7 +34,8 @@ impl Process {
                 (Action::Apply { index, epoch }, Part::Backup(_)) => unapplied.push((index, epoch)),
                 (Action::Settle(index), Part::Primary(program, _)) => {
                     program.backpressure.delay = self.links.delay();
-                    program.settle(now, index, self.links.bottleneck(), &mut self.counters);
+                    let bottleneck = self.sharing.bottleneck(self.links.is_contended());
+                    program.settle(now, index, bottleneck, &mut self.counters);
                 }
                 (Action::Promote { term, start }, _) => self.promote(term, start)?,
                 (Action::Demote, _) => self.demote(),
@@ -60,6 +61,7 @@ impl Process {
     fn apply(&mut self, now: Instant, epochs: &mut Vec<(u64, Bytes)>) -> Result<()> {
         if let (Part::Backup(image), false) = (&mut self.part, epochs.is_empty()) {
             self.links.flush(now);
+            self.sharing.note_work(now);
             epochs.drain(..).try_for_each(|(index, epoch)| image.apply(index, &epoch))?;
         }
         Ok(())
@@ -80,6 +82,7 @@ impl Process {
         let Part::Backup(image) = std::mem::replace(&mut self.part, Part::Changing) else {
             bail!("a primary was promoted");
         };
+        self.sharing.start_afresh()?;
         sandbox::give_up_counter()?;
         let began = Instant::now();
         let mut program = Program::promote(began, self.setup()?, &self.assignment.spec, *image, start)?;

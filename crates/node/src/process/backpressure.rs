@@ -7,15 +7,16 @@
 
 use std::time::{Duration, Instant};
 
-use super::waiting::Bottleneck;
+use super::sharing::Bottleneck;
 
 const COMMIT_TIME: Duration = Duration::from_millis(50);
 const SMALLEST_WINDOW: u64 = 96 << 10;
-/// The least, unless the machine's link is the limit. A far backup or a slow disk takes as long over a few
+/// The least, unless its own machine is the limit. A far backup or a slow disk takes as long over a few
 /// bytes as over many, so a smaller window would only starve the program.
 const USUAL_WINDOW: u64 = 1 << 20;
 /// Bounds memory, and how long output is held when the link's share suddenly falls.
 const LARGEST_WINDOW: u64 = 8 << 20;
+const LARGE_EPOCH: u64 = 1 << 20;
 const EPOCHS_IN_A_WINDOW: u64 = 3;
 /// A newly dirtied page counts for at least this fraction of its size, however little of it has changed.
 /// It takes memory until it is committed, and the next such page may change entirely.
@@ -72,6 +73,12 @@ impl Backpressure {
         ((weight as f64 / self.density) as u64).min(self.still_dirty + weight * LEAST_DENSITY)
     }
 
+    /// How many bytes of pages the open epoch has dirtied, if it is full or large. Otherwise zero.
+    pub fn bulk(&self, dirty: u64) -> u64 {
+        let newly = dirty.saturating_sub(self.still_dirty);
+        if newly >= LARGE_EPOCH || dirty >= self.full_epoch() { newly } else { 0 }
+    }
+
     pub fn was_cut(&mut self, now: Instant, Sizes { dirty, shipped, still_dirty }: Sizes) -> Flight {
         let weight = shipped.max(dirty.saturating_sub(self.still_dirty) / LEAST_DENSITY);
         self.density = (shipped as f64 / dirty.max(1) as f64).max(self.density * 0.75).clamp(1e-6, 1.0);
@@ -90,11 +97,12 @@ impl Backpressure {
         let aim = COMMIT_TIME + 2 * self.delay;
         let fitting = (flight.queued as f64 * aim.div_duration_f64(took)) as u64;
         let least = if took > aim { self.window / 2 } else { self.window / 16 * 15 };
-        let smallest = match bottleneck {
-            Bottleneck::Link => SMALLEST_WINDOW,
-            Bottleneck::Backups => USUAL_WINDOW,
+        let (smallest, largest) = match bottleneck {
+            Bottleneck::Link => (SMALLEST_WINDOW, LARGEST_WINDOW),
+            Bottleneck::Backups => (USUAL_WINDOW, LARGEST_WINDOW),
+            Bottleneck::Neighbours => (SMALLEST_WINDOW, USUAL_WINDOW),
         };
-        self.window = fitting.clamp(least, self.window * 2).clamp(smallest, LARGEST_WINDOW);
+        self.window = fitting.clamp(least, self.window * 2).clamp(smallest, largest);
         self.adjusted_at = now;
     }
 }

@@ -23,9 +23,9 @@ mod ports;
 mod program;
 mod records;
 mod reporting;
+mod sharing;
 mod throttle;
 mod tidying;
-mod waiting;
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
@@ -49,14 +49,16 @@ use self::disk::Disk;
 use self::files::FilesRequest;
 use self::gateways::Gateways;
 use self::large_files::LargeFiles;
-use self::links::{Links, Shortcut};
+use self::links::{Heading, Links, Shortcut};
 use self::program::Program;
 pub(crate) use self::records::LOG_BYTES;
 use self::reporting::Reporting;
+use self::sharing::Sharing;
 use self::tidying::Tidying;
 use crate::channel::{Channel, Life, Notice, Order};
 use crate::damage::set_aside;
 use crate::folder::{self, Folder};
+use crate::slate::Slate;
 use crate::trace::{Event, Trace, packet_hash};
 use crate::uplink::Uplink;
 use crate::{Assignment, Config, Counters};
@@ -115,6 +117,7 @@ struct Process {
 
     files_requests: Vec<FilesRequest>,
     reporting: Reporting,
+    sharing: Sharing,
     tidying: Tidying,
     counters: Counters,
     trace: Trace,
@@ -135,11 +138,10 @@ pub fn run_replica() -> Result<()> {
 fn live(daemon: Arc<Channel>) -> Result<()> {
     daemon.wait(Duration::MAX);
     let first = daemon.try_receive().context("only a node starts replicas: run `understudy node`")?;
-    let Some((Order::Start { config, service, life }, Some(uplink))) = first else {
+    let Some((Order::Start { config, service, life }, Some(slate))) = first else {
         bail!("no order to start")
     };
-    let uplink = Uplink::open(uplink.as_fd(), config.link_mbit)?;
-    let mut process = Process::new(daemon, &config, service, life, uplink)?;
+    let mut process = Process::new(daemon, &config, service, life, Slate::open(slate.as_fd())?)?;
     let _span = tracing::info_span!("replica", service = %process.assignment.name).entered();
     process.obey_daemon(Instant::now())?;
     let mut events = Events::with_capacity(64);
@@ -159,7 +161,7 @@ impl Process {
         config: &Config,
         service: ServiceId,
         life: Life,
-        uplink: Uplink,
+        slate: Slate,
     ) -> Result<Self> {
         let (folder, credentials) = (Folder(config.data.clone()), Credentials::load(&config.credentials)?);
         let name = credentials.identity().node().context("these are not a node's credentials")?;
@@ -167,12 +169,18 @@ impl Process {
         let (id, durability) = (ReplicaId::new(rand::random()), assignment.spec.durability);
         let mut trace = Trace::open(config.commit_traces.as_deref(), assignment.name, name)?;
         trace.write(|| Event::Started { service: assignment.name, node: name, durability })?;
+        let uplink = Uplink::new(slate, config.link_mbit);
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         poll.registry().register(&mut SourceFd(&daemon.as_fd().as_raw_fd()), DAEMON, Interest::READABLE)?;
 
         let blobs = BlobStore::open(&folder.blobs())?.used_by(&service.to_string());
-        let options = store::Options { blobs: Some(blobs.clone()), fault_file: config.disk_faults.clone() };
+        let sharing = Sharing::new(slate);
+        let options = store::Options {
+            blobs: Some(blobs.clone()),
+            next_turn: Some(sharing.disk_turns()),
+            fault_file: config.disk_faults.clone(),
+        };
         let (disk, image, saved) = Disk::open(&folder.store(service), options, &blobs, waker.clone())?;
         let replica_config =
             replica::Config { service, node: name, id, durability, limits: Limits::default() };
@@ -208,6 +216,7 @@ impl Process {
             import_busy: false,
             files_requests: Vec::new(),
             reporting: Reporting::default(),
+            sharing,
             tidying: Tidying::new(Instant::now()),
             counters: Counters::default(),
             trace,
@@ -234,6 +243,10 @@ impl Process {
         self.advance_import()?;
         self.cut_if_due()?;
         self.announce_large_files();
+        if self.sharing.review(now)? {
+            self.links.send_to_all(Heading::Heavy);
+        }
+        self.links.heavy = self.sharing.gets_fewer_turns();
         self.links.dial(now);
         self.checkpoint_if_due(now);
         self.flush();
@@ -254,13 +267,14 @@ impl Process {
         let index = self.replica.next_epoch().filter(|_| program.may_cut());
         let waits = if due { index.is_none() } else { now < not_before && program.is_full() };
         program.set_paused(waits);
-        self.reporting.waiting.note(now, waits.then(|| self.links.bottleneck()));
+        self.sharing.note_waiting(now, waits.then(|| self.sharing.bottleneck(self.links.is_contended())));
         match index {
             _ if !due => self.next_cut = next_cut,
             None => {}
             Some(index) => {
                 self.last_cut = now;
-                let epoch = program.cut(index, &mut self.counters)?;
+                let (epoch, bulk) = program.cut(index, &mut self.counters)?;
+                self.sharing.note_cut(now, bulk, epoch.output.len());
                 self.trace.write(|| {
                     let packets = epoch.output.iter().map(|packet| packet_hash(packet)).collect();
                     Event::Cut { term: *term, index, synced: epoch.synced, packets }

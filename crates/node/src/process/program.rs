@@ -15,7 +15,7 @@ use wire::{RestartPolicy, ServiceSpec};
 use super::backpressure::{Backpressure, Flight, Sizes};
 use super::pacing::{Open, Pacing};
 use super::records::{self, LogTail};
-use super::waiting::Bottleneck;
+use super::sharing::Bottleneck;
 use crate::{Counters, Exit, ProgramState};
 
 /// The program waits while this many epochs are uncommitted, as when the service is holding.
@@ -219,7 +219,8 @@ impl Program {
         self.sandbox().map_or(0, |sandbox| sandbox.dirty_bytes())
     }
 
-    pub fn cut(&mut self, index: u64, counters: &mut Counters) -> Result<Epoch> {
+    /// Also returns its [`bulk`](Backpressure::bulk).
+    pub fn cut(&mut self, index: u64, counters: &mut Counters) -> Result<(Epoch, u64)> {
         let dirty = self.dirty_bytes();
         let (began, ledger) = (Instant::now(), &mut self.ledger);
         let (epoch, mark) = match &mut self.run {
@@ -242,11 +243,12 @@ impl Program {
         let visible = Visible { state: ledger.state.clone(), log_end: ledger.log.end() };
         let held_since = (!epoch.output.is_empty()).then_some(began);
         let sizes = Sizes { dirty, shipped: epoch.payload.len() as u64, still_dirty: self.dirty_bytes() };
+        let bulk = self.backpressure.bulk(dirty);
         let flight = self.backpressure.was_cut(began, sizes);
         self.uncommitted.push_back(Uncommitted { index, held_since, mark, flight, visible });
         counters.epochs += 1;
         counters.epoch_bytes += epoch.payload.len() as u64;
-        Ok(epoch)
+        Ok((epoch, bulk))
     }
 
     /// Every epoch up to `index` is committed, and its output is on its way.

@@ -1,13 +1,11 @@
 //! Tells the daemon how the replica is, whenever that changes.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
 
 use anyhow::Result;
 use replica::{MemberStatus, Role};
 use wire::NodeId;
 
-use super::waiting::Waiting;
 use super::{Part, Process, records};
 use crate::channel::{Copying, Notice};
 use crate::trace::Event;
@@ -19,7 +17,6 @@ const PROGRESS_STEP: u8 = 5;
 pub(super) struct Reporting {
     last: Option<Report>,
     copying: Copying,
-    pub waiting: Waiting,
     /// On a primary: how far each copy has come.
     copied: BTreeMap<NodeId, u8>,
     /// On the receiver of a copy: what it last said.
@@ -49,10 +46,8 @@ impl Process {
         let (status, reporting) = (self.replica.status(), &mut self.reporting);
         reporting.copied.retain(|node, _| status.members.iter().any(|it| it.node == *node && it.copying));
         if status.role != Role::Primary || status.holding.is_some() {
-            reporting.waiting = Waiting::default();
+            self.sharing.forget_program();
         }
-        let throttled_by = reporting.waiting.throttled_by(Instant::now());
-        self.links.heavy = reporting.waiting.is_nearly_all;
 
         // Others estimate: of the live replicas, all but the one that is being copied to.
         let copies =
@@ -84,7 +79,7 @@ impl Process {
             },
             handed_over: status.handed_over,
             holding: status.holding.map(|why| why.to_string()),
-            throttled: throttled_by.map(|cause| cause.to_string()),
+            throttled: self.sharing.throttled_by().map(|cause| cause.to_string()),
         };
         if reporting.last.as_ref() != Some(&report) {
             tracing::debug!(?report);

@@ -1,8 +1,11 @@
 //! Programs that dirty far more than the link can carry are slowed, and harm nobody.
 
+use std::collections::BTreeSet;
+
 use control::health::State;
 use lab::dev::{Layout, Machine};
 use lab::load::Plan;
+use rustix::thread::sched_getaffinity;
 
 use crate::harness::{TestCluster, assert_unharmed, await_value, light_load};
 
@@ -45,4 +48,25 @@ fn offenders_are_throttled_and_nothing_stalls_grows_or_fails_over() {
             assert!(peak < MEMORY_OF_A_REPLICA, "{name} on n{node} has held {peak} bytes");
         }
     }
+}
+
+#[test]
+fn a_heavy_service_keeps_to_half_of_the_cores_only_while_a_light_one_has_clients() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let light = cluster.run_dispatch("light", "", "--heap 1M");
+    cluster.run_dispatch("heavy", "", "--heap 1M --dirty-rate 100M --dirty-region 7M");
+    let cores_of = |name: &str| -> BTreeSet<_> {
+        let (lab, name) = (&cluster.lab, name.parse().unwrap());
+        let processes = (1..=3)
+            .map(Machine::Node)
+            .flat_map(|node| lab.supervisor(node, name).into_iter().chain(lab.program_processes(node, name)));
+        processes.map(|pid| sched_getaffinity(Some(pid)).unwrap().count()).collect()
+    };
+    let all = sched_getaffinity(None).unwrap().count();
+
+    let load = cluster.load(&[light], light_load());
+    await_value(|| cores_of("heavy"), |cores| *cores == [all.div_ceil(2)].into());
+    assert_eq!(cores_of("light"), [all].into());
+    assert_unharmed(load);
+    await_value(|| cores_of("heavy"), |cores| *cores == [all].into());
 }

@@ -29,7 +29,6 @@ pub(super) use self::shortcut::Shortcut;
 use self::shortcut::Twin;
 use self::watch::Watch;
 use super::copies::CopyRequest;
-use super::waiting::Bottleneck;
 use crate::channel::{Life, Verdict};
 use crate::uplink::{Standing, Turns, Uplink};
 use crate::{NodeAddress, Placement};
@@ -68,6 +67,8 @@ pub(super) enum Heading {
     Twin(Twin),
     /// Whether the sender is now writing a checkpoint.
     Checkpointing(bool),
+    /// From the primary, as long as it holds: the service is heavy, and its replicas give way to others.
+    Heavy,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,6 +93,7 @@ pub(super) enum Arrived {
     Message(NodeId, Bytes),
     Placement(Placement),
     Copied(NodeId, u8),
+    Heavy,
     Stock(NodeId, ContentHash),
     Stocked(NodeId, ContentHash),
     CopyRequest(CopyRequest, Box<Connection>),
@@ -156,7 +158,7 @@ pub(super) struct Links {
     placement: Placement,
     peers: BTreeMap<NodeId, Peer>,
     arrivals: VecDeque<Link>,
-    /// Whether the program does little but wait for its epochs to leave.
+    /// Whether it gets fewer turns on the machine's link.
     pub heavy: bool,
     pub rejected: u64,
 }
@@ -206,9 +208,7 @@ impl Links {
             self.peers.entry(node).or_insert(peer).address = address;
         }
         self.placement = placement.clone();
-        for link in self.peers.values_mut().filter_map(|peer| peer.link.as_mut()) {
-            link.connection.send(Heading::Placement(placement.clone()).encode());
-        }
+        self.send_to_all(Heading::Placement(placement.clone()));
     }
 
     pub fn address_of(&self, node: NodeId) -> Option<NodeAddress> {
@@ -270,13 +270,9 @@ impl Links {
         dials.chain(self.peer_links().flat_map(|link| [link.turn_at, link.watch.next_look]).flatten()).min()
     }
 
-    /// What epochs are waiting for, if they are.
-    pub fn bottleneck(&self) -> Bottleneck {
-        if self.peer_links().any(|link| link.turn_at.or(link.contended_until).is_some()) {
-            Bottleneck::Link
-        } else {
-            Bottleneck::Backups
-        }
+    /// Whether messages have lately had to wait for the machine's link.
+    pub fn is_contended(&self) -> bool {
+        self.peer_links().any(|link| link.turn_at.or(link.contended_until).is_some())
     }
 
     /// What the network adds to a commit, however small the epoch.
@@ -325,6 +321,12 @@ impl Links {
 
     pub fn send(&mut self, to: NodeId, heading: Heading) {
         self.link(to).into_iter().for_each(|link| link.connection.send(heading.encode()));
+    }
+
+    pub fn send_to_all(&mut self, heading: Heading) {
+        for link in self.peers.values_mut().filter_map(|peer| peer.link.as_mut()) {
+            link.connection.send(heading.encode());
+        }
     }
 
     pub fn send_message(&mut self, now: Instant, to: NodeId, message: &Message) {
@@ -500,6 +502,7 @@ impl Peer {
                 arrived.push(Arrived::Placement(placement));
             }
             (Heading::Copied(percent), _) => arrived.push(Arrived::Copied(node, percent)),
+            (Heading::Heavy, _) => arrived.push(Arrived::Heavy),
             (Heading::Copy(_), _) => bail!("{node} asked for a copy on its link"),
         }
         Ok(())
