@@ -13,7 +13,8 @@ use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody};
 use crate::Service;
 use crate::fence::Fence;
 use crate::gateway::Shared;
-use crate::replay::{KEPT_FOR, Replay};
+use crate::late::LateAcks;
+use crate::replay::{Flow, KEPT_FOR, Replay};
 
 /// With no grant for this long, the primary is asked for one. After as long again, all replicas are.
 const FIRST_ASK: Duration = Duration::from_millis(100);
@@ -27,7 +28,7 @@ const DIRECT_RETRY: Duration = Duration::from_secs(1);
 /// The primary sends again what is dropped for want of a lease.
 const HELD_FOR: Duration = Duration::from_secs(2);
 const MAX_HELD: usize = 4096;
-const MAX_STRAGGLERS: usize = 256;
+const MAX_EARLY_DATAGRAMS: usize = 256;
 const MAX_REPLAY_BYTES: usize = 16 << 20;
 
 pub(crate) struct Forwarder {
@@ -36,8 +37,9 @@ pub(crate) struct Forwarder {
     hop: Option<Hop>,
     admitted: Admitted,
     held: VecDeque<Held>,
-    /// Bare ACKs that came while the primary was being sought, and datagrams that came before one was known.
-    stragglers: VecDeque<Bytes>,
+    late_acks: LateAcks,
+    /// Those that came before any primary was known.
+    early_datagrams: VecDeque<Bytes>,
     pub replay: Replay,
     wait: Option<Wait>,
     /// When the gateway will next call `advance`.
@@ -45,11 +47,17 @@ pub(crate) struct Forwarder {
 }
 
 /// Output that waits for a lease.
-struct Held {
-    since: Moment,
+pub(crate) struct Held {
+    pub since: Moment,
     serial: u64,
-    headers: Headers,
+    pub headers: Headers,
     packet: Bytes,
+}
+
+impl Held {
+    pub fn flow(&self) -> Flow {
+        (self.headers.destination, self.headers.source.port())
+    }
 }
 
 /// The replica that packets are sent to.
@@ -81,7 +89,8 @@ impl Forwarder {
             hop: None,
             admitted: Admitted::default(),
             held: VecDeque::new(),
-            stragglers: VecDeque::new(),
+            late_acks: LateAcks::default(),
+            early_datagrams: VecDeque::new(),
             replay: Replay::default(),
             wait: None,
             timer: None,
@@ -89,11 +98,11 @@ impl Forwarder {
     }
 
     pub fn on_client_packet(&mut self, now: Moment, shared: &mut Shared, headers: &Headers, packet: Bytes) {
-        let is_kept = self.replay.note_inbound(now, headers, &packet);
+        let is_awaited = self.replay.note_inbound(now, headers, &packet);
         self.replay.trim(now, MAX_REPLAY_BYTES.min(shared.replay_room));
-        if !is_kept && (self.hop.is_none() || (headers.tcp.is_some() && self.is_seeking())) {
-            self.stragglers.push_back(packet.clone());
-            self.stragglers.drain(..self.stragglers.len().saturating_sub(MAX_STRAGGLERS));
+        if self.hop.is_none() && headers.tcp.is_none() {
+            self.early_datagrams.push_back(packet.clone());
+            self.early_datagrams.drain(..self.early_datagrams.len().saturating_sub(MAX_EARLY_DATAGRAMS));
         }
         let Some(hop) = &mut self.hop else {
             return self.need_at_once(now, shared);
@@ -104,7 +113,7 @@ impl Forwarder {
             self.ask_everyone(now, shared);
         }
         self.send(now, shared, address, InboundBody::Packet(packet));
-        if headers.matters() {
+        if is_awaited {
             self.need(now);
         }
     }
@@ -128,14 +137,18 @@ impl Forwarder {
                 shared.counters.new_terms += 1;
                 (self.hop, self.admitted) = (None, Admitted::default());
                 self.held.clear();
+                self.late_acks = LateAcks::default();
                 self.choose_hop(now, from, message.relayed, is_answer)
             }
         };
-        if let Some(made) = message.grant.and_then(|stamp| self.fence.grant(now, stamp, is_answer)) {
-            must_replay |= self.note_granted(now, made, is_answer);
-        }
+        let granted = message.grant.and_then(|stamp| self.fence.grant(now, stamp, is_answer));
+        // A grant on a packet may be for a stamp that went another way than the hop.
+        let granted = granted.filter(|_| is_answer || !self.is_seeking());
+        must_replay |= granted.is_some_and(|made| self.note_granted(now, made));
         if must_replay {
             self.send_again(now, shared);
+        } else if let Some(made) = granted.filter(|_| !self.is_seeking()) {
+            self.replay.note_delivered(made);
         }
 
         match message.body {
@@ -172,11 +185,14 @@ impl Forwarder {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.wait.map(|wait| wait.next_ask).into_iter().chain(self.replay.deadline()).min()
+        let deadlines =
+            [self.wait.map(|wait| wait.next_ask), self.replay.deadline(), self.late_acks.deadline()];
+        deadlines.into_iter().flatten().min()
     }
 
     pub fn advance(&mut self, now: Moment, shared: &mut Shared) {
         self.replay.trim(now, MAX_REPLAY_BYTES);
+        self.late_acks.advance(now, &mut self.held);
         while self.held.pop_front_if(|held| now >= held.since + HELD_FOR).is_some() {
             shared.counters.unleased += 1;
         }
@@ -235,16 +251,12 @@ impl Forwarder {
     }
 
     /// A lease runs from `made`. Returns whether it ends an outage.
-    fn note_granted(&mut self, now: Moment, made: Moment, is_answer: bool) -> bool {
-        // A grant on a packet may be for a stamp that went another way than the hop.
-        if self.is_seeking() && !is_answer {
-            return false;
-        }
+    fn note_granted(&mut self, now: Moment, made: Moment) -> bool {
         let Some(wait) = self.wait.take_if(|wait| made >= wait.first_need) else { return false };
         if made < wait.last_need {
             self.need(wait.last_need).next_ask = now + FIRST_ASK;
         }
-        wait.asks > 1 && (now >= wait.first_need + OUTAGE || !self.stragglers.is_empty())
+        wait.asks > 1 && (now >= wait.first_need + OUTAGE || self.replay.has_acks())
     }
 
     /// Whether the hop has left a question unanswered.
@@ -272,7 +284,8 @@ impl Forwarder {
 
     fn send_again(&mut self, now: Moment, shared: &mut Shared) {
         let Some(hop) = self.hop else { return };
-        let packets = self.replay.packets().cloned().chain(std::mem::take(&mut self.stragglers)).collect();
+        let packets =
+            self.replay.packets().cloned().chain(std::mem::take(&mut self.early_datagrams)).collect();
         self.send_packets(now, shared, hop, packets);
     }
 
@@ -289,7 +302,9 @@ impl Forwarder {
     fn hold(&mut self, now: Moment, shared: &mut Shared, serial: u64, packet: Bytes) {
         match Headers::of(&packet) {
             Some(headers) if *headers.source.ip() == self.service.address => {
-                self.held.push_back(Held { since: now, serial, headers, packet })
+                let held = Held { since: now, serial, headers, packet };
+                let overdue = self.replay.take_repeated(now, held.flow());
+                self.late_acks.pass(held, overdue, &mut self.held);
             }
             _ => {
                 // Or the primary would keep sending it.
@@ -297,7 +312,7 @@ impl Forwarder {
                 shared.counters.wrong_source += 1;
             }
         }
-        if self.held.len() > MAX_HELD {
+        while self.held.len() > MAX_HELD {
             self.held.pop_front();
             shared.counters.unleased += 1;
         }

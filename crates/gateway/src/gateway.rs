@@ -200,6 +200,7 @@ impl Gateway {
                 forwarder.timer = None;
                 forwarder.advance(now, shared);
             });
+            self.ready.push_back(id);
         }
     }
 

@@ -10,6 +10,7 @@ mod device;
 mod fence;
 mod forwarder;
 mod gateway;
+mod late;
 mod replay;
 
 pub use daemon::{Config, Daemon, Handle};

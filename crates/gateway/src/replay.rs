@@ -8,25 +8,36 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use state::Moment;
-use wire::packet::{Headers, Segment};
+use wire::packet::{Headers, Segment, TcpSeqNumber};
 
 /// Longer than a client's longest wait, after which it brings a fresh copy.
 pub(crate) const KEPT_FOR: Duration = Duration::from_secs(150);
-/// A packet of an age in this range may have been lost in the tunnel, and is sent again at this interval.
-const OVERDUE: Range<Duration> = Duration::from_millis(300)..Duration::from_secs(6);
+/// A packet of an age in this range may have been lost in the tunnel. It is sent again before the client's own
+/// timer fires, since the client takes the delay for the length of a round trip.
+const OVERDUE: Range<Duration> = Duration::from_millis(120)..Duration::from_secs(6);
+/// The longest time between two such tries.
+const LAST_RETRY: Duration = Duration::from_millis(300);
 const MAX_OVERDUE: usize = 256;
+/// A bare ACK is kept until the primary has had something this much younger, by whatever way.
+const ACKS_KEPT_FOR: Duration = Duration::from_secs(1);
+const MAX_ACKS: usize = 4096;
 const OVERHEAD: usize = 160;
 
 /// The client's end, and the service's port.
-type Flow = (SocketAddrV4, u16);
+pub(crate) type Flow = (SocketAddrV4, u16);
 
 #[derive(Default)]
 pub(crate) struct Replay {
     /// By order of arrival.
     packets: BTreeMap<u64, (Moment, Flow, Bytes)>,
     flows: FxHashMap<Flow, VecDeque<(u64, Segment)>>,
+    /// Flows in which the client has sent a kept segment again, since their last output.
+    repeating: FxHashSet<Flow>,
+    /// Each flow's latest bare ACK. Nothing answers one, and yet a service that misses it may wait for long.
+    acks: FxHashMap<Flow, (Moment, Segment, Bytes)>,
+    acks_swept: Moment,
     next_review: Option<Moment>,
     arrivals: u64,
     bytes: usize,
@@ -38,21 +49,54 @@ impl Replay {
     }
 
     pub fn packets(&self) -> impl Iterator<Item = &Bytes> {
-        self.packets.values().map(|(.., packet)| packet)
+        let acks = self.acks.values().map(|(.., packet)| packet);
+        self.packets.values().map(|(.., packet)| packet).chain(acks)
     }
 
-    /// Returns whether the packet is kept. A datagram never is, since a second copy would have a second effect.
+    pub fn has_acks(&self) -> bool {
+        !self.acks.is_empty()
+    }
+
+    /// The primary has had a message that was sent at `sent`.
+    pub fn note_delivered(&mut self, sent: Moment) {
+        if sent >= self.acks_swept + ACKS_KEPT_FOR {
+            self.acks.retain(|_, (since, ..)| sent < *since + ACKS_KEPT_FOR);
+            self.acks_swept = sent;
+        }
+    }
+
+    /// If the client has sent a segment again since the last call: the end of those that are overdue.
+    pub fn take_repeated(&mut self, now: Moment, flow: Flow) -> Option<TcpSeqNumber> {
+        if !self.repeating.remove(&flow) {
+            return None;
+        }
+        let is_overdue = |arrival: &u64| now - self.packets[arrival].0 >= OVERDUE.start;
+        let overdue = self.flows.get(&flow)?.iter().take_while(|(arrival, _)| is_overdue(arrival));
+        overdue.map(|(_, segment)| segment.end).reduce(TcpSeqNumber::max)
+    }
+
+    /// Returns whether someone waits for the packet to get through. Of a bare ACK that shows only when it comes twice.
+    /// A datagram is never kept, since a second copy would have a second effect.
     pub fn note_inbound(&mut self, now: Moment, headers: &Headers, packet: &Bytes) -> bool {
-        let Some(segment) = headers.tcp else { return false };
+        let Some(segment) = headers.tcp else { return true };
         let flow = (headers.source, headers.destination.port());
         if segment.reset || segment.syn {
             self.forget(flow, |_| true);
+            self.acks.remove(&flow);
         }
         if !headers.matters() {
-            return false;
+            if self.acks.len() == MAX_ACKS {
+                self.acks.clear();
+            }
+            let before = self.acks.insert(flow, (now, segment, packet.clone()));
+            return before.is_some_and(|(_, before, _)| before.ack == segment.ack);
         }
-        let latest = self.flows.get(&flow).and_then(VecDeque::back);
-        if latest.is_some_and(|(_, latest)| segment.start != latest.end) {
+        let does_not_follow = |kept: &&VecDeque<(u64, Segment)>| {
+            kept.back().is_some_and(|(_, latest)| segment.start != latest.end)
+        };
+        let kept = self.flows.get(&flow).filter(does_not_follow);
+        if kept.is_some_and(|kept| kept.iter().any(|(_, kept)| kept.start == segment.start)) {
+            self.repeating.insert(flow);
             self.forget(flow, |kept| (kept.start, kept.end) == (segment.start, segment.end));
         }
         self.next_review.get_or_insert(now + OVERDUE.start);
@@ -79,7 +123,10 @@ impl Replay {
             return Vec::new();
         }
         let recent = || self.packets.values().skip_while(|(since, ..)| now - *since >= OVERDUE.end);
-        self.next_review = recent().next().map(|_| now + OVERDUE.start);
+        self.next_review = recent().next().map(|(oldest, ..)| match now - *oldest {
+            age if age < OVERDUE.start => *oldest + OVERDUE.start,
+            age => now + age.min(LAST_RETRY),
+        });
         let overdue = recent().take_while(|(since, ..)| OVERDUE.contains(&(now - *since)));
         overdue.take(MAX_OVERDUE).map(|(.., packet)| packet.clone()).collect()
     }
@@ -97,6 +144,7 @@ impl Replay {
             kept.pop_front();
             if kept.is_empty() {
                 self.flows.remove(&flow);
+                self.repeating.remove(&flow);
             }
         }
     }
@@ -112,6 +160,7 @@ impl Replay {
         });
         if kept.is_empty() {
             self.flows.remove(&flow);
+            self.repeating.remove(&flow);
         }
     }
 }

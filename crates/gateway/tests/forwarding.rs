@@ -131,6 +131,49 @@ fn a_new_primary_gets_just_what_the_client_has_no_acknowledgement_for() {
 }
 
 #[test]
+fn a_new_way_to_the_primary_gets_each_connections_last_bare_ack() {
+    let mut bench = Bench::new(1);
+    bench.stamp(1);
+    let ack = |number| segment(CLIENT, SERVICE, ACK, 1, number, b"");
+    [7, 13].into_iter().for_each(|number| bench.gateway.handle_client(bench.now, ack(number)));
+    bench.primary_says(2, None, OutboundBody::Locate(Vec::new()));
+    assert_eq!(bench.sent_packets(replica(2)), [ack(13)]);
+}
+
+#[test]
+fn a_bare_ack_that_comes_twice_starts_a_search_for_the_primary() {
+    for (acks, asks) in [([7, 13], false), ([7, 7], true)] {
+        let mut bench = Bench::new(1);
+        bench.stamp(1);
+        for ack in acks {
+            bench.gateway.handle_client(bench.now, segment(CLIENT, SERVICE, ACK, 1, ack, b""));
+        }
+        bench.gateway.advance(bench.now + SHORTEST_LEASE);
+        assert_eq!(bench.sent().iter().any(|(_, message)| message.body == InboundBody::Ask), asks);
+    }
+}
+
+#[test]
+fn after_an_outage_the_first_ack_covers_all_that_waited_unless_that_takes_too_long() {
+    for (acks, wait, order) in [(&[5, 9, 13][..], 0, &[13, 5, 9][..]), (&[5, 9], 100, &[9, 5])] {
+        let mut bench = Bench::new(1);
+        let data = |sequence| segment(CLIENT, SERVICE, ACK, sequence, 0, b"four");
+        [1, 5, 9, 1].into_iter().for_each(|sequence| bench.gateway.handle_client(bench.now, data(sequence)));
+        bench.now = bench.now + Duration::from_secs(1);
+        let stamp = bench.stamp(1);
+        let answer = |ack: &u32| segment(SERVICE, CLIENT, ACK, 0, *ack, b"answer");
+        for (packet, serial) in acks.iter().map(answer).zip(1..) {
+            assert_eq!(bench.gateway.admit(bench.now), None);
+            bench.primary_says(1, stamp, OutboundBody::Packet { serial, packet });
+        }
+        bench.now = bench.now + Duration::from_millis(wait);
+        bench.gateway.advance(bench.now);
+        let admitted: Vec<_> = std::iter::from_fn(|| bench.gateway.admit(bench.now)).collect();
+        assert_eq!(admitted, order.iter().map(answer).collect::<Vec<_>>());
+    }
+}
+
+#[test]
 fn a_segment_that_the_tunnel_lost_is_sent_again() {
     let mut bench = Bench::new(1);
     bench.stamp(1);

@@ -87,3 +87,37 @@ fn probes_of_idle_connections_find_the_gateway_that_is_left() {
     thread::sleep(UNTIL_DROPPED);
     idle.iter().for_each(ping);
 }
+
+#[test]
+fn clients_do_not_take_an_outage_for_the_length_of_a_round_trip() {
+    const OUTAGE: Duration = Duration::from_secs(2);
+    const REQUESTS: usize = 12;
+    let cluster = TestCluster::start();
+    cluster.run_redis("kv", "");
+    let service = cluster.await_state("kv", State::Protected);
+    let backups = service.members.iter().filter(|node| Some(**node) != service.primary);
+    let backups: String = backups.map(|node| format!(" {node}")).collect();
+    let clients: Vec<_> = (0..16).map(|_| cluster.connect("kv", 6379)).collect();
+    clients.iter().for_each(|client| client.set_nodelay(true).unwrap());
+    // Too large for Linux to send them all again in one segment.
+    let request = format!("SET key {}\r\n", "x".repeat(1000));
+    let ask = || clients.iter().for_each(|mut client| client.write_all(request.as_bytes()).unwrap());
+    let hear =
+        || clients.iter().for_each(|mut client| client.read_exact(&mut [0; b"+OK\r\n".len()]).unwrap());
+
+    cluster.ok(&format!("dev fault pause{backups}"));
+    for _ in 0..REQUESTS {
+        ask();
+        thread::sleep(Duration::from_millis(10));
+    }
+    thread::sleep(OUTAGE);
+    cluster.ok(&format!("dev fault resume{backups}"));
+    (0..REQUESTS).for_each(|_| hear());
+
+    // Linux shows each round trip as `rtt:MEAN/DEVIATION`, in milliseconds. The timeout follows from those.
+    let sockets = cluster.ok("dev exec -- ss --tcp --info dport = 6379");
+    let mean = |word: &str| word.strip_prefix("rtt:")?.split_once('/')?.0.parse::<f64>().ok();
+    let means: Vec<_> = sockets.split_whitespace().filter_map(mean).collect();
+    let misled = means.iter().filter(|mean| **mean > OUTAGE.as_millis() as f64 / 8.0).count();
+    assert!(means.len() == clients.len() && misled < clients.len() / 2, "{sockets}");
+}
