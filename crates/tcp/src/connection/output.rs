@@ -112,9 +112,9 @@ impl Stream<'_> {
     }
 
     fn emit_acks(&mut self, window: u16, already_acked: bool, emit: Emit) {
+        let blocks = self.early_blocks();
         let connection = &self.connection;
         let ack = self.segment(Control::None, connection.sent, window);
-        let blocks = self.unsaved.reassembly.blocks();
         let mut count = usize::from(already_acked);
         for some in blocks.chunks(ack.sacks.len()).filter(|_| connection.sack) {
             let numbered =
@@ -126,6 +126,18 @@ impl Stream<'_> {
         let most = if !connection.sack && self.unsaved.reassembly.has_gap() { MOST_REPEATED_ACKS } else { 2 };
         let wanted = if connection.route.is_internal() { 1 } else { self.unsaved.arrivals.clamp(1, most) };
         (count..wanted).for_each(|_| emit(&ack));
+    }
+
+    /// What has come ahead of a gap. A FIN counts: it may be all that the peer's tail probe brings.
+    fn early_blocks(&mut self) -> Vec<Range<i64>> {
+        let mut blocks = self.unsaved.reassembly.blocks();
+        if let Some(fin) = self.connection.peer_fin.filter(|fin| *fin > self.connection.received) {
+            match blocks.iter_mut().find(|block| block.end == fin) {
+                Some(block) => block.end += 1,
+                None => blocks.push(fin..fin + 1),
+            }
+        }
+        blocks
     }
 
     /// The window that the buffer has room for, unless that is too small to be worth offering.

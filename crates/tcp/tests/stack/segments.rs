@@ -57,10 +57,10 @@ fn early_data_is_reported_and_read_in_order() {
     script.inject(". 11:21 ack 1");
     script.expect(&[". 1 ack 1 sack 11:21"]);
     script.inject("F. 31:41 ack 1");
-    script.expect(&[". 1 ack 1 sack 11:21 31:41"]);
+    script.expect(&[". 1 ack 1 sack 11:21 31:42"]);
     assert_eq!(script.read(id), Err(Error::WouldBlock));
     script.inject(". 15:35 ack 1");
-    script.expect(&[". 1 ack 1 sack 11:41"]);
+    script.expect(&[". 1 ack 1 sack 11:42"]);
     script.inject(". 1:13 ack 1");
     script.expect(&[". 1 ack 42"]);
     assert_eq!(script.read(id), Ok((1..41).collect()));
@@ -224,12 +224,19 @@ fn time_wait_acknowledges_a_repeated_fin() {
 }
 
 #[test]
+fn a_fin_that_comes_alone_ahead_of_a_gap_is_reported() {
+    let (mut script, _) = Script::connected();
+    script.inject("F. 5 ack 1");
+    script.expect(&[". 1 ack 1 sack 5:6"]);
+}
+
+#[test]
 fn time_wait_acknowledges_repeated_data_from_a_peer_whose_fin_was_sacked() {
     let (mut script, id) = Script::connected();
     script.stack.shutdown(script.now, id, Shutdown::Write).unwrap();
     script.expect(&["F. 1 ack 1"]);
     script.inject("F. 5:9 ack 2");
-    script.expect(&[". 2 ack 1 sack 5:9"]);
+    script.expect(&[". 2 ack 1 sack 5:10"]);
     for _ in 0..2 {
         script.inject(". 1:5 ack 2");
         script.expect(&[". 2 ack 10"]);

@@ -27,9 +27,9 @@ fn a_passive_connection_survives_a_takeover_in_each_state() {
     let (id, _) = script.stack.accept(listener).unwrap();
     script.write(id, 4);
     script.inject("F. 5:7 ack 1");
-    script.expect(&[". 1:5 ack 3", ". 5 ack 3 sack 5:7"]);
+    script.expect(&[". 1:5 ack 3", ". 5 ack 3 sack 5:8"]);
     take_over_in(&mut script, id, State::Established);
-    script.expect(&[". 1:5 ack 3", ". 5 ack 3 sack 5:7"]);
+    script.expect(&[". 1:5 ack 3", ". 5 ack 3 sack 5:8"]);
     script.inject(". 3:5 ack 5");
     take_over_in(&mut script, id, State::CloseWait);
     script.expect(&[". 5 ack 8"]);
