@@ -156,7 +156,7 @@ impl Replica {
         let leader = self.trusted(self.latest).filter(|following| following.confirmed);
         let role = match (running, leader) {
             (Some(_), _) => Role::Primary,
-            _ if local.is_voter() => Role::Backup,
+            _ if local.roster().has_seated(local.config.id) => Role::Backup,
             (None, Some(_)) => Role::Learner,
             (None, None) => Role::Waiting,
         };

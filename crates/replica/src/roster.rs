@@ -71,6 +71,11 @@ impl Roster {
         self.sets().flatten().any(|member| member.id == id)
     }
 
+    /// Whether it can stand in for a lost voter. One that is coming in can't, until the others have let it in.
+    pub fn has_seated(&self, id: ReplicaId) -> bool {
+        self.sets().last().is_some_and(|set| set.iter().any(|member| member.id == id))
+    }
+
     pub fn has_node(&self, node: NodeId) -> bool {
         self.sets().flatten().any(|member| member.node == node)
     }

@@ -37,24 +37,20 @@ fn node(index: usize) -> NodeId {
     format!("n{index}").parse().unwrap()
 }
 
+fn start(now: Moment, index: usize, id: ReplicaId, durability: Durability) -> Replica {
+    let limits = Limits { uncommitted: 10_000, ..Limits::default() };
+    let config = Config { service: ServiceId(1), node: node(index), id, durability, limits };
+    let mut replica = Replica::new(now, config, Saved::default()).unwrap();
+    let members = (0..3).map(node).collect();
+    replica.handle(now, Input::Desired(Desired { generation: 1, members, preferred_primary: None }));
+    replica
+}
+
 impl Group {
     fn new(durability: Durability) -> Self {
         let now = Moment::default();
-        let start = |index| {
-            let limits = Limits { uncommitted: 10_000, ..Limits::default() };
-            let config = Config {
-                service: ServiceId(1),
-                node: node(index),
-                id: ReplicaId::new(index as u64),
-                durability,
-                limits,
-            };
-            let mut replica = Replica::new(now, config, Saved::default()).unwrap();
-            let members = (0..3).map(node).collect();
-            replica.handle(now, Input::Desired(Desired { generation: 1, members, preferred_primary: None }));
-            replica
-        };
-        let replicas = (0..3).map(start).collect();
+        let replicas =
+            (0..3).map(|index| start(now, index, ReplicaId::new(index as u64), durability)).collect();
         let mut group = Self {
             now,
             replicas,
@@ -76,6 +72,7 @@ impl Group {
     fn run(&mut self) {
         let mut inputs = VecDeque::new();
         loop {
+            let mut copies = Vec::new();
             for (index, replica) in self.replicas.iter_mut().enumerate() {
                 let disk = &mut self.slow_disks[index];
                 while let Some(action) = replica.poll(self.now) {
@@ -98,6 +95,7 @@ impl Group {
                         (Action::Append(_), _) => {
                             disk.busy_until = disk.busy_until.max(self.now) + disk.per_entry
                         }
+                        (Action::Copy { .. }, _) => copies.push(index),
                         (Action::Settle(settled), _) => self.settled = settled,
                         _ => {}
                     }
@@ -109,6 +107,8 @@ impl Group {
             while let Some((_, to, input)) = self.late.pop_front_if(|(at, ..)| *at <= self.now) {
                 inputs.push_back((to, input));
             }
+            let copied = |index| (index, Input::Copied(self.replicas[0].mark().unwrap()));
+            inputs.extend(copies.into_iter().map(copied));
             let Some((to, input)) = inputs.pop_front() else { return };
             self.replicas[to].handle(self.now, input);
         }
@@ -181,6 +181,19 @@ fn an_idle_group_sets_no_timer() {
     group.propose(false);
     group.wait(Duration::from_secs(1));
     assert!(group.replicas.iter().all(|replica| replica.deadline().is_none()));
+}
+
+#[test]
+fn a_restarted_replica_is_no_backup_until_a_majority_has_let_it_in() {
+    let mut group = Group::new(Durability::Disk);
+    group.cut_off[1] = true;
+    group.replicas[2] = start(group.now, 2, ReplicaId::new(7), Durability::Disk);
+    group.wait(Duration::from_millis(500));
+    assert_eq!(group.replicas[2].last(), group.replicas[0].last());
+    assert_eq!(group.replicas[2].status().role, Role::Learner);
+    group.cut_off[1] = false;
+    group.wait(Duration::from_secs(1));
+    assert_eq!(group.replicas[2].status().role, Role::Backup);
 }
 
 #[test]
