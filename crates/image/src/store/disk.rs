@@ -115,6 +115,14 @@ impl Disk {
         fs::remove_file(self.path(name))
     }
 
+    /// Holds a lock on the file of faults meanwhile, so that a test can tell when the disk is really well again.
+    fn dawdle(&self, delay: Duration) -> io::Result<()> {
+        let faults = self.fault_file.as_ref().map(File::open).transpose()?;
+        faults.iter().try_for_each(File::lock_shared)?;
+        std::thread::sleep(delay);
+        Ok(())
+    }
+
     fn fault(&self) -> Fault {
         let text =
             self.fault_file.as_ref().and_then(|path| fs::read_to_string(path).ok()).unwrap_or_default();
@@ -178,7 +186,7 @@ impl DiskFile {
     pub fn sync(&mut self) -> io::Result<()> {
         match self.disk.fault() {
             Fault::Failing => return self.tear().and(Err(Errno::IO.into())),
-            Fault::Slow(delay) => std::thread::sleep(delay),
+            Fault::Slow(delay) => self.disk.dawdle(delay)?,
             Fault::None | Fault::Full => {}
         }
         for (offset, bytes) in std::mem::take(&mut self.unsynced) {

@@ -16,7 +16,7 @@ use wire::NodeId;
 use super::draw::Step;
 use super::record::now;
 use super::{Comeback, Fault, Strike};
-use crate::dev::{Action, Lab, Lagging, Machine, Target};
+use crate::dev::{Action, DiskFault, Lab, Lagging, Machine, Target};
 use crate::parallel::at_once;
 
 /// Each look opens a connection to every node.
@@ -160,7 +160,7 @@ impl<'a> Stage<'a> {
             Fault::Cut { ref from, ref to, both_ways, .. } => {
                 ways(from, to, both_ways).try_for_each(|(from, to)| lab.stop_dropping_packets(&from, &to))
             }
-            Fault::Disk { machine, .. } => lab.set_disk_fault(machine, None),
+            Fault::Disk { machine, fault } => self.mend_disk(machine, fault),
             Fault::Clock { machine, .. } => lab.set_clock_error(machine, 0),
             Fault::Drain { machine } => {
                 let undrain = || self.runtime.block_on(self.cluster.undrain(&[node_on(machine)]));
@@ -171,6 +171,19 @@ impl<'a> Stage<'a> {
             | Fault::StopSupervisor { .. }
             | Fault::KillProgram { .. } => Ok(()),
         }
+    }
+
+    /// A slow disk's fault lasts until the last sync that it held up is done.
+    fn mend_disk(&self, machine: Machine, fault: DiskFault) -> Result<()> {
+        self.lab.set_disk_fault(machine, None)?;
+        if let DiskFault::Slow(millis) = fault {
+            // A process that has been stopped keeps its lock for longer.
+            let latest = Instant::now() + Duration::from_millis(millis.into());
+            while self.lab.has_slow_sync(machine) && Instant::now() < latest {
+                thread::sleep(Duration::from_millis(5));
+            }
+        }
+        Ok(())
     }
 
     /// A service that has lost its state can't be moved, and keeps its copies for `recover`.

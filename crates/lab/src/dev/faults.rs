@@ -126,6 +126,11 @@ impl Lab {
         Ok(fs::write(self.disk_fault_file(machine), text)?)
     }
 
+    /// Whether a sync that a slow disk has held up is still under way. Mending the disk doesn't hurry it.
+    pub fn has_slow_sync(&self, machine: Machine) -> bool {
+        fs::File::open(self.disk_fault_file(machine)).is_ok_and(|faults| faults.try_lock().is_err())
+    }
+
     /// The file that switches the faults of a node's disk: see `image::store`.
     pub fn disk_fault_file(&self, machine: Machine) -> PathBuf {
         self.folder(machine).join("disk-faults")
