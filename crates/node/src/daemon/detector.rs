@@ -3,8 +3,9 @@
 //! Silence is counted in the observer's own ticks, each of which first reads all that has arrived. So an
 //! observer that was paused or starved suspects nobody for it. A wrong verdict costs time, never safety.
 //!
-//! A primary whose machine loses or delays many packets is never silent for long, and yet its clients stall.
-//! It is suspected too, if the service's other replica is heard well: else the fault may be here, or everywhere.
+//! A primary whose machine loses or delays many packets, coming or going, is never silent for long, and yet its
+//! clients stall. It is suspected too, if the link to the service's other replica is good: else the fault may be
+//! here, or everywhere.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,15 +13,16 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId};
 
-use super::lateness::{Lateness, Passage};
+use super::link::{Grade, Link, Quality, Sounding};
 use super::patience::Patience;
-use super::reception::Reception;
 use crate::channel::Verdict;
 
 pub(super) const TICK: Duration = Duration::from_millis(40);
 /// Primaries beat at every tick. Nothing waits on another replica's failure, so those beat this seldom.
 pub(super) const TICKS_PER_SLOW_BEAT: u64 = 5;
 const OTHERS_PATIENCE: u32 = 25;
+/// A link that turns slow within this many ticks of a service's arrival has been filled by that service.
+const SETTLING_IN: u32 = 75;
 
 /// What a node says of one of its replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,18 +42,10 @@ struct Watch {
     silent_ticks: u32,
 }
 
-/// The way from another node to this one.
-#[derive(Default)]
-struct Link {
-    reception: Reception,
-    lateness: Lateness,
-}
-
-impl Link {
-    fn is_clearly_worse_than(&self, other: &Self) -> bool {
-        other.reception.is_flawless()
-            && (self.reception.is_lossy() || (self.lateness.is_slow() && other.lateness.is_prompt()))
-    }
+/// A service that is leaving a slow machine, or has just left it.
+struct Flight {
+    from: NodeId,
+    ticks: u32,
 }
 
 #[derive(Default)]
@@ -59,6 +53,7 @@ pub(super) struct Detector {
     watches: BTreeMap<Peer, Watch>,
     links: BTreeMap<NodeId, Link>,
     patience: Patience,
+    flights: BTreeMap<ServiceId, Flight>,
     /// Verdicts that have changed, for the caller to take.
     pub changes: Vec<(Peer, Verdict)>,
 }
@@ -70,11 +65,19 @@ impl Detector {
             peers.into_iter().map(|peer| (peer, before.remove(&peer).unwrap_or_default())).collect();
     }
 
-    /// Takes the serial and the times of a node's beat, before its pulses.
-    pub fn count(&mut self, node: NodeId, serial: u8, passage: Passage) {
-        let link = self.links.entry(node).or_default();
-        link.reception.note(serial);
-        link.lateness.note(passage);
+    /// Takes what a node's beat shows of the link, before its pulses.
+    pub fn sound(&mut self, node: NodeId, sounding: Sounding) {
+        self.links.entry(node).or_default().note(sounding);
+    }
+
+    /// How a node's beats get here.
+    pub fn reception_of(&self, node: NodeId) -> Quality {
+        self.links.get(&node).map(Link::inward).unwrap_or_default()
+    }
+
+    /// Whether a link should carry a beat at every tick, so that its trouble, or the end of it, shows soon.
+    pub fn has_doubts_about(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| !link.quality().is_good())
     }
 
     /// Some node, perhaps this one, is sending all that it can. Beats that are lost or late meanwhile may
@@ -97,18 +100,33 @@ impl Detector {
         }
     }
 
-    fn is_alone_in_trouble(&self, (service, node): Peer) -> bool {
-        let is_troubled = |link: &&Link| link.reception.is_lossy() || link.lateness.is_slow();
-        let Some(link) = self.links.get(&node).filter(is_troubled) else { return false };
-        self.watches.iter().any(|(&(of, other), watch)| {
-            of == service
-                && matches!(watch.verdict, Some(Verdict::Alive(_)))
-                && self.links.get(&other).is_some_and(|other| link.is_clearly_worse_than(other))
-        })
+    fn is_alone_in_trouble(&mut self, (service, node): Peer) -> bool {
+        let Some(link) = self.links.get(&node).map(Link::quality) else { return false };
+        let mut others = self
+            .watches
+            .iter()
+            .filter(|((of, _), watch)| *of == service && matches!(watch.verdict, Some(Verdict::Alive(_))))
+            .filter_map(|((_, other), _)| self.links.get(other).map(Link::quality));
+        if link.loss == Grade::Bad {
+            return others.any(|other| other.loss == Grade::Good);
+        }
+        link.delay == Grade::Bad && others.any(Quality::is_good) && self.may_flee((service, node))
+    }
+
+    /// A service that fills its primary's link will fill the next one's too, and must not be chased around.
+    /// So one that has brought its slowness along stays, for as long as that lasts.
+    fn may_flee(&mut self, (service, node): Peer) -> bool {
+        let flight = self.flights.entry(service).or_insert(Flight { from: node, ticks: 0 });
+        flight.ticks = 0;
+        flight.from == node
     }
 
     pub fn tick(&mut self) {
         self.patience.tick();
+        self.flights.retain(|_, flight| {
+            flight.ticks += 1;
+            flight.ticks < SETTLING_IN
+        });
         for (peer, watch) in &mut self.watches {
             watch.silent_ticks = watch.silent_ticks.saturating_add(1);
             let patience = if watch.is_primary { self.patience.ticks_for(peer.1) } else { OTHERS_PATIENCE };
@@ -125,6 +143,7 @@ impl Detector {
 mod tests {
     use super::*;
     use crate::channel::Life;
+    use crate::daemon::lateness::Passage;
 
     const PRIMARY: Pulse = Pulse { verdict: Verdict::Alive(Life(1)), primary: true };
     const BACKUP: Pulse = Pulse { primary: false, ..PRIMARY };
@@ -133,9 +152,10 @@ mod tests {
         (ServiceId(1), "n2".parse().unwrap())
     }
 
-    fn passage(beat: u8, transit_ms: u64) -> Passage {
-        let sent = TICK * beat.into();
-        Passage { sent, arrived: sent + Duration::from_millis(transit_ms) }
+    fn sounding(serial: u8, transit_ms: u64) -> Sounding {
+        let sent = TICK * serial.into();
+        let passage = Passage { sent, arrived: sent + Duration::from_millis(transit_ms) };
+        Sounding { serial, passage, outward: Quality::default() }
     }
 
     fn after_hearing(pulse: Option<Pulse>) -> Detector {
@@ -198,9 +218,9 @@ mod tests {
             let mut detector = Detector::default();
             detector.watch_only([peer(), backup]);
             for beat in 0..10 {
-                detector.count(backup.1, beat * backups_stride, passage(beat, 0));
+                detector.sound(backup.1, sounding(beat * backups_stride, 0));
                 detector.hear(backup, BACKUP);
-                detector.count(peer().1, beat * 2, passage(beat, 0));
+                detector.sound(peer().1, sounding(beat * 2, 0));
                 detector.hear(peer(), PRIMARY);
             }
             assert_eq!(detector.changes.contains(&(peer(), Verdict::Suspected)), is_suspected);
@@ -215,12 +235,33 @@ mod tests {
             detector.watch_only([peer(), backup]);
             for beat in 0..40 {
                 let has_begun = u64::from(beat > 0);
-                detector.count(backup.1, beat, passage(beat, has_begun * backups_delay));
+                detector.sound(backup.1, sounding(beat, has_begun * backups_delay));
                 detector.hear(backup, BACKUP);
-                detector.count(peer().1, beat, passage(beat, has_begun * 40));
+                detector.sound(peer().1, sounding(beat, has_begun * 40));
                 detector.hear(peer(), PRIMARY);
             }
             assert_eq!(detector.changes.contains(&(peer(), Verdict::Suspected)), is_suspected);
+        }
+    }
+
+    #[test]
+    fn a_primary_that_hears_slowly_is_suspected_unless_the_slowness_came_with_the_service() {
+        let (first, second) = (peer(), (ServiceId(1), "n3".parse().unwrap()));
+        for (calm_ticks, is_suspected) in [(SETTLING_IN, true), (10, false)] {
+            let mut detector = Detector::default();
+            detector.watch_only([first, second]);
+            let mut suspects = |primary: Peer, backup: Peer, delay| {
+                detector.sound(backup.1, sounding(0, 0));
+                detector.hear(backup, BACKUP);
+                let outward = Quality { delay, ..Quality::default() };
+                detector.sound(primary.1, Sounding { outward, ..sounding(0, 0) });
+                detector.hear(primary, PRIMARY);
+                detector.tick();
+                std::mem::take(&mut detector.changes).contains(&(primary, Verdict::Suspected))
+            };
+            assert!(suspects(first, second, Grade::Bad));
+            assert!((0..calm_ticks).all(|_| !suspects(second, first, Grade::Good)));
+            assert_eq!((0..1000).any(|_| suspects(second, first, Grade::Bad)), is_suspected);
         }
     }
 

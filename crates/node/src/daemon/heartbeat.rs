@@ -11,14 +11,16 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec};
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use wire::traffic::Inbound;
-use wire::{Role, ServiceId, tunnel};
+use wire::{NodeId, Role, ServiceId, tunnel};
 
 use super::Daemon;
 use super::detector::{Detector, Pulse, TICK, TICKS_PER_SLOW_BEAT};
 use super::hosted::{Condition, Status};
 use super::lateness::Passage;
+use super::link::{Quality, Sounding};
 use crate::channel::Verdict;
 use crate::{NodeAddress, ReplicaRole};
 
@@ -28,14 +30,16 @@ type Pulses = Vec<(ServiceId, Pulse)>;
 struct Beat {
     /// Counts the beats to one node, so that it can tell how many are lost.
     serial: u8,
-    /// Since the sender started, so that the receiver can tell when beats begin to take longer.
+    /// By the sender's [`uptime`], so that the receiver can tell when beats begin to take longer.
     sent_ms: u64,
+    /// How the receiver's own beats get to the sender.
+    reception: Quality,
     link_is_full: bool,
     pulses: Pulses,
 }
 
 /// A service id and a pulse take at most 17 bytes.
-const PULSES_PER_BEAT: usize = tunnel::MAX_MESSAGE / 17 - 1;
+const PULSES_PER_BEAT: usize = tunnel::MAX_MESSAGE / 17 - 2;
 
 /// The least time between two readings of the socket. Waking costs far more than a datagram does.
 const REST: Duration = Duration::from_millis(20);
@@ -62,7 +66,8 @@ impl Pacemaker {
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Scope {
     Changed,
-    Primaries,
+    /// Those of primaries, and all that go over a link in doubt.
+    Urgent,
     All,
 }
 
@@ -81,7 +86,6 @@ struct Heart {
     detector: Detector,
     replicas: BTreeMap<ServiceId, Known>,
     serials: BTreeMap<SocketAddr, u8>,
-    started: Instant,
 }
 
 pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
@@ -94,7 +98,6 @@ pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
         detector: Detector::default(),
         replicas: BTreeMap::new(),
         serials: BTreeMap::new(),
-        started: Instant::now(),
     };
     thread::Builder::new().name("heartbeat".into()).spawn(|| heart.run()).map(drop)
 }
@@ -106,7 +109,7 @@ impl Heart {
             tracing::warn!("heartbeats run at ordinary priority: {error}");
         }
         for tick in 0.. {
-            self.beat(if tick % TICKS_PER_SLOW_BEAT == 0 { Scope::All } else { Scope::Primaries });
+            self.beat(if tick % TICKS_PER_SLOW_BEAT == 0 { Scope::All } else { Scope::Urgent });
             let next_tick = Instant::now() + TICK;
             while Instant::now() < next_tick {
                 if self.wait_for_news(next_tick) {
@@ -168,14 +171,16 @@ impl Heart {
 
     fn beat(&mut self, scope: Scope) {
         self.look_at_replicas();
-        let mut beats = BTreeMap::<SocketAddr, Pulses>::new();
+        let mut beats = BTreeMap::<SocketAddr, (NodeId, Pulses)>::new();
         for (service, known) in &mut self.replicas {
             let is_news = std::mem::take(&mut known.is_news);
-            let due = known.pulse.filter(|pulse| {
-                is_news || scope >= if pulse.primary { Scope::Primaries } else { Scope::All }
-            });
             for peer in &known.peers {
-                beats.entry(peer.address).or_default().extend(due.map(|pulse| (*service, pulse)));
+                let due = known.pulse.filter(|pulse| {
+                    let is_urgent = pulse.primary || self.detector.has_doubts_about(peer.node);
+                    is_news || scope >= if is_urgent { Scope::Urgent } else { Scope::All }
+                });
+                let (_, pulses) = beats.entry(peer.address).or_insert((peer.node, Vec::new()));
+                pulses.extend(due.map(|pulse| (*service, pulse)));
             }
         }
         let now = Instant::now();
@@ -183,13 +188,14 @@ impl Heart {
         if link_is_full {
             self.detector.note_full_link();
         }
-        let sent_ms = (now - self.started).as_millis() as u64;
+        let sent_ms = uptime().as_millis() as u64;
         self.serials.retain(|address, _| beats.contains_key(address));
-        for (address, pulses) in beats {
+        for (address, (node, pulses)) in beats {
+            let reception = self.detector.reception_of(node);
             let serial = self.serials.entry(address).or_default();
             for part in pulses.chunks(PULSES_PER_BEAT) {
                 *serial = serial.wrapping_add(1);
-                let beat = Beat { serial: *serial, sent_ms, link_is_full, pulses: part.to_vec() };
+                let beat = Beat { serial: *serial, sent_ms, reception, link_is_full, pulses: part.to_vec() };
                 self.socket.send(now, address, &postcard::to_stdvec(&beat).expect("plain data serializes"));
             }
         }
@@ -199,7 +205,7 @@ impl Heart {
     fn listen(&mut self) {
         let (now, rejected) = (Instant::now(), self.socket.rejected());
         let mut handle = |sender: &tunnel::Sender, message: &[u8], waited| {
-            let arrived = self.started.elapsed().saturating_sub(waited);
+            let arrived = uptime().saturating_sub(waited);
             if dispatch(&self.daemon, &mut self.detector, arrived, sender, message).is_none() {
                 self.daemon.count_rejections(1);
             }
@@ -220,6 +226,11 @@ impl Heart {
     }
 }
 
+/// The machine's, and not the daemon's: a quick restart must not look like a delay.
+fn uptime() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default()
+}
+
 /// `None` if the message makes no sense.
 fn dispatch(
     daemon: &Daemon,
@@ -233,7 +244,8 @@ fn dispatch(
         if beat.link_is_full {
             detector.note_full_link();
         }
-        detector.count(node, beat.serial, Passage { sent: Duration::from_millis(beat.sent_ms), arrived });
+        let passage = Passage { sent: Duration::from_millis(beat.sent_ms), arrived };
+        detector.sound(node, Sounding { serial: beat.serial, passage, outward: beat.reception });
         for (service, pulse) in beat.pulses {
             detector.hear((service, node), pulse);
         }

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use super::link::Grade;
+
 /// By the sender's clock and by this machine's, each from an origin of its own.
 #[derive(Clone, Copy)]
 pub(super) struct Passage {
@@ -13,17 +15,14 @@ pub(super) struct Passage {
 }
 
 const LATE: Duration = Duration::from_millis(10);
-/// A longer delay is a pause or a restart, or has shown as silence already.
-const LEAP_SECONDS: f64 = 0.200;
+/// A longer delay is a machine that has started again, or has shown as silence already.
+const LEAP_SECONDS: f64 = 1.0;
 /// The usual transit rises at this rate, to follow clocks that drift and routes that change for good.
 const DRIFT: f64 = 0.001;
 /// Late beats among the last 32.
 const SLOW_FROM: u32 = 16;
 const SLOW_UNTIL: u32 = 4;
 const LAST_FOUR: u32 = 0b1111;
-/// A service that fills its primary's link will fill the next primary's too. So a machine that was slow
-/// is no evidence against another for this long, and failovers can't chase each other.
-const PROBATION: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Lateness {
@@ -33,7 +32,6 @@ pub(super) struct Lateness {
     /// A bit for each beat that was late, the latest's lowest.
     late: u32,
     is_slow: bool,
-    probation_ends: Duration,
 }
 
 impl Lateness {
@@ -45,17 +43,14 @@ impl Lateness {
         (self.usual_transit, self.last_arrival) = (Some(usual), arrived);
         self.late = (self.late << 1) | u32::from(transit - usual >= LATE.as_secs_f64());
         self.is_slow = self.late.count_ones() >= if self.is_slow { SLOW_UNTIL } else { SLOW_FROM };
-        if self.is_slow {
-            self.probation_ends = arrived + PROBATION;
+    }
+
+    pub fn grade(&self) -> Grade {
+        match self.late & LAST_FOUR {
+            _ if self.is_slow => Grade::Bad,
+            0 => Grade::Good,
+            _ => Grade::Uneven,
         }
-    }
-
-    pub fn is_slow(&self) -> bool {
-        self.is_slow
-    }
-
-    pub fn is_prompt(&self) -> bool {
-        self.late & LAST_FOUR == 0 && self.last_arrival >= self.probation_ends
     }
 }
 
@@ -66,33 +61,32 @@ mod tests {
     use super::*;
 
     /// A beat every 40 ms, each with its transit in milliseconds.
-    fn after(transits: impl IntoIterator<Item = u64>) -> Lateness {
+    fn after(transits: impl IntoIterator<Item = u64>) -> Grade {
         let mut lateness = Lateness::default();
         for (transit, beat) in transits.into_iter().zip(0..) {
             let sent = Duration::from_millis(40 * beat);
             lateness.note(Passage { sent, arrived: sent + Duration::from_millis(transit) });
         }
-        lateness
+        lateness.grade()
     }
 
     #[test]
     fn distance_drift_restarts_and_brief_delays_are_not_slowness() {
-        assert!(after(repeat_n(150, 100)).is_prompt());
-        assert!(after((0..10_000).map(|beat| beat / 50)).is_prompt());
-        assert!(after(repeat_n(0, 50).chain(repeat_n(9000, 50))).is_prompt());
-        assert!(after([0, 160, 120, 80, 40, 0, 0, 0, 0]).is_prompt());
+        assert_eq!(after(repeat_n(150, 100)), Grade::Good);
+        assert_eq!(after((0..10_000).map(|beat| beat / 50)), Grade::Good);
+        assert_eq!(after(repeat_n(0, 50).chain(repeat_n(9000, 50))), Grade::Good);
+        assert_eq!(after([0, 160, 120, 80, 40, 0, 0, 0, 0]), Grade::Good);
     }
 
     #[test]
     fn new_delay_or_jitter_is_slowness() {
-        assert!(after([0].into_iter().chain(repeat_n(40, 16))).is_slow());
-        assert!(after((0..32).map(|beat| beat * 7 % 30)).is_slow());
+        assert_eq!(after([0].into_iter().chain(repeat_n(40, 16))), Grade::Bad);
+        assert_eq!(after((0..32).map(|beat| beat * 7 % 30)), Grade::Bad);
     }
 
     #[test]
-    fn a_machine_that_has_mended_is_on_probation() {
-        let mended_for = |beats| after([0].into_iter().chain(repeat_n(40, 32)).chain(repeat_n(0, beats)));
-        assert!(!mended_for(32).is_slow() && !mended_for(700).is_prompt());
-        assert!(mended_for(800).is_prompt());
+    fn a_machine_that_has_mended_is_soon_forgiven() {
+        assert_eq!(after([0].into_iter().chain(repeat_n(600, 32))), Grade::Bad);
+        assert_eq!(after([0].into_iter().chain(repeat_n(600, 32)).chain(repeat_n(0, 32))), Grade::Good);
     }
 }

@@ -8,6 +8,7 @@ mod heartbeat;
 mod hosted;
 mod keeper;
 mod lateness;
+mod link;
 mod listener;
 mod machine;
 mod overload;

@@ -1,6 +1,8 @@
 //! How many of another machine's heartbeats get lost on the way here. They are numbered, so a sender
 //! that is merely late with them doesn't look lossy.
 
+use super::link::Grade;
+
 /// The beats that are remembered: about a second's worth, from a primary.
 const WINDOW: u32 = 24;
 const LOSSY_FROM: u32 = 4;
@@ -27,16 +29,16 @@ impl Reception {
         } else {
             (self.latest, self.missing) = (Some(serial), 0);
         }
-        self.is_lossy = self.missing.count_ones() >= LOSSY_FROM || (self.is_lossy && !self.is_flawless());
+        self.is_lossy = self.missing.count_ones() >= LOSSY_FROM || (self.is_lossy && self.missing != 0);
     }
 
-    /// Once so, it stays so until it is flawless.
-    pub fn is_lossy(&self) -> bool {
-        self.is_lossy
-    }
-
-    pub fn is_flawless(&self) -> bool {
-        self.missing == 0
+    /// Once bad, it stays so until it is good.
+    pub fn grade(&self) -> Grade {
+        match self.missing {
+            0 => Grade::Good,
+            _ if self.is_lossy => Grade::Bad,
+            _ => Grade::Uneven,
+        }
     }
 }
 
@@ -44,22 +46,22 @@ impl Reception {
 mod tests {
     use super::*;
 
-    fn after(serials: impl IntoIterator<Item = u8>) -> Reception {
+    fn after(serials: impl IntoIterator<Item = u8>) -> Grade {
         let mut reception = Reception::default();
         serials.into_iter().for_each(|serial| reception.note(serial));
-        reception
+        reception.grade()
     }
 
     #[test]
     fn late_and_repeated_beats_outages_and_wrapping_are_no_loss() {
-        assert!(after([250, 252, 251, 252, 253, 254, 255, 0, 1, 90, 91]).is_flawless());
+        assert_eq!(after([250, 252, 251, 252, 253, 254, 255, 0, 1, 90, 91]), Grade::Good);
     }
 
     #[test]
     fn a_lossy_machine_is_forgiven_after_a_window_without_loss() {
         let lossy = [0, 2, 4, 6, 8];
-        assert!(!after(lossy[..4].to_vec()).is_lossy());
-        assert!(after(lossy.into_iter().chain(9..30)).is_lossy());
-        assert!(!after(lossy.into_iter().chain(9..32)).is_lossy());
+        assert_eq!(after(lossy[..4].to_vec()), Grade::Uneven);
+        assert_eq!(after(lossy.into_iter().chain(9..30)), Grade::Bad);
+        assert_eq!(after(lossy.into_iter().chain(9..32)), Grade::Good);
     }
 }

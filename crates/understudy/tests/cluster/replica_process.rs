@@ -14,6 +14,7 @@ use rand::{Rng, RngCore, SeedableRng};
 use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
 use rustix::process::{Signal, kill_process};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
+use wire::NodeId;
 use wire::tls::Route;
 
 use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load, machine};
@@ -63,6 +64,20 @@ fn a_primary_whose_link_turns_slow_or_jittery_is_replaced() {
         await_value(|| cluster.status("kv"), |now| now.primary.is_some() && now.primary != before.primary);
         assert_unharmed(load);
     }
+}
+
+#[test]
+fn a_primary_is_replaced_when_only_what_is_sent_to_it_is_delayed() {
+    let cluster = TestCluster::start();
+    let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+    let before = cluster.await_state("kv", State::Protected);
+    load.wait_for_answers(50).unwrap();
+    let lag = Lag { delay_ms: 300, jitter_ms: 0, duplicate_percent: 0 };
+    let primary = [machine(before.primary.unwrap())];
+    let delay = |backup: &NodeId| cluster.lab.lag(machine(*backup), &primary, lag).unwrap();
+    let _lagging: Vec<_> = before.backups.iter().map(delay).collect();
+    await_value(|| cluster.status("kv"), |now| now.primary.is_some() && now.primary != before.primary);
+    assert_unharmed(load);
 }
 
 #[test]
