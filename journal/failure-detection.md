@@ -21,3 +21,15 @@ And an idle node's work must follow its own replicas, not the fleet.
 4,000 requests/s stalled for at most 356 ms when its primary's machine was killed, and 337 ms when it was paused. Restoring the
 sandbox was 3-5 ms of that. With 40 small services on 9 nodes, the loss of a rack failed over 13 and no others, and the longest stall
 was 785 ms. An idle daemon in that cluster used 0.9% of a core, an idle primary 0.05% and a backup 0.01%.
+
+## Links that are bad but not dead
+
+A primary is also suspected when its link loses or delays beats while the other backup's link is good. The first version judged only
+what a backup *received*, at the rate that beats came anyway. It missed delay towards the primary, and it took 5 to 6 s to forget
+a backup's trouble, which both blocked needed failovers and caused needless ones.
+
+- **Each beat reports how the receiver's beats arrive,** and a link is as bad as its worse direction. The primary's commit times
+  would show the same, but can't tell a bad link from a slow disk, nor say whether another machine would do better.
+- **A link in doubt carries a beat at every tick,** so trouble shows within a second, and is forgotten within 1.3 s.
+- **No probation.** A machine that had been slow was no standard for 30 s, so that a service which fills its link would not be chased
+  around. That also spared the next slow primary. Now a primary is spared only if it turned slow within 3 s of the last one.

@@ -28,18 +28,26 @@ Test: `replica_process::a_primary_whose_link_turns_slow_or_jittery_is_replaced`.
 try of 1.5 s at the control daemons and one at the nodes. It is now retried for 10 s too, if nobody at all answers.
 Test: `commands::status_outwaits_a_cluster_that_is_silent_for_a_while`.
 
+**A primary on a jittery link was replaced only after 3 s,** because just one backup suspected it. The other had nothing to compare
+with: its fellow had lost packets 2 s earlier, and at five beats a second that stayed on record for 4.8 s. The same slow memory
+deposed primaries that had mended 2-3 s before. See [noticing failures](failure-detection.md#links-that-are-bad-but-not-dead).
+Tests: `a_machine_that_has_mended_is_soon_forgiven`, `replica_process::a_primary_is_replaced_when_only_what_is_sent_to_it_is_delayed`.
+
+**A replica said that it had its vote, and it had not.** A program was killed, and 0.1 s later a backup was cut off. The restarted
+replica was given a seat under a joint roster, which can't commit without that backup: so the service rightly held for 4 s, while
+`status` had three voters. A replica now calls itself a backup only when the joint roster is behind it.
+Test: `a_restarted_replica_is_no_backup_until_a_majority_has_let_it_in`.
+
+**Clients were silent for 3 to 13 s after a gateway died:** see [their timers](client-timers.md).
+Tests: `gateways::clients_do_not_take_an_outage_for_the_length_of_a_round_trip`, `a_fin_that_comes_alone_ahead_of_a_gap_is_reported`.
+
 ## Not fixed
 
-- **A client's own timer, after a gateway's death** (once, 3.8 s, on a bulk upload). The segments that died with the gateway were sent
-  again only 3.5 s after the client's tail probe, although we had answered that with a SACK at once. The connection had stalled
-  for about a second just before. Our guess is that this inflated its timeout: a replayed segment is acknowledged late without having
-  been resent, so it counts as a sample of the round trip.
 - **A client's backoff, after both gateways were out** (3.35 s while servable, in 1 of 3 rounds of
   `--seed 1 --faults 24 --faults-per-round 8 --services 1 --programs redis --only gateway`, which did not reproduce the stall above).
   One gateway was paused and the other killed, so for 3.3 s there was none. A client sent its request again after 0.2, 0.7, 1.5 and
   3.2 s, all to the dead one, and next after 6.5 s. The service had never seen those bytes, so it had nothing to acknowledge or
-  replay. An ICMP "unreachable" makes Linux undo a step of its backoff (RFC 6069), but some sockets would report it as an error, so
-  it was not tried.
+  replay. [Nothing safe](client-timers.md) makes Linux send sooner.
 - **Stalls of 3 to 15 s on a host with no CPU to spare** (over 90% CPU pressure), most with no fault on the service's machines. Epochs kept
   committing, at 5 to 100 a second, and the program crawled. Most were in the programs that fork: the Python store, and Redis, whose
   saving child kept a closed connection open for 5.9 s.
@@ -48,3 +56,6 @@ Test: `commands::status_outwaits_a_cluster_that_is_silent_for_a_while`.
 
 It counted a primary that listed only itself as a voter, after both backups had restarted, as a majority, and so reported a rightful
 hold as a stall. A majority is now at least two. Test: `a_primary_that_lists_only_itself_as_a_voter_is_no_majority`.
+
+A slow disk's fault was recorded as over when new syncs were fast again, although one of 4 s might have just begun. The fault is
+as it was, and so is the checker; the record now ends it when the last slow sync has returned.

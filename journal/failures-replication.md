@@ -10,6 +10,8 @@ Seed numbers aren't given, because any change to the code changes what a seed do
 | A client stalled long after packet loss had ended | The tunnel lost its segment and the resends, and the client had backed off | The gateway sends overdue segments again | `a_segment_that_the_tunnel_lost_is_sent_again` |
 | The same, for data that the server pushed | The gateway confirmed packets on receipt, then dropped them for want of a lease | It confirms only what it lets out | |
 | The same, under a one-way partition | Grants came by one way while the client's bare ACKs left by a dead one | Only an answer ends a search, and ACKs from during it are sent again | |
+| The same, once in 20,000 seeds, after a partial partition | The client's ACK was lost just *before* the search began, and the service had backed off | The gateway keeps each connection's last ACK, and replays it too. One that comes twice starts a search | `a_new_way_to_the_primary_gets_*`, `a_bare_ack_that_comes_twice_*` |
+| The same in 18 seeds of 20,000, caused by that fix | The grant that ended a search swept the old ACKs away before they were replayed | Replay first | |
 | A woken gateway lost its replay | It went to a relay that had left, and wasn't repeated on the direct way | Replay on every change of way | |
 | No primary ever again, with all three up (1 seed in 20,000) | A rally's winner restarted before the others had its roster. It took them for a live majority; they had no vote to use | Each replica says whether it could win an election, and the rally goes ahead if none could | |
 | The same, caused by that fix | A voter counted on the vote of a node that had retired | Silent nodes stop counting after 700 ms | |
@@ -17,7 +19,3 @@ Seed numbers aren't given, because any change to the code changes what a seed do
 
 One weakness of the simulator itself: with the wait for old leases switched off, 1,000 seeds showed no zombie output, because an old packet was rarely on its way
 at the right moment. Now each gateway gets its last packet again whenever a new primary begins to release.
-
-**Open: seed 1932 stalls.** 100,000 seeds passed at fe5b1fc. At c84c3f3, after changes to the gateway and the replica, one of the
-first 20,000 fails: a partial partition heals, the lease is granted again within 20 ms, and one client still waits for over 3 s.
-No safety check fails. The cause is not known, and `make simulate` fails until it is: `cargo run -p simulator -- --replay 1932`.
