@@ -16,7 +16,7 @@ the count towards giving up starts again after a takeover.
 
 **Timers start at release,** and stop when they fire until the next attempt is released. The first
 eight timeouts wait about 400 ms each, without doubling: a stall after a gateway's failure should be
-little longer than the failure.
+little longer than the failure. Later ones stay within 2 s for the first two minutes, for the same reason.
 
 **No timestamps.** They would give better round-trip samples, and a way to make a client drop data
 silently if ours ever went back. Loss is found by order of transmission instead (RACK's idea), with tail probes.

@@ -25,6 +25,9 @@ const REORDERING_SLACK: Duration = Duration::from_millis(1);
 const BRISK_TIMEOUTS: u8 = 8;
 const BRISK_WAIT: Duration = Duration::from_millis(400);
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
+/// Until a peer has been silent for this long, data is sent again often enough for the promised stall.
+const LONGEST_OUTAGE: Duration = Duration::from_secs(120);
+const OUTAGE_WAIT: Duration = Duration::from_secs(2);
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(120);
 const SILENCE_LIMIT: Duration = Duration::from_secs(15 * 60);
@@ -169,10 +172,13 @@ impl Stream<'_> {
     }
 
     fn backoff(&self) -> Duration {
-        let timeouts = self.unsaved.patience.timeouts;
+        let Patience { timeouts, silence, .. } = self.unsaved.patience;
+        let has_data = !self.unsaved.flight.is_empty() && !self.connection.state.is_opening();
         let first = self.unsaved.flight.round_trip.timeout();
         let wait = if timeouts == 0 { first } else { first.max(BRISK_WAIT) };
-        wait.saturating_mul(1 << timeouts.saturating_sub(BRISK_TIMEOUTS).min(16)).min(LONGEST_WAIT)
+        let longest = if has_data && silence < LONGEST_OUTAGE { wait.max(OUTAGE_WAIT) } else { LONGEST_WAIT };
+        wait.saturating_mul(1 << timeouts.saturating_sub(BRISK_TIMEOUTS).min(16))
+            .min(longest.min(LONGEST_WAIT))
     }
 
     /// Runs the timers that are due.

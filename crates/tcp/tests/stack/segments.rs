@@ -134,6 +134,19 @@ fn a_silent_peer_is_given_up_after_a_quarter_of_an_hour() {
 }
 
 #[test]
+fn a_peer_that_is_back_within_two_minutes_has_its_data_in_two_seconds() {
+    let (mut script, id) = Script::connected();
+    script.write(id, 10);
+    let mut waited = Duration::ZERO;
+    while waited < Duration::from_secs(120) {
+        script.expect(&[". 1:11 ack 1"]);
+        let wait = script.wait_for_timer();
+        assert!(wait <= Duration::from_secs(2));
+        waited += wait;
+    }
+}
+
+#[test]
 fn a_closed_window_is_probed_for_as_long_as_the_peer_answers() {
     let mut script = Script::listening();
     script.peer_window = 10;
