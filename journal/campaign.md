@@ -68,4 +68,4 @@ while servable; a star marks the last build. None is fixed, and the causes are r
 | A one-way partition of one node, and the kill of a rack; not studied. | 15020 (3.15\*) |
 
 One `no-crash` finding, at b743cfc (5050): a supervisor that had been stopped for 10 s found a host process of its sandbox killed, and
-restarted. No client noticed. We don't know what killed it.
+restarted. No client noticed. The round itself had killed it, 0.1 s into the stop: see `failures-campaign.md`.

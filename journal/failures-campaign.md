@@ -59,3 +59,6 @@ hold as a stall. A majority is now at least two. Test: `a_primary_that_lists_onl
 
 A slow disk's fault was recorded as over when new syncs were fast again, although one of 4 s might have just begun. The fault is
 as it was, and so is the checker; the record now ends it when the last slow sync has returned.
+
+A replica "failed for no reason" when the campaign had killed its program while it was stopped for 10 s: it could notice only on waking,
+and the checker looked back 2 s. Test: `a_program_killed_beside_a_stopped_replica_explains_its_failure_on_waking_and_no_later`.

@@ -79,12 +79,25 @@ impl Circumstances<'_> {
     pub fn explains_failure(&self, on: Machine, at: Micros) -> bool {
         let mut faults =
             self.recent_faults(at).filter(|it| it.machines() == [on] && self.concerns_service(it));
-        faults.any(|fault| {
+        let has_recent_cause = faults.any(|fault| {
             matches!(
                 fault,
                 Fault::KillProgram { .. } | Fault::Disk { fault: DiskFault::Full | DiskFault::Failing, .. }
             )
-        })
+        });
+        has_recent_cause || self.woke_to_a_killed_program(on, at)
+    }
+
+    /// Whether the replica has just been let go on, and its program was killed while it was stopped.
+    fn woke_to_a_killed_program(&self, on: Machine, at: Micros) -> bool {
+        let strikes = || self.run.strikes.iter().filter(|strike| self.strikes(&strike.fault, on));
+        let kills = || strikes().filter(|strike| matches!(strike.fault, Fault::KillProgram { .. }));
+        strikes()
+            .filter(|stop| matches!(stop.fault, Fault::Pause { .. } | Fault::StopSupervisor { .. }))
+            .filter(|stop| (stop.micros.start..stop.micros.end + AFTERMATH).contains(&at))
+            .any(|stop| {
+                kills().any(|kill| stop.micros.contains(&kill.micros.start) && kill.micros.start <= at)
+            })
     }
 
     /// All time from the first primary on, in spans during which nothing changed.

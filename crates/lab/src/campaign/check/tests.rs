@@ -250,3 +250,13 @@ fn a_history_shows_lost_and_repeated_writes() {
     assert_eq!(broken(&[(set, 0), (get, 0)]), Some(Promise::NoForgottenAnswer));
     assert_eq!(broken(&[(set, 5)]), Some(Promise::NoDuplicateEffect));
 }
+
+#[test]
+fn a_program_killed_beside_a_stopped_replica_explains_its_failure_on_waking_and_no_later() {
+    let (machine, service, mut story) = (Node(1), service(), Story::new(Durability::Disk));
+    story.strike(SECOND..10 * SECOND, Fault::StopSupervisor { machine, service });
+    assert!(!story.circumstances().explains_failure(machine, 10 * SECOND));
+    story.strike(2 * SECOND..2 * SECOND, Fault::KillProgram { machine, service });
+    assert!(story.circumstances().explains_failure(machine, 10 * SECOND));
+    assert!(!story.circumstances().explains_failure(machine, 13 * SECOND));
+}
