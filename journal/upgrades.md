@@ -18,4 +18,18 @@ Authors must write both directions.
 
 **What is tested.** There is only one real version so far. Test builds can play a later release, which scrambles every
 record, so that the earlier one really can't read it. That tests the mechanism, and not anybody's translation: the stored
-snapshot in `tests/fixtures` is there for that. Messages have no translation. Their fixtures only notice a change.
+snapshot in `tests/fixtures` is there for that. So is a replica's folder, with a checkpoint and a log.
+
+## Messages
+
+At first two protocol versions refused each other, so any change to a message meant stopping the whole cluster.
+
+A version for the whole cluster, raised like the state's, would need every process told at the right moment, gateways and
+replica processes without etcd included. Messages, unlike images, are not kept, so no one else has to agree: **each
+connection and tunnel session takes the older of its two ends' versions,** from the greeting that it already had. The newer end
+translates inside the transport, so no other code knows of two versions. Equal versions cost one branch. The price is
+that a connection's first frames wait for the peer's greeting.
+
+Epochs are the exception, since they are stored and passed on as they were written. They go with the state version.
+
+The rehearsed release scrambles its messages too. The upgrade test runs nodes and gateways of both releases side by side, under load.

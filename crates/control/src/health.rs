@@ -114,6 +114,10 @@ impl<'a> Health<'a> {
         self.primarys_report().map_or(&[], |(_, report)| &report.unsupported_calls)
     }
 
+    pub fn is_warming_up(&self) -> bool {
+        self.primarys_report().is_some_and(|(_, primary)| primary.warming_up)
+    }
+
     pub fn was_handed_over(&self) -> bool {
         self.primarys_report().is_some_and(|(_, primary)| primary.handed_over)
     }

@@ -31,7 +31,7 @@ pub struct Launch {
 pub enum LaunchError {
     #[error("can't work in {0}: {1}")]
     Workdir(String, Errno),
-    #[error("can't run {0}: {1}")]
+    #[error("can't run {0}: {1} (a program outside the system folders needs --copy)")]
     Program(String, Errno),
     #[error(
         "can't run {0}: it is neither a script nor built for x86-64, and 32-bit programs are not supported"

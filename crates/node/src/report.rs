@@ -27,6 +27,8 @@ pub struct Report {
     pub throttled: Option<String>,
     /// The system calls that the program has tried and that the sandbox lacks. Only a primary fills this in.
     pub unsupported_calls: Vec<String>,
+    /// On a primary: whether the program has been busy ever since it was started, and so may not listen yet.
+    pub warming_up: bool,
     /// On a primary: whether it came by a handover, and not by a failover.
     pub handed_over: bool,
 }

@@ -8,12 +8,19 @@ pub enum Error {
     OldKernel(String),
     #[error("this machine's processor or kernel lacks {0}, which the sandbox needs")]
     Lacks(&'static str),
-    #[error("the host refused to {action}: {cause}")]
+    #[error("the host refused to {action}: {cause}{}", advice(cause))]
     Host { action: &'static str, cause: io::Error },
     #[error("one of the sandbox's host processes was killed from outside")]
     Killed,
     #[error("one of the sandbox's host processes has stopped answering")]
     Unresponsive,
+}
+
+fn advice(cause: &io::Error) -> &'static str {
+    match cause.kind() {
+        io::ErrorKind::PermissionDenied => ". Run this as root; `understudy doctor` checks the rest",
+        _ => "",
+    }
 }
 
 pub type Result<T> = std::result::Result<T, Error>;

@@ -13,6 +13,9 @@ const THREADS: usize = 4;
 
 /// Run a control daemon: the API, and the controller when it is elected
 #[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  understudy control --home /etc/understudy/control --data /var/lib/understudy/control"
+)]
 pub struct Arguments {
     #[command(flatten)]
     daemon: DaemonOptions,

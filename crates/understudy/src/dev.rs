@@ -14,6 +14,12 @@ use crate::daemon;
 
 /// Run a whole cluster on this machine, and break it
 #[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  understudy dev up --nodes 6 --racks 3
+  understudy dev exec -- redis-cli -h 10.200.0.1 ping
+  understudy dev fault kill n1
+  understudy dev down")]
 pub struct Arguments {
     #[command(subcommand)]
     command: Command,

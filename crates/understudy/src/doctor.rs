@@ -106,6 +106,12 @@ const CHECKS: &[Check] = &[
         remedy: "correct the folder, or make it again with `understudy issue`",
     },
     Check {
+        name: "forwarding",
+        attempt: |folders| check_forwarding(folders.home),
+        is_vital: false,
+        remedy: "sysctl net.ipv4.ip_forward=1, or for clients on this machine only, `clients = []` in machine.toml",
+    },
+    Check {
         name: "certificate",
         attempt: |folders| check_expiry(folders.home),
         is_vital: false,
@@ -176,13 +182,16 @@ fn read_settings(home: &Home) -> Result<String> {
         std::net::UdpSocket::bind((address, 0))
             .with_context(|| format!("{address} is not this machine's address"))?;
     }
-    if holder.role() == Role::Gateway && home.machine()?.clients.is_none_or(|clients| !clients.is_empty()) {
-        ensure!(
-            setting("net/ipv4/ip_forward")? == 1,
-            "clients on other machines need `sysctl net.ipv4.ip_forward=1`"
-        );
-    }
     Ok(format!("those of {} ({})", holder.name(), holder.role()))
+}
+
+fn check_forwarding(home: &Home) -> Result<String> {
+    let has_clients = home.machine().is_ok_and(|it| it.clients.is_none_or(|clients| !clients.is_empty()));
+    if !has_clients || home.credentials(Role::Gateway).is_err() {
+        return Ok("not needed".into());
+    }
+    ensure!(setting("net/ipv4/ip_forward")? == 1, "it is off, so clients on other machines get no answer");
+    Ok("on".into())
 }
 
 fn check_expiry(home: &Home) -> Result<String> {

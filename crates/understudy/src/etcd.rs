@@ -13,6 +13,9 @@ use crate::daemon::{DaemonOptions, Setup};
 
 /// Run this machine's member of etcd, with the cluster's addresses and mutual TLS
 #[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  understudy etcd --home /etc/understudy/etcd --data /var/lib/understudy/etcd"
+)]
 pub struct Arguments {
     #[command(flatten)]
     daemon: DaemonOptions,

@@ -10,6 +10,9 @@ use crate::daemon::{DaemonOptions, Setup};
 
 /// Run a gateway, which carries clients' packets to the services and back
 #[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  understudy gateway --home /etc/understudy/gateway --data /var/lib/understudy/gateway"
+)]
 pub struct Arguments {
     #[command(flatten)]
     daemon: DaemonOptions,

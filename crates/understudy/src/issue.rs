@@ -48,7 +48,9 @@ pub fn issue(
     home.issue(holder, machine.as_ref(), &issued)?;
     let folder = issued.path().display();
     match machine.map(|machine| machine.listen.ip()) {
-        Some(ip) => println!("Copy {folder} to {ip}, and run there: understudy {role} --home FOLDER"),
+        Some(ip) => {
+            println!("Copy {folder} to {ip}:/etc/understudy/{role}, and enable understudy-{role} there.")
+        }
         None if role == Role::Monitor => {
             set_up_prometheus(&issued)?;
             println!("Start Prometheus with: prometheus --config.file {folder}/prometheus.yml");

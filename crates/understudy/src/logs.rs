@@ -18,6 +18,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// Print what a service's program has written, once it is on two machines
 #[derive(clap::Args)]
+#[command(after_help = "Example:\n  understudy logs kv -f")]
 pub struct Arguments {
     name: ServiceName,
     /// Go on printing, through failovers, until the program ends

@@ -59,6 +59,7 @@ struct Arguments {
 enum Command {
     Run(run::Arguments),
     Apply(apply::Arguments),
+    #[command(visible_alias = "ps")]
     Status(status::Arguments),
     Top(top::Arguments),
     Events(events::Arguments),

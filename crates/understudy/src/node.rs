@@ -13,6 +13,9 @@ use crate::daemon::{DaemonOptions, Setup};
 
 /// Run the daemon that hosts replicas on this machine
 #[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  understudy node --home /etc/understudy/node --data /var/lib/understudy/node"
+)]
 pub struct Arguments {
     #[command(flatten)]
     daemon: DaemonOptions,

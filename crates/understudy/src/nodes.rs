@@ -10,6 +10,7 @@ use crate::operator::{print_json, print_table, warn_if_partial, with_cluster};
 
 /// List the nodes, and what each holds
 #[derive(clap::Args)]
+#[command(after_help = "Example:\n  understudy nodes --json")]
 pub struct Arguments {
     /// Print an array of objects
     #[arg(long)]

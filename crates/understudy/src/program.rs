@@ -41,7 +41,13 @@ impl ProgramOptions {
         let Self { env, copy, workdir, image, memory, cpu_features, command } = self;
         let mut spec = ProgramSpec { command, env, workdir, memory, cpu_features, ..ProgramSpec::default() };
         if let Some(path) = image {
-            base::use_image(&mut spec, &path, blobs)?;
+            let advice = || {
+                format!(
+                    "can't use the image {}, which should be an OCI layout or a tar of one",
+                    path.display()
+                )
+            };
+            base::use_image(&mut spec, &path, blobs).with_context(advice)?;
         }
         for copy in &copy {
             base::add_copy(&mut spec, copy, blobs)?;

@@ -16,6 +16,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 /// End services, and delete all that they kept
 #[derive(clap::Args)]
+#[command(after_help = "Example:\n  understudy rm kv jobs")]
 pub struct Arguments {
     #[arg(required = true, value_name = "NAME")]
     names: Vec<ServiceName>,

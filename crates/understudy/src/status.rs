@@ -17,7 +17,10 @@ States:
   protected   three current copies
   degraded    two: it serves, and a third is made if the missing one stays away
   holding     no majority: its output is held, and its clients wait
-  exited      its program has ended; its logs and files remain")]
+  exited      its program has ended; its logs and files remain
+
+Example:
+  understudy status kv --json")]
 pub struct Arguments {
     name: Option<ServiceName>,
     /// Print an object, or without NAME an array of them

@@ -28,6 +28,8 @@ const NODES_AT_ONCE: usize = 16;
 const ATTEMPTS: usize = 6;
 /// How long a program must have run before it counts as started. One with a bad flag is gone by then.
 const PROBATION: Duration = Duration::from_millis(500);
+/// Or this long, if it has not waited for anything yet: a server listens before it first waits.
+const LONGEST_WARM_UP: Duration = Duration::from_secs(3);
 /// How long to wait while no service gets any further.
 const STUCK_AFTER: Duration = Duration::from_secs(120);
 /// The slowest upload that is taken for progress, in bytes a second.
@@ -145,8 +147,10 @@ impl Cluster {
                     continue;
                 };
                 let (status, program) = (ServiceStatus::of(&fleet, service), fleet.health(service).program());
+                let probation =
+                    if fleet.health(service).is_warming_up() { LONGEST_WARM_UP } else { PROBATION };
                 let has_run = *program != ProgramState::Starting
-                    && running_since.entry(service.id).or_insert_with(Instant::now).elapsed() >= PROBATION;
+                    && running_since.entry(service.id).or_insert_with(Instant::now).elapsed() >= probation;
                 let outcome = match program {
                     ProgramState::Exited(Exit { status: 0, .. }) => Ok(status),
                     ProgramState::Exited(exit) => Err(self.give_up(&fleet, service, &exit.reason).await),

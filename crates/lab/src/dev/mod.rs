@@ -91,9 +91,13 @@ impl Lab {
     }
 
     pub fn open(home: &Home) -> Result<Self> {
-        let settings = fs::read(settings_file(home)).with_context(|| {
-            format!("no local cluster in {}: start one with `understudy dev up`", home.path().display())
-        })?;
+        let folder = home.path().display();
+        let settings = match fs::read(settings_file(home)) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
+                anyhow::bail!("no local cluster in {folder}: start one with `understudy dev up`")
+            }
+            read => read.with_context(|| format!("can't read {folder}: run this as its owner"))?,
+        };
         Ok(Self {
             home: home.clone(),
             settings: serde_json::from_slice(&settings)?,

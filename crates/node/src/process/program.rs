@@ -66,6 +66,7 @@ pub(super) struct Program {
     stopped_at: Option<Instant>,
     uncommitted: VecDeque<Uncommitted>,
     pub committed: Visible,
+    pub is_warming_up: bool,
 }
 
 impl Program {
@@ -107,6 +108,7 @@ impl Program {
             backpressure: Backpressure::new(now),
             stopped_at: None,
             uncommitted: VecDeque::new(),
+            is_warming_up: committed.state == ProgramState::Starting,
             committed,
         })
     }
@@ -168,7 +170,9 @@ impl Program {
         }
         sandbox.set_dirty_mark(self.pacing.dirty_mark(self.backpressure.full_epoch()));
         let deadline = deadline.into_iter().chain(self.ledger.restart_at).min();
-        Ok(Some(sandbox.run(deadline, interrupt)?))
+        let attention = sandbox.run(deadline, interrupt)?;
+        self.is_warming_up = self.is_warming_up && !sandbox.is_idle();
+        Ok(Some(attention))
     }
 
     pub fn deliver(&mut self, packet: &[u8]) {

@@ -77,6 +77,7 @@ impl Process {
                 Part::Primary(program, _) => program.unsupported_calls(),
                 _ => Vec::new(),
             },
+            warming_up: matches!(&self.part, Part::Primary(program, _) if program.is_warming_up),
             handed_over: status.handed_over,
             holding: status.holding.map(|why| why.to_string()),
             throttled: self.sharing.throttled_by().map(|cause| cause.to_string()),

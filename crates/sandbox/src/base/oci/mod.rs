@@ -18,11 +18,11 @@ const MAX_ACCOUNTS_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ImageError {
-    #[error("can't read the image: {0}")]
+    #[error(transparent)]
     Io(#[from] io::Error),
     #[error("this is not an OCI image layout, or a tar of one; convert it with `skopeo copy`")]
     NotOci,
-    #[error("the image has a damaged document: {0}")]
+    #[error("the image has a damaged document")]
     Document(#[from] serde_json::Error),
     #[error("the image's contents do not match the SHA-256 digest {0}; fetch the image again")]
     WrongDigest(String),

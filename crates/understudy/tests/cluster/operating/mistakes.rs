@@ -84,9 +84,11 @@ fn missing_privileges_are_explained() {
     let as_nobody = |arguments: &str, home: PathBuf| {
         let mut command = Command::new(public.path().join("understudy"));
         command.args(arguments.split(' ')).env("UNDERSTUDY_HOME", home).uid(NOBODY).gid(NOBODY);
+        command.env("TMPDIR", public.path());
         command
     };
     assert_explains(as_nobody("dev up", public.path().join("home")), "network namespaces", "sudo");
+    assert_explains(as_nobody("sandbox -- true", public.path().join("home")), "not permitted", "as root");
     assert_explains(as_nobody("status", papers.path("")), "Permission denied", "as its owner");
 }
 
