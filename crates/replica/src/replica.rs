@@ -5,7 +5,7 @@ use std::time::Duration;
 use raft::StateRole;
 use state::Moment;
 use wire::traffic::{Inbound, Outbound};
-use wire::{GatewayId, NodeId, Term};
+use wire::{Durability, GatewayId, NodeId, Term};
 
 use crate::backup::Following;
 use crate::election::Election;
@@ -98,6 +98,18 @@ impl Replica {
     /// `None` while the group is idle and well.
     pub fn deadline(&self) -> Option<Moment> {
         if self.stirred { Some(self.latest) } else { self.local.deadline }
+    }
+
+    /// If not, the host need not wake for [`Input::Synced`]: that can go in with the next other input.
+    pub fn awaits_disk(&self) -> bool {
+        !self.primary.as_ref().is_some_and(|primary| primary.awaits_backups(&self.local))
+    }
+
+    /// Whether this is a backup that is of no use to its primary until its disk has synced, so that the
+    /// host might as well wait for that.
+    pub fn is_idle_while_syncing(&self) -> bool {
+        self.local.config.durability == Durability::Disk
+            && self.trusted(self.latest).is_some_and(|following| following.confirmed)
     }
 
     /// The index for the next epoch. `None` on a backup, during a handover, and while too much is uncommitted.

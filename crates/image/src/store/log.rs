@@ -150,6 +150,13 @@ impl Log {
         self.next_batch
     }
 
+    /// Whether records of about this size fit the segment that is being written.
+    pub fn has_room(&self, bytes: u64) -> bool {
+        self.live
+            .back()
+            .is_some_and(|segment| segment.used + Salt::room(bytes as usize) as u64 <= segment.size)
+    }
+
     /// Makes the records durable, and returns the room that they took.
     pub fn write(&mut self, records: &[Record]) -> io::Result<u64> {
         let batch = self.salt.seal(self.next_batch, records);

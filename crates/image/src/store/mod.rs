@@ -1,8 +1,8 @@
 //! A replica's folder: its log, a little metadata, and a checkpoint of its image.
 //!
-//! The event loop holds a [`Store`], whose calls only queue work; none but `open` blocks. One thread
-//! (`writer`) appends to the `log`, as many entries to a flush as have gathered. Once the log has grown,
-//! another writes a `checkpoint`, and the log before that is reused. All writes go through `disk`.
+//! The event loop holds a [`Store`], whose calls only queue work; none but `open` and `sync_here` blocks.
+//! One thread (`writer`) appends to the `log`, as many entries to a flush as have gathered. Once the log
+//! has grown, another writes a `checkpoint`, and the log before that is reused. All writes go through `disk`.
 //! An image that was copied from a peer goes into the log too, as an *increment*, unless most of it is new.
 //!
 //! The folder levels off at two checkpoints, and a log of about half the image's size.
@@ -16,7 +16,7 @@ mod writer;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -118,7 +118,11 @@ pub struct Ticket(pub u64);
 #[derive(Default)]
 struct Progress {
     durable: AtomicU64,
+    /// Whether the event loop would rather not be woken when `durable` grows.
+    hushed: AtomicBool,
     failure: OnceLock<StoreError>,
+    /// Jobs of the event loop that the writer has yet to take.
+    queued: AtomicU64,
     /// Bytes of records written since the store was opened.
     written: AtomicU64,
     /// Bytes of log since the last checkpoint began.
@@ -136,7 +140,9 @@ impl Progress {
 /// Dropping it waits for the syncs that were asked for, and abandons the rest.
 pub struct Store {
     jobs: mpsc::Sender<Job>,
-    writer: Option<JoinHandle<()>>,
+    /// Its thread lets go of it only to wait for jobs.
+    writer: Arc<Mutex<Writer>>,
+    thread: Option<JoinHandle<()>>,
     progress: Arc<Progress>,
     unsent: Vec<Record>,
     /// Bytes of records taken from the caller, and passed on to the writer.
@@ -159,10 +165,12 @@ impl Store {
         let (log, recovered) = recovery::recover(&disk, &progress, epoch_in)?;
         let (jobs, queue) = mpsc::channel();
         let writer = Writer::new(disk, log, recovered.meta.clone(), options.blobs, &progress, jobs.clone());
+        let writer = Arc::new(Mutex::new(writer));
         let thread = std::thread::Builder::new().name("store-log".into());
         let store = Self {
             jobs,
-            writer: Some(thread.spawn(move || writer.run(&queue, &wake))?),
+            writer: Arc::clone(&writer),
+            thread: Some(thread.spawn(move || Writer::run(&writer, &queue, &wake))?),
             progress,
             unsent: Vec::new(),
             taken: 0,
@@ -194,11 +202,29 @@ impl Store {
         self.ticket
     }
 
+    /// As `sync`, but waits for the disk on this thread if that promises to be brief, which saves two
+    /// wake-ups. There is then no call of `wake`: ask `durable`.
+    pub fn sync_here(&mut self) -> Ticket {
+        let is_free = |writer: &MutexGuard<Writer>| {
+            self.progress.queued.load(Ordering::Relaxed) == 0 && writer.is_quick_with(self.taken - self.sent)
+        };
+        let shared = Arc::clone(&self.writer);
+        let Some(mut writer) = shared.try_lock().ok().filter(is_free) else { return self.sync() };
+        (self.ticket.0, self.sent) = (self.ticket.0 + 1, self.taken);
+        writer.write_now(std::mem::take(&mut self.unsent), self.ticket);
+        self.ticket
+    }
+
+    /// While hushed, only a failure calls `wake`. On ending that, ask `durable` what was missed.
+    pub fn hush(&self, hushed: bool) {
+        self.progress.hushed.store(hushed, Ordering::SeqCst);
+    }
+
     /// The latest sync that is done. After one error, always that error.
     pub fn durable(&self) -> Result<Ticket, StoreError> {
         match self.progress.failure.get() {
             Some(failure) => Err(failure.clone()),
-            None => Ok(Ticket(self.progress.durable.load(Ordering::Acquire))),
+            None => Ok(Ticket(self.progress.durable.load(Ordering::SeqCst))),
         }
     }
 
@@ -261,6 +287,7 @@ impl Store {
 
     /// The writer is gone only after a failure, which `durable` reports.
     fn send(&self, job: Job) {
+        self.progress.queued.fetch_add(1, Ordering::Relaxed);
         let _ = self.jobs.send(job);
     }
 }
@@ -268,8 +295,8 @@ impl Store {
 impl Drop for Store {
     fn drop(&mut self) {
         self.send(Job::Stop);
-        if let Some(writer) = self.writer.take() {
-            let _ = writer.join();
+        if let Some(thread) = self.thread.take() {
+            let _ = thread.join();
         }
     }
 }

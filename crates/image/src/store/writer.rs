@@ -3,10 +3,12 @@
 
 use std::collections::HashSet;
 use std::io;
-use std::sync::Arc;
+use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, Sender};
+use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 use state::ContentHash;
 
@@ -18,6 +20,10 @@ use crate::{BlobStore, Export};
 
 /// A backlog is written in batches of about this size, so that its first syncs needn't wait for all of it.
 const LARGE_BATCH: u64 = 4 << 20;
+/// The event loop may write a small batch itself, once several flushes in a row have been quick.
+const SMALL_BATCH: u64 = 256 << 10;
+const QUICK: Duration = Duration::from_millis(10);
+const TRUSTED_AFTER: u32 = 16;
 
 pub enum Job {
     Write(Vec<Record>, Option<Ticket>),
@@ -49,6 +55,7 @@ pub struct Writer {
     gathered: Vec<Record>,
     gathered_size: u64,
     ticket: Option<Ticket>,
+    quick_flushes: u32,
     checkpoints: u64,
     background: Option<Background>,
 }
@@ -73,29 +80,56 @@ impl Writer {
             gathered: Vec::new(),
             gathered_size: 0,
             ticket: None,
+            quick_flushes: 0,
             checkpoints: 0,
             background: None,
         }
     }
 
-    pub fn run(mut self, queue: &Receiver<Job>, wake: &dyn Fn()) {
-        if let Err(error) = self.serve(queue, wake) {
-            self.progress.failure.get_or_init(|| error.into());
-            wake();
+    pub fn run(shared: &Mutex<Self>, queue: &Receiver<Job>, wake: &dyn Fn()) {
+        let lock = || shared.lock().expect("writing doesn't panic");
+        while let Ok(first) = queue.recv() {
+            let mut writer = lock();
+            let served = writer.serve(std::iter::once(first).chain(queue.try_iter()), wake);
+            if served.map_err(|error| writer.fail(error)) != Ok(ControlFlow::Continue(())) {
+                break;
+            }
         }
+        wake();
         // Nobody is left to hear of a failure here, and the last checkpoint still stands.
-        let _ = self.abandon_checkpoint();
+        let _ = lock().abandon_checkpoint();
     }
 
-    fn serve(&mut self, queue: &Receiver<Job>, wake: &dyn Fn()) -> io::Result<()> {
-        loop {
-            let job = match queue.try_recv() {
-                Ok(job) => job,
-                Err(_) => {
-                    self.flush(wake)?;
-                    queue.recv().unwrap_or(Job::Stop)
-                }
-            };
+    /// Whether writing this much is likely to take no more than one fast flush.
+    pub fn is_quick_with(&self, bytes: u64) -> bool {
+        !self.has_failed()
+            && self.quick_flushes >= TRUSTED_AFTER
+            && bytes <= SMALL_BATCH
+            && self.log.has_room(bytes)
+    }
+
+    /// For the event loop, while the writer's thread has nothing to do.
+    pub fn write_now(&mut self, records: Vec<Record>, ticket: Ticket) {
+        self.gather(records, Some(ticket));
+        self.flush(&|| {}).unwrap_or_else(|error| self.fail(error));
+    }
+
+    fn fail(&self, error: io::Error) {
+        self.progress.failure.get_or_init(|| error.into());
+    }
+
+    fn has_failed(&self) -> bool {
+        self.progress.failure.get().is_some()
+    }
+
+    fn serve(&mut self, jobs: impl Iterator<Item = Job>, wake: &dyn Fn()) -> io::Result<ControlFlow<()>> {
+        if self.has_failed() {
+            return Ok(ControlFlow::Break(()));
+        }
+        for job in jobs {
+            if !matches!(job, Job::CheckpointEnded(_)) {
+                self.progress.queued.fetch_sub(1, Ordering::Relaxed);
+            }
             if self.gathered_size >= LARGE_BATCH || !matches!(job, Job::Write(..) | Job::Blob(_)) {
                 self.flush(wake)?;
             }
@@ -109,9 +143,10 @@ impl Writer {
                         self.end_checkpoint(background)?;
                     }
                 }
-                Job::Stop => return Ok(()),
+                Job::Stop => return Ok(ControlFlow::Break(())),
             }
         }
+        self.flush(wake).map(ControlFlow::Continue)
     }
 
     fn gather(&mut self, records: Vec<Record>, ticket: Option<Ticket>) {
@@ -127,13 +162,18 @@ impl Writer {
 
     fn flush(&mut self, wake: &dyn Fn()) -> io::Result<()> {
         if !self.gathered.is_empty() {
+            let began = Instant::now();
             let room = self.log.write(&self.gathered)?;
+            self.quick_flushes =
+                if began.elapsed() < QUICK { self.quick_flushes.saturating_add(1) } else { 0 };
             self.progress.log_size.fetch_add(room, Ordering::Relaxed);
             self.progress.written.fetch_add(std::mem::take(&mut self.gathered_size), Ordering::Relaxed);
         }
         if let Some(Ticket(ticket)) = self.ticket.take() {
-            self.progress.durable.store(ticket, Ordering::Release);
-            wake();
+            self.progress.durable.store(ticket, Ordering::SeqCst);
+            if !self.progress.hushed.load(Ordering::SeqCst) {
+                wake();
+            }
         }
         self.gathered.clear();
         self.log.look_ahead()

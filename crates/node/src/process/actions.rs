@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use replica::{Action, Start};
+use replica::{Action, Start, SyncId};
 use wire::traffic::{Outbound, OutboundBody};
 use wire::{GatewayId, Term};
 
@@ -16,13 +16,14 @@ impl Process {
     pub(super) fn act(&mut self) -> Result<()> {
         // Storing and acknowledging a new epoch is on a client's path, and applying an old one is not.
         let mut unapplied = Vec::new();
+        let mut now = Instant::now();
         loop {
-            let now = Instant::now();
             let action = self.replica.poll(self.moment(now));
             if !action.as_ref().is_some_and(may_pass_unapplied) {
                 self.apply(now, &mut unapplied)?;
             }
             let Some(action) = action else { return Ok(()) };
+            let is_brief = is_brief(&action);
             match (action, &mut self.part) {
                 (Action::Send { to, message }, _) => self.links.send_message(now, to, &message),
                 (Action::ToGateway { to, message }, _) => self.send_to_gateway(now, to, message)?,
@@ -48,14 +49,24 @@ impl Process {
                 (Action::Append(entry), _) => self.disk.append(entry)?,
                 (Action::SetMeta(meta), _) => self.disk.set_meta(&meta),
                 (Action::Install { mark, basis }, part) => self.disk.install(mark, basis, part.image()),
-                (Action::Sync(id), _) => self.disk.sync(id),
+                (Action::Sync(id), _) => self.sync(now, id)?,
                 (Action::Retire, _) => self.retired = true,
 
                 (Action::Deliver(_) | Action::Apply { .. } | Action::Settle(_), _) => {
                     bail!("the replica is mistaken about whether it is the primary")
                 }
             }
+            if !is_brief {
+                now = Instant::now();
+            }
         }
+    }
+
+    fn sync(&mut self, now: Instant, id: SyncId) -> Result<()> {
+        // An epoch's way through a backup is the longer one, so it starts first.
+        self.links.flush(now);
+        self.disk.sync(id, self.replica.is_idle_while_syncing());
+        self.hear_disk()
     }
 
     fn apply(&mut self, now: Instant, epochs: &mut Vec<(u64, Bytes)>) -> Result<()> {
@@ -109,6 +120,12 @@ impl Process {
             backup => backup,
         };
     }
+}
+
+/// Whether the clock need not be read again after an action. On a primary each reading is a system call.
+fn is_brief(action: &Action) -> bool {
+    use Action::*;
+    matches!(action, Deliver(_) | Send { .. } | ToGateway { .. } | Append(_) | Apply { .. } | Settle(_))
 }
 
 /// Whether an action neither reads the image nor changes whose it is.

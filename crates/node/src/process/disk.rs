@@ -77,8 +77,18 @@ impl Disk {
         damage::discard(&self.folder);
     }
 
-    pub fn sync(&mut self, id: SyncId) {
-        self.syncs.push_back((self.store.sync(), id, self.written));
+    /// If it `may_wait`, the sync may be finished on return, and nothing will wake the caller for that.
+    pub fn sync(&mut self, id: SyncId, may_wait: bool) {
+        let ticket = if may_wait { self.store.sync_here() } else { self.store.sync() };
+        self.syncs.push_back((ticket, id, self.written));
+    }
+
+    /// Says whether to be woken when a sync finishes. Returns `true` if so, and one has finished already.
+    pub fn wake_for_syncs(&self, wanted: bool) -> bool {
+        self.store.hush(!wanted);
+        let is_done =
+            |(ticket, ..): &(Ticket, _, _)| self.store.durable().is_ok_and(|durable| *ticket <= durable);
+        wanted && self.syncs.front().is_some_and(is_done)
     }
 
     /// The latest sync that has finished since the last call, and how far it went. An error ends the replica.

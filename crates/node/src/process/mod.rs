@@ -229,14 +229,9 @@ impl Process {
     fn turn(&mut self) -> Result<()> {
         let now = Instant::now();
         self.obey_daemon(now)?;
-        if let Some((sync, Position { term, index })) = self.disk.synced()? {
-            self.trace.write(|| Event::Saved { term, index })?;
-            self.tell(Input::Synced(sync));
-        }
         self.hear_peers(now)?;
-        for (from, message) in self.gateways.receive(now) {
-            self.tell(Input::Gateway { from, message });
-        }
+        self.hear_disk()?;
+        self.hear_gateways(now);
         self.act()?;
         // What a commit has just released need not wait for the next cut.
         self.gateways.flush();
@@ -254,6 +249,24 @@ impl Process {
         self.serve_files()?;
         self.tidying.note_turn(now);
         self.report()
+    }
+
+    fn hear_disk(&mut self) -> Result<()> {
+        if let Some((sync, Position { term, index })) = self.disk.synced()? {
+            self.trace.write(|| Event::Saved { term, index })?;
+            self.tell(Input::Synced(sync));
+        }
+        Ok(())
+    }
+
+    fn hear_gateways(&mut self, now: Instant) {
+        let messages = self.gateways.receive(now);
+        if !messages.is_empty() {
+            let arrived = self.moment(Instant::now());
+            for (from, message) in messages {
+                self.replica.handle(arrived, Input::Gateway { from, message });
+            }
+        }
     }
 
     /// Cuts the open epoch when its time has come. If it can't be taken yet, the program waits.
@@ -309,7 +322,8 @@ impl Process {
 
     /// Sleeps, or runs the program, until there is something for the next turn.
     fn wait(&mut self, events: &mut Events) -> Result<()> {
-        let busy = self.gateways.readable || self.links.is_readable() || self.import_busy;
+        let has_synced = self.disk.wake_for_syncs(self.replica.awaits_disk());
+        let busy = has_synced || self.gateways.readable || self.links.is_readable() || self.import_busy;
         let replica = self.replica.deadline().map(|at| self.origin + (at - Moment(0)));
         let deadlines = [busy.then(Instant::now), replica, self.links.deadline(), self.next_cut];
         let deadline = deadlines.into_iter().flatten().min();

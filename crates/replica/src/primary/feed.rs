@@ -35,6 +35,8 @@ pub(super) struct Feed {
     /// Where this attempt began. The window counts from here, or from what was received since.
     start: u64,
     attempt: u32,
+    /// New entries wait for a batch, since commits don't need this replica.
+    pub spared: bool,
 
     // What the replica has reported.
     pub received: u64,
@@ -68,6 +70,7 @@ impl Feed {
             next,
             start: next - 1,
             attempt: 0,
+            spared: false,
             received: 0,
             stored: 0,
             committed: 0,
@@ -99,6 +102,11 @@ impl Feed {
 
     pub fn is_voter(&self, local: &Local) -> bool {
         self.id.is_some_and(|id| local.roster().has(id))
+    }
+
+    /// The last entry that is on its way.
+    pub fn sent(&self) -> u64 {
+        self.next - 1
     }
 
     pub fn is_current(&self) -> bool {
@@ -230,6 +238,9 @@ impl Feed {
     }
 
     fn next_append(&mut self, local: &Local, pulse: Pulse, even_if_empty: bool) -> Option<Body> {
+        if self.spared && !even_if_empty {
+            return None;
+        }
         let log = local.log();
         // A replica that learned of its removal could no longer campaign, yet might have the longest log.
         let withhold_roster = log.roster_index() > pulse.committed && !self.is_voter(local);

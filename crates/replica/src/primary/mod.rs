@@ -3,6 +3,7 @@
 mod feed;
 mod membership;
 mod stride;
+mod thrift;
 
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use wire::{GatewayId, NodeId};
 
 use self::feed::Feed;
 use self::membership::Succession;
+use self::thrift::Thrift;
 use crate::entry::{Kind, Lineage};
 use crate::local::Local;
 use crate::message::{Ack, Body, Leases, Pulse};
@@ -31,6 +33,7 @@ pub(crate) struct Primary {
     feeds: Vec<Feed>,
     output: Output,
     succession: Succession,
+    thrift: Thrift,
 }
 
 impl Primary {
@@ -43,6 +46,7 @@ impl Primary {
             feeds: Vec::new(),
             output: Output::new(now, leases),
             succession: Succession::default(),
+            thrift: Thrift::new(opening),
         };
         primary.enlist(local, opening);
         primary
@@ -67,6 +71,14 @@ impl Primary {
         let wanted =
             self.feeds.iter().filter(|feed| !feed.stride.spacing.is_zero() && local.wants(feed.node));
         wanted.map(|feed| feed.stride.spacing).max().unwrap_or_default()
+    }
+
+    /// Whether the next commit takes an acknowledgement that is still to come, whatever this disk does.
+    pub fn awaits_backups(&self, local: &Local) -> bool {
+        let committed = local.consensus.committed();
+        self.running
+            && local.log().last().index > committed
+            && self.feeds.iter().all(|feed| feed.stored <= committed)
     }
 
     pub fn propose(&mut self, local: &mut Local, epoch: Epoch) {
@@ -207,7 +219,12 @@ impl Primary {
             feed.is_current() && feed.committed >= base.index && Lineage::of(base.term) == local.lineage
         };
         let source = self.feeds.iter().find(can_give).map_or(local.config.node, |feed| feed.node);
-        self.feeds.iter_mut().for_each(|feed| feed.send(now, local, pulse, source));
+        let hurry = !self.running || self.succession.is_under_way() || local.roster().is_joint();
+        let spared = self.thrift.spared(now, local, &self.feeds, hurry);
+        for feed in &mut self.feeds {
+            feed.spared = Some(feed.node) == spared;
+            feed.send(now, local, pulse, source);
+        }
     }
 
     /// Makes a feed for each node that has a vote or should have one, starting at entry `next`.

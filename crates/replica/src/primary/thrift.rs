@@ -1,0 +1,102 @@
+//! Sparing the backup that commits don't need.
+//!
+//! The primary and one backup are a quorum. Sending each epoch to the other as well would cost both ends
+//! a wake-up and a sync, so that one gets its entries in batches. Each batch starts a *race*, in which all
+//! are fed at once, and whoever the race was won without is spared next. A commit that is overdue starts a
+//! race too, so a backup that stalls delays a few epochs by little, and then is the one that is spared.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use state::Moment;
+use wire::NodeId;
+
+use super::feed::Feed;
+use crate::local::Local;
+use crate::roster::Member;
+
+/// The first entry after this time takes the batch along.
+const GATHERING: Duration = Duration::from_millis(8);
+/// The batch goes alone after this time. Timers are dear, so this is the only one: overdue commits are
+/// otherwise noticed when a packet comes, which in a busy service is soon.
+const LONGEST_GATHERING: Duration = Duration::from_millis(10);
+/// A larger batch would save nothing more.
+const FULL_BATCH: u64 = 128 << 10;
+/// A commit is overdue after this many times as long as races usually take.
+const PATIENCE: u32 = 2;
+
+#[derive(Clone, Copy)]
+enum Phase {
+    /// Until the entry `from`, or a later one, commits.
+    Race {
+        from: u64,
+    },
+    Spare {
+        since: Moment,
+    },
+}
+
+pub(super) struct Thrift {
+    phase: Phase,
+    loser: Option<NodeId>,
+    usual_race: Duration,
+    /// When uncommitted entries were proposed.
+    proposed: VecDeque<(u64, Moment)>,
+    last: u64,
+}
+
+impl Thrift {
+    pub fn new(last: u64) -> Self {
+        let (loser, usual_race, proposed) = Default::default();
+        Self { phase: Phase::Race { from: last + 1 }, loser, usual_race, proposed, last }
+    }
+
+    /// The backup that is to be sent no entries just now. In a `hurry` there is none.
+    pub fn spared(&mut self, now: Moment, local: &mut Local, feeds: &[Feed], hurry: bool) -> Option<NodeId> {
+        let (committed, last) = (local.consensus.committed(), local.log().last().index);
+        let next = std::mem::replace(&mut self.last, last) + 1;
+        if last >= next {
+            self.proposed.push_back((last, now));
+        }
+        let finished = std::iter::from_fn(|| self.proposed.pop_front_if(|(index, _)| *index <= committed));
+        if let (Some((index, proposed)), Phase::Race { from }) = (finished.last(), self.phase)
+            && index >= from
+        {
+            self.usual_race = (self.usual_race * 7 + (now - proposed).min(GATHERING)) / 8;
+            self.loser = self.choose_loser(local, feeds);
+            self.phase = Phase::Spare { since: now };
+        }
+
+        let Phase::Spare { since } = self.phase else { return None };
+        let overdue = self.proposed.front().is_some_and(|(_, at)| now >= *at + self.usual_race * PATIENCE);
+        let gathering = if last >= next { GATHERING } else { LONGEST_GATHERING };
+        let may_wait = |feed: &&Feed| {
+            !(hurry || overdue || now >= since + gathering)
+                && local.log().bytes_between(feed.sent(), last) < FULL_BATCH
+        };
+        let Some(feed) = feeds.iter().find(|feed| Some(feed.node) == self.loser).filter(may_wait) else {
+            self.phase = Phase::Race { from: next };
+            return None;
+        };
+        if feed.sent() < last {
+            local.wake_at(since + LONGEST_GATHERING);
+        }
+        Some(feed.node)
+    }
+
+    /// A voter without which the latest commit would have happened too. A tie changes nothing.
+    fn choose_loser(&self, local: &Local, feeds: &[Feed]) -> Option<NodeId> {
+        let stored = |member: &Member| match feeds.iter().find(|feed| feed.id == Some(member.id)) {
+            Some(feed) => feed.stored,
+            None if *member == local.me() => local.disk.stored(local.log().last().index),
+            None => 0,
+        };
+        let is_needless = |feed: &&Feed| {
+            let helped =
+                |member: &Member| member.node != feed.node && stored(member) >= local.consensus.committed();
+            feed.is_voter(local) && local.roster().is_quorum(helped)
+        };
+        let needless = feeds.iter().filter(is_needless);
+        needless.min_by_key(|feed| (feed.stored, Some(feed.node) != self.loser)).map(|feed| feed.node)
+    }
+}
