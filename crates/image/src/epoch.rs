@@ -18,6 +18,8 @@ pub enum Encoding {
     /// Only the words that changed.
     #[default]
     Deltas,
+    /// Those, compressed where that pays.
+    PackedDeltas,
 }
 
 /// Stored logs depend on the order of these, and of their fields.
@@ -62,6 +64,12 @@ pub enum Op<'a> {
     },
     DeleteRecord {
         key: RecordKey,
+    },
+    /// All of an epoch's operations, which take `len` bytes and name no blob, compressed.
+    Packed {
+        len: usize,
+        #[serde(with = "serde_bytes")]
+        ops: &'a [u8],
     },
 }
 

@@ -10,7 +10,7 @@
 //! - `arena`: the memfd, and the *frames* in it that hold one page's bytes each.
 //! - `granule`, `contents`, `copies`: which frame each page has. Frames are shared copy-on-write, and that one
 //!   mechanism serves `fork`, `mremap`, undo and exports.
-//! - `open`, `diff`, `epoch`, `undo`: what changed, how it travels, and how it is taken back.
+//! - `open`, `diff`, `epoch`, `packing`, `undo`: what changed, how it travels, and how it is taken back.
 //! - `image`: the operations of a primary, a backup and an importer.
 
 mod arena;
@@ -26,6 +26,7 @@ mod export;
 mod granule;
 mod image;
 mod open;
+mod packing;
 mod records;
 pub mod snapshot;
 pub mod store;

@@ -6,7 +6,7 @@ use state::ObjectId;
 
 use super::Image;
 use crate::epoch::{EPOCH, Op, is_valid};
-use crate::{ALL_PAGES, Error, PAGE, envelope};
+use crate::{ALL_PAGES, Error, PAGE, envelope, packing};
 
 impl Image {
     /// Applies a committed epoch, whole or not at all. It must be the one that follows `self.index()`.
@@ -19,7 +19,8 @@ impl Image {
             return Err(Error::Unsettled);
         }
         self.require_no_changes()?;
-        let ops = envelope::items(body).collect::<Result<Vec<Op>, _>>()?;
+        let body = packing::unpack(body)?;
+        let ops = envelope::items(&body).collect::<Result<Vec<Op>, _>>()?;
         self.check(&ops)?;
 
         ops.into_iter().for_each(|op| self.perform(op));
@@ -47,6 +48,7 @@ impl Image {
                 }
                 Op::PatchRecord { len, runs, .. } => runs.fit(usize::from(*len)),
                 Op::PutRecord { .. } | Op::DeleteRecord { .. } => true,
+                Op::Packed { .. } => false,
             };
             if !possible {
                 return Err(Error::Damaged("an operation doesn't fit the image"));
@@ -79,6 +81,7 @@ impl Image {
                 contents.records.set(key, Some(value.into()), contents.stamp);
             }
             Op::DeleteRecord { key } => _ = contents.records.set(key, None, contents.stamp),
+            Op::Packed { .. } => unreachable!("`check` refuses it"),
         }
     }
 }

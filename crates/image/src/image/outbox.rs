@@ -8,8 +8,9 @@ use crate::diff::{self, Runs};
 use crate::envelope;
 use crate::epoch::{EPOCH, Encoding, Op};
 use crate::open::{Keep, OpenPage, PageName};
+use crate::packing::Packer;
 use crate::undo::{Undo, UndoLog};
-use crate::{Pages, ZERO_PAGE};
+use crate::{Pages, ZERO_PAGE, records};
 
 /// Room for a typical epoch, so that it is allocated once.
 const USUAL_SIZE: usize = 8 << 10;
@@ -18,6 +19,9 @@ pub struct Outbox {
     pub encoding: Encoding,
     pub undo: UndoLog,
     bytes: Vec<u8>,
+    /// Such an epoch is not packed, so that backups can see what they need without unpacking any.
+    names_blob: bool,
+    packer: Packer,
     /// Scratch space for the runs that lead forwards and back.
     new_runs: Vec<u8>,
     old_runs: Vec<u8>,
@@ -31,7 +35,15 @@ impl Default for Outbox {
 
 impl Outbox {
     pub fn new(encoding: Encoding) -> Self {
-        Self { encoding, undo: UndoLog::default(), bytes: EPOCH.begin(0), new_runs: vec![], old_runs: vec![] }
+        Self {
+            encoding,
+            undo: UndoLog::default(),
+            bytes: EPOCH.begin(0),
+            names_blob: false,
+            packer: Packer::default(),
+            new_runs: vec![],
+            old_runs: vec![],
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -95,7 +107,8 @@ impl Outbox {
         if sabotage::strikes_now_and_then(Bug::SkipRecord) {
             return;
         }
-        let patchable = self.encoding == Encoding::Deltas && value.len() <= diff::LONGEST;
+        self.names_blob |= records::as_blob(key, value).is_some();
+        let patchable = self.encoding != Encoding::WholePages && value.len() <= diff::LONGEST;
         if let Some(before) = before.filter(|_| patchable) {
             self.new_runs.clear();
             diff::changes(before, value, |range| diff::push_run(&mut self.new_runs, value, range));
@@ -109,6 +122,13 @@ impl Outbox {
 
     pub fn cut(&mut self, previous: u64, index: u64) -> Vec<u8> {
         self.undo.cut(index);
+        if !std::mem::take(&mut self.names_blob)
+            && self.encoding == Encoding::PackedDeltas
+            && let Some(packed) = self.packer.pack(&self.bytes[EPOCH.header_len()..])
+        {
+            self.bytes.truncate(EPOCH.header_len());
+            envelope::push(&mut self.bytes, &packed);
+        }
         let mut epoch =
             EPOCH.seal(std::mem::replace(&mut self.bytes, EPOCH.begin(USUAL_SIZE)), [previous, index]);
         // The log keeps many epochs, and counts only their lengths.

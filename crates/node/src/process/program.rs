@@ -77,7 +77,7 @@ impl Program {
         mut image: Image,
         start: Start,
     ) -> Result<Self> {
-        image.set_encoding(Encoding::Deltas);
+        image.set_encoding(Encoding::PackedDeltas);
         let (state, log) = (records::program_state(&image), LogTail::load(&image));
         let committed = Visible { state: state.clone(), log_end: log.end() };
         let mut ledger = Ledger {
