@@ -164,14 +164,27 @@ impl Group {
 }
 
 #[test]
-fn an_epoch_takes_one_append_and_one_acknowledgement_for_each_backup() {
+fn an_epoch_takes_one_append_and_one_acknowledgement_and_the_other_backup_gets_batches() {
     for durability in [Durability::Disk, Durability::Memory] {
         let mut group = Group::new(durability);
         group.messages = 0;
         for _ in 0..1000 {
             assert_eq!(group.propose(false), group.settled);
         }
-        assert_eq!(group.messages, 4 * 1000);
+        assert!((2 * 1000..2 * 1200).contains(&group.messages), "{}", group.messages);
+        group.wait(Duration::from_millis(10));
+        assert_eq!(group.replicas[0].lag(), 0);
+    }
+}
+
+#[test]
+fn a_disk_that_sticks_under_load_delays_one_commit_until_the_next_epoch() {
+    for stuck in 0..3 {
+        let mut group = Group::new(Durability::Disk);
+        (0..100).for_each(|_| _ = group.propose(false));
+        group.stick_disk(stuck);
+        let delayed: Vec<_> = (0..100).filter(|_| group.propose(false) != group.settled).collect();
+        assert!(matches!(delayed[..], [] | [0]), "{stuck}: {delayed:?}");
     }
 }
 

@@ -152,7 +152,7 @@ fn a_power_cut_leaves_some_state_no_older_than_the_last_sync() {
                 work(&mut running.store, &mut primary, &mut now);
                 history.push((Ticket(ticket.0 + 1), now.clone()));
                 if random.random() {
-                    ticket = running.store.sync();
+                    ticket = if random.random() { running.store.sync() } else { running.store.sync_here() };
                 }
                 if call < calls && random.random_ratio(1, 8) {
                     running.sync().unwrap();
@@ -186,6 +186,35 @@ fn after_a_disk_fault_nothing_is_acknowledged_even_if_the_disk_recovers() {
         let entries = machine.start().1.entries;
         assert!(entries[0] == entry(1, 100) && entries.len() <= 2);
     }
+}
+
+#[test]
+fn a_sync_on_the_callers_thread_is_as_durable_and_fails_as_loudly() {
+    let machine = Machine::new();
+    let (mut running, _) = machine.start();
+    let mut last = 0;
+    // A sync that is done on return, and that nothing was woken for, was done here.
+    loop {
+        last += 1;
+        running.store.append(entry(last, 100));
+        let ticket = running.store.sync_here();
+        let was_done = running.store.durable().unwrap() == ticket;
+        if was_done && running.news.recv_timeout(Duration::from_millis(100)).is_err() {
+            break;
+        }
+        running.sync().unwrap();
+        std::thread::sleep(Duration::from_millis(1));
+        running.news.try_iter().for_each(drop);
+    }
+    machine.set_fault("full");
+    running.store.append(entry(last + 1, 100));
+    running.store.sync_here();
+    assert!(running.sync().is_err());
+    machine.set_fault("");
+    running.store.append(entry(last + 1, 100));
+    running.store.sync_here();
+    drop(running);
+    assert_eq!(machine.start().1.entries.len() as u64, last);
 }
 
 #[test]

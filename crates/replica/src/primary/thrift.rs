@@ -24,6 +24,7 @@ const LONGEST_GATHERING: Duration = Duration::from_millis(10);
 const FULL_BATCH: u64 = 128 << 10;
 /// A commit is overdue after this many times as long as races usually take.
 const PATIENCE: u32 = 2;
+const LEAST_PATIENCE: Duration = Duration::from_micros(200);
 
 #[derive(Clone, Copy)]
 enum Phase {
@@ -68,7 +69,8 @@ impl Thrift {
         }
 
         let Phase::Spare { since } = self.phase else { return None };
-        let overdue = self.proposed.front().is_some_and(|(_, at)| now >= *at + self.usual_race * PATIENCE);
+        let patience = (self.usual_race * PATIENCE).max(LEAST_PATIENCE);
+        let overdue = self.proposed.front().is_some_and(|(_, at)| now >= *at + patience);
         let gathering = if last >= next { GATHERING } else { LONGEST_GATHERING };
         let may_wait = |feed: &&Feed| {
             !(hurry || overdue || now >= since + gathering)
