@@ -40,6 +40,9 @@ enum Phase {
 pub(super) struct Thrift {
     phase: Phase,
     loser: Option<NodeId>,
+    /// Where sparing last began. A backup that is not yet there is behind, and gets no batches, so that
+    /// its progress stays even enough to be judged.
+    spared_after: u64,
     usual_race: Duration,
     /// When uncommitted entries were proposed.
     proposed: VecDeque<(u64, Moment)>,
@@ -49,7 +52,7 @@ pub(super) struct Thrift {
 impl Thrift {
     pub fn new(last: u64) -> Self {
         let (loser, usual_race, proposed) = Default::default();
-        Self { phase: Phase::Race { from: last + 1 }, loser, usual_race, proposed, last }
+        Self { phase: Phase::Race { from: last + 1 }, loser, spared_after: 0, usual_race, proposed, last }
     }
 
     /// The backup that is to be sent no entries just now. In a `hurry` there is none.
@@ -65,6 +68,7 @@ impl Thrift {
         {
             self.usual_race = (self.usual_race * 7 + (now - proposed).min(GATHERING)) / 8;
             self.loser = self.choose_loser(local, feeds);
+            self.spared_after = self.loser.map_or(self.spared_after, |_| index);
             self.phase = Phase::Spare { since: now };
         }
 
@@ -96,7 +100,7 @@ impl Thrift {
         let is_needless = |feed: &&Feed| {
             let helped =
                 |member: &Member| member.node != feed.node && stored(member) >= local.consensus.committed();
-            feed.is_voter(local) && local.roster().is_quorum(helped)
+            feed.is_voter(local) && feed.stored >= self.spared_after && local.roster().is_quorum(helped)
         };
         let needless = feeds.iter().filter(is_needless);
         needless.min_by_key(|feed| (feed.stored, Some(feed.node) != self.loser)).map(|feed| feed.node)
