@@ -2,11 +2,13 @@
 //!
 //! Of two nodes, the one with the lesser name dials. A link is replaced as soon as heartbeats show that
 //! its peer is back or has restarted: left to itself, TCP would back off for as long again as the
-//! outage lasted. Frames sent while there is no link are dropped. A [`Watch`] finds the links that are
+//! outage lasted. Frames sent while there is no link are dropped. A [`Watch`](watch::Watch) finds the links that are
 //! slow for reasons that heartbeats don't show, and small messages also take the [`Shortcut`].
 
 mod head_start;
+mod heading;
 mod packing;
+mod peer;
 mod shortcut;
 mod watch;
 
@@ -15,22 +17,17 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
 use mio::{Registry, Token};
 use replica::{Message, Urgency};
-use serde::{Deserialize, Serialize};
-use state::ContentHash;
 use wire::tls::{self, Connection, Route};
 use wire::{Credentials, NodeId, Role, ServiceId};
 
-use self::head_start::HeadStart;
-use self::packing::Packer;
+use self::heading::Greeting;
+pub(super) use self::heading::{Arrived, Heading};
+use self::peer::{Link, Peer};
 pub(super) use self::shortcut::Shortcut;
-use self::shortcut::Twin;
-use self::watch::Watch;
-use super::copies::CopyRequest;
 use crate::channel::{Life, Verdict};
-use crate::uplink::{Standing, Turns, Uplink};
+use crate::uplink::Uplink;
 use crate::{NodeAddress, Placement};
 
 /// How long a dial has before the next replaces it. It doubles, in case the machines are just slow.
@@ -40,111 +37,6 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
 const MAX_ARRIVALS: usize = 32;
 /// Far above what a primary sends unacknowledged. Only repeats to a stopped peer add up to it.
 const MAX_BACKLOG: usize = 256 << 20;
-/// A wait for a turn of at least this shows that others want the machine's link too, or that it is slow.
-const TELLING_WAIT: Duration = Duration::from_millis(1);
-const CONTENDED_FOR: Duration = Duration::from_secs(1);
-/// Backlogs that differ by less than this are as good as equal.
-const LEVEL_WITHIN: usize = 128 << 10;
-
-/// Starts each frame. In `Message`, the rest of the frame is the payload.
-#[derive(Serialize, Deserialize)]
-pub(super) enum Heading {
-    /// Opens a link, each way.
-    Link(Greeting),
-    /// Opens a connection for one copy.
-    Copy(CopyRequest),
-    Message,
-    /// Replicas pass placements on, so that all know each other's addresses even if only one was told.
-    Placement(Placement),
-    /// How much of its copy the sender has received, in percent.
-    Copied(u8),
-    /// As `Message`, but compressed.
-    Packed,
-    /// A later epoch will need this large base file.
-    Stock(ContentHash),
-    Stocked(ContentHash),
-    /// As `Message`, but it has also gone by the shortcut.
-    Twin(Twin),
-    /// Whether the sender is now writing a checkpoint.
-    Checkpointing(bool),
-    /// From the primary, as long as it holds: the service is heavy, and its replicas give way to others.
-    Heavy,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct Greeting {
-    life: Life,
-    placement: Placement,
-    shortcut_port: u16,
-}
-
-impl Heading {
-    pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("plain data serializes").into()
-    }
-
-    fn split(frame: Bytes) -> Result<(Self, Bytes)> {
-        let (heading, rest) = postcard::take_from_bytes(&frame)?;
-        Ok((heading, frame.slice(frame.len() - rest.len()..)))
-    }
-}
-
-pub(super) enum Arrived {
-    Message(NodeId, Bytes),
-    Placement(Placement),
-    Copied(NodeId, u8),
-    Heavy,
-    Stock(NodeId, ContentHash),
-    Stocked(NodeId, ContentHash),
-    CopyRequest(CopyRequest, Box<Connection>),
-}
-
-struct Link {
-    connection: Connection,
-    token: Token,
-    /// Known once the peer has greeted.
-    life: Option<Life>,
-    readable: bool,
-    turns: Turns,
-    /// Set while its backlog waits for a turn on the machine's link.
-    turn_at: Option<Instant>,
-    /// Set for a while after it had to wait long for one.
-    contended_until: Option<Instant>,
-    packer: Packer,
-    watch: Watch,
-    head_start: HeadStart,
-    /// What was last said about checkpoints, by this end and by the peer.
-    told_checkpointing: bool,
-    peer_is_checkpointing: bool,
-}
-
-impl Link {
-    /// `least` is the smallest backlog of any link.
-    fn flush(&mut self, now: Instant, least: usize, heavy: bool) -> Result<(), tls::Error> {
-        let standing = Standing { heavy, behind: self.connection.backlog() > 2 * least + LEVEL_WITHIN };
-        if self.connection.backlog() > 0 {
-            self.watch.note_sending(now);
-        }
-        self.turn_at = self.turns.flush(&mut self.connection, now, standing)?;
-        self.watch.look(now, &self.connection)?;
-        self.contended_until.take_if(|until| now >= *until);
-        if self.turn_at.is_some_and(|at| at >= now + TELLING_WAIT) {
-            self.contended_until = Some(now + CONTENDED_FOR);
-        }
-        Ok(())
-    }
-}
-
-struct Peer {
-    address: SocketAddr,
-    link: Option<Link>,
-    /// From its last greeting.
-    shortcut: Option<SocketAddr>,
-    suspected: bool,
-    /// Set while this end should dial, and has no greeted link.
-    dial_at: Option<Instant>,
-    patience: Duration,
-}
 
 pub(super) struct Links {
     own: NodeId,
@@ -197,15 +89,7 @@ impl Links {
         self.peers.retain(|node, _| placement.nodes().any(|it| it.node == *node));
         for &NodeAddress { node, address } in placement.nodes().filter(|it| it.node != self.own) {
             let dial_at = (self.own < node).then_some(now);
-            let peer = Peer {
-                address,
-                link: None,
-                shortcut: None,
-                suspected: false,
-                dial_at,
-                patience: FIRST_PATIENCE,
-            };
-            self.peers.entry(node).or_insert(peer).address = address;
+            self.peers.entry(node).or_insert(Peer::new(address, dial_at)).address = address;
         }
         self.placement = placement.clone();
         self.send_to_all(Heading::Placement(placement.clone()));
@@ -249,20 +133,7 @@ impl Links {
     fn register(&mut self, mut connection: Connection) -> Result<Link, tls::Error> {
         self.last_token.0 += 1;
         connection.register(&self.registry, self.last_token)?;
-        Ok(Link {
-            watch: Watch::new(Instant::now(), &connection)?,
-            connection,
-            token: self.last_token,
-            life: None,
-            readable: true,
-            turns: Turns::new(self.uplink),
-            turn_at: None,
-            contended_until: None,
-            packer: Packer::default(),
-            head_start: HeadStart::default(),
-            told_checkpointing: false,
-            peer_is_checkpointing: false,
-        })
+        Ok(Link::new(connection, self.last_token, self.uplink)?)
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -423,7 +294,8 @@ impl Links {
 
     fn receive_opening(&mut self, mut link: Link, arrived: &mut Vec<Arrived>) -> Result<()> {
         let Some(frame) = link.connection.receive()? else {
-            self.arrivals.push_back(Link { readable: false, ..link });
+            link.readable = false;
+            self.arrivals.push_back(link);
             return Ok(());
         };
         let from = link.connection.peer().and_then(|peer| peer.node()).context("only nodes are admitted")?;
@@ -435,75 +307,14 @@ impl Links {
                 arrived.push(Arrived::CopyRequest(request, Box::new(link.connection)));
             }
             (Heading::Link(greeting), _) => {
-                let link = self.greet(Link { life: Some(greeting.life), ..link });
+                link.life = Some(greeting.life);
+                let link = self.greet(link);
                 let peer = self.peers.get_mut(&from).expect("it was just found");
                 peer.link = Some(link);
                 peer.shortcut = Some(SocketAddr::new(peer.address.ip(), greeting.shortcut_port));
                 arrived.push(Arrived::Placement(greeting.placement));
             }
             _ => bail!("{from} did not greet"),
-        }
-        Ok(())
-    }
-}
-
-impl Peer {
-    /// Sends a message by the shortcut, if the link might keep it waiting.
-    fn send_ahead(
-        &mut self,
-        now: Instant,
-        shortcut: &mut Shortcut,
-        urgency: Urgency,
-        parts: &[Bytes],
-    ) -> Option<Twin> {
-        let to = self.shortcut?;
-        match (urgency, &mut self.link) {
-            (Urgency::Rare, _) => Some(shortcut.send(now, to, None, parts)),
-            // With no link at all, a backup should seem out of reach: it can't be sent any epoch.
-            (Urgency::Relayed, _) | (_, None) => None,
-            (Urgency::Frequent, Some(link)) => {
-                link.watch.is_held_up().then(|| shortcut.send(now, to, None, parts))
-            }
-            (Urgency::InOrder, Some(Link { watch, head_start, .. })) => {
-                (head_start.covers(now, parts.iter().map(Bytes::len).sum()) && watch.is_held_up())
-                    .then_some(())?;
-                Some(*head_start.last.insert(shortcut.send(now, to, head_start.last, parts)))
-            }
-        }
-    }
-
-    fn receive(
-        &mut self,
-        now: Instant,
-        node: NodeId,
-        shortcut: &mut Shortcut,
-        arrived: &mut Vec<Arrived>,
-    ) -> Result<()> {
-        let Some(link) = self.link.as_mut().filter(|link| link.readable) else { return Ok(()) };
-        let Some(frame) = link.connection.receive()? else {
-            link.readable = false;
-            return Ok(());
-        };
-        match Heading::split(frame)? {
-            (Heading::Message, message) => arrived.push(Arrived::Message(node, message)),
-            (Heading::Stock(blob), _) => arrived.push(Arrived::Stock(node, blob)),
-            (Heading::Stocked(blob), _) => arrived.push(Arrived::Stocked(node, blob)),
-            (Heading::Packed, packed) => arrived.push(Arrived::Message(node, packing::unpack(&packed)?)),
-            (Heading::Placement(placement), _) => arrived.push(Arrived::Placement(placement)),
-            (Heading::Twin(twin), message) => {
-                arrived.extend(shortcut.is_first(twin).then_some(Arrived::Message(node, message)));
-            }
-            (Heading::Checkpointing(is_writing), _) => link.peer_is_checkpointing = is_writing,
-            (Heading::Link(Greeting { life, placement, shortcut_port }), _) => {
-                ensure!(link.life.replace(life).is_none(), "{node} greeted twice");
-                (self.dial_at, self.patience) = (None, FIRST_PATIENCE);
-                shortcut
-                    .prepare(now, *self.shortcut.insert(SocketAddr::new(self.address.ip(), shortcut_port)));
-                arrived.push(Arrived::Placement(placement));
-            }
-            (Heading::Copied(percent), _) => arrived.push(Arrived::Copied(node, percent)),
-            (Heading::Heavy, _) => arrived.push(Arrived::Heavy),
-            (Heading::Copy(_), _) => bail!("{node} asked for a copy on its link"),
         }
         Ok(())
     }

@@ -1,0 +1,157 @@
+//! One other replica, and the link to it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use mio::Token;
+use replica::Urgency;
+use wire::NodeId;
+use wire::tls::{self, Connection};
+
+use super::FIRST_PATIENCE;
+use super::head_start::HeadStart;
+use super::heading::{Arrived, Greeting, Heading};
+use super::packing::{self, Packer};
+use super::shortcut::{Shortcut, Twin};
+use super::watch::Watch;
+use crate::channel::Life;
+use crate::uplink::{Standing, Turns, Uplink};
+
+/// A wait for a turn of at least this shows that others want the machine's link too, or that it is slow.
+const TELLING_WAIT: Duration = Duration::from_millis(1);
+const CONTENDED_FOR: Duration = Duration::from_secs(1);
+/// Backlogs that differ by less than this are as good as equal.
+const LEVEL_WITHIN: usize = 128 << 10;
+
+pub(super) struct Link {
+    pub connection: Connection,
+    pub token: Token,
+    /// Known once the peer has greeted.
+    pub life: Option<Life>,
+    pub readable: bool,
+    turns: Turns,
+    /// Set while its backlog waits for a turn on the machine's link.
+    pub turn_at: Option<Instant>,
+    /// Set for a while after it had to wait long for one.
+    pub contended_until: Option<Instant>,
+    pub packer: Packer,
+    pub watch: Watch,
+    head_start: HeadStart,
+    /// What was last said about checkpoints, by this end and by the peer.
+    pub told_checkpointing: bool,
+    pub peer_is_checkpointing: bool,
+}
+
+impl Link {
+    pub fn new(connection: Connection, token: Token, uplink: Uplink) -> io::Result<Self> {
+        Ok(Self {
+            watch: Watch::new(Instant::now(), &connection)?,
+            connection,
+            token,
+            life: None,
+            readable: true,
+            turns: Turns::new(uplink),
+            turn_at: None,
+            contended_until: None,
+            packer: Packer::default(),
+            head_start: HeadStart::default(),
+            told_checkpointing: false,
+            peer_is_checkpointing: false,
+        })
+    }
+
+    /// `least` is the smallest backlog of any link.
+    pub fn flush(&mut self, now: Instant, least: usize, heavy: bool) -> Result<(), tls::Error> {
+        let standing = Standing { heavy, behind: self.connection.backlog() > 2 * least + LEVEL_WITHIN };
+        if self.connection.backlog() > 0 {
+            self.watch.note_sending(now);
+        }
+        self.turn_at = self.turns.flush(&mut self.connection, now, standing)?;
+        self.watch.look(now, &self.connection)?;
+        self.contended_until.take_if(|until| now >= *until);
+        if self.turn_at.is_some_and(|at| at >= now + TELLING_WAIT) {
+            self.contended_until = Some(now + CONTENDED_FOR);
+        }
+        Ok(())
+    }
+}
+
+pub(super) struct Peer {
+    pub address: SocketAddr,
+    pub link: Option<Link>,
+    /// From its last greeting.
+    pub shortcut: Option<SocketAddr>,
+    pub suspected: bool,
+    /// Set while this end should dial, and has no greeted link.
+    pub dial_at: Option<Instant>,
+    pub patience: Duration,
+}
+
+impl Peer {
+    pub fn new(address: SocketAddr, dial_at: Option<Instant>) -> Self {
+        Self { address, link: None, shortcut: None, suspected: false, dial_at, patience: FIRST_PATIENCE }
+    }
+
+    /// Sends a message by the shortcut, if the link might keep it waiting.
+    pub fn send_ahead(
+        &mut self,
+        now: Instant,
+        shortcut: &mut Shortcut,
+        urgency: Urgency,
+        parts: &[Bytes],
+    ) -> Option<Twin> {
+        let to = self.shortcut?;
+        match (urgency, &mut self.link) {
+            (Urgency::Rare, _) => Some(shortcut.send(now, to, None, parts)),
+            // With no link at all, a backup should seem out of reach: it can't be sent any epoch.
+            (Urgency::Relayed, _) | (_, None) => None,
+            (Urgency::Frequent, Some(link)) => {
+                link.watch.is_held_up().then(|| shortcut.send(now, to, None, parts))
+            }
+            (Urgency::InOrder, Some(Link { watch, head_start, .. })) => {
+                (head_start.covers(now, parts.iter().map(Bytes::len).sum()) && watch.is_held_up())
+                    .then_some(())?;
+                Some(*head_start.last.insert(shortcut.send(now, to, head_start.last, parts)))
+            }
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        shortcut: &mut Shortcut,
+        arrived: &mut Vec<Arrived>,
+    ) -> Result<()> {
+        let Some(link) = self.link.as_mut().filter(|link| link.readable) else { return Ok(()) };
+        let Some(frame) = link.connection.receive()? else {
+            link.readable = false;
+            return Ok(());
+        };
+        match Heading::split(frame)? {
+            (Heading::Message, message) => arrived.push(Arrived::Message(node, message)),
+            (Heading::Stock(blob), _) => arrived.push(Arrived::Stock(node, blob)),
+            (Heading::Stocked(blob), _) => arrived.push(Arrived::Stocked(node, blob)),
+            (Heading::Packed, packed) => arrived.push(Arrived::Message(node, packing::unpack(&packed)?)),
+            (Heading::Placement(placement), _) => arrived.push(Arrived::Placement(placement)),
+            (Heading::Twin(twin), message) => {
+                arrived.extend(shortcut.is_first(twin).then_some(Arrived::Message(node, message)));
+            }
+            (Heading::Checkpointing(is_writing), _) => link.peer_is_checkpointing = is_writing,
+            (Heading::Link(Greeting { life, placement, shortcut_port }), _) => {
+                ensure!(link.life.replace(life).is_none(), "{node} greeted twice");
+                (self.dial_at, self.patience) = (None, FIRST_PATIENCE);
+                shortcut
+                    .prepare(now, *self.shortcut.insert(SocketAddr::new(self.address.ip(), shortcut_port)));
+                arrived.push(Arrived::Placement(placement));
+            }
+            (Heading::Copied(percent), _) => arrived.push(Arrived::Copied(node, percent)),
+            (Heading::Heavy, _) => arrived.push(Arrived::Heavy),
+            (Heading::Copy(_), _) => bail!("{node} asked for a copy on its link"),
+        }
+        Ok(())
+    }
+}
