@@ -35,6 +35,10 @@ closing it looked the pipe up. It is refused with `EINVAL`, as on Linux. Test: `
 **`memory = "4G"` in `machine.toml` meant 7% less than `--memory 4G`,** because one library read it in powers of 1,000 and our own
 parser in powers of 1,024. One parser now reads both. Test: `a_setting_means_what_its_flag_does`.
 
+**One `io_submit` could make an epoch of any size.** A large request paused, but many small ones did not: 96 reads of a
+megabyte made an epoch of 101 MB, and a gigabyte's worth would have stopped each primary in turn. It now pauses between
+requests too. Test: `epoch_size::many_requests_in_one_submission`.
+
 ## Tests that had become less strict
 
 - TCP's lossy test against Linux went from a takeover every 300 ms to one every 20 ms. A takeover resends everything, so it could

@@ -6,6 +6,7 @@ use zerocopy::IntoBytes;
 use super::{calls, descriptor, storage};
 use crate::call::{Call, Outcome, Stop, fail, require};
 use crate::file::{Body, Buffer, Fd, Ready, Transfer};
+use crate::fs;
 use crate::memory::aio::{Completion, Context};
 use crate::memory::{Area, Placement};
 use crate::wait::{Channel, OnSignal, Wait};
@@ -60,13 +61,20 @@ fn io_destroy(cx: &mut Call, name: GuestAddr) -> Outcome {
     Ok(0)
 }
 
-/// A large transfer pauses, so the call's note counts the requests that are done.
+/// It pauses within a large request and between many, so the call's note counts the requests that are done.
 fn io_submit(cx: &mut Call, name: GuestAddr, count: i64, requests: UserPtr<GuestAddr>) -> Outcome {
     require(count >= 0, Errno::EINVAL)?;
     context(cx, name)?;
+    let mut moved = 0;
     while cx.progress.note < count as u64 {
+        if moved >= fs::STEP {
+            return fs::pause(cx, 0);
+        }
         match submit(cx, name, requests.at(cx.progress.note as usize)) {
-            Ok(()) => (cx.progress.note, cx.progress.done) = (cx.progress.note + 1, 0),
+            Ok(bytes) => {
+                moved += bytes;
+                (cx.progress.note, cx.progress.done) = (cx.progress.note + 1, 0);
+            }
             Err(Stop::Fail(_)) if cx.progress.note > 0 => break,
             Err(stop) => return Err(stop),
         }
@@ -74,16 +82,17 @@ fn io_submit(cx: &mut Call, name: GuestAddr, count: i64, requests: UserPtr<Guest
     Ok(cx.progress.note)
 }
 
-fn submit(cx: &mut Call, name: GuestAddr, entry: UserPtr<GuestAddr>) -> Outcome<()> {
+/// Gives the bytes that it moved.
+fn submit(cx: &mut Call, name: GuestAddr, entry: UserPtr<GuestAddr>) -> Outcome {
     let address = cx.read(entry)?;
     let (request, context) = (cx.read(address.cast::<Request>())?, context(cx, name)?);
     require(context.completed < context.capacity, Errno::EAGAIN)?;
     let event_file = (request.flags & SIGNALS_EVENT_FILE != 0).then(|| cx.file(Fd(request.event_file))).transpose()?;
     require(event_file.is_none_or(|file| matches!(file.body, Body::Counter(_))), Errno::EINVAL)?;
 
-    let result = match carry_out(cx, &request) {
-        Ok(count) => count,
-        Err(Stop::Fail(errno)) if errno != Errno::EBADF && errno != Errno::EINVAL => errno.to_register(),
+    let (result, moved) = match carry_out(cx, &request) {
+        Ok(count) => (count, count),
+        Err(Stop::Fail(errno)) if errno != Errno::EBADF && errno != Errno::EINVAL => (errno.to_register(), 0),
         Err(stop) => return Err(stop),
     };
     let completion = Completion { data: request.data, request: address.0, result, unused: 0 };
@@ -95,7 +104,7 @@ fn submit(cx: &mut Call, name: GuestAddr, entry: UserPtr<GuestAddr>) -> Outcome<
         // A counter that is full wakes its reader anyway.
         let _ = file.body.write(cx, &file, &mut one, how);
     }
-    Ok(())
+    Ok(moved)
 }
 
 fn carry_out(cx: &mut Call, request: &Request) -> Outcome {
@@ -121,7 +130,7 @@ fn carry_out(cx: &mut Call, request: &Request) -> Outcome {
 
 fn io_getevents(cx: &mut Call, name: GuestAddr, least: i64, most: i64, to: UserPtr<Completion>, timeout: UserPtr<TimeSpec>) -> Outcome {
     require((0..=most).contains(&least), Errno::EINVAL)?;
-    let timeout = cx.read_unless_null(timeout)?.map(TimeSpec::to_duration).transpose()?;
+    let timeout = cx.read_timeout(timeout)?;
     let (context, deadline) = (context(cx, name)?, timeout.map(|timeout| cx.deadline_after(timeout)));
     let takes_less = deadline.is_some_and(|deadline| deadline <= cx.now()) || context.completed > 0 && cx.is_interrupted();
     if i64::from(context.completed) < least && !takes_less {

@@ -12,9 +12,21 @@ const DIRTY_MARK: u64 = 8 << 20;
 const LARGEST_EPOCH: usize = 24 << 20;
 const FILE_SIZE: usize = 96 << 20;
 
+/// One `io_submit` that reads the whole file, a megabyte in each request.
+const SUBMIT_READS: &str = r#"python3 -c "
+import mmap, os, struct
+from ctypes import *
+syscall, context, file = CDLL(None).syscall, c_ulong(), os.open('/large', os.O_RDONLY)
+into = addressof(memory := (c_char * (96 << 20)).from_buffer(mmap.mmap(-1, 96 << 20)))
+requests = [struct.pack('20xiQQq16x', file, into + at, 1 << 20, at) for at in range(0, 96 << 20, 1 << 20)]
+assert syscall(206, 96, byref(context)) == 0
+assert syscall(209, context, c_long(96), (c_char_p * 96)(*requests)) == 96 and memory[-1] == b'a'
+""#;
+
 pub fn all() -> Vec<Trial> {
     let cases = [
         ("one_large_read_and_write", "dd if=/large of=/tmp/copy bs=96M count=1 && cmp /large /tmp/copy"),
+        ("many_requests_in_one_submission", SUBMIT_READS),
         ("appending_to_a_large_base_file", "echo x >> /large && [ $(tr -d a < /large) = x ]"),
         ("shortening_a_large_base_file", "truncate -s -1 /large && [ $(tr -d a < /large | wc -c) = 0 ]"),
         (
