@@ -56,6 +56,7 @@ pub struct Arguments {
 struct Case {
     link_mbit: u32,
     pattern: String,
+    /// The run with the median p99.
     quiet: Latency,
     crowded: Latency,
     /// How late the load generator itself was in the crowd.
@@ -90,9 +91,14 @@ fn measure(arguments: &Arguments, link_mbit: u32, pattern: &str) -> Result<()> {
     let neighbour = seats.take(|name| cluster.protect_as(name, options, NEIGHBOURS_HEAP, &[]))?;
     cluster.preload(neighbour, NEIGHBOURS_HEAP)?;
     let plan = Plan { rate: options.rate, warm_up: WARM_UP, ..Plan::default() };
-    let load = cluster.load(&[neighbour], &plan)?;
-    thread::sleep(WARM_UP + *arguments.duration);
-    let quiet = checked(load)?.total.latency;
+    let run_quietly = |_| {
+        let load = cluster.load(&[neighbour], &plan)?;
+        thread::sleep(WARM_UP + *arguments.duration);
+        Ok(checked(load)?.total.latency)
+    };
+    let mut quiet_runs: Vec<_> = (0..options.runs).map(run_quietly).collect::<Result<_>>()?;
+    quiet_runs.sort_by(|one, other| one.p99_ms.total_cmp(&other.p99_ms));
+    let quiet = quiet_runs[quiet_runs.len() / 2];
 
     let flags = [
         format!("--dirty-rate={}", arguments.dirty_rate),
@@ -194,7 +200,8 @@ impl<'a> Seats<'a> {
     }
 
     fn occupants(&self) -> Result<Vec<ServiceStatus>> {
-        self.taken.iter().map(|name| self.cluster.status_of(name)).collect()
+        let is_seated = |service: &ServiceStatus| self.taken.contains(&service.name.to_string());
+        Ok(self.cluster.services()?.into_iter().filter(is_seated).collect())
     }
 }
 
