@@ -93,8 +93,10 @@ impl Watch {
         }
         // These take privilege. Without it, Linux grows the buffers by itself, more slowly.
         let _ = sockopt::set_socket_send_buffer_size_force(&socket, HURRIED_BUFFER);
-        let _ = sockopt::set_socket_recv_buffer_size_force(&socket, HURRIED_BUFFER);
-        Ok(())
+        match sockopt::set_socket_recv_buffer_size_force(&socket, HURRIED_BUFFER) {
+            Ok(()) => unclamp_window(socket),
+            Err(_) => Ok(()),
+        }
     }
 
     /// Reno would keep a queue in the network, for everyone to wait in.
@@ -103,6 +105,20 @@ impl Watch {
             Some((_, usual)) => Ok(sockopt::set_tcp_congestion(socket, &usual)?),
             None => Ok(()),
         }
+    }
+}
+
+/// Once a buffer's size has been set, Linux no longer raises its limit on the window, even to suit that size.
+#[expect(unsafe_code)]
+fn unclamp_window(socket: impl AsFd) -> io::Result<()> {
+    let (socket, limit) = (socket.as_fd().as_raw_fd(), 2 * HURRIED_BUFFER as libc::c_int);
+    let len = size_of_val(&limit) as libc::socklen_t;
+    // SAFETY: Linux reads one integer.
+    match unsafe {
+        libc::setsockopt(socket, libc::SOL_TCP, libc::TCP_WINDOW_CLAMP, (&raw const limit).cast(), len)
+    } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 
