@@ -48,7 +48,11 @@ impl Lab {
     /// Starts a machine that is off and unplugged.
     pub(super) fn boot(&self, switch: &Switch, machine: Machine) -> Result<()> {
         let is_capped = matches!(machine, Machine::Node(_) | Machine::Gateway(_));
-        let network = switch.plug_in(machine, self.layout().link_mbit.filter(|_| is_capped))?;
+        let network = switch.plug_in(
+            machine,
+            &self.layout().machines(),
+            self.layout().link_mbit.filter(|_| is_capped),
+        )?;
         let mut daemon = Command::new(&self.settings.program);
         daemon.args(role(machine).map(Role::as_str));
         if let Some(oddity) = self.layout().oddities.get(&machine) {

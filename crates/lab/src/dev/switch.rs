@@ -26,20 +26,33 @@ impl Switch {
     }
 
     /// Makes a fresh namespace for `machine`, as a boot would, and cables it to a port of the same name.
-    pub fn plug_in(&self, machine: Machine, link_mbit: Option<u32>) -> Result<Namespace> {
+    pub fn plug_in(
+        &self,
+        machine: Machine,
+        neighbours: &[Machine],
+        link_mbit: Option<u32>,
+    ) -> Result<Namespace> {
         let namespace = Namespace::create()?;
         namespace.tune(&[NO_IPV6, ("ipv4/conf/all/rp_filter", "0"), ("ipv4/conf/default/rp_filter", "0")])?;
         let (hardware, peer) = (machine.hardware_address(), namespace.path());
+        // What is sent to a dead machine must not be copied to every port, which in a large cluster would take
+        // most of the host. So nobody asks for addresses, and nodes, which always speak first, get no floods.
+        let flood = if matches!(machine, Machine::Node(_)) { "off" } else { "on" };
+        let know = |it: &Machine| {
+            format!("neighbour add {} lladdr {} dev eth0\n", it.address(), it.hardware_address())
+        };
+        let known: String = neighbours.iter().filter(|it| **it != machine).map(know).collect();
         self.0.run(
             Tool::Ip,
             &format!(
-                "link add {machine} master switch up type veth peer name eth0 address {hardware} netns {peer}"
+                "link add {machine} master switch up type veth peer name eth0 address {hardware} netns {peer}\n\
+                 link set {machine} type bridge_slave flood {flood}"
             ),
         )?;
         let (address, length) = (machine.address(), Machine::PREFIX_LENGTH);
         namespace.run(
             Tool::Ip,
-            &format!("link set lo up\naddress add {address}/{length} dev eth0\nlink set eth0 up"),
+            &format!("link set lo up\naddress add {address}/{length} dev eth0\nlink set eth0 up\n{known}"),
         )?;
         if let Some(mbit) = link_mbit {
             self.0.run(Tool::Tc, &rate_limit(&machine.to_string(), mbit))?;

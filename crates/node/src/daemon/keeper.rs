@@ -26,11 +26,13 @@ const PING_PRIMARY: Duration = Duration::from_millis(250);
 const PING_OTHERS: Duration = Duration::from_secs(1);
 /// Lateness is counted in these steps, and not by the clock, so a pause of the whole machine is one step.
 const STEP: Duration = Duration::from_millis(100);
+const STEPS_UNTIL_SLOW: u32 = 3;
 const STEPS_UNTIL_STUCK: u32 = 15;
-/// On an overloaded machine it is more likely waiting for a core. Its backups can still depose it sooner.
-const STEPS_UNTIL_STUCK_IN_OVERLOAD: u32 = 60;
 /// A process may hold the only other current copy in its memory, so it gets long to come back.
 const STEPS_UNTIL_KILLED: u32 = 300;
+/// On an overloaded machine a process is most likely waiting for a core, and restarting it would add to the load.
+/// So it gets this many times as long. Backups on other machines can still depose it sooner.
+const OVERLOAD_FACTOR: u32 = 4;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(10);
@@ -120,12 +122,11 @@ impl Keeper {
         let channel = &line.channel;
         // Loading a large image from disk takes as long as it takes, so pings start after the first report.
         channel.wait(Duration::MAX);
-        let (mut due, mut pinged, mut late_steps) = (Instant::now(), Instant::now(), None);
+        let (mut due, mut late_steps) = (Instant::now(), None);
         loop {
             while channel.wait(due.saturating_duration_since(Instant::now())) {
                 let Ok(Some((notice, _))) = channel.try_receive() else { return Ok(()) };
                 if matches!(notice, Notice::Pong(_)) {
-                    self.daemon.overload.note_answer(self.hosted.service, pinged, Instant::now());
                     late_steps = None;
                 }
                 self.handle(notice)?;
@@ -136,8 +137,7 @@ impl Keeper {
             }
             match late_steps {
                 None => {
-                    pinged = Instant::now();
-                    self.hosted.tell(&Order::Ping { overloaded: self.daemon.overload.holds(pinged) });
+                    self.hosted.tell(&Order::Ping { overloaded: self.daemon.overload.holds(Instant::now()) })
                 }
                 Some(steps) => self.judge_lateness(&line, steps)?,
             }
@@ -167,15 +167,18 @@ impl Keeper {
     }
 
     fn judge_lateness(&self, line: &Line, steps: u32) -> Result<()> {
-        if steps >= STEPS_UNTIL_KILLED {
-            bail!("its process has not answered for {:?}", STEP * steps);
-        }
-        let overloaded = self.daemon.overload.holds(Instant::now());
-        let patience = if overloaded { STEPS_UNTIL_STUCK_IN_OVERLOAD } else { STEPS_UNTIL_STUCK };
         let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         let stopped =
             matches!(rustix::process::waitid(WaitId::PidFd(line.pidfd.as_fd()), options), Ok(Some(_)));
-        if stopped || steps >= patience {
+        let (overload, now) = (&self.daemon.overload, Instant::now());
+        if steps >= STEPS_UNTIL_SLOW && !stopped {
+            overload.note_slow(self.hosted.service, now);
+        }
+        let factor = if overload.holds(now) { OVERLOAD_FACTOR } else { 1 };
+        if steps >= STEPS_UNTIL_KILLED * factor {
+            bail!("its process has not answered for {:?}", STEP * steps);
+        }
+        if stopped || steps >= STEPS_UNTIL_STUCK * factor {
             self.set_condition(Condition::Stuck);
         }
         Ok(())

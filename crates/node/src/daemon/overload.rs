@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use wire::ServiceId;
 
-const SLOW_ANSWER: Duration = Duration::from_millis(250);
 const REMEMBERED_FOR: Duration = Duration::from_secs(5);
 const SEVERAL: usize = 2;
 
@@ -18,13 +17,11 @@ pub(super) struct Overload {
 }
 
 impl Overload {
-    pub fn note_answer(&self, service: ServiceId, asked: Instant, now: Instant) {
-        if now - asked >= SLOW_ANSWER {
-            let mut slow = self.slow.lock();
-            slow.retain(|(other, _)| *other != service);
-            slow.insert(0, (service, now));
-            slow.truncate(SEVERAL);
-        }
+    pub fn note_slow(&self, service: ServiceId, now: Instant) {
+        let mut slow = self.slow.lock();
+        slow.retain(|(other, _)| *other != service);
+        slow.insert(0, (service, now));
+        slow.truncate(SEVERAL);
     }
 
     pub fn holds(&self, now: Instant) -> bool {
@@ -38,13 +35,10 @@ mod tests {
 
     #[test]
     fn it_takes_two_slow_replicas_and_soon_passes() {
-        let (overload, asked) = (Overload::default(), Instant::now());
-        let now = asked + SLOW_ANSWER;
-        for (service, answered) in [(1, now), (1, now), (2, asked)] {
-            overload.note_answer(ServiceId(service), asked, answered);
-        }
+        let (overload, now) = (Overload::default(), Instant::now());
+        (0..3).for_each(|_| overload.note_slow(ServiceId(1), now));
         assert!(!overload.holds(now));
-        overload.note_answer(ServiceId(2), asked, now);
+        overload.note_slow(ServiceId(2), now);
         assert!(overload.holds(now) && !overload.holds(now + REMEMBERED_FOR));
     }
 }

@@ -10,9 +10,7 @@ const THREADS_PER_NODE: u64 = 20;
 
 pub fn check_room(nodes: u16, services: u32) -> Result<()> {
     let nodes = u64::from(nodes);
-    require("kernel.pid_max", u64::from(services) * THREADS_PER_SERVICE + nodes * THREADS_PER_NODE)?;
-    // With its table of neighbours full, Linux drops packets as though the network had failed.
-    require("net.ipv4.neigh.default.gc_thresh3", nodes * nodes)
+    require("kernel.pid_max", u64::from(services) * THREADS_PER_SERVICE + nodes * THREADS_PER_NODE)
 }
 
 fn require(setting: &str, least: u64) -> Result<()> {
