@@ -20,6 +20,8 @@ const HEADER: Envelope<0> = Envelope(b'C');
 /// The most that the log's flush can find ahead of it, when there is no hurry.
 const GENTLE_STEP: usize = 256 << 10;
 const HURRIED_STEP: usize = 4 << 20;
+/// A smaller checkpoint gains too little from being written over an old one to pay for keeping that.
+const WORTH_A_SPARE: u64 = 16 << 20;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Header {
@@ -65,6 +67,9 @@ pub fn write(
     let size = out.offset + out.waiting.len() as u64;
     out.file.trim(size)?;
     disk.publish(out.file, SPARE, NAME)?;
+    if size < WORTH_A_SPARE && disk.path(SPARE).exists() {
+        disk.remove(SPARE)?;
+    }
     Ok(Some(size))
 }
 
