@@ -19,6 +19,10 @@ use crate::replay::{Flow, KEPT_FOR, Replay};
 /// With no grant for this long, the primary is asked for one. After as long again, all replicas are.
 const FIRST_ASK: Duration = Duration::from_millis(100);
 const LAST_ASK: Duration = Duration::from_millis(400);
+/// When many services are late at once, their machines are busy, and each question would be more work for
+/// three of them. So questions are at least this much further apart for each service that is late, up to a limit.
+const RESTRAINT: Duration = Duration::from_millis(1);
+const MOST_RESTRAINT: Duration = Duration::from_millis(800);
 /// After a silence this long, clients are backing off, so what they sent is replayed.
 const OUTAGE: Duration = Duration::from_millis(600);
 /// A way that was chosen or used this recently isn't left just because another works too.
@@ -77,7 +81,10 @@ struct Hop {
 struct Wait {
     first_need: Moment,
     last_need: Moment,
+    /// Or the first need, until there has been one.
+    last_ask: Moment,
     next_ask: Moment,
+    is_late: bool,
     asks: u32,
 }
 
@@ -184,6 +191,11 @@ impl Forwarder {
         Some((*headers.destination.ip(), packet))
     }
 
+    /// Whether its primary has let the time for a grant pass.
+    pub fn is_late(&self) -> bool {
+        self.wait.is_some_and(|wait| wait.is_late)
+    }
+
     pub fn deadline(&self) -> Option<Moment> {
         let deadlines =
             [self.wait.map(|wait| wait.next_ask), self.replay.deadline(), self.late_acks.deadline()];
@@ -197,11 +209,19 @@ impl Forwarder {
             shared.counters.unleased += 1;
         }
         self.wait.take_if(|wait| now >= wait.last_need + KEPT_FOR);
-        if self.wait.is_some_and(|wait| now >= wait.next_ask) {
-            self.ask(now, shared);
+        let restraint = (RESTRAINT * shared.late_services).min(MOST_RESTRAINT);
+        if let Some(wait) = self.wait.as_mut().filter(|wait| now >= wait.next_ask) {
+            wait.is_late = true;
+            wait.next_ask = wait.last_ask + restraint;
+            if now >= wait.next_ask {
+                self.ask(now, shared);
+            }
         }
         let overdue = self.replay.take_overdue(now);
-        if let Some(hop) = self.hop.filter(|_| self.wait.is_none_or(|wait| now < wait.first_need + OUTAGE)) {
+        let may_be_loss = self
+            .wait
+            .is_none_or(|wait| (wait.first_need + restraint..wait.first_need + OUTAGE).contains(&now));
+        if let Some(hop) = self.hop.filter(|_| may_be_loss) {
             self.send_packets(now, shared, hop, overdue);
         }
     }
@@ -237,7 +257,9 @@ impl Forwarder {
         let wait = self.wait.get_or_insert(Wait {
             first_need: now,
             last_need: now,
+            last_ask: now,
             next_ask: now + FIRST_ASK,
+            is_late: false,
             asks: 0,
         });
         wait.last_need = now;
@@ -266,7 +288,7 @@ impl Forwarder {
 
     fn ask(&mut self, now: Moment, shared: &mut Shared) {
         let Some(wait) = &mut self.wait else { return };
-        wait.asks = wait.asks.saturating_add(1);
+        (wait.asks, wait.last_ask) = (wait.asks.saturating_add(1), now);
         wait.next_ask = now + (FIRST_ASK * wait.asks.div_ceil(4)).min(LAST_ASK);
         if wait.asks > 1 || self.hop.is_none() {
             self.ask_everyone(now, shared);

@@ -67,6 +67,8 @@ pub(crate) struct Shared {
     pub counters: Counters,
     /// What the service at hand may keep for replay, given what the others keep.
     pub replay_room: usize,
+    /// How many other services are [late](Forwarder::is_late).
+    pub late_services: u32,
     addresses: FxHashMap<Ipv4Addr, ServiceId>,
     known_clients: FxHashSet<Ipv4Addr>,
     is_own_client: Box<dyn Fn(Ipv4Addr) -> bool + Send>,
@@ -100,6 +102,7 @@ impl Gateway {
             outbox: VecDeque::new(),
             counters: Counters::default(),
             replay_room: MAX_REPLAY_BYTES,
+            late_services: 0,
             addresses: FxHashMap::default(),
             known_clients: FxHashSet::default(),
             is_own_client: Box::new(is_own_client),
@@ -204,11 +207,13 @@ impl Gateway {
         }
     }
 
-    /// Works on one service, and then sees to its timer and its share of the replay memory.
+    /// Works on one service, and then sees to its timer and its part in what is shared.
     fn with<T>(&mut self, id: ServiceId, work: impl FnOnce(&mut Forwarder, &mut Shared) -> T) -> Option<T> {
         let forwarder = self.forwarders.get_mut(&id)?;
         self.shared.replay_room += forwarder.replay.bytes();
+        self.shared.late_services -= u32::from(forwarder.is_late());
         let outcome = work(forwarder, &mut self.shared);
+        self.shared.late_services += u32::from(forwarder.is_late());
         self.shared.replay_room -= forwarder.replay.bytes();
         if let Some(deadline) =
             forwarder.deadline().filter(|deadline| forwarder.timer.is_none_or(|at| *deadline < at))
@@ -240,6 +245,7 @@ impl Gateway {
         let Some(forwarder) = self.forwarders.remove(&id) else { return };
         self.shared.addresses.remove(&forwarder.service.address);
         self.shared.replay_room += forwarder.replay.bytes();
+        self.shared.late_services -= u32::from(forwarder.is_late());
         if let Some(at) = forwarder.timer {
             self.timers.remove(&(at, id));
         }

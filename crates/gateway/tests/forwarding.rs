@@ -183,3 +183,22 @@ fn a_segment_that_the_tunnel_lost_is_sent_again() {
     bench.gateway.advance(bench.now + Duration::from_millis(300));
     assert_eq!(bench.sent_packets(replica(1)), [request]);
 }
+
+#[test]
+fn the_more_services_are_late_the_more_seldom_each_is_asked() {
+    let asks_for_each_in_two_seconds = |services: u16| {
+        let Bench { mut gateway, mut now } = Bench::new(1);
+        for number in 1..=services {
+            let address = Ipv4Addr::from_bits(Ipv4Addr::from(SERVICE).to_bits() + u32::from(number));
+            let (id, nodes) = (ServiceId(number.into()), [(node(), replica(0))].into());
+            gateway.update(Update::Put(Service { id, address, nodes }));
+            gateway.handle_client(now, segment(CLIENT, address.octets(), SYN, 0, 0, b""));
+        }
+        for _ in 0..200 {
+            now = now + Duration::from_millis(10);
+            gateway.advance(now);
+        }
+        gateway.counters().searches / u64::from(services)
+    };
+    assert_eq!([1, 50, 1000].map(asks_for_each_in_two_seconds), [11, 11, 3]);
+}

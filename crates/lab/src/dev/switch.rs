@@ -39,7 +39,7 @@ impl Switch {
         // most of the host. So nobody asks for addresses, and nodes, which always speak first, get no floods.
         let flood = if matches!(machine, Machine::Node(_)) { "off" } else { "on" };
         let know = |it: &Machine| {
-            format!("neighbour add {} lladdr {} dev eth0\n", it.address(), it.hardware_address())
+            format!("neighbour replace {} lladdr {} dev eth0\n", it.address(), it.hardware_address())
         };
         let known: String = neighbours.iter().filter(|it| **it != machine).map(know).collect();
         self.0.run(
