@@ -25,6 +25,9 @@ pub struct Arguments {
     /// Resident, incompressible data, loaded beforehand
     #[arg(long, value_name = "SIZE", default_value = "2G", value_parser = dispatch::parse_size)]
     heap: u64,
+    /// Save without compressing. The compressor rewrites a table of 256 KiB all the time, which is shipped too
+    #[arg(long)]
+    uncompressed: bool,
     /// Measure Redis without Understudy
     #[arg(long, conflicts_with_all = ["epoch", "durability"])]
     native: bool,
@@ -57,8 +60,10 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         false => cluster.protect(&arguments.options, arguments.heap)?,
     };
     cluster.preload(target, arguments.heap)?;
+    let redis = Redis { cluster: &cluster, target };
+    redis.ask(&["config", "set", "rdbcompression", if arguments.uncompressed { "no" } else { "yes" }])?;
     for _ in 0..arguments.options.runs {
-        let save = measure(&Redis { cluster: &cluster, target }, arguments)?;
+        let save = measure(&redis, arguments)?;
         println!("{}", if arguments.options.json { serde_json::to_string(&save)? } else { save.to_string() });
     }
     Ok(())
