@@ -65,6 +65,7 @@ bench-programs: packages build
 	$(UNDERSTUDY) bench latency --program threads --connections 1000
 	$(UNDERSTUDY) bench save --native
 	$(UNDERSTUDY) bench save
+	$(UNDERSTUDY) bench save --uncompressed
 
 SEED = 1
 FAULTS = 1000

@@ -80,8 +80,8 @@ impl Platform {
         self.stopped(id).1.set_fpu(&self.stacks, fpu);
     }
 
-    /// Lets a stopped carrier run, until an [`Event::Stopped`] names it.
-    pub fn resume(&mut self, id: CarrierId, registers: &Registers) -> Result<()> {
+    /// Lets a stopped carrier run, until an [`Event::Stopped`] names it. One that `can_wait` goes to another core.
+    pub fn resume(&mut self, id: CarrierId, registers: &Registers, can_wait: bool) -> Result<()> {
         let (ticket, frame) = self.stopped(id);
         if self.process(id.process).is_ended {
             return Ok(());
@@ -90,7 +90,7 @@ impl Platform {
         frame.set_registers(&self.stacks, registers);
         let carrier = self.carrier_mut(id);
         carrier.state = State::Running { is_kicked: false };
-        if carrier.habit.computes() {
+        if can_wait || carrier.habit.computes() {
             self.listener.wake_elsewhere(ticket)
         } else {
             self.listener.wake(ticket)

@@ -1,8 +1,7 @@
 //! Which threads come first for the supervisor's time.
 //!
 //! Every trap of every thread goes through one supervisor. A thread that traps without end, as a child
-//! that saves the heap does, would take half of it from the threads that answer clients. It would also make
-//! every epoch large, and each answer waits for its epoch.
+//! that saves the heap does, would take half of it from the threads that answer clients.
 
 use std::time::Duration;
 
@@ -12,12 +11,12 @@ use state::Moment;
 
 /// A thread is judged by this many of its latest traps.
 const HISTORY: u32 = 1000;
-/// While clients are being served, background threads take turns of work and rest. Each epoch that they have a
-/// part in pays for all of their scratch memory, so that few should.
-const BURST: Duration = Duration::from_millis(1);
-const REST: Duration = Duration::from_millis(4);
-/// Clients are being served until the network has gone unused for this long.
-const LULL: Duration = Duration::from_millis(5);
+/// However busy the others are, background threads get one part in this many of the supervisor's time.
+const PARTS: u32 = 8;
+/// They can't save up, or owe, more than their part of this.
+const PERIOD: Duration = Duration::from_millis(4);
+/// What a trap takes before the supervisor sees it.
+const SWITCH: Duration = Duration::from_micros(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Rank {
@@ -47,6 +46,10 @@ impl Ranks {
         }
     }
 
+    pub fn any_serves(&self) -> bool {
+        self.0.values().any(|record| record.since_network < HISTORY)
+    }
+
     pub fn note_trap(&mut self, tid: Tid) {
         let record = self.0.entry(tid).or_insert(Record { since_network: HISTORY, since_blocking: 0 });
         record.since_network = record.since_network.saturating_add(1);
@@ -66,30 +69,17 @@ impl Ranks {
     }
 }
 
-/// When background threads may run. Only a run that ends in a trap uses it up: a thread that is started, and
-/// stopped for a cut before it has got anywhere, has not had its turn.
+/// When background threads may next run beside serving ones. Only traps that were served use it up: a thread
+/// that is started, and stopped for a cut before it has got anywhere, has not had its turn.
 #[derive(Default)]
 pub(crate) struct Allowance {
-    spent: Duration,
-    resumes: Moment,
-    lull_from: Moment,
+    pub resumes: Moment,
 }
 
 impl Allowance {
-    pub fn next_turn(&self) -> Moment {
-        self.resumes.min(self.lull_from)
-    }
-
-    pub fn note_network(&mut self, now: Moment) {
-        self.lull_from = now + LULL;
-    }
-
     pub fn spend(&mut self, from: Moment, until: Moment) {
-        self.spent += until - from;
-        if self.spent >= BURST {
-            self.resumes = until + REST;
-            self.spent = Duration::ZERO;
-        }
+        let long_ago = Moment(from.0.saturating_sub(PERIOD.as_nanos() as u64));
+        self.resumes = (self.resumes.max(long_ago) + (until - from + SWITCH) * PARTS).min(until + PERIOD);
     }
 }
 
@@ -98,15 +88,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn background_threads_rest_after_a_burst_unless_clients_fall_silent() {
-        let (mut allowance, now) = (Allowance::default(), Moment(0) + BURST);
-        allowance.note_network(now);
-        allowance.spend(Moment(0), Moment(0) + BURST / 2);
-        assert!(allowance.next_turn() <= now);
-        allowance.spend(Moment(0) + BURST / 2, now);
-        assert_eq!(allowance.next_turn(), now + REST);
-        allowance.spend(now + LULL, now + LULL + BURST);
-        assert!(allowance.next_turn() <= now + LULL + BURST);
+    fn background_threads_get_their_part_of_the_time_whatever_a_trap_costs() {
+        for cost in [Duration::from_micros(5), Duration::from_micros(300)] {
+            let (mut allowance, mut now, mut spent) = (Allowance::default(), Moment(0), Duration::ZERO);
+            while spent < Duration::from_secs(1) {
+                allowance.spend(now, now + cost);
+                (now, spent) = (allowance.resumes.max(now + cost), spent + cost + SWITCH);
+            }
+            assert_eq!((now - Moment(0)).as_secs_f64().round(), f64::from(PARTS));
+        }
     }
 
     #[test]

@@ -25,7 +25,6 @@ pub(crate) struct Turn {
     pub carrier: CarrierId,
     /// If others are waiting by then.
     pub ends: Moment,
-    pub resumed: Moment,
     /// Since when it has run without the kernel being told.
     pub unreported_since: Moment,
     /// Whether it has been asked to stop, so that the kernel must hear of its next stop.
@@ -73,9 +72,15 @@ impl RunQueue {
         self.running.iter().any(|turn| self.ranks.of(turn.tid) != Rank::Background)
     }
 
+    /// Whether a thread works in the background of a program that has clients.
+    pub fn is_beside_clients(&self, tid: Tid) -> bool {
+        self.ranks.of(tid) == Rank::Background && self.ranks.any_serves()
+    }
+
     /// When a thread may next have the supervisor's attention.
     pub fn permits(&self, tid: Tid, now: Moment) -> Moment {
-        if self.ranks.of(tid) == Rank::Background { now.max(self.allowance.next_turn()) } else { now }
+        let gives_way = self.ranks.of(tid) == Rank::Background && self.is_serving();
+        if gives_way { now.max(self.allowance.resumes) } else { now }
     }
 
     /// The next thread to run, if a CPU is free.
@@ -110,11 +115,11 @@ impl RunQueue {
         (!self.waiting.is_empty()).then_some(turn.ends)
     }
 
-    /// When the next running thread is due for a kick, or a waiting one for a CPU.
+    /// When the next running thread is due for a kick, or a waiting one for a CPU beside it.
     pub fn deadline(&self, now: Moment) -> Option<Moment> {
         let unkicked = self.running.iter().filter(|turn| !turn.is_kicked);
         let start = self.next_start(now).map(|(_, at)| at);
-        unkicked.filter_map(|turn| start.or(self.end_of(turn))).min().or(start.filter(|at| *at > now))
+        unkicked.filter_map(|turn| start.or(self.end_of(turn))).min()
     }
 
     /// Gives the carriers whose time is up, each once.

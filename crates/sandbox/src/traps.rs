@@ -113,15 +113,7 @@ impl Sandbox {
     ) -> Result<(), Error> {
         match self.host.run_thread(tid, self.kernel.space_of(tid), registers)? {
             Some(carrier) => {
-                let resumed = self.host.now();
-                self.host.queue.running.push(Turn {
-                    tid,
-                    carrier,
-                    ends,
-                    resumed,
-                    unreported_since,
-                    is_kicked: false,
-                })
+                self.host.queue.running.push(Turn { tid, carrier, ends, unreported_since, is_kicked: false })
             }
             None => self.report_in_place(tid, Trap::Wrecked),
         }
@@ -136,7 +128,7 @@ impl Sandbox {
         let is_charged = stop != Stop::Kicked && self.host.queue.ranks.of(tid) == Rank::Background;
         self.serve_turn(turn, space, stop, now)?;
         if is_charged {
-            self.host.queue.allowance.spend(turn.resumed, self.host.clock.now());
+            self.host.queue.allowance.spend(now, self.host.clock.now());
         }
         Ok(())
     }
@@ -171,7 +163,6 @@ impl Sandbox {
         self.host.check()?;
         if self.kernel.network_transfers() != transfers {
             self.host.queue.ranks.note_network(tid);
-            self.host.queue.allowance.note_network(now);
         }
         match next {
             Next::Resume if keeps_turn && !self.host.queue.benched.contains(&tid) => {

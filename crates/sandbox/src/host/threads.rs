@@ -50,7 +50,7 @@ impl Host {
         if let Some(id) = carrier {
             self.carrier_mut(space, id).is_busy = true;
             self.ran_since_collected.insert(tid);
-            self.platform.resume(id, registers)?;
+            self.platform.resume(id, registers, self.queue.is_beside_clients(tid))?;
         }
         Ok(carrier)
     }
