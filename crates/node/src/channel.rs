@@ -25,7 +25,7 @@ pub(crate) const MAX_LOG: usize = 48 << 10;
 
 /// One run of one replica process. Chosen at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Life(pub u32);
+pub struct Life(pub u32);
 
 /// What heartbeats say of the service's replica on another node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

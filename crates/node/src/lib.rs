@@ -26,5 +26,11 @@ pub use process::run_replica;
 pub use report::{Counters, Exit, Logs, MemberReport, ProgramState, ReplicaRole, Report, Surviving, Usage};
 pub use timings::Timings;
 
+/// What nodes say to each other, besides [`replica::Message`]. Stored fixtures guard these encodings.
+pub mod messages {
+    pub use crate::daemon::Beat;
+    pub use crate::process::{Heading, Offer, Piece};
+}
+
 /// The hidden subcommand of this executable that must call [`run_replica`].
 pub const REPLICA_SUBCOMMAND: &str = "replica";

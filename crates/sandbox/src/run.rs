@@ -101,6 +101,11 @@ impl Sandbox {
         self.host.queue.is_idle()
     }
 
+    /// Whether every thread is waiting for something, those in the background too.
+    pub fn is_asleep(&self) -> bool {
+        self.host.queue.is_empty()
+    }
+
     pub fn set_dirty_mark(&mut self, bytes: u64) {
         self.announced.dirty &= bytes <= self.dirty_mark;
         self.dirty_mark = bytes;

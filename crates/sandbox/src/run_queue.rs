@@ -64,6 +64,10 @@ impl RunQueue {
         self.runnable().all(|rank| rank == Rank::Background)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.runnable().next().is_none()
+    }
+
     pub fn is_serving(&self) -> bool {
         self.runnable().any(|rank| rank == Rank::Serving)
     }

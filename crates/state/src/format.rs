@@ -13,7 +13,7 @@ const FORMATS: &[Format] = &[Format { version: StateVersion(1), translation: Non
 
 /// The one record whose encoding never changes.
 const STAMP: RecordKey = RecordKey { kind: Kind(0), id: 0, part: 0 };
-/// Later kinds are the node's. Backups read them too, so they change only with the protocol's version.
+/// Later kinds are the node's. Backups read them too, whatever their release, so they never change.
 const VERSIONED_KINDS: std::ops::Range<u8> = 1..160;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

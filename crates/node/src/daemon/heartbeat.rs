@@ -26,8 +26,8 @@ use crate::{NodeAddress, ReplicaRole};
 
 type Pulses = Vec<(ServiceId, Pulse)>;
 
-#[derive(Serialize, Deserialize)]
-struct Beat {
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Beat {
     /// Counts the beats to one node, so that it can tell how many are lost.
     serial: u8,
     /// By the sender's [`uptime`], so that the receiver can tell when beats begin to take longer.

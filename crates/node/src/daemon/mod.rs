@@ -30,6 +30,7 @@ use image::BlobStore;
 use parking_lot::Mutex;
 use wire::{Credentials, NodeId, ServiceId};
 
+pub use self::heartbeat::Beat;
 use self::hosted::Hosted;
 pub use self::machine::{can_hide_cpu_features, cpu_features};
 use crate::channel::{Answer, Order, Question};

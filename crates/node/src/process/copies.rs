@@ -30,14 +30,14 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const CHUNKS_AHEAD: usize = 8;
 const NICENESS: i32 = 10;
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct CopyRequest {
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CopyRequest {
     /// The index of the receiver's image, or 0 for everything.
     pub since: u64,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Offer {
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Offer {
     mark: Mark,
     blobs: Vec<ContentHash>,
     /// At most about this much follows.

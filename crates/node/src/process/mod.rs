@@ -44,12 +44,14 @@ use wire::{Credentials, NodeId, ServiceId, Term};
 
 use self::blobs::BlobGate;
 use self::checkpoint_turns::CheckpointTurns;
+pub use self::copies::Offer;
 use self::copies::{Copies, Import};
 use self::disk::Disk;
 use self::files::FilesRequest;
 use self::gateways::Gateways;
 use self::large_files::LargeFiles;
-use self::links::{Heading, Links, Shortcut};
+pub use self::links::{Heading, Piece};
+use self::links::{Links, Shortcut};
 use self::program::Program;
 pub(crate) use self::records::LOG_BYTES;
 use self::reporting::Reporting;

@@ -171,7 +171,7 @@ impl Program {
         sandbox.set_dirty_mark(self.pacing.dirty_mark(self.backpressure.full_epoch()));
         let deadline = deadline.into_iter().chain(self.ledger.restart_at).min();
         let attention = sandbox.run(deadline, interrupt)?;
-        self.is_warming_up = self.is_warming_up && !sandbox.is_idle();
+        self.is_warming_up = self.is_warming_up && !sandbox.is_asleep();
         Ok(Some(attention))
     }
 

@@ -13,8 +13,8 @@ use crate::channel::Life;
 use crate::process::copies::CopyRequest;
 
 /// Starts each frame. In `Message`, the rest of the frame is the payload.
-#[derive(Serialize, Deserialize)]
-pub(in crate::process) enum Heading {
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Heading {
     /// Opens a link, each way.
     Link(Greeting),
     /// Opens a connection for one copy.
@@ -37,8 +37,8 @@ pub(in crate::process) enum Heading {
     Heavy,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(in crate::process) struct Greeting {
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Greeting {
     pub life: Life,
     pub placement: Placement,
     pub shortcut_port: u16,

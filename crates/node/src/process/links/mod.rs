@@ -22,9 +22,11 @@ use replica::{Message, Urgency};
 use wire::tls::{self, Connection, Route};
 use wire::{Credentials, NodeId, Role, ServiceId};
 
+pub(super) use self::heading::Arrived;
 use self::heading::Greeting;
-pub(super) use self::heading::{Arrived, Heading};
+pub use self::heading::Heading;
 use self::peer::{Link, Peer};
+pub use self::shortcut::Piece;
 pub(super) use self::shortcut::Shortcut;
 use crate::channel::{Life, Verdict};
 use crate::uplink::Uplink;

@@ -24,12 +24,12 @@ const BURST: usize = 64;
 const REMEMBERED: usize = 256;
 
 /// Names a message that goes both ways. Chosen at random.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(in crate::process) struct Twin(u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Twin(u64);
 
 /// Comes before the part of a message that one datagram holds.
-#[derive(Serialize, Deserialize)]
-struct Piece {
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Piece {
     twin: Twin,
     /// A message that this one must not overtake.
     after: Option<Twin>,

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use image::store::{self, Store};
 use image::{BlobStore, Image, snapshot};
+use node::messages::{Beat, Heading, Offer, Piece};
 use rand::prelude::*;
 use sandbox::{ExitStatus, Sandbox, Setup};
 use serde::Serialize;
@@ -139,22 +140,31 @@ fn run_until(
 
 #[test]
 fn stored_messages_of_each_known_protocol_version_mean_what_they_did() {
-    let (link, tunnel) =
-        (Topic::Frame(Route::Replica(ServiceId(1))), |from, to| Topic::Tunnelled { from, to });
-    check_messages::<replica::Message>("between-replicas", link);
-    check_messages::<node::Placement>("placements", link);
-    check_messages::<node::ProgramState>("program-states", link);
-    check_messages::<Inbound>("from-gateways", tunnel(Role::Gateway, Role::Node));
-    check_messages::<Outbound>("to-gateways", tunnel(Role::Node, Role::Gateway));
+    let (route, tunnel) = (Route::Replica(ServiceId(1)), |from, to| Some(Topic::Tunnelled { from, to }));
+    let (link, between_nodes) = (Some(Topic::Frame(route)), tunnel(Role::Node, Role::Node));
+    check_messages::<Heading>("headings", link, &[]);
+    check_messages::<replica::Message>("between-replicas", link, &Heading::Message.encode());
+    check_messages::<Offer>("offers-of-copies", link, &[]);
+    check_messages::<Piece>("shortcuts", between_nodes, &route.encode());
+    check_messages::<Beat>("heartbeats", between_nodes, &[]);
+    check_messages::<Inbound>("from-gateways", tunnel(Role::Gateway, Role::Node), &[]);
+    check_messages::<Outbound>("to-gateways", tunnel(Role::Node, Role::Gateway), &[]);
+    // These travel inside epochs, where nothing translates them.
+    check_messages::<node::ProgramState>("program-states", None, &[]);
 }
 
-/// Each line of a fixture is an encoding in hexadecimal, and what it means.
-fn check_messages<T: Serialize + DeserializeOwned + Debug>(name: &str, topic: Topic) {
+/// Each line of a fixture is an encoding in hexadecimal, which starts with `opening`, and what it means.
+fn check_messages<T: Serialize + DeserializeOwned + Debug>(name: &str, topic: Option<Topic>, opening: &[u8]) {
     let file = |protocol: &Protocol| fixture(format!("protocol-{}/{name}.txt", protocol.version));
+    let encode = |message: &T| [opening, &postcard::to_stdvec(message).unwrap()].concat();
+    let describe = |message: &T| {
+        let digits = encode(message).into_iter().map(|byte| format!("{byte:02x}"));
+        format!("{} {message:?}", String::from_iter(digits))
+    };
     let newest = Protocol::newest();
     if is_rewriting() {
         fs::create_dir_all(file(&newest).parent().unwrap()).unwrap();
-        fs::write(file(&newest), samples::<T>()).unwrap();
+        fs::write(file(&newest), String::from_iter(samples().iter().map(|it| describe(it) + "\n"))).unwrap();
     }
     for protocol in Protocol::known() {
         let stored = fs::read_to_string(file(protocol)).unwrap();
@@ -163,8 +173,10 @@ fn check_messages<T: Serialize + DeserializeOwned + Debug>(name: &str, topic: To
             let digits = line.split_once(' ').unwrap().0;
             let byte = |at: usize| u8::from_str_radix(&digits[at..at + 2], 16).unwrap();
             let sent: Vec<u8> = (0..digits.len()).step_by(2).map(byte).collect();
-            let message: T = postcard::from_bytes(&protocol.read(topic, &sent).expect(line)).expect(CHANGED);
-            let sent_back = protocol.write(topic, &postcard::to_stdvec(&message).unwrap());
+            let read = topic.map_or(Some(sent.clone()), |topic| protocol.read(topic, &sent)).expect(line);
+            let message = postcard::from_bytes(read.strip_prefix(opening).expect(CHANGED)).expect(CHANGED);
+            let sent_back =
+                topic.map_or(Some(encode(&message)), |topic| protocol.write(topic, &encode(&message)));
             assert_eq!(sent_back, Some(sent), "{CHANGED}");
             // Fields may have been added or renamed since an older version.
             assert!(protocol.version < newest.version || describe(&message) == line, "{CHANGED}: {line}");
@@ -172,15 +184,10 @@ fn check_messages<T: Serialize + DeserializeOwned + Debug>(name: &str, topic: To
     }
 }
 
-fn describe(message: &(impl Serialize + Debug)) -> String {
-    let digits = postcard::to_stdvec(message).unwrap().into_iter().map(|byte| format!("{byte:02x}"));
-    format!("{} {message:?}", String::from_iter(digits))
-}
-
 /// Decodes random bytes, and keeps each message that has a variant or a field that no earlier one had.
 /// So a new kind of message is covered without anyone's having to list it.
-fn samples<T: Serialize + DeserializeOwned + Debug>() -> String {
-    let (mut random, mut words, mut lines) = (StdRng::seed_from_u64(1), BTreeSet::new(), String::new());
+fn samples<T: DeserializeOwned + Debug>() -> Vec<T> {
+    let (mut random, mut words, mut kept) = (StdRng::seed_from_u64(1), BTreeSet::new(), Vec::new());
     for _ in 0..1_000_000 {
         let bytes: [u8; 64] = std::array::from_fn(|_| match random.random_range(0..10) {
             0..2 => 0,
@@ -196,8 +203,8 @@ fn samples<T: Serialize + DeserializeOwned + Debug>() -> String {
             |it: &&str| it.trim_end_matches(':').chars().all(|it| it.is_ascii_alphabetic() || it == '_');
         words.extend(names.filter(is_name).map(str::to_owned));
         if words.len() > known {
-            lines += &(describe(&message) + "\n");
+            kept.push(message);
         }
     }
-    lines
+    kept
 }
