@@ -45,6 +45,10 @@ impl OpenPages {
         self.pages.len()
     }
 
+    pub fn contains(&self, name: PageName) -> bool {
+        self.pages.contains_key(&name)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (PageName, &OpenPage)> {
         self.pages.iter().map(|(name, open)| (*name, open))
     }

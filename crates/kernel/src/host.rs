@@ -36,6 +36,7 @@ pub trait Objects {
     fn read_object(&mut self, object: ObjectId, offset: u64, into: &mut [u8]);
     fn write_object(&mut self, object: ObjectId, offset: u64, bytes: &[u8]) -> Result<(), OutOfMemory>;
     /// Zeroes a range of bytes and frees its whole pages. The range may be mapped, and huge.
+    /// In a space's private memory it is whole pages.
     fn zero_object(&mut self, object: ObjectId, bytes: Range<u64>);
     /// Moves whole pages to a range of zeros that doesn't overlap them, leaving zeros. Neither is mapped.
     fn move_pages(&mut self, object: ObjectId, from: Range<u64>, to: u64);

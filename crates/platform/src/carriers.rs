@@ -6,6 +6,7 @@ use rustix::process::Pid;
 use crate::cores::Habit;
 use crate::error::Result;
 use crate::events::Event;
+use crate::fault_log::FaultLog;
 use crate::fpu::Fpu;
 use crate::frame::{Frame, KICK, Stack, Stop};
 use crate::layout::{MAX_CARRIERS, STACKS_SIZE};
@@ -21,6 +22,7 @@ pub struct CarrierId {
 
 pub(crate) struct Carrier {
     pub thread: Pid,
+    pub fault_log: Option<FaultLog>,
     stack: Stack,
     habit: Habit,
     state: State,
@@ -55,14 +57,17 @@ impl Platform {
             return Ok(None);
         };
         let thread = Pid::from_raw(thread as i32).expect("clone gave a thread's id");
+        let fault_log = self.can_draft().then(|| FaultLog::open(thread)).transpose();
         self.process_mut(process).carriers.push(Carrier {
             thread,
+            fault_log: None,
             stack,
             habit: Habit::default(),
             state: State::Starting,
         });
         self.introduce(thread.as_raw_pid(), Thread::Carrier(id))?;
         self.wait_until(process, |platform| !platform.carrier(id).is_running())?;
+        self.carrier_mut(id).fault_log = self.unless_dead(process, "log page faults", fault_log)?.flatten();
         Ok((!self.process(process).is_ended).then_some(id))
     }
 
@@ -155,6 +160,7 @@ impl Platform {
         if let State::Running { .. } = carrier.state {
             self.events.push_back(Event::Stopped(id, stop));
         }
+        self.glance_at(id);
         let process = self.process(id.process).pid;
         let carrier = self.carrier_mut(id);
         carrier.state = State::Stopped { ticket: heard.ticket, frame };
@@ -169,7 +175,7 @@ impl Platform {
         &self.process(id.process).carriers[id.index]
     }
 
-    fn carrier_mut(&mut self, id: CarrierId) -> &mut Carrier {
+    pub(crate) fn carrier_mut(&mut self, id: CarrierId) -> &mut Carrier {
         &mut self.process_mut(id.process).carriers[id.index]
     }
 

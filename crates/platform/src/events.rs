@@ -28,8 +28,10 @@ const MOST_DEFIANCE: u32 = 10;
 const MOST_GLANCES: u32 = 200;
 
 const TIMER: u64 = u64::MAX;
-/// Deadlines this many nanoseconds apart are the same one, read through different clocks.
-const TIMER_SLACK: u64 = 20_000;
+/// A deadline that the next trap is expected to meet has the timer this many nanoseconds behind it, at most.
+const BACKSTOP: u64 = 2_000_000;
+/// A timer that nothing needs is put off when it is this close.
+const IMMINENT: u64 = 300_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -45,6 +47,15 @@ impl Event {
             Event::Wrecked(process) => process,
         }
     }
+}
+
+/// When a wait must end, by [`host_clock`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deadline {
+    Never,
+    Exact(u64),
+    /// A thread is expected to trap by then. If none does, the wait may be up to 2 ms late.
+    Loose(u64),
 }
 
 /// What ended a wait, besides any events.
@@ -77,10 +88,11 @@ impl Watcher {
         epoll::add(&self.epoll, pidfd, epoll::EventData::new_u64(id.0 as u64), once).doing("watch a process")
     }
 
-    /// Setting a timer costs half as much as a trap, so an earlier one is left alone while threads run.
-    /// Being woken by it costs several traps, so it is put right before a sleep.
-    fn wake_by(&mut self, deadline: u64, is_idle: bool) -> Result<()> {
-        if self.armed_for.is_none_or(|armed| deadline < armed || is_idle && deadline > armed + TIMER_SLACK) {
+    /// In a virtual machine, setting a timer costs as much as two traps, and being woken by it far more.
+    /// So it is set only if it would otherwise be late, or is about to go off too early.
+    fn wake_by(&mut self, now: u64, deadline: u64) -> Result<()> {
+        let is_needless = |armed: u64| armed < now + IMMINENT && armed + IMMINENT < deadline;
+        if self.armed_for.is_none_or(|armed| deadline < armed || is_needless(armed)) {
             let it_value = timespec(Duration::from_nanos(deadline.max(1)));
             let once = Itimerspec { it_interval: Timespec::default(), it_value };
             rustix::time::timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)
@@ -96,22 +108,24 @@ impl Platform {
         self.events.pop_front()
     }
 
-    /// Sleeps until there may be an event, or `interrupt` is readable, or [`host_clock`] reaches
-    /// `deadline`. It may return early. `now` is a recent reading, and `is_idle` says that no carrier runs.
-    pub fn wait(
-        &mut self,
-        now: u64,
-        deadline: Option<u64>,
-        is_idle: bool,
-        interrupt: Option<BorrowedFd>,
-    ) -> Result<Woken> {
-        let mut timeout = None;
-        if !self.events.is_empty() || deadline.is_some_and(|deadline| deadline <= now) {
-            timeout = Some(Duration::ZERO);
-        } else if let Some(deadline) = deadline {
-            self.watcher.wake_by(deadline, is_idle)?;
+    /// Sleeps until there may be an event, or `interrupt` is readable, or the deadline comes. It may
+    /// return early. `now` is a recent reading of [`host_clock`].
+    pub fn wait(&mut self, now: u64, deadline: Deadline, interrupt: Option<BorrowedFd>) -> Result<Woken> {
+        let is_due = matches!(deadline, Deadline::Exact(at) | Deadline::Loose(at) if at <= now);
+        if is_due || !self.events.is_empty() {
+            return self.poll(interrupt, Some(Duration::ZERO));
         }
-        self.poll(interrupt, timeout)
+        match deadline {
+            Deadline::Never => {}
+            Deadline::Exact(at) => self.watcher.wake_by(now, at)?,
+            Deadline::Loose(at) => self.watcher.wake_by(now, at.max(now + BACKSTOP))?,
+        }
+        self.poll(interrupt, None)
+    }
+
+    /// Hears of a thread that has stopped already, if there is one.
+    pub fn listen(&mut self) -> Result<()> {
+        self.poll(None, Some(Duration::ZERO)).map(drop)
     }
 
     /// Serves notifications until a condition holds, or the process that it depends on is gone.

@@ -1,5 +1,7 @@
-//! A host process's mappings. They are only a cache of the program's memory map: any may be dropped.
+//! A host process's mappings. They are a cache of the program's memory map: any may be dropped, once its
+//! drafts have been collected.
 
+use std::io;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
 
@@ -18,14 +20,22 @@ pub struct Access {
     pub execute: bool,
 }
 
+/// How we learn of writes to a mapping of a memfd. Either way, holes in the file fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tracking {
+    /// Writes go to the file, and trap unless the page's protection has been lifted.
+    Trapped,
+    /// Writes go to drafts, which [`Platform::take_written`] finds.
+    Drafted,
+}
+
 #[derive(Clone, Debug)]
 pub struct Mapping {
     pub range: Range<u64>,
     pub file: LentFile,
     pub offset: u64,
     pub access: Access,
-    /// Whether holes in the file fault, and every page starts write-protected. Only for a memfd.
-    pub is_tracked: bool,
+    pub tracking: Option<Tracking>,
 }
 
 impl Platform {
@@ -46,25 +56,26 @@ impl Platform {
 
     /// Replaces whatever was in the range. The host may allow only 65,530 mappings in a process.
     pub fn map(&mut self, id: ProcessId, mapping: &Mapping) -> Result<()> {
-        let Mapping { range, file, offset, access, is_tracked } = mapping;
-        assert!(range.end <= abi::USER_TOP.0 && (*is_tracked || !access.write));
+        let Mapping { range, file, offset, access, tracking } = mapping;
+        assert!(range.end <= abi::USER_TOP.0 && (tracking.is_some() || !access.write));
         let (start, length) = (range.start, range.end - range.start);
         let write = if access.write { libc::PROT_WRITE } else { 0 };
         let execute = if access.execute { libc::PROT_EXEC } else { 0 };
         let protection = (libc::PROT_READ | write | execute) as u64;
 
         // A running thread must not get at the pages before they are tracked.
-        let in_two_steps = *is_tracked && self.process(id).is_running();
+        let in_two_steps = tracking.is_some() && self.process(id).is_running();
         let at_first = if in_two_steps { libc::PROT_NONE as u64 } else { protection };
-        let flags = (libc::MAP_SHARED | libc::MAP_FIXED) as u64;
+        let sharing = if *tracking == Some(Tracking::Drafted) { libc::MAP_PRIVATE } else { libc::MAP_SHARED };
+        let flags = (sharing | libc::MAP_FIXED | libc::MAP_NORESERVE) as u64;
         self.demand(
             id,
             "map memory",
             libc::SYS_mmap,
             &[start, length, at_first, flags, file.0 as u64, *offset],
         )?;
-        if *is_tracked {
-            self.track(id, |userfault| {
+        if let Some(tracking) = *tracking {
+            self.track(id, tracking, |userfault| {
                 userfault.register(range)?;
                 userfault.set_protected(range, true)
             })?;
@@ -80,19 +91,41 @@ impl Platform {
         self.demand(id, "unmap memory", libc::SYS_munmap, &[range.start, range.end - range.start]).map(drop)
     }
 
-    /// The range must lie within one tracked mapping.
-    pub fn set_write_protected(&mut self, id: ProcessId, range: Range<u64>, protected: bool) -> Result<()> {
-        self.track(id, |userfault| userfault.set_protected(&range, protected))
+    /// The range must lie within one mapping, which is tracked in that way.
+    pub fn protect(&mut self, id: ProcessId, range: Range<u64>, tracking: Tracking) -> Result<()> {
+        self.track(id, tracking, |userfault| userfault.set_protected(&range, true))
     }
 
-    fn track(&mut self, id: ProcessId, request: impl Fn(&Userfault) -> std::io::Result<()>) -> Result<()> {
+    /// The range must lie within one mapping whose writes are trapped.
+    pub fn unprotect(&mut self, id: ProcessId, range: Range<u64>) -> Result<()> {
+        self.track(id, Tracking::Trapped, |userfault| userfault.set_protected(&range, false))
+    }
+
+    fn track(
+        &mut self,
+        id: ProcessId,
+        tracking: Tracking,
+        request: impl Fn(&Userfault) -> io::Result<()>,
+    ) -> Result<()> {
         let process = self.process(id);
-        let Some(userfault) = process.userfault.as_ref().filter(|_| !process.is_ended) else { return Ok(()) };
-        let Err(cause) = request(userfault) else { return Ok(()) };
-        // The process may have died unnoticed. If so, a host call finds that out, and why.
-        match self.host_call(id, libc::SYS_sched_yield, &[])? {
-            Some(_) => Err(cause).doing("track writes"),
-            None => Ok(()),
+        let userfault = match tracking {
+            Tracking::Trapped => process.userfault.as_ref(),
+            Tracking::Drafted => process.drafting.as_ref().map(|drafting| &drafting.userfault),
+        };
+        let Some(userfault) = userfault.filter(|_| !process.is_ended) else { return Ok(()) };
+        self.unless_dead(id, "track writes", request(userfault)).map(drop)
+    }
+
+    /// A request about a process may fail because that has died unnoticed. A host call finds that out, and why.
+    pub(crate) fn unless_dead<T>(
+        &mut self,
+        id: ProcessId,
+        action: &'static str,
+        result: io::Result<T>,
+    ) -> Result<Option<T>> {
+        if result.is_err() && self.host_call(id, libc::SYS_sched_yield, &[])?.is_none() {
+            return Ok(None);
         }
+        result.map(Some).doing(action)
     }
 }

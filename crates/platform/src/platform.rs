@@ -11,11 +11,13 @@ use rustix::process::{
 
 use crate::carriers::{Carrier, CarrierId};
 use crate::cpu::CpuFeatures;
+use crate::drafts::{self, Drafting};
 use crate::error::{Doing, Error, Result};
 use crate::events::{Event, Watcher};
+use crate::fault_log::FaultLog;
 use crate::layout::{self, MAX_PROCESSES, PAGE, STACKS, STACKS_SIZE, STUB};
 use crate::listener::{HostCall, Listener, Notification, Ticket};
-use crate::memory::LentFile;
+use crate::memory::{LentFile, Tracking};
 use crate::shared::SharedMemory;
 use crate::template;
 use crate::userfault::{self, Userfault};
@@ -32,6 +34,7 @@ pub(crate) struct Process {
     pub control: Control,
     pub carriers: Vec<Carrier>,
     pub userfault: Option<Userfault>,
+    pub drafting: Option<Drafting>,
     /// Whether the owner still holds its id.
     pub is_wanted: bool,
     /// Whether it is dead or has been sent SIGKILL. Whatever is asked of it then does nothing.
@@ -81,6 +84,11 @@ pub struct Platform {
     /// The processes that we have not stopped, least recently used first.
     pub(crate) awake: VecDeque<ProcessId>,
     most_processes: usize,
+    /// The template's, if this host has all that drafts need.
+    pub(crate) proof_of_logging: Option<FaultLog>,
+    /// The processes that have suspects, and how many those have together.
+    pub(crate) suspected: Vec<ProcessId>,
+    pub(crate) suspects: u64,
 }
 
 impl Platform {
@@ -107,6 +115,9 @@ impl Platform {
             events: VecDeque::new(),
             awake: VecDeque::new(),
             most_processes: make_room_for_processes(),
+            proof_of_logging: drafts::can_reach(pid).then(|| FaultLog::open(pid).ok()).flatten(),
+            suspected: Vec::new(),
+            suspects: 0,
         };
         platform.adopt(TEMPLATE, pid, pidfd)?;
         platform.take_back(LentFile(template::LISTENER))?;
@@ -147,19 +158,28 @@ impl Platform {
         let stacks = [STACKS, STACKS_SIZE as u64, access, shared, file, offset];
         self.demand(id, "map signal stacks", libc::SYS_mmap, &stacks)?;
 
+        self.process_mut(id).userfault = Some(self.make_userfault(id, Tracking::Trapped)?);
+        if self.can_draft() {
+            let userfault = self.make_userfault(id, Tracking::Drafted)?;
+            self.process_mut(id).drafting = Some(Drafting::new(pid, userfault)?);
+        }
+        Ok(id)
+    }
+
+    fn make_userfault(&mut self, id: ProcessId, tracking: Tracking) -> Result<Userfault> {
         let made =
             self.demand(id, "make a userfaultfd", libc::SYS_userfaultfd, &[userfault::USER_MODE_ONLY])?;
         let theirs = LentFile(made.ok_or(Error::Killed)? as i32);
         let ours = rustix::process::pidfd_getfd(&self.process(id).pidfd, theirs.0, PidfdGetfdFlags::empty());
-        self.process_mut(id).userfault = Some(Userfault::new(ours.doing("hand over a userfaultfd")?)?);
         self.take_back(theirs)?;
-        Ok(id)
+        Userfault::new(ours.doing("hand over a userfaultfd")?, tracking)
     }
 
     /// Once this returns, the process will not touch memory again. Its teardown is not waited for.
     pub fn destroy_process(&mut self, id: ProcessId) -> Result<()> {
         self.halt(id)?;
         self.kill(id);
+        self.acquit(id);
         self.events.retain(|event| event.process() != id);
         self.awake.retain(|&awake| awake != id);
         self.process_mut(id).is_wanted = false;
@@ -182,6 +202,7 @@ impl Platform {
             control: Control::Due,
             carriers: Vec::new(),
             userfault: None,
+            drafting: None,
             is_wanted: true,
             is_ended: false,
             is_reaped: false,
@@ -276,8 +297,8 @@ fn reap(pidfd: OwnedFd) {
 fn make_room_for_processes() -> usize {
     let most = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
-    // A process takes two descriptors, and half are left for other uses. The template takes one place.
-    (most.unwrap_or(u64::MAX) as usize / 4).min(MAX_PROCESSES - 1)
+    // A process takes four descriptors, and half are left for other uses. The template takes one place.
+    (most.unwrap_or(u64::MAX) as usize / 8).min(MAX_PROCESSES - 1)
 }
 
 fn check_release(release: &str) -> Result<()> {

@@ -1,12 +1,14 @@
 //! userfaultfd: makes a host process fault on pages that are missing or write-protected.
 //!
-//! The faults arrive as SIGBUS, by the same road as system calls. Nobody reads the descriptor.
+//! The faults arrive as SIGBUS, by the same road as system calls. Nobody reads the descriptor. For drafts,
+//! the host resolves a write to a protected page by itself, and only remembers that there was one.
 
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use crate::error::{Error, Result};
+use crate::memory::Tracking;
 
 /// For `userfaultfd(2)`, which needs no privilege with this flag.
 pub(crate) const USER_MODE_ONLY: u64 = 1;
@@ -19,6 +21,7 @@ const API_VERSION: u64 = 0xaa;
 const FEATURE_MISSING_SHMEM: u64 = 1 << 5;
 const FEATURE_SIGBUS: u64 = 1 << 7;
 const FEATURE_PROTECT_SHMEM: u64 = 1 << 12;
+const FEATURE_RESOLVE_WRITES: u64 = 1 << 15;
 const REGISTER_MISSING: u64 = 1;
 const REGISTER_PROTECT: u64 = 2;
 const MODE_PROTECT: u64 = 1;
@@ -27,9 +30,10 @@ const MODE_DONT_WAKE: u64 = 2;
 pub(crate) struct Userfault(OwnedFd);
 
 impl Userfault {
-    pub fn new(descriptor: OwnedFd) -> Result<Self> {
+    pub fn new(descriptor: OwnedFd, tracking: Tracking) -> Result<Self> {
         let userfault = Self(descriptor);
-        let features = FEATURE_MISSING_SHMEM | FEATURE_SIGBUS | FEATURE_PROTECT_SHMEM;
+        let resolves = if tracking == Tracking::Drafted { FEATURE_RESOLVE_WRITES } else { 0 };
+        let features = FEATURE_MISSING_SHMEM | FEATURE_SIGBUS | FEATURE_PROTECT_SHMEM | resolves;
         match userfault.request(API, [API_VERSION, features, 0, 0]) {
             Ok(()) => Ok(userfault),
             Err(_) => Err(Error::Lacks("write protection of shared memory by userfaultfd")),

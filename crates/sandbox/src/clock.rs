@@ -1,6 +1,6 @@
 //! The service's clock. It runs with the host's, and goes on across a restore as if it had never stopped.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use platform::host_clock;
 use sabotage::Bug;
@@ -23,6 +23,8 @@ pub(crate) struct Clock {
     pub offset: u64,
     /// The time since 1970 at which the clock read zero.
     pub boot_time: Duration,
+    /// One moment, as `std` and this clock name it.
+    anchor: (Instant, Moment),
 }
 
 impl Clock {
@@ -40,11 +42,17 @@ impl Clock {
     }
 
     fn set_to(now: Moment, boot_time: Duration) -> Self {
-        Self { offset: now.0.wrapping_sub(host_clock()), boot_time }
+        let anchor = (Instant::now(), now);
+        Self { offset: now.0.wrapping_sub(host_clock()), boot_time, anchor }
     }
 
     pub fn now(self) -> Moment {
         Moment(host_clock().wrapping_add(self.offset))
+    }
+
+    /// The clock reads this no earlier than the instant.
+    pub fn moment_of(self, instant: Instant) -> Moment {
+        self.anchor.1 + instant.saturating_duration_since(self.anchor.0)
     }
 
     pub fn reading(self) -> Reading {

@@ -1,7 +1,7 @@
 //! Ending an epoch.
 
-use image::Image;
-use kernel::{ExitStatus, Host as _, Stream};
+use image::{Image, PAGE};
+use kernel::{ExitStatus, Stream};
 use state::{Format, Saved, StateVersion};
 use tcp::Mark;
 
@@ -29,7 +29,7 @@ impl Sandbox {
 
     /// At most how large the next epoch is, so far, with its console output.
     pub fn dirty_bytes(&self) -> u64 {
-        self.host.image.dirty_bytes() + self.host.console_bytes
+        self.host.image.dirty_bytes() + self.host.platform.suspects() * PAGE + self.host.console_bytes
     }
 
     /// Stops the threads and ends the epoch. They go on at the next `run`.
@@ -41,9 +41,10 @@ impl Sandbox {
     pub fn cut_with(&mut self, index: u64, finish: impl FnOnce(&mut Image, &Cut)) -> Result<Cut, Error> {
         self.stop_threads()?;
         self.host.check()?;
+        self.host.collect_drafts()?;
 
         let mut packets = Vec::new();
-        let mark = self.kernel.transmit(self.host.now(), &mut |packet| packets.push(packet.to_vec()));
+        let mark = self.kernel.transmit(self.host.read_clock(), &mut |packet| packets.push(packet.to_vec()));
         let mut cut = Cut {
             epoch: Vec::new(),
             packets,
@@ -75,7 +76,7 @@ impl Sandbox {
 
     /// The packets of this cut, and of every earlier one, have left.
     pub fn released(&mut self, mark: Mark) {
-        self.kernel.released(mark, self.host.now());
+        self.kernel.released(mark, self.host.read_clock());
     }
 
     fn exit_to_cut(&self) -> Option<ExitStatus> {

@@ -18,6 +18,8 @@ pub enum Error {
     SystemFile(io::Error),
     #[error("this machine's memory has a hardware error, under the program's address {0:#x}")]
     MemoryError(u64),
+    #[error("can't reach the program's memory: this machine may have run out of it")]
+    Unreachable,
     #[error(transparent)]
     Platform(#[from] platform::Error),
     #[error(transparent)]

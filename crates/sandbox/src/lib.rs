@@ -24,10 +24,11 @@ use std::time::Duration;
 
 pub use abi::Signal;
 use image::Image;
+use kernel::Kernel;
 pub use kernel::{ExitStatus, LaunchError, Stream};
-use kernel::{Host as _, Kernel};
 pub use platform::{
-    CpuFeatures, EmptyNetwork, give_up_counter, host_wall_clock, release_free_memory, run_in_real_time,
+    CpuFeatures, EmptyNetwork, FaultLog, give_up_counter, host_wall_clock, release_free_memory,
+    run_in_real_time,
 };
 use state::Format;
 pub use tcp::Mark;
@@ -54,6 +55,8 @@ pub struct Sandbox {
     was_busy: bool,
     /// When `run` last returned.
     left_at: state::Moment,
+    /// Until then the supervisor wakes on time, since a thread has lately run for long without a trap.
+    punctual_until: state::Moment,
     /// How many times in a row its share of the time has left it with clients waiting.
     shortfalls: u32,
     announced: Announced,
@@ -74,12 +77,12 @@ impl Sandbox {
 
     /// Takes an IP packet from outside.
     pub fn deliver(&mut self, packet: &[u8]) {
-        self.kernel.deliver(self.host.now(), packet);
+        self.kernel.deliver(self.host.read_clock(), packet);
     }
 
     /// Resets every connection with the outside. Listeners stay.
     pub fn reset_connections(&mut self) {
-        self.kernel.reset_connections(self.host.now());
+        self.kernel.reset_connections(self.host.read_clock());
     }
 
     /// How many bytes [`Sandbox::give_input`] should be given at most.

@@ -91,6 +91,7 @@ impl Sandbox {
 
     /// Starts the program again after it has exited, with the files that it left.
     pub fn restart(&mut self) -> Result<(), Error> {
+        self.host.read_clock();
         let launched = self.kernel.restart(&mut self.host, &self.setup.launch());
         self.host.check()?;
         launched?;
@@ -123,6 +124,7 @@ impl Sandbox {
     fn new(setup: Setup, kernel: Kernel, host: Host, format: Format) -> Self {
         Self {
             left_at: host.now(),
+            punctual_until: host.now(),
             shortfalls: 0,
             setup,
             kernel,

@@ -3,8 +3,9 @@
 use std::os::fd::BorrowedFd;
 use std::time::{Duration, Instant};
 
+use image::PAGE;
 use kernel::Host as _;
-use platform::Woken;
+use platform::{Deadline, Woken};
 use state::Moment;
 
 use crate::{Error, Sandbox};
@@ -20,6 +21,13 @@ const GREATEST_SHARE: u32 = 12;
 const SHORTFALLS_FOR_ONE_MORE: u32 = 8;
 /// Beyond this the caller was probably held up by the machine.
 const LONGEST_ABSENCE: Duration = Duration::from_micros(700);
+
+/// While threads trap more often than this, deadlines are looked at then, and need no timer of their own.
+const LONG_RUN: Duration = Duration::from_micros(300);
+const PUNCTUAL_FOR: Duration = Duration::from_millis(5);
+
+const TIME_TO_DIRTY_A_PAGE: Duration = Duration::from_micros(4);
+const SHORTEST_GLANCE: Duration = Duration::from_micros(200);
 
 /// Why [`Sandbox::run`] returned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,11 +54,11 @@ impl Sandbox {
     /// Serves the program and its timers, sleeping when there is nothing to do. This is the event loop's
     /// only sleep: pass the `mio::Poll`'s descriptor, and poll that with no timeout on `Interrupt`.
     pub fn run(&mut self, deadline: Option<Instant>, interrupt: BorrowedFd) -> Result<Attention, Error> {
-        let deadline = deadline.map(|deadline| self.moment_of(deadline));
+        let deadline = deadline.map(|deadline| self.host.clock.moment_of(deadline));
         self.run_undisturbed()?;
         loop {
             if let Some(attention) = self.take_turn(deadline, interrupt)? {
-                self.left_at = self.host.now();
+                self.left_at = self.host.read_clock();
                 return Ok(attention);
             }
         }
@@ -63,7 +71,7 @@ impl Sandbox {
         let end = now + (now - self.left_at).min(LONGEST_ABSENCE) * share;
         while now < end && self.host.queue.runs_foreground() && self.dirty_bytes() < self.dirty_mark {
             self.wait(now, Some(end), None)?;
-            now = self.catch_up()?;
+            now = self.host.now();
         }
         self.shortfalls = if self.host.queue.is_serving() { self.shortfalls.saturating_add(1) } else { 0 };
         Ok(())
@@ -76,8 +84,9 @@ impl Sandbox {
         deadline: Option<Instant>,
         interrupt: BorrowedFd,
     ) -> Result<Option<Attention>, Error> {
-        let deadline = deadline.map(|deadline| self.moment_of(deadline));
+        let deadline = deadline.map(|deadline| self.host.clock.moment_of(deadline));
         self.is_stepping = true;
+        self.catch_up()?;
         while self.host.queue.benched.is_empty() {
             if let Some(attention) = self.take_turn(deadline, interrupt)?
                 && self.host.queue.benched.is_empty()
@@ -112,40 +121,56 @@ impl Sandbox {
         self.host.paging.suit_epochs_of(bytes);
     }
 
-    /// Sleeps at most once, and serves what woke it.
+    /// Gives the news, if there is any, and otherwise waits once.
     fn take_turn(
         &mut self,
         deadline: Option<Moment>,
         interrupt: BorrowedFd,
     ) -> Result<Option<Attention>, Error> {
-        let now = self.catch_up()?;
         if let Some(news) = self.news() {
             return Ok(Some(news));
         }
-        let woken = self.wait(now, deadline, Some(interrupt))?;
-        let now = self.catch_up()?;
-        let is_due = deadline.is_some_and(|deadline| deadline <= now);
+        let woken = self.wait(self.host.now(), deadline, Some(interrupt))?;
+        let is_due = deadline.is_some_and(|deadline| deadline <= self.host.now());
         let outside = [(woken.interrupted, Attention::Interrupt), (is_due, Attention::Deadline)];
         Ok(outside.into_iter().find(|(happened, _)| *happened).map(|(_, attention)| attention))
     }
 
+    /// Sleeps at most once, and serves what woke it.
     fn wait(
         &mut self,
         now: Moment,
         deadline: Option<Moment>,
         interrupt: Option<BorrowedFd>,
     ) -> Result<Woken, Error> {
-        let wake_at =
-            [deadline, self.kernel.deadline(), self.host.queue.deadline(now)].into_iter().flatten().min();
+        let deadlines =
+            [deadline, self.kernel.deadline(), self.host.queue.deadline(now), self.next_glance(now)];
+        let wake_at = deadlines.into_iter().flatten().min();
         let (clock, is_idle) = (self.host.clock, self.host.queue.running.is_empty());
-        let wake_at = wake_at.map(|moment| clock.on_host(moment.max(now)));
-        Ok(self.host.platform.wait(clock.on_host(now), wake_at, is_idle, interrupt)?)
+        let wake_at = match wake_at.map(|moment| clock.on_host(moment.max(now))) {
+            None => Deadline::Never,
+            Some(at) if is_idle || now < self.punctual_until => Deadline::Exact(at),
+            Some(at) => Deadline::Loose(at),
+        };
+        let woken = self.host.platform.wait(clock.on_host(now), wake_at, interrupt)?;
+        let later = self.catch_up()?;
+        if !is_idle && later - now > LONG_RUN {
+            self.punctual_until = later + PUNCTUAL_FOR;
+        }
+        Ok(woken)
+    }
+
+    /// Writes to drafts don't trap, so we look when running threads could first have filled the epoch.
+    fn next_glance(&self, now: Moment) -> Option<Moment> {
+        let pages = self.dirty_mark.saturating_sub(self.dirty_bytes()) / PAGE;
+        let time = (TIME_TO_DIRTY_A_PAGE * pages.min(u32::MAX.into()) as u32).max(SHORTEST_GLANCE);
+        (self.host.platform.can_draft() && !self.host.queue.running.is_empty()).then(|| now + time)
     }
 
     /// Serves the threads that have stopped and the timers that are due, and starts the threads that can run.
     fn catch_up(&mut self) -> Result<Moment, Error> {
-        self.serve_events()?;
-        let now = self.host.now();
+        self.host.queue.running.iter().for_each(|turn| self.host.platform.glance_at(turn.carrier));
+        let now = if self.serve_events()? { self.host.now() } else { self.host.read_clock() };
         if self.kernel.deadline().is_some_and(|deadline| deadline <= now) {
             self.kernel.advance(now);
         }
@@ -164,10 +189,5 @@ impl Sandbox {
             return Some(Attention::Dirty);
         }
         None
-    }
-
-    fn moment_of(&self, instant: Instant) -> Moment {
-        let left = instant.saturating_duration_since(Instant::now());
-        self.host.now() + left
     }
 }

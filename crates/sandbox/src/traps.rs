@@ -45,6 +45,11 @@ impl Sandbox {
     /// Stops every thread, and tells the kernel where each is.
     pub(crate) fn stop_threads(&mut self) -> Result<(), Error> {
         self.is_cutting = true;
+        // A thread that shares our core has usually stopped by the time that we run.
+        if !self.host.queue.running.is_empty() {
+            self.host.platform.listen()?;
+            self.serve_events()?;
+        }
         self.kick_all();
         while let Some(&Turn { carrier, .. }) = self.host.queue.running.first() {
             self.host.platform.halt_carrier(carrier)?;
@@ -60,8 +65,11 @@ impl Sandbox {
         }
     }
 
-    pub(crate) fn serve_events(&mut self) -> Result<(), Error> {
+    /// Says whether there were any.
+    pub(crate) fn serve_events(&mut self) -> Result<bool, Error> {
+        let mut any = false;
         while let Some(event) = self.host.platform.next_event() {
+            any = true;
             match event {
                 Event::Stopped(carrier, stop) => self.serve_stop(carrier, stop)?,
                 Event::Wrecked(process) => {
@@ -78,7 +86,7 @@ impl Sandbox {
             }
             self.host.check()?;
         }
-        Ok(())
+        Ok(any)
     }
 
     fn is_held(&self) -> bool {
@@ -111,7 +119,12 @@ impl Sandbox {
         ends: Moment,
         unreported_since: Moment,
     ) -> Result<(), Error> {
-        match self.host.run_thread(tid, self.kernel.space_of(tid), registers)? {
+        let space = self.kernel.space_of(tid);
+        if self.host.over_limit.remove(&space) {
+            self.report_in_place(tid, Trap::OutOfMemory);
+            return Ok(());
+        }
+        match self.host.run_thread(tid, space, registers)? {
             Some(carrier) => {
                 self.host.queue.running.push(Turn { tid, carrier, ends, unreported_since, is_kicked: false })
             }
@@ -122,7 +135,7 @@ impl Sandbox {
     }
 
     fn serve_stop(&mut self, carrier: CarrierId, stop: Stop) -> Result<(), Error> {
-        let now = self.host.now();
+        let now = self.host.read_clock();
         let Some((tid, space)) = self.host.take_stop(carrier, now) else { return Ok(()) };
         let turn = self.host.queue.end_turn(tid).expect("a thread on a busy carrier has a turn");
         let is_charged = stop != Stop::Kicked && self.host.queue.ranks.of(tid) == Rank::Background;

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use image::GRANULE;
 use kernel::SpaceId;
+use platform::Tracking;
 use state::ObjectId;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,12 +16,18 @@ pub(crate) struct Window {
     pub range: Range<u64>,
     /// The object and the offset at the window's start. Nothing for a blob.
     pub shows: Option<(ObjectId, u64)>,
+    /// Whether writes go to drafts, and not to the image.
+    pub is_drafted: bool,
 }
 
 impl Window {
+    pub fn tracking(&self) -> Option<Tracking> {
+        self.shows.map(|_| if self.is_drafted { Tracking::Drafted } else { Tracking::Trapped })
+    }
+
     fn part(&self, range: Range<u64>) -> Window {
         let shows = self.shows.map(|(object, offset)| (object, offset + (range.start - self.range.start)));
-        Window { range, shows }
+        Window { range, shows, ..*self }
     }
 }
 
@@ -42,6 +49,15 @@ impl Windows {
 
     pub fn at(&self, space: SpaceId, address: u64) -> Option<&Window> {
         self.ending_above(space, address).next().filter(|window| window.range.start <= address)
+    }
+
+    /// The parts of a range where there may be drafts. Each lies within one window.
+    pub fn drafted(&self, space: SpaceId, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let overlapping =
+            self.ending_above(space, range.start).take_while(move |it| it.range.start < range.end);
+        overlapping
+            .filter(|window| window.is_drafted)
+            .map(move |window| window.range.start.max(range.start)..window.range.end.min(range.end))
     }
 
     /// The most of `range` around `address`, which is in no window, that is in no window.
@@ -103,8 +119,9 @@ mod tests {
     #[test]
     fn an_object_is_found_in_every_space_that_maps_it_after_a_window_is_split() {
         let mut windows = Windows::default();
-        windows.insert(SpaceId(1), Window { range: 0x10000..0x18000, shows: Some((OBJECT, 0x1000)) });
-        windows.insert(SpaceId(2), Window { range: 0x40000..0x42000, shows: Some((OBJECT, 0x3000)) });
+        let window = |range, offset| Window { range, shows: Some((OBJECT, offset)), is_drafted: false };
+        windows.insert(SpaceId(1), window(0x10000..0x18000, 0x1000));
+        windows.insert(SpaceId(2), window(0x40000..0x42000, 0x3000));
         assert!(windows.remove(SpaceId(1), &(0x12000..0x13000)));
 
         let places: Vec<_> = windows.showing(OBJECT, 0x2000..0x6000).collect();

@@ -10,7 +10,7 @@ use crate::epoch::{EPOCH, Encoding, Op};
 use crate::open::{Keep, OpenPage, PageName};
 use crate::packing::Packer;
 use crate::undo::{Undo, UndoLog};
-use crate::{Pages, ZERO_PAGE, records};
+use crate::{Page, Pages, ZERO_PAGE, records};
 
 /// Room for a typical epoch, so that it is allocated once.
 const USUAL_SIZE: usize = 8 << 10;
@@ -69,26 +69,34 @@ impl Outbox {
     ) -> bool {
         let (object, page) = name;
         let now = contents.frame(object, page).expect("an open page has a frame").bytes();
-        let before = open.twin.as_deref().unwrap_or(&ZERO_PAGE);
-        if now == before {
-            return false;
+        let Some(changes) = self.ship_changes(name, open.twin.as_deref(), now) else { return false };
+        if keep == Keep::Twin {
+            changes.apply(&mut **open.twin.get_or_insert_with(|| Box::new(ZERO_PAGE)));
         }
+        let stamp = contents.stamp;
+        let (granule, page, _) = contents.granule(object, page);
+        granule.stamp(page, stamp);
+        true
+    }
 
+    /// Ships what differs between two versions of a page, if anything does. `None` stands for zeros.
+    pub fn ship_changes(&mut self, name: PageName, before: Option<&Page>, now: &Page) -> Option<Runs<'_>> {
+        let (object, page) = name;
         self.new_runs.clear();
         self.old_runs.clear();
-        diff::changes(before, now, |range| {
+        diff::changes(before.unwrap_or(&ZERO_PAGE), now, |range| {
             diff::push_run(&mut self.new_runs, now, range.clone());
-            if open.twin.is_some() {
+            if let Some(before) = before {
                 diff::push_run(&mut self.old_runs, before, range);
             }
         });
-        self.undo.push(match open.twin {
+        if self.new_runs.is_empty() {
+            return None;
+        }
+        self.undo.push(match before {
             Some(_) => Undo::Patch { object, page, runs: self.old_runs[..].into() },
             None => Undo::Zero { object, pages: page..page + 1 },
         });
-        if keep == Keep::Twin {
-            Runs(&self.new_runs).apply(&mut **open.twin.get_or_insert_with(|| Box::new(ZERO_PAGE)));
-        }
 
         if self.encoding == Encoding::WholePages {
             self.new_runs.clear();
@@ -97,10 +105,7 @@ impl Outbox {
         if !sabotage::strikes_now_and_then(Bug::SkipDirtyPage) {
             envelope::push(&mut self.bytes, &Op::Patch { object, page, runs: Runs(&self.new_runs) });
         }
-        let stamp = contents.stamp;
-        let (granule, page, _) = contents.granule(object, page);
-        granule.stamp(page, stamp);
-        true
+        Some(Runs(&self.new_runs))
     }
 
     pub fn ship_record(&mut self, key: RecordKey, before: Option<&[u8]>, value: &[u8]) {

@@ -12,7 +12,9 @@ use crate::arena::{Frame, Home};
 use crate::epoch::{self, Op};
 use crate::open::Keep;
 use crate::undo::Undo;
-use crate::{ALL_PAGES, Encoding, Error, GRANULE, OBJECT_LIMIT, PAGE, Pages, Revocation, ZERO_PAGE, records};
+use crate::{
+    ALL_PAGES, Encoding, Error, GRANULE, OBJECT_LIMIT, PAGE, Page, Pages, Revocation, ZERO_PAGE, records,
+};
 
 /// Where part of an object is in the memfd: from the offset asked for to the end of its granule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -170,6 +172,15 @@ impl Image {
         Ok(())
     }
 
+    /// Makes the pages present and charges them, because the program is about to write its drafts of them.
+    pub fn charge_pages(&mut self, object: ObjectId, range: Range<u64>) -> Result<(), Error> {
+        for page in self.pages(object, range)? {
+            self.home(object, page)?;
+            self.open_page(object, page, Writer::Kernel);
+        }
+        Ok(())
+    }
+
     /// Call after `cut`, `clone_object`, `zero`, `move_range` and `drop_object`, and carry them out
     /// before anything else changes the image, and before stopped threads resume.
     pub fn take_revocations(&mut self) -> Vec<Revocation> {
@@ -226,6 +237,26 @@ impl Image {
     /// memory that only a cut can give back, so that a program which only reads is cut too.
     pub fn dirty_bytes(&self) -> u64 {
         self.outbox.len() as u64 + (self.open.len() as u64 + self.copies.excess(&self.contents)) * PAGE
+    }
+
+    /// Gives a page new bytes, just before a cut. That costs less than `write`, which has to keep a twin.
+    /// Says whether they may differ from the old ones.
+    pub fn ship(&mut self, object: ObjectId, offset: u64, bytes: &Page) -> Result<bool, Error> {
+        let name = (object, self.pages(object, offset..offset + PAGE)?.start);
+        if self.open.contains(name) {
+            return self.write(object, offset, bytes).map(|()| true);
+        }
+        let before = self.contents.frame(object, name.1).map(Frame::bytes);
+        let changes = self.outbox.ship_changes(name, before, bytes);
+        Ok(changes.map(|changes| self.contents.patch(object, name.1, changes)).is_some())
+    }
+
+    /// Starts fetching the pages at these offsets. Finding a cold page takes four misses of the cache, one
+    /// after another, which overlap if each step is taken for all pages at once.
+    pub fn prefetch(&self, object: ObjectId, offsets: &[u64]) {
+        let frames: Vec<_> = offsets.iter().filter_map(|at| self.contents.frame(object, at / PAGE)).collect();
+        let pages: Vec<_> = frames.into_iter().map(Frame::bytes).collect();
+        std::hint::black_box(pages.into_iter().fold(0, |all, bytes| all | bytes[0]));
     }
 
     /// Ends the open epoch, with the program stopped. `index` must be above `self.index()`.

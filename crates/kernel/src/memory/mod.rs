@@ -33,6 +33,11 @@ impl SpaceId {
     pub fn object(self) -> ObjectId {
         ObjectId(self.0)
     }
+
+    /// The space whose private memory the object is. For any other object, there is no such space.
+    pub fn owning(object: ObjectId) -> Self {
+        Self(object.0)
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

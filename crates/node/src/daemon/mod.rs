@@ -58,6 +58,7 @@ struct Daemon {
     overload: overload::Overload,
     /// For the sandboxes. Without the privilege to make it, each makes its own.
     empty_network: Option<sandbox::EmptyNetwork>,
+    _keeps_fault_logs_ready: Option<sandbox::FaultLog>,
     /// The heartbeat thread takes this lock, so nothing slow happens under it.
     replicas: Mutex<BTreeMap<ServiceId, Arc<Hosted>>>,
     gateways: Mutex<Vec<GatewayAddress>>,

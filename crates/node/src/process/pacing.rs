@@ -16,7 +16,7 @@ const EAGER_EPOCHS: usize = 8;
 const WORTH_SHIPPING: u64 = 1 << 20;
 /// How long that much may wait. The next answer would have to wait for all of it to be shipped.
 const SILENT_EPOCH: Duration = Duration::from_millis(25);
-/// The program gets this many times as long as a cut stops it, up to a limit.
+/// A busy program gets this many times as long as a cut stops it, up to a limit.
 const RESPITE_FACTOR: u32 = 3;
 const LONGEST_RESPITE: Duration = Duration::from_millis(100);
 
@@ -76,7 +76,8 @@ impl Pacing {
         let for_output = self.output_since.map(|since| if open.busy { since + LINGER } else { since });
         let wanted =
             for_output.into_iter().chain(self.dirty_since.map(|since| since + SILENT_EPOCH)).min()?;
-        Some(wanted.max(self.last_cut + spacing(open.in_flight)).max(self.not_before))
+        let spaced = wanted.max(self.last_cut + spacing(open.in_flight));
+        Some(if open.busy { spaced.max(self.not_before) } else { spaced })
     }
 
     /// The size of the open epoch at which [`next_cut`](Self::next_cut) could next change its mind.
@@ -139,13 +140,14 @@ mod tests {
     }
 
     #[test]
-    fn slow_cuts_take_at_most_a_quarter_of_the_time_but_one_alone_delays_nothing() {
+    fn slow_cuts_take_at_most_a_quarter_of_a_busy_programs_time_but_one_alone_delays_nothing() {
         let start = Instant::now();
         let mut pacing = Pacing::new(start, None);
         pacing.resumed(start, 10 * MS);
-        assert_eq!(pacing.next_cut(start, OUTPUT), Some(start));
+        assert_eq!(pacing.next_cut(start, Open { busy: true, ..OUTPUT }), Some(start + LINGER));
         pacing.resumed(start + 10 * MS, 10 * MS);
-        assert_eq!(pacing.next_cut(start + 11 * MS, OUTPUT), Some(start + 40 * MS));
+        assert_eq!(pacing.next_cut(start + 11 * MS, Open { busy: true, ..OUTPUT }), Some(start + 40 * MS));
+        assert_eq!(pacing.next_cut(start + 11 * MS, OUTPUT), Some(start));
     }
 
     #[test]

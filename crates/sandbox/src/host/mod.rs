@@ -1,5 +1,7 @@
 //! The kernel's [`Host`](kernel::Host): its objects are the image's, and its processor is the platform.
 
+mod drafts;
+mod heat;
 mod objects;
 mod paging;
 mod threads;
@@ -74,6 +76,8 @@ pub(crate) struct Host {
     pub platform: Platform,
     pub image: Image,
     pub clock: Clock,
+    /// The last reading. Each is a system call, so one serves a whole trap or batch of packets.
+    now: Moment,
     pub records: Records,
     pub machine: Machine,
     pub base: BaseFiles,
@@ -83,6 +87,8 @@ pub(crate) struct Host {
     threads: FxHashMap<Tid, Thread>,
     /// The threads whose carriers hold newer vector registers than the records do.
     ran_since_collected: FxHashSet<Tid>,
+    /// The spaces whose drafts took the service past its memory limit.
+    pub over_limit: FxHashSet<SpaceId>,
     pub queue: RunQueue,
     pub console: Vec<(Stream, Vec<u8>)>,
     pub console_bytes: u64,
@@ -108,6 +114,7 @@ impl Host {
             platform,
             image,
             clock,
+            now: clock.now(),
             records,
             machine,
             base: BaseFiles::new(&setup.program, setup.blobs.clone()),
@@ -116,12 +123,19 @@ impl Host {
             spaces_by_process: FxHashMap::default(),
             threads: FxHashMap::default(),
             ran_since_collected: FxHashSet::default(),
+            over_limit: FxHashSet::default(),
             queue: RunQueue::new(cpus as usize),
             console: Vec::new(),
             console_bytes: 0,
             follows_fsync: false,
             failure: None,
         }
+    }
+
+    /// Call after a thread stops, since it may have read the clock itself, and after any wait.
+    pub fn read_clock(&mut self) -> Moment {
+        self.now = self.clock.now();
+        self.now
     }
 
     /// Destroys the program's processes, and leaves the platform as it was made.
@@ -160,7 +174,7 @@ impl Host {
 
 impl kernel::Host for Host {
     fn now(&self) -> Moment {
-        self.clock.now()
+        self.now
     }
 
     fn boot_time(&self) -> Duration {

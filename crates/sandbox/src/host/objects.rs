@@ -7,6 +7,7 @@ use kernel::{Objects, OutOfMemory};
 use state::ObjectId;
 
 use super::Host;
+use super::paging::EVERYWHERE;
 use crate::Error;
 
 impl Objects for Host {
@@ -17,6 +18,9 @@ impl Objects for Host {
     fn clone_object(&mut self, original: ObjectId, copy: ObjectId) {
         self.attempt(|host| {
             host.halt_users(original, 0..OBJECT_LIMIT)?;
+            if let Some(space) = host.owner_of(original) {
+                host.collect_drafts_in(space, EVERYWHERE)?;
+            }
             host.image.clone_object(original, copy)?;
             host.revoke()
         });
@@ -30,19 +34,20 @@ impl Objects for Host {
     }
 
     fn read_object(&mut self, object: ObjectId, offset: u64, into: &mut [u8]) {
-        self.attempt(|host| Ok(host.image.read(object, offset, into)?));
+        self.attempt(|host| host.read_as_drafted(object, offset, into));
     }
 
     fn write_object(&mut self, object: ObjectId, offset: u64, bytes: &[u8]) -> Result<(), OutOfMemory> {
         self.check_room(object, offset..offset + bytes.len() as u64)?;
-        self.attempt(|host| Ok(host.image.write(object, offset, bytes)?));
+        self.attempt(|host| host.write_as_drafted(object, offset, bytes));
         Ok(())
     }
 
     fn zero_object(&mut self, object: ObjectId, bytes: Range<u64>) {
         self.attempt(|host| {
-            host.image.zero(object, bytes)?;
-            host.revoke()
+            host.image.zero(object, bytes.clone())?;
+            host.revoke()?;
+            host.owner_of(object).map_or(Ok(()), |space| host.discard_drafts(space, bytes))
         });
     }
 

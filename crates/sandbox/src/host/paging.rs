@@ -1,8 +1,9 @@
 //! Page faults: mapping the image and blobs on demand, and opening pages for writing.
 //!
-//! The image's memfd is mapped shared, with every page write-protected. The first write to a page
-//! faults, and the image *opens* it, keeping a twin to compare with at the next cut. The image later
-//! revokes that access, and the page is protected again.
+//! Private memory is written in `drafts`, and traps only where the memfd has a hole. Memory that processes
+//! share is mapped shared, with every page write-protected: the first write to a page traps, and the image
+//! *opens* it, keeping a twin to compare with at the next cut. The image later revokes that access, and the
+//! page is protected again. On a host that can't have drafts, all memory is treated so.
 
 use std::ops::Range;
 use std::os::fd::AsFd;
@@ -16,6 +17,7 @@ use rustc_hash::FxHashMap;
 use state::{ContentHash, ObjectId};
 
 use super::Host;
+use super::drafts::Drafts;
 use crate::Error;
 use crate::windows::{Window, Windows};
 
@@ -29,6 +31,7 @@ pub(super) const EVERYWHERE: Range<u64> = 0..USER_TOP.0;
 #[derive(Default)]
 pub(crate) struct Paging {
     pub(super) windows: Windows,
+    pub(super) drafts: Drafts,
     lent_image: Option<LentFile>,
     lent_blobs: FxHashMap<ContentHash, LentFile>,
     sweeps: Sweeps,
@@ -109,8 +112,12 @@ impl Host {
                 let Some(pages) = [pages, page..page + PAGE].into_iter().find(fits) else {
                     return Ok(Resolution::OutOfMemory);
                 };
-                self.image.open_pages(object, in_object(&pages))?;
-                self.platform.set_write_protected(self.spaces[&space].process, pages, false)?;
+                if window.is_drafted {
+                    self.image.charge_pages(object, in_object(&pages))?;
+                } else {
+                    self.image.open_pages(object, in_object(&pages))?;
+                    self.platform.unprotect(self.spaces[&space].process, pages)?;
+                }
             }
             (None, Backing::Blob(blob)) if fault.signal == Signal::SIGBUS.number() => {
                 // The disk may have failed, or the file been cut short, which a read will tell.
@@ -144,10 +151,17 @@ impl Host {
             write: mapping.protection.contains(Protection::WRITE),
             execute: mapping.protection.contains(Protection::EXECUTE),
         };
-        let on_host =
-            platform::Mapping { range: range.clone(), file, offset, access, is_tracked: shows.is_some() };
+        let is_private = mapping.backing == Backing::Object(space.object());
+        let window =
+            Window { range, shows, is_drafted: is_private && access.write && self.platform.can_draft() };
+        let on_host = platform::Mapping {
+            range: window.range.clone(),
+            file,
+            offset,
+            access,
+            tracking: window.tracking(),
+        };
         self.platform.map(self.spaces[&space].process, &on_host)?;
-        let window = Window { range, shows };
         self.paging.windows.insert(space, window.clone());
         Ok(window)
     }
@@ -159,21 +173,24 @@ impl Host {
     fn make_room_for_window(&mut self) -> Result<(), Error> {
         if self.paging.windows.len() >= MOST_WINDOWS {
             for space in self.spaces.keys().copied().collect::<Vec<_>>() {
+                self.collect_drafts_in(space, EVERYWHERE)?;
                 self.unmap_on_host(space, EVERYWHERE)?;
             }
         }
         Ok(())
     }
 
+    /// Their drafts are lost.
     pub(super) fn close_windows(&mut self, space: SpaceId, range: Range<u64>) -> Result<(), Error> {
+        self.unmap_on_host(space, range)?;
         // Closing the middle of a window makes two of it.
-        self.make_room_for_window()?;
-        self.unmap_on_host(space, range)
+        self.make_room_for_window()
     }
 
     fn unmap_on_host(&mut self, space: SpaceId, range: Range<u64>) -> Result<(), Error> {
         let range = range.start..range.end.min(EVERYWHERE.end);
         if !range.is_empty() && self.paging.windows.remove(space, &range) {
+            self.paging.drafts.forget(space, &range);
             self.platform.unmap(self.spaces[&space].process, range)?;
         }
         Ok(())
@@ -185,12 +202,14 @@ impl Host {
             match revocation {
                 Revocation::Protect { object, range } => {
                     for (space, pages) in self.paging.windows.showing(object, range) {
-                        self.platform.set_write_protected(self.spaces[&space].process, pages, true)?;
+                        let window = self.paging.windows.at(space, pages.start);
+                        let tracking = window.and_then(Window::tracking).expect("it shows the object");
+                        self.platform.protect(self.spaces[&space].process, pages, tracking)?;
                     }
                 }
                 Revocation::Unmap { object, range } => {
                     for (space, pages) in self.paging.windows.showing(object, range).collect::<Vec<_>>() {
-                        self.close_windows(space, pages)?;
+                        self.unmap_on_host(space, pages)?;
                     }
                 }
             }

@@ -124,16 +124,17 @@ impl Host {
         if let Some(space) = self.spaces.get(&space) {
             return Ok(space.process);
         }
-        // A host process holds nothing that can't be made again, so an idle one can give way.
+        // But for its drafts, a host process holds nothing that can't be made again, so an idle one can give way.
         if self.spaces.len() >= self.platform.most_processes() {
             let idle =
                 self.spaces.iter().filter(|(_, space)| space.carriers.iter().all(|carrier| !carrier.is_busy));
             if let Some((&oldest, _)) = idle.min_by_key(|(_, space)| space.last_used) {
+                self.collect_drafts_in(oldest, EVERYWHERE)?;
                 self.destroy_space(oldest)?;
             }
         }
         let process = self.platform.create_process()?;
-        self.spaces.insert(space, Space { process, carriers: Vec::new(), last_used: self.clock.now() });
+        self.spaces.insert(space, Space { process, carriers: Vec::new(), last_used: self.now });
         self.spaces_by_process.insert(process, space);
         Ok(process)
     }
@@ -145,12 +146,13 @@ impl Host {
             self.alight(tid);
         }
         self.paging.windows.remove(id, &EVERYWHERE);
+        self.paging.drafts.forget_space(id);
         self.spaces.remove(&id);
         self.spaces_by_process.remove(&process);
         Ok(self.platform.destroy_process(process)?)
     }
 
-    fn space_in(&self, process: ProcessId) -> SpaceId {
+    pub(super) fn space_in(&self, process: ProcessId) -> SpaceId {
         self.spaces_by_process[&process]
     }
 
@@ -166,10 +168,15 @@ impl Host {
 
 impl Processor for Host {
     fn unmap(&mut self, space: SpaceId, range: Range<GuestAddr>) {
-        self.attempt(|host| host.close_windows(space, range.start.0..range.end.0));
+        let range = range.start.0..range.end.0.min(EVERYWHERE.end);
+        self.attempt(|host| {
+            host.collect_drafts_in(space, range.clone())?;
+            host.close_windows(space, range)
+        });
     }
 
     fn drop_space(&mut self, space: SpaceId) {
+        self.over_limit.remove(&space);
         self.attempt(|host| host.destroy_space(space));
     }
 

@@ -1,0 +1,140 @@
+//! The addresses of a thread's page faults, as the host records them without stopping the thread.
+//!
+//! This is a software perf event that samples every fault. Its ring is mapped read-only, so the host
+//! never drops a record for want of room: it overwrites the oldest, and we can tell that it has.
+
+use std::io;
+use std::os::fd::{FromRawFd, OwnedFd};
+use std::ptr::{self, NonNull};
+use std::sync::atomic::{Ordering, fence};
+
+use perf_event_open_sys::bindings::{
+    PERF_COUNT_SW_PAGE_FAULTS, PERF_FLAG_FD_CLOEXEC, PERF_RECORD_SAMPLE, PERF_SAMPLE_ADDR,
+    PERF_TYPE_SOFTWARE, perf_event_attr, perf_event_header, perf_event_mmap_page,
+};
+use rustix::mm::{MapFlags, ProtFlags};
+use rustix::process::Pid;
+
+use crate::layout::PAGE;
+
+const RING: u64 = 8 * PAGE;
+const MAPPED: usize = (PAGE + RING) as usize;
+const RECORD: u64 = size_of::<Record>() as u64;
+
+#[repr(C)]
+struct Record {
+    header: perf_event_header,
+    address: u64,
+}
+
+pub struct FaultLog {
+    start: NonNull<perf_event_mmap_page>,
+    /// How many bytes of records have been read, ever.
+    tail: u64,
+}
+
+/// So many faults were recorded that some addresses are gone.
+pub(crate) struct Overrun {
+    pub faults: u64,
+}
+
+// SAFETY: the mapping is the log's own, and is tied to no thread of ours.
+unsafe impl Send for FaultLog {}
+// SAFETY: a shared reference only reads it.
+unsafe impl Sync for FaultLog {}
+
+impl FaultLog {
+    /// The first log on a machine takes the host many milliseconds to set up. A node holds one of these
+    /// so that no takeover has to wait for that.
+    pub fn of_this_thread() -> io::Result<Self> {
+        Self::open(rustix::thread::gettid())
+    }
+
+    pub(crate) fn open(thread: Pid) -> io::Result<Self> {
+        let mut event = perf_event_attr {
+            type_: PERF_TYPE_SOFTWARE,
+            size: size_of::<perf_event_attr>() as u32,
+            config: PERF_COUNT_SW_PAGE_FAULTS.into(),
+            sample_type: PERF_SAMPLE_ADDR.into(),
+            ..perf_event_attr::default()
+        };
+        event.__bindgen_anon_1.sample_period = 1;
+        let (on_any_core, in_no_group) = (-1, -1);
+        // SAFETY: `event` is a whole `perf_event_attr`, and the descriptor that comes back is ours.
+        let file = unsafe {
+            let (thread, flags) = (thread.as_raw_pid(), PERF_FLAG_FD_CLOEXEC.into());
+            match perf_event_open_sys::perf_event_open(&mut event, thread, on_any_core, in_no_group, flags) {
+                ..0 => return Err(io::Error::last_os_error()),
+                descriptor => OwnedFd::from_raw_fd(descriptor),
+            }
+        };
+        // SAFETY: the host chooses the address, so the mapping replaces nothing. It keeps the event alive.
+        let start =
+            unsafe { rustix::mm::mmap(ptr::null_mut(), MAPPED, ProtFlags::READ, MapFlags::SHARED, file, 0)? };
+        Ok(Self { start: NonNull::new(start.cast()).expect("mmap never returns null"), tail: 0 })
+    }
+
+    /// Reports each fault since the last call. The thread may be running.
+    pub(crate) fn read(&mut self, mut report: impl FnMut(u64)) -> Result<(), Overrun> {
+        let (from, to) = (self.tail, self.head());
+        self.tail = to;
+        // One more record may be half written.
+        let fits = |head: u64| head - from < RING - RECORD;
+        let mut is_whole = fits(to);
+        for position in (from..to).step_by(RECORD as usize).take_while(|_| fits(to)) {
+            // SAFETY: the position is aligned and inside the ring, and any bytes are a valid record.
+            let Record { header, address } = unsafe {
+                let within = PAGE + position % RING / RECORD * RECORD;
+                self.start.byte_add(within as usize).cast::<Record>().read_volatile()
+            };
+            is_whole &= position % RECORD == 0 && header.type_ == PERF_RECORD_SAMPLE;
+            report(address);
+        }
+        fence(Ordering::Acquire);
+        if is_whole && fits(self.head()) { Ok(()) } else { Err(Overrun { faults: (to - from) / RECORD }) }
+    }
+
+    fn head(&self) -> u64 {
+        // SAFETY: the mapping starts with this structure.
+        let head = unsafe { (&raw const (*self.start.as_ptr()).data_head).read_volatile() };
+        fence(Ordering::Acquire);
+        head
+    }
+}
+
+impl Drop for FaultLog {
+    fn drop(&mut self) {
+        // SAFETY: this is the mapping that `open` made, and nothing refers to it.
+        let _ = unsafe { rustix::mm::munmap(self.start.as_ptr().cast(), MAPPED) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Large enough for the allocator to map it afresh.
+    fn untouched_memory() -> Vec<u8> {
+        vec![0; 64 << 20]
+    }
+
+    #[test]
+    fn a_fault_is_reported_once_and_an_overrun_is_noticed() {
+        let (mut memory, mut log) = (untouched_memory(), FaultLog::of_this_thread().unwrap());
+        let mut touch = |page: usize| {
+            let byte = &raw mut memory[page * PAGE as usize];
+            // SAFETY: the byte is in `memory`.
+            unsafe { byte.write_volatile(1) };
+            byte as u64
+        };
+        let (touched, mut seen) = (touch(9000), Vec::new());
+        for _ in 0..2 {
+            assert!(log.read(|address| seen.push(address)).is_ok());
+        }
+        assert_eq!(seen.iter().filter(|&&address| address == touched).count(), 1);
+
+        (1..4000).for_each(|page| _ = touch(page));
+        assert!(log.read(drop).is_err_and(|overrun| overrun.faults >= 3999));
+        assert!(log.read(drop).is_ok());
+    }
+}
