@@ -41,6 +41,11 @@ pub use crate::life::Setup;
 use crate::run::Announced;
 pub use crate::run::Attention;
 
+/// Whether programs on this machine can write their private memory without trapping.
+pub fn can_draft() -> Result<bool, Error> {
+    Ok(platform::Platform::new(CpuFeatures::of_machine().as_seen_here())?.can_draft())
+}
+
 /// It stays on the thread that made it. After an error, all that is left to do is [`Sandbox::into_image`].
 pub struct Sandbox {
     setup: Setup,

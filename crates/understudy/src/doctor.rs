@@ -49,6 +49,15 @@ const CHECKS: &[Check] = &[
         remedy: "use Linux 6.6 or later on x86-64, as root; a container must allow seccomp, userfaultfd and namespaces",
     },
     Check {
+        name: "write tracking",
+        attempt: |_| match sandbox::can_draft()? {
+            true => Ok("needs no traps".into()),
+            false => anyhow::bail!("every first write to a page traps, which is slower"),
+        },
+        is_vital: false,
+        remedy: "use Linux 6.7 or later, as root; a container must allow perf_event_open and process_vm_readv",
+    },
+    Check {
         name: "processor",
         attempt: |_| hide_cpu_features(),
         is_vital: false,

@@ -97,6 +97,7 @@ impl Node {
             pacemaker: heartbeat::Pacemaker::new()?,
             overload: overload::Overload::default(),
             empty_network: sandbox::EmptyNetwork::create().ok(),
+            _keeps_fault_logs_ready: sandbox::FaultLog::of_this_thread().ok(),
             replicas: Mutex::default(),
             gateways: Mutex::new(folder::load(&folder.gateways()).unwrap_or_default()),
             changing: Mutex::default(),
