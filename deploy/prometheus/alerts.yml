@@ -28,8 +28,8 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.service }} changes memory faster than its backups can take it"
-          next_step: "`understudy top` shows what shares its links."
+          summary: "{{ $labels.service }} changes memory faster than its backups, or its share of the machine, can take it"
+          next_step: "`understudy status` says what it waits for, and `understudy top` what shares its machines."
       - alert: OutputHeldLong
         expr: histogram_quantile(0.99, sum by (service, le) (rate(understudy_hold_seconds_bucket[5m]))) > 0.1
         for: 10m
