@@ -19,6 +19,7 @@ use super::NextTurn;
 pub const BLOCK: usize = 4096;
 const SECTOR: usize = 512;
 const LARGEST_WRITE: usize = 1 << 20;
+const FREED_AT_ONCE: u64 = 512 << 10;
 /// Smaller writes, such as a vote, never wait for a turn.
 const LARGE_WRITE: usize = 16 << 10;
 /// How long the folder's last user may take to die.
@@ -111,7 +112,9 @@ impl Disk {
         self.folder.sync_all()
     }
 
+    /// Takes its time over a large file.
     pub fn remove(&self, name: &str) -> io::Result<()> {
+        shorten(&OpenOptions::new().write(true).open(self.path(name))?, FREED_AT_ONCE)?;
         fs::remove_file(self.path(name))
     }
 
@@ -145,6 +148,12 @@ pub fn gently(work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     work()?;
     std::thread::sleep(start.elapsed().min(LONGEST_REST));
     Ok(())
+}
+
+/// Frees a file's blocks beyond `len` in steps: all other writes wait while the disk discards them.
+fn shorten(file: &File, len: u64) -> io::Result<()> {
+    let steps = (len..file.metadata()?.len()).step_by(FREED_AT_ONCE as usize).collect::<Vec<_>>();
+    steps.into_iter().rev().try_for_each(|len| gently(|| file.set_len(len)))
 }
 
 pub struct DiskFile {
@@ -202,11 +211,11 @@ impl DiskFile {
         Ok(())
     }
 
-    /// Gives back the room beyond `len`, if that is much: freeing blocks can stall the whole disk.
+    /// Gives back the room beyond `len`, if that is much.
     pub fn trim(&mut self, len: u64) -> io::Result<()> {
         let len = len.next_multiple_of(BLOCK as u64);
         if self.file.metadata()?.len() > len + len / 4 {
-            self.file.set_len(len)?;
+            shorten(&self.file, len)?;
         }
         Ok(())
     }

@@ -129,6 +129,7 @@ pub struct Log {
     writing: Option<DiskFile>,
     spare: VecDeque<Segment>,
     preparing: Option<JoinHandle<io::Result<Segment>>>,
+    removing: Option<JoinHandle<io::Result<()>>>,
     /// When batches were last freed, and the next batch then.
     round: (Instant, u64),
 }
@@ -143,7 +144,18 @@ impl Log {
         // The last process may have died between its last write and the sync.
         writing.iter_mut().try_for_each(DiskFile::sync)?;
         let round = (Instant::now(), next_batch);
-        Ok(Self { disk, salt, next_batch, next_file, live, writing, spare, preparing: None, round })
+        Ok(Self {
+            disk,
+            salt,
+            next_batch,
+            next_file,
+            live,
+            writing,
+            spare,
+            preparing: None,
+            removing: None,
+            round,
+        })
     }
 
     pub fn next_batch(&self) -> u64 {
@@ -184,7 +196,7 @@ impl Log {
     pub fn free_before(&mut self, first_batch: u64) -> io::Result<()> {
         let (began, batch) = std::mem::replace(&mut self.round, (Instant::now(), self.next_batch));
         let is_quiet = ((self.next_batch - batch) as f64) < QUIET_RATE * began.elapsed().as_secs_f64();
-        self.remove_spares(SLACK)?;
+        let mut unused: Vec<_> = self.spare.drain(..self.spare.len().saturating_sub(SLACK)).collect();
         while self.live.get(1).is_some_and(|next| next.first_batch <= first_batch) {
             self.spare.extend(self.live.pop_front());
         }
@@ -196,12 +208,21 @@ impl Log {
             self.writing = None;
             self.spare.extend(self.live.drain(..));
         }
-        if is_quiet { self.remove_spares(0) } else { Ok(()) }
+        if is_quiet {
+            unused.extend(self.spare.drain(..));
+        }
+        if unused.is_empty() { Ok(()) } else { self.remove(unused) }
     }
 
-    fn remove_spares(&mut self, kept: usize) -> io::Result<()> {
-        let mut unused = self.spare.drain(..self.spare.len().saturating_sub(kept));
-        unused.try_for_each(|segment| self.disk.remove(&segment_name(segment.file)))
+    /// Leaves that to another thread, and learns how the last one did.
+    fn remove(&mut self, segments: Vec<Segment>) -> io::Result<()> {
+        if let Some(thread) = self.removing.take() {
+            thread.join().expect("removing segments doesn't panic")?;
+        }
+        let disk = Arc::clone(&self.disk);
+        let remove = move || segments.iter().try_for_each(|segment| disk.remove(&segment_name(segment.file)));
+        self.removing = Some(std::thread::Builder::new().name("store-remove".into()).spawn(remove)?);
+        Ok(())
     }
 
     /// Has another thread make a segment, if one will soon be needed.
@@ -244,6 +265,9 @@ impl Log {
 impl Drop for Log {
     fn drop(&mut self) {
         if let Some(thread) = self.preparing.take() {
+            let _ = thread.join();
+        }
+        if let Some(thread) = self.removing.take() {
             let _ = thread.join();
         }
     }
