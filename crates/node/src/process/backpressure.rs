@@ -22,6 +22,12 @@ const EPOCHS_IN_A_WINDOW: u64 = 3;
 /// It takes memory until it is committed, and the next such page may change entirely.
 const LEAST_DENSITY: u64 = 16;
 
+/// With no more than this on its way, a commit takes what a far backup or a slow disk makes any commit take.
+const UNLOADED: u64 = 128 << 10;
+/// Such a commit may have met a hiccup, and a busy program has no other to correct it.
+const UNLOADED_TRUSTED_FOR: Duration = Duration::from_secs(5);
+const LONGEST_UNLOADED: Duration = Duration::from_millis(250);
+
 /// An epoch on its way.
 #[derive(Clone, Copy)]
 pub(super) struct Flight {
@@ -43,6 +49,8 @@ pub(super) struct Sizes {
 pub(super) struct Backpressure {
     /// The round trip to the nearest backup. No window makes a commit quicker than that.
     pub delay: Duration,
+    /// When the last unloaded commit was, and how long it took.
+    unloaded: (Instant, Duration),
     window: u64,
     in_flight: u64,
     adjusted_at: Instant,
@@ -55,6 +63,7 @@ impl Backpressure {
     pub fn new(now: Instant) -> Self {
         Self {
             delay: Duration::ZERO,
+            unloaded: (now, Duration::ZERO),
             window: USUAL_WINDOW,
             in_flight: 0,
             adjusted_at: now,
@@ -90,11 +99,14 @@ impl Backpressure {
     /// The window changes once in a round trip, and by at most a factor of two, so one hiccup costs little.
     pub fn committed(&mut self, now: Instant, flight: Flight, bottleneck: Bottleneck) {
         self.in_flight -= flight.weight;
+        let took = (now - flight.cut_at).max(Duration::from_micros(1));
+        if flight.queued <= UNLOADED {
+            self.unloaded = (now, took.min(LONGEST_UNLOADED));
+        }
         if flight.cut_at < self.adjusted_at {
             return;
         }
-        let took = (now - flight.cut_at).max(Duration::from_micros(1));
-        let aim = COMMIT_TIME + 2 * self.delay;
+        let aim = COMMIT_TIME + 2 * self.least_commit(now, bottleneck);
         let fitting = (flight.queued as f64 * aim.div_duration_f64(took)) as u64;
         let least = if took > aim { self.window / 2 } else { self.window / 16 * 15 };
         let (smallest, largest) = match bottleneck {
@@ -104,6 +116,12 @@ impl Backpressure {
         };
         self.window = fitting.clamp(least, self.window * 2).clamp(smallest, largest);
         self.adjusted_at = now;
+    }
+
+    fn least_commit(&self, now: Instant, bottleneck: Bottleneck) -> Duration {
+        let (at, took) = self.unloaded;
+        let is_telling = bottleneck == Bottleneck::Backups && now < at + UNLOADED_TRUSTED_FOR;
+        if is_telling { took.max(self.delay) } else { self.delay }
     }
 }
 
@@ -178,6 +196,17 @@ mod tests {
         path.backpressure.delay = 200 * MS;
         let (longest, achieved) = path.run(10e6, 200 * MS, Bottleneck::Backups);
         assert!(longest < 800 * MS && achieved > 9e6, "{longest:?}, {achieved}");
+    }
+
+    #[test]
+    fn a_backlog_is_not_starved_by_a_disk_that_is_slow_over_any_epoch() {
+        let Path { mut backpressure, mut now, .. } = Path::new();
+        for shipped in [1000, 1 << 20, 2 << 20] {
+            let flight = backpressure.was_cut(now, Sizes { dirty: shipped, shipped, still_dirty: 0 });
+            now += 100 * MS;
+            backpressure.committed(now, flight, Bottleneck::Backups);
+        }
+        assert_eq!(backpressure.window, 4 << 20);
     }
 
     #[test]
