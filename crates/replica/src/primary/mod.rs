@@ -24,6 +24,8 @@ use crate::{Action, Epoch, Holding, MemberStatus, ReplicaId, Start};
 
 /// A disk that takes this long over a sync is no help to a quorum.
 const DISK_PATIENCE: Duration = Duration::from_millis(1200);
+/// A new primary sends this much of its log unasked. Learning that a backup lacks it would take a round trip.
+const LIKELY_LAG: u64 = 2 << 20;
 
 pub(crate) struct Primary {
     /// The term's first entry. Once it is committed, so is everything that earlier primaries released.
@@ -48,7 +50,7 @@ impl Primary {
             succession: Succession::default(),
             thrift: Thrift::new(opening),
         };
-        primary.enlist(local, opening);
+        primary.enlist(local, local.log().base_keeping(LIKELY_LAG, opening - 1).min(opening - 1) + 1);
         primary
     }
 
