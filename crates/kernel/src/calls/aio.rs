@@ -87,7 +87,8 @@ fn submit(cx: &mut Call, name: GuestAddr, entry: UserPtr<GuestAddr>) -> Outcome 
     let address = cx.read(entry)?;
     let (request, context) = (cx.read(address.cast::<Request>())?, context(cx, name)?);
     require(context.completed < context.capacity, Errno::EAGAIN)?;
-    let event_file = (request.flags & SIGNALS_EVENT_FILE != 0).then(|| cx.file(Fd(request.event_file))).transpose()?;
+    let event_file =
+        (request.flags & SIGNALS_EVENT_FILE != 0).then(|| cx.file(Fd(request.event_file))).transpose()?;
     require(event_file.is_none_or(|file| matches!(file.body, Body::Counter(_))), Errno::EINVAL)?;
 
     let (result, moved) = match carry_out(cx, &request) {
@@ -100,7 +101,8 @@ fn submit(cx: &mut Call, name: GuestAddr, entry: UserPtr<GuestAddr>) -> Outcome 
     cx.kernel.memory.aio.complete((cx.space, name.0), serial, completion);
     cx.kernel.notify(Channel::Object(context.id), Ready::READ);
     if let Some(file) = event_file {
-        let (mut one, how) = (Buffer::kernel(1u64.as_bytes().into()), Transfer { offset: None, nonblocking: true });
+        let (mut one, how) =
+            (Buffer::kernel(1u64.as_bytes().into()), Transfer { offset: None, nonblocking: true });
         // A counter that is full wakes its reader anyway.
         let _ = file.body.write(cx, &file, &mut one, how);
     }
@@ -128,11 +130,19 @@ fn carry_out(cx: &mut Call, request: &Request) -> Outcome {
     }
 }
 
-fn io_getevents(cx: &mut Call, name: GuestAddr, least: i64, most: i64, to: UserPtr<Completion>, timeout: UserPtr<TimeSpec>) -> Outcome {
+fn io_getevents(
+    cx: &mut Call,
+    name: GuestAddr,
+    least: i64,
+    most: i64,
+    to: UserPtr<Completion>,
+    timeout: UserPtr<TimeSpec>,
+) -> Outcome {
     require((0..=most).contains(&least), Errno::EINVAL)?;
     let timeout = cx.read_timeout(timeout)?;
     let (context, deadline) = (context(cx, name)?, timeout.map(|timeout| cx.deadline_after(timeout)));
-    let takes_less = deadline.is_some_and(|deadline| deadline <= cx.now()) || context.completed > 0 && cx.is_interrupted();
+    let takes_less =
+        deadline.is_some_and(|deadline| deadline <= cx.now()) || context.completed > 0 && cx.is_interrupted();
     if i64::from(context.completed) < least && !takes_less {
         return Wait::on(Channel::Object(context.id)).until(deadline).on_signal(OnSignal::Interrupt).block();
     }

@@ -9,7 +9,9 @@ use crate::file::Fd;
 use crate::fs::{self, Access, Identity, Inode, Node, Timestamp};
 use crate::task::Powers;
 
-calls![chmod, fchmod, fchmodat, fchmodat2, chown, lchown, fchown, fchownat, utime, utimes, futimesat, utimensat];
+calls![
+    chmod, fchmod, fchmodat, fchmodat2, chown, lchown, fchown, fchownat, utime, utimes, futimesat, utimensat
+];
 
 const HERE: Fd = Fd::WORKING_DIRECTORY;
 const UNCHANGED: u32 = u32::MAX;
@@ -35,7 +37,11 @@ fn change_mode(cx: &mut Call, node: Node, mode: u32) -> Outcome {
     let (identity, status) = (Identity::effective(cx), node.stat(cx.kernel));
     require(status.mode & S_IFMT != S_IFLNK, Errno::EOPNOTSUPP)?;
     require(identity.acts_as_owner(&status), Errno::EPERM)?;
-    let allowed = if identity.has(Powers::FSETID) || identity.is_member(cx, status.gid) { 0o7777 } else { 0o7777 & !S_ISGID };
+    let allowed = if identity.has(Powers::FSETID) || identity.is_member(cx, status.gid) {
+        0o7777
+    } else {
+        0o7777 & !S_ISGID
+    };
     change(cx, node, |inode| inode.permissions = mode & allowed)
 }
 
@@ -60,7 +66,12 @@ fn change_owner(cx: &mut Call, node: Node, uid: u32, gid: u32) -> Outcome {
     let (identity, status) = (Identity::effective(cx), node.stat(cx.kernel));
     let is_owner = identity.acts_as_owner(&status);
     require(uid == UNCHANGED || identity.has(Powers::CHOWN) || is_owner && uid == status.uid, Errno::EPERM)?;
-    require(gid == UNCHANGED || identity.has(Powers::CHOWN) || is_owner && (gid == status.gid || identity.is_member(cx, gid)), Errno::EPERM)?;
+    require(
+        gid == UNCHANGED
+            || identity.has(Powers::CHOWN)
+            || is_owner && (gid == status.gid || identity.is_member(cx, gid)),
+        Errno::EPERM,
+    )?;
     change(cx, node, |inode| {
         inode.uid = if uid == UNCHANGED { inode.uid } else { uid };
         inode.gid = if gid == UNCHANGED { inode.gid } else { gid };
@@ -91,7 +102,13 @@ fn utimensat(cx: &mut Call, from: Fd, path: GuestAddr, times: UserPtr<[TimeSpec;
     change_times(cx, from, path, times, flags)
 }
 
-fn change_times(cx: &mut Call, from: Fd, path: GuestAddr, times: Option<[TimeSpec; 2]>, flags: u32) -> Outcome {
+fn change_times(
+    cx: &mut Call,
+    from: Fd,
+    path: GuestAddr,
+    times: Option<[TimeSpec; 2]>,
+    flags: u32,
+) -> Outcome {
     const NOW: i64 = UTIME_NOW as i64;
     const OMIT: i64 = UTIME_OMIT as i64;
     let times = times.unwrap_or([TimeSpec { seconds: 0, nanos: NOW }; 2]);

@@ -48,7 +48,11 @@ fn capget(cx: &mut Call, header: UserPtr<Header>, to: UserPtr<Words>) -> Outcome
     let held = cx.inspected_thread(tid)?.credentials.capabilities;
     let words = [0, 32].map(|shift| {
         let word = |set: Powers| (set.bits() >> shift) as u32;
-        Words { effective: word(held.effective), permitted: word(held.permitted), inheritable: word(held.inheritable) }
+        Words {
+            effective: word(held.effective),
+            permitted: word(held.permitted),
+            inheritable: word(held.inheritable),
+        }
     });
     cx.write_bytes(to.addr, words[..count].as_bytes())?;
     Ok(0)
@@ -61,9 +65,11 @@ fn capset(cx: &mut Call, header: UserPtr<Header>, from: UserPtr<Words>) -> Outco
     let set = |word: fn(&Words) -> u32| {
         Powers::from_bits_truncate(words.iter().rev().fold(0, |high, low| high << 32 | u64::from(word(low))))
     };
-    let (effective, permitted, inheritable) = (set(|it| it.effective), set(|it| it.permitted), set(|it| it.inheritable));
+    let (effective, permitted, inheritable) =
+        (set(|it| it.effective), set(|it| it.permitted), set(|it| it.inheritable));
     let held = &mut cx.thread_mut().credentials.capabilities;
-    let to_pass_on = if held.effective.contains(Powers::SETPCAP) { held.bounding } else { held.bounding & held.permitted };
+    let to_pass_on =
+        if held.effective.contains(Powers::SETPCAP) { held.bounding } else { held.bounding & held.permitted };
     let is_allowed = held.permitted.contains(permitted)
         && permitted.contains(effective)
         && (held.inheritable | to_pass_on).contains(inheritable);
@@ -82,7 +88,9 @@ pub(super) fn prctl(cx: &mut Call, option: u32, first: u64, second: u64) -> Outc
         PR_GET_KEEPCAPS => return Ok(held.keeps.into()),
         PR_SET_KEEPCAPS if first <= 1 => held.keeps = first == 1,
         PR_GET_SECUREBITS => return Ok(if held.keeps { SECURE_BIT_KEEP_CAPS } else { 0 }),
-        PR_SET_SECUREBITS if first & !SECURE_BIT_KEEP_CAPS == 0 => held.keeps = may_change.map(|()| first != 0)?,
+        PR_SET_SECUREBITS if first & !SECURE_BIT_KEEP_CAPS == 0 => {
+            held.keeps = may_change.map(|()| first != 0)?
+        }
         PR_CAPBSET_READ => return Ok(held.bounding.contains(numbered(first)?).into()),
         PR_CAPBSET_DROP => held.bounding -= may_change.and(numbered(first))?,
         PR_CAP_AMBIENT => match u32::try_from(first) {

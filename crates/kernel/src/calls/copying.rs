@@ -105,7 +105,8 @@ fn copy_chunk(cx: &mut Call, from: End, to: End, len: u64) -> Outcome {
         return Ok(0);
     }
     let mut chunk = Buffer::kernel(chunk.into_bytes());
-    let moved = sink.body.write(cx, &sink, &mut chunk, Transfer { offset: destination, nonblocking: true })?;
+    let moved =
+        sink.body.write(cx, &sink, &mut chunk, Transfer { offset: destination, nonblocking: true })?;
     if let Some(destination) = destination {
         cx.write(to.offset, &((destination + moved) as i64))?;
     }

@@ -48,12 +48,28 @@ fn pwritev(cx: &mut Call, fd: Fd, vector: UserPtr<IoVec>, count: u64, offset: i6
     pwritev2(cx, fd, vector, count, offset, 0, 0)
 }
 
-fn preadv2(cx: &mut Call, fd: Fd, vector: UserPtr<IoVec>, count: u64, offset: i64, _high: u64, flags: u32) -> Outcome {
+fn preadv2(
+    cx: &mut Call,
+    fd: Fd,
+    vector: UserPtr<IoVec>,
+    count: u64,
+    offset: i64,
+    _high: u64,
+    flags: u32,
+) -> Outcome {
     let buffer = Buffer::vectored(cx, vector, count)?;
     receive(cx, fd, buffer, (offset != -1).then_some(offset), flags)
 }
 
-fn pwritev2(cx: &mut Call, fd: Fd, vector: UserPtr<IoVec>, count: u64, offset: i64, _high: u64, flags: u32) -> Outcome {
+fn pwritev2(
+    cx: &mut Call,
+    fd: Fd,
+    vector: UserPtr<IoVec>,
+    count: u64,
+    offset: i64,
+    _high: u64,
+    flags: u32,
+) -> Outcome {
     let buffer = Buffer::vectored(cx, vector, count)?;
     send(cx, fd, buffer, (offset != -1).then_some(offset), flags)
 }
@@ -150,7 +166,9 @@ fn fcntl(cx: &mut Call, fd: Fd, command: u32, argument: u64) -> Outcome {
             cx.kernel.change_file(file.id, |file| file.flags = (file.flags - changeable) | wanted);
         }
         F_GETOWN => return Ok(file.owner.target.number() as u64),
-        F_SETOWN => cx.kernel.change_file(file.id, |file| file.owner.target = Target::numbered(argument as i32)),
+        F_SETOWN => {
+            cx.kernel.change_file(file.id, |file| file.owner.target = Target::numbered(argument as i32))
+        }
         F_GETOWN_EX => cx.write(GuestAddr(argument).cast(), &TypedOwner::from(file.owner.target))?,
         F_SETOWN_EX => {
             let target = cx.read(GuestAddr(argument).cast::<TypedOwner>())?.try_into()?;

@@ -66,7 +66,13 @@ fn timerfd_create(cx: &mut Call, clock: u32, flags: u32) -> Outcome {
     Ok(cx.install(Body::Timer(timer), flags)?.into())
 }
 
-fn timerfd_settime(cx: &mut Call, fd: Fd, flags: u32, new: UserPtr<TimerSpec>, old: UserPtr<TimerSpec>) -> Outcome {
+fn timerfd_settime(
+    cx: &mut Call,
+    fd: Fd,
+    flags: u32,
+    new: UserPtr<TimerSpec>,
+    old: UserPtr<TimerSpec>,
+) -> Outcome {
     let new = cx.read(new)?;
     require(flags & !TFD_SETTIME_FLAGS == 0, Errno::EINVAL)?;
     let new = TimerSetting { value: new.value.to_duration()?, interval: new.interval.to_duration()? };

@@ -17,19 +17,30 @@ calls![futex: "locks inherit no priority; no requeueing onto them", set_robust_l
 const ROBUST_LIST_SIZE: u64 = 24;
 
 /// The fourth argument is a timeout for some operations, and a count for others.
-fn futex(cx: &mut Call, word: GuestAddr, operation: u32, value: u32, fourth: u64, other: GuestAddr, last: u32) -> Outcome {
+fn futex(
+    cx: &mut Call,
+    word: GuestAddr,
+    operation: u32,
+    value: u32,
+    fourth: u64,
+    other: GuestAddr,
+    last: u32,
+) -> Outcome {
     let clock = if operation & FUTEX_CLOCK_REALTIME != 0 { Clock::Wall } else { Clock::Monotonic };
     let timeout = GuestAddr(fourth).cast();
     match operation & !(FUTEX_PRIVATE_FLAG | FUTEX_CLOCK_REALTIME) {
         FUTEX_WAIT => deadline(cx, timeout, None).and_then(|until| wait(cx, word, value, ANY_WAITER, until)),
-        FUTEX_WAIT_BITSET => deadline(cx, timeout, Some(clock)).and_then(|until| wait(cx, word, value, last, until)),
+        FUTEX_WAIT_BITSET => {
+            deadline(cx, timeout, Some(clock)).and_then(|until| wait(cx, word, value, last, until))
+        }
         FUTEX_WAKE => wake(cx, word, value, ANY_WAITER),
         FUTEX_WAKE_BITSET => wake(cx, word, value, last),
         FUTEX_CMP_REQUEUE if cx.read(word.cast::<u32>())? != last => fail(Errno::EAGAIN),
         FUTEX_REQUEUE | FUTEX_CMP_REQUEUE => requeue(cx, word, value as i32, other, fourth as i32),
         FUTEX_WAKE_OP => {
             let also = if change_and_compare(cx, other, last)? { Some(other) } else { None };
-            Ok(wake(cx, word, value, ANY_WAITER)? + also.map_or(Ok(0), |word| wake(cx, word, fourth as u32, ANY_WAITER))?)
+            Ok(wake(cx, word, value, ANY_WAITER)?
+                + also.map_or(Ok(0), |word| wake(cx, word, fourth as u32, ANY_WAITER))?)
         }
         FUTEX_LOCK_PI => deadline(cx, timeout, Some(Clock::Wall)).and_then(|until| lock(cx, word, until)),
         FUTEX_LOCK_PI2 => deadline(cx, timeout, Some(clock)).and_then(|until| lock(cx, word, until)),
@@ -45,7 +56,8 @@ fn deadline(cx: &mut Call, timeout: UserPtr<TimeSpec>, clock: Option<Clock>) -> 
         && let Some(timeout) = cx.read_unless_null(timeout)?
     {
         let timeout = timeout.to_duration()?;
-        cx.progress.deadline = Some(clock.map_or_else(|| cx.now() + timeout, |clock| cx.moment_at(clock, timeout)));
+        cx.progress.deadline =
+            Some(clock.map_or_else(|| cx.now() + timeout, |clock| cx.moment_at(clock, timeout)));
     }
     Ok(cx.progress.deadline)
 }
@@ -108,11 +120,12 @@ fn try_lock(cx: &mut Call, word: GuestAddr) -> Result<Option<Tid>, Errno> {
     let own = cx.tid.0 as u32;
     let others_wait = cx.kernel.waits.waiters(cx.futex_channel(word)?, ANY_WAITER).next().is_some();
     let taken = own | if others_wait { WAITERS } else { 0 };
-    let owner = OWNER_MASK & cx.update_word(word, |old| match old & OWNER_MASK {
-        0 => old & OWNER_DIED | taken,
-        owner if owner == own => old,
-        _ => old | WAITERS,
-    })?;
+    let owner = OWNER_MASK
+        & cx.update_word(word, |old| match old & OWNER_MASK {
+            0 => old & OWNER_DIED | taken,
+            owner if owner == own => old,
+            _ => old | WAITERS,
+        })?;
     require(owner != own, Errno::EDEADLK)?;
     Ok((owner != 0).then_some(Tid(owner as i32)))
 }

@@ -9,11 +9,30 @@ use crate::call::{Call, Outcome, require};
 use crate::task::{Credentials, Ids, Powers};
 
 calls![
-    getpid, gettid, getppid, getpgid, getpgrp, setpgid, getsid, setsid, getgroups, setgroups,
-    getuid = real::<User>, geteuid = effective::<User>, getresuid = get_all::<User>,
-    getgid = real::<Group>, getegid = effective::<Group>, getresgid = get_all::<Group>,
-    setuid = set::<User>, setreuid = set_two::<User>, setresuid = set_three::<User>, setfsuid = set_file_system::<User>,
-    setgid = set::<Group>, setregid = set_two::<Group>, setresgid = set_three::<Group>, setfsgid = set_file_system::<Group>,
+    getpid,
+    gettid,
+    getppid,
+    getpgid,
+    getpgrp,
+    setpgid,
+    getsid,
+    setsid,
+    getgroups,
+    setgroups,
+    getuid = real::<User>,
+    geteuid = effective::<User>,
+    getresuid = get_all::<User>,
+    getgid = real::<Group>,
+    getegid = effective::<Group>,
+    getresgid = get_all::<Group>,
+    setuid = set::<User>,
+    setreuid = set_two::<User>,
+    setresuid = set_three::<User>,
+    setfsuid = set_file_system::<User>,
+    setgid = set::<Group>,
+    setregid = set_two::<Group>,
+    setresgid = set_three::<Group>,
+    setfsgid = set_file_system::<Group>,
 ];
 
 /// In place of an id, it leaves that id alone.
@@ -53,7 +72,10 @@ fn setpgid(cx: &mut Call, pid: Pid, group: Pid) -> Outcome {
     require(pid == cx.pid || target.parent == cx.pid, Errno::ESRCH)?;
     require(target.session == session && session != pid, Errno::EPERM)?;
     require(pid == cx.pid || !target.has_executed, Errno::EACCES)?;
-    require(group == pid || processes.values().any(|other| (other.group, other.session) == (group, session)), Errno::EPERM)?;
+    require(
+        group == pid || processes.values().any(|other| (other.group, other.session) == (group, session)),
+        Errno::EPERM,
+    )?;
     cx.kernel.tasks.processes[pid].group = group;
     Ok(0)
 }
@@ -118,7 +140,12 @@ fn effective<K: Kind>(cx: &mut Call) -> Outcome {
     Ok(K::get(cx).effective.into())
 }
 
-fn get_all<K: Kind>(cx: &mut Call, real: UserPtr<u32>, effective: UserPtr<u32>, saved: UserPtr<u32>) -> Outcome {
+fn get_all<K: Kind>(
+    cx: &mut Call,
+    real: UserPtr<u32>,
+    effective: UserPtr<u32>,
+    saved: UserPtr<u32>,
+) -> Outcome {
     let ids = K::get(cx);
     cx.write(real, &ids.real)?;
     cx.write(effective, &ids.effective)?;

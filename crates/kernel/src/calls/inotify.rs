@@ -1,7 +1,9 @@
 //! Watching files for changes.
 
 use abi::{Errno, GuestAddr};
-use linux_raw_sys::general::{AT_SYMLINK_NOFOLLOW, IN_ALL_EVENTS, IN_DONT_FOLLOW, IN_MASK_ADD, IN_MASK_CREATE, IN_ONLYDIR};
+use linux_raw_sys::general::{
+    AT_SYMLINK_NOFOLLOW, IN_ALL_EVENTS, IN_DONT_FOLLOW, IN_MASK_ADD, IN_MASK_CREATE, IN_ONLYDIR,
+};
 
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
@@ -24,7 +26,11 @@ fn inotify_add_watch(cx: &mut Call, fd: Fd, path: GuestAddr, mask: u32) -> Outco
     let contradicts = mask & IN_MASK_ADD != 0 && mask & IN_MASK_CREATE != 0;
     require(mask & IN_ALL_EVENTS != 0 && !contradicts, Errno::EINVAL)?;
     let Body::Inotify(instance) = cx.file(fd)?.body else { return fail(Errno::EINVAL) };
-    let node = cx.find(Fd::WORKING_DIRECTORY, path, if mask & IN_DONT_FOLLOW != 0 { AT_SYMLINK_NOFOLLOW } else { 0 })?;
+    let node = cx.find(
+        Fd::WORKING_DIRECTORY,
+        path,
+        if mask & IN_DONT_FOLLOW != 0 { AT_SYMLINK_NOFOLLOW } else { 0 },
+    )?;
     require(mask & IN_ONLYDIR == 0 || node.is_directory(cx.kernel), Errno::ENOTDIR)?;
     Identity::effective(cx).check(cx, &node.stat(cx.kernel), Access::READ)?;
     let Node::Inode(inode) = node else { return fail(Errno::EACCES) };

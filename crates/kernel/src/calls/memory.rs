@@ -39,7 +39,15 @@ fn brk(cx: &mut Call, wanted: GuestAddr) -> Outcome {
     Ok(wanted.0)
 }
 
-fn mmap(cx: &mut Call, addr: GuestAddr, len: u64, protection: u32, flags: u32, fd: Fd, offset: u64) -> Outcome {
+fn mmap(
+    cx: &mut Call,
+    addr: GuestAddr,
+    len: u64,
+    protection: u32,
+    flags: u32,
+    fd: Fd,
+    offset: u64,
+) -> Outcome {
     let protection = Protection::from_bits_truncate(protection as u8);
     if cx.progress.resumed {
         return finish_private_mapping(cx, page_range(GuestAddr(cx.progress.note), len)?, protection);
@@ -104,8 +112,14 @@ fn protect(cx: &mut Call, range: &Range<GuestAddr>, protection: Protection) -> O
 
 fn map_shared_memory(cx: &mut Call, area: Area) -> Result<(), Errno> {
     let object = cx.create_object();
-    let file = cx.open_file(Body::SharedMemory(SharedMemory { object, size: area.len() }), OpenFlags::READ_WRITE);
-    let view = View { file, contents: Contents::Object(object), offset: 0, sharing: Sharing::Shared { may_write: true } };
+    let file =
+        cx.open_file(Body::SharedMemory(SharedMemory { object, size: area.len() }), OpenFlags::READ_WRITE);
+    let view = View {
+        file,
+        contents: Contents::Object(object),
+        offset: 0,
+        sharing: Sharing::Shared { may_write: true },
+    };
     let mapped = cx.map(Area { view: Some(view), ..area });
     cx.release_file(file);
     mapped
@@ -114,7 +128,11 @@ fn map_shared_memory(cx: &mut Call, area: Area) -> Result<(), Errno> {
 fn munmap(cx: &mut Call, addr: GuestAddr, len: u64) -> Outcome {
     let range = page_range(addr, len).map_err(|_| Errno::EINVAL)?;
     require(len > 0, Errno::EINVAL)?;
-    let splits = cx.kernel.memory.area_at(cx.space, addr).is_some_and(|area| area.start < addr && area.end > range.end);
+    let splits = cx
+        .kernel
+        .memory
+        .area_at(cx.space, addr)
+        .is_some_and(|area| area.start < addr && area.end > range.end);
     if splits {
         cx.check_area_count()?;
     }
@@ -140,7 +158,14 @@ fn pkey_alloc(_: &mut Call) -> Outcome {
     fail(Errno::ENOSPC)
 }
 
-fn mremap(cx: &mut Call, old: GuestAddr, old_len: u64, new_len: u64, flags: u32, target: GuestAddr) -> Outcome {
+fn mremap(
+    cx: &mut Call,
+    old: GuestAddr,
+    old_len: u64,
+    new_len: u64,
+    flags: u32,
+    target: GuestAddr,
+) -> Outcome {
     require(matches!(flags, 0 | MREMAP_MAYMOVE) || flags == MREMAP_MAYMOVE | MREMAP_FIXED, Errno::EINVAL)?;
     let old = page_range(old, old_len).map_err(|_| Errno::EINVAL)?;
     let new_len = page_range(GuestAddr(0), new_len).map_err(|_| Errno::EINVAL)?.end.0;
@@ -177,7 +202,9 @@ fn mremap(cx: &mut Call, old: GuestAddr, old_len: u64, new_len: u64, flags: u32,
 fn madvise(cx: &mut Call, addr: GuestAddr, len: u64, advice: u32) -> Outcome {
     let act: fn(&mut Call, &Area) -> Result<(), Errno> = match advice {
         MADV_DONTNEED | MADV_DONTNEED_LOCKED => |cx, part| cx.discard_pages(part),
-        MADV_FREE => |cx, part| require(part.view.is_none(), Errno::EINVAL).and_then(|()| cx.discard_pages(part)),
+        MADV_FREE => {
+            |cx, part| require(part.view.is_none(), Errno::EINVAL).and_then(|()| cx.discard_pages(part))
+        }
         MADV_REMOVE => punch_hole,
         MADV_DONTFORK => |cx, part| change_on_fork(cx, part, part.on_fork, OnFork::Omit),
         MADV_DOFORK => |cx, part| change_on_fork(cx, part, OnFork::Omit, OnFork::Keep),
@@ -186,12 +213,17 @@ fn madvise(cx: &mut Call, addr: GuestAddr, len: u64, advice: u32) -> Outcome {
             change_on_fork(cx, part, OnFork::Keep, OnFork::Wipe)
         },
         MADV_KEEPONFORK => |cx, part| change_on_fork(cx, part, OnFork::Wipe, OnFork::Keep),
-        MADV_NORMAL..=MADV_WILLNEED | MADV_MERGEABLE..=MADV_DODUMP | MADV_COLD..=MADV_POPULATE_WRITE => |_, _| Ok(()),
+        MADV_NORMAL..=MADV_WILLNEED | MADV_MERGEABLE..=MADV_DODUMP | MADV_COLD..=MADV_POPULATE_WRITE => {
+            |_, _| Ok(())
+        }
         _ => return fail(Errno::EINVAL),
     };
     let range = page_range(addr, len)?;
-    let copies = |part: &Area| matches!(advice, MADV_DONTNEED | MADV_DONTNEED_LOCKED) && part.is_private_memory();
-    cx.in_steps(&range, copies, |cx, step| cx.kernel.memory.parts(cx.space, step).iter().try_for_each(|part| act(cx, part)))?;
+    let copies =
+        |part: &Area| matches!(advice, MADV_DONTNEED | MADV_DONTNEED_LOCKED) && part.is_private_memory();
+    cx.in_steps(&range, copies, |cx, step| {
+        cx.kernel.memory.parts(cx.space, step).iter().try_for_each(|part| act(cx, part))
+    })?;
     // madvise(2) acts on what is mapped, and reports the gaps afterwards.
     mapped(cx, &range)
 }
@@ -248,7 +280,10 @@ fn mlock(cx: &mut Call, addr: GuestAddr, len: u64) -> Outcome {
 }
 
 fn mlockall(_: &mut Call, flags: u32) -> Outcome {
-    require(flags & (MCL_CURRENT | MCL_FUTURE) != 0 && flags & !(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) == 0, Errno::EINVAL)?;
+    require(
+        flags & (MCL_CURRENT | MCL_FUTURE) != 0 && flags & !(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) == 0,
+        Errno::EINVAL,
+    )?;
     Ok(0)
 }
 
@@ -256,7 +291,14 @@ fn munlockall(_: &mut Call) -> Outcome {
     Ok(0)
 }
 
-fn get_mempolicy(cx: &mut Call, mode: UserPtr<i32>, nodes: UserPtr<u64>, _bits: u64, _: GuestAddr, flags: u32) -> Outcome {
+fn get_mempolicy(
+    cx: &mut Call,
+    mode: UserPtr<i32>,
+    nodes: UserPtr<u64>,
+    _bits: u64,
+    _: GuestAddr,
+    flags: u32,
+) -> Outcome {
     const ALLOWED_NODES: u32 = 4;
     cx.write_unless_null(mode, &0)?;
     cx.write_unless_null(nodes, &(flags & ALLOWED_NODES != 0).into())?;

@@ -60,7 +60,15 @@ fn read_header(cx: &mut Call, from: UserPtr<Header>) -> Result<(Header, Buffer),
     Ok((header, Buffer::vectored(cx, header.pieces.cast::<IoVec>(), header.piece_count)?))
 }
 
-fn sendto(cx: &mut Call, fd: Fd, from: GuestAddr, len: u64, flags: Flags, name: GuestAddr, name_len: u32) -> Outcome {
+fn sendto(
+    cx: &mut Call,
+    fd: Fd,
+    from: GuestAddr,
+    len: u64,
+    flags: Flags,
+    name: GuestAddr,
+    name_len: u32,
+) -> Outcome {
     let socket = cx.socket(fd)?;
     let name = read_name(cx, name, if name.is_null() { 0 } else { name_len })?;
     socket.send(cx, &mut Buffer::user(from, len), Envelope { name, ..Envelope::default() }, flags)
@@ -128,7 +136,14 @@ fn sendmmsg(cx: &mut Call, fd: Fd, batch: UserPtr<BatchEntry>, count: u32, flags
     })
 }
 
-fn recvmmsg(cx: &mut Call, fd: Fd, batch: UserPtr<BatchEntry>, count: u32, flags: Flags, time: UserPtr<TimeSpec>) -> Outcome {
+fn recvmmsg(
+    cx: &mut Call,
+    fd: Fd,
+    batch: UserPtr<BatchEntry>,
+    count: u32,
+    flags: Flags,
+    time: UserPtr<TimeSpec>,
+) -> Outcome {
     cx.socket(fd)?;
     let timeout = cx.read_timeout(time)?;
     let deadline = timeout.map(|timeout| cx.deadline_after(timeout));

@@ -6,7 +6,9 @@ use super::calls;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::Ready;
 use crate::system_v::messages::{DEFAULT_CAPACITY, LONGEST_MESSAGE, Message, Queue};
-use crate::system_v::{Family, Found, INFO, IpcId, MOST_RESOURCES, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE};
+use crate::system_v::{
+    Family, Found, INFO, IpcId, MOST_RESOURCES, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE,
+};
 use crate::task::Powers;
 use crate::wait::{Channel, OnSignal, Wait};
 
@@ -50,12 +52,19 @@ fn msgsnd(cx: &mut Call, id: IpcId, from: UserPtr<i64>, len: usize, flags: u32) 
         return wait(channel, Ready::WRITE, flags, Errno::EAGAIN);
     }
     if bytes.max(count) > DEFAULT_CAPACITY {
-        let loads = cx.kernel.system_v.messages.queues.values().map(|queue| queue.bytes + queue.count * MESSAGE_OVERHEAD);
+        let loads = cx
+            .kernel
+            .system_v
+            .messages
+            .queues
+            .values()
+            .map(|queue| queue.bytes + queue.count * MESSAGE_OVERHEAD);
         cx.check_buffer_budget(loads.sum::<u64>() as usize).map_err(|_| Errno::ENOMEM)?;
     }
     let serial = cx.kernel.fresh_id();
     cx.kernel.system_v.messages.waiting.insert((id, serial), Message { kind, text });
-    cx.kernel.system_v.messages.queues[id] = Queue { bytes, count, last_send: (cx.wall_time().as_secs(), cx.pid), ..queue };
+    cx.kernel.system_v.messages.queues[id] =
+        Queue { bytes, count, last_send: (cx.wall_time().as_secs(), cx.pid), ..queue };
     cx.kernel.notify(channel, Ready::READ);
     Ok(0)
 }
@@ -69,7 +78,9 @@ fn msgrcv(cx: &mut Call, id: IpcId, to: UserPtr<i64>, room: i64, wanted: i64, fl
     let found = match wanted {
         0 => waiting.next(),
         1.. => waiting.find(|(_, message)| (message.kind == wanted) == (flags & EXCEPT == 0)),
-        _ => waiting.filter(|(_, message)| message.kind <= wanted.saturating_neg()).min_by_key(|(_, message)| message.kind),
+        _ => waiting
+            .filter(|(_, message)| message.kind <= wanted.saturating_neg())
+            .min_by_key(|(_, message)| message.kind),
     };
     let Some((&key, Message { kind, text })) = found.map(|(key, message)| (key, message.clone())) else {
         return wait(channel, Ready::READ, flags, Errno::ENOMSG);
@@ -101,10 +112,15 @@ fn msgctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome 
             let queues = &cx.kernel.system_v.messages.queues;
             let [pool, map, total] = match command {
                 INFO => [0; 3],
-                _ => [queues.len() as u64, queues.values().map(|it| it.count).sum(), queues.values().map(|it| it.bytes).sum()],
+                _ => [
+                    queues.len() as u64,
+                    queues.values().map(|it| it.count).sum(),
+                    queues.values().map(|it| it.bytes).sum(),
+                ],
             };
             // `struct msginfo`.
-            let info = [pool, map, LONGEST_MESSAGE as u64, DEFAULT_CAPACITY, MOST_RESOURCES as u64, 0, total, 0];
+            let info =
+                [pool, map, LONGEST_MESSAGE as u64, DEFAULT_CAPACITY, MOST_RESOURCES as u64, 0, total, 0];
             cx.write(status.cast(), &info.map(|figure| figure as u32))?;
             return Ok(cx.kernel.system_v.last_position(Family::Messages));
         }
@@ -113,8 +129,12 @@ fn msgctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome 
             return msgctl(cx, id, STAT, status).map(|_| id.0 as u64);
         }
         SET => {
-            let (capacity, channel) = (cx.read(status.cast::<Status>())?.capacity, cx.resource(Family::Messages, id, 0)?.channel);
-            require(capacity <= DEFAULT_CAPACITY || cx.credentials().has(Powers::SYS_RESOURCE), Errno::EPERM)?;
+            let (capacity, channel) =
+                (cx.read(status.cast::<Status>())?.capacity, cx.resource(Family::Messages, id, 0)?.channel);
+            require(
+                capacity <= DEFAULT_CAPACITY || cx.credentials().has(Powers::SYS_RESOURCE),
+                Errno::EPERM,
+            )?;
             cx.set_permissions(Family::Messages, id, status.cast())?;
             cx.kernel.system_v.messages.queues[id].capacity = capacity;
             cx.kernel.notify(channel, Ready::WRITE);
@@ -126,7 +146,8 @@ fn msgctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome 
         }
         STAT => {
             let resource = cx.resource(Family::Messages, id, READ)?;
-            let Queue { capacity, bytes, count, last_send, last_receive } = cx.kernel.system_v.messages.queues[id];
+            let Queue { capacity, bytes, count, last_send, last_receive } =
+                cx.kernel.system_v.messages.queues[id];
             let report = Status {
                 permissions: resource.permissions,
                 sent: last_send.0,

@@ -1,53 +1,75 @@
 //! The system calls, one file for each family. Each file lists its calls in a table at the top.
 
+mod aio;
+mod attributes;
+mod capability;
+mod copying;
+mod descriptor;
+mod event;
+mod futex;
+mod identity;
+mod inotify;
+mod memory;
+mod message;
+mod message_queue;
+mod names;
+mod opening;
+mod pipe;
+mod poll;
+mod posix_queue;
+mod process;
+mod scheduling;
+mod segment;
+mod semaphore;
+mod settings;
+mod signal;
+mod socket;
+mod status;
+mod storage;
+mod system;
 mod table;
+mod time;
+mod timer;
 mod trace;
+mod wait;
+mod xattr;
 
 pub(crate) use self::table::{Argument, Entry, Handler, calls, dispatch};
 pub use self::table::{Support, support};
 
-macro_rules! families {
-    ($($family:ident,)*) => {
-        $(mod $family;)*
-        const FAMILIES: &[&[Entry]] = &[$($family::CALLS,)*];
-    };
-}
-
-families! {
+const FAMILIES: &[&[Entry]] = &[
     // Files and directories.
-    opening,
-    names,
-    status,
-    attributes,
-    xattr,
-    storage,
-    copying,
-    aio,
-    inotify,
-
+    opening::CALLS,
+    names::CALLS,
+    status::CALLS,
+    attributes::CALLS,
+    xattr::CALLS,
+    storage::CALLS,
+    copying::CALLS,
+    aio::CALLS,
+    inotify::CALLS,
     // Descriptors, memory, processes and time.
-    capability,
-    descriptor,
-    futex,
-    identity,
-    memory,
-    message_queue,
-    posix_queue,
-    process,
-    scheduling,
-    segment,
-    semaphore,
-    settings,
-    signal,
-    system,
-    time,
-    timer,
-    wait,
-
+    capability::CALLS,
+    descriptor::CALLS,
+    futex::CALLS,
+    identity::CALLS,
+    memory::CALLS,
+    message_queue::CALLS,
+    posix_queue::CALLS,
+    process::CALLS,
+    scheduling::CALLS,
+    segment::CALLS,
+    semaphore::CALLS,
+    settings::CALLS,
+    signal::CALLS,
+    system::CALLS,
+    time::CALLS,
+    timer::CALLS,
+    wait::CALLS,
     // Pipes, pollers and sockets.
-    event,
-    message,
-    pipe,
-    poll,
-    socket,
-}
+    event::CALLS,
+    message::CALLS,
+    pipe::CALLS,
+    poll::CALLS,
+    socket::CALLS,
+];

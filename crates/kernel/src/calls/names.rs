@@ -95,7 +95,14 @@ fn renameat(cx: &mut Call, old_from: Fd, old: GuestAddr, new_from: Fd, new: Gues
     renameat2(cx, old_from, old, new_from, new, 0)
 }
 
-fn renameat2(cx: &mut Call, old_from: Fd, old: GuestAddr, new_from: Fd, new: GuestAddr, flags: u32) -> Outcome {
+fn renameat2(
+    cx: &mut Call,
+    old_from: Fd,
+    old: GuestAddr,
+    new_from: Fd,
+    new: GuestAddr,
+    flags: u32,
+) -> Outcome {
     let how = match flags {
         0 => Renaming::Replace,
         RENAME_NOREPLACE => Renaming::NoReplace,
@@ -131,7 +138,9 @@ fn list(cx: &mut Call, fd: Fd, to: GuestAddr, size: u32, fill: fn(&mut [u8], &[u
         let (start, len) = (records.len(), (HEADER + name.len() + 2).next_multiple_of(8));
         is_full = start + len > LONGEST_LISTING.min(size as usize);
         if !is_full {
-            records.extend([inode, next].into_iter().flat_map(u64::to_le_bytes).chain((len as u16).to_le_bytes()));
+            records.extend(
+                [inode, next].into_iter().flat_map(u64::to_le_bytes).chain((len as u16).to_le_bytes()),
+            );
             records.resize(start + len, 0);
             fill(&mut records[start + HEADER..], name, (file_type >> 12) as u8);
             position = next;

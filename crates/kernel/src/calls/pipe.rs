@@ -119,6 +119,9 @@ fn vmsplice(cx: &mut Call, fd: Fd, vector: UserPtr<IoVec>, count: u64, flags: u3
 }
 
 fn is_nonblocking(flags: u32) -> Result<bool, Errno> {
-    require(flags & !(SPLICE_F_MOVE | SPLICE_F_NONBLOCK | SPLICE_F_MORE | SPLICE_F_GIFT) == 0, Errno::EINVAL)?;
+    require(
+        flags & !(SPLICE_F_MOVE | SPLICE_F_NONBLOCK | SPLICE_F_MORE | SPLICE_F_GIFT) == 0,
+        Errno::EINVAL,
+    )?;
     Ok(flags & SPLICE_F_NONBLOCK != 0)
 }

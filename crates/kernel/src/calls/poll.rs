@@ -67,7 +67,11 @@ fn from_millis(timeout: i32) -> Option<Duration> {
 }
 
 /// Tells the program how much of its timeout is left, if the call ends here. As on Linux, that may fail.
-fn leave_time<T: From<Duration> + IntoBytes + Immutable>(cx: &mut Call, to: UserPtr<T>, outcome: Outcome) -> Outcome {
+fn leave_time<T: From<Duration> + IntoBytes + Immutable>(
+    cx: &mut Call,
+    to: UserPtr<T>,
+    outcome: Outcome,
+) -> Outcome {
     if let Some(deadline) = cx.progress.deadline.filter(|_| outcome.is_ok() || cx.is_interrupted()) {
         let _ = cx.write(to, &T::from(deadline - cx.now()));
     }
@@ -146,7 +150,8 @@ fn pselect6(
 }
 
 fn select_sets(cx: &mut Call, count: i32, sets: [UserPtr<u64>; 3], timeout: Option<Duration>) -> Outcome {
-    let meanings = [Ready::READ | Ready::HANG_UP | Ready::ERROR, Ready::WRITE | Ready::ERROR, Ready::PRIORITY];
+    let meanings =
+        [Ready::READ | Ready::HANG_UP | Ready::ERROR, Ready::WRITE | Ready::ERROR, Ready::PRIORITY];
     // Programs pass their descriptor limit with far shorter sets, and rely on Linux reading only as
     // far as its table has grown.
     let table_size = cx.highest_descriptor().map_or(0, |fd| fd.0 as usize + 1).max(64).next_power_of_two();
@@ -182,7 +187,8 @@ fn epoll_create1(cx: &mut Call, flags: OpenFlags) -> Outcome {
 }
 
 fn epoll_ctl(cx: &mut Call, epoll: Fd, operation: u32, fd: Fd, event: UserPtr<Event>) -> Outcome {
-    const EXCLUSIVE_ALLOWS: u32 = EPOLLIN | EPOLLOUT | EPOLLERR | EPOLLHUP | EPOLLWAKEUP | EPOLLET | EPOLLEXCLUSIVE;
+    const EXCLUSIVE_ALLOWS: u32 =
+        EPOLLIN | EPOLLOUT | EPOLLERR | EPOLLHUP | EPOLLWAKEUP | EPOLLET | EPOLLEXCLUSIVE;
     let event = if operation == EPOLL_CTL_DEL { Event { events: 0, data: 0 } } else { cx.read(event)? };
     let (epoll, file) = (cx.file(epoll)?, cx.file(fd)?);
     let channel = file.body.channel(cx.kernel, cx.tid).ok_or(Errno::EPERM)?;
@@ -232,7 +238,13 @@ fn epoll_pwait2(
     await_events(cx, epoll, to, most, timeout)
 }
 
-fn await_events(cx: &mut Call, epoll: Fd, to: UserPtr<Event>, most: i32, timeout: Option<Duration>) -> Outcome {
+fn await_events(
+    cx: &mut Call,
+    epoll: Fd,
+    to: UserPtr<Event>,
+    most: i32,
+    timeout: Option<Duration>,
+) -> Outcome {
     let file = cx.file(epoll)?;
     require((1..=i32::MAX / size_of::<Event>() as i32).contains(&most), Errno::EINVAL)?;
     let Body::Epoll(epoll) = file.body else { return fail(Errno::EINVAL) };

@@ -16,7 +16,8 @@ use crate::wait::{Channel, Wait};
 calls![mq_open, mq_unlink, mq_timedsend, mq_timedreceive, mq_notify, mq_getsetattr];
 
 /// Linux's defaults, which are also the most for an unprivileged user.
-const USUAL: Attributes = Attributes { flags: 0, capacity: 10, longest_message: 8192, count: 0, reserved: [0; 4] };
+const USUAL: Attributes =
+    Attributes { flags: 0, capacity: 10, longest_message: 8192, count: 0, reserved: [0; 4] };
 const MOST_QUEUES: usize = 256;
 /// What a message counts for beyond its text.
 const MESSAGE_OVERHEAD: u64 = 96;
@@ -38,7 +39,13 @@ fn read_name(cx: &mut Call, from: GuestAddr) -> Result<Vec<u8>, Errno> {
     Ok(name)
 }
 
-fn mq_open(cx: &mut Call, name: GuestAddr, flags: OpenFlags, mode: u32, attributes: UserPtr<Attributes>) -> Outcome {
+fn mq_open(
+    cx: &mut Call,
+    name: GuestAddr,
+    flags: OpenFlags,
+    mode: u32,
+    attributes: UserPtr<Attributes>,
+) -> Outcome {
     let name = read_name(cx, name)?;
     require(!flags.contains(OpenFlags::WRITE_ONLY | OpenFlags::READ_WRITE), Errno::EINVAL)?;
     cx.free_descriptor(Fd(0))?;
@@ -65,16 +72,30 @@ fn mq_open(cx: &mut Call, name: GuestAddr, flags: OpenFlags, mode: u32, attribut
 fn create(cx: &mut Call, name: Vec<u8>, mode: u32, wanted: Attributes) -> Result<QueueId, Errno> {
     let Attributes { capacity, longest_message, .. } = wanted;
     let is_privileged = cx.credentials().has(Powers::SYS_RESOURCE);
-    let (most, longest) = if is_privileged { (1 << 16, 16 << 20) } else { (USUAL.capacity, USUAL.longest_message) };
+    let (most, longest) =
+        if is_privileged { (1 << 16, 16 << 20) } else { (USUAL.capacity, USUAL.longest_message) };
     require((1..=most).contains(&capacity) && (1..=longest).contains(&longest_message), Errno::EINVAL)?;
     require(cx.kernel.posix_queues.all.len() < MOST_QUEUES, Errno::ENOSPC)?;
 
     let Identity { uid, gid, .. } = Identity::effective(cx);
     let permissions = mode & 0o777 & !cx.umask();
-    let queue = Queue { name: Some(name), uid, gid, permissions, capacity, longest_message, count: 0, open_files: 0, listener: None };
+    let queue = Queue {
+        name: Some(name),
+        uid,
+        gid,
+        permissions,
+        capacity,
+        longest_message,
+        count: 0,
+        open_files: 0,
+        listener: None,
+    };
     let all = || cx.kernel.posix_queues.all.values().chain([&queue]);
     let when_full = |queue: &Queue| queue.capacity * (queue.longest_message + MESSAGE_OVERHEAD);
-    require(all().filter(|queue| queue.uid == uid).map(when_full).sum::<u64>() <= cx.limit(RLIMIT_MSGQUEUE), Errno::EMFILE)?;
+    require(
+        all().filter(|queue| queue.uid == uid).map(when_full).sum::<u64>() <= cx.limit(RLIMIT_MSGQUEUE),
+        Errno::EMFILE,
+    )?;
     cx.check_buffer_budget(all().map(when_full).sum::<u64>() as usize).map_err(|_| Errno::ENOMEM)?;
 
     let id = QueueId(cx.kernel.fresh_id());
@@ -96,7 +117,14 @@ fn queue_of(cx: &Call, fd: Fd) -> Result<(QueueId, OpenFile), Errno> {
     if let Body::PosixQueue(id) = file.body { Ok((id, file)) } else { Err(Errno::EBADF) }
 }
 
-fn mq_timedsend(cx: &mut Call, fd: Fd, from: UserPtr<u8>, len: usize, priority: u32, until: UserPtr<TimeSpec>) -> Outcome {
+fn mq_timedsend(
+    cx: &mut Call,
+    fd: Fd,
+    from: UserPtr<u8>,
+    len: usize,
+    priority: u32,
+    until: UserPtr<TimeSpec>,
+) -> Outcome {
     require(priority < PRIORITIES, Errno::EINVAL)?;
     let (id, file) = queue_of(cx, fd)?;
     let Queue { capacity, longest_message, count, .. } = cx.kernel.posix_queues.all[id];
@@ -110,11 +138,20 @@ fn mq_timedsend(cx: &mut Call, fd: Fd, from: UserPtr<u8>, len: usize, priority: 
     Ok(0)
 }
 
-fn mq_timedreceive(cx: &mut Call, fd: Fd, to: GuestAddr, room: u64, priority_to: UserPtr<u32>, until: UserPtr<TimeSpec>) -> Outcome {
+fn mq_timedreceive(
+    cx: &mut Call,
+    fd: Fd,
+    to: GuestAddr,
+    room: u64,
+    priority_to: UserPtr<u32>,
+    until: UserPtr<TimeSpec>,
+) -> Outcome {
     let (id, file) = queue_of(cx, fd)?;
     require(file.flags.readable(), Errno::EBADF)?;
     require(room >= cx.kernel.posix_queues.all[id].longest_message, Errno::EMSGSIZE)?;
-    let Some((priority, text)) = cx.kernel.posix_queues.first(id).map(|(priority, text)| (priority, text.to_vec())) else {
+    let Some((priority, text)) =
+        cx.kernel.posix_queues.first(id).map(|(priority, text)| (priority, text.to_vec()))
+    else {
         return block(cx, &file, Wait::on(Channel::Receiving(id)).or(id.changes(), Ready::READ), until);
     };
     cx.write_bytes(to, &text)?;
@@ -141,7 +178,9 @@ fn mq_notify(cx: &mut Call, fd: Fd, event: UserPtr<Event>) -> Outcome {
         SIGEV_NONE => Notice::Nothing,
         SIGEV_SIGNAL if event.signal == 0 => Notice::Nothing,
         SIGEV_SIGNAL => Notice::Signal(Signal::new(event.signal)?, event.value),
-        SIGEV_THREAD => Notice::Cookie(cx.socket(Fd(event.signal))?.file, cx.read(GuestAddr(event.value).cast())?),
+        SIGEV_THREAD => {
+            Notice::Cookie(cx.socket(Fd(event.signal))?.file, cx.read(GuestAddr(event.value).cast())?)
+        }
         _ => return fail(Errno::EINVAL),
     };
     id.listen(cx, notice)?;

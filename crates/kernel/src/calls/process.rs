@@ -50,10 +50,29 @@ fn vfork(cx: &mut Call) -> Outcome {
     start(cx, CloneArguments { flags, exit_signal: SIGCHLD.into(), ..CloneArguments::default() })
 }
 
-fn clone(cx: &mut Call, flags: u32, stack: GuestAddr, parent_tid: GuestAddr, child_tid: GuestAddr, thread_pointer: u64) -> Outcome {
+fn clone(
+    cx: &mut Call,
+    flags: u32,
+    stack: GuestAddr,
+    parent_tid: GuestAddr,
+    child_tid: GuestAddr,
+    thread_pointer: u64,
+) -> Outcome {
     let (flags, exit_signal) = ((flags & !CSIGNAL).into(), (flags & CSIGNAL).into());
     let pidfd = parent_tid;
-    start(cx, CloneArguments { flags, pidfd, child_tid, parent_tid, exit_signal, stack, thread_pointer, ..Default::default() })
+    start(
+        cx,
+        CloneArguments {
+            flags,
+            pidfd,
+            child_tid,
+            parent_tid,
+            exit_signal,
+            stack,
+            thread_pointer,
+            ..Default::default()
+        },
+    )
 }
 
 fn clone3(cx: &mut Call, from: GuestAddr, size: usize) -> Outcome {
@@ -63,7 +82,8 @@ fn clone3(cx: &mut Call, from: GuestAddr, size: usize) -> Outcome {
         require(size >= CLONE_ARGS_SIZE_VER0 as usize, Errno::EINVAL)?;
         require(size <= abi::PAGE_SIZE as usize, Errno::E2BIG)?;
         cx.guest().read(from, &mut arguments.as_mut_bytes()[..size.min(size_of::<CloneArguments>())])?;
-        let is_plain = arguments.set_tid_size == 0 && arguments.flags & !(0xffff_ff00 | CLONE_CLEAR_SIGHAND) == 0;
+        let is_plain =
+            arguments.set_tid_size == 0 && arguments.flags & !(0xffff_ff00 | CLONE_CLEAR_SIGHAND) == 0;
         require(is_plain && arguments.stack.is_null() == (arguments.stack_size == 0), Errno::EINVAL)?;
     }
     start(cx, arguments)
@@ -83,7 +103,10 @@ fn start(cx: &mut Call, arguments: CloneArguments) -> Outcome {
     };
     require(!how.has(CLONE_THREAD) || how.has(CLONE_SIGHAND) && !how.has(CLONE_PIDFD), Errno::EINVAL)?;
     require(!how.has(CLONE_SIGHAND) || how.has(CLONE_VM), Errno::EINVAL)?;
-    require(!how.has(NAMESPACES) && (!how.has(CLONE_SETTLS) || how.thread_pointer < USER_TOP.0), Errno::EPERM)?;
+    require(
+        !how.has(NAMESPACES) && (!how.has(CLONE_SETTLS) || how.thread_pointer < USER_TOP.0),
+        Errno::EPERM,
+    )?;
     if how.has(CLONE_PIDFD) {
         cx.free_descriptor(Fd(0))?;
         cx.write(arguments.pidfd.cast(), &-1)?;
@@ -124,7 +147,12 @@ fn unshare(cx: &mut Call, flags: u32) -> Outcome {
     Ok(0)
 }
 
-fn execve(cx: &mut Call, path: GuestAddr, arguments: UserPtr<GuestAddr>, environment: UserPtr<GuestAddr>) -> Outcome {
+fn execve(
+    cx: &mut Call,
+    path: GuestAddr,
+    arguments: UserPtr<GuestAddr>,
+    environment: UserPtr<GuestAddr>,
+) -> Outcome {
     execveat(cx, AT_FDCWD, path, arguments, environment, 0)
 }
 

@@ -71,7 +71,8 @@ fn set_policy(cx: &mut Call, tid: Tid, policy: u32, priority: u32) -> Outcome {
     let priorities = sched_get_priority_min(cx, policy)?..=sched_get_priority_max(cx, policy)?;
     require(policy != SCHED_DEADLINE && priorities.contains(&priority.into()), Errno::EINVAL)?;
     let (target, caller) = (cx.inspected_thread(tid)?, cx.credentials());
-    let is_own = [target.credentials.user.real, target.credentials.user.effective].contains(&caller.user.effective);
+    let is_own =
+        [target.credentials.user.real, target.credentials.user.effective].contains(&caller.user.effective);
     let is_modest = u64::from(priority) <= cx.limit(RLIMIT_RTPRIO).max(target.priority.into());
     require(is_own && is_modest || caller.has(Powers::SYS_NICE), Errno::EPERM)?;
     let tid = cx.named_thread(tid).map_err(|_| Errno::EPERM)?;
@@ -159,8 +160,13 @@ fn chosen_threads(cx: &Call, which: u32, who: i32) -> Result<Vec<Tid>, Errno> {
     let all = tasks.threads.iter();
     let chosen: Vec<Tid> = match which {
         PRIO_PROCESS => vec![cx.named_thread(Tid(who))?],
-        PRIO_PGRP => all.filter(|(_, thread)| tasks.processes[thread.pid].group == group).map(|(tid, _)| *tid).collect(),
-        PRIO_USER => all.filter(|(_, thread)| thread.credentials.user.real == user).map(|(tid, _)| *tid).collect(),
+        PRIO_PGRP => all
+            .filter(|(_, thread)| tasks.processes[thread.pid].group == group)
+            .map(|(tid, _)| *tid)
+            .collect(),
+        PRIO_USER => {
+            all.filter(|(_, thread)| thread.credentials.user.real == user).map(|(tid, _)| *tid).collect()
+        }
         _ => return Err(Errno::EINVAL),
     };
     require(!chosen.is_empty(), Errno::ESRCH)?;
@@ -169,13 +175,17 @@ fn chosen_threads(cx: &Call, which: u32, who: i32) -> Result<Vec<Tid>, Errno> {
 
 /// getpriority(2) returns 20 minus the nice value, so that it is never negative.
 fn getpriority(cx: &mut Call, which: u32, who: i32) -> Outcome {
-    let nicest = chosen_threads(cx, which, who)?.into_iter().map(|tid| cx.kernel.tasks.threads[tid].nice).min();
+    let nicest =
+        chosen_threads(cx, which, who)?.into_iter().map(|tid| cx.kernel.tasks.threads[tid].nice).min();
     Ok((20 - nicest.unwrap_or(0)) as u64)
 }
 
 fn setpriority(cx: &mut Call, which: u32, who: i32, nice: i32) -> Outcome {
     for tid in chosen_threads(cx, which, who)? {
-        require(nice >= cx.kernel.tasks.threads[tid].nice || cx.credentials().has(Powers::SYS_NICE), Errno::EACCES)?;
+        require(
+            nice >= cx.kernel.tasks.threads[tid].nice || cx.credentials().has(Powers::SYS_NICE),
+            Errno::EACCES,
+        )?;
         cx.kernel.tasks.threads[tid].nice = nice.clamp(-20, 19);
     }
     Ok(0)

@@ -7,7 +7,9 @@ use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Body, Contents, OpenFlags};
 use crate::memory::{Area, Placement, Sharing, View};
 use crate::system_v::segments::{LARGEST_SEGMENT, Segment};
-use crate::system_v::{Family, Found, INFO, IpcId, MOST_RESOURCES, Permissions, READ, REMOVE, SET, STAT, WRITE};
+use crate::system_v::{
+    Family, Found, INFO, IpcId, MOST_RESOURCES, Permissions, READ, REMOVE, SET, STAT, WRITE,
+};
 
 calls![shmget, shmat, shmdt, shmctl];
 
@@ -35,7 +37,8 @@ fn shmget(cx: &mut Call, key: i32, size: u64, flags: u32) -> Outcome {
     require(flags & HUGE_PAGES == 0, Errno::ENOMEM)?;
     let id = cx.create_resource(Family::Segment, key, flags)?;
     let (object, file) = (cx.create_object(), cx.open_file(Body::Segment(id), OpenFlags::READ_WRITE));
-    let segment = Segment { file, object, size, creator: cx.pid, last_user: crate::Pid(0), attached: 0, detached: 0 };
+    let segment =
+        Segment { file, object, size, creator: cx.pid, last_user: crate::Pid(0), attached: 0, detached: 0 };
     cx.kernel.system_v.segments.insert(id, segment);
     Ok(id.0 as u64)
 }
@@ -53,12 +56,15 @@ fn shmat(cx: &mut Call, id: IpcId, addr: GuestAddr, flags: u32) -> Outcome {
         addr => Placement::Only(addr),
     };
     let segment = cx.kernel.system_v.segments[id];
-    let range = cx.place(placement, segment.size).map_err(|errno| if errno == Errno::ENOMEM { errno } else { Errno::EINVAL })?;
+    let range = cx
+        .place(placement, segment.size)
+        .map_err(|errno| if errno == Errno::ENOMEM { errno } else { Errno::EINVAL })?;
 
     let mut protection = Protection::READ;
     protection.set(Protection::WRITE, may_write);
     protection.set(Protection::EXECUTE, flags & EXECUTE != 0);
-    cx.kernel.system_v.segments[id] = Segment { last_user: cx.pid, attached: cx.wall_time().as_secs(), ..segment };
+    cx.kernel.system_v.segments[id] =
+        Segment { last_user: cx.pid, attached: cx.wall_time().as_secs(), ..segment };
     let contents = Contents::Object(segment.object);
     let view = View { file: segment.file, contents, offset: 0, sharing: Sharing::Shared { may_write } };
     cx.map(Area { view: Some(view), ..Area::anonymous(range.clone(), protection) })?;
@@ -68,11 +74,14 @@ fn shmat(cx: &mut Call, id: IpcId, addr: GuestAddr, flags: u32) -> Outcome {
 fn shmdt(cx: &mut Call, addr: GuestAddr) -> Outcome {
     let is_attached_here = |area: &Area| area.view.is_some_and(|view| area.start - view.offset == addr);
     let first = cx.kernel.memory.area_at(cx.space, addr).filter(|area| is_attached_here(area));
-    let Some(Body::Segment(id)) = first.and_then(|area| area.view).map(|view| cx.kernel.files.open[view.file].body) else {
+    let Some(Body::Segment(id)) =
+        first.and_then(|area| area.view).map(|view| cx.kernel.files.open[view.file].body)
+    else {
         return fail(Errno::EINVAL);
     };
     let segment = cx.kernel.system_v.segments[id];
-    cx.kernel.system_v.segments[id] = Segment { last_user: cx.pid, detached: cx.wall_time().as_secs(), ..segment };
+    cx.kernel.system_v.segments[id] =
+        Segment { last_user: cx.pid, detached: cx.wall_time().as_secs(), ..segment };
     for part in cx.kernel.memory.parts(cx.space, &(addr..(addr + segment.size).page_ceil())) {
         if is_attached_here(&part) && part.view.is_some_and(|view| view.file == segment.file) {
             cx.unmap(&(part.start..part.end));
@@ -91,13 +100,17 @@ fn shmctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome 
         INFO => {
             // `struct shminfo64`.
             let most = MOST_RESOURCES as u64;
-            cx.write(status.cast(), &[LARGEST_SEGMENT, 1, most, most, LARGEST_SEGMENT / PAGE_SIZE, 0, 0, 0, 0])?;
+            cx.write(
+                status.cast(),
+                &[LARGEST_SEGMENT, 1, most, most, LARGEST_SEGMENT / PAGE_SIZE, 0, 0, 0, 0],
+            )?;
             return Ok(cx.kernel.system_v.last_position(Family::Segment));
         }
         USAGE => {
             let segments = &cx.kernel.system_v.segments;
             let pages = segments.values().map(|segment| segment.size.div_ceil(PAGE_SIZE)).sum();
-            let resident = segments.values().map(|segment| cx.host.object_bytes(segment.object) / PAGE_SIZE).sum();
+            let resident =
+                segments.values().map(|segment| cx.host.object_bytes(segment.object) / PAGE_SIZE).sum();
             // `struct shm_info`.
             cx.write(status.cast(), &[segments.len() as u64, pages, resident, 0, 0, 0])?;
             return Ok(cx.kernel.system_v.last_position(Family::Segment));
@@ -110,7 +123,8 @@ fn shmctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome 
         SET => cx.set_permissions(Family::Segment, id, status.cast())?,
         STAT => {
             let resource = cx.resource(Family::Segment, id, READ)?;
-            let Segment { size, creator, last_user, attached, detached, .. } = cx.kernel.system_v.segments[id];
+            let Segment { size, creator, last_user, attached, detached, .. } =
+                cx.kernel.system_v.segments[id];
             let report = Status {
                 permissions: resource.permissions,
                 size,

@@ -8,8 +8,12 @@ use zerocopy::IntoBytes;
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::Ready;
-use crate::system_v::semaphores::{LARGEST_SET, LARGEST_VALUE, MOST_OPERATIONS, MOST_SEMAPHORES, Semaphore, Set};
-use crate::system_v::{Family, Found, INFO, IpcId, MOST_RESOURCES, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE};
+use crate::system_v::semaphores::{
+    LARGEST_SET, LARGEST_VALUE, MOST_OPERATIONS, MOST_SEMAPHORES, Semaphore, Set,
+};
+use crate::system_v::{
+    Family, Found, INFO, IpcId, MOST_RESOURCES, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE,
+};
 use crate::wait::{Channel, OnSignal, Wait};
 
 calls![semget, semop, semtimedop, semctl];
@@ -57,7 +61,13 @@ fn semop(cx: &mut Call, id: IpcId, operations: UserPtr<Operation>, count: usize)
     semtimedop(cx, id, operations, count, GuestAddr(0).cast())
 }
 
-fn semtimedop(cx: &mut Call, id: IpcId, operations: UserPtr<Operation>, count: usize, timeout: UserPtr<TimeSpec>) -> Outcome {
+fn semtimedop(
+    cx: &mut Call,
+    id: IpcId,
+    operations: UserPtr<Operation>,
+    count: usize,
+    timeout: UserPtr<TimeSpec>,
+) -> Outcome {
     require(count > 0, Errno::EINVAL)?;
     require(count <= MOST_OPERATIONS, Errno::E2BIG)?;
     let operations = cx.read_array(operations, count)?;
@@ -69,12 +79,17 @@ fn semtimedop(cx: &mut Call, id: IpcId, operations: UserPtr<Operation>, count: u
 
     let mut values = BTreeMap::new();
     for &Operation { member, change, flags } in &operations {
-        let value = values.entry(member).or_insert(i32::from(cx.kernel.system_v.semaphores.members[(id, member)].value));
+        let value = values
+            .entry(member)
+            .or_insert(i32::from(cx.kernel.system_v.semaphores.members[(id, member)].value));
         *value += i32::from(change);
         require(*value <= LARGEST_VALUE, Errno::ERANGE)?;
         if *value < 0 || change == 0 && *value != 0 {
             let deadline = timeout.map(|timeout| cx.deadline_after(timeout));
-            require(u32::from(flags) & NO_WAIT == 0 && deadline.is_none_or(|deadline| cx.now() < deadline), Errno::EAGAIN)?;
+            require(
+                u32::from(flags) & NO_WAIT == 0 && deadline.is_none_or(|deadline| cx.now() < deadline),
+                Errno::EAGAIN,
+            )?;
             let events = if change == 0 { FOR_ZERO } else { FOR_INCREASE };
             let wait = Wait::default().or(channel, events).or(Channel::Semaphore(id, member), events);
             return wait.until(deadline).on_signal(OnSignal::Interrupt).block();
@@ -103,10 +118,22 @@ fn semctl(cx: &mut Call, id: IpcId, member: i32, command: u32, argument: GuestAd
     match command {
         INFO | USAGE => {
             let semaphores = &cx.kernel.system_v.semaphores;
-            let (sets, members) = if command == USAGE { (semaphores.sets.len(), semaphores.members.len()) } else { (0, 0) };
+            let (sets, members) =
+                if command == USAGE { (semaphores.sets.len(), semaphores.members.len()) } else { (0, 0) };
             // `struct seminfo`.
             let (largest_set, largest_value) = (LARGEST_SET as usize, LARGEST_VALUE as usize);
-            let info = [0, MOST_RESOURCES, MOST_SEMAPHORES, 0, largest_set, MOST_OPERATIONS, 0, sets, largest_value, members];
+            let info = [
+                0,
+                MOST_RESOURCES,
+                MOST_SEMAPHORES,
+                0,
+                largest_set,
+                MOST_OPERATIONS,
+                0,
+                sets,
+                largest_value,
+                members,
+            ];
             cx.write(argument.cast(), &info.map(|figure| figure as u32))?;
             Ok(cx.kernel.system_v.last_position(Family::Semaphores))
         }
@@ -135,24 +162,33 @@ fn control_set(cx: &mut Call, id: IpcId, member: i32, command: u32, argument: Gu
     let semaphores = &cx.kernel.system_v.semaphores;
     let set = semaphores.sets[id];
     let member = u16::try_from(member).ok().filter(|&member| member < set.size).ok_or(Errno::EINVAL);
-    let waiting = |member, events: Ready| cx.kernel.waits.waiters(Channel::Semaphore(id, member), events.bits()).count() as u64;
+    let waiting = |member, events: Ready| {
+        cx.kernel.waits.waiters(Channel::Semaphore(id, member), events.bits()).count() as u64
+    };
     match command {
         GET_PID => return Ok(semaphores.members[(id, member?)].last_user.0 as u64),
         GET_VALUE => return Ok(semaphores.members[(id, member?)].value.into()),
         COUNT_FOR_INCREASE => return Ok(waiting(member?, FOR_INCREASE)),
         COUNT_FOR_ZERO => return Ok(waiting(member?, FOR_ZERO)),
         GET_ALL => {
-            let values: Vec<u16> = (0..set.size).map(|member| semaphores.members[(id, member)].value).collect();
+            let values: Vec<u16> =
+                (0..set.size).map(|member| semaphores.members[(id, member)].value).collect();
             cx.write_bytes(argument, values.as_bytes())?;
         }
-        SET_VALUE => set_values(cx, id, member?, &[u16::try_from(argument.0 as i32).map_err(|_| Errno::ERANGE)?])?,
+        SET_VALUE => {
+            set_values(cx, id, member?, &[u16::try_from(argument.0 as i32).map_err(|_| Errno::ERANGE)?])?
+        }
         SET_ALL => {
             let values = cx.read_array(argument.cast(), set.size.into())?;
             set_values(cx, id, 0, &values)?;
         }
         STAT => {
-            let (operated, changed, size) = ([set.operated, 0], [resource.changed, 0], [set.size.into(), 0, 0]);
-            cx.write(argument.cast(), &Status { permissions: resource.permissions, operated, changed, size })?;
+            let (operated, changed, size) =
+                ([set.operated, 0], [resource.changed, 0], [set.size.into(), 0, 0]);
+            cx.write(
+                argument.cast(),
+                &Status { permissions: resource.permissions, operated, changed, size },
+            )?;
         }
         SET => cx.set_permissions(Family::Semaphores, id, argument.cast())?,
         REMOVE => {

@@ -31,7 +31,8 @@ fn setrlimit(cx: &mut Call, resource: u32, from: UserPtr<Limit>) -> Outcome {
 fn prlimit64(cx: &mut Call, pid: Pid, resource: u32, new: UserPtr<Limit>, old: UserPtr<Limit>) -> Outcome {
     let (new, pid) = (cx.read_unless_null(new)?, cx.named_process(pid)?);
     require(resource < RLIM_NLIMITS, Errno::EINVAL)?;
-    let (target, is_privileged) = (&cx.kernel.tasks.processes[pid], cx.credentials().has(Powers::SYS_RESOURCE));
+    let (target, is_privileged) =
+        (&cx.kernel.tasks.processes[pid], cx.credentials().has(Powers::SYS_RESOURCE));
     require(is_privileged || target.uid == cx.credentials().user.real, Errno::EPERM)?;
     let before = target.limits.0[resource as usize];
     if let Some(new) = new {
@@ -65,9 +66,12 @@ fn prctl(cx: &mut Call, option: u32, argument: u64, second: u64) -> Outcome {
             cx.write_bytes(pointer, &name)?;
         }
         PR_SET_PDEATHSIG => {
-            cx.process_mut().parent_death_signal = (argument != 0).then(|| Signal::new(argument as i32)).transpose()?;
+            cx.process_mut().parent_death_signal =
+                (argument != 0).then(|| Signal::new(argument as i32)).transpose()?;
         }
-        PR_GET_PDEATHSIG => cx.write(pointer.cast(), &cx.process().parent_death_signal.map_or(0, Signal::number))?,
+        PR_GET_PDEATHSIG => {
+            cx.write(pointer.cast(), &cx.process().parent_death_signal.map_or(0, Signal::number))?
+        }
         PR_SET_CHILD_SUBREAPER => cx.process_mut().is_subreaper = argument != 0,
         PR_GET_CHILD_SUBREAPER => cx.write(pointer.cast(), &i32::from(cx.process().is_subreaper))?,
         PR_SET_DUMPABLE if argument <= 1 => cx.process_mut().undumpable = argument == 0,

@@ -13,13 +13,31 @@ use crate::wait::{Channel, OnSignal, Wait};
 use crate::{Pid, Tid};
 
 calls![
-    rt_sigaction, rt_sigprocmask, rt_sigpending, rt_sigreturn, rt_sigsuspend, rt_sigtimedwait, pause,
-    sigaltstack, kill, tkill, tgkill, rt_sigqueueinfo, rt_tgsigqueueinfo, pidfd_send_signal,
+    rt_sigaction,
+    rt_sigprocmask,
+    rt_sigpending,
+    rt_sigreturn,
+    rt_sigsuspend,
+    rt_sigtimedwait,
+    pause,
+    sigaltstack,
+    kill,
+    tkill,
+    tgkill,
+    rt_sigqueueinfo,
+    rt_tgsigqueueinfo,
+    pidfd_send_signal,
 ];
 
 const SET_SIZE: u64 = size_of::<SigSet>() as u64;
 
-fn rt_sigaction(cx: &mut Call, number: i32, new: UserPtr<SigAction>, old: UserPtr<SigAction>, size: u64) -> Outcome {
+fn rt_sigaction(
+    cx: &mut Call,
+    number: i32,
+    new: UserPtr<SigAction>,
+    old: UserPtr<SigAction>,
+    size: u64,
+) -> Outcome {
     require(size == SET_SIZE, Errno::EINVAL)?;
     let signal = Signal::new(number)?;
     let before = cx.kernel.signals.action(cx.pid, signal);
@@ -70,7 +88,13 @@ fn pause(_: &mut Call) -> Outcome {
     Wait::default().on_signal(OnSignal::Interrupt).block()
 }
 
-fn rt_sigtimedwait(cx: &mut Call, set: UserPtr<SigSet>, to: GuestAddr, timeout: UserPtr<TimeSpec>, size: u64) -> Outcome {
+fn rt_sigtimedwait(
+    cx: &mut Call,
+    set: UserPtr<SigSet>,
+    to: GuestAddr,
+    timeout: UserPtr<TimeSpec>,
+    size: u64,
+) -> Outcome {
     require(size == SET_SIZE, Errno::EINVAL)?;
     let wanted = cx.read(set)?.blockable();
     let timeout = cx.read_timeout(timeout)?;
@@ -96,7 +120,9 @@ fn sigaltstack(cx: &mut Call, new: UserPtr<SigStack>, old: UserPtr<SigStack>) ->
 
 fn kill(cx: &mut Call, target: i32, number: i32) -> Outcome {
     let processes = cx.kernel.tasks.processes.iter();
-    let in_group = |group: Pid| processes.clone().filter(move |(_, process)| process.group == group).map(|(pid, _)| *pid);
+    let in_group = |group: Pid| {
+        processes.clone().filter(move |(_, process)| process.group == group).map(|(pid, _)| *pid)
+    };
     let targets: Vec<Pid> = match target {
         1.. => vec![cx.kernel.tasks.threads.get(&Tid(target)).map_or(Pid(target), |thread| thread.pid)],
         0 => in_group(cx.process().group).collect(),
@@ -152,12 +178,16 @@ fn message(cx: &Call, number: i32, code: i32) -> Result<Option<SigInfo>, Errno> 
 fn send(cx: &mut Call, (pid, tid): Recipient, info: Option<SigInfo>) -> Outcome {
     let tasks = &cx.kernel.tasks;
     let process = tasks.visible_process(pid).ok_or(Errno::ESRCH)?;
-    require(tid == ANY_THREAD || tasks.threads.get(&tid).is_some_and(|thread| thread.pid == pid), Errno::ESRCH)?;
+    require(
+        tid == ANY_THREAD || tasks.threads.get(&tid).is_some_and(|thread| thread.pid == pid),
+        Errno::ESRCH,
+    )?;
 
     let own = cx.credentials().user;
     let saved = tasks.leader(pid).map_or(process.uid, |thread| thread.credentials.user.saved);
     let is_same_user = [own.real, own.effective].iter().any(|uid| [process.uid, saved].contains(uid));
-    let continues = info.is_some_and(|info| info.signal() == Signal::SIGCONT) && process.session == cx.process().session;
+    let continues =
+        info.is_some_and(|info| info.signal() == Signal::SIGCONT) && process.session == cx.process().session;
     require(pid == cx.pid || cx.credentials().has(Powers::KILL) || is_same_user || continues, Errno::EPERM)?;
 
     info.map_or(Ok(()), |info| cx.kernel.send_signal((pid, tid), info))?;

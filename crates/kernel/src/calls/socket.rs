@@ -43,7 +43,10 @@ fn kind_and_flags(bits: u32) -> Result<(Kind, OpenFlags), Errno> {
     const KIND_MASK: u32 = 0xf;
     let flags = OpenFlags::for_anonymous_file(bits & !KIND_MASK)?;
     let kinds = [Kind::Stream, Kind::Datagram, Kind::Raw, Kind::SequencedPacket];
-    Ok((kinds.into_iter().find(|&kind| kind as u32 == bits & KIND_MASK).ok_or(Errno::ESOCKTNOSUPPORT)?, flags))
+    Ok((
+        kinds.into_iter().find(|&kind| kind as u32 == bits & KIND_MASK).ok_or(Errno::ESOCKTNOSUPPORT)?,
+        flags,
+    ))
 }
 
 fn socket(cx: &mut Call, family: u32, kind: u32, protocol: u32) -> Outcome {
@@ -58,7 +61,10 @@ fn socket(cx: &mut Call, family: u32, kind: u32, protocol: u32) -> Outcome {
     };
     // PAM tries the audit socket at every login, and does without it.
     if socket.is_err() && (family, protocol) != (AF_NETLINK, linux_raw_sys::netlink::NETLINK_AUDIT) {
-        cx.kernel.tasks.note_unsupported(format!("socket of family {family} with type {} and protocol {protocol}", kind as u32));
+        cx.kernel.tasks.note_unsupported(format!(
+            "socket of family {family} with type {} and protocol {protocol}",
+            kind as u32
+        ));
     }
     Ok(cx.install(Body::Socket(socket?), flags)?.into())
 }

@@ -77,11 +77,33 @@ fn newfstatat(cx: &mut Call, from: Fd, path: GuestAddr, to: UserPtr<Stat>, flags
     Ok(0)
 }
 
-fn statx(cx: &mut Call, from: Fd, path: GuestAddr, flags: u32, mask: u32, to: UserPtr<ExtendedStat>) -> Outcome {
+fn statx(
+    cx: &mut Call,
+    from: Fd,
+    path: GuestAddr,
+    flags: u32,
+    mask: u32,
+    to: UserPtr<ExtendedStat>,
+) -> Outcome {
     require(flags & !STAT_FLAGS == 0 && mask & STATX__RESERVED == 0, Errno::EINVAL)?;
-    let Stat { device, inode, links, mode, uid, gid, special_device, size, block_size, blocks, accessed, modified, changed, .. } =
-        cx.find(from, path, flags)?.stat(cx.kernel);
-    let major_and_minor = |number: u64| [number >> 8 & 0xfff, number & 0xff | number >> 12 & 0xfff00].map(|part| part as u32);
+    let Stat {
+        device,
+        inode,
+        links,
+        mode,
+        uid,
+        gid,
+        special_device,
+        size,
+        block_size,
+        blocks,
+        accessed,
+        modified,
+        changed,
+        ..
+    } = cx.find(from, path, flags)?.stat(cx.kernel);
+    let major_and_minor =
+        |number: u64| [number >> 8 & 0xfff, number & 0xff | number >> 12 & 0xfff00].map(|part| part as u32);
     let extended = ExtendedStat {
         mask: STATX_BASIC_STATS,
         block_size: block_size as u32,
@@ -129,7 +151,8 @@ fn readlinkat(cx: &mut Call, from: Fd, path: GuestAddr, to: GuestAddr, size: i32
     require(size > 0, Errno::EINVAL)?;
     let path = cx.read_path(path)?;
     let node = Walk::new(cx, from).find(&path, AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH)?;
-    let mut target = node.read_link(cx)?.ok_or(if path.is_empty() { Errno::ENOENT } else { Errno::EINVAL })?;
+    let mut target =
+        node.read_link(cx)?.ok_or(if path.is_empty() { Errno::ENOENT } else { Errno::EINVAL })?;
     target.truncate(size as usize);
     cx.write_bytes(to, &target)?;
     Ok(target.len() as u64)

@@ -33,7 +33,9 @@ fn truncate(cx: &mut Call, path: GuestAddr, size: i64) -> Outcome {
 fn ftruncate(cx: &mut Call, fd: Fd, size: i64) -> Outcome {
     require(size >= 0, Errno::EINVAL)?;
     let file = cx.file(fd)?;
-    let (Body::Regular(regular), true) = (file.body, file.flags.writable()) else { return fail(Errno::EINVAL) };
+    let (Body::Regular(regular), true) = (file.body, file.flags.writable()) else {
+        return fail(Errno::EINVAL);
+    };
     fs::resize(cx, regular.0, size as u64)?;
     Ok(0)
 }
@@ -50,7 +52,11 @@ fn fallocate(cx: &mut Call, fd: Fd, mode: u32, offset: i64, len: i64) -> Outcome
     };
     require(file.flags.writable(), Errno::EBADF)?;
     let Body::Regular(regular) = file.body else {
-        return fail(if cx.node(fd)?.file_type(cx.kernel) == S_IFIFO { Errno::ESPIPE } else { Errno::ENODEV });
+        return fail(if cx.node(fd)?.file_type(cx.kernel) == S_IFIFO {
+            Errno::ESPIPE
+        } else {
+            Errno::ENODEV
+        });
     };
     let bytes = offset as u64..offset.checked_add(len).ok_or(Errno::EFBIG)? as u64;
     if allocates {

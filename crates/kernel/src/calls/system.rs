@@ -34,7 +34,15 @@ fn uname(cx: &mut Call, to: GuestAddr) -> Outcome {
     let system = &cx.kernel.tasks.system;
     let (hostname, domain) = (&system.hostname[..], system.domain_name.as_deref().unwrap_or(b"(none)"));
     let fields = [b"Linux", hostname, crate::RELEASE.as_bytes(), b"#1 SMP Understudy", b"x86_64", domain];
-    let padded = |field: &&[u8]| field.iter().copied().take(FIELD_SIZE - 1).chain(std::iter::repeat(0)).take(FIELD_SIZE).collect::<Vec<_>>();
+    let padded = |field: &&[u8]| {
+        field
+            .iter()
+            .copied()
+            .take(FIELD_SIZE - 1)
+            .chain(std::iter::repeat(0))
+            .take(FIELD_SIZE)
+            .collect::<Vec<_>>()
+    };
     let bytes: Vec<u8> = fields.iter().flat_map(padded).collect();
     cx.write_bytes(to, &bytes)?;
     Ok(0)

@@ -94,14 +94,24 @@ fn nanosleep(cx: &mut Call, span: UserPtr<TimeSpec>, remaining: UserPtr<TimeSpec
     clock_nanosleep(cx, CLOCK_MONOTONIC as i32, 0, span, remaining)
 }
 
-fn clock_nanosleep(cx: &mut Call, clock: i32, flags: u32, time: UserPtr<TimeSpec>, remaining: UserPtr<TimeSpec>) -> Outcome {
+fn clock_nanosleep(
+    cx: &mut Call,
+    clock: i32,
+    flags: u32,
+    time: UserPtr<TimeSpec>,
+    remaining: UserPtr<TimeSpec>,
+) -> Outcome {
     let is_absolute = flags & TIMER_ABSTIME != 0;
     let deadline = match cx.progress.deadline {
         Some(deadline) => deadline,
         None => {
             let (clock, time) = (cx.clock(clock)?, cx.read(time)?.to_duration()?);
             require(!clock.is_cpu(), Errno::EINVAL)?;
-            *cx.progress.deadline.insert(if is_absolute { cx.moment_at(clock, time) } else { cx.now() + time })
+            *cx.progress.deadline.insert(if is_absolute {
+                cx.moment_at(clock, time)
+            } else {
+                cx.now() + time
+            })
         }
     };
     let left = deadline - cx.now();

@@ -11,7 +11,16 @@ use crate::call::{Call, Outcome, fail, require};
 use crate::clock::Clock;
 use crate::signal::{ANY_THREAD, Expiry, Setting, Timer};
 
-calls![alarm, setitimer, getitimer, timer_create, timer_settime, timer_gettime, timer_getoverrun, timer_delete];
+calls![
+    alarm,
+    setitimer,
+    getitimer,
+    timer_create,
+    timer_settime,
+    timer_gettime,
+    timer_getoverrun,
+    timer_delete
+];
 
 const MOST_TIMERS: usize = 65536;
 
@@ -90,18 +99,24 @@ fn timer_create(cx: &mut Call, clock: i32, event: UserPtr<Event>, to: UserPtr<i3
     let clock = cx.clock(clock)?;
     let timers = &cx.kernel.signals.timers;
     require(timers.len() < MOST_TIMERS, Errno::EAGAIN)?;
-    let id = timers.range((cx.pid, 0)..=(cx.pid, i32::MAX)).zip(0..).take_while(|(((_, id), _), next)| id == next).count() as i32;
+    let id = timers
+        .range((cx.pid, 0)..=(cx.pid, i32::MAX))
+        .zip(0..)
+        .take_while(|(((_, id), _), next)| id == next)
+        .count() as i32;
 
     let usual = Event { value: id as u64, signal: SIGALRM as i32, notify: SIGEV_SIGNAL, ..Event::default() };
     let event = cx.read_unless_null(event)?.unwrap_or(usual);
-    let is_sibling = cx.kernel.tasks.threads.get(&Tid(event.thread)).is_some_and(|thread| thread.pid == cx.pid);
+    let is_sibling =
+        cx.kernel.tasks.threads.get(&Tid(event.thread)).is_some_and(|thread| thread.pid == cx.pid);
     let thread = match event.notify {
         SIGEV_NONE => None,
         SIGEV_SIGNAL | SIGEV_THREAD => Some(ANY_THREAD),
         SIGEV_THREAD_ID if is_sibling => Some(Tid(event.thread)),
         _ => return fail(Errno::EINVAL),
     };
-    let expiry = thread.map(|thread| Signal::new(event.signal).map(|signal| Expiry { signal, thread, value: event.value }));
+    let expiry = thread
+        .map(|thread| Signal::new(event.signal).map(|signal| Expiry { signal, thread, value: event.value }));
     let timer = Timer::new(clock, expiry.transpose()?);
     cx.write(to, &id)?;
     cx.kernel.signals.timers.insert((cx.pid, id), timer);
@@ -112,7 +127,13 @@ fn created(cx: &Call, id: i32) -> Result<Timer, Errno> {
     cx.kernel.signals.timers.get(&(cx.pid, id)).copied().filter(|_| id >= 0).ok_or(Errno::EINVAL)
 }
 
-fn timer_settime(cx: &mut Call, id: i32, flags: u32, new: UserPtr<IntervalSpec>, old: UserPtr<IntervalSpec>) -> Outcome {
+fn timer_settime(
+    cx: &mut Call,
+    id: i32,
+    flags: u32,
+    new: UserPtr<IntervalSpec>,
+    old: UserPtr<IntervalSpec>,
+) -> Outcome {
     let clock = created(cx, id)?.clock;
     let [interval, remaining] = cx.read_unless_null(new)?.ok_or(Errno::EINVAL)?.map(TimeSpec::to_duration);
     let mut new = Setting::new(interval?, remaining?);

@@ -56,7 +56,14 @@ fn wait4(cx: &mut Call, pid: i32, status: UserPtr<i32>, options: u32, usage: Use
     Ok(child.0 as u64)
 }
 
-fn waitid(cx: &mut Call, kind: u32, id: i32, info: GuestAddr, options: u32, usage: UserPtr<Usage>) -> Outcome {
+fn waitid(
+    cx: &mut Call,
+    kind: u32,
+    id: i32,
+    info: GuestAddr,
+    options: u32,
+    usage: UserPtr<Usage>,
+) -> Outcome {
     let events = WEXITED | WSTOPPED | WCONTINUED;
     require(options & events != 0 && options & !(events | WNOHANG | WNOWAIT | KINDS) == 0, Errno::EINVAL)?;
     let mut nonblocking = false;
@@ -82,13 +89,19 @@ fn waitid(cx: &mut Call, kind: u32, id: i32, info: GuestAddr, options: u32, usag
 }
 
 /// Takes one child's news. `None` if there is none yet and the caller won't wait.
-fn collect(cx: &mut Call, which: Which, options: u32, usage: UserPtr<Usage>) -> Outcome<Option<(Pid, SigInfo)>> {
+fn collect(
+    cx: &mut Call,
+    which: Which,
+    options: u32,
+    usage: UserPtr<Usage>,
+) -> Outcome<Option<(Pid, SigInfo)>> {
     let tasks = &cx.kernel.tasks;
     let children = tasks.children_of(cx.pid).map(|pid| (pid, &tasks.processes[pid]));
     let mut children = children.filter(|&(pid, child)| is_wanted(pid, child, which, options)).peekable();
     require(children.peek().is_some(), Errno::ECHILD)?;
 
-    let Some((pid, (code, status))) = children.find_map(|(pid, child)| Some((pid, news(child, options)?))) else {
+    let Some((pid, (code, status))) = children.find_map(|(pid, child)| Some((pid, news(child, options)?)))
+    else {
         return if options & WNOHANG != 0 { Ok(None) } else { Wait::on(Channel::Children(cx.pid)).block() };
     };
     drop(children);

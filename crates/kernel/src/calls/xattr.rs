@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use abi::{Errno, GuestAddr};
-use linux_raw_sys::general::{AT_SYMLINK_NOFOLLOW, S_IFDIR, S_IFMT, S_IFREG, XATTR_CREATE, XATTR_REPLACE, XATTR_SIZE_MAX};
+use linux_raw_sys::general::{
+    AT_SYMLINK_NOFOLLOW, S_IFDIR, S_IFMT, S_IFREG, XATTR_CREATE, XATTR_REPLACE, XATTR_SIZE_MAX,
+};
 
 use super::attributes::change;
 use super::calls;
@@ -13,10 +15,18 @@ use crate::fs::{Access, Identity, InodeId, NAME_MAX, Node};
 use crate::task::Powers;
 
 calls![
-    setxattr = set::<ByPath>, lsetxattr = set::<ByLink>, fsetxattr = set::<ByDescriptor>,
-    getxattr = get::<ByPath>, lgetxattr = get::<ByLink>, fgetxattr = get::<ByDescriptor>,
-    listxattr = list::<ByPath>, llistxattr = list::<ByLink>, flistxattr = list::<ByDescriptor>,
-    removexattr = remove::<ByPath>, lremovexattr = remove::<ByLink>, fremovexattr = remove::<ByDescriptor>,
+    setxattr = set::<ByPath>,
+    lsetxattr = set::<ByLink>,
+    fsetxattr = set::<ByDescriptor>,
+    getxattr = get::<ByPath>,
+    lgetxattr = get::<ByLink>,
+    fgetxattr = get::<ByDescriptor>,
+    listxattr = list::<ByPath>,
+    llistxattr = list::<ByLink>,
+    flistxattr = list::<ByDescriptor>,
+    removexattr = remove::<ByPath>,
+    lremovexattr = remove::<ByLink>,
+    fremovexattr = remove::<ByDescriptor>,
 ];
 
 /// For all of a file's names and values, which are one record. About what ext4 allows.
@@ -49,7 +59,14 @@ impl Naming for ByDescriptor {
     }
 }
 
-fn set<N: Naming>(cx: &mut Call, file: u64, name: GuestAddr, value: GuestAddr, size: usize, flags: u32) -> Outcome {
+fn set<N: Naming>(
+    cx: &mut Call,
+    file: u64,
+    name: GuestAddr,
+    value: GuestAddr,
+    size: usize,
+    flags: u32,
+) -> Outcome {
     require(flags & !(XATTR_CREATE | XATTR_REPLACE) == 0, Errno::EINVAL)?;
     require(size <= XATTR_SIZE_MAX as usize, Errno::E2BIG)?;
     let (id, name) = prepare::<N>(cx, file, name, Access::WRITE)?;
@@ -71,18 +88,29 @@ fn get<N: Naming>(cx: &mut Call, file: u64, name: GuestAddr, to: GuestAddr, size
 
 fn list<N: Naming>(cx: &mut Call, file: u64, to: GuestAddr, size: usize) -> Outcome {
     let Node::Inode(id) = N::find(cx, file)? else { return Ok(0) };
-    let names: Vec<u8> = attributes_of(cx, id).into_keys().flat_map(|name| name.into_iter().chain([0])).collect();
+    let names: Vec<u8> =
+        attributes_of(cx, id).into_keys().flat_map(|name| name.into_iter().chain([0])).collect();
     answer(cx, &names, to, size)
 }
 
 fn remove<N: Naming>(cx: &mut Call, file: u64, name: GuestAddr) -> Outcome {
     let (id, name) = prepare::<N>(cx, file, name, Access::WRITE)?;
-    cx.kernel.fs.attributes.get_mut(&id).and_then(|attributes| attributes.remove(&name)).ok_or(Errno::ENODATA)?;
+    cx.kernel
+        .fs
+        .attributes
+        .get_mut(&id)
+        .and_then(|attributes| attributes.remove(&name))
+        .ok_or(Errno::ENODATA)?;
     change(cx, Node::Inode(id), |_| ())
 }
 
 /// The file and the attribute's name, if the caller may have this access to it. See xattr(7).
-fn prepare<N: Naming>(cx: &mut Call, file: u64, name: GuestAddr, access: Access) -> Result<(InodeId, Vec<u8>), Errno> {
+fn prepare<N: Naming>(
+    cx: &mut Call,
+    file: u64,
+    name: GuestAddr,
+    access: Access,
+) -> Result<(InodeId, Vec<u8>), Errno> {
     let node = N::find(cx, file)?;
     let too_long = |errno| if errno == Errno::ENAMETOOLONG { Errno::ERANGE } else { errno };
     let name = cx.read_string(name, NAME_MAX + 1).map_err(too_long)?;
