@@ -12,7 +12,7 @@ use crate::{Page, Pages};
 /// A hot page closes after this many cuts without a change, and is hot again if it reopens within as many.
 const PATIENCE: u32 = 8;
 /// How many pages may stay open over a cut.
-const MOST_HOT: usize = 2048;
+const MAX_HOT: usize = 2048;
 const REMEMBERED: usize = 2048;
 
 pub type PageName = (ObjectId, u64);
@@ -77,7 +77,7 @@ impl OpenPages {
         self.cuts = self.cuts.wrapping_add(1);
         let mut kept = 0;
         self.pages.retain(|&name, open| {
-            let may_stay = open.writable && open.hot && kept < MOST_HOT;
+            let may_stay = open.writable && open.hot && kept < MAX_HOT;
             let changed = ship(name, open, if may_stay { Keep::Twin } else { Keep::Nothing });
             open.unchanged_cuts = if changed { 0 } else { open.unchanged_cuts + 1 };
             if may_stay && open.unchanged_cuts < PATIENCE {

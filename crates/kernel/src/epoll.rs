@@ -23,10 +23,10 @@ use crate::task::Tid;
 use crate::wait::Channel;
 
 /// Like `fs.epoll.max_user_watches`.
-const MOST_INTERESTS: usize = 1 << 20;
+const MAX_INTERESTS: usize = 1 << 20;
 /// How long a chain of epolls may be, and how many may watch one. These bound a notification's work.
 const DEEPEST_NESTING: usize = 5;
-const MOST_PARENTS: usize = 32;
+const MAX_PARENTS: usize = 32;
 
 state::id! {
     pub(crate) struct Epoll(u64);
@@ -181,10 +181,10 @@ impl Epoll {
         if let Body::Epoll(inner) = file.body {
             let chain = epolls.chain_above(self, inner)? + inner.chain_below(cx.kernel);
             require(chain <= DEEPEST_NESTING, Errno::ELOOP)?;
-            require(epolls.parents(inner).count() < MOST_PARENTS, Errno::EINVAL)?;
+            require(epolls.parents(inner).count() < MAX_PARENTS, Errno::EINVAL)?;
         }
         require(self.find(cx.kernel, file, fd).is_err(), Errno::EEXIST)?;
-        require(epolls.interests.len() < MOST_INTERESTS, Errno::ENOSPC)?;
+        require(epolls.interests.len() < MAX_INTERESTS, Errno::ENOSPC)?;
         let newest = epolls.interests.range(self.interests()).next_back();
         let id = (self, newest.map_or(0, |((_, age), _)| age + 1));
 

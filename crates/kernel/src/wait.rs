@@ -104,8 +104,8 @@ struct Unfinished {
 /// server that polls all of its connections would ship the list of them in every epoch.
 impl Serialize for Unfinished {
     fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        const MOST_SAVED_CHANNELS: usize = 4;
-        let is_kept = self.channels.len() <= MOST_SAVED_CHANNELS;
+        const MAX_SAVED_CHANNELS: usize = 4;
+        let is_kept = self.channels.len() <= MAX_SAVED_CHANNELS;
         let (ticket, channels) = if is_kept { (self.ticket, &self.channels[..]) } else { (None, &[][..]) };
         (self.progress, ticket, channels).serialize(to)
     }

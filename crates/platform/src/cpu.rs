@@ -149,11 +149,11 @@ fn has_subleaves(leaf: u32) -> bool {
 
 /// Remembers answers: in a virtual machine each `cpuid` leaves it, and the C library asks dozens at every start.
 pub(crate) fn host_cpuid(leaf: u32, subleaf: u32) -> [u32; 4] {
-    const MOST_REMEMBERED: usize = 1024;
+    const MAX_REMEMBERED: usize = 1024;
     type Answers = FxHashMap<(u32, u32), [u32; 4]>;
     static ANSWERS: LazyLock<Mutex<Answers>> = LazyLock::new(Mutex::default);
     let mut answers = ANSWERS.lock().unwrap_or_else(PoisonError::into_inner);
-    if answers.len() > MOST_REMEMBERED {
+    if answers.len() > MAX_REMEMBERED {
         answers.clear();
     }
     let mut ask = |leaf, subleaf| {

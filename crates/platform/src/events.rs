@@ -23,9 +23,9 @@ use crate::stub::LABELS;
 const GLANCE: Duration = Duration::from_millis(50);
 /// A carrier that was asked to stop, and is seen computing this many times, has disabled its stub.
 /// Time alone proves nothing: the host may be overloaded, or the whole machine paused.
-const MOST_DEFIANCE: u32 = 10;
+const MAX_DEFIANCE: u32 = 10;
 /// A process that makes no progress for this many glances has been stopped from outside.
-const MOST_GLANCES: u32 = 200;
+const MAX_GLANCES: u32 = 200;
 
 const TIMER: u64 = u64::MAX;
 /// A deadline that the next trap is expected to meet has the timer this many nanoseconds behind it, at most.
@@ -140,9 +140,9 @@ impl Platform {
                 let now_computed = self.user_time_of_overdue_carriers(id);
                 defiance +=
                     u32::from(computed.replace(now_computed).is_some_and(|before| before < now_computed));
-                if defiance == MOST_DEFIANCE {
+                if defiance == MAX_DEFIANCE {
                     return self.wreck(id);
-                } else if glances == MOST_GLANCES {
+                } else if glances == MAX_GLANCES {
                     return Err(Error::Unresponsive);
                 }
             }

@@ -7,7 +7,7 @@ use rustix::process::{Signal, pidfd_send_signal};
 
 use crate::platform::{Platform, ProcessId};
 
-const MOST_AWAKE: usize = 32;
+const MAX_AWAKE: usize = 32;
 
 impl Platform {
     /// Call before waking any thread of the process.
@@ -19,7 +19,7 @@ impl Platform {
             Some(position) => _ = self.awake.remove(position),
             None => self.signal(id, Signal::CONT),
         }
-        if self.awake.len() >= MOST_AWAKE
+        if self.awake.len() >= MAX_AWAKE
             && let Some(position) = self.awake.iter().position(|&other| !self.process(other).is_running())
             && let Some(idlest) = self.awake.remove(position)
         {

@@ -64,7 +64,7 @@ impl Replica {
         let mut wanted = self.local.other_nodes();
         wanted.retain(|node| self.local.wants(*node));
         let size = wanted.len() + usize::from(self.local.wants(self.local.config.node));
-        [self.local.config.node].into_iter().chain(wanted).take(size.min(Roster::MOST_VOTERS)).collect()
+        [self.local.config.node].into_iter().chain(wanted).take(size.min(Roster::MAX_VOTERS)).collect()
     }
 
     pub(crate) fn advance_founding(&mut self, now: Moment) {

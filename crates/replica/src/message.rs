@@ -229,7 +229,7 @@ impl Body {
         };
         let term_alone = |term| term_and_place(term, Position::default());
         let placement = |desired: &Option<Desired>| {
-            desired.as_ref().is_none_or(|desired| desired.members.len() <= Roster::MOST_VOTERS)
+            desired.as_ref().is_none_or(|desired| desired.members.len() <= Roster::MAX_VOTERS)
         };
         match self {
             Self::Append { pulse, previous: place, .. } | Self::Copy { pulse, base: place, .. } => {

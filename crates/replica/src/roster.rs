@@ -45,7 +45,7 @@ pub(crate) struct Roster {
 }
 
 impl Roster {
-    pub const MOST_VOTERS: usize = 7;
+    pub const MAX_VOTERS: usize = 7;
 
     pub fn is_joint(&self) -> bool {
         !self.outgoing.is_empty()
@@ -105,7 +105,7 @@ impl Roster {
     pub fn is_valid(&self) -> bool {
         let is_valid = |set: &[Member]| {
             let clashes = |a: &Member| set.iter().filter(|b| a.node == b.node || a.id == b.id).count() > 1;
-            (2..=Self::MOST_VOTERS).contains(&set.len()) && !set.iter().any(clashes)
+            (2..=Self::MAX_VOTERS).contains(&set.len()) && !set.iter().any(clashes)
         };
         !self.voters.is_empty() && self.sets().all(is_valid)
     }

@@ -20,8 +20,6 @@ mod run_queue;
 mod traps;
 mod windows;
 
-use std::time::Duration;
-
 pub use abi::Signal;
 use image::Image;
 use kernel::Kernel;
@@ -67,7 +65,6 @@ pub struct Sandbox {
     announced: Announced,
     dirty_mark: u64,
     exit_is_cut: bool,
-    run_time: Duration,
 }
 
 impl Sandbox {
@@ -111,11 +108,6 @@ impl Sandbox {
         if paused {
             self.kick_all();
         }
-    }
-
-    /// How long threads have run since this sandbox was made.
-    pub fn run_time(&self) -> Duration {
-        self.run_time
     }
 
     pub fn exit_status(&self) -> Option<ExitStatus> {

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::Ipv4Addr;
-use std::time::Duration;
 
 use image::{BlobStore, Image};
 use kernel::{Host as _, Kernel, Launch};
@@ -137,7 +136,6 @@ impl Sandbox {
             announced: Announced::default(),
             dirty_mark: u64::MAX,
             exit_is_cut: false,
-            run_time: Duration::ZERO,
         }
     }
 }

@@ -167,7 +167,6 @@ impl Sandbox {
         }
 
         let ran = now - turn.unreported_since;
-        self.run_time += ran;
         if self.is_stepping && stop == Stop::Call {
             self.host.queue.benched.push(tid);
         }

@@ -13,7 +13,7 @@ use crate::socket::{Owner, Role, Socket};
 use crate::{Error, Family, Info, Options, Protocol, Ready, Received, Result, SocketId, Stack, State, udp};
 
 /// With this many closed sockets still ending their connections, `close` resets instead.
-const MOST_ORPHANS: usize = 65_536;
+const MAX_ORPHANS: usize = 65_536;
 
 impl Stack {
     pub fn open(&mut self, protocol: Protocol, family: Family) -> SocketId {
@@ -30,7 +30,7 @@ impl Stack {
         self.orphans += 1;
         // RFC 2525, 2.17: the peer must learn that its data was never read.
         let unread = self.saved.buffers.readable(id, &socket.options).iter().any(|piece| !piece.is_empty());
-        let abrupt = unread || socket.options.linger == Some(Duration::ZERO) || self.orphans > MOST_ORPHANS;
+        let abrupt = unread || socket.options.linger == Some(Duration::ZERO) || self.orphans > MAX_ORPHANS;
         let connected = self.drive(id, now, |stream, _| {
             if abrupt || stream.connection.state.is_opening() {
                 stream.abort(Error::ConnectionAborted);

@@ -10,8 +10,8 @@ use state::Moment;
 use crate::Stack;
 use crate::packet::{IP_HEADER, Malformed};
 
-const MOST_DATAGRAMS: usize = 64;
-const MOST_PIECES: usize = 256;
+const MAX_DATAGRAMS: usize = 64;
+const MAX_PIECES: usize = 256;
 const LIFETIME: Duration = Duration::from_secs(30);
 const LONGEST_BODY: usize = u16::MAX as usize - IP_HEADER;
 
@@ -49,7 +49,7 @@ impl Fragments {
         self.partial.retain(|partial| now - partial.started < LIFETIME);
         let name = (fragment.src_addr(), fragment.next_header(), fragment.ident());
         let index = self.partial.iter().position(|partial| partial.name == name).unwrap_or_else(|| {
-            if self.partial.len() == MOST_DATAGRAMS {
+            if self.partial.len() == MAX_DATAGRAMS {
                 self.partial.pop_front();
             }
             self.partial.push_back(Partial { name, started: now, pieces: BTreeMap::new(), length: None });
@@ -61,7 +61,7 @@ impl Fragments {
         if !fragment.more_frags() {
             partial.length = Some(offset + piece.len());
         }
-        if partial.pieces.len() > MOST_PIECES
+        if partial.pieces.len() > MAX_PIECES
             || partial.pieces.values().map(Vec::len).sum::<usize>() > LONGEST_BODY
         {
             self.partial.remove(index);

@@ -14,7 +14,7 @@ use crate::{Error, Protocol, Ready, Result, SocketId, Stack, State};
 const LONGEST_BACKLOG: u32 = 4096;
 /// Held SYN-ACKs keep handshakes open for longer than programs expect, so this is not their backlog.
 /// Beyond it new SYNs are dropped. Evicting instead could reset a client that has had its SYN-ACK.
-const MOST_HALF_OPEN: usize = 8192;
+const MAX_HALF_OPEN: usize = 8192;
 const INTERNAL_SEGMENT: u16 = u16::MAX - HEADERS;
 
 /// A listener's connections that the program has not yet accepted.
@@ -66,7 +66,7 @@ impl Stack {
         let parent = &self.saved.sockets[listener];
         let Role::Listening { backlog } = parent.role else { return false };
         let waiting = self.backlogs.entry(listener).or_default();
-        if waiting.ready.len() > backlog as usize || waiting.half_open.len() >= MOST_HALF_OPEN {
+        if waiting.ready.len() > backlog as usize || waiting.half_open.len() >= MAX_HALF_OPEN {
             self.counters.overflowed += 1;
             return true;
         }

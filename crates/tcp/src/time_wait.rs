@@ -12,7 +12,7 @@ use state::{Moment, Table};
 use crate::packet::Route;
 
 const LIFETIME: Duration = Duration::from_secs(60);
-const MOST_ENTRIES: usize = 65_536;
+const MAX_ENTRIES: usize = 65_536;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Ended {
@@ -61,7 +61,7 @@ impl TimeWait {
         // Two for one, so that a burst is cleared away without one epoch paying for it all.
         for _ in 0..2 {
             let Some(&(_, oldest)) = self.by_age.first() else { break };
-            if self.entries.len() >= MOST_ENTRIES || !self.entries[oldest].is_recent(ended.at, resumed) {
+            if self.entries.len() >= MAX_ENTRIES || !self.entries[oldest].is_recent(ended.at, resumed) {
                 self.by_age.pop_first();
                 self.entries.remove(&oldest);
             }

@@ -16,7 +16,7 @@ use crate::operator::{progress_bar, with_cluster};
 /// How often to say what a drain is waiting for, where there is no terminal to draw on.
 const REMIND_EVERY: Duration = Duration::from_secs(10);
 /// How many times in a row the control plane may be out of reach, each time for several seconds.
-const MOST_OUTAGES: u32 = 10;
+const MAX_OUTAGES: u32 = 10;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -50,7 +50,7 @@ async fn follow(cluster: &Cluster, node: NodeId, bar: &ProgressBar) -> Result<()
     loop {
         let fleet = match cluster.fleet(Scope::Node(node)).await {
             Ok(fleet) => fleet,
-            Err(_) if outages < MOST_OUTAGES => {
+            Err(_) if outages < MAX_OUTAGES => {
                 outages += 1;
                 continue;
             }

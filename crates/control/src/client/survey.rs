@@ -21,7 +21,7 @@ use crate::health::State;
 use crate::home::replace_file;
 use crate::https::Failure;
 
-const MOST_TO_ASK: usize = 32;
+const MAX_TO_ASK: usize = 32;
 /// A live node on a busy machine can take most of a second, and must not be shown as down for that.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// For a node whose lease has run out, and which has most likely died.
@@ -75,7 +75,7 @@ impl Cluster {
                     Scope::All => fleet.nodes.keys().copied().collect(),
                     _ => fleet.services.values().flat_map(Service::holders).collect(),
                 };
-                if concerned.len() <= MOST_TO_ASK {
+                if concerned.len() <= MAX_TO_ASK {
                     let patience = |node| if fleet.is_alive(node) { ANSWER_TIMEOUT } else { BRIEF_TIMEOUT };
                     let answers = self.ask(&fleet, concerned, patience).await;
                     fleet.reports =

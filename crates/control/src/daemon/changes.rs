@@ -9,7 +9,7 @@ use crate::fleet::{Fleet, Service, SpecDigest};
 use crate::store::{self, keys};
 
 /// etcd takes 128 operations in a transaction, and one is the plan's.
-const MOST_WRITES: usize = 127;
+const MAX_WRITES: usize = 127;
 
 /// Steps, each of which is written whole and leaves the fleet consistent. Only some may be written.
 pub struct Changes {
@@ -72,7 +72,7 @@ impl Changes {
 
     fn step(&mut self, writes: Vec<TxnOp>) {
         match self.transactions.last_mut() {
-            Some(last) if last.len() + writes.len() <= MOST_WRITES => last.extend(writes),
+            Some(last) if last.len() + writes.len() <= MAX_WRITES => last.extend(writes),
             _ => self.transactions.push(writes),
         }
     }

@@ -11,7 +11,7 @@ use wire::{NodeId, ServiceId};
 use crate::fleet::Fleet;
 
 /// A node that was lost this many times or more waits the longest before it is trusted again.
-const MOST_DOUBLINGS: u32 = 6;
+const MAX_DOUBLINGS: u32 = 6;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Patience {
@@ -62,7 +62,7 @@ impl Timers {
             if (spell.alive, spell.draining) != (alive, draining) {
                 let losses = spell.losses + u32::from(!spell.alive && lasted >= self.patience.grace);
                 *spell = Spell { alive, draining, since: now, losses };
-            } else if alive && lasted >= self.patience.settle * (2 << MOST_DOUBLINGS) {
+            } else if alive && lasted >= self.patience.settle * (2 << MAX_DOUBLINGS) {
                 spell.losses = 0;
             }
         }
@@ -90,7 +90,7 @@ impl Timers {
 
     pub(super) fn has_settled(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|spell| {
-            let doublings = spell.losses.saturating_sub(1).min(MOST_DOUBLINGS);
+            let doublings = spell.losses.saturating_sub(1).min(MAX_DOUBLINGS);
             spell.alive && self.now - spell.since >= self.patience.settle * (1 << doublings)
         })
     }

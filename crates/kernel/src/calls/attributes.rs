@@ -13,11 +13,10 @@ calls![
     chmod, fchmod, fchmodat, fchmodat2, chown, lchown, fchown, fchownat, utime, utimes, futimesat, utimensat
 ];
 
-const HERE: Fd = Fd::WORKING_DIRECTORY;
 const UNCHANGED: u32 = u32::MAX;
 
 fn chmod(cx: &mut Call, path: GuestAddr, mode: u32) -> Outcome {
-    fchmodat2(cx, HERE, path, mode, 0)
+    fchmodat2(cx, Fd::WORKING_DIRECTORY, path, mode, 0)
 }
 
 fn fchmod(cx: &mut Call, fd: Fd, mode: u32) -> Outcome {
@@ -46,11 +45,11 @@ fn change_mode(cx: &mut Call, node: Node, mode: u32) -> Outcome {
 }
 
 fn chown(cx: &mut Call, path: GuestAddr, uid: u32, gid: u32) -> Outcome {
-    fchownat(cx, HERE, path, uid, gid, 0)
+    fchownat(cx, Fd::WORKING_DIRECTORY, path, uid, gid, 0)
 }
 
 fn lchown(cx: &mut Call, path: GuestAddr, uid: u32, gid: u32) -> Outcome {
-    fchownat(cx, HERE, path, uid, gid, AT_SYMLINK_NOFOLLOW)
+    fchownat(cx, Fd::WORKING_DIRECTORY, path, uid, gid, AT_SYMLINK_NOFOLLOW)
 }
 
 fn fchown(cx: &mut Call, fd: Fd, uid: u32, gid: u32) -> Outcome {
@@ -84,11 +83,11 @@ fn change_owner(cx: &mut Call, node: Node, uid: u32, gid: u32) -> Outcome {
 
 fn utime(cx: &mut Call, path: GuestAddr, times: UserPtr<[i64; 2]>) -> Outcome {
     let times = cx.read_unless_null(times)?.map(|times| times.map(|seconds| TimeSpec { seconds, nanos: 0 }));
-    change_times(cx, HERE, path, times, 0)
+    change_times(cx, Fd::WORKING_DIRECTORY, path, times, 0)
 }
 
 fn utimes(cx: &mut Call, path: GuestAddr, times: UserPtr<[TimeVal; 2]>) -> Outcome {
-    futimesat(cx, HERE, path, times)
+    futimesat(cx, Fd::WORKING_DIRECTORY, path, times)
 }
 
 fn futimesat(cx: &mut Call, from: Fd, path: GuestAddr, times: UserPtr<[TimeVal; 2]>) -> Outcome {
@@ -115,7 +114,7 @@ fn change_times(
     if times.iter().all(|time| time.nanos == OMIT) {
         return Ok(0);
     }
-    let node = if path.is_null() && from != HERE {
+    let node = if path.is_null() && from != Fd::WORKING_DIRECTORY {
         require(flags == 0, Errno::EINVAL)?;
         cx.node(from)?
     } else {

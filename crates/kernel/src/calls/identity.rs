@@ -37,7 +37,7 @@ calls![
 
 /// In place of an id, it leaves that id alone.
 const UNCHANGED: u32 = u32::MAX;
-const MOST_GROUPS: usize = 65536;
+const MAX_GROUPS: usize = 65536;
 
 fn getpid(cx: &mut Call) -> Outcome {
     Ok(cx.pid.0 as u64)
@@ -202,7 +202,7 @@ fn getgroups(cx: &mut Call, room: i32, to: UserPtr<u32>) -> Outcome {
 
 fn setgroups(cx: &mut Call, count: u32, from: UserPtr<u32>) -> Outcome {
     require(Group::is_free(cx), Errno::EPERM)?;
-    require(count as usize <= MOST_GROUPS, Errno::EINVAL)?;
+    require(count as usize <= MAX_GROUPS, Errno::EINVAL)?;
     let mut groups = cx.read_array(from, count as usize)?;
     groups.sort_unstable();
     cx.thread_mut().credentials.groups = groups;

@@ -19,7 +19,7 @@ calls![
 ];
 
 /// `UIO_MAXIOV`, which also limits a batch.
-const MOST_PIECES: u32 = 1024;
+const MAX_PIECES: u32 = 1024;
 /// Like `net.core.optmem_max`.
 const LONGEST_CONTROL: usize = 128 << 10;
 
@@ -56,7 +56,7 @@ impl Argument for Flags {
 fn read_header(cx: &mut Call, from: UserPtr<Header>) -> Result<(Header, Buffer), Errno> {
     let header = cx.read(from)?;
     require(header.name.is_null() || header.name_len >= 0, Errno::EINVAL)?;
-    require(header.piece_count <= MOST_PIECES.into(), Errno::EMSGSIZE)?;
+    require(header.piece_count <= MAX_PIECES.into(), Errno::EMSGSIZE)?;
     Ok((header, Buffer::vectored(cx, header.pieces.cast::<IoVec>(), header.piece_count)?))
 }
 
@@ -163,7 +163,7 @@ fn each_message(
     count: u32,
     transfer: impl Fn(&mut Call, UserPtr<Header>) -> Outcome<(u64, bool)>,
 ) -> Outcome {
-    while cx.progress.note < count.min(MOST_PIECES).into() {
+    while cx.progress.note < count.min(MAX_PIECES).into() {
         let entry = batch.at(cx.progress.note as usize).addr;
         let (length, go_on) = match transfer(cx, entry.cast()) {
             Ok(finished) => finished,

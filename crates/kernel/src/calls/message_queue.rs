@@ -7,7 +7,7 @@ use crate::call::{Call, Outcome, fail, require};
 use crate::file::Ready;
 use crate::system_v::messages::{DEFAULT_CAPACITY, LONGEST_MESSAGE, Message, Queue};
 use crate::system_v::{
-    Family, Found, INFO, IpcId, MOST_RESOURCES, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE,
+    Family, Found, INFO, IpcId, MAX_RESOURCES, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE,
 };
 use crate::task::Powers;
 use crate::wait::{Channel, OnSignal, Wait};
@@ -120,7 +120,7 @@ fn msgctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome 
             };
             // `struct msginfo`.
             let info =
-                [pool, map, LONGEST_MESSAGE as u64, DEFAULT_CAPACITY, MOST_RESOURCES as u64, 0, total, 0];
+                [pool, map, LONGEST_MESSAGE as u64, DEFAULT_CAPACITY, MAX_RESOURCES as u64, 0, total, 0];
             cx.write(status.cast(), &info.map(|figure| figure as u32))?;
             return Ok(cx.kernel.system_v.last_position(Family::Messages));
         }

@@ -14,12 +14,11 @@ calls![
     renameat2: "no RENAME_WHITEOUT", getdents, getdents64,
 ];
 
-const HERE: Fd = Fd::WORKING_DIRECTORY;
 /// The most that one call lists, however large the program's buffer.
 const LONGEST_LISTING: usize = 1 << 20;
 
 fn mkdir(cx: &mut Call, path: GuestAddr, mode: u32) -> Outcome {
-    mkdirat(cx, HERE, path, mode)
+    mkdirat(cx, Fd::WORKING_DIRECTORY, path, mode)
 }
 
 fn mkdirat(cx: &mut Call, from: Fd, path: GuestAddr, mode: u32) -> Outcome {
@@ -27,7 +26,7 @@ fn mkdirat(cx: &mut Call, from: Fd, path: GuestAddr, mode: u32) -> Outcome {
 }
 
 fn mknod(cx: &mut Call, path: GuestAddr, mode: u32, device: u32) -> Outcome {
-    mknodat(cx, HERE, path, mode, device)
+    mknodat(cx, Fd::WORKING_DIRECTORY, path, mode, device)
 }
 
 fn mknodat(cx: &mut Call, from: Fd, path: GuestAddr, mode: u32, device: u32) -> Outcome {
@@ -44,7 +43,7 @@ fn mknodat(cx: &mut Call, from: Fd, path: GuestAddr, mode: u32, device: u32) -> 
 }
 
 fn symlink(cx: &mut Call, target: GuestAddr, path: GuestAddr) -> Outcome {
-    symlinkat(cx, target, HERE, path)
+    symlinkat(cx, target, Fd::WORKING_DIRECTORY, path)
 }
 
 fn symlinkat(cx: &mut Call, target: GuestAddr, from: Fd, path: GuestAddr) -> Outcome {
@@ -60,7 +59,7 @@ fn make(cx: &mut Call, from: Fd, path: GuestAddr, kind: Kind, permissions: u32) 
 }
 
 fn link(cx: &mut Call, old: GuestAddr, new: GuestAddr) -> Outcome {
-    linkat(cx, HERE, old, HERE, new, 0)
+    linkat(cx, Fd::WORKING_DIRECTORY, old, Fd::WORKING_DIRECTORY, new, 0)
 }
 
 fn linkat(cx: &mut Call, old_from: Fd, old: GuestAddr, new_from: Fd, new: GuestAddr, flags: u32) -> Outcome {
@@ -73,11 +72,11 @@ fn linkat(cx: &mut Call, old_from: Fd, old: GuestAddr, new_from: Fd, new: GuestA
 }
 
 fn unlink(cx: &mut Call, path: GuestAddr) -> Outcome {
-    unlinkat(cx, HERE, path, 0)
+    unlinkat(cx, Fd::WORKING_DIRECTORY, path, 0)
 }
 
 fn rmdir(cx: &mut Call, path: GuestAddr) -> Outcome {
-    unlinkat(cx, HERE, path, AT_REMOVEDIR)
+    unlinkat(cx, Fd::WORKING_DIRECTORY, path, AT_REMOVEDIR)
 }
 
 fn unlinkat(cx: &mut Call, from: Fd, path: GuestAddr, flags: u32) -> Outcome {
@@ -88,7 +87,7 @@ fn unlinkat(cx: &mut Call, from: Fd, path: GuestAddr, flags: u32) -> Outcome {
 }
 
 fn rename(cx: &mut Call, old: GuestAddr, new: GuestAddr) -> Outcome {
-    renameat2(cx, HERE, old, HERE, new, 0)
+    renameat2(cx, Fd::WORKING_DIRECTORY, old, Fd::WORKING_DIRECTORY, new, 0)
 }
 
 fn renameat(cx: &mut Call, old_from: Fd, old: GuestAddr, new_from: Fd, new: GuestAddr) -> Outcome {

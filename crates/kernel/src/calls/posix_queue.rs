@@ -18,7 +18,7 @@ calls![mq_open, mq_unlink, mq_timedsend, mq_timedreceive, mq_notify, mq_getsetat
 /// Linux's defaults, which are also the most for an unprivileged user.
 const USUAL: Attributes =
     Attributes { flags: 0, capacity: 10, longest_message: 8192, count: 0, reserved: [0; 4] };
-const MOST_QUEUES: usize = 256;
+const MAX_QUEUES: usize = 256;
 /// What a message counts for beyond its text.
 const MESSAGE_OVERHEAD: u64 = 96;
 
@@ -75,7 +75,7 @@ fn create(cx: &mut Call, name: Vec<u8>, mode: u32, wanted: Attributes) -> Result
     let (most, longest) =
         if is_privileged { (1 << 16, 16 << 20) } else { (USUAL.capacity, USUAL.longest_message) };
     require((1..=most).contains(&capacity) && (1..=longest).contains(&longest_message), Errno::EINVAL)?;
-    require(cx.kernel.posix_queues.all.len() < MOST_QUEUES, Errno::ENOSPC)?;
+    require(cx.kernel.posix_queues.all.len() < MAX_QUEUES, Errno::ENOSPC)?;
 
     let Identity { uid, gid, .. } = Identity::effective(cx);
     let permissions = mode & 0o777 & !cx.umask();

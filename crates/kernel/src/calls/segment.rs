@@ -8,7 +8,7 @@ use crate::file::{Body, Contents, OpenFlags};
 use crate::memory::{Area, Placement, Sharing, View};
 use crate::system_v::segments::{LARGEST_SEGMENT, Segment};
 use crate::system_v::{
-    Family, Found, INFO, IpcId, MOST_RESOURCES, Permissions, READ, REMOVE, SET, STAT, WRITE,
+    Family, Found, INFO, IpcId, MAX_RESOURCES, Permissions, READ, REMOVE, SET, STAT, WRITE,
 };
 
 calls![shmget, shmat, shmdt, shmctl];
@@ -99,7 +99,7 @@ fn shmctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome 
     match command {
         INFO => {
             // `struct shminfo64`.
-            let most = MOST_RESOURCES as u64;
+            let most = MAX_RESOURCES as u64;
             cx.write(
                 status.cast(),
                 &[LARGEST_SEGMENT, 1, most, most, LARGEST_SEGMENT / PAGE_SIZE, 0, 0, 0, 0],

@@ -9,10 +9,10 @@ use super::calls;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::Ready;
 use crate::system_v::semaphores::{
-    LARGEST_SET, LARGEST_VALUE, MOST_OPERATIONS, MOST_SEMAPHORES, Semaphore, Set,
+    LARGEST_SET, LARGEST_VALUE, MAX_OPERATIONS, MAX_SEMAPHORES, Semaphore, Set,
 };
 use crate::system_v::{
-    Family, Found, INFO, IpcId, MOST_RESOURCES, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE,
+    Family, Found, INFO, IpcId, MAX_RESOURCES, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE,
 };
 use crate::wait::{Channel, OnSignal, Wait};
 
@@ -47,7 +47,7 @@ fn semget(cx: &mut Call, key: i32, size: i32, flags: u32) -> Outcome {
         return Ok(id.0 as u64);
     }
     require(size > 0, Errno::EINVAL)?;
-    require(cx.kernel.system_v.semaphores.members.len() < MOST_SEMAPHORES, Errno::ENOSPC)?;
+    require(cx.kernel.system_v.semaphores.members.len() < MAX_SEMAPHORES, Errno::ENOSPC)?;
     let id = cx.create_resource(Family::Semaphores, key, flags)?;
     let semaphores = &mut cx.kernel.system_v.semaphores;
     semaphores.sets.insert(id, Set { size, operated: 0 });
@@ -69,7 +69,7 @@ fn semtimedop(
     timeout: UserPtr<TimeSpec>,
 ) -> Outcome {
     require(count > 0, Errno::EINVAL)?;
-    require(count <= MOST_OPERATIONS, Errno::E2BIG)?;
+    require(count <= MAX_OPERATIONS, Errno::E2BIG)?;
     let operations = cx.read_array(operations, count)?;
     let timeout = cx.read_timeout(timeout)?;
     let alters = operations.iter().any(|operation| operation.change != 0);
@@ -124,11 +124,11 @@ fn semctl(cx: &mut Call, id: IpcId, member: i32, command: u32, argument: GuestAd
             let (largest_set, largest_value) = (LARGEST_SET as usize, LARGEST_VALUE as usize);
             let info = [
                 0,
-                MOST_RESOURCES,
-                MOST_SEMAPHORES,
+                MAX_RESOURCES,
+                MAX_SEMAPHORES,
                 0,
                 largest_set,
-                MOST_OPERATIONS,
+                MAX_OPERATIONS,
                 0,
                 sets,
                 largest_value,

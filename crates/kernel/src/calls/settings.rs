@@ -38,7 +38,7 @@ fn prlimit64(cx: &mut Call, pid: Pid, resource: u32, new: UserPtr<Limit>, old: U
     if let Some(new) = new {
         require(new.soft <= new.hard, Errno::EINVAL)?;
         require(new.hard <= before.hard || is_privileged, Errno::EPERM)?;
-        require(resource != RLIMIT_NOFILE || new.hard <= Limit::MOST_FILES, Errno::EPERM)?;
+        require(resource != RLIMIT_NOFILE || new.hard <= Limit::MAX_FILES, Errno::EPERM)?;
         cx.kernel.tasks.processes[pid].limits.0[resource as usize] = new;
         match resource {
             RLIMIT_CPU => cx.kernel.enforce_cpu_limit(pid, cx.host.now()),

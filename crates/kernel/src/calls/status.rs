@@ -16,7 +16,6 @@ calls![
     readlinkat, statfs, fstatfs,
 ];
 
-const HERE: Fd = Fd::WORKING_DIRECTORY;
 const STAT_FLAGS: u32 = AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH | AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE;
 
 abi::user_struct! {
@@ -58,11 +57,11 @@ abi::user_struct! {
 }
 
 fn stat(cx: &mut Call, path: GuestAddr, to: UserPtr<Stat>) -> Outcome {
-    newfstatat(cx, HERE, path, to, 0)
+    newfstatat(cx, Fd::WORKING_DIRECTORY, path, to, 0)
 }
 
 fn lstat(cx: &mut Call, path: GuestAddr, to: UserPtr<Stat>) -> Outcome {
-    newfstatat(cx, HERE, path, to, AT_SYMLINK_NOFOLLOW)
+    newfstatat(cx, Fd::WORKING_DIRECTORY, path, to, AT_SYMLINK_NOFOLLOW)
 }
 
 fn fstat(cx: &mut Call, fd: Fd, to: UserPtr<Stat>) -> Outcome {
@@ -126,7 +125,7 @@ fn statx(
 }
 
 fn access(cx: &mut Call, path: GuestAddr, mode: u32) -> Outcome {
-    faccessat2(cx, HERE, path, mode, 0)
+    faccessat2(cx, Fd::WORKING_DIRECTORY, path, mode, 0)
 }
 
 fn faccessat(cx: &mut Call, from: Fd, path: GuestAddr, mode: u32) -> Outcome {
@@ -144,7 +143,7 @@ fn faccessat2(cx: &mut Call, from: Fd, path: GuestAddr, mode: u32, flags: u32) -
 }
 
 fn readlink(cx: &mut Call, path: GuestAddr, to: GuestAddr, size: i32) -> Outcome {
-    readlinkat(cx, HERE, path, to, size)
+    readlinkat(cx, Fd::WORKING_DIRECTORY, path, to, size)
 }
 
 fn readlinkat(cx: &mut Call, from: Fd, path: GuestAddr, to: GuestAddr, size: i32) -> Outcome {
@@ -159,7 +158,7 @@ fn readlinkat(cx: &mut Call, from: Fd, path: GuestAddr, to: GuestAddr, size: i32
 }
 
 fn statfs(cx: &mut Call, path: GuestAddr, to: UserPtr<FileSystemStat>) -> Outcome {
-    let node = cx.find(HERE, path, 0)?;
+    let node = cx.find(Fd::WORKING_DIRECTORY, path, 0)?;
     describe_file_system(cx, node, to)
 }
 

@@ -15,7 +15,7 @@ calls![
 
 const FIELD_SIZE: usize = 65;
 /// `getrandom` may return less than was asked for, if that was more than 256 bytes.
-const MOST_RANDOM_BYTES: usize = 32 << 20;
+const MAX_RANDOM_BYTES: usize = 32 << 20;
 
 abi::user_struct! {
     struct SystemInfo {
@@ -81,7 +81,7 @@ fn sysinfo(cx: &mut Call, to: UserPtr<SystemInfo>) -> Outcome {
 fn getrandom(cx: &mut Call, to: GuestAddr, len: usize, flags: u32) -> Outcome {
     let exclusive = GRND_RANDOM | GRND_INSECURE;
     require(flags & !(GRND_NONBLOCK | exclusive) == 0 && flags & exclusive != exclusive, Errno::EINVAL)?;
-    let mut bytes = vec![0; len.min(MOST_RANDOM_BYTES)];
+    let mut bytes = vec![0; len.min(MAX_RANDOM_BYTES)];
     cx.host.fill_random(&mut bytes);
     cx.write_bytes(to, &bytes)?;
     Ok(bytes.len() as u64)

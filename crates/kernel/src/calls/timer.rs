@@ -22,7 +22,7 @@ calls![
     timer_delete
 ];
 
-const MOST_TIMERS: usize = 65536;
+const MAX_TIMERS: usize = 65536;
 
 /// The interval, then the time to the next expiration.
 type IntervalSpec = [TimeSpec; 2];
@@ -98,7 +98,7 @@ fn getitimer(cx: &mut Call, which: u32, to: UserPtr<IntervalVal>) -> Outcome {
 fn timer_create(cx: &mut Call, clock: i32, event: UserPtr<Event>, to: UserPtr<i32>) -> Outcome {
     let clock = cx.clock(clock)?;
     let timers = &cx.kernel.signals.timers;
-    require(timers.len() < MOST_TIMERS, Errno::EAGAIN)?;
+    require(timers.len() < MAX_TIMERS, Errno::EAGAIN)?;
     let id = timers
         .range((cx.pid, 0)..=(cx.pid, i32::MAX))
         .zip(0..)

@@ -10,8 +10,8 @@ use syscalls::x86_64::Sysno;
 use super::Entry;
 use crate::call::{Call, Outcome, Stop};
 
-const MOST_BYTES_SHOWN: u64 = 32;
-const MOST_WORDS_SHOWN: u64 = 32;
+const MAX_BYTES_SHOWN: u64 = 32;
+const MAX_WORDS_SHOWN: u64 = 32;
 const LONGEST_TEXT: usize = 4096;
 
 type Names = &'static [(u32, &'static str)];
@@ -177,9 +177,9 @@ fn show(cx: &mut Call, form: Form, values: &[u64]) -> String {
         Form::Text => cx.read_string(pointer, LONGEST_TEXT).ok().map(|text| quote(&text)),
         Form::Words => words(cx, pointer),
         Form::Given => cx
-            .read_array(pointer.cast(), values[1].min(MOST_BYTES_SHOWN) as usize)
+            .read_array(pointer.cast(), values[1].min(MAX_BYTES_SHOWN) as usize)
             .ok()
-            .map(|bytes| quote(&bytes) + if values[1] > MOST_BYTES_SHOWN { "..." } else { "" }),
+            .map(|bytes| quote(&bytes) + if values[1] > MAX_BYTES_SHOWN { "..." } else { "" }),
         Form::Address => {
             cx.read_array(pointer.cast(), values[1].min(128) as usize).ok().and_then(|bytes| address(&bytes))
         }
@@ -205,7 +205,7 @@ fn quote(bytes: &[u8]) -> String {
 
 fn words(cx: &mut Call, list: GuestAddr) -> Option<String> {
     let mut words = Vec::new();
-    for index in 0..MOST_WORDS_SHOWN {
+    for index in 0..MAX_WORDS_SHOWN {
         match cx.read(GuestAddr(list.0.checked_add(8 * index)?).cast::<u64>()).ok()? {
             0 => return Some(format!("[{}]", words.join(", "))),
             word => words.push(show(cx, Form::Text, &[word])),

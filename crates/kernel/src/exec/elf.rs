@@ -15,7 +15,7 @@ use crate::memory::{Area, Placement, Sharing, View};
 
 /// Where Linux puts a position-independent program, before randomizing.
 const PROGRAM_BASE: GuestAddr = GuestAddr(0x5555_5540_0000);
-const MOST_HEADERS: usize = 1024;
+const MAX_HEADERS: usize = 1024;
 const LONGEST_PATH: u64 = 4096;
 
 /// What the stack's auxiliary vector tells of a loaded program.
@@ -91,7 +91,7 @@ impl Elf {
             && header.e_machine.get(LE) == elf::EM_X86_64
             && matches!(kind, elf::ET_EXEC | elf::ET_DYN)
             && usize::from(header.e_phentsize.get(LE)) == size_of::<ProgramHeader64<LE>>()
-            && count <= MOST_HEADERS;
+            && count <= MAX_HEADERS;
         require(is_runnable, Errno::ENOEXEC)?;
 
         let mut parsed = Elf {

@@ -8,7 +8,7 @@ use crate::memory::Guest;
 
 /// Linux's `MAX_RW_COUNT` and `UIO_MAXIOV`.
 const LONGEST_TRANSFER: u64 = 0x7fff_f000;
-const MOST_PIECES: u64 = 1024;
+const MAX_PIECES: u64 = 1024;
 
 pub(crate) struct Buffer {
     place: Place,
@@ -29,7 +29,7 @@ impl Buffer {
     }
 
     pub fn vectored(cx: &mut Call, vector: UserPtr<IoVec>, count: u64) -> Result<Buffer, Errno> {
-        require(count <= MOST_PIECES, Errno::EINVAL)?;
+        require(count <= MAX_PIECES, Errno::EINVAL)?;
         let mut pieces = cx.read_array(vector, count as usize)?;
         let mut total = 0;
         for piece in &mut pieces {

@@ -66,7 +66,7 @@ impl Descriptors {
 }
 
 /// Bounds the descriptors of all processes together, since each fork copies a table.
-pub(crate) const MOST_DESCRIPTORS: usize = 1 << 22;
+pub(crate) const MAX_DESCRIPTORS: usize = 1 << 22;
 
 impl Call<'_> {
     /// The file behind a descriptor, unless it was opened with `O_PATH`.
@@ -87,7 +87,7 @@ impl Call<'_> {
 
     /// The descriptor that the next file would get, for calls that must fail before they have an effect.
     pub fn free_descriptor(&mut self, least: Fd) -> Result<Fd, Errno> {
-        require(self.kernel.files.descriptors.entries.len() < MOST_DESCRIPTORS, Errno::ENFILE)?;
+        require(self.kernel.files.descriptors.entries.len() < MAX_DESCRIPTORS, Errno::ENFILE)?;
         let table = self.thread().files;
         let fd = self.kernel.files.descriptors.lowest_free(table, least);
         require(u64::from(fd) < self.limit(RLIMIT_NOFILE), Errno::EMFILE)?;

@@ -17,7 +17,7 @@ use state::Table;
 
 pub(crate) use self::buffer::Buffer;
 pub(crate) use self::console::Console;
-pub(crate) use self::descriptors::{Descriptor, Descriptors, Fd, MOST_DESCRIPTORS, TableId};
+pub(crate) use self::descriptors::{Descriptor, Descriptors, Fd, MAX_DESCRIPTORS, TableId};
 pub(crate) use self::operations::{Contents, FileOps, Ready, Stat, Transfer};
 pub(crate) use self::signal_driven::{Owner, Target};
 use crate::call::{Call, Outcome, require};
@@ -158,7 +158,7 @@ state::saved! {
 }
 
 /// Like `fs.file-max`: the kernel's tables live in the host's memory.
-const MOST_OPEN_FILES: usize = 1 << 20;
+const MAX_OPEN_FILES: usize = 1 << 20;
 const LEAST_BUFFER_BUDGET: u64 = 16 << 20;
 
 impl Call<'_> {
@@ -176,7 +176,7 @@ impl Call<'_> {
     /// Makes an open file and gives it the lowest free descriptor. On failure the body is closed.
     pub fn install(&mut self, body: Body, flags: OpenFlags) -> Result<Fd, Errno> {
         let file = self.open_file(body, flags);
-        let fd = if self.kernel.files.open.len() > MOST_OPEN_FILES {
+        let fd = if self.kernel.files.open.len() > MAX_OPEN_FILES {
             Err(Errno::ENFILE)
         } else {
             self.add_descriptor(
@@ -200,7 +200,7 @@ impl Call<'_> {
 
     /// For objects that will become open files, of which there are `pending` already.
     pub fn check_room_for_file(&self, pending: usize) -> Result<(), Errno> {
-        require(self.kernel.files.open.len() + pending < MOST_OPEN_FILES, Errno::ENFILE)
+        require(self.kernel.files.open.len() + pending < MAX_OPEN_FILES, Errno::ENFILE)
     }
 
     /// Pipes and unix sockets keep their bytes in the host's memory, so together they have a bound.

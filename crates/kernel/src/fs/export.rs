@@ -4,7 +4,7 @@ use abi::Errno;
 
 use super::inode::Data;
 use super::tree::{Tree, join};
-use super::walk::MOST_LINKS;
+use super::walk::MAX_LINKS;
 use super::{Base, Inode, InodeId, Kind};
 use crate::call::require;
 use crate::{Backing, Kernel};
@@ -85,7 +85,7 @@ fn resolve(
         here = match tree.inodes[next].kind.clone() {
             Kind::Symlink(target) => {
                 *links += 1;
-                require(*links <= MOST_LINKS, Errno::ELOOP)?;
+                require(*links <= MAX_LINKS, Errno::ELOOP)?;
                 resolve(tree, base, here, &target, links)?
             }
             _ => next,

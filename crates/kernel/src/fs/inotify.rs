@@ -15,9 +15,9 @@ use crate::file::{Buffer, FileOps, OpenFile, OpenFlags, Ready, Transfer};
 use crate::task::Tid;
 use crate::wait::{Channel, Wait};
 
-const MOST_INSTANCES: usize = 128;
-const MOST_WATCHES: usize = 1 << 16;
-const MOST_QUEUED_BYTES: usize = 512 << 10;
+const MAX_INSTANCES: usize = 128;
+const MAX_WATCHES: usize = 1 << 16;
+const MAX_QUEUED_BYTES: usize = 512 << 10;
 
 state::id! {
     /// An inotify instance.
@@ -121,7 +121,7 @@ fn encode(watch: i32, mask: u32, cookie: u32, name: &[u8]) -> Vec<u8> {
 
 impl Inotify {
     pub fn new(cx: &mut Call) -> Result<Inotify, Errno> {
-        require(cx.kernel.fs.inotify.instances.len() < MOST_INSTANCES, Errno::EMFILE)?;
+        require(cx.kernel.fs.inotify.instances.len() < MAX_INSTANCES, Errno::EMFILE)?;
         let instance = Inotify(cx.kernel.fresh_id());
         cx.kernel.fs.inotify.instances.insert(instance, 0);
         Ok(instance)
@@ -134,8 +134,7 @@ impl Inotify {
             watch.mask = if mask & IN_MASK_ADD != 0 { watch.mask | mask } else { mask };
             return Ok(watch.number);
         }
-        let number =
-            watchers.instances[self].checked_add(1).filter(|_| watchers.watches.len() < MOST_WATCHES);
+        let number = watchers.instances[self].checked_add(1).filter(|_| watchers.watches.len() < MAX_WATCHES);
         let number = number.ok_or(Errno::ENOSPC)?;
         watchers.instances[self] = number;
         watchers.watches.insert((inode, self), Watch { number, mask });
@@ -155,7 +154,7 @@ impl Inotify {
     /// An event that repeats the last unread one is dropped.
     fn enqueue(self, kernel: &mut Kernel, event: Vec<u8>) {
         let queue = kernel.fs.inotify.events.get_mut(self);
-        let event = if queue.len() < MOST_QUEUED_BYTES { event } else { encode(-1, IN_Q_OVERFLOW, 0, b"") };
+        let event = if queue.len() < MAX_QUEUED_BYTES { event } else { encode(-1, IN_Q_OVERFLOW, 0, b"") };
         if queue.slices(queue.len().saturating_sub(event.len()), event.len()).concat() != event {
             queue.push(&event);
             kernel.notify(Channel::Object(self.0), Ready::READ);

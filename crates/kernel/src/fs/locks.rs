@@ -14,8 +14,8 @@ use crate::task::{Pid, Tid};
 use crate::wait::{Channel, Wait};
 
 /// A file's locks are one record.
-const MOST_LOCKS_PER_FILE: usize = 4096;
-const MOST_LOCKED_FILES: usize = 16384;
+const MAX_LOCKS_PER_FILE: usize = 4096;
+const MAX_LOCKED_FILES: usize = 16384;
 const END_OF_ANY_FILE: u64 = 1 << 63;
 const EVERYTHING: Range<u64> = 0..END_OF_ANY_FILE;
 
@@ -109,7 +109,7 @@ pub(super) fn control(
         return Ok(0);
     }
     if kind == F_UNLCK {
-        require(held(cx, inode).len() <= MOST_LOCKS_PER_FILE || lock.bytes == EVERYTHING, Errno::ENOLCK)?;
+        require(held(cx, inode).len() <= MAX_LOCKS_PER_FILE || lock.bytes == EVERYTHING, Errno::ENOLCK)?;
         release(cx, inode, owner, lock.bytes);
         return Ok(0);
     }
@@ -144,8 +144,8 @@ fn acquire(cx: &mut Call, inode: InodeId, mut lock: Lock, wait: bool) -> Outcome
         }
         return Wait::on(Channel::Locks(inode)).block();
     }
-    require(cx.kernel.fs.locks.held.len() < MOST_LOCKED_FILES, Errno::ENOLCK)?;
-    require(held(cx, inode).len() < MOST_LOCKS_PER_FILE, Errno::ENOLCK)?;
+    require(cx.kernel.fs.locks.held.len() < MAX_LOCKED_FILES, Errno::ENOLCK)?;
+    require(held(cx, inode).len() < MAX_LOCKS_PER_FILE, Errno::ENOLCK)?;
     release(cx, inode, lock.owner, lock.bytes.clone());
     let mut locks = held(cx, inode).to_vec();
     locks.retain(|other| {
@@ -174,13 +174,13 @@ fn forget_ended_waits(cx: &mut Call) {
 /// Whether the holder of a lock waits, perhaps through others, for the process that wants it.
 /// Like Linux, this follows one holder at each step, and not far.
 fn would_deadlock(cx: &Call, inode: InodeId, lock: &Lock) -> bool {
-    const MOST_STEPS: usize = 10;
+    const MAX_STEPS: usize = 10;
     let holders = std::iter::successors(first_conflict(cx, inode, lock), |held| {
         let (inode, wanted) =
             cx.kernel.fs.locks.wanted.values().find(|(_, wanted)| wanted.owner == held.owner)?;
         first_conflict(cx, *inode, wanted)
     });
-    holders.take(MOST_STEPS).any(|held| held.owner == lock.owner)
+    holders.take(MAX_STEPS).any(|held| held.owner == lock.owner)
 }
 
 fn release(cx: &mut Call, inode: InodeId, owner: Owner, bytes: Range<u64>) {

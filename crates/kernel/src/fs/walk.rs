@@ -11,7 +11,7 @@ use crate::file::Fd;
 
 pub(crate) const NAME_MAX: usize = 255;
 const PATH_MAX: usize = 4096;
-pub(super) const MOST_LINKS: u32 = 40;
+pub(super) const MAX_LINKS: u32 = 40;
 
 /// Whether a symbolic link at the very end of a path is followed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -132,7 +132,7 @@ impl<'c, 'a> Walk<'c, 'a> {
         let Some(link) = node.link(self.cx)? else { return Ok(None) };
         self.links += 1;
         require(
-            self.links <= MOST_LINKS && !self.restrictions.contains(Restrictions::NO_LINKS),
+            self.links <= MAX_LINKS && !self.restrictions.contains(Restrictions::NO_LINKS),
             Errno::ELOOP,
         )?;
         match link {

@@ -10,7 +10,7 @@ use crate::call::{Call, Outcome, require};
 use crate::fs;
 
 /// Like `vm.max_map_count`.
-const MOST_AREAS: u32 = 65530;
+const MAX_AREAS: u32 = 65530;
 /// Kept free below the stack, so that an overflow faults.
 const STACK_GUARD: u64 = 128 << 20;
 /// The addresses that `MAP_32BIT` gives.
@@ -110,7 +110,7 @@ impl Call<'_> {
     }
 
     pub fn check_area_count(&self) -> Result<(), Errno> {
-        require(self.kernel.memory.spaces[self.space].areas < MOST_AREAS, Errno::ENOMEM)
+        require(self.kernel.memory.spaces[self.space].areas < MAX_AREAS, Errno::ENOMEM)
     }
 
     /// Maps an area in place of whatever is there.

@@ -6,11 +6,11 @@ use super::{Area, Memory, OnFork, Space, SpaceId};
 use crate::call::Call;
 
 /// Bounds the areas of all spaces together, since each fork copies a map.
-const MOST_AREAS_IN_ALL: usize = 1 << 20;
+const MAX_AREAS_IN_ALL: usize = 1 << 20;
 
 impl Memory {
     pub fn has_room_to_fork(&self) -> bool {
-        self.areas.len() < MOST_AREAS_IN_ALL
+        self.areas.len() < MAX_AREAS_IN_ALL
     }
 }
 

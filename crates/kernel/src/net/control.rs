@@ -11,7 +11,7 @@ use crate::file::{Descriptor, Fd};
 use crate::task::{Pid, Powers};
 
 /// `SCM_MAX_FD`.
-const MOST_FILES: usize = 253;
+const MAX_FILES: usize = 253;
 const ALIGNMENT: usize = 8;
 
 abi::user_struct! {
@@ -30,7 +30,7 @@ pub(crate) fn parse(cx: &Call, mut bytes: &[u8], envelope: &mut Envelope) -> Res
         match (header.level, header.kind) {
             (SOL_SOCKET, SCM_RIGHTS) => {
                 let (fds, _) = data.as_chunks();
-                require(envelope.files.len() + fds.len() <= MOST_FILES, Errno::EINVAL)?;
+                require(envelope.files.len() + fds.len() <= MAX_FILES, Errno::EINVAL)?;
                 for &fd in fds {
                     envelope.files.push(cx.descriptor(Fd(i32::from_le_bytes(fd)))?.file);
                 }

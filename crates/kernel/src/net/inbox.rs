@@ -14,7 +14,7 @@ use crate::file::{Buffer, FileId};
 /// What a message counts for beyond its bytes, so that empty ones can't pile up.
 const MESSAGE_OVERHEAD: usize = 512;
 /// This also bounds the work of collecting garbage.
-const MOST_FILES_IN_FLIGHT: usize = 16384;
+const MAX_FILES_IN_FLIGHT: usize = 16384;
 
 state::id! {
     pub(crate) struct Inbox(u64);
@@ -79,7 +79,7 @@ impl Inbox {
         cx.check_buffer_budget(bytes.len())?;
         if !envelope.files.is_empty() {
             let in_flight = *cx.kernel.net.inboxes.files_in_flight + envelope.files.len();
-            require(in_flight <= MOST_FILES_IN_FLIGHT, Errno::ETOOMANYREFS)?;
+            require(in_flight <= MAX_FILES_IN_FLIGHT, Errno::ETOOMANYREFS)?;
             *cx.kernel.net.inboxes.files_in_flight = in_flight;
             envelope.files.iter().for_each(|&file| cx.retain_file(file));
         }

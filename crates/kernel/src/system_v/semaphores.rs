@@ -8,8 +8,8 @@ use crate::file::Ready;
 use crate::{Kernel, Pid};
 
 pub(crate) const LARGEST_SET: i32 = 32000;
-pub(crate) const MOST_SEMAPHORES: usize = 1 << 20;
-pub(crate) const MOST_OPERATIONS: usize = 500;
+pub(crate) const MAX_SEMAPHORES: usize = 1 << 20;
+pub(crate) const MAX_OPERATIONS: usize = 500;
 pub(crate) const LARGEST_VALUE: i32 = 32767;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ abi::user_struct! {
 impl Limit {
     pub const NONE: u64 = u64::MAX;
     /// Like `fs.nr_open`.
-    pub const MOST_FILES: u64 = 1 << 20;
+    pub const MAX_FILES: u64 = 1 << 20;
 }
 
 /// By `RLIMIT_*` number.
@@ -29,7 +29,7 @@ impl Default for Limits {
             let (soft, hard) = match resource as u32 {
                 RLIMIT_STACK => (8 << 20, Limit::NONE),
                 RLIMIT_CORE => (0, Limit::NONE),
-                RLIMIT_NOFILE => (65536, Limit::MOST_FILES),
+                RLIMIT_NOFILE => (65536, Limit::MAX_FILES),
                 RLIMIT_NPROC | RLIMIT_SIGPENDING => (16384, 16384),
                 RLIMIT_MEMLOCK => (8 << 20, 8 << 20),
                 RLIMIT_MSGQUEUE => (819_200, 819_200),

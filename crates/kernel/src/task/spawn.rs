@@ -7,7 +7,7 @@ use linux_raw_sys::general::*;
 
 use super::{Credentials, Pid, Process, Thread, Tid};
 use crate::call::{Call, require};
-use crate::file::MOST_DESCRIPTORS;
+use crate::file::MAX_DESCRIPTORS;
 use crate::task::Powers;
 use crate::{Host, Kernel, fs};
 
@@ -17,7 +17,7 @@ const PID_LIMIT: i32 = 1 << 22;
 const FIRST_REUSED_PID: i32 = 300;
 /// Each process is a host process with page tables, which the memory limit has to cover too.
 const MEMORY_FOR_EACH_PROCESS: u64 = 2 << 20;
-const MOST_THREADS: usize = 32768;
+const MAX_THREADS: usize = 32768;
 
 /// What `clone` was asked for.
 #[derive(Clone, Copy, Debug, Default)]
@@ -126,7 +126,7 @@ impl Call<'_> {
 
     fn check_room_for(&self, how: &Spawn) -> Result<(), Errno> {
         let tasks = &self.kernel.tasks;
-        require(tasks.threads.len() < MOST_THREADS, Errno::EAGAIN)?;
+        require(tasks.threads.len() < MAX_THREADS, Errno::EAGAIN)?;
         if !self.credentials().has(Powers::SYS_RESOURCE)
             && tasks.threads.len() as u64 >= self.limit(RLIMIT_NPROC)
         {
@@ -139,7 +139,7 @@ impl Call<'_> {
             require((tasks.processes.len() as u64) < most, Errno::EAGAIN)?;
         }
         require(
-            how.has(CLONE_FILES) || self.kernel.files.descriptors.entries.len() < MOST_DESCRIPTORS / 2,
+            how.has(CLONE_FILES) || self.kernel.files.descriptors.entries.len() < MAX_DESCRIPTORS / 2,
             Errno::ENOMEM,
         )?;
         require(how.has(CLONE_VM) || self.kernel.memory.has_room_to_fork(), Errno::ENOMEM)

@@ -14,8 +14,8 @@ use super::Oddity;
 /// How many etcd members there are, and as many control daemons.
 const QUORUM_SIZE: u16 = 3;
 /// A Linux bridge has 1,023 ports.
-const MOST_NODES: u16 = 960;
-const MOST_GATEWAYS: u16 = 32;
+const MAX_NODES: u16 = 960;
+const MAX_GATEWAYS: u16 = 32;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Layout {
@@ -60,9 +60,9 @@ impl Default for Layout {
 
 impl Layout {
     pub(super) fn check(&self) -> Result<()> {
-        ensure!((3..=MOST_NODES).contains(&self.nodes), "give --nodes from 3 to {MOST_NODES}");
+        ensure!((3..=MAX_NODES).contains(&self.nodes), "give --nodes from 3 to {MAX_NODES}");
         ensure!((1..=self.nodes).contains(&self.racks), "give --racks from 1 to the number of nodes");
-        ensure!((1..=MOST_GATEWAYS).contains(&self.gateways), "give --gateways from 1 to {MOST_GATEWAYS}");
+        ensure!((1..=MAX_GATEWAYS).contains(&self.gateways), "give --gateways from 1 to {MAX_GATEWAYS}");
         ensure!(self.link_mbit != Some(0), "give a --link-mbit of at least 1");
         Ok(())
     }

@@ -12,7 +12,7 @@ use super::codec::{Reply, redis_key, write_redis_command};
 use super::{Plan, Protocol, Target};
 use crate::parallel::some_at_once;
 
-const MOST_THREADS: usize = 64;
+const MAX_THREADS: usize = 64;
 const RETRY: Duration = Duration::from_millis(20);
 
 const DEFAULT_HEAP: u64 = 16 << 20;
@@ -99,7 +99,7 @@ pub(super) struct Prepared {
 }
 
 pub(super) fn prepare_all(targets: &[Target], plan: &Plan) -> Result<Vec<Prepared>> {
-    some_at_once(targets, MOST_THREADS, |target| {
+    some_at_once(targets, MAX_THREADS, |target| {
         prepare(*target, plan).with_context(|| format!("can't prepare {target}"))
     })
 }

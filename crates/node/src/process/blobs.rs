@@ -11,7 +11,7 @@ use wire::NodeId;
 use crate::channel::MAX_BLOBS;
 
 /// Messages beyond this many from one peer are dropped. It sends them again.
-const MOST_WAITING: usize = 4096;
+const MAX_WAITING: usize = 4096;
 
 pub(super) struct BlobGate {
     store: BlobStore,
@@ -37,7 +37,7 @@ impl BlobGate {
             needed.extend(image::blobs_needed(&epoch)?);
         }
         let queue = self.waiting.entry(from).or_default();
-        if queue.len() < MOST_WAITING {
+        if queue.len() < MAX_WAITING {
             queue.push_back((message, needed));
         }
         Ok(self.next_ready(from))

@@ -19,7 +19,7 @@ use super::sharing::Bottleneck;
 use crate::{Counters, Exit, ProgramState};
 
 /// The program waits while this many epochs are uncommitted, as when the service is holding.
-const MOST_UNCOMMITTED: usize = 64;
+const MAX_UNCOMMITTED: usize = 64;
 const FIRST_RESTART_DELAY: Duration = Duration::from_millis(100);
 const LONGEST_RESTART_DELAY: Duration = Duration::from_secs(30);
 
@@ -210,7 +210,7 @@ impl Program {
     }
 
     pub fn may_cut(&self) -> bool {
-        self.uncommitted.len() < MOST_UNCOMMITTED && self.backpressure.has_room()
+        self.uncommitted.len() < MAX_UNCOMMITTED && self.backpressure.has_room()
     }
 
     pub fn set_paused(&mut self, paused: bool) {

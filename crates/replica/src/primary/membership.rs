@@ -17,11 +17,11 @@ use crate::roster::{Member, Roster};
 /// How long epochs may be refused while a successor takes the last of them.
 const HANDOVER_PATIENCE: Duration = Duration::from_millis(200);
 /// A primary that must leave doubles that after every second failure, so that slow successors will do too.
-const MOST_PATIENCE_DOUBLINGS: u32 = 2;
+const MAX_PATIENCE_DOUBLINGS: u32 = 2;
 /// The time between two tries, and how long a preferred node must have been current.
 const STEADY: Duration = Duration::from_millis(1000);
 /// Each try stalls clients, so one that is only for balance waits twice as long after each failure.
-const MOST_DOUBLINGS: u32 = 6;
+const MAX_DOUBLINGS: u32 = 6;
 
 #[derive(Default)]
 pub(super) struct Succession {
@@ -59,7 +59,7 @@ impl Primary {
         let (successor, not_before) = self.choose_successor(local)?;
         if local.is_due(now, not_before.max(self.succession.not_before)) {
             let doublings = if must_leave(local) { self.succession.failures / 2 } else { 0 };
-            let patience = HANDOVER_PATIENCE * (1 << doublings.min(MOST_PATIENCE_DOUBLINGS));
+            let patience = HANDOVER_PATIENCE * (1 << doublings.min(MAX_PATIENCE_DOUBLINGS));
             self.succession.under_way = Some((successor, now + patience));
             return self.pursue_handover(now, local);
         }
@@ -120,7 +120,7 @@ impl Primary {
         let (successor, ends) = self.succession.under_way?;
         if local.is_due(now, ends) {
             let failures = self.succession.failures;
-            let doublings = if must_leave(local) { 0 } else { failures.min(MOST_DOUBLINGS) };
+            let doublings = if must_leave(local) { 0 } else { failures.min(MAX_DOUBLINGS) };
             let not_before = now + STEADY * (1 << doublings);
             self.succession = Succession { under_way: None, not_before, failures: failures + 1 };
             local.wake_at(self.succession.not_before);

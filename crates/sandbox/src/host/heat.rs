@@ -8,7 +8,7 @@ use std::ops::Range;
 /// An open page is watched again after this many cuts without a change.
 const PATIENCE: u8 = 2;
 /// These don't count towards the size of an epoch.
-const MOST_OPEN: usize = 64;
+const MAX_OPEN: usize = 64;
 
 /// One address space's. Pages are named by their addresses, and kept in order.
 #[derive(Default)]
@@ -29,7 +29,7 @@ impl Heat {
     pub fn begin_cut(&mut self, suspects: &[u64]) {
         for page in suspects.iter().filter(|page| self.written.binary_search(page).is_ok()) {
             if let Err(place) = self.open.binary_search(page)
-                && self.open.len() < MOST_OPEN
+                && self.open.len() < MAX_OPEN
             {
                 self.open.insert(place, *page);
                 self.unchanged_cuts.insert(place, 0);

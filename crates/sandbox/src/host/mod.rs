@@ -26,8 +26,8 @@ use crate::run_queue::RunQueue;
 use crate::{Error, Setup};
 
 /// How many of a program's threads run at once, at most.
-const MOST_CPUS: usize = 4;
-const _: () = assert!(MOST_CPUS <= platform::MAX_CARRIERS);
+const MAX_CPUS: usize = 4;
+const _: () = assert!(MAX_CPUS <= platform::MAX_CARRIERS);
 
 /// What the program has been told about its processor.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -47,7 +47,7 @@ state::saved! {
 
 impl Records {
     pub fn for_launch(setup: &Setup) -> Self {
-        let cpus = std::thread::available_parallelism().map_or(1, |count| count.get().min(MOST_CPUS)) as u32;
+        let cpus = std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_CPUS)) as u32;
         let all = CpuFeatures::of_machine();
         let features = setup.program.cpu_features.as_ref().map_or(all, |names| all.limited_to(names));
         Self {

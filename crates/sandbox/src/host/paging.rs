@@ -22,8 +22,8 @@ use crate::Error;
 use crate::windows::{Window, Windows};
 
 /// Half of what the host allows one process by default.
-const MOST_WINDOWS: usize = 32_000;
-const MOST_LENT_BLOBS: usize = 256;
+const MAX_WINDOWS: usize = 32_000;
+const MAX_LENT_BLOBS: usize = 256;
 /// The most that one fault prepares, when the program is going through memory in order.
 const LONGEST_STRIDE: u64 = 64 * PAGE;
 pub(super) const EVERYWHERE: Range<u64> = 0..USER_TOP.0;
@@ -171,7 +171,7 @@ impl Host {
     }
 
     fn make_room_for_window(&mut self) -> Result<(), Error> {
-        if self.paging.windows.len() >= MOST_WINDOWS {
+        if self.paging.windows.len() >= MAX_WINDOWS {
             for space in self.spaces.keys().copied().collect::<Vec<_>>() {
                 self.collect_drafts_in(space, EVERYWHERE)?;
                 self.unmap_on_host(space, EVERYWHERE)?;
@@ -228,7 +228,7 @@ impl Host {
         if let Some(&file) = self.paging.lent_blobs.get(&blob) {
             return Ok(file);
         }
-        if self.paging.lent_blobs.len() >= MOST_LENT_BLOBS {
+        if self.paging.lent_blobs.len() >= MAX_LENT_BLOBS {
             self.take_back_files()?;
         }
         let file = self.base.blob_file(blob).map_err(|cause| Error::Blob(blob, cause))?;

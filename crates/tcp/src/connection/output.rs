@@ -7,7 +7,7 @@ use crate::packet::{Control, Segment};
 use crate::{Mark, State};
 
 /// Enough for a peer without SACK to count three duplicates.
-const MOST_REPEATED_ACKS: usize = 4;
+const MAX_REPEATED_ACKS: usize = 4;
 
 type Emit<'a> = &'a mut dyn FnMut(&Segment);
 
@@ -123,7 +123,7 @@ impl Stream<'_> {
             count += 1;
         }
         // One ACK stands for an epoch's arrivals, and losing it would leave the peer to its timer.
-        let most = if !connection.sack && self.unsaved.reassembly.has_gap() { MOST_REPEATED_ACKS } else { 2 };
+        let most = if !connection.sack && self.unsaved.reassembly.has_gap() { MAX_REPEATED_ACKS } else { 2 };
         let wanted = if connection.route.is_internal() { 1 } else { self.unsaved.arrivals.clamp(1, most) };
         (count..wanted).for_each(|_| emit(&ack));
     }

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 /// Bounds on what a peer can make us track. Data beyond them is dropped, and comes again.
-const MOST_ISLANDS: usize = 512;
-const MOST_PIECES: usize = 8192;
+const MAX_ISLANDS: usize = 512;
+const MAX_PIECES: usize = 8192;
 /// A block is repeated this often after it has changed, in case ACKs are lost.
 const REPORTS: u8 = 3;
 
@@ -37,7 +37,7 @@ impl Reassembly {
     }
 
     pub fn is_full(&self) -> bool {
-        self.islands.len() >= MOST_ISLANDS || self.pieces >= MOST_PIECES
+        self.islands.len() >= MAX_ISLANDS || self.pieces >= MAX_PIECES
     }
 
     /// Notes a range, and returns the parts of it that are new.

@@ -12,7 +12,7 @@ use crate::file::{Buffer, FileOps, OpenFile, Stat, Transfer};
 use crate::fs::directory::seek_without_end;
 
 /// Snapshots live in the host's memory. A file that loses its own is generated again.
-const MOST_SNAPSHOTS: usize = 16;
+const MAX_SNAPSHOTS: usize = 16;
 const LONGEST_THREAD_NAME: usize = 15;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -45,7 +45,7 @@ impl FileOps for ProcFile {
         if start == 0 || !cx.kernel.fs.snapshots.contains_key(&file.id) {
             let text = self.generate(cx)?;
             let snapshots = &mut cx.kernel.fs.snapshots;
-            if let Some(&oldest) = snapshots.keys().rev().nth(MOST_SNAPSHOTS) {
+            if let Some(&oldest) = snapshots.keys().rev().nth(MAX_SNAPSHOTS) {
                 snapshots.remove(&oldest);
             }
             snapshots.insert(file.id, text);

@@ -10,8 +10,8 @@ use self::Item::{Computed, Directory, Link, Text};
 use crate::RELEASE;
 use crate::call::Call;
 use crate::net::listing;
-use crate::system_v::semaphores::{LARGEST_SET, MOST_OPERATIONS, MOST_SEMAPHORES};
-use crate::system_v::{MOST_RESOURCES, messages, segments};
+use crate::system_v::semaphores::{LARGEST_SET, MAX_OPERATIONS, MAX_SEMAPHORES};
+use crate::system_v::{MAX_RESOURCES, messages, segments};
 
 #[derive(Clone, Copy)]
 pub(super) enum Item {
@@ -96,14 +96,14 @@ pub(super) const ITEMS: &[(&str, Item)] = &[
     ("/proc/net/udp6", Computed(|cx| listing::sockets(cx.kernel, Protocol::Udp, Family::V6))),
     ("/proc/sys/kernel/msgmax", Computed(|_| format!("{}\n", messages::LONGEST_MESSAGE))),
     ("/proc/sys/kernel/msgmnb", Computed(|_| format!("{}\n", messages::DEFAULT_CAPACITY))),
-    ("/proc/sys/kernel/msgmni", Computed(|_| format!("{MOST_RESOURCES}\n"))),
+    ("/proc/sys/kernel/msgmni", Computed(|_| format!("{MAX_RESOURCES}\n"))),
     (
         "/proc/sys/kernel/sem",
-        Computed(|_| format!("{LARGEST_SET}\t{MOST_SEMAPHORES}\t{MOST_OPERATIONS}\t{MOST_RESOURCES}\n")),
+        Computed(|_| format!("{LARGEST_SET}\t{MAX_SEMAPHORES}\t{MAX_OPERATIONS}\t{MAX_RESOURCES}\n")),
     ),
     ("/proc/sys/kernel/shmall", Computed(|_| format!("{}\n", segments::LARGEST_SEGMENT / PAGE_SIZE))),
     ("/proc/sys/kernel/shmmax", Computed(|_| format!("{}\n", segments::LARGEST_SEGMENT))),
-    ("/proc/sys/kernel/shmmni", Computed(|_| format!("{MOST_RESOURCES}\n"))),
+    ("/proc/sys/kernel/shmmni", Computed(|_| format!("{MAX_RESOURCES}\n"))),
     ("/proc/sys/kernel/random/boot_id", Computed(|cx| uuid(cx.kernel.tasks.system.boot_id))),
     ("/proc/sys/net/core/rmem_max", Computed(|_| format!("{}\n", tcp::MAX_BUFFER / 2))),
     ("/proc/sys/net/core/wmem_max", Computed(|_| format!("{}\n", tcp::MAX_BUFFER / 2))),
