@@ -9,6 +9,7 @@ mod files;
 mod increments;
 mod pinning;
 mod programs;
+mod racing;
 mod servers;
 mod syscalls;
 
@@ -39,6 +40,7 @@ fn main() {
         files::all(),
         increments::all(),
         pinning::all(),
+        racing::all(),
         servers::all(),
         syscalls::all(),
     ];

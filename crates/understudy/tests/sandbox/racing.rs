@@ -1,0 +1,70 @@
+//! No write is lost while threads race on the same pages, across cuts and failovers, however writes are tracked.
+
+use std::time::{Duration, Instant};
+
+use image::Image;
+use libtest_mimic::Trial;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use sandbox::ExitStatus;
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter, TargetArch};
+
+use crate::embedded::{self, run_for};
+use crate::programs::{PATIENCE, compile, folder};
+
+const STEPS: &str = "6000";
+
+pub fn all() -> Vec<Trial> {
+    crate::trials![no_write_to_a_draft_is_lost, no_write_is_lost_on_a_host_that_refuses_fault_logs]
+}
+
+fn no_write_to_a_draft_is_lost() {
+    (1..=2).for_each(race);
+}
+
+fn no_write_is_lost_on_a_host_that_refuses_fault_logs() {
+    let refused = [(libc::SYS_perf_event_open, Vec::new())].into();
+    let refusal = SeccompAction::Errno(libc::EPERM as u32);
+    let filter = SeccompFilter::new(refused, SeccompAction::Allow, refusal, TargetArch::x86_64).unwrap();
+    // The filter stays with its thread.
+    let on_such_a_host = std::thread::spawn(move || {
+        seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+        assert!(!sandbox::can_draft().unwrap());
+        race(3);
+    });
+    on_such_a_host.join().unwrap();
+}
+
+fn race(seed: u64) {
+    let blobs = tempfile::tempdir().unwrap();
+    let program = compile(&folder("sandbox/racing_memory.c"));
+    let setup = embedded::setup(&["/race", &seed.to_string(), STEPS], &[(&program, "/race")], blobs.path());
+    let (mut sandbox, mut backup) = (embedded::start(setup), Image::new().unwrap());
+    let (mut random, start, mut failovers) = (StdRng::seed_from_u64(seed), Instant::now(), 0);
+    let exit = loop {
+        assert!(start.elapsed() < PATIENCE);
+        // Now and then an epoch is long enough to overrun a fault log.
+        let longest = if random.random_ratio(1, 40) { 30_000 } else { 1_000 };
+        run_for(&mut sandbox, Duration::from_micros(random.random_range(0..longest))).unwrap();
+        let index = sandbox.image().index() + 1;
+        let cut = sandbox.cut(index).unwrap();
+        if index > 1 && random.random_ratio(1, 60) {
+            // That epoch is lost, the backup becomes the primary, and the primary its backup.
+            let exchange = |mut demoted: Image| {
+                demoted.roll_back();
+                Ok(std::mem::replace(&mut backup, demoted))
+            };
+            (sandbox, failovers) = (sandbox.replace_image(exchange).unwrap(), failovers + 1);
+            continue;
+        }
+        sandbox.image_mut().settle(index);
+        backup.apply(index, &cut.epoch).unwrap();
+        let complaint: Vec<u8> = cut.console.into_iter().flat_map(|(_, bytes)| bytes).collect();
+        assert_eq!(String::from_utf8_lossy(&complaint), "");
+        if let Some(exit) = cut.exit {
+            break exit;
+        }
+    };
+    assert_eq!(exit, ExitStatus::Exited(0));
+    assert!(failovers > 0);
+}
