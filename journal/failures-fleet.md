@@ -30,7 +30,7 @@ Test: `gateways_that_have_lost_etcd_follow_a_service_to_nodes_that_they_never_he
 
 **Any certificate could rewrite all of etcd,** a gateway's included. etcd now has rights for each role. They go by role
 and not by machine, since a user for each machine would make `issue` depend on a running etcd.
-Test: `etcd_confines_each_role_to_its_own_keys`.
+Test: `etcd_confines_each_holder_to_its_own_keys`.
 
 **A gateway's health port kept silent connections for ever,** and no count of rejections could be read from outside a
 process. Test: `every_port_turns_strangers_away_and_counts_them`.

@@ -4,7 +4,7 @@
 latency of 1.8 s, with its replica process using a whole core, most of all in comparing pages. Epochs ended on a fixed grid, so
 nothing kept a long cut from being followed at once by the next. The program now runs for at least as long as the last cut stopped it; the next runs
 gave medians of 51 and 74 ms, though on a less busy machine. It has since been given three times as long.
-Test: `slow_cuts_take_at_most_a_quarter_of_the_time_but_one_alone_delays_nothing`.
+Test: `slow_cuts_take_at_most_a_quarter_*`.
 
 **`cp` returned a folder without a file that had been written.** An epoch is cut only when output waits or much is dirty, and
 `cp` reads committed state, so a silent program's small writes never showed. A primary now commits an epoch before it

@@ -44,7 +44,7 @@ but do take memory, so a program could fill the host by reading: the oldest such
 A page that faults again within 32 cuts of being closed stays open until 32 cuts find it unchanged; any other
 closes at the first cut. Reopening is the signal, not changing: stacks and locks are written all the time and
 often look the same at the cut. The 32 is reckoned, not tuned: a comparison costs a few tenths of a microsecond,
-and a fault with its re-protection some tens of times that.
+and a fault with its re-protection some tens of times that. It has since become 8: see `epochs.md`.
 
 With 56 hot and 4 cold pages changed in each epoch:
 

@@ -19,9 +19,6 @@ use crate::{ALL_PAGES, GRANULE_PAGES, PAGE, Page, Pages, ZERO_PAGE};
 /// The header is `since`, the index reached, the checksum of the chunk before (0 for the first), and flags.
 pub const CHUNK: Envelope<4> = Envelope(b'X');
 pub const LAST: u64 = 1;
-pub const COMPRESSED: u64 = 2;
-/// Larger bodies, which only a huge record can make, are not compressed.
-pub const LARGEST_COMPRESSED: usize = 1 << 20;
 
 const CHUNK_SIZE: usize = 256 << 10;
 /// How many pages are looked at in a step, and how many steps a chunk may take though it stays small.
@@ -72,7 +69,6 @@ pub struct Export {
     position: Option<(ObjectId, u64)>,
     relatives: Relatives,
     previous_checksum: u64,
-    compress: bool,
     finished: bool,
 }
 
@@ -86,7 +82,6 @@ impl Export {
             index,
             position: None,
             previous_checksum: 0,
-            compress: false,
             finished: false,
         }
     }
@@ -99,11 +94,6 @@ impl Export {
     /// Every blob that the receiver will then need.
     pub fn blobs(&self) -> Vec<ContentHash> {
         self.blobs.clone()
-    }
-
-    /// Uses lz4 on the chunks that it shrinks, which is worth it when the link is the limit.
-    pub fn compressed(self) -> Self {
-        Self { compress: true, ..self }
     }
 
     pub(crate) fn since(&self) -> u64 {
@@ -185,17 +175,8 @@ impl Iterator for Export {
         }
         chunk.end_run();
 
-        let (mut bytes, mut flags) = (chunk.bytes, if self.finished { LAST } else { 0 });
-        let body = &bytes[CHUNK.header_len()..];
-        if self.compress && body.len() <= LARGEST_COMPRESSED {
-            let packed = lz4_flex::compress_prepend_size(body);
-            if packed.len() < body.len() {
-                bytes.truncate(CHUNK.header_len());
-                bytes.extend(packed);
-                flags |= COMPRESSED;
-            }
-        }
-        let mut bytes = CHUNK.seal(bytes, [self.since, self.index, self.previous_checksum, flags]);
+        let flags = if self.finished { LAST } else { 0 };
+        let mut bytes = CHUNK.seal(chunk.bytes, [self.since, self.index, self.previous_checksum, flags]);
         self.previous_checksum = envelope::checksum(&bytes);
         if bytes.len() < CHUNK_SIZE / 2 {
             bytes.shrink_to_fit();

@@ -46,7 +46,7 @@ const CHECKS: &[Check] = &[
         name: "sandbox",
         attempt: |_| run_a_program(),
         is_vital: true,
-        remedy: "use Linux 6.6 or later on x86-64, as root; a container must allow seccomp, userfaultfd and namespaces",
+        remedy: "use Linux 6.7 or later on x86-64, as root; a container must allow seccomp, userfaultfd and namespaces",
     },
     Check {
         name: "write tracking",

@@ -10,7 +10,7 @@ use state::{ObjectId, RecordKey};
 use super::Image;
 use crate::contents::Contents;
 use crate::epoch::is_valid;
-use crate::export::{CHUNK, COMPRESSED, Item, LARGEST_COMPRESSED, LAST};
+use crate::export::{CHUNK, Item, LAST};
 use crate::granule::Role;
 use crate::{ALL_PAGES, Error, PAGE, envelope};
 
@@ -62,9 +62,8 @@ impl Image {
         let import = import.ok_or(Error::Damaged("a chunk is missing or out of order"))?;
         import.previous_checksum = envelope::checksum(chunk);
 
-        let unpacked = (flags & COMPRESSED != 0).then(|| decompress(body)).transpose()?;
         self.contents.stamp = index.max(1);
-        for item in envelope::items(unpacked.as_deref().unwrap_or(body)) {
+        for item in envelope::items(body) {
             import.take(&mut self.contents, item?)?;
         }
         if flags & LAST == 0 {
@@ -135,10 +134,4 @@ impl Import {
         let unnamed = (self.last_record.map_or(Unbounded, Excluded), end);
         contents.records.0.extract_if(unnamed, |_, _| true).for_each(drop);
     }
-}
-
-fn decompress(body: &[u8]) -> Result<Vec<u8>, Error> {
-    let sized = lz4_flex::block::uncompressed_size(body).ok().filter(|(len, _)| *len <= LARGEST_COMPRESSED);
-    let unpacked = sized.and_then(|(len, packed)| lz4_flex::decompress(packed, len).ok());
-    unpacked.ok_or(Error::Damaged("malformed compression"))
 }

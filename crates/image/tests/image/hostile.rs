@@ -100,11 +100,11 @@ fn a_bad_chunk_or_snapshot_leaves_the_image_as_it_was() {
         advance(&mut primary);
 
         let export = || primary.image.export(backup.index());
-        let exports: [Vec<_>; 2] = [export().collect(), export().compressed().collect()];
+        let sound: Vec<_> = export().collect();
         snapshot::write(&path, export()).unwrap();
         let file = std::fs::read(&path).unwrap();
         for _ in 0..200 {
-            let mut chunks = exports.choose(&mut random).unwrap().clone();
+            let mut chunks = sound.clone();
             let victim = chunks.choose_mut(&mut random).unwrap();
             *victim = forge(victim, &mut random);
             let mut accepted = chunks.iter().try_for_each(|chunk| backup.import(chunk).map(drop)).is_ok();

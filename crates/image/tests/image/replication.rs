@@ -74,7 +74,7 @@ impl Group {
         let most = self.backups[backup].index();
         let since = *[0, most, most, self.random.random_range(0..=most)].choose(&mut self.random).unwrap();
         let export = source.export(since);
-        self.exports.push((if self.random.random() { export.compressed() } else { export }, since));
+        self.exports.push((export, since));
     }
 
     fn finish_export(&mut self, backup: usize) {
