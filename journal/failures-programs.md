@@ -15,3 +15,12 @@ thrown away. The launch error now says it. Test: `unlike::what_cannot_be_replica
 one. We first blamed the two gateways for reordering them, but it was the same with one. `epoll_wait` listed ready
 files by the age of their interests, where Linux lists them in the order of their news. Candidates now carry that
 order. It isn't saved, so that a request still dirties no record. Test: Redis's `unit/pubsub` in `make conformance`.
+
+**xinetd never answered.** It raises its limit on descriptors to the hard one, and closes each in turn, at the start and again for
+each connection. Our hard limit was a million, which is a second on Linux and a minute here. It is now 65,536, like the soft one.
+
+**`BGSAVE` never ended under load.** On a machine that the load nearly saturated, the child had not saved 1,024 keys after 94 s.
+See [background work](background-work.md).
+
+**`mmap` took longer with every mapping,** since the search for a gap passed all that lay above it. POSIX's `mmap/24-1`, which maps
+until it can't, ran out of time. The search now goes on from where the last one ended.

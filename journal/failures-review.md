@@ -50,10 +50,17 @@ requests too. Test: `epoch_size::many_requests_in_one_submission`.
   ones and allows a tenth as many repeats, since a primary does send again what a gateway is slow to confirm. That a takeover repeats
   none has a test of its own.
 
-## Suspected, and neither shown nor fixed
+## Suspected first, and then mended
 
-- The protection-key register is not saved. No keys are given out, so only a program that writes it directly could tell.
-- If the host fails to look up or list a base file, for lack of descriptors say, the program gets `EIO` in place of a failover.
-- Writing to a base file that is being run changes its mapped pages, where Linux gives `ETXTBSY`.
-- A hardware memory error would reach the program as its own `SIGBUS`, and its death would be committed.
-- A thread that is stopped inside the vDSO depends on that exact code, so changing it needs a new state version.
+- **A failed look-up of a base file reached the program as `EIO`,** and so did a failure to open one for pinning. Any error of the
+  machine's folders but "no such file" now stops the sandbox. Test: `a_failed_look_up_is_never_shown_to_the_program`, which takes
+  away the supervisor's descriptors.
+- **A hardware memory error reached the program as its own `SIGBUS`,** and its death would have been committed. It is now a fault
+  of the machine. Test: `a_hardware_memory_error_is_not_the_programs_crash`, with a signal that a tracer forges: we poisoned no real page.
+- **The protection-key register stayed with the carrier,** so threads saw each other's. It is now saved with the vector registers.
+  Test: `each_thread_keeps_its_protection_key_register`.
+- **A running program's file could be written.** That, and running a file that is open for writing, give `ETXTBSY`.
+  Test: `a_file_is_not_written_and_run_at_once`.
+
+One remains, as a rule for whoever changes the vDSO: a thread that is stopped inside it depends on that exact code, so a change needs
+a new state version.

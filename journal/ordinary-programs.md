@@ -13,9 +13,9 @@ anyone can see its name, but is empty; so is one that anyone may write to.
 order to change its groups next. A thread now has Linux's five sets, and every check names the capability that it
 needs. Files carry none.
 
-**`su` still fails,** because PAM wants the account's line in `/etc/shadow`, which is private. We could make up a
-shadow file, or rewrite `/etc/passwd` so that none is needed. We did neither: a program should see a machine's file as
-it is or not at all, and `runuser` and `setpriv` do the job.
+**`su` failed,** because PAM wants the account's line in `/etc/shadow`, which is private. At first we left it so, since `runuser`
+does the job. But an old server's start script can't be changed either, and every PAM login has the same need. A service whose
+base has no shadow file now gets one in which every account is locked. `/etc/passwd` stays as it is.
 
 ## Machines that can't hide CPU features
 
@@ -38,8 +38,23 @@ mended since.
 Redis's suite first lost 70 cases to a single one, which moves the server to a port that it expects to be taken. That
 holds only if the suite and the server share a machine, so that case is skipped.
 
-`stress-ng --verify`, for a second on each of 64 stressors, crashed nothing. It shows what is still missing: `capget` of
-process 1, `adjtimex`, the old `termio` requests, and `IPC_INFO`.
+At first Redis's units ran one after another against one server, and never got to the end: a *native* unit would hang for the
+suite's ten minutes, once on `SYNC` and once waiting for a rewrite of its log. We didn't find why, though we did see a child
+asleep on a delay that tests configure. Each unit now has a fresh server, several run at once, and the whole takes six minutes.
 
-Redis's suite has been run only in slices, not yet in one piece. In one slice the *native* server hung in
-`unit/type/stream-cgroups`, waiting for a rewrite of its log; we didn't find why, and the unit passed in another slice.
+## Looking for what an old server needs
+
+We went through the partial and refused calls, asking of each whether a server from 2005 might use it. That gave TCP's urgent
+data, `F_SETSIG` and `F_NOTIFY`, POSIX message queues, Linux's asynchronous I/O, set-user-ID programs, real-time policies (kept and
+reported, as priorities are), `RLIMIT_CPU`, a stack that follows its limit, `termio`, listing and resizing System V's resources,
+`membarrier`, `adjtimex`, process 1, and `/dev/log`. Two were plain bugs: glibc's `F_GETOWN` is `F_GETOWN_EX`, which we refused, and
+a daemon's log, sent to syslog, went nowhere.
+
+A writable private mapping of a file is still a copy, but is now made 4 MiB to a call's step, and so has no limit. Copying at the
+first write would save memory, but the kernel's own stores into a buffer would have to change the memory map, which they only borrow.
+
+Then outside programs. `stress-ng --verify` ran for a second on each of 209 stressors and crashed nothing; 16 failed or gave up, nearly
+all for things that we refuse, such as raw sockets and `ptrace`. Fifteen more of Debian's servers ran, most
+from their own init scripts, plain and restored every 200 ms; only xinetd failed (`failures-programs.md`). MariaDB's init script needs its
+private `debian.cnf` brought with `--copy`. OpenSSH, Apache, HAProxy, etcd and MariaDB each kept one checked connection while
+every one of four nodes was killed, and then drained.

@@ -29,7 +29,8 @@ impl Default for Limits {
             let (soft, hard) = match resource as u32 {
                 RLIMIT_STACK => (8 << 20, Limit::NONE),
                 RLIMIT_CORE => (0, Limit::NONE),
-                RLIMIT_NOFILE => (65536, Limit::MAX_FILES),
+                // An old daemon closes every descriptor up to this, one call at a time. Root can raise it.
+                RLIMIT_NOFILE => (65536, 65536),
                 RLIMIT_NPROC | RLIMIT_SIGPENDING => (16384, 16384),
                 RLIMIT_MEMLOCK => (8 << 20, 8 << 20),
                 RLIMIT_MSGQUEUE => (819_200, 819_200),
