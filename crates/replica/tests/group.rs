@@ -178,6 +178,16 @@ fn an_epoch_takes_one_append_and_one_acknowledgement_and_the_other_backup_gets_b
 }
 
 #[test]
+fn a_backup_that_is_far_away_gets_batches_too() {
+    let mut group = Group::new(Durability::Disk);
+    group.lateness[2] = Duration::from_millis(200);
+    (0..1000).for_each(|_| _ = group.propose(false));
+    group.messages = 0;
+    (0..1000).for_each(|_| _ = group.propose(false));
+    assert!(group.messages < 2 * 1300, "{}", group.messages);
+}
+
+#[test]
 fn a_disk_that_sticks_under_load_delays_one_commit_until_the_next_epoch() {
     for stuck in 0..3 {
         let mut group = Group::new(Durability::Disk);

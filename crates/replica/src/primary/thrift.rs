@@ -37,12 +37,17 @@ enum Phase {
     },
 }
 
+/// What was committed when a backup began to be spared, and how much of it that backup had stored.
+#[derive(Clone, Copy, Default)]
+struct Spell {
+    committed: u64,
+    stored: u64,
+}
+
 pub(super) struct Thrift {
     phase: Phase,
     loser: Option<NodeId>,
-    /// Where sparing last began. A backup that is not yet there is behind, and gets no batches, so that
-    /// its progress stays even enough to be judged.
-    spared_after: u64,
+    last_spell: Spell,
     usual_race: Duration,
     /// When uncommitted entries were proposed.
     proposed: VecDeque<(u64, Moment)>,
@@ -52,7 +57,14 @@ pub(super) struct Thrift {
 impl Thrift {
     pub fn new(last: u64) -> Self {
         let (loser, usual_race, proposed) = Default::default();
-        Self { phase: Phase::Race { from: last + 1 }, loser, spared_after: 0, usual_race, proposed, last }
+        Self {
+            phase: Phase::Race { from: last + 1 },
+            loser,
+            last_spell: Spell::default(),
+            usual_race,
+            proposed,
+            last,
+        }
     }
 
     /// The backup that is to be sent no entries just now. In a `hurry` there is none.
@@ -67,8 +79,9 @@ impl Thrift {
             && index >= from
         {
             self.usual_race = (self.usual_race * 7 + (now - proposed).min(GATHERING)) / 8;
-            self.loser = self.choose_loser(local, feeds);
-            self.spared_after = self.loser.map_or(self.spared_after, |_| index);
+            let loser = self.choose_loser(local, feeds);
+            self.last_spell = loser.map_or(self.last_spell, |feed| Spell { committed, stored: feed.stored });
+            self.loser = loser.map(|feed| feed.node);
             self.phase = Phase::Spare { since: now };
         }
 
@@ -91,7 +104,7 @@ impl Thrift {
     }
 
     /// A voter without which the latest commit would have happened too. A tie changes nothing.
-    fn choose_loser(&self, local: &Local, feeds: &[Feed]) -> Option<NodeId> {
+    fn choose_loser<'a>(&self, local: &Local, feeds: &'a [Feed]) -> Option<&'a Feed> {
         let stored = |member: &Member| match feeds.iter().find(|feed| feed.id == Some(member.id)) {
             Some(feed) => feed.stored,
             None if *member == local.me() => local.disk.stored(local.log().last().index),
@@ -100,9 +113,16 @@ impl Thrift {
         let is_needless = |feed: &&Feed| {
             let helped =
                 |member: &Member| member.node != feed.node && stored(member) >= local.consensus.committed();
-            feed.is_voter(local) && feed.stored >= self.spared_after && local.roster().is_quorum(helped)
+            feed.is_voter(local) && !self.is_crawling(local, feed) && local.roster().is_quorum(helped)
         };
         let needless = feeds.iter().filter(is_needless);
-        needless.min_by_key(|feed| (feed.stored, Some(feed.node) != self.loser)).map(|feed| feed.node)
+        needless.min_by_key(|feed| (feed.stored, Some(feed.node) != self.loser))
+    }
+
+    /// Such a backup gets no batches. Its progress would come in lumps, and it would be taken for stopped.
+    fn is_crawling(&self, local: &Local, feed: &Feed) -> bool {
+        let made = local.consensus.committed() - self.last_spell.committed;
+        let taken = feed.stored.saturating_sub(self.last_spell.stored);
+        feed.reachable && feed.stored < self.last_spell.committed && 2 * taken < made
     }
 }
