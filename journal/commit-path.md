@@ -54,3 +54,6 @@ and over half of it was the client's own TCP, which runs inside the write to the
 **Freeing disk blocks stalls everyone.** After a checkpoint the log's thread removed its unused segments. Each took 3 ms, once 35,
 and the other replicas' writes waited too; four checkpoints of 1 GB brought 40. Now another thread shortens them in steps of 512 KiB
 (0.16 ms for half of that, 0.31 for twice). A checkpoint itself adds a tenth to a flush at p50, and a third at p90.
+
+**Idle.** Redis wakes ten times a second and reads a file in `/proc`. With every cache cold that cost 0.58-0.67% of a core in all,
+against a target of 0.5. Nine tenths of the primary's part went on serving those calls, and each backup took 0.02-0.03%.
