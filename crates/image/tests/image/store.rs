@@ -375,3 +375,14 @@ fn a_log_is_salvaged_as_far_as_its_damage() {
         [entry(2, 100), entry(4, 100)]
     );
 }
+
+/// A replica sets damaged files aside, and must not do so to those of a later release.
+#[test]
+fn a_folder_of_an_unknown_format_is_not_taken_for_damaged() {
+    let machine = Machine::new();
+    drop(machine.start());
+    let mut format = [&b"F\xff"[..], &[0; 8]].concat();
+    format.extend(xxhash_rust::xxh3::xxh3_64(&format).to_le_bytes());
+    fs::write(machine.folder().join("format"), format).unwrap();
+    assert!(matches!(machine.start_with(None), Err(StoreError::Version(0xff))));
+}
