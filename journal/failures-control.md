@@ -9,3 +9,9 @@ order of its own, sent after the placement. No small test provokes the race: the
 balance. The old primary had reported stepping down, and the new one had not reported yet. A service that looks short
 of copies while all its nodes are alive is now looked at again for up to 0.4 s. Test:
 `status_never_shows_fewer_than_three_copies_during_drains`.
+
+## A gateway restarted at once could not listen
+
+**Symptom.** On two cores, in 2 of 10 runs of `a_gateway_on_the_clients_own_machine_…`, the new gateway exited with "Address already in use".
+**Cause.** The kernel had not yet closed the sockets of the one that was killed. **Fix.** A gateway waits up to 2 s for its ports.
+My first version also waited for the TUN device to go, which is persistent, so every restart took 2 s more, and the same test failed on its stall.

@@ -15,3 +15,8 @@ virtual machines, each running a minimal Debian under systemd. What went wrong:
 With Redis at 1,000 requests a second, `systemctl stop` of the primary's node and then a shutdown of the next primary's machine were
 both handovers, and the longest stall was 61 ms. Destroying the primary's machine, with its etcd member, stalled clients for 317 ms.
 No connection was reset.
+
+**Two cores.** Each cluster test was run alone on two cores of an AMD virtual machine, which takes about 45 minutes in all. Three miss the
+3 s stall there, since their load alone is more than such cores can serve (p50 over 100 ms): `dispatch` at 2 GB, and the two gateway tests
+at 8,000 requests a second. The short campaign missed it in one run of two. Tests that need packages which that machine lacked
+(other languages' servers, BusyBox, the browser, Prometheus) were not judged there.

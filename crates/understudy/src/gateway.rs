@@ -1,12 +1,19 @@
 //! `understudy gateway`
 
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::thread;
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result};
-use control::home::Home;
+use control::home::{Home, second_port};
 use control::routes;
 use ipnet::Ipv4Net;
 use wire::Role;
 
 use crate::daemon::{DaemonOptions, Setup};
+
+const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Run a gateway, which carries clients' packets to the services and back
 #[derive(clap::Args)]
@@ -29,6 +36,7 @@ pub struct Arguments {
 
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let Setup { cluster, credentials, machine, data } = arguments.daemon.set_up(home, Role::Gateway)?;
+    await_predecessor(machine.listen);
     let clients = arguments.local.then(Vec::new).or(arguments.clients).or(machine.clients);
     let (forwarder, handle) = gateway::Daemon::start(gateway::Config {
         credentials: home.credentials_folder(),
@@ -45,4 +53,13 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         }
     });
     Err(error)
+}
+
+/// A gateway that has just been killed keeps its ports for as long as the kernel takes to tidy up.
+fn await_predecessor(listen: SocketAddr) {
+    let deadline = Instant::now() + PREDECESSOR_PATIENCE;
+    let try_ports = || UdpSocket::bind(listen).and_then(|_| TcpListener::bind(second_port(listen)));
+    while try_ports().is_err_and(|error| error.kind() == ErrorKind::AddrInUse) && Instant::now() < deadline {
+        thread::sleep(Duration::from_millis(10));
+    }
 }

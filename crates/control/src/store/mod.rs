@@ -202,7 +202,7 @@ pub fn unchanged(key: &str, revision: Revision) -> Compare {
 }
 
 pub fn contested(key: &str) -> String {
-    format!("{key} was written by someone else: do two machines have the same name?")
+    format!("{key} has changed: this daemon was away for a while, or if it recurs, another has its name")
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
