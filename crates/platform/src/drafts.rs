@@ -23,7 +23,6 @@ const PAGEMAP_SCAN: libc::Ioctl = 0xc060_6610;
 /// Scanning across a gap of this size costs about as much as starting another scan.
 const WIDEST_GAP: u64 = 256 * PAGE;
 const USUAL_SUSPECTS: usize = 64;
-const SCANS_EVERYTHING: bool = true;
 
 /// What a process needs in order to have drafts.
 pub(crate) struct Drafting {
@@ -61,7 +60,7 @@ impl Suspects {
 
     /// Ranges that together hold every suspect, and as far as possible none of the `open` pages.
     fn ranges_around(&self, open: &[u64]) -> Vec<Range<u64>> {
-        if self.unknown > 0 || SCANS_EVERYTHING {
+        if self.unknown > 0 {
             return std::iter::once(0..USER_TOP.0).collect();
         }
         let open_below = |page: &u64| open.partition_point(|open| open < page);
