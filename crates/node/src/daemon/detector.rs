@@ -18,8 +18,10 @@ use super::patience::Patience;
 use crate::channel::Verdict;
 
 pub(super) const TICK: Duration = Duration::from_millis(40);
-/// Primaries beat at every tick. Nothing waits on another replica's failure, so those beat this seldom.
+/// Busy primaries beat at every tick. Few clients or none wait on another replica's failure, so those beat this seldom.
 pub(super) const TICKS_PER_SLOW_BEAT: u64 = 5;
+/// What a quiet primary gets on top of a busy one's patience: it too may then lose two beats in a row.
+const QUIET_ALLOWANCE: u32 = 12;
 const OTHERS_PATIENCE: u32 = 25;
 /// A link that turns slow within this many ticks of a service's arrival has been filled by that service.
 const SETTLING_IN: u32 = 75;
@@ -29,6 +31,14 @@ const SETTLING_IN: u32 = 75;
 pub(super) struct Pulse {
     pub verdict: Verdict,
     pub primary: bool,
+    /// Whether it has little to do, on a node with many replicas to speak for.
+    pub quiet: bool,
+}
+
+impl Pulse {
+    pub fn beats_fast(self) -> bool {
+        self.primary && !self.quiet
+    }
 }
 
 /// The replica of a service on another node.
@@ -38,7 +48,7 @@ pub(super) type Peer = (ServiceId, NodeId);
 struct Watch {
     /// `None` until the first beat, or until patience runs out.
     verdict: Option<Verdict>,
-    is_primary: bool,
+    last_pulse: Option<Pulse>,
     silent_ticks: u32,
 }
 
@@ -91,10 +101,11 @@ impl Detector {
             pulse.verdict = Verdict::Suspected;
         }
         let Some(watch) = self.watches.get_mut(&peer) else { return };
-        if watch.is_primary && pulse.primary {
-            self.patience.note_silence(peer.1, watch.silent_ticks);
+        if let Some(last) = watch.last_pulse.replace(pulse).filter(|last| last.primary && pulse.primary) {
+            let skipped = if last.quiet { TICKS_PER_SLOW_BEAT as u32 - 1 } else { 0 };
+            self.patience.note_silence(peer.1, watch.silent_ticks.saturating_sub(skipped));
         }
-        (watch.is_primary, watch.silent_ticks) = (pulse.primary, 0);
+        watch.silent_ticks = 0;
         if watch.verdict.replace(pulse.verdict) != Some(pulse.verdict) {
             self.changes.push((peer, pulse.verdict));
         }
@@ -129,7 +140,11 @@ impl Detector {
         });
         for (peer, watch) in &mut self.watches {
             watch.silent_ticks = watch.silent_ticks.saturating_add(1);
-            let patience = if watch.is_primary { self.patience.ticks_for(peer.1) } else { OTHERS_PATIENCE };
+            let patience = match watch.last_pulse.filter(|pulse| pulse.primary) {
+                Some(Pulse { quiet: false, .. }) => self.patience.ticks_for(peer.1),
+                Some(Pulse { quiet: true, .. }) => self.patience.ticks_for(peer.1) + QUIET_ALLOWANCE,
+                None => OTHERS_PATIENCE,
+            };
             if watch.silent_ticks >= patience
                 && watch.verdict.replace(Verdict::Suspected) != Some(Verdict::Suspected)
             {
@@ -145,7 +160,7 @@ mod tests {
     use crate::channel::Life;
     use crate::daemon::lateness::Passage;
 
-    const PRIMARY: Pulse = Pulse { verdict: Verdict::Alive(Life(1)), primary: true };
+    const PRIMARY: Pulse = Pulse { verdict: Verdict::Alive(Life(1)), primary: true, quiet: false };
     const BACKUP: Pulse = Pulse { primary: false, ..PRIMARY };
 
     fn peer() -> Peer {
@@ -178,6 +193,7 @@ mod tests {
     #[test]
     fn a_silent_primary_is_suspected_sooner_than_a_silent_backup() {
         assert_eq!(time_to_suspect(&mut after_hearing(Some(PRIMARY))), 200);
+        assert_eq!(time_to_suspect(&mut after_hearing(Some(Pulse { quiet: true, ..PRIMARY }))), 680);
         assert_eq!(time_to_suspect(&mut after_hearing(Some(BACKUP))), 1000);
     }
 
@@ -268,7 +284,7 @@ mod tests {
     #[test]
     fn a_reported_failure_counts_at_once() {
         let mut detector = after_hearing(Some(PRIMARY));
-        detector.hear(peer(), Pulse { verdict: Verdict::Gone(Life(1)), primary: false });
+        detector.hear(peer(), Pulse { verdict: Verdict::Gone(Life(1)), ..BACKUP });
         assert_eq!(detector.changes, [(peer(), Verdict::Gone(Life(1)))]);
     }
 }

@@ -38,11 +38,8 @@ pub struct Beat {
     pulses: Pulses,
 }
 
-/// A service id and a pulse take at most 17 bytes.
-const PULSES_PER_BEAT: usize = tunnel::MAX_MESSAGE / 17 - 2;
-
-/// The least time between two readings of the socket. Waking costs far more than a datagram does.
-const REST: Duration = Duration::from_millis(20);
+/// A service id and a pulse take at most 18 bytes.
+const PULSES_PER_BEAT: usize = tunnel::MAX_MESSAGE / 18 - 2;
 
 /// Lets other threads have news sent before the next tick.
 pub(super) struct Pacemaker(OwnedFd);
@@ -57,8 +54,11 @@ impl Pacemaker {
         let _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
     }
 
-    fn take(&self) -> bool {
-        rustix::io::read(&self.0, &mut [0; 8]).is_ok()
+    /// Whether there was news before the deadline.
+    fn wait(&self, deadline: Instant) -> bool {
+        let timeout = Timespec::try_from(deadline.saturating_duration_since(Instant::now())).ok();
+        rustix::event::poll(&mut [PollFd::new(&self.0, PollFlags::IN)], timeout.as_ref()) == Ok(1)
+            && rustix::io::read(&self.0, &mut [0; 8]).is_ok()
     }
 }
 
@@ -66,7 +66,7 @@ impl Pacemaker {
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Scope {
     Changed,
-    /// Those of primaries, and all that go over a link in doubt.
+    /// Those of primaries that are not quiet, and all that go over a link in doubt.
     Urgent,
     All,
 }
@@ -111,12 +111,9 @@ impl Heart {
         for tick in 0.. {
             self.beat(if tick % TICKS_PER_SLOW_BEAT == 0 { Scope::All } else { Scope::Urgent });
             let next_tick = Instant::now() + TICK;
+            // Datagrams gather until then: waking for one costs far more than reading it.
             while Instant::now() < next_tick {
-                if self.wait_for_news(next_tick) {
-                    self.beat(Scope::Changed);
-                }
-                self.listen();
-                if self.rest_until(next_tick.min(Instant::now() + REST)) {
+                if self.daemon.pacemaker.wait(next_tick) {
                     self.beat(Scope::Changed);
                 }
             }
@@ -124,25 +121,6 @@ impl Heart {
             self.detector.tick();
             self.pass_verdicts();
         }
-    }
-
-    /// Waits for a datagram, the pacemaker or the deadline, and says whether it was the pacemaker.
-    fn wait_for_news(&self, deadline: Instant) -> bool {
-        self.wait(deadline, PollFlags::IN)
-    }
-
-    /// The same, but datagrams gather.
-    fn rest_until(&self, deadline: Instant) -> bool {
-        self.wait(deadline, PollFlags::empty())
-    }
-
-    fn wait(&self, deadline: Instant, on_socket: PollFlags) -> bool {
-        let timeout = Timespec::try_from(deadline.saturating_duration_since(Instant::now())).ok();
-        let pacemaker = &self.daemon.pacemaker;
-        let mut sources = [PollFd::new(&pacemaker.0, PollFlags::IN), PollFd::new(&self.socket, on_socket)];
-        rustix::event::poll(&mut sources, timeout.as_ref()).is_ok()
-            && !sources[0].revents().is_empty()
-            && pacemaker.take()
     }
 
     /// It waits for no lock, whose holder may itself be waiting for a core. The next beat is soon enough.
@@ -176,7 +154,7 @@ impl Heart {
             let is_news = std::mem::take(&mut known.is_news);
             for peer in &known.peers {
                 let due = known.pulse.filter(|pulse| {
-                    let is_urgent = pulse.primary || self.detector.has_doubts_about(peer.node);
+                    let is_urgent = pulse.beats_fast() || self.detector.has_doubts_about(peer.node);
                     is_news || scope >= if is_urgent { Scope::Urgent } else { Scope::All }
                 });
                 let (_, pulses) = beats.entry(peer.address).or_insert((peer.node, Vec::new()));
@@ -262,5 +240,5 @@ fn pulse(status: &Status) -> Option<Pulse> {
         Some((Condition::Stuck, _)) => Verdict::Suspected,
         Some((Condition::Starting, _)) | None => Verdict::Gone(status.last_life?),
     };
-    Some(Pulse { verdict, primary: status.report.role == ReplicaRole::Primary })
+    Some(Pulse { verdict, primary: status.report.role == ReplicaRole::Primary, quiet: status.is_quiet })
 }

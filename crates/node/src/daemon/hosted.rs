@@ -30,6 +30,8 @@ pub(super) struct Status {
     pub process: Option<Process>,
     pub report: Report,
     pub counters: Counters,
+    /// Whether it is a primary that can be watched less closely.
+    pub is_quiet: bool,
     /// The latest verdict on each peer, for a process that starts later.
     pub peers: BTreeMap<NodeId, Verdict>,
     /// The life of the latest process that has ended.
@@ -84,6 +86,7 @@ impl Hosted {
             process: None,
             report: Report { service: assignment.service, ..Report::default() },
             counters: Counters::default(),
+            is_quiet: false,
             peers: BTreeMap::new(),
             last_life: None,
             ended: false,

@@ -21,9 +21,13 @@ use super::hosted::{Condition, Hosted, Line, Process};
 use crate::channel::{Channel, Copying, Life, Notice, Order};
 use crate::{Counters, REPLICA_SUBCOMMAND, ReplicaRole, Report};
 
-/// Only a primary's failure holds up clients, so only primaries are asked often.
+/// Only a primary's failure holds up clients, so only busy primaries are asked often.
 const PING_PRIMARY: Duration = Duration::from_millis(250);
 const PING_OTHERS: Duration = Duration::from_secs(1);
+/// A primary with fewer epochs a second than this is quiet, on a node with more replicas than that. Watching
+/// it closely would cost more than its requests do.
+const QUIET_EPOCHS: f64 = 5.0;
+const FEW_REPLICAS: usize = 12;
 /// Lateness is counted in these steps, and not by the clock, so a pause of the whole machine is one step.
 const STEP: Duration = Duration::from_millis(100);
 const STEPS_UNTIL_SLOW: u32 = 3;
@@ -131,8 +135,9 @@ impl Keeper {
                 }
                 self.handle(notice)?;
                 if late_steps.is_none() {
-                    let primary = self.hosted.status().report.role == ReplicaRole::Primary;
-                    due = next_multiple(if primary { PING_PRIMARY } else { PING_OTHERS });
+                    let status = self.hosted.status();
+                    let is_busy = status.report.role == ReplicaRole::Primary && !status.is_quiet;
+                    due = next_multiple(if is_busy { PING_PRIMARY } else { PING_OTHERS });
                 }
             }
             match late_steps {
@@ -194,7 +199,7 @@ impl Keeper {
         self.set_condition(Condition::Answering);
         match notice {
             Notice::Report(report) => self.publish(report),
-            Notice::Pong(counters) => self.hosted.status().counters = counters,
+            Notice::Pong(counters) => self.note_counters(counters),
             Notice::Copying(copying) => self.daemon.rebuilds.update(&self.hosted, copying),
             Notice::Learned(placement) => self.aside(move |daemon, hosted| {
                 let _changing = daemon.changing.lock();
@@ -220,6 +225,16 @@ impl Keeper {
             Notice::Failed(cause) => bail!(cause),
         }
         Ok(())
+    }
+
+    fn note_counters(&self, counters: Counters) {
+        let is_crowded = self.daemon.replicas.lock().len() > FEW_REPLICAS;
+        let mut status = self.hosted.status();
+        let epochs = counters.epochs.saturating_sub(status.counters.epochs) as f64;
+        let seconds = counters.age.saturating_sub(status.counters.age).as_secs_f64();
+        status.is_quiet =
+            is_crowded && status.report.role == ReplicaRole::Primary && epochs < QUIET_EPOCHS * seconds;
+        status.counters = counters;
     }
 
     /// Does slow work on another thread, so that the process stays watched.

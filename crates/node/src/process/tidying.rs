@@ -2,25 +2,32 @@
 
 use std::time::{Duration, Instant};
 
-const EVERY: Duration = Duration::from_secs(3);
-/// A replica with more turns than this in that time will soon need the memory again.
-const QUIET_TURNS: u32 = 300;
+const FIRST_PERIOD: Duration = Duration::from_secs(3);
+/// Periods double while it stays quiet: each request takes back some of what was given, at a fault a page.
+const LONGEST_PERIOD: Duration = Duration::from_secs(48);
+/// A replica with more turns a second than this will soon need the memory again.
+const QUIET_TURNS: u64 = 100;
 
 /// It has no timer: the daemon's pings bring a turn every second.
 pub(super) struct Tidying {
     since: Instant,
-    turns: u32,
+    period: Duration,
+    turns: u64,
 }
 
 impl Tidying {
     pub fn new(now: Instant) -> Self {
-        Self { since: now, turns: 0 }
+        Self { since: now, period: FIRST_PERIOD, turns: 0 }
     }
 
     pub fn note_turn(&mut self, now: Instant) {
         self.turns += 1;
-        if now >= self.since + EVERY && std::mem::replace(self, Self::new(now)).turns <= QUIET_TURNS {
-            sandbox::release_free_memory();
+        if now >= self.since + self.period {
+            let Self { period, turns, .. } = std::mem::replace(self, Self::new(now));
+            if turns <= QUIET_TURNS * period.as_secs() {
+                self.period = (2 * period).min(LONGEST_PERIOD);
+                sandbox::release_free_memory();
+            }
         }
     }
 }

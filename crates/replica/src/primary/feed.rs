@@ -18,6 +18,8 @@ use crate::{MemberStatus, Position, ReplicaId};
 /// A replica that owes something and makes no progress is checked on, at these intervals and between.
 const FIRST_CHECK: Duration = Duration::from_millis(100);
 const LAST_CHECK: Duration = Duration::from_millis(400);
+/// One that lacks only the news that epochs are committed usually gets it with the next. No client waits for that.
+const COMMIT_NOTICE: Duration = Duration::from_millis(1200);
 /// A replica on a living machine is unreachable when it has not answered for this long.
 const SILENCE: Duration = Duration::from_millis(1000);
 /// One on a suspected machine is reachable for this long after it did answer.
@@ -190,15 +192,16 @@ impl Feed {
             self.check_interval = (self.check_interval * 3 / 2).min(LAST_CHECK);
         }
         let is_settled = self.stored == local.log().last().index
-            && self.committed == pulse.committed
+            && self.committed >= pulse.committed.min(local.log().roster_index())
             && self.owed_since.is_none()
             && !local.suspects(self.node)
             && !self.gone.is_believed()
             && !pulse.stranded;
-        if is_settled {
+        if is_settled && self.committed == pulse.committed {
             (self.next_check, self.check_interval) = (None, FIRST_CHECK);
         } else {
-            local.wake_at(*self.next_check.get_or_insert(now + self.check_interval));
+            let latest = now + if is_settled { COMMIT_NOTICE } else { self.check_interval };
+            local.wake_at(*self.next_check.insert(self.next_check.unwrap_or(latest).min(latest)));
         }
     }
 

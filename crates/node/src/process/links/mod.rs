@@ -140,7 +140,7 @@ impl Links {
 
     pub fn deadline(&self) -> Option<Instant> {
         let dials = self.peers.values().filter_map(|peer| peer.dial_at);
-        dials.chain(self.peer_links().flat_map(|link| [link.turn_at, link.watch.next_look]).flatten()).min()
+        dials.chain(self.peer_links().flat_map(|link| [link.turn_at, link.watch.deadline()]).flatten()).min()
     }
 
     /// Whether messages have lately had to wait for the machine's link.

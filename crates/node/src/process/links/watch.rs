@@ -16,13 +16,15 @@ const LOOK: Duration = Duration::from_millis(100);
 const STUCK_AFTER: Duration = Duration::from_millis(700);
 /// How long a link goes on hurrying after it was last late.
 const HURRY_FOR: Duration = Duration::from_secs(5);
+/// What a quiet service has on its way.
+const LITTLE: u64 = 8 << 10;
 const HURRIED_BUFFER: usize = 4 << 20;
 const UNACKNOWLEDGED_LIMIT_MS: u32 = 3000;
 const PROBE_AFTER: Duration = Duration::from_secs(2);
 
 pub(super) struct Watch {
     /// `None` while every byte is acknowledged, so an idle link has no timer.
-    pub next_look: Option<Instant>,
+    next_look: Option<Instant>,
     last: Progress,
     moved_at: Instant,
     /// While it hurries: when it was last late, and the machine's own congestion control.
@@ -44,6 +46,14 @@ impl Watch {
         if self.next_look.is_none() {
             (self.next_look, self.moved_at) = (Some(now), now);
         }
+    }
+
+    /// A look that is about little is not worth waking for until the link could be stuck. Usually something
+    /// else brings a turn before then.
+    pub fn deadline(&self) -> Option<Instant> {
+        let may_wait =
+            self.hurry.is_none() && self.last.written.saturating_sub(self.last.acknowledged) <= LITTLE;
+        self.next_look.map(|at| if may_wait { at + STUCK_AFTER } else { at })
     }
 
     /// Whether it has lately been late.
