@@ -32,6 +32,11 @@ impl Sandbox {
         self.host.image.dirty_bytes() + self.host.platform.suspects() * PAGE + self.host.console_bytes
     }
 
+    /// Has the next cut give back memory that only a busy program gains from.
+    pub fn tidy(&mut self) {
+        self.host.spare_drafts();
+    }
+
     /// Stops the threads and ends the epoch. They go on at the next `run`.
     pub fn cut(&mut self, index: u64) -> Result<Cut, Error> {
         self.cut_with(index, |_, _| {})

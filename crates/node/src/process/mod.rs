@@ -249,7 +249,7 @@ impl Process {
         self.flush();
         self.fetch_blobs()?;
         self.serve_files()?;
-        self.tidying.note_turn(now);
+        self.tidy_if_quiet(now);
         self.report()
     }
 

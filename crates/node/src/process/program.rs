@@ -198,6 +198,10 @@ impl Program {
         self.ledger.changed = true;
     }
 
+    pub fn tidy(&mut self) {
+        self.sandbox().into_iter().for_each(Sandbox::tidy);
+    }
+
     pub fn upgrade_state(&mut self, version: StateVersion) {
         if self.sandbox().is_some_and(|sandbox| sandbox.upgrade_state(version)) {
             tracing::info!(%version, "upgraded the saved state");

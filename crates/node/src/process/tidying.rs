@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use super::{Part, Process};
+
 const FIRST_PERIOD: Duration = Duration::from_secs(3);
 /// Periods double while it stays quiet: each request takes back some of what was given, at a fault a page.
 const LONGEST_PERIOD: Duration = Duration::from_secs(48);
@@ -20,13 +22,27 @@ impl Tidying {
         Self { since: now, period: FIRST_PERIOD, turns: 0 }
     }
 
-    pub fn note_turn(&mut self, now: Instant) {
+    /// Whether to tidy now.
+    fn note_turn(&mut self, now: Instant) -> bool {
         self.turns += 1;
-        if now >= self.since + self.period {
-            let Self { period, turns, .. } = std::mem::replace(self, Self::new(now));
-            if turns <= QUIET_TURNS * period.as_secs() {
-                self.period = (2 * period).min(LONGEST_PERIOD);
-                sandbox::release_free_memory();
+        if now < self.since + self.period {
+            return false;
+        }
+        let Self { period, turns, .. } = std::mem::replace(self, Self::new(now));
+        let is_quiet = turns <= QUIET_TURNS * period.as_secs();
+        if is_quiet {
+            self.period = (2 * period).min(LONGEST_PERIOD);
+        }
+        is_quiet
+    }
+}
+
+impl Process {
+    pub(super) fn tidy_if_quiet(&mut self, now: Instant) {
+        if self.tidying.note_turn(now) {
+            sandbox::release_free_memory();
+            if let Part::Primary(program, _) = &mut self.part {
+                program.tidy();
             }
         }
     }

@@ -35,6 +35,8 @@ pub(super) struct Drafts {
     bytes: u64,
     /// Granules are discarded in turn, from here.
     next_to_go: Option<(SpaceId, u64)>,
+    /// Whether the next cut is to keep no more than the part of the image, however little that is.
+    is_sparing: bool,
     heat: FxHashMap<SpaceId, Heat>,
     buffer: Vec<u8>,
 }
@@ -99,12 +101,17 @@ impl Host {
             })?;
             self.paging.drafts.heat.insert(space, heat);
         }
-        while self.paging.drafts.bytes > ALLOWANCE.max(self.image.touched_bytes() / PART_OF_IMAGE)
+        let least = if std::mem::take(&mut self.paging.drafts.is_sparing) { 0 } else { ALLOWANCE };
+        while self.paging.drafts.bytes > least.max(self.image.touched_bytes() / PART_OF_IMAGE)
             && let Some((space, granule)) = self.paging.drafts.take_turn()
         {
             self.discard_drafts(space, granule)?;
         }
         Ok(())
+    }
+
+    pub fn spare_drafts(&mut self) {
+        self.paging.drafts.is_sparing = true;
     }
 
     /// Brings the image up to date with part of a space. If that has drafts, its threads stop until the
