@@ -16,5 +16,5 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 
 | Bugs, each with its cause and its test | |
 |---|---|
-| By where they were | [the sandbox](failures-sandbox.md), [TCP](failures-tcp.md), [the node](failures-node.md), [the control plane](failures-control.md), [drains and ports](failures-fleet.md) |
+| By where they were | [the sandbox](failures-sandbox.md), [TCP](failures-tcp.md), [the node](failures-node.md), [lagging backups](lagging-backups.md), [the control plane](failures-control.md), [drains and ports](failures-fleet.md) |
 | By what found them | [the simulator](failures-replication.md), [the campaign](failures-campaign.md), [failover tests](failures-failover.md), [power cuts](failures-durability.md), [real programs](failures-programs.md), [reading](failures-review.md) |
