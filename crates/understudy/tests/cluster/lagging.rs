@@ -94,3 +94,20 @@ fn deafen_connections(cluster: &TestCluster, machine: Machine, peer: Machine) {
     };
     assert!(cluster.lab.network(machine).unwrap().within(deafen).unwrap().success());
 }
+
+/// With one backup gone, a failover is no way out.
+#[test]
+fn a_primary_whose_packets_overtake_each_other_goes_on_serving_transfers() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let target = cluster.run_dispatch("service", "", "");
+    let load = cluster.load(&[target], Plan { rate: 1000, ..reference_load() });
+    let status = cluster.await_state("service", State::Protected);
+    let [primary, backup] =
+        [status.primary.unwrap(), status.backups[0]].map(|node| Machine::of(node).unwrap());
+    cluster.ok(&format!("dev fault kill {}", status.backups[1]));
+    await_flow(&load, 1);
+    let lag = Lag { delay_ms: 0, jitter_ms: 30, duplicate_percent: 30 };
+    let _lagging = cluster.lab.lag(primary, &[backup], lag).unwrap();
+    await_flow(&load, 2);
+    assert_unharmed(load);
+}

@@ -5,10 +5,10 @@
 
 use std::time::{Duration, Instant};
 
-use super::shortcut::Twin;
+use super::pieces::Twin;
 
 /// Three seconds of a busy service. Only the feed's window holds datagrams back, so they never carry more.
-pub(super) const HEAD_START: usize = 32 << 20;
+const HEAD_START: usize = 32 << 20;
 /// A link that has carried no epoch for this long has lost its window.
 const COLD_AFTER: Duration = Duration::from_secs(2);
 

@@ -7,7 +7,7 @@ use state::ContentHash;
 use wire::NodeId;
 use wire::tls::Connection;
 
-use super::shortcut::Twin;
+use super::pieces::Twin;
 use crate::Placement;
 use crate::channel::Life;
 use crate::process::copies::CopyRequest;

@@ -9,6 +9,7 @@ mod head_start;
 mod heading;
 mod packing;
 mod peer;
+mod pieces;
 mod shortcut;
 mod watch;
 

@@ -15,7 +15,8 @@ use super::FIRST_PATIENCE;
 use super::head_start::HeadStart;
 use super::heading::{Arrived, Greeting, Heading};
 use super::packing::{self, Packer};
-use super::shortcut::{Shortcut, Twin};
+use super::pieces::Twin;
+use super::shortcut::Shortcut;
 use super::watch::Watch;
 use crate::channel::Life;
 use crate::uplink::{Standing, Turns, Uplink};
@@ -25,6 +26,8 @@ const TELLING_WAIT: Duration = Duration::from_millis(1);
 const CONTENDED_FOR: Duration = Duration::from_secs(1);
 /// Backlogs that differ by less than this are as good as equal.
 const LEVEL_WITHIN: usize = 128 << 10;
+/// Datagrams outrun a scrambled link, which is then busy with what has long arrived. A new one has no backlog.
+const MAX_OVERTAKEN: usize = 4 << 20;
 
 pub(super) struct Link {
     pub connection: Connection,
@@ -71,6 +74,9 @@ impl Link {
         }
         self.turn_at = self.turns.flush(&mut self.connection, now, standing)?;
         self.watch.look(now, &self.connection)?;
+        if self.watch.is_scrambled() && self.connection.backlog() > MAX_OVERTAKEN {
+            return Err(Watch::give_up(&self.connection).into());
+        }
         self.contended_until.take_if(|until| now >= *until);
         if self.turn_at.is_some_and(|at| at >= now + TELLING_WAIT) {
             self.contended_until = Some(now + CONTENDED_FOR);
@@ -112,9 +118,10 @@ impl Peer {
                 link.watch.is_held_up().then(|| shortcut.send(now, to, None, parts))
             }
             (Urgency::InOrder, Some(Link { watch, head_start, .. })) => {
-                (head_start.covers(now, parts.iter().map(Bytes::len).sum()) && watch.is_held_up())
-                    .then_some(())?;
-                Some(*head_start.last.insert(shortcut.send(now, to, head_start.last, parts)))
+                let is_early = head_start.covers(now, parts.iter().map(Bytes::len).sum());
+                let takes_shortcut = watch.is_held_up() && (is_early || watch.is_scrambled());
+                head_start.last = takes_shortcut.then(|| shortcut.send(now, to, head_start.last, parts));
+                head_start.last
             }
         }
     }

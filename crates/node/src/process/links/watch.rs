@@ -3,6 +3,8 @@
 //! After loss or an outage, TCP backs off for as long again. After a path has grown longer, BBR keeps to
 //! a window that suited the short one for ten seconds. Either would outlast the stall that is promised.
 //! So a link that has bytes on their way is looked at, and one that is late with them starts afresh.
+//!
+//! A path that reorders packets is another matter: TCP takes that for loss, again and again, however it starts.
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
@@ -18,6 +20,10 @@ const STUCK_AFTER: Duration = Duration::from_millis(700);
 const HURRY_FOR: Duration = Duration::from_secs(5);
 /// What a quiet service has on its way.
 const LITTLE: u64 = 8 << 10;
+/// A link counts as scrambled for this long after a packet was last overtaken.
+const SCRAMBLED_FOR: Duration = Duration::from_secs(1);
+/// On a shorter path, a link is late because of loss, which Reno would make far worse.
+const LONG_PATH: Duration = Duration::from_millis(20);
 const HURRIED_BUFFER: usize = 4 << 20;
 const UNACKNOWLEDGED_LIMIT_MS: u32 = 3000;
 const PROBE_AFTER: Duration = Duration::from_secs(2);
@@ -27,8 +33,11 @@ pub(super) struct Watch {
     next_look: Option<Instant>,
     last: Progress,
     moved_at: Instant,
-    /// While it hurries: when it was last late, and the machine's own congestion control.
-    hurry: Option<(Instant, String)>,
+    scrambled_until: Option<Instant>,
+    /// While it hurries: when it was last late.
+    late_at: Option<Instant>,
+    /// The machine's own congestion control, while Reno stands in for it.
+    usual: Option<String>,
 }
 
 impl Watch {
@@ -39,7 +48,14 @@ impl Watch {
         sockopt::set_tcp_keepidle(&socket, PROBE_AFTER)?;
         sockopt::set_tcp_keepintvl(&socket, Duration::from_secs(1))?;
         sockopt::set_socket_keepalive(&socket, true)?;
-        Ok(Self { next_look: Some(now), last: Progress::default(), moved_at: now, hurry: None })
+        Ok(Self {
+            next_look: Some(now),
+            last: Progress::default(),
+            moved_at: now,
+            scrambled_until: None,
+            late_at: None,
+            usual: None,
+        })
     }
 
     pub fn note_sending(&mut self, now: Instant) {
@@ -52,13 +68,18 @@ impl Watch {
     /// else brings a turn before then.
     pub fn deadline(&self) -> Option<Instant> {
         let may_wait =
-            self.hurry.is_none() && self.last.written.saturating_sub(self.last.acknowledged) <= LITTLE;
+            !self.is_held_up() && self.last.written.saturating_sub(self.last.acknowledged) <= LITTLE;
         self.next_look.map(|at| if may_wait { at + STUCK_AFTER } else { at })
     }
 
     /// Whether it has lately been late.
     pub fn is_held_up(&self) -> bool {
-        self.hurry.is_some()
+        self.late_at.is_some()
+    }
+
+    /// Whether its packets have lately been overtaking each other.
+    pub fn is_scrambled(&self) -> bool {
+        self.scrambled_until.is_some()
     }
 
     /// Its round trip if it is held up, and otherwise too little to matter.
@@ -66,13 +87,17 @@ impl Watch {
         if self.is_held_up() { self.last.round_trip } else { Duration::ZERO }
     }
 
-    /// Fails if the connection should be replaced. Dropping it will then reset its other end.
+    /// Fails if the connection should be replaced.
     pub fn look(&mut self, now: Instant, socket: impl AsFd) -> io::Result<()> {
         if self.next_look.is_none_or(|at| now < at) {
             return Ok(());
         }
         let seen = Progress::of(&socket)?;
         let before = std::mem::replace(&mut self.last, seen);
+        self.scrambled_until.take_if(|until| now >= *until);
+        if seen.reorderings > before.reorderings {
+            self.scrambled_until = Some(now + SCRAMBLED_FOR);
+        }
         self.next_look =
             (seen.acknowledged < seen.written || seen.written > before.written).then_some(now + LOOK);
         // A peer that doesn't read is not the connection's fault.
@@ -84,22 +109,28 @@ impl Watch {
             self.moved_at = now;
         }
         if now > self.moved_at + STUCK_AFTER + seen.round_trip {
-            sockopt::set_socket_linger(&socket, Some(Duration::ZERO))?;
-            return Err(io::ErrorKind::TimedOut.into());
+            return Err(Self::give_up(socket));
         }
         self.hurry(now, socket)
     }
 
-    /// Goes back to slow start, which doubles the window in each round trip until something is lost.
+    /// Dropping the connection will now reset its other end.
+    pub fn give_up(socket: impl AsFd) -> io::Error {
+        let lingers = sockopt::set_socket_linger(socket, Some(Duration::ZERO));
+        lingers.map_or_else(io::Error::from, |()| io::ErrorKind::TimedOut.into())
+    }
+
+    /// On a long path, goes back to slow start, which doubles the window in each round trip until something is lost.
     fn hurry(&mut self, now: Instant, socket: impl AsFd) -> io::Result<()> {
-        if let Some((late_at, _)) = &mut self.hurry {
-            *late_at = now;
-            return Ok(());
+        if self.usual.is_none() && self.last.round_trip >= LONG_PATH && !self.is_scrambled() {
+            self.usual = Some(sockopt::tcp_congestion(&socket)?);
+            // Reno believes nothing but loss. Starting BBR, where there is one, forgets where slow start ended.
+            for algorithm in ["reno", "bbr", "reno"] {
+                let _ = sockopt::set_tcp_congestion(&socket, algorithm);
+            }
         }
-        self.hurry = Some((now, sockopt::tcp_congestion(&socket)?));
-        // Reno believes nothing but loss. Starting BBR, where there is one, forgets where slow start ended.
-        for algorithm in ["reno", "bbr", "reno"] {
-            let _ = sockopt::set_tcp_congestion(&socket, algorithm);
+        if self.late_at.replace(now).is_some() {
+            return Ok(());
         }
         // These take privilege. Without it, Linux grows the buffers by itself, more slowly.
         let _ = sockopt::set_socket_send_buffer_size_force(&socket, HURRIED_BUFFER);
@@ -111,8 +142,9 @@ impl Watch {
 
     /// Reno would keep a queue in the network, for everyone to wait in.
     fn calm_down(&mut self, now: Instant, socket: impl AsFd) -> io::Result<()> {
-        match self.hurry.take_if(|(late_at, _)| now > *late_at + HURRY_FOR) {
-            Some((_, usual)) => Ok(sockopt::set_tcp_congestion(socket, &usual)?),
+        self.late_at.take_if(|late_at| now > *late_at + HURRY_FOR);
+        match self.usual.take_if(|_| self.late_at.is_none()) {
+            Some(usual) => Ok(sockopt::set_tcp_congestion(socket, &usual)?),
             None => Ok(()),
         }
     }
@@ -140,6 +172,8 @@ struct Progress {
     /// Whether the peer's window is closed.
     is_shut_out: bool,
     round_trip: Duration,
+    /// Packets that were overtaken, or taken for lost and were not.
+    reorderings: u32,
 }
 
 impl Progress {
@@ -162,6 +196,7 @@ impl Progress {
             is_shut_out: info.tcpi_unacked == 0
                 && info.tcpi_notsent_bytes > 0
                 && info.tcpi_snd_wnd < info.tcpi_snd_mss,
+            reorderings: info.tcpi_reord_seen.wrapping_add(info.tcpi_dsack_dups),
             round_trip: Duration::from_micros(info.tcpi_rtt.into()).min(STUCK_AFTER),
         })
     }
