@@ -93,7 +93,7 @@ impl Detector {
     /// Some node, perhaps this one, is sending all that it can. Beats that are lost or late meanwhile may
     /// have met its traffic, and are no evidence against anyone. Silence still is.
     pub fn note_full_link(&mut self) {
-        self.links.clear();
+        self.links.values_mut().for_each(Link::forgive);
     }
 
     pub fn hear(&mut self, peer: Peer, mut pulse: Pulse) {
@@ -170,7 +170,7 @@ mod tests {
     fn sounding(serial: u8, transit_ms: u64) -> Sounding {
         let sent = TICK * serial.into();
         let passage = Passage { sent, arrived: sent + Duration::from_millis(transit_ms) };
-        Sounding { serial, passage, outward: Quality::default() }
+        Sounding { serial, passage: Some(passage), outward: Quality::default() }
     }
 
     fn after_hearing(pulse: Option<Pulse>) -> Detector {
@@ -258,6 +258,15 @@ mod tests {
             }
             assert_eq!(detector.changes.contains(&(peer(), Verdict::Suspected)), is_suspected);
         }
+    }
+
+    #[test]
+    fn a_moment_with_a_full_link_does_not_make_a_delay_usual() {
+        let mut detector = Detector::default();
+        detector.sound(peer().1, sounding(0, 0));
+        detector.note_full_link();
+        (1..20).for_each(|beat| detector.sound(peer().1, sounding(beat, 600)));
+        assert_eq!(detector.reception_of(peer().1).delay, Grade::Bad);
     }
 
     #[test]

@@ -86,6 +86,8 @@ struct Heart {
     detector: Detector,
     replicas: BTreeMap<ServiceId, Known>,
     serials: BTreeMap<SocketAddr, u8>,
+    /// When the socket was last read. A beat that seems to have come earlier was timed by a clock that jumped.
+    listened: Duration,
 }
 
 pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
@@ -98,6 +100,7 @@ pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
         detector: Detector::default(),
         replicas: BTreeMap::new(),
         serials: BTreeMap::new(),
+        listened: uptime(),
     };
     thread::Builder::new().name("heartbeat".into()).spawn(|| heart.run()).map(drop)
 }
@@ -182,8 +185,10 @@ impl Heart {
 
     fn listen(&mut self) {
         let (now, rejected) = (Instant::now(), self.socket.rejected());
-        let mut handle = |sender: &tunnel::Sender, message: &[u8], waited| {
-            let arrived = uptime().saturating_sub(waited);
+        let last_listened = std::mem::replace(&mut self.listened, uptime());
+        let mut handle = |sender: &tunnel::Sender, message: &[u8], waited: Option<Duration>| {
+            let arrived =
+                waited.and_then(|waited| uptime().checked_sub(waited)).filter(|at| *at >= last_listened);
             if dispatch(&self.daemon, &mut self.detector, arrived, sender, message).is_none() {
                 self.daemon.count_rejections(1);
             }
@@ -213,7 +218,7 @@ fn uptime() -> Duration {
 fn dispatch(
     daemon: &Daemon,
     detector: &mut Detector,
-    arrived: Duration,
+    arrived: Option<Duration>,
     sender: &tunnel::Sender,
     message: &[u8],
 ) -> Option<()> {
@@ -222,7 +227,7 @@ fn dispatch(
         if beat.link_is_full {
             detector.note_full_link();
         }
-        let passage = Passage { sent: Duration::from_millis(beat.sent_ms), arrived };
+        let passage = arrived.map(|arrived| Passage { sent: Duration::from_millis(beat.sent_ms), arrived });
         detector.sound(node, Sounding { serial: beat.serial, passage, outward: beat.reception });
         for (service, pulse) in beat.pulses {
             detector.hear((service, node), pulse);

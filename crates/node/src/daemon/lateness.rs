@@ -45,6 +45,11 @@ impl Lateness {
         self.is_slow = self.late.count_ones() >= if self.is_slow { SLOW_UNTIL } else { SLOW_FROM };
     }
 
+    /// Forgets which beats were late, but not what is usual: a delay that lasts must show again.
+    pub fn forgive(&mut self) {
+        (self.late, self.is_slow) = (0, false);
+    }
+
     pub fn grade(&self) -> Grade {
         match self.late & LAST_FOUR {
             _ if self.is_slow => Grade::Bad,

@@ -30,7 +30,8 @@ impl Quality {
 #[derive(Clone, Copy)]
 pub(super) struct Sounding {
     pub serial: u8,
-    pub passage: Passage,
+    /// `None` if the time of its arrival is not known.
+    pub passage: Option<Passage>,
     /// How this node's own beats reach the sender.
     pub outward: Quality,
 }
@@ -45,8 +46,13 @@ pub(super) struct Link {
 impl Link {
     pub fn note(&mut self, sounding: Sounding) {
         self.reception.note(sounding.serial);
-        self.lateness.note(sounding.passage);
+        sounding.passage.into_iter().for_each(|passage| self.lateness.note(passage));
         self.outward = sounding.outward;
+    }
+
+    pub fn forgive(&mut self) {
+        (self.reception, self.outward) = Default::default();
+        self.lateness.forgive();
     }
 
     pub fn inward(&self) -> Quality {

@@ -79,7 +79,12 @@ impl Socket {
     }
 
     /// Like [`receive`](Self::receive), and also tells how long each message has waited to be read.
-    pub fn receive_timed(&mut self, now: Instant, mut deliver: impl FnMut(&Sender, &[u8], Duration)) -> bool {
+    /// That is by the wall clock, so it is `None`, or too long, if that has jumped.
+    pub fn receive_timed(
+        &mut self,
+        now: Instant,
+        mut deliver: impl FnMut(&Sender, &[u8], Option<Duration>),
+    ) -> bool {
         let (mut datagram, mut notes) = ([0; MAX_DATAGRAM + 1], nix::cmsg_space!(TimeSpec));
         let (socket, parts) = (self.socket.as_raw_fd(), &mut [IoSliceMut::new(&mut datagram)]);
         let Ok(read) = recvmsg::<SockaddrStorage>(socket, parts, Some(&mut notes), MsgFlags::empty()) else {
@@ -91,7 +96,7 @@ impl Socket {
             }
             _ => None,
         });
-        let (length, waited) = (read.bytes, waited.unwrap_or_default());
+        let length = read.bytes;
         if let Some(from) = read.address.as_ref().and_then(internet_address) {
             self.tunnel
                 .handle(now, from, &datagram[..length], |sender, message| deliver(sender, message, waited));

@@ -27,7 +27,7 @@ pub(super) use self::heading::Arrived;
 use self::heading::Greeting;
 pub use self::heading::Heading;
 use self::peer::{Link, Peer};
-pub use self::shortcut::Piece;
+pub use self::pieces::Piece;
 pub(super) use self::shortcut::Shortcut;
 use crate::channel::{Life, Verdict};
 use crate::uplink::Uplink;

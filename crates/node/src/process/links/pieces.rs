@@ -15,12 +15,12 @@ const MAX_WAITING: usize = 256;
 const MAX_BYTES: usize = 32 << 20;
 
 /// Names a message that goes both ways. Chosen at random.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(in crate::process) struct Twin(pub(super) u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Twin(pub(super) u64);
 
 /// Comes before the part of a message that one datagram holds.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Piece {
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Piece {
     pub twin: Twin,
     /// A message that this one must not overtake.
     pub after: Option<Twin>,
