@@ -41,6 +41,17 @@ Test: `a_restarted_replica_is_no_backup_until_a_majority_has_let_it_in`.
 **Clients were silent for 3 to 13 s after a gateway died:** see [their timers](client-timers.md).
 Tests: `gateways::clients_do_not_take_an_outage_for_the_length_of_a_round_trip`, `a_fin_that_comes_alone_ahead_of_a_gap_is_reported`.
 
+**Stalls of 3.5 to 8.9 s under jitter or 5% loss:** see [reordering](reordering.md).
+
+**Seventeen needless failovers in one round,** after a clock had jumped by 300 ms and back. A beat's arrival is timed by the wall clock,
+so for a while beats seemed to come early. That became the usual transit, and every later beat was late. (It had been harmless while
+a delay of 200 ms made a new usual.) An arrival that can't be true, being before the socket was last read, no longer counts.
+Test: `replica_process::a_clock_that_jumps_and_returns_deposes_nobody`.
+
+**A primary with 600 ms of delay kept its place** (4.4 s), because one backup never suspected it. We didn't prove why. Reading found that
+a beat which reports a full link erased what was usual for every link, so that a delay then in force became usual. It no longer does.
+Test: `a_moment_with_a_full_link_does_not_make_a_delay_usual`.
+
 ## Not fixed
 
 - **A client's backoff, after both gateways were out** (3.35 s while servable, in 1 of 3 rounds of

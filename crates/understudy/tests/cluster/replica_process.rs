@@ -81,6 +81,19 @@ fn a_primary_is_replaced_when_only_what_is_sent_to_it_is_delayed() {
 }
 
 #[test]
+fn a_clock_that_jumps_and_returns_deposes_nobody() {
+    let cluster = TestCluster::with(Layout { nodes: 3, instrumented: true, ..Layout::default() });
+    let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+    let before = cluster.await_state("kv", State::Protected);
+    for error_ms in [300, 0, -300, 0] {
+        cluster.lab.set_clock_error(machine(before.primary.unwrap()), error_ms).unwrap();
+        load.wait_for_answers(2 * u64::from(light_load().rate)).unwrap();
+    }
+    assert_eq!(cluster.status("kv").term, before.term);
+    assert_unharmed(load);
+}
+
+#[test]
 fn a_replica_that_fails_does_not_wait_for_its_disk() {
     let cluster = TestCluster::start();
     let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());

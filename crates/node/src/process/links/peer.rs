@@ -26,8 +26,9 @@ const TELLING_WAIT: Duration = Duration::from_millis(1);
 const CONTENDED_FOR: Duration = Duration::from_secs(1);
 /// Backlogs that differ by less than this are as good as equal.
 const LEVEL_WITHIN: usize = 128 << 10;
+const LONGEST_WITHOUT_EPOCHS: usize = 1 << 10;
 /// Datagrams outrun a scrambled link, which is then busy with what has long arrived. A new one has no backlog.
-const MAX_OVERTAKEN: usize = 4 << 20;
+const MAX_OVERTAKEN: usize = 48 << 20;
 
 pub(super) struct Link {
     pub connection: Connection,
@@ -43,6 +44,8 @@ pub(super) struct Link {
     pub packer: Packer,
     pub watch: Watch,
     head_start: HeadStart,
+    /// Whether the last epochs that it brought had come by datagram already.
+    is_outrun: bool,
     /// What was last said about checkpoints, by this end and by the peer.
     pub told_checkpointing: bool,
     pub peer_is_checkpointing: bool,
@@ -61,6 +64,7 @@ impl Link {
             contended_until: None,
             packer: Packer::default(),
             head_start: HeadStart::default(),
+            is_outrun: false,
             told_checkpointing: false,
             peer_is_checkpointing: false,
         })
@@ -133,6 +137,11 @@ impl Peer {
         shortcut: &mut Shortcut,
         arrived: &mut Vec<Arrived>,
     ) -> Result<()> {
+        if let Some(link) = self.link.as_ref().filter(|link| link.is_outrun && shortcut.give_up_on(now, node))
+        {
+            // The twin of what was lost is far behind, and a new link brings it sooner.
+            return Err(tls::Error::from(Watch::give_up(&link.connection)).into());
+        }
         let Some(link) = self.link.as_mut().filter(|link| link.readable) else { return Ok(()) };
         let Some(frame) = link.connection.receive()? else {
             link.readable = false;
@@ -145,7 +154,11 @@ impl Peer {
             (Heading::Packed, packed) => arrived.push(Arrived::Message(node, packing::unpack(&packed)?)),
             (Heading::Placement(placement), _) => arrived.push(Arrived::Placement(placement)),
             (Heading::Twin(twin), message) => {
-                arrived.extend(shortcut.is_first(twin).then_some(Arrived::Message(node, message)));
+                let is_first = shortcut.is_first(twin);
+                if message.len() > LONGEST_WITHOUT_EPOCHS {
+                    link.is_outrun = !is_first;
+                }
+                arrived.extend(is_first.then_some(Arrived::Message(node, message)));
             }
             (Heading::Checkpointing(is_writing), _) => link.peer_is_checkpointing = is_writing,
             (Heading::Link(Greeting { life, placement, shortcut_port }), _) => {

@@ -3,6 +3,7 @@
 //! Nothing is sent again: after a loss, the link has the rest.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,8 @@ use wire::NodeId;
 
 /// A repeat that comes later than this many others is let through, which does no harm.
 const REMEMBERED: usize = 1024;
+/// A message that has waited this long has lost a piece, or follows one that has.
+const LOST_AFTER: Duration = Duration::from_millis(300);
 /// Bounds on what waits for a piece or for its turn. The oldest message gives way.
 const MAX_WAITING: usize = 256;
 const MAX_BYTES: usize = 32 << 20;
@@ -31,6 +34,7 @@ pub struct Piece {
 struct Partial {
     from: NodeId,
     first: Piece,
+    since: Instant,
     parts: BTreeMap<u32, Vec<u8>>,
 }
 
@@ -42,12 +46,12 @@ pub(super) struct Pieces {
 }
 
 impl Pieces {
-    pub fn add(&mut self, from: NodeId, piece: Piece, bytes: &[u8]) {
+    pub fn add(&mut self, now: Instant, from: NodeId, piece: Piece, bytes: &[u8]) {
         let place = match self.waiting.iter().rposition(|it| (it.from, it.first.twin) == (from, piece.twin)) {
             Some(place) => place,
             None if self.seen.contains(&piece.twin) => return,
             None => {
-                self.waiting.push_back(Partial { from, first: piece, parts: BTreeMap::new() });
+                self.waiting.push_back(Partial { from, first: piece, since: now, parts: BTreeMap::new() });
                 self.waiting.len() - 1
             }
         };
@@ -65,7 +69,7 @@ impl Pieces {
         let place = self.waiting.iter().position(|Partial { first, parts, .. }| {
             parts.len() == first.count as usize && first.after.is_none_or(|after| self.seen.contains(&after))
         })?;
-        let Partial { from, first, parts } = self.remove(place);
+        let Partial { from, first, parts, .. } = self.remove(place);
         self.is_first(first.twin);
         Some((from, Vec::from_iter(parts.into_values()).concat().into()))
     }
@@ -83,6 +87,15 @@ impl Pieces {
         true
     }
 
+    /// Whether something from a node has been lost. If so, what waits for it is dropped.
+    pub fn give_up_on(&mut self, now: Instant, node: NodeId) -> bool {
+        let is_lost = self.waiting.iter().any(|it| it.from == node && now >= it.since + LOST_AFTER);
+        while let Some(place) = self.waiting.iter().position(|it| is_lost && it.from == node) {
+            self.remove(place);
+        }
+        is_lost
+    }
+
     fn remove(&mut self, place: usize) -> Partial {
         let partial = self.waiting.remove(place).expect("a message waits there");
         self.bytes -= partial.parts.values().map(Vec::len).sum::<usize>();
@@ -98,7 +111,7 @@ mod tests {
     fn add(pieces: &mut Pieces, twin: u8, number: u8) -> Vec<Bytes> {
         let after = twin.checked_sub(1).map(|before| Twin(before.into()));
         let piece = Piece { twin: Twin(twin.into()), after, number: number.into(), count: 2 };
-        pieces.add("n1".parse().unwrap(), piece, &[twin * 10 + number]);
+        pieces.add(Instant::now(), "n1".parse().unwrap(), piece, &[twin * 10 + number]);
         std::iter::from_fn(|| pieces.take()).map(|(_, message)| message).collect()
     }
 
@@ -111,6 +124,15 @@ mod tests {
         assert_eq!(add(&mut pieces, 0, 0), [&[0, 1][..], &[10, 11]]);
         assert!(add(&mut pieces, 0, 0).is_empty() && !pieces.is_first(Twin(1)));
         assert_eq!(pieces.bytes, 0);
+    }
+
+    #[test]
+    fn a_piece_is_given_up_only_after_a_while() {
+        let (mut pieces, node) = (Pieces::default(), "n1".parse().unwrap());
+        let before = Instant::now();
+        add(&mut pieces, 0, 0);
+        assert!(!pieces.give_up_on(before, node));
+        assert!(pieces.give_up_on(Instant::now() + LOST_AFTER, node) && pieces.waiting.is_empty());
     }
 
     #[test]

@@ -83,7 +83,7 @@ impl Shortcut {
         let mut decode = |sender: &tunnel::Sender, datagram: &[u8]| {
             let decoded = datagram.strip_prefix(&self.route).map(postcard::take_from_bytes::<Piece>);
             match (sender.identity.node(), decoded) {
-                (Some(node), Some(Ok((piece, bytes)))) => self.pieces.add(node, piece, bytes),
+                (Some(node), Some(Ok((piece, bytes)))) => self.pieces.add(now, node, piece, bytes),
                 _ => self.garbled += 1,
             }
         };
@@ -94,6 +94,10 @@ impl Shortcut {
     /// Whether this is the first of the two to arrive.
     pub(super) fn is_first(&mut self, twin: Twin) -> bool {
         self.pieces.is_first(twin)
+    }
+
+    pub(super) fn give_up_on(&mut self, now: Instant, node: NodeId) -> bool {
+        self.pieces.give_up_on(now, node)
     }
 
     pub fn rejected(&self) -> u64 {

@@ -111,6 +111,8 @@ impl Watch {
         if now > self.moved_at + STUCK_AFTER + seen.round_trip {
             return Err(Self::give_up(socket));
         }
+        let is_short = seen.acknowledged > before.acknowledged && seen.round_trip < LONG_PATH;
+        self.use_reno(!is_short, &socket)?;
         self.hurry(now, socket)
     }
 
@@ -120,15 +122,7 @@ impl Watch {
         lingers.map_or_else(io::Error::from, |()| io::ErrorKind::TimedOut.into())
     }
 
-    /// On a long path, goes back to slow start, which doubles the window in each round trip until something is lost.
     fn hurry(&mut self, now: Instant, socket: impl AsFd) -> io::Result<()> {
-        if self.usual.is_none() && self.last.round_trip >= LONG_PATH && !self.is_scrambled() {
-            self.usual = Some(sockopt::tcp_congestion(&socket)?);
-            // Reno believes nothing but loss. Starting BBR, where there is one, forgets where slow start ended.
-            for algorithm in ["reno", "bbr", "reno"] {
-                let _ = sockopt::set_tcp_congestion(&socket, algorithm);
-            }
-        }
         if self.late_at.replace(now).is_some() {
             return Ok(());
         }
@@ -143,10 +137,22 @@ impl Watch {
     /// Reno would keep a queue in the network, for everyone to wait in.
     fn calm_down(&mut self, now: Instant, socket: impl AsFd) -> io::Result<()> {
         self.late_at.take_if(|late_at| now > *late_at + HURRY_FOR);
-        match self.usual.take_if(|_| self.late_at.is_none()) {
-            Some(usual) => Ok(sockopt::set_tcp_congestion(socket, &usual)?),
-            None => Ok(()),
+        let is_long = self.last.round_trip >= LONG_PATH;
+        self.use_reno(self.is_held_up() && is_long && self.usual.is_some(), socket)
+    }
+
+    /// Reno goes back to slow start, which doubles the window in each round trip until something is lost.
+    fn use_reno(&mut self, is_wanted: bool, socket: impl AsFd) -> io::Result<()> {
+        if let Some(usual) = self.usual.take_if(|_| !is_wanted) {
+            sockopt::set_tcp_congestion(&socket, &usual)?;
+        } else if is_wanted && self.usual.is_none() {
+            self.usual = Some(sockopt::tcp_congestion(&socket)?);
+            // Reno believes nothing but loss. Starting BBR, where there is one, forgets where slow start ended.
+            for algorithm in ["reno", "bbr", "reno"] {
+                let _ = sockopt::set_tcp_congestion(&socket, algorithm);
+            }
         }
+        Ok(())
     }
 }
 
