@@ -52,6 +52,10 @@ Test: `replica_process::a_clock_that_jumps_and_returns_deposes_nobody`.
 a beat which reports a full link erased what was usual for every link, so that a delay then in force became usual. It no longer does.
 Test: `a_moment_with_a_full_link_does_not_make_a_delay_usual`.
 
+**Serving again took 3.1 s after a one-way partition of 10 s.** The end that dials had heard its peers all along, so nothing told it to
+try again, and its dials were 4 s apart by then. Dials that not even the peer's kernel answers now stay 1 s apart.
+Test: `lagging::a_link_is_dialled_soon_after_a_long_one_way_partition`.
+
 ## Not fixed
 
 - **A client's backoff, after both gateways were out** (3.35 s while servable, in 1 of 3 rounds of

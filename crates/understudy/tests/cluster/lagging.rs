@@ -2,12 +2,16 @@
 
 use std::fs;
 use std::process::Command;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use control::health::State;
 use lab::dev::{DiskFault, Lag, Layout, Machine};
 use lab::load::{Load, Plan};
 
-use crate::harness::{TestCluster, assert_unharmed, await_flow, await_value, reference_load};
+use crate::harness::{
+    PROMISED_STALL, TestCluster, assert_unharmed, await_flow, await_value, light_load, reference_load,
+};
 
 /// Three nodes, so that nothing can take a backup's place.
 struct Scene {
@@ -109,5 +113,24 @@ fn a_primary_whose_packets_overtake_each_other_goes_on_serving_transfers() {
     let lag = Lag { delay_ms: 0, jitter_ms: 30, duplicate_percent: 30 };
     let _lagging = cluster.lab.lag(primary, &[backup], lag).unwrap();
     await_flow(&load, 2);
+    assert_unharmed(load);
+}
+
+/// The end that dials hears the other all along, so no heartbeat tells it that the way is open again.
+#[test]
+fn a_link_is_dialled_soon_after_a_long_one_way_partition() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let load =
+        cluster.load(&[cluster.run_dispatch("service", "", "")], Plan { max_stall: None, ..light_load() });
+    cluster.await_state("service", State::Protected);
+    cluster.ok("dev fault kill n3");
+    cluster.await_state("service", State::Degraded);
+    let [from, to] = [1, 2].map(|number| [Machine::Node(number).into()]);
+    cluster.lab.drop_packets(&from, &to, 100).unwrap();
+    thread::sleep(Duration::from_millis(5400));
+    cluster.lab.stop_dropping_packets(&from, &to).unwrap();
+    let mended = Instant::now();
+    load.wait_for_answers(50).unwrap();
+    assert!(mended.elapsed() < PROMISED_STALL, "{:?}", mended.elapsed());
     assert_unharmed(load);
 }

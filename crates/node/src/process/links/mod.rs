@@ -36,6 +36,8 @@ use crate::{NodeAddress, Placement};
 /// How long a dial has before the next replaces it. It doubles, in case the machines are just slow.
 const FIRST_PATIENCE: Duration = Duration::from_millis(250);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
+/// Even a slow machine's kernel answers at once. If it doesn't, the way is cut, and may be mended at any moment.
+const PATIENCE_WITH_SILENCE: Duration = Duration::from_secs(1);
 /// Connections that have not said who they are. The oldest gives way, so strangers block nobody.
 const MAX_ARRIVALS: usize = 32;
 /// Far above what a primary sends unacknowledged. Only repeats to a stopped peer add up to it.
@@ -167,6 +169,9 @@ impl Links {
             let link =
                 dialled.and_then(|connection| self.register(connection)).ok().map(|link| self.greet(link));
             let peer = self.peers.get_mut(&node).expect("it was just found");
+            if !peer.link.as_ref().is_some_and(Link::is_connected) {
+                peer.patience = peer.patience.min(PATIENCE_WITH_SILENCE);
+            }
             (peer.link, peer.dial_at) = (link, Some(now + peer.patience));
             peer.patience = (peer.patience * 2).min(LONGEST_PATIENCE);
         }

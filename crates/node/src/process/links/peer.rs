@@ -70,6 +70,10 @@ impl Link {
         })
     }
 
+    pub fn is_connected(&self) -> bool {
+        rustix::net::getpeername(&self.connection).is_ok()
+    }
+
     /// `least` is the smallest backlog of any link.
     pub fn flush(&mut self, now: Instant, least: usize, heavy: bool) -> Result<(), tls::Error> {
         let standing = Standing { heavy, behind: self.connection.backlog() > 2 * least + LEVEL_WITHIN };
