@@ -1,7 +1,7 @@
 //! `understudy bench save`
 
 use std::fmt;
-use std::process::Command;
+use std::process::{Command, Output};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -102,8 +102,10 @@ fn measure(redis: &Redis, arguments: &Arguments) -> Result<Save> {
 impl Redis<'_> {
     fn ask(&self, words: &[&str]) -> Result<String> {
         let address = self.target.address.ip().to_string();
-        let ask = || Ok(Command::new("redis-cli").args(["-h", &address]).args(words).output()?.stdout);
-        Ok(String::from_utf8(self.cluster.network(Machine::Clients)?.within(ask)?)?)
+        let ask = || Ok(Command::new("redis-cli").args(["-h", &address]).args(words).output()?);
+        let Output { status, stdout, stderr } = self.cluster.network(Machine::Clients)?.within(ask)?;
+        ensure!(status.success(), "redis-cli: {}", String::from_utf8_lossy(&stderr).trim_end());
+        Ok(String::from_utf8(stdout)?)
     }
 
     fn save(&self) -> Result<()> {
