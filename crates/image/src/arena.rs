@@ -252,10 +252,6 @@ impl Home {
         Place::new(self.slot, page)
     }
 
-    pub fn present_pages(&self) -> u64 {
-        self.present.count()
-    }
-
     /// Fills the page from a frame or with zeros, if it is a hole, and says whether it was.
     pub fn populate(&mut self, page: usize, from: Option<&Frame>) -> bool {
         if self.present.get(page) {

@@ -17,10 +17,6 @@ impl Bitmap {
         *word = *word & !(1 << (bit % 64)) | u64::from(value) << (bit % 64);
     }
 
-    pub fn count(&self) -> u64 {
-        self.0.iter().map(|word| u64::from(word.count_ones())).sum()
-    }
-
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }

@@ -154,7 +154,7 @@ impl Sandbox {
             Stop::Call => Some(Trap::Call),
             Stop::Call32 => Some(Trap::Call32),
             Stop::Fault(fault) if fault.is_memory_error() => return Err(Error::MemoryError(fault.address)),
-            Stop::Fault(fault) => self.serve_fault(space, &fault, &mut registers)?,
+            Stop::Fault(fault) => self.serve_fault(tid, space, &fault, &mut registers)?,
             Stop::Kicked => Some(Trap::Interrupted),
         };
         if stop != Stop::Kicked {
@@ -190,6 +190,7 @@ impl Sandbox {
     /// Deals with the faults that are our own doing. Gives the others for the kernel.
     fn serve_fault(
         &mut self,
+        tid: Tid,
         space: SpaceId,
         fault: &Fault,
         registers: &mut Registers,
@@ -199,7 +200,7 @@ impl Sandbox {
             && (fault.signal, fault.code) != (Signal::SIGSEGV.number(), SEGV_PKUERR)
             && let Some(mapping) = self.kernel.mapping_at(space, address)
         {
-            match self.host.resolve(space, fault, &mapping) {
+            match self.host.resolve(space, self.host.queue.ranks.of(tid), fault, &mapping) {
                 Ok(Resolution::Resolved) => return Ok(None),
                 // A program that fills the image, with pages very far apart, would do so on any machine.
                 Ok(Resolution::OutOfMemory) | Err(Error::Image(image::Error::Full)) => {

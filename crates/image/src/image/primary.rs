@@ -145,19 +145,11 @@ impl Image {
         Ok(())
     }
 
-    /// As [`populate`](Self::populate). A program that has read a good part of a granule is probably reading
-    /// all that it inherited, as a child that saves the heap does, so it gets the pages around these too.
-    pub fn populate_around(&mut self, object: ObjectId, range: Range<u64>) -> Result<(), Error> {
-        const GOOD_PART: u64 = GRANULE / PAGE / 8;
-        const AROUND: u64 = 32;
-        self.populate(object, range.clone())?;
-        let page = range.start / PAGE;
-        if self.home(object, page)?.present_pages() >= GOOD_PART {
-            let first = page - page % AROUND;
-            for page in first..first + AROUND {
-                if self.contents.frame(object, page).is_some() {
-                    self.populate(object, page * PAGE..(page + 1) * PAGE)?;
-                }
+    /// As [`populate`](Self::populate), but pages that are all zeros stay holes.
+    pub fn populate_held(&mut self, object: ObjectId, range: Range<u64>) -> Result<(), Error> {
+        for page in self.pages(object, range)? {
+            if self.contents.frame(object, page).is_some() {
+                self.populate(object, page * PAGE..(page + 1) * PAGE)?;
             }
         }
         Ok(())

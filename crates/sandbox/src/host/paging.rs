@@ -19,6 +19,7 @@ use state::{ContentHash, ObjectId};
 use super::Host;
 use super::drafts::Drafts;
 use crate::Error;
+use crate::priority::Rank;
 use crate::windows::{Window, Windows};
 
 /// Half of what the host allows one process by default.
@@ -26,6 +27,8 @@ const MAX_WINDOWS: usize = 32_000;
 const MAX_LENT_BLOBS: usize = 256;
 /// The most that one fault prepares, when the program is going through memory in order.
 const LONGEST_STRIDE: u64 = 64 * PAGE;
+/// What one read gives a background thread, which is probably a child that reads all of the heap, in no order.
+const READ_AROUND: u64 = 64 * PAGE;
 pub(super) const EVERYWHERE: Range<u64> = 0..USER_TOP.0;
 
 #[derive(Default)]
@@ -83,7 +86,13 @@ impl Sweeps {
 
 impl Host {
     /// `mapping` is what the program has at the fault's address.
-    pub fn resolve(&mut self, space: SpaceId, fault: &Fault, mapping: &Mapping) -> Result<Resolution, Error> {
+    pub fn resolve(
+        &mut self,
+        space: SpaceId,
+        rank: Rank,
+        fault: &Fault,
+        mapping: &Mapping,
+    ) -> Result<Resolution, Error> {
         let needed = match (fault.is_write(), fault.is_instruction_fetch()) {
             (true, _) => Protection::WRITE,
             (_, true) => Protection::EXECUTE,
@@ -105,7 +114,12 @@ impl Host {
                     start..start + (pages.end - pages.start)
                 };
                 if !fault.is_write() {
-                    self.image.populate_around(object, in_object(&pages))?;
+                    self.image.populate(object, in_object(&pages))?;
+                    if rank == Rank::Background {
+                        let block = page - page % READ_AROUND;
+                        let around = block.max(window.range.start)..window.range.end.min(block + READ_AROUND);
+                        self.image.populate_held(object, in_object(&around))?;
+                    }
                     return Ok(Resolution::Resolved);
                 }
                 let fits = |pages: &Range<u64>| self.check_room(object, in_object(pages)).is_ok();
