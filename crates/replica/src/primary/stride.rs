@@ -42,7 +42,7 @@ impl Stride {
             self.chances_used = 0;
             if taken >= made || last - stored <= made / 8 {
                 self.spacing = self.spacing * 7 / 8;
-            } else if last - stored > made / 2 {
+            } else if last - stored > made / 2 && taken < made - made / 16 {
                 self.spacing = (self.spacing * 5 / 4).min(LONGEST);
             }
         } else if taken <= made + made / 4 {

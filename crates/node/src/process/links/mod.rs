@@ -40,8 +40,6 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
 const PATIENCE_WITH_SILENCE: Duration = Duration::from_secs(1);
 /// Connections that have not said who they are. The oldest gives way, so strangers block nobody.
 const MAX_ARRIVALS: usize = 32;
-/// Far above what a primary sends unacknowledged. Only repeats to a stopped peer add up to it.
-const MAX_BACKLOG: usize = 256 << 20;
 
 pub(super) struct Links {
     own: NodeId,
@@ -212,7 +210,8 @@ impl Links {
         let Some(peer) = self.peers.get_mut(&to) else { return };
         let (mut parts, urgency) = (message.encode(), message.urgency());
         let twin = peer.send_ahead(now, &mut self.shortcut, urgency, &parts);
-        let Some(link) = peer.link.as_mut().filter(|link| link.connection.backlog() < MAX_BACKLOG) else {
+        let went_ahead = twin.is_some() && urgency == Urgency::InOrder;
+        let Some(link) = peer.link.as_mut().filter(|link| link.has_room(went_ahead)) else {
             return;
         };
         match link.contended_until.filter(|_| twin.is_none()).and_then(|_| link.packer.pack(&parts)) {

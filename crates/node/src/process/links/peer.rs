@@ -12,7 +12,7 @@ use wire::NodeId;
 use wire::tls::{self, Connection};
 
 use super::FIRST_PATIENCE;
-use super::head_start::HeadStart;
+use super::head_start::{ENOUGH_BACKLOG, HeadStart};
 use super::heading::{Arrived, Greeting, Heading};
 use super::packing::{self, Packer};
 use super::pieces::Twin;
@@ -21,6 +21,8 @@ use super::watch::Watch;
 use crate::channel::Life;
 use crate::uplink::{Standing, Turns, Uplink};
 
+/// Far above what a primary sends unacknowledged. Only repeats to a stopped peer add up to it.
+const MAX_BACKLOG: usize = 256 << 20;
 /// A wait for a turn of at least this shows that others want the machine's link too, or that it is slow.
 const TELLING_WAIT: Duration = Duration::from_millis(1);
 const CONTENDED_FOR: Duration = Duration::from_secs(1);
@@ -72,6 +74,12 @@ impl Link {
 
     pub fn is_connected(&self) -> bool {
         rustix::net::getpeername(&self.connection).is_ok()
+    }
+
+    /// Whether to queue another message, which may be epochs that `went_ahead` by the shortcut.
+    pub fn has_room(&self, went_ahead: bool) -> bool {
+        let is_only_warming = went_ahead && !self.watch.is_scrambled();
+        self.connection.backlog() < if is_only_warming { ENOUGH_BACKLOG } else { MAX_BACKLOG }
     }
 
     /// `least` is the smallest backlog of any link.
@@ -126,8 +134,8 @@ impl Peer {
                 link.watch.is_held_up().then(|| shortcut.send(now, to, None, parts))
             }
             (Urgency::InOrder, Some(Link { watch, head_start, .. })) => {
-                let is_early = head_start.covers(now, parts.iter().map(Bytes::len).sum());
-                let takes_shortcut = watch.is_held_up() && (is_early || watch.is_scrambled());
+                let is_early = watch.is_merely_far() && head_start.covers(now);
+                let takes_shortcut = is_early || (watch.is_held_up() && watch.is_scrambled());
                 head_start.last = takes_shortcut.then(|| shortcut.send(now, to, head_start.last, parts));
                 head_start.last
             }

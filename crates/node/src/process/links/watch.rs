@@ -24,6 +24,8 @@ const LITTLE: u64 = 8 << 10;
 const SCRAMBLED_FOR: Duration = Duration::from_secs(1);
 /// On a shorter path, a link is late because of loss, which Reno would make far worse.
 const LONG_PATH: Duration = Duration::from_millis(20);
+/// A round trip that grows at a stroke makes TCP send a few segments again for nothing.
+const FEW_RESENT: u32 = 8;
 const HURRIED_BUFFER: usize = 4 << 20;
 const UNACKNOWLEDGED_LIMIT_MS: u32 = 3000;
 const PROBE_AFTER: Duration = Duration::from_secs(2);
@@ -36,6 +38,8 @@ pub(super) struct Watch {
     scrambled_until: Option<Instant>,
     /// While it hurries: when it was last late.
     late_at: Option<Instant>,
+    /// How many segments had been sent again when it began to hurry.
+    resent_before: u32,
     /// The machine's own congestion control, while Reno stands in for it.
     usual: Option<String>,
 }
@@ -54,6 +58,7 @@ impl Watch {
             moved_at: now,
             scrambled_until: None,
             late_at: None,
+            resent_before: 0,
             usual: None,
         })
     }
@@ -80,6 +85,11 @@ impl Watch {
     /// Whether its packets have lately been overtaking each other.
     pub fn is_scrambled(&self) -> bool {
         self.scrambled_until.is_some()
+    }
+
+    /// Whether it is late although it loses next to nothing, so that the path is long and not full.
+    pub fn is_merely_far(&self) -> bool {
+        self.is_held_up() && self.last.resent.wrapping_sub(self.resent_before) <= FEW_RESENT
     }
 
     /// Its round trip if it is held up, and otherwise too little to matter.
@@ -126,6 +136,7 @@ impl Watch {
         if self.late_at.replace(now).is_some() {
             return Ok(());
         }
+        self.resent_before = self.last.resent;
         // These take privilege. Without it, Linux grows the buffers by itself, more slowly.
         let _ = sockopt::set_socket_send_buffer_size_force(&socket, HURRIED_BUFFER);
         match sockopt::set_socket_recv_buffer_size_force(&socket, HURRIED_BUFFER) {
@@ -175,6 +186,8 @@ fn unclamp_window(socket: impl AsFd) -> io::Result<()> {
 struct Progress {
     written: u64,
     acknowledged: u64,
+    /// In segments.
+    resent: u32,
     /// Whether the peer's window is closed.
     is_shut_out: bool,
     round_trip: Duration,
@@ -199,6 +212,7 @@ impl Progress {
         Ok(Self {
             written: sent + u64::from(info.tcpi_notsent_bytes),
             acknowledged: info.tcpi_bytes_acked,
+            resent: info.tcpi_total_retrans,
             is_shut_out: info.tcpi_unacked == 0
                 && info.tcpi_notsent_bytes > 0
                 && info.tcpi_snd_wnd < info.tcpi_snd_mss,
