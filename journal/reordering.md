@@ -22,6 +22,8 @@ overtaken packet for lost. One connection through a TUN device that delayed or d
 - **Wrong turn.** The link carries a twin of each datagram, in case one is lost. At first the shortcut closed when 32 MiB of twins had
   piled up, and the service then waited behind them. Replacing the link at 4 MiB still left a stall of 20 s, we think after a lost
   datagram. Now the receiver also replaces a link that is behind the datagrams when one of those has been missing for 300 ms.
+  One run in three still stalled, for 13 s. Two changes followed together: a link counts as behind from the first epoch that a datagram
+  brings, and the tunnel accepts a datagram that 8,000 have overtaken, not 2,000. The next 21 runs stalled for 0.3 to 0.8 s.
 
 Test: `lagging::a_primary_whose_packets_overtake_each_other_goes_on_serving_transfers`. A long path that also loses packets still
 carries only about 1 MB/s, and a busy service on it stalls.

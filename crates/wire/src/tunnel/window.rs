@@ -1,13 +1,19 @@
 //! Which datagrams of a session have been seen, so that each is accepted once, in any order.
 
-const WORDS: usize = 32;
+/// Enough for a whole window of epochs that is sent at once, and arrives in any order.
+const WORDS: usize = 128;
 /// How far behind the newest a datagram may arrive. One word of the ring is always being reused.
 const REACH: u64 = (WORDS as u64 - 1) * 64;
 
-#[derive(Default)]
 pub(super) struct ReplayWindow {
     newest: u64,
     seen: [u64; WORDS],
+}
+
+impl Default for ReplayWindow {
+    fn default() -> Self {
+        Self { newest: 0, seen: [0; WORDS] }
+    }
 }
 
 impl ReplayWindow {
@@ -40,8 +46,8 @@ mod tests {
         let mut random = rand::rngs::StdRng::seed_from_u64(1);
         let (mut window, mut seen, mut newest) = (ReplayWindow::default(), HashSet::new(), 0u64);
         for step in 0..200_000 {
-            let ahead = if step % 1000 == 0 { 6000 } else { 20 };
-            let counter = random.random_range(newest.saturating_sub(2500)..newest + ahead);
+            let ahead = if step % 1000 == 0 { 3 * REACH } else { 20 };
+            let counter = random.random_range(newest.saturating_sub(REACH + 500)..newest + ahead);
             assert_eq!(window.admit(counter), counter + REACH >= newest && seen.insert(counter));
             newest = newest.max(counter);
         }

@@ -26,7 +26,7 @@ use wire::{Credentials, NodeId, Role, ServiceId};
 pub(super) use self::heading::Arrived;
 use self::heading::Greeting;
 pub use self::heading::Heading;
-use self::peer::{Link, Peer};
+use self::peer::{Link, Peer, Way};
 pub use self::pieces::Piece;
 pub(super) use self::shortcut::Shortcut;
 use crate::channel::{Life, Verdict};
@@ -282,8 +282,11 @@ impl Links {
 
     /// Adds what has arrived to `arrived`: at most one frame from each connection.
     pub fn receive(&mut self, now: Instant, arrived: &mut Vec<Arrived>) {
-        let early = self.shortcut.receive(now).into_iter().filter(|(node, _)| self.peers.contains_key(node));
-        arrived.extend(early.map(|(node, message)| Arrived::Message(node, message)));
+        for (node, message) in self.shortcut.receive(now) {
+            let Some(peer) = self.peers.get_mut(&node) else { continue };
+            peer.link.iter_mut().for_each(|link| link.note_winner(&message, Way::Shortcut));
+            arrived.push(Arrived::Message(node, message));
+        }
         while let Some(place) = self.arrivals.iter().position(|link| link.readable) {
             let link = self.arrivals.remove(place).expect("it was just found");
             if let Err(cause) = self.receive_opening(link, arrived) {

@@ -32,6 +32,12 @@ const LONGEST_WITHOUT_EPOCHS: usize = 1 << 10;
 /// Datagrams outrun a scrambled link, which is then busy with what has long arrived. A new one has no backlog.
 const MAX_OVERTAKEN: usize = 48 << 20;
 
+#[derive(PartialEq)]
+pub(super) enum Way {
+    Link,
+    Shortcut,
+}
+
 pub(super) struct Link {
     pub connection: Connection,
     pub token: Token,
@@ -46,7 +52,7 @@ pub(super) struct Link {
     pub packer: Packer,
     pub watch: Watch,
     head_start: HeadStart,
-    /// Whether the last epochs that it brought had come by datagram already.
+    /// Whether the last epochs that went both ways came first by datagram.
     is_outrun: bool,
     /// What was last said about checkpoints, by this end and by the peer.
     pub told_checkpointing: bool,
@@ -70,6 +76,13 @@ impl Link {
             told_checkpointing: false,
             peer_is_checkpointing: false,
         })
+    }
+
+    /// A message that went both ways has come, by this one first.
+    pub fn note_winner(&mut self, message: &[u8], way: Way) {
+        if message.len() > LONGEST_WITHOUT_EPOCHS {
+            self.is_outrun = way == Way::Shortcut;
+        }
     }
 
     pub fn is_connected(&self) -> bool {
@@ -166,11 +179,10 @@ impl Peer {
             (Heading::Packed, packed) => arrived.push(Arrived::Message(node, packing::unpack(&packed)?)),
             (Heading::Placement(placement), _) => arrived.push(Arrived::Placement(placement)),
             (Heading::Twin(twin), message) => {
-                let is_first = shortcut.is_first(twin);
-                if message.len() > LONGEST_WITHOUT_EPOCHS {
-                    link.is_outrun = !is_first;
+                if shortcut.is_first(twin) {
+                    link.note_winner(&message, Way::Link);
+                    arrived.push(Arrived::Message(node, message));
                 }
-                arrived.extend(is_first.then_some(Arrived::Message(node, message)));
             }
             (Heading::Checkpointing(is_writing), _) => link.peer_is_checkpointing = is_writing,
             (Heading::Link(Greeting { life, placement, shortcut_port }), _) => {
