@@ -1,5 +1,7 @@
 # The program maps the image, and faults tell us what it writes
 
+Private memory has since moved to [drafts](drafts.md). This is still how shared memory works.
+
 The first design had the program map the image privately, and scanned for dirty pages. But a scan costs by
 address range (0.36 ms for 2 GB), a system call could reach the program's memory only through the host, and
 after `fork` a change to the image shows through the child's private view. We built only the other way: the
