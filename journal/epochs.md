@@ -67,3 +67,11 @@ Opening pages in the stub would save about 6 of the 16 µs, but would hand the p
 way to change memory unseen. Scanning gives no twin, and deltas, undo, `fork` and checkpoints all rest on having the
 old page; it needs either a second copy of the heap or a private mapping that the supervisor can't reach by `memcpy`.
 The second is the design to try next, with the faulting addresses taken from a software perf event in place of a scan.
+
+## A second CPU, again
+
+On the slowest machine that we had (AMD Zen 3), a trap of `dispatch` cost 32 µs and one of Redis 20. Its profile was full of
+wake-ups and TLB flushes across cores. The rule above gave a second thread a CPU once the first had *held* one for 200 µs, which
+under load is always. Now each trap of a serving thread, and the time that the supervisor spends elsewhere, doesn't count
+towards that. On Intel, 64 connections with one request each got 15,700 and 15,200 answers a second, against 13,600 and 11,900.
+Latency at 6,000 requests/s did not change beyond the noise.

@@ -66,6 +66,9 @@ impl Sandbox {
 
     /// Serves only the program, until it is idle or has had its share of the time.
     fn run_undisturbed(&mut self) -> Result<(), Error> {
+        // Threads that make calls have only been waiting while the caller was at work.
+        let returned_at = self.host.read_clock();
+        self.host.queue.extend_solo(returned_at, returned_at - self.left_at);
         let mut now = self.catch_up()?;
         let share = GREATEST_SHARE.min(LEAST_SHARE + self.shortfalls / SHORTFALLS_FOR_ONE_MORE);
         let end = now + (now - self.left_at).min(LONGEST_ABSENCE) * share;

@@ -15,8 +15,10 @@ pub(crate) const TIME_SLICE: Duration = Duration::from_millis(2);
 pub(crate) const FIRST_TIME_SLICE: Duration = Duration::from_millis(20);
 
 /// Threads that make calls all the time gain nothing from running side by side, since one supervisor serves
-/// them all, and lose much to waking other cores. So another CPU is used only when one has been busy this long.
+/// them all, and lose much to waking other cores. So another CPU is used only when one has computed this long.
 const SOLO: Duration = Duration::from_micros(200);
+/// What a serving thread's trap and the little work after it take, on a slow machine. That is not computing.
+const TRAP: Duration = Duration::from_micros(80);
 
 /// A thread's hold on a CPU. It lasts through the calls and faults that don't block it.
 #[derive(Clone, Copy)]
@@ -33,7 +35,8 @@ pub(crate) struct Turn {
 
 pub(crate) struct RunQueue {
     cpus: usize,
-    last_start: Moment,
+    /// When another CPU may be used, beside those that are.
+    solo_ends: Moment,
     pub ranks: Ranks,
     pub allowance: Allowance,
     pub waiting: VecDeque<Tid>,
@@ -46,7 +49,7 @@ impl RunQueue {
     pub fn new(cpus: usize) -> Self {
         Self {
             cpus,
-            last_start: Moment(0),
+            solo_ends: Moment(0),
             ranks: Ranks::default(),
             allowance: Allowance::default(),
             waiting: VecDeque::new(),
@@ -87,10 +90,23 @@ impl RunQueue {
         if gives_way { now.max(self.allowance.resumes) } else { now }
     }
 
+    pub fn note_trap(&mut self, tid: Tid, now: Moment) {
+        self.ranks.note_trap(tid);
+        if self.ranks.of(tid) == Rank::Serving {
+            self.extend_solo(now, TRAP);
+        }
+    }
+
+    /// That much time has gone by without a thread's computing.
+    pub fn extend_solo(&mut self, now: Moment, by: Duration) {
+        let long_ago = Moment(now.0.saturating_sub(SOLO.max(by).as_nanos() as u64));
+        self.solo_ends = (self.solo_ends.max(long_ago) + by).min(now + SOLO);
+    }
+
     /// The next thread to run, if a CPU is free.
     pub fn next(&mut self, now: Moment) -> Option<Tid> {
         let (position, _) = self.next_start(now).filter(|(_, at)| *at <= now)?;
-        self.last_start = now;
+        self.solo_ends = now + SOLO;
         self.waiting.remove(position)
     }
 
@@ -99,7 +115,7 @@ impl RunQueue {
         let line = self.waiting.iter().enumerate().filter(|(_, tid)| !self.benched.contains(tid));
         let mut line = line.map(|(position, &tid)| (position, self.permits(tid, now)));
         let (position, permitted) = line.clone().find(|(_, at)| *at <= now).or_else(|| line.next())?;
-        let at = if self.runs_foreground() { permitted.max(self.last_start + SOLO) } else { permitted };
+        let at = if self.runs_foreground() { permitted.max(self.solo_ends) } else { permitted };
         (self.running.len() < self.cpus).then_some((position, at))
     }
 

@@ -158,7 +158,7 @@ impl Sandbox {
             Stop::Kicked => Some(Trap::Interrupted),
         };
         if stop != Stop::Kicked {
-            self.host.queue.ranks.note_trap(tid);
+            self.host.queue.note_trap(tid, now);
         }
         let has_time = self.host.queue.end_of(&turn).is_none_or(|end| now < end);
         let keeps_turn = !self.is_held() && has_time && self.host.queue.permits(tid, now) == now;
