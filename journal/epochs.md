@@ -48,7 +48,7 @@ limit: 33,000 keys of a million in 27 s, on a busy machine. Raising the allowanc
 half the image to all of it, did not show in that run, which never got so far.
 
 **The rule for cuts** (`node/src/process/pacing.rs`). Output is cut when the program goes idle, or after 500 µs if it
-doesn't. While earlier epochs are in flight, cuts are 500 µs apart. Cuts take at most a quarter of a busy program's time, judged by
+doesn't. If it came while an earlier epoch was in flight, cuts are 800 µs apart (`pacing.md`). Cuts take at most a quarter of a busy program's time, judged by
 the shorter of the last two, so that one hiccup of the machine isn't paid for four times.
 
 ## Cheaper faults

@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 
 /// How long output waits for a program that is still running, which may be about to add to it.
 const LINGER: Duration = Duration::from_micros(500);
-/// The time between cuts while earlier epochs are uncommitted.
-const SPACING: Duration = Duration::from_micros(500);
+/// The time from a cut to the next, if output came while it was uncommitted. Cutting sooner would take
+/// the supervisor's time from the requests that are then to come, and the slowest answers would gain nothing.
+const SPACING: Duration = Duration::from_micros(800);
 /// Each epoch in flight beyond this many doubles that, so that a slow commit doesn't use up the pipeline.
 const EAGER_EPOCHS: usize = 8;
 /// With no output waiting, less than this is not worth an epoch: nobody can tell if it is lost.
@@ -42,6 +43,8 @@ pub(super) struct Pacing {
     /// When the open epoch first had output, and first had enough in it to be shipped without any.
     output_since: Option<Instant>,
     dirty_since: Option<Instant>,
+    /// Whether it had output while an earlier one was in flight, so that requests must be overlapping.
+    overlaps: bool,
     last_pause: Duration,
     /// The program runs until then, or cuts would starve it.
     not_before: Instant,
@@ -56,6 +59,7 @@ impl Pacing {
             last_cut: now,
             output_since: None,
             dirty_since: None,
+            overlaps: false,
             last_pause: Duration::ZERO,
             not_before: now,
         }
@@ -76,7 +80,8 @@ impl Pacing {
         let for_output = self.output_since.map(|since| if open.busy { since + LINGER } else { since });
         let wanted =
             for_output.into_iter().chain(self.dirty_since.map(|since| since + SILENT_EPOCH)).min()?;
-        let spaced = wanted.max(self.last_cut + spacing(open.in_flight));
+        self.overlaps |= open.in_flight > 0;
+        let spaced = if self.overlaps { wanted.max(self.last_cut + spacing(open.in_flight)) } else { wanted };
         Some(if open.busy { spaced.max(self.not_before) } else { spaced })
     }
 
@@ -86,7 +91,7 @@ impl Pacing {
     }
 
     pub fn was_cut(&mut self, now: Instant) {
-        (self.last_cut, self.output_since, self.dirty_since) = (now, None, None);
+        (self.last_cut, self.output_since, self.dirty_since, self.overlaps) = (now, None, None, false);
     }
 
     /// The program goes on, after a cut that stopped it for `pause`.
@@ -98,10 +103,7 @@ impl Pacing {
 }
 
 fn spacing(in_flight: usize) -> Duration {
-    match in_flight {
-        0 => Duration::ZERO,
-        _ => SPACING * (1 << (in_flight / EAGER_EPOCHS).min(6)),
-    }
+    SPACING * (1 << (in_flight / EAGER_EPOCHS).min(6))
 }
 
 #[cfg(test)]
@@ -137,6 +139,9 @@ mod tests {
             pacing.next_cut(start, Open { in_flight: EAGER_EPOCHS, ..OUTPUT }),
             Some(start + 2 * SPACING)
         );
+        assert_eq!(pacing.next_cut(start, OUTPUT), Some(start + SPACING));
+        pacing.was_cut(start + SPACING);
+        assert_eq!(pacing.next_cut(start + SPACING, OUTPUT), Some(start + SPACING));
     }
 
     #[test]
