@@ -23,7 +23,7 @@ trace of a later batch proves that a bad one had been synced: that is damage, an
 very last batch is ambiguous, and a folder that was rolled back or cut short can't be told at all, which is why a
 restarted replica must not trust its disk alone.
 
-**Checkpoints are always full,** once the log is half the image's size. Increments would need chains and merging;
+**Checkpoints are always full** (a copy from a peer need not be: see `lagging-backups.md`), once the log is half the image's size. Increments would need chains and merging;
 we didn't build them. A checkpoint is written in synced steps of 256 KiB, resting as long as each took: 1 GB takes
 5-6 s, and the log's median commit stays at 0.2-0.3 ms.
 

@@ -18,11 +18,21 @@ busy machine: p99 15.4 ms with neither, 8.7 ms with one paused, 10.1 ms with one
 
 Ten minutes of full load are in `make bench`, and have not been run.
 
-## Open: the 3 s promise is broken when the primary dies beside a slow backup
+## Again on AMD
 
-`bench failover --fault kill-beside-slow-backup` delays all that one backup sends by 200 ms, and kills the primary two seconds later. Nothing was
-reset or answered wrongly, but the stall was 13.3 s. An earlier build, with fixed limits on bytes in flight, stalled for 18.3 s.
+A virtual machine with 8 cores, 4,000 requests/s, the worst of two or three runs. Writes still trapped in these builds.
 
-In one traced run the promotion took 2 s, and the new primary then committed nothing for about 3 s more. The benchmark doesn't check that the
-backup still counted as current. The suspect is the host's TCP, which has to carry megabytes over a path that has just become a thousand times
-longer. CUBIC in place of BBR (8e07ec2) gave 10.2 and 8.2 s. That is no cure, and CUBIC fills a receiver's queue, so b743cfc took it out again.
+| | Kill | Pause | Drain |
+|---|---|---|---|
+| `dispatch`, 2 GB, development build, no change to the code | 385 ms | 369 ms | **62 ms** |
+| Redis, 2 GB, release build | 458 ms | | **75 ms** |
+| Redis, 200 MB, release build | 426 ms | | **77 ms** |
+
+So the second of stall above did not come back, and the heap's size hardly matters: the guess about faulting memory in was wrong. That row was built with
+`lto = "off"`, which we later found to make the supervisor far slower. That is the likely cause, but we did not repeat it.
+
+**A drain misses its 50 ms on these processors.** In a profile of three, the handover itself took 7-8 ms, half of it to restore the program. In the next
+60 ms the replica processes used nine tenths of a core, and no function took over 2% of the samples, but for the old program's exit on its own core. It is the
+ordinary cost of traps, paid for a backlog and for cold pages.
+
+**The primary's death beside a slow backup** stalled for 8 to 23 s, and now for 2 s at most: see `lagging-backups.md`.

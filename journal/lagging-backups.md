@@ -21,7 +21,8 @@ Tests: `lagging::a_backup_that_must_copy_saves_only_what_it_missed`, the store's
 | before | 19.1 s | 23.0 s |
 | a late link goes back to slow start | 5.4 s | 6.6 s |
 | the next three fixes | 3.1 s | 4.4 s |
-| a head start by datagram | HEAD1 | HEAD2 |
+| a head start of 6 MiB by datagram (four runs) | 1.7 s | 4.5 s |
+| a longer one, and a receive window that can grow (three runs, and four) | 1.7 s | 2.0 s |
 
 1. **BBR believes its shortest round trip for 10 s,** and keeps a window to suit. CUBIC had been tried, and gave 8-10 s. Now a link that
    takes over 100 ms to have a byte acknowledged switches to Reno with no threshold, and so doubles its window in each round trip. It
@@ -30,10 +31,16 @@ Tests: `lagging::a_backup_that_must_copy_saves_only_what_it_missed`, the store's
    three tries, so both stood and the vote split, every time. It now stands aside once, for 700 ms. Test: `backups_that_are_far_apart_do_not_split_the_vote`.
 3. **Megabytes flowed from the slow backup to the new primary.** With commits of 200 ms a gateway is always asking, and a relayed answer
    could take its traffic from the direct way, with a replay each time. It no longer can while direct answers come.
-4. **Back-pressure allowed 1 MiB in flight,** which is 5 MB/s at 200 ms. The window now allows for a late link's measured round trip.
+4. **Back-pressure allowed 1 MiB in flight,** which is 5 MB/s at 200 ms. The window now allows for a late link's measured round trip,
+   and for what a small epoch takes to commit on a slow disk.
 5. **The link between two backups is idle,** so TCP starts with 14 kB, and takes eight round trips to carry the backlog of a failover. Fewer
-   bytes would gain one round trip for each halving, and Linux has no socket option for the first window. So on a link that is late, the first
-   6 MiB of epochs also go by datagram, with no resending: after any loss, TCP has the rest. The price is that burst, once in a failover.
+   bytes would gain one round trip for each halving, and Linux has no socket option for the first window. So on a link that has turned late, and loses
+   nothing, epochs also go by datagram for three seconds, with no resending. The price is traffic that only the feed's window holds back.
+6. **Setting a socket's receive buffer freezes Linux's limit on its window.** One run in four stayed at 457 kB, so the limit is now set too.
+7. **The head start was first a number of bytes,** 6 and then 32 MiB, and only for an idle link. The test, whose side connections make
+   25 MB/s, failed 1 run in 3: the bytes ran out, and new epochs then waited behind megabytes on the link that had long arrived by datagram.
+   We first blamed the election, and then back-pressure. Now it lasts a time, and the link is given only enough to open its window:
+   five runs of five passed, and the three that we read stalled for at most 2.0 s.
 
 Fixes 2 to 4 were measured only together. Without the `tcp_bbr` module, the first can't clear a threshold that earlier loss has lowered.
 
@@ -53,6 +60,11 @@ program that fills its epochs waits, and the cost to clients is bounded. It does
 and gives up for a minute if 64 ms doesn't help, in which control replaces the backup.
 The first rule, which shortened the spacing by a quarter whenever the backup was within half a second, swung to lags of 1.1 s in a model;
 shortening by an eighth, and only while the lag doesn't grow, held it to 0.3 s. Tests: `epochs_are_spaced_out_*` in `replica`.
+
+**It did not save a backup behind a link of 36 Mbit/s** that two services shared, each with 2 GB at the reference load. The link's queue grew
+until heartbeats were missed, the backup fell out of the log, and its copies were slower than the changes. Clients saw a p99 of 64 and 23 ms,
+and both services stayed `degraded` until the cap was lifted. The cure for that is another machine, but control never gave up on a replica that
+was copying. So after four copies in vain a replica is no longer reported as copying.
 
 ## Drains and checkpoints
 

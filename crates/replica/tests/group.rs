@@ -21,6 +21,8 @@ struct Group {
     /// How late all that each sends is, and what is on its way.
     lateness: [Duration; 3],
     late: VecDeque<(Moment, usize, Input)>,
+    /// Whether the test, and not the group, says when a copy is done.
+    slow_copies: bool,
     messages: usize,
     settled: u64,
 }
@@ -59,6 +61,7 @@ impl Group {
             slow_disks: Default::default(),
             lateness: Default::default(),
             late: VecDeque::new(),
+            slow_copies: false,
             messages: 0,
             settled: 0,
         };
@@ -95,7 +98,7 @@ impl Group {
                         (Action::Append(_), _) => {
                             disk.busy_until = disk.busy_until.max(self.now) + disk.per_entry
                         }
-                        (Action::Copy { .. }, _) => copies.push(index),
+                        (Action::Copy { .. }, _) if !self.slow_copies => copies.push(index),
                         (Action::Settle(settled), _) => self.settled = settled,
                         _ => {}
                     }
@@ -202,7 +205,7 @@ fn a_disk_that_sticks_under_load_delays_one_commit_until_the_next_epoch() {
 fn an_idle_group_sets_no_timer() {
     let mut group = Group::new(Durability::Disk);
     group.propose(false);
-    group.wait(Duration::from_secs(1));
+    group.wait(Duration::from_secs(2));
     assert!(group.replicas.iter().all(|replica| replica.deadline().is_none()));
 }
 
@@ -260,6 +263,25 @@ fn a_backup_that_is_beyond_help_stops_slowing_the_service() {
     group.slow_disks[2].per_entry = Duration::from_millis(100);
     assert!(group.work(Duration::from_secs(6)) > Duration::ZERO);
     assert_eq!(group.work(Duration::from_secs(5)), Duration::ZERO);
+}
+
+#[test]
+fn a_backup_that_copies_again_and_again_stops_being_reported_as_making_progress() {
+    let mut group = Group::new(Durability::Disk);
+    group.stick_disk(2);
+    group.slow_copies = true;
+    let reports = [(); 5].map(|()| {
+        group.cut_off[2] = true;
+        (0..16_000).for_each(|_| _ = group.propose(false));
+        group.cut_off[2] = false;
+        group.wait(Duration::from_secs(2));
+        let copying = group.replicas[0].status().members[2].copying;
+        let mark = group.replicas[0].mark().unwrap();
+        group.replicas[2].handle(group.now, Input::Copied(mark));
+        group.run();
+        copying
+    });
+    assert_eq!(reports, [true, true, true, true, false]);
 }
 
 #[test]

@@ -26,6 +26,9 @@ const SILENCE: Duration = Duration::from_millis(1000);
 const RECENT: Duration = Duration::from_millis(150);
 /// A replica is current while it stores each entry within this time.
 const CURRENT: Duration = Duration::from_secs(1);
+/// A replica that has finished this many copies and is still not current loses ground as fast as it gains it.
+/// It is no longer reported as copying, which would keep control from replacing it.
+const COPIES_IN_VAIN: u32 = 4;
 const BATCH_BYTES: u64 = 1 << 20;
 
 pub(super) struct Feed {
@@ -46,6 +49,7 @@ pub(super) struct Feed {
     pub committed: u64,
     pub round: u64,
     image: ImageState,
+    copies_in_vain: u32,
 
     heard: Option<Moment>,
     /// When the first message was sent that no acknowledgement has followed.
@@ -78,6 +82,7 @@ impl Feed {
             committed: 0,
             round: 0,
             image: ImageState::Whole,
+            copies_in_vain: 0,
             heard: None,
             owed_since: None,
             gone: Gone::default(),
@@ -116,7 +121,7 @@ impl Feed {
     }
 
     pub fn status(&self, local: &Local) -> MemberStatus {
-        let copying = self.image == ImageState::Copying;
+        let copying = self.image == ImageState::Copying && self.copies_in_vain < COPIES_IN_VAIN;
         MemberStatus { node: self.node, voter: self.is_voter(local), current: self.is_current(), copying }
     }
 
@@ -144,6 +149,7 @@ impl Feed {
         if ack.received > self.received || ack.stored > self.stored {
             (self.next_check, self.check_interval) = (None, FIRST_CHECK);
         }
+        self.copies_in_vain += u32::from(self.image == ImageState::Copying && ack.received > self.received);
         self.received = self.received.max(ack.received);
         self.stored = self.stored.max(ack.stored.min(ack.received));
         self.committed = self.committed.max(ack.committed.min(ack.received));
@@ -175,6 +181,7 @@ impl Feed {
             && self.owed_since.is_none_or(|since| now < since + SILENCE);
         let current = self.reachable && self.keeps_up && self.image == ImageState::Whole;
         self.current_since = current.then(|| self.current_since.unwrap_or(now));
+        self.copies_in_vain = if current { 0 } else { self.copies_in_vain };
         self.stride.review(now, last, self.stored);
     }
 

@@ -40,9 +40,10 @@ impl Stride {
             self.spacing /= 2;
         } else if stored >= self.goal {
             self.chances_used = 0;
-            if taken >= made || last - stored <= made / 8 {
+            // A far backup always lags, and its count is a little off in every period.
+            if taken + made / 64 >= made || last - stored <= made / 8 {
                 self.spacing = self.spacing * 7 / 8;
-            } else if last - stored > made / 2 && taken < made - made / 16 {
+            } else if last - stored > made / 2 {
                 self.spacing = (self.spacing * 5 / 4).min(LONGEST);
             }
         } else if taken <= made + made / 4 {
