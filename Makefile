@@ -1,4 +1,4 @@
-.PHONY: deb fixtures simulate build campaign compatibility conformance demo test lint bench disk-use packages
+.PHONY: deb fixtures simulate build campaign compatibility conformance demo test lint bench soak packages
 .PHONY: bench-targets bench-baseline bench-failover bench-crowds bench-endurance bench-fleet bench-programs
 
 build:
@@ -77,8 +77,8 @@ campaign: packages build
 simulate: packages
 	cargo run --locked -p simulator -- --seeds 100000
 
-disk-use: packages build
-	scripts/as-root scripts/disk-use
+soak: packages build
+	scripts/as-root scripts/soak
 
 conformance: packages build
 	scripts/as-root tests/conformance/run cpython

@@ -36,7 +36,7 @@ image's worth of disk all the time, and not only during a checkpoint.
 begins with a roster entry, which in both modes needs the disk, and that entry is worthless on a disk without the image
 beneath it. The price is in `memory` mode with disks that can't keep up: a failover then waits for them.
 
-**Disk use** (`make disk-use`): `dispatch` with 100 MB in each mode, 4,000 requests/s each, for 30 minutes, with 25 ms
+**Disk use** (now part of `make soak`): `dispatch` with 100 MB in each mode, 4,000 requests/s each, for 30 minutes, with 25 ms
 epochs of whole pages. 14.8 million answers were checked; none was wrong, and no connection was reset.
 
 | most on any node, MB | 0-5 min | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
