@@ -67,6 +67,7 @@ impl Sandbox {
         finish(&mut self.host.image, &cut);
         cut.epoch = self.host.image.cut(index);
         self.host.revoke()?;
+        self.host.change_tracking_if_wanted()?;
         Ok(cut)
     }
 

@@ -118,6 +118,12 @@ impl Sandbox {
         self.host.queue.is_empty()
     }
 
+    /// From the next cut on, has every first write trap, so that the program stops right at its dirty mark.
+    /// With drafts it runs faster, but may be megabytes past the mark before the supervisor gets a core.
+    pub fn set_strict(&mut self, strict: bool) {
+        self.host.paging.should_trap_writes = strict;
+    }
+
     pub fn set_dirty_mark(&mut self, bytes: u64) {
         self.announced.dirty &= bytes <= self.dirty_mark;
         self.dirty_mark = bytes;
@@ -167,7 +173,7 @@ impl Sandbox {
     fn next_glance(&self, now: Moment) -> Option<Moment> {
         let pages = self.dirty_mark.saturating_sub(self.dirty_bytes()) / PAGE;
         let time = (TIME_TO_DIRTY_A_PAGE * pages.min(u32::MAX.into()) as u32).max(SHORTEST_GLANCE);
-        (self.host.platform.can_draft() && !self.host.queue.running.is_empty()).then(|| now + time)
+        (self.host.makes_drafts() && !self.host.queue.running.is_empty()).then(|| now + time)
     }
 
     /// Serves the threads that have stopped and the timers that are due, and starts the threads that can run.

@@ -288,6 +288,7 @@ impl Process {
             None => {}
             Some(index) => {
                 self.last_cut = now;
+                program.sandbox().into_iter().for_each(|it| it.set_strict(self.sharing.needs_small_epochs()));
                 let (epoch, bulk) = program.cut(index, &mut self.counters)?;
                 self.sharing.note_cut(now, bulk, epoch.output.len());
                 self.trace.write(|| {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use replica::{MemberStatus, Role};
+use replica::{Holding, MemberStatus, Role};
 use wire::NodeId;
 
 use super::{Part, Process, records};
@@ -45,9 +45,12 @@ impl Process {
     pub(super) fn report(&mut self) -> Result<()> {
         let (status, reporting) = (self.replica.status(), &mut self.reporting);
         reporting.copied.retain(|node, _| status.members.iter().any(|it| it.node == *node && it.copying));
-        if status.role != Role::Primary || status.holding.is_some() {
+        if status.role != Role::Primary {
             self.sharing.forget_program();
+        } else if !matches!(status.holding, None | Some(Holding::CatchingUp)) {
+            self.sharing.note_outage();
         }
+        let throttled_by = self.sharing.throttled_by().filter(|_| status.holding.is_none());
 
         // Others estimate: of the live replicas, all but the one that is being copied to.
         let copies =
@@ -80,7 +83,7 @@ impl Process {
             warming_up: matches!(&self.part, Part::Primary(program, _) if program.is_warming_up),
             handed_over: status.handed_over,
             holding: status.holding.map(|why| why.to_string()),
-            throttled: self.sharing.throttled_by().map(|cause| cause.to_string()),
+            throttled: throttled_by.map(|cause| cause.to_string()),
         };
         if reporting.last.as_ref() != Some(&report) {
             tracing::debug!(?report);

@@ -38,6 +38,9 @@ pub(crate) struct Paging {
     lent_image: Option<LentFile>,
     lent_blobs: FxHashMap<ContentHash, LentFile>,
     sweeps: Sweeps,
+    /// Whether new windows trap writes though they could have drafts, and whether that is wanted.
+    traps_writes: bool,
+    pub should_trap_writes: bool,
 }
 
 /// What came of a page fault.
@@ -144,6 +147,21 @@ impl Host {
         Ok(Resolution::Resolved)
     }
 
+    pub fn makes_drafts(&self) -> bool {
+        self.platform.can_draft() && !self.paging.traps_writes
+    }
+
+    /// Just after a cut, when the image has all that was written, every window can be opened afresh.
+    pub fn change_tracking_if_wanted(&mut self) -> Result<(), Error> {
+        let wanted = self.paging.should_trap_writes;
+        if std::mem::replace(&mut self.paging.traps_writes, wanted) != wanted {
+            for space in self.spaces.keys().copied().collect::<Vec<_>>() {
+                self.unmap_on_host(space, EVERYWHERE)?;
+            }
+        }
+        Ok(())
+    }
+
     fn open_window(&mut self, space: SpaceId, page: u64, mapping: &Mapping) -> Result<Window, Error> {
         self.make_room_for_window()?;
         let mut range = mapping.range.start.0..mapping.range.end.0;
@@ -166,8 +184,7 @@ impl Host {
             execute: mapping.protection.contains(Protection::EXECUTE),
         };
         let is_private = mapping.backing == Backing::Object(space.object());
-        let window =
-            Window { range, shows, is_drafted: is_private && access.write && self.platform.can_draft() };
+        let window = Window { range, shows, is_drafted: is_private && access.write && self.makes_drafts() };
         let on_host = platform::Mapping {
             range: window.range.clone(),
             file,

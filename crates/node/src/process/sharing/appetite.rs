@@ -51,6 +51,8 @@ pub(super) struct Verdict {
     pub throttled_by: Option<Bottleneck>,
     pub heavy: bool,
     pub always_waits: bool,
+    /// It has had so little of this machine that one large epoch would hold its output for seconds.
+    pub needs_small_epochs: bool,
 }
 
 #[derive(Default)]
@@ -83,6 +85,11 @@ impl Appetite {
         self.period.packets += packets as u64;
     }
 
+    /// Starts a period afresh, and lets the last verdict stand.
+    pub fn skip(&mut self) {
+        (self.waiting, self.period) = Default::default();
+    }
+
     /// `lost` is asked once in a period, for the time that the program has gone without a core by giving way.
     pub fn verdict(&mut self, now: Instant, lost: impl FnOnce() -> Duration) -> Verdict {
         let length = now - *self.period.start.get_or_insert(now);
@@ -106,8 +113,15 @@ impl Period {
         let ran = length.saturating_sub(waited).as_secs_f64();
         let Bulk { for_a_second, for_a_packet } = if last.heavy { HEAVY_UNTIL } else { HEAVY_FROM };
         let plenty = (for_a_second * ran).max(for_a_packet * self.packets as f64);
-        let (heavy, always_waits) = (self.bulk as f64 > plenty, waited >= NEARLY_ALL);
-        Verdict { throttled_by: cause.filter(|_| is_throttled), heavy, always_waits }
+        let (throttled_by, always_waits) = (cause.filter(|_| is_throttled), waited >= NEARLY_ALL);
+        // It may have waited too long to cut any epoch.
+        let heavy = self.bulk as f64 > plenty || last.heavy && always_waits;
+        let needs_small_epochs = match throttled_by {
+            Some(Bottleneck::Link | Bottleneck::Neighbours) => always_waits || last.needs_small_epochs,
+            Some(Bottleneck::Backups) => last.needs_small_epochs,
+            None => false,
+        };
+        Verdict { throttled_by, heavy, always_waits, needs_small_epochs }
     }
 }
 
@@ -136,8 +150,14 @@ mod tests {
 
     #[test]
     fn a_program_that_dirties_much_for_few_answers_is_heavy_even_once_it_is_slowed() {
-        let seconds = [(0, 400, 20), (0, 5, 20), (950, 2, 20), (0, 1, 20)];
+        let seconds = [(0, 400, 20), (0, 5, 20), (950, 0, 20), (0, 1, 20)];
         assert_eq!(verdicts(seconds).map(|it| it.heavy), [true, true, true, false]);
+    }
+
+    #[test]
+    fn epochs_are_kept_small_from_when_it_does_little_but_wait_until_it_is_not_throttled() {
+        let seconds = [500, 900, 300, 0].map(|millis| (millis, 2, 20));
+        assert_eq!(verdicts(seconds).map(|it| it.needs_small_epochs), [false, true, true, false]);
     }
 
     #[test]

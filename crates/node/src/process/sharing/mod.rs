@@ -55,7 +55,11 @@ impl Sharing {
         self.give_way(false)
     }
 
-    /// The program is not running here, so what it waits for says nothing.
+    /// While a service lacks its majority, what its program waits for says nothing.
+    pub fn note_outage(&mut self) {
+        self.appetite.skip();
+    }
+
     pub fn forget_program(&mut self) {
         (self.appetite, self.verdict) = Default::default();
     }
@@ -101,6 +105,10 @@ impl Sharing {
 
     fn is_heavy(&self) -> bool {
         self.verdict.heavy || self.heard_at.is_some()
+    }
+
+    pub fn needs_small_epochs(&self) -> bool {
+        self.verdict.needs_small_epochs
     }
 
     pub fn gets_fewer_turns(&self) -> bool {
