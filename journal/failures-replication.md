@@ -12,6 +12,8 @@ Seed numbers aren't given, because any change to the code changes what a seed do
 | The same, under a one-way partition | Grants came by one way while the client's bare ACKs left by a dead one | Only an answer ends a search, and ACKs from during it are sent again | |
 | The same, once in 20,000 seeds, after a partial partition | The client's ACK was lost just *before* the search began, and the service had backed off | The gateway keeps each connection's last ACK, and replays it too. One that comes twice starts a search | `a_new_way_to_the_primary_gets_*`, `a_bare_ack_that_comes_twice_*` |
 | The same in 18 seeds of 20,000, caused by that fix | The grant that ended a search swept the old ACKs away before they were replayed | Replay first | |
+| The same, once in 100,000 seeds, when a primary could send only through a backup | Of a burst, the first hundred packets took the dead way. A gateway reports on its last 32, and older ones counted as let out | Not if they took another way than the latest | |
+| A replica that had been replaced never left (1 seed in 100,000) | As a deposed primary it had an uncommitted roster, with a higher index than the one that dropped it, and took that for a later seat | A dismissal says its term | |
 | A woken gateway lost its replay | It went to a relay that had left, and wasn't repeated on the direct way | Replay on every change of way | |
 | No primary ever again, with all three up (1 seed in 20,000) | A rally's winner restarted before the others had its roster. It took them for a live majority; they had no vote to use | Each replica says whether it could win an election, and the rally goes ahead if none could | |
 | The same, caused by that fix | A voter counted on the vote of a node that had retired | Silent nodes stop counting after 700 ms | |

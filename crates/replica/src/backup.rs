@@ -208,12 +208,15 @@ impl Replica {
         self.local.send_to_node(following.leader.node, Body::FromGateway { gateway, message });
     }
 
-    pub(crate) fn on_dismiss(&mut self, generation: u64, index: u64) {
+    pub(crate) fn on_dismiss(&mut self, term: Term, generation: u64, index: u64) {
         let local = &mut self.local;
         let wanted_since = local.desired.as_ref().is_some_and(|desired| {
             desired.generation >= generation && desired.members.contains(&local.config.node)
         });
-        let seated_since = local.is_voter() && local.log().roster_index() >= index;
+        // A later roster from an earlier term was never committed, and now can't be.
+        let own_index = local.log().roster_index();
+        let is_void = own_index > local.consensus.committed() && local.log().term(own_index) < Some(term);
+        let seated_since = local.is_voter() && own_index >= index && !is_void;
         if !wanted_since && !seated_since && self.primary.is_none() {
             local.actions.push_back(Action::Retire);
         }

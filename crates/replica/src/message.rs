@@ -65,8 +65,9 @@ pub(crate) enum Body {
         witness: bool,
         leases: Duration,
     },
-    /// The roster at `index`, made for placement `generation`, is complete without the receiver.
+    /// The roster at `index`, made for placement `generation`, is complete without the receiver, says the primary of `term`.
     Dismiss {
+        term: Term,
         generation: u64,
         index: u64,
     },

@@ -221,7 +221,7 @@ impl Replica {
             Body::Hello(hello) => self.on_hello(now, from, *hello),
             Body::Rally { term, last } => self.on_rally(now, from, term, last),
             Body::Rallied { term, witness, leases } => self.on_rallied(now, from, term, witness, leases),
-            Body::Dismiss { generation, index } => self.on_dismiss(generation, index),
+            Body::Dismiss { term, generation, index } => self.on_dismiss(term, generation, index),
             Body::FromGateway { gateway, message } => {
                 if let Some(primary) = &mut self.primary {
                     primary.on_gateway(now, &mut self.local, gateway, Some(node), message);

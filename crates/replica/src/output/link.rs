@@ -32,6 +32,7 @@ pub(super) type Way = Option<NodeId>;
 struct Sent {
     serial: u64,
     at: Moment,
+    way: Way,
     packet: Released,
     /// The gateway has admitted later packets, and not this one.
     skipped: bool,
@@ -96,15 +97,25 @@ impl Link {
         let body = OutboundBody::Packet { serial: self.serial, packet: packet.bytes().clone() };
         // A bare ACK too: it may be a probe, and the only packet that could show that this gateway is gone.
         if self.unconfirmed.len() < MAX_UNCONFIRMED {
-            self.unconfirmed.push_back(Sent { serial: self.serial, at: now, packet, skipped: false });
+            self.unconfirmed.push_back(Sent {
+                serial: self.serial,
+                at: now,
+                way: self.way,
+                packet,
+                skipped: false,
+            });
         }
         body
     }
 
     pub fn note_admitted(&mut self, admitted: Admitted) {
+        // A packet that is too old to tell of has arrived, presumably, if it took the same way as the latest.
+        let latest = self.unconfirmed.binary_search_by_key(&admitted.latest, |sent| sent.serial);
+        let good_way = latest.ok().map(|place| self.unconfirmed[place].way);
         let mut place = 0;
         while let Some(sent) = self.unconfirmed.get_mut(place).filter(|sent| sent.serial <= admitted.latest) {
-            sent.skipped = admitted.contains(sent.serial).map_or(sent.skipped, |contained| !contained);
+            let is_doubtful = sent.skipped || good_way.is_some_and(|way| way != sent.way);
+            sent.skipped = admitted.contains(sent.serial).map_or(is_doubtful, |contained| !contained);
             if sent.skipped {
                 place += 1;
             } else {

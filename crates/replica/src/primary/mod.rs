@@ -269,7 +269,7 @@ impl Primary {
         let generation = local.placement().map_or(generation, |desired| desired.generation);
         let leavers: Vec<_> = self.feeds.extract_if(.., |feed| !feed.belongs(local)).collect();
         for member in leavers.iter().filter_map(Feed::member) {
-            local.send(member, Body::Dismiss { generation, index });
+            local.send(member, Body::Dismiss { term: local.term(), generation, index });
         }
     }
 
