@@ -85,16 +85,18 @@ fn measure(redis: &Redis, arguments: &Arguments) -> Result<Save> {
     redis.save()?;
     let (seconds, rate) = (start.elapsed().as_secs_f64(), meter.read()?.received_bytes_per_second);
     let latency = checked(load)?.total.latency;
-    let folder = match arguments.native {
-        true => cluster.folder(native::SERVER),
-        false => cluster.fetch("/dump.rdb")?,
+    let file_bytes = match arguments.native {
+        true => {
+            cluster.folder(native::SERVER).join("dump.rdb").metadata().context("Redis left no file")?.len()
+        }
+        false => cluster.size_of("/dump.rdb")?,
     };
     Ok(Save {
         native: arguments.native,
         heap_bytes: arguments.heap,
         seconds,
         latency,
-        file_bytes: folder.join("dump.rdb").metadata().context("Redis left no file")?.len(),
+        file_bytes,
         bytes_to_a_backup: ((rate - usual_rate) * seconds) as u64,
     })
 }

@@ -3,8 +3,9 @@
 use std::net::Ipv4Addr;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 use std::time::{Duration, Instant};
-use std::{fs, thread};
+use std::{fs, io, thread};
 
 use anyhow::{Context, Result, ensure};
 use control::health::State;
@@ -135,10 +136,13 @@ impl Cluster {
         Ok(options.program.target(self.status_of(name)?.address))
     }
 
-    /// Copies a file out of the service, and returns the folder that it is in.
-    pub fn fetch(&self, path: &str) -> Result<PathBuf> {
-        self.order(&["cp", &format!("{NAME}:{path}"), "."])?;
-        Ok(self.scratch().to_owned())
+    /// The length of an archive of one of the service's files, which is a kilobyte or two more than the file's.
+    pub fn size_of(&self, path: &str) -> Result<u64> {
+        let mut cp =
+            self.command().args(["cp", &format!("{NAME}:{path}"), "-"]).stdout(Stdio::piped()).spawn()?;
+        let size = io::copy(&mut cp.stdout.take().expect("it was piped"), &mut io::sink())?;
+        ensure!(cp.wait()?.success(), "can't read {path}");
+        Ok(size)
     }
 
     pub fn status(&self) -> Result<ServiceStatus> {
