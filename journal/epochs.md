@@ -45,7 +45,8 @@ it grows only after eight shortfalls in a row.
 are now ranked (`sandbox/src/priority.rs`), and one that has neither blocked nor used the network for 1,000 traps gives way
 to those that serve clients, but for a tenth of the time: p99 33 ms. The price is a slow save while the service is near its
 limit: 33,000 keys of a million in 27 s, on a busy machine. Raising the allowance for pages that a child has merely read, from
-half the image to all of it, did not show in that run, which never got so far.
+half the image to all of it, did not show in that run, which never got so far. ([Later](background-work.md), the share was counted
+otherwise.)
 
 **The rule for cuts** (`node/src/process/pacing.rs`). Output is cut when the program goes idle, or after 500 µs if it
 doesn't. If it came while an earlier epoch was in flight, cuts are 800 µs apart (`pacing.md`). Cuts take at most a quarter of a busy program's time, judged by

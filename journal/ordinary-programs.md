@@ -42,6 +42,15 @@ At first Redis's units ran one after another against one server, and never got t
 suite's ten minutes, once on `SYNC` and once waiting for a rewrite of its log. We didn't find why, though we did see a child
 asleep on a delay that tests configure. Each unit now has a fresh server, several run at once, and the whole takes six minutes.
 
+On an 8-core machine, with drafts, the whole took 16 minutes besides libuv's minute and a half:
+
+| cases that pass natively | sandboxed | with restores or failovers |
+|---|---|---|
+| CPython, 4,663 (this kernel has UDP-Lite, which is most of the difference) | 4,544 | 4,543 |
+| libuv, 398 | 398 | 398 |
+| Open POSIX, 1,363 | 1,357 | 1,356 |
+| Redis, 1,869 | | 1,868, over 98 failovers |
+
 ## Looking for what an old server needs
 
 We went through the partial and refused calls, asking of each whether a server from 2005 might use it. That gave TCP's urgent
