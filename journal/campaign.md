@@ -38,7 +38,7 @@ passed alike (17 faults each). The 26 rounds with only two light services had on
 Twenty virtual machines (AMD EPYC, 8 cores, real disks) each played one round at a time, with the default settings. Machine *k*
 (5 to 24) began at seed 1000*k*, and went up by 10 for each round. Each later build began again at the same seeds; the middle one ran on 14 machines. Every round is counted.
 
-| | b743cfc | the same, with `REST` at 2 ms | adf86d2, the last |
+| | b743cfc | the same, with `REST` at 2 ms | adf86d2 |
 |---|---|---|---|
 | faults, rounds | 3,059 in 120 | 1,121 in 44 | 2,450 in 96 |
 | answers, packets checked | 23.2 M, 83.3 M | 8.3 M, 29.6 M | 18.3 M, 65.2 M |
@@ -53,8 +53,8 @@ Twenty virtual machines (AMD EPYC, 8 cores, real disks) each played one round at
 **Needless failovers** were two changes that met. Heartbeats were read only every 20 ms (`REST`), and one that is read 10 ms late
 counts as late. Changing that constant alone, in the binary, confirmed it. adf86d2 has 4 ms.
 
-**The 3 s promise is still broken,** mostly by faults that overlap or follow each other closely. These are all the breaches, as seed and seconds
-while servable; a star marks the last build. None is fixed, and the causes are read from the faults and from some rounds' logs, not from experiments.
+**The 3 s promise was still broken,** mostly by faults that overlap or follow each other closely. These are all the breaches, as seed and seconds
+while servable; a star marks adf86d2. The causes were read from the faults and from some rounds' logs, not from experiments.
 
 | what happened | rounds |
 |---|---|
@@ -69,3 +69,17 @@ while servable; a star marks the last build. None is fixed, and the causes are r
 
 One `no-crash` finding, at b743cfc (5050): a supervisor that had been stopped for 10 s found a host process of its sandbox killed, and
 restarted. No client noticed. The round itself had killed it, 0.1 s into the stop: see `failures-campaign.md`.
+
+## After mending those
+
+`failures-campaign.md` and `lagging-backups.md` have the causes. The same kind of machines then ran test builds with fresh seeds. Of seven, four had the
+default settings, two drew mostly faults of links and gateways, and one had two `dispatch` services of 200 MB at 4,000 requests/s. The builds
+changed as other work came in, so this is no check of one commit. The first column's three machines began by repeating twelve seeds that had failed.
+
+| | f648f77, before | from the first build with drafts and the fixes, to 4ac8c64 |
+|---|---|---|
+| faults, rounds | 1,528 in 60 | 1,780 in 70 |
+| failovers (without a cause) | 890 (18) | 1,090 (2) |
+| rounds with a stall over 3 s | 7 | 2: 3.1 and 4.3 s, each after about 3 to 5 s with no gateway at all |
+
+The other 68 rounds' longest stalls were 0.8 to 2.3 s. No other promise was broken in any round.

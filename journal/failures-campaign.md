@@ -63,6 +63,8 @@ Test: `lagging::a_link_is_dialled_soon_after_a_long_one_way_partition`.
   One gateway was paused and the other killed, so for 3.3 s there was none. A client sent its request again after 0.2, 0.7, 1.5 and
   3.2 s, all to the dead one, and next after 6.5 s. The service had never seen those bytes, so it had nothing to acknowledge or
   replay. [Nothing safe](client-timers.md) makes Linux send sooner.
+- **Redis's saving child took 13 to 33 s** with 200 MB at 4,000 requests/s, on eight cores shared with a whole cluster. It keeps
+  open the connections that Redis closes meanwhile, as on Linux, so their ends came that late. No fault was involved.
 - **Stalls of 3 to 15 s on a host with no CPU to spare** (over 90% CPU pressure), most with no fault on the service's machines. Epochs kept
   committing, at 5 to 100 a second, and the program crawled. Most were in the programs that fork: the Python store, and Redis, whose
   saving child kept a closed connection open for 5.9 s.
