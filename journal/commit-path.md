@@ -57,3 +57,7 @@ and the other replicas' writes waited too; four checkpoints of 1 GB brought 40. 
 
 **Idle.** Redis wakes ten times a second and reads a file in `/proc`. With every cache cold that cost 0.58-0.67% of a core in all,
 against a target of 0.5. Nine tenths of the primary's part went on serving those calls, and each backup took 0.02-0.03%.
+
+**Open: the first seconds after 1 GB is loaded.** In two tries the first of three runs of 6 s had p99 of 9 and 13 ms, and the
+later ones 2.3-5.9; a third try's worst run had 60. In the one that we traced by the second, a replica was writing a checkpoint, in gentle steps, and one flush in twenty took
+4 ms; the next checkpoints did no such harm. We suspect blocks that the virtual disk had never held, and have not shown it.

@@ -25,3 +25,6 @@ On AMD the first two rows had p50 of 1237, 1115 and 1368, 1316, and p99 of 2488,
 
 **Chosen:** the second, for its fewer epochs at the same p99. A client that waits for each answer never overlaps itself, so it is not held to 1,250 a
 second, as it would be by a fixed gap. The smaller share looked best here, but at 9,000 requests/s it took p99 from 3.9 ms to 4.9 and 5.6.
+
+Later that AMD machine was short of its host's cores. Three runs of Redis each, in turns, then gave p99 of 6.5-8.1 ms for the first
+row and 5.0-6.0 for the second, on 1.80 cores and 1.68.
