@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use control::health::State;
-use lab::dev::{Layout, Machine};
+use lab::dev::{Action, Layout, Machine};
 use lab::load::Plan;
 use rustix::thread::sched_getaffinity;
 
-use crate::harness::{TestCluster, assert_unharmed, await_value, light_load};
+use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
 
 const OFFENDERS: usize = 3;
 /// An offender's 8 MiB, the allowance of 32 MiB, and as much again for the process and its buffers.
@@ -69,4 +69,17 @@ fn a_heavy_service_keeps_to_half_of_the_cores_only_while_a_light_one_has_clients
     assert_eq!(cores_of("light"), [all].into());
     assert_unharmed(load);
     await_value(|| cores_of("heavy"), |cores| *cores == [all].into());
+}
+
+/// Throttling changes how its writes are found. `dispatch` aborts if one of its background writes is lost.
+#[test]
+fn a_throttled_program_is_whole_on_its_backups() {
+    let cluster = TestCluster::with(Layout { nodes: 3, link_mbit: Some(100), ..Layout::default() });
+    let flags = "--heap 1M --dirty-rate 400M --dirty-pattern random --dirty-region 2M";
+    let target = cluster.run_dispatch("offender", "", flags);
+    let load = cluster.load(&[target], Plan { rate: 20, connections: 2, ..light_load() });
+    let primary = await_value(|| cluster.status("offender"), |status| status.throttled.is_some()).primary;
+    load.wait_for_answers(60).unwrap();
+    cluster.lab.fault(Action::Kill, &[machine(primary.unwrap()).into()]).unwrap();
+    assert_unharmed(load);
 }
