@@ -25,14 +25,22 @@ showed the child running on the supervisor's own core. With a 60 MB heap:
 
 We kept the other core, with the share above, and dropped the bursts.
 
-**The file was 40 MiB, so was the heap shipped again?** No: a fork travels as an operation. Without compression, a 500 MiB heap
-made a file of 337 MiB, and a backup got 408 MiB more than usual. The rest is Redis's compressor, which rewrites 256 words of a
+**The file was 40 MiB, so was the heap shipped again?** No: a fork travels as an operation. Without compression a backup
+gets no more than the file. The rest is Redis's compressor, which rewrites 256 words of a
 256 KiB table for each value. Every epoch ships those, so the shorter the epochs, the more bytes. Avoiding it would take epochs that
 leave out a process that clients haven't heard from, and so knowing which of the kernel's state that process has touched. Not built.
 
+At 2 GB, with a file of 1,386 MiB. One backup kept its files in memory, since three replicas' logs filled the machine's disk.
+
+| | the save takes | p50 | p99 | longest wait, ms | MiB more than usual to a backup |
+|---|---|---|---|---|---|
+| native | 19 s | 0.08 | 0.34 | 67 | |
+| Understudy | 210 s | 13.7 | 33.6 | 71 | 8,566 |
+| Understudy, `rdbcompression no` | 127 s | 2.5 | 9.5 | 29 | 1,345 |
+
 ## Java: missed
 
-Natively p99 is 0.23 ms, and no long pause fell within the run. Ours is 515 ms, all of it the collector's pauses: 130-600 ms every
+Natively p99 is 0.2-0.3 ms, and the longest wait 30. Ours is 515 ms, all of it the collector's pauses: 130-600 ms every
 14 s. The load leaves about one live value in each page of the nursery, and moving it writes to that page. So a pause costs every page
 of the nursery once more, at 15-20 µs for the fault, the scan, the comparison and the shipping. The profile of that is flat. p99 within
 20 ms needs pauses to take under 1% of the time, and so under 6 µs a page.
@@ -59,4 +67,5 @@ are a quarter of it either way, and look-ups in the kernel's tables go from 2% t
 hiccup. With 64 pipelined connections a backlog is served several requests to a `read`; with 1,000, each request still costs two traps.
 
 We suspected a convoy behind a thread that a cut had stopped with a lock held, and let such a thread keep its place in line:
-p99 of 24 and 42 ms, against 15 and 20 without.
+p99 of 24 and 42 ms, against 15 and 20 without. Then we suspected the second CPU, and kept it unused while the first thread
+was sending and receiving: 60 and 115 ms against 63 and 69, on a slow machine. Neither was kept.
