@@ -24,7 +24,7 @@ impl Image {
         self.check(&ops)?;
 
         ops.into_iter().for_each(|op| self.perform(op));
-        self.reach(index);
+        self.reach_by_epoch(index);
         self.settled = index;
         Ok(())
     }

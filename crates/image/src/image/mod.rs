@@ -26,6 +26,8 @@ pub struct Image {
     contents: Contents,
     index: u64,
     settled: u64,
+    /// The last two epochs in a row whose indexes had others between them.
+    leap: Range<u64>,
     open: OpenPages,
     copies: Copies,
     outbox: Outbox,
@@ -39,6 +41,7 @@ impl Image {
             contents: Contents::new(Arena::new()?, Role::Live),
             index: 0,
             settled: 0,
+            leap: 0..0,
             open: OpenPages::default(),
             copies: Copies::default(),
             outbox: Outbox::default(),
@@ -127,6 +130,17 @@ impl Image {
         Export::new(view, since, self.settled)
     }
 
+    /// What to export since, for a receiver that has the log up to `entry`, which need not be an epoch.
+    /// Changes are stamped from the epoch before them, so it is no later than the receiver's last one.
+    pub(crate) fn since_for(&self, entry: u64) -> u64 {
+        match entry.min(self.settled) {
+            entry if entry >= self.leap.end => entry,
+            entry if entry >= self.leap.start => self.leap.start,
+            // It may lie in a leap that has been forgotten.
+            _ => 0,
+        }
+    }
+
     /// Returns to the last settled state, abandoning unsettled epochs or an unfinished import.
     /// The program's processes must be gone.
     pub fn roll_back(&mut self) {
@@ -145,6 +159,13 @@ impl Image {
         self.contents.vacated.clear();
         let homes = self.contents.granules.values_mut().filter_map(|granule| granule.home.as_mut());
         homes.for_each(|home| home.mapped = false);
+    }
+
+    fn reach_by_epoch(&mut self, index: u64) {
+        if index > self.index + 1 {
+            self.leap = self.index..index;
+        }
+        self.reach(index);
     }
 
     fn reach(&mut self, index: u64) {

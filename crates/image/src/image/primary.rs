@@ -263,7 +263,7 @@ impl Image {
         self.contents.vacated.clear();
         self.copies.trim(&mut self.contents);
         let epoch = self.outbox.cut(self.index, index);
-        self.reach(index);
+        self.reach_by_epoch(index);
         epoch
     }
 

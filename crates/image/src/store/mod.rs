@@ -267,7 +267,7 @@ impl Store {
     /// are part of that image's past, so it costs what changed after them.
     pub fn install(&mut self, mark: Mark, basis: u64, image: &Image) {
         self.send_records(None);
-        let changes = Box::new(image.export(basis.min(image.settled_index())));
+        let changes = Box::new(image.export(image.since_for(basis)));
         self.send(Job::Install(mark, changes));
     }
 

@@ -38,8 +38,8 @@ impl Machine {
         self.set_fault("");
         let (wake, news) = mpsc::channel();
         let options = Options { blobs, fault_file: Some(self.0.path().join("fault")), next_turn: None };
-        let (store, recovered) =
-            Store::open(&self.folder(), options, |entry| Some(entry.bytes), move || _ = wake.send(()))?;
+        let epoch_in = |entry: Entry| Some(entry.bytes).filter(|bytes| !bytes.is_empty());
+        let (store, recovered) = Store::open(&self.folder(), options, epoch_in, move || _ = wake.send(()))?;
         Ok((Running { store, news }, recovered))
     }
 
@@ -340,6 +340,34 @@ fn installing_an_image_writes_only_what_changed_after_the_basis() {
     let Recovered { image: recovered, mark: at, entries, .. } = machine.start().1;
     assert_eq!((at, entries), (mark(9), Vec::new()));
     assert!(recovered.export(0).eq(image.export(0)));
+}
+
+#[test]
+fn an_increment_is_whole_whichever_entries_around_its_basis_are_no_epochs() {
+    const HEAP: ObjectId = ObjectId(1);
+    let (mut primary, mut backup) = (Image::new().unwrap(), Image::new().unwrap());
+    primary.create(HEAP).unwrap();
+    primary.write(HEAP, 0, &[0xff; 1 << 20]).unwrap();
+    let log = Vec::from_iter((1..=9).map(|index| {
+        if [2, 5, 6].contains(&index) {
+            return Entry { index, term: 1, bytes: Default::default() };
+        }
+        primary.write(HEAP, index << 12, &[index as u8]).unwrap();
+        let epoch = primary.cut(index);
+        primary.settle(index);
+        backup.apply(index, &epoch).unwrap();
+        Entry { index, term: 1, bytes: epoch.into() }
+    }));
+    for (image, basis) in [&primary, &backup].into_iter().flat_map(|it| (1..9).map(move |basis| (it, basis)))
+    {
+        let machine = Machine::new();
+        let (mut running, _) = machine.start();
+        log[..basis].iter().for_each(|entry| running.store.append(entry.clone()));
+        running.store.install(mark(9), basis as u64, image);
+        running.sync().unwrap();
+        drop(running);
+        assert!(machine.start().1.image.export(0).eq(image.export(0)), "on basis {basis}");
+    }
 }
 
 #[test]
