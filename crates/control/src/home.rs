@@ -117,7 +117,7 @@ impl Home {
 
     /// Fills `into` with all that one daemon or operator needs.
     pub fn issue(&self, holder: Identity, machine: Option<&MachineConfig>, into: &Home) -> Result<()> {
-        let (cluster, revoked) = (self.cluster()?, Revoked::in_folder(&self.credentials_folder()).holders());
+        let (cluster, revoked) = (self.cluster()?, Revoked::in_folder(&self.credentials_folder()).holders()?);
         ensure!(!revoked.contains(&holder), "{holder} has been revoked for good: choose another name");
         let authority = self.authority()?;
         let addresses: Vec<IpAddr> = machine.iter().map(|machine| machine.listen.ip()).collect();

@@ -99,8 +99,10 @@ pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Rou
             };
             // At each call, since a connection can be kept open for ever.
             let check = middleware::from_fn(move |request, next: Next| {
-                let is_revoked = list.contains(peer);
-                async move { if is_revoked { Err(revoked(peer)) } else { Ok(next.run(request).await) } }
+                let holders = list.holders().map_err(anyhow::Error::from);
+                async move {
+                    if holders?.contains(&peer) { Err(revoked(peer)) } else { Ok(next.run(request).await) }
+                }
             });
             converse(stream, routes.layer(check).layer(Extension(peer))).await
         }

@@ -72,7 +72,10 @@ impl Credentials {
         let authority = read(&folder.join(Self::AUTHORITY_FILE))?;
         let Self(parts, _) =
             Self::from_pem(authority, read(&folder.join(Self::CERTIFICATE_FILE))?, read(&key)?)?;
-        Ok(Self(parts, Revoked::in_folder(folder)))
+        // A list that can't be read would turn every peer away, and not say why.
+        let revoked = Revoked::in_folder(folder);
+        revoked.holders()?;
+        Ok(Self(parts, revoked))
     }
 
     pub fn save(&self, folder: &Path) -> Result<(), CredentialsError> {
@@ -163,7 +166,7 @@ impl Credentials {
         let identity = verify_certificate(&self.0.roots, &certificate, UnixTime::now()).ok()?;
         let signer = EndEntityCert::try_from(&certificate).ok()?;
         signer.verify_signature(ECDSA_P256_SHA256, message, signature).ok()?;
-        (!self.revoked().contains(identity)).then_some(identity)
+        (!self.revoked().may_contain(identity)).then_some(identity)
     }
 }
 

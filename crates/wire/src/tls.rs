@@ -322,7 +322,7 @@ impl Connection {
     fn admit(&mut self, hello: &[u8]) -> Result<(), Error> {
         let certificate = self.tls.peer_certificates().and_then(<[_]>::first);
         let peer = certificate.and_then(Identity::of).ok_or(Error::Garbled)?;
-        if !self.roles.contains(&peer.role()) || self.revoked.contains(peer) {
+        if !self.roles.contains(&peer.role()) || self.revoked.may_contain(peer) {
             return Err(Error::Forbidden(peer));
         }
         let (version, route) = hello.split_first_chunk().ok_or(Error::Garbled)?;

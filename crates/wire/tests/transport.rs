@@ -40,6 +40,19 @@ fn credentials_are_private_and_survive_adding_a_holder() {
 }
 
 #[test]
+fn a_list_of_the_revoked_that_cannot_be_read_clears_nobody_and_is_not_replaced() {
+    let folder = tempfile::tempdir().unwrap();
+    issue(&Authority::generate().unwrap(), Role::Node, "n1").save(folder.path()).unwrap();
+    let list = Credentials::load(folder.path()).unwrap().revoked().clone();
+    assert!(!list.may_contain(node("n2")));
+    std::fs::write(folder.path().join("revoked"), [node("n2").dns_name().as_bytes(), b"\n\xff"].concat())
+        .unwrap();
+    assert!(list.may_contain(node("n2")));
+    assert!(list.extend(&[node("n3")]).is_err());
+    assert!(matches!(Credentials::load(folder.path()), Err(CredentialsError::File { .. })));
+}
+
+#[test]
 fn an_expired_certificate_says_so() {
     let expiry = SystemTime::now() - Duration::from_secs(60);
     let expired = Authority::generate().unwrap().issue_until(node("n1"), &[], expiry);

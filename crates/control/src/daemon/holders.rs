@@ -51,7 +51,7 @@ async fn revoke(
 
 /// etcd may have been wiped or restored, or a daemon may have died in the middle of a revocation.
 pub async fn repeat_revocations(session: &Session, credentials: &Credentials) -> Result<()> {
-    for holder in credentials.revoked().holders() {
+    for holder in credentials.revoked().holders()? {
         shut_out(session, holder).await?;
     }
     Ok(())
