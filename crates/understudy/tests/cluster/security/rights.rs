@@ -13,6 +13,20 @@ use super::doors::{Door, Kind, credentials_of};
 use super::visitor::{Tunneller, issue, visit};
 use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
 
+const CALLS_OF_OPERATORS: [&str; 11] = [
+    "GET /metrics",
+    "GET /page/overview",
+    "GET /v1/fleet",
+    "POST /v1/events",
+    "POST /v1/services",
+    "DELETE /v1/services/none",
+    "POST /v1/drains",
+    "DELETE /v1/drains",
+    "DELETE /v1/nodes",
+    "DELETE /v1/gateways",
+    "POST /v1/revocations",
+];
+
 async fn etcd_as(credentials: &Credentials) -> Client {
     let tls = TlsOptions::new()
         .ca_certificate(Certificate::from_pem(credentials.authority_pem()))
@@ -24,6 +38,14 @@ async fn etcd_as(credentials: &Credentials) -> Client {
 async fn control_as(credentials: &Credentials) -> Connection {
     let address = (Machine::Control(1).address(), 7420).into();
     Connection::open(credentials, address, Role::Control.dns_name()).await.unwrap()
+}
+
+/// Whether a call that lacks its arguments gets as far as an answer, or a complaint about that.
+async fn is_heard(credentials: &Credentials, call: &str) -> bool {
+    let (method, path) = call.split_once(' ').unwrap();
+    let answer = control_as(credentials).await.send(method.parse().unwrap(), path, "".into()).await;
+    // A call that is not offered is refused without a word.
+    !answer.is_err_and(|failure| failure.to_string().is_empty())
 }
 
 /// For each folder of keys, whether a holder may write in it, only read it, or neither.
@@ -55,9 +77,10 @@ fn etcd_confines_each_holder_to_its_own_keys() {
                     etcd_as(member).await.put(format!("understudy/fleet/{key}"), "", None).await.is_err()
                 );
             }
-            for path in ["/v1/fleet", "/metrics"] {
-                assert!(control_as(member).await.send(Default::default(), path, "".into()).await.is_err());
-            }
+        }
+        for call in CALLS_OF_OPERATORS {
+            assert!(is_heard(&issue(&cluster, Role::Admin), call).await, "{call}");
+            assert!(!is_heard(&node, call).await && !is_heard(&gateway, call).await, "{call}");
         }
         etcd_as(&node).await.put("understudy/fleet/nodes/n1", "nonsense", None).await?;
         Ok(())
