@@ -64,3 +64,28 @@ requests too. Test: `epoch_size::many_requests_in_one_submission`.
 
 One remains, as a rule for whoever changes the vDSO: a thread that is stopped inside it depends on that exact code, so a change needs
 a new state version.
+
+## A review of drafts and increments
+
+Each of these was found by reading, and then shown by a test that failed.
+
+- **An increment in the disk log could leave out an epoch, and recovery then built a wrong image without noticing.** A change is stamped
+  with the index after the last epoch's. An increment's basis is an index of the log, and may be a term's opening or a change of
+  members. The next epoch's stamps were then no later than the basis. It took a disk that had fallen behind the log at just such an
+  entry, and then a restart. The simulator's images have no stamps, and the store's test made every entry an epoch. The image now goes
+  back to the epoch before such a basis. Test: `an_increment_is_whole_whichever_entries_around_its_basis_are_no_epochs`.
+- **A process that slept after passing the memory limit kept the memory.** Drafts of pages that it had read are charged at the cut, and
+  it was killed only when it next ran. Meanwhile any other process that had a page charged would be killed too. The cut now kills at once,
+  the greediest first, and only until the service is within its limit. Test: `no_hoarding_of::pages_that_were_only_read_before`.
+- **When a host process was wrecked, sleepers that shared its memory went on without its drafts,** such as a parent in `vfork`. Every
+  user of that memory is now killed. Test: `ending_the_host_process_of_a_sleeping_parent`.
+- **A program could forge a hardware memory error in a signal frame,** and so fail its primary on one machine after another. The signal is
+  now believed only if Linux has counted a corrupted page. Test: `forging_a_memory_error`.
+- **A list of the revoked that could not be read counted as empty,** and the next revocation replaced it. It now clears nobody, and a
+  daemon doesn't start with one. Test: `a_list_of_the_revoked_that_cannot_be_read_clears_nobody_and_is_not_replaced`.
+
+Once nodes and gateways were let in at the control daemons' door, only two calls that read were shown to be closed to them. Every call that
+decides something now is too.
+
+The tests of mutexes with a restore at every call once ran out of their two minutes, at a load average of 500. That is no livelock:
+each restore follows a call, no thread spins on one, and six runs took 0.5-0.6 s each, with 480-570 lines of trace.

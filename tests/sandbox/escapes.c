@@ -152,3 +152,23 @@ TEST(deafening_the_stub) {
     }
     CHECK_EQ(outcome_of(deaf), -SIGKILL);
 }
+
+/* What a host process has written since the last cut ends with it, so nobody who shares that memory may go on. */
+TEST(ending_the_host_process_of_a_sleeping_parent) {
+    void (*exits)(void) = memmem(stub(), PAGE, "\xb8\xe7\x00\x00\x00\x0f\x05", 7);
+    CHECK(exits);
+    CHECK_EQ(outcome_of(IN_CHILD(if (vfork() == 0) exits())), -SIGKILL);
+}
+
+/* The host reports a hardware error in a signal frame, and a program can write those. */
+TEST(forging_a_memory_error) {
+    enum { SIZE_OF_HOSTS_CONTEXT = 304 };
+    // At the bottom of the stack of the child's only carrier, where no real frame reaches.
+    ucontext_t *frame = (ucontext_t *)signal_stacks();
+    pid_t forger = IN_CHILD({
+        frame->uc_mcontext.fpregs = (fpregset_t)(signal_stacks() + 512);
+        *(siginfo_t *)(signal_stacks() + SIZE_OF_HOSTS_CONTEXT) = (siginfo_t){.si_signo = SIGBUS, .si_code = BUS_MCEERR_AR};
+        __asm__ volatile("jmp *%0" : : "r"(stub()), "d"(frame) : "memory");
+    });
+    CHECK_EQ(outcome_of(forger), -SIGBUS);
+}

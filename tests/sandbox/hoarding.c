@@ -56,3 +56,22 @@ TEST(holes_in_memory) {
     CHECK_EQ(errno, ENOMEM);
     for (long at = 0; at < pages; at += 256) CHECK_EQ(memory[at * page], 1);
 }
+
+// A write to a page that has been read doesn't trap, so it is charged only later, when its writer may be asleep.
+TEST(pages_that_were_only_read_before) {
+    const long page = 4096, kept = 48 << 20, more = 24 << 20;
+    volatile char *memory = mmap(NULL, kept + more, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    CHECK(memory != MAP_FAILED);
+    for (long at = 0; at < kept; at += page) memory[at] = 1;
+    dprintf(1, "output ends an epoch\n");
+    usleep(50000);
+    pid_t hoarder = IN_CHILD({
+        for (long at = kept; at < kept + more; at += page) (void)memory[at];
+        for (long at = kept; at < kept + more; at += page) memory[at] = 1;
+        dprintf(1, "and so does this\n");
+        sleep(60);
+    });
+    time_t began = time(NULL);
+    CHECK_EQ(outcome_of(hoarder), -SIGKILL);
+    CHECK(time(NULL) - began < 60);
+}

@@ -155,6 +155,11 @@ impl Kernel {
         self.tasks.threads[tid].space
     }
 
+    /// Any thread that uses the space. It may be reported as wrecked or out of memory even while it sleeps.
+    pub fn user_of(&self, space: SpaceId) -> Option<Tid> {
+        self.tasks.threads.iter().find(|(_, thread)| thread.space == space).map(|(&tid, _)| tid)
+    }
+
     pub(crate) fn rebuild_schedule(&mut self) {
         self.scheduler.ready =
             self.tasks.threads.keys().copied().filter(|&tid| !self.waits.is_asleep(tid)).collect();

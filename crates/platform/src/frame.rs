@@ -84,9 +84,11 @@ impl Fault {
         self.exception == 14
     }
 
-    /// The hardware found that a page has lost its contents.
+    /// The hardware found that a page has lost its contents. A program can forge that, so the host must agree.
     pub fn is_memory_error(&self) -> bool {
-        self.signal == libc::SIGBUS && [libc::BUS_MCEERR_AR, libc::BUS_MCEERR_AO].contains(&self.code)
+        self.signal == libc::SIGBUS
+            && [libc::BUS_MCEERR_AR, libc::BUS_MCEERR_AO].contains(&self.code)
+            && may_have_lost_pages()
     }
 
     /// What a privileged instruction raises, and so a trapped `cpuid` or `rdtsc`.
@@ -101,6 +103,13 @@ impl Fault {
     pub fn is_instruction_fetch(&self) -> bool {
         self.error_code & 16 != 0
     }
+}
+
+/// Linux counts a corrupted page before it sends the signal.
+fn may_have_lost_pages() -> bool {
+    let Ok(figures) = std::fs::read_to_string("/proc/meminfo") else { return true };
+    let corrupted = figures.lines().find_map(|line| line.strip_prefix("HardwareCorrupted:"));
+    corrupted.is_some_and(|amount| amount.trim() != "0 kB")
 }
 
 /// One carrier's signal stack.

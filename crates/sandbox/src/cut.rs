@@ -47,6 +47,8 @@ impl Sandbox {
         self.stop_threads()?;
         self.host.check()?;
         self.host.collect_drafts()?;
+        self.enforce_memory_limit();
+        self.host.check()?;
 
         let mut packets = Vec::new();
         let mark = self.kernel.transmit(self.host.read_clock(), &mut |packet| packets.push(packet.to_vec()));

@@ -18,6 +18,7 @@ const SEGV_PKUERR: i32 = 4;
 impl Sandbox {
     /// Carries out what the kernel wants of threads, and fills the free CPUs.
     pub(crate) fn schedule(&mut self, now: Moment) -> Result<(), Error> {
+        self.enforce_memory_limit();
         loop {
             // Making a woken call again can dirty memory too: a long transfer would go on to its end.
             while !self.is_paused
@@ -76,17 +77,26 @@ impl Sandbox {
                     tracing::warn!(
                         "a process of the program interfered with the sandbox's stub, and was killed"
                     );
-                    for tid in self.host.take_wreck(process)? {
-                        // Killing one thread drops its siblings.
-                        if self.host.queue.end_turn(tid).is_some() {
-                            self.report_in_place(tid, Trap::Wrecked);
-                        }
-                    }
+                    let space = self.host.take_wreck(process)?;
+                    self.end_users_of(space, Trap::Wrecked);
                 }
             }
             self.host.check()?;
         }
         Ok(any)
+    }
+
+    /// Ends the processes whose drafts have taken the service past its memory limit, until it is within it.
+    pub(crate) fn enforce_memory_limit(&mut self) {
+        while let Some(space) = self.host.take_greediest() {
+            self.end_users_of(space, Trap::OutOfMemory);
+        }
+    }
+
+    fn end_users_of(&mut self, space: SpaceId, cause: Trap) {
+        while let Some(tid) = self.kernel.user_of(space) {
+            self.report_in_place(tid, cause);
+        }
     }
 
     fn is_held(&self) -> bool {
@@ -120,10 +130,6 @@ impl Sandbox {
         unreported_since: Moment,
     ) -> Result<(), Error> {
         let space = self.kernel.space_of(tid);
-        if self.host.over_limit.remove(&space) {
-            self.report_in_place(tid, Trap::OutOfMemory);
-            return Ok(());
-        }
         match self.host.run_thread(tid, space, registers)? {
             Some(carrier) => {
                 self.host.queue.running.push(Turn { tid, carrier, ends, unreported_since, is_kicked: false })

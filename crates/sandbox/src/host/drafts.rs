@@ -110,6 +110,16 @@ impl Host {
         Ok(())
     }
 
+    /// While the service is past its memory limit: the space that has done most to take it there.
+    pub fn take_greediest(&mut self) -> Option<SpaceId> {
+        if self.image.touched_bytes() <= self.machine.memory_limit {
+            self.over_limit.clear();
+        }
+        let (&space, _) = self.over_limit.iter().max_by_key(|(_, charged)| **charged)?;
+        self.over_limit.remove(&space);
+        Some(space)
+    }
+
     pub fn spare_drafts(&mut self) {
         self.paging.drafts.is_sparing = true;
     }
@@ -164,7 +174,7 @@ impl Host {
         self.paging.drafts.buffer = buffer;
         // A page that was only read before, or that a relative shares, is charged no earlier than this.
         if self.image.touched_bytes() > charged.max(self.machine.memory_limit) {
-            self.over_limit.insert(space);
+            *self.over_limit.entry(space).or_default() += self.image.touched_bytes() - charged;
         }
         Ok(())
     }

@@ -87,8 +87,8 @@ pub(crate) struct Host {
     threads: FxHashMap<Tid, Thread>,
     /// The threads whose carriers hold newer vector registers than the records do.
     ran_since_collected: FxHashSet<Tid>,
-    /// The spaces whose drafts took the service past its memory limit.
-    pub over_limit: FxHashSet<SpaceId>,
+    /// The spaces whose drafts were charged while the service was past its memory limit, and for how much.
+    over_limit: FxHashMap<SpaceId, u64>,
     pub queue: RunQueue,
     pub console: Vec<(Stream, Vec<u8>)>,
     pub console_bytes: u64,
@@ -123,7 +123,7 @@ impl Host {
             spaces_by_process: FxHashMap::default(),
             threads: FxHashMap::default(),
             ran_since_collected: FxHashSet::default(),
-            over_limit: FxHashSet::default(),
+            over_limit: FxHashMap::default(),
             queue: RunQueue::new(cpus as usize),
             console: Vec::new(),
             console_bytes: 0,

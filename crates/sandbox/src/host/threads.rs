@@ -64,13 +64,10 @@ impl Host {
         Some((carrier.thread?, space))
     }
 
-    /// Destroys a wrecked process, and says which threads were running in it.
-    pub fn take_wreck(&mut self, process: ProcessId) -> Result<Vec<Tid>, Error> {
+    /// Destroys a wrecked process, and says which space has lost its drafts with it.
+    pub fn take_wreck(&mut self, process: ProcessId) -> Result<SpaceId, Error> {
         let space = self.space_in(process);
-        let running = self.spaces[&space].carriers.iter().filter(|carrier| carrier.is_busy);
-        let running = running.filter_map(|carrier| carrier.thread).collect();
-        self.destroy_space(space)?;
-        Ok(running)
+        self.destroy_space(space).map(|()| space)
     }
 
     fn board(&mut self, tid: Tid, space: SpaceId) -> Result<Option<CarrierId>, Error> {

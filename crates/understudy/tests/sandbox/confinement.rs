@@ -109,7 +109,13 @@ fn a_kill_from_outside_is_not_the_programs_exit() {
 }
 
 fn a_hardware_memory_error_is_not_the_programs_crash() {
-    let mut running = Running::start(&mut sandbox(&["--", "dash", "-c", "echo ready; while :; do :; done"]));
+    let figures = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&figures, "HardwareCorrupted:     4 kB\n").unwrap();
+    let inner = sandbox(&["--", "dash", "-c", "echo ready; while :; do :; done"]);
+    let mut on_a_bad_machine = Command::new("unshare");
+    on_a_bad_machine.args(["--mount", "sh", "-c", r#"mount --bind "$0" /proc/meminfo && exec "$@""#]);
+    on_a_bad_machine.arg(figures.path()).arg(inner.get_program()).args(inner.get_args());
+    let mut running = Running::start(on_a_bad_machine.stdin(std::process::Stdio::null()));
     running.wait_for("the program", |running| running.stdout().contains("ready").then_some(()));
     let mut strike = Command::new(compile(&folder("sandbox/memory_error.c")));
     Running::start(strike.arg(host_processes(&running)[1].as_raw_pid().to_string()))
