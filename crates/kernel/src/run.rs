@@ -98,6 +98,15 @@ impl Kernel {
         None
     }
 
+    /// The threads that [`poll_runnable`](Self::poll_runnable) has yet to look at.
+    pub fn woken(&self) -> impl Iterator<Item = Tid> {
+        self.scheduler.ready.iter().copied()
+    }
+
+    pub fn waits_on_futex(&self, tid: Tid) -> bool {
+        self.waits.is_on_futex(tid)
+    }
+
     /// A thread of the host's that has a signal to take. The host stops it and reports a trap.
     pub fn poll_interrupt(&mut self) -> Option<Tid> {
         self.scheduler.to_interrupt.pop()

@@ -135,6 +135,10 @@ impl Waits {
         self.calls.get(&tid).is_some_and(|call| call.ticket.is_some())
     }
 
+    pub fn is_on_futex(&self, tid: Tid) -> bool {
+        self.calls.get(&tid).is_some_and(|call| matches!(call.channels[..], [(Channel::Futex(..), _)]))
+    }
+
     /// Takes the call that a woken thread has to make again.
     pub fn take_unfinished(&mut self, tid: Tid) -> Option<Progress> {
         self.leave_lines(tid);

@@ -9,6 +9,7 @@
 mod archive;
 pub mod base;
 mod clock;
+mod contenders;
 mod cut;
 mod error;
 mod floats;

@@ -7,6 +7,7 @@ use kernel::Tid;
 use platform::CarrierId;
 use state::Moment;
 
+use crate::contenders::Contenders;
 use crate::priority::{Allowance, Rank, Ranks};
 
 /// How long a thread keeps its CPU while others wait for one.
@@ -39,6 +40,7 @@ pub(crate) struct RunQueue {
     solo_ends: Moment,
     pub ranks: Ranks,
     pub allowance: Allowance,
+    pub contenders: Contenders,
     pub waiting: VecDeque<Tid>,
     pub running: Vec<Turn>,
     /// Threads that may not run, even if they are waiting: see [`Sandbox::step`](crate::Sandbox::step).
@@ -52,6 +54,7 @@ impl RunQueue {
             solo_ends: Moment(0),
             ranks: Ranks::default(),
             allowance: Allowance::default(),
+            contenders: Contenders::default(),
             waiting: VecDeque::new(),
             running: Vec::new(),
             benched: Vec::new(),
@@ -101,6 +104,16 @@ impl RunQueue {
     pub fn extend_solo(&mut self, now: Moment, by: Duration) {
         let long_ago = Moment(now.0.saturating_sub(SOLO.max(by).as_nanos() as u64));
         self.solo_ends = (self.solo_ends.max(long_ago) + by).min(now + SOLO);
+    }
+
+    /// Lines up a thread that has been asleep.
+    pub fn admit(&mut self, tid: Tid, now: Moment) {
+        if self.contenders.is_overdue(tid, now) {
+            self.contenders.forget(tid);
+            self.waiting.push_front(tid);
+        } else {
+            self.waiting.push_back(tid);
+        }
     }
 
     /// The next thread to run, if a CPU is free.

@@ -24,7 +24,7 @@ impl Sandbox {
             while !self.is_paused
                 && let Some(tid) = self.kernel.poll_runnable(&mut self.host)
             {
-                self.host.queue.waiting.push_back(tid);
+                self.host.queue.admit(tid, now);
             }
             let Some(tid) = self.kernel.poll_interrupt() else { break };
             self.interrupt(tid);
@@ -182,8 +182,13 @@ impl Sandbox {
         if self.kernel.network_transfers() != transfers {
             self.host.queue.ranks.note_network(tid);
         }
+        let contenders = &mut self.host.queue.contenders;
+        if stop == Stop::Call {
+            contenders.note_call(tid, now, next == Next::Leave && self.kernel.waits_on_futex(tid));
+        }
+        let gives_way = self.kernel.woken().any(|woken| contenders.is_overdue(woken, now));
         match next {
-            Next::Resume if keeps_turn && !self.host.queue.benched.contains(&tid) => {
+            Next::Resume if keeps_turn && !gives_way && !self.host.queue.benched.contains(&tid) => {
                 let registers = *self.kernel.registers(tid);
                 self.resume(tid, &registers, turn.ends, now)?;
             }

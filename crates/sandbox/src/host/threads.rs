@@ -183,6 +183,7 @@ impl Processor for Host {
         }
         self.queue.forget(tid);
         self.queue.ranks.forget(tid);
+        self.queue.contenders.forget(tid);
         self.set_float_state(tid, None);
     }
 

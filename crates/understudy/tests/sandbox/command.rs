@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use libtest_mimic::Trial;
 use rustix::process::{Signal, kill_process};
 
-use crate::programs::{Finished, Running, sandbox};
+use crate::programs::{Finished, Running, compile, folder, sandbox, sandbox_with};
 
 pub fn all() -> Vec<Trial> {
     crate::trials![
@@ -21,6 +21,7 @@ pub fn all() -> Vec<Trial> {
         an_unsupported_call_fails_and_is_named_once,
         a_program_that_makes_no_calls_is_still_restored,
         more_processes_than_the_host_keeps_all_finish,
+        a_thread_that_keeps_taking_a_lock_does_not_starve_another,
         cpuid_shows_only_the_features_asked_for,
     ]
 }
@@ -117,6 +118,12 @@ fn a_program_that_makes_no_calls_is_still_restored() {
         "for ((i = 0; i < 100000; i++)); do ((sum += i)); done; echo $sum",
     );
     assert_eq!(finished.expect_success(), "4999950000\n");
+}
+
+fn a_thread_that_keeps_taking_a_lock_does_not_starve_another() {
+    let program = compile(&folder("sandbox/greedy_lock.c"));
+    let printed = Running::start(&mut sandbox_with(&[], &program)).finish().expect_success();
+    assert!(printed.trim().parse::<u32>().unwrap() < 300, "it took {printed} rounds");
 }
 
 fn cpuid_shows_only_the_features_asked_for() {
