@@ -1,18 +1,20 @@
 //! Committed output of an old term that turns up late gets to no client.
 //!
 //! Such output is told from the new primary's by its place in its connection: it lies before what the
-//! client had received a second earlier.
+//! client had received a second earlier. So would the new primary's, if it were what a test holds up. On a busy
+//! machine the tracing alone can get a primary replaced, so a test makes sure that it has caught the latest.
 
 use std::fs;
 use std::net::SocketAddrV4;
 
 use control::health::State;
+use control::status::ServiceStatus;
 use lab::dev::{Layout, Machine};
 use lab::load::{Load, Plan, Target};
 use nix::sys::ptrace::{self, Options};
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::Pid;
-use wire::NodeId;
+use wire::{NodeId, Term};
 
 use crate::capture::{Capture, Packet, endpoint, furthest, sent_by};
 use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed, await_flow, await_value, machine};
@@ -22,15 +24,28 @@ const WITH_AN_ANSWER: usize = 400;
 
 /// A primary that is stopped on the threshold of the system call that sends committed answers to a
 /// gateway. Every check that it could make on itself is behind it. Dropping this lets it go on.
+#[derive(Debug)]
 struct AboutToSend(Pid);
 
 impl AboutToSend {
-    fn catch(supervisor: rustix::process::Pid) -> Self {
+    /// Also returns the status that names it.
+    fn catch(cluster: &TestCluster) -> (Self, ServiceStatus) {
+        let attempt = || {
+            let status = cluster.await_state("service", State::Protected);
+            let supervisor = cluster.supervisor("service", status.primary.unwrap());
+            Self::trace(supervisor, || has_successor(cluster, status.term)).map(|caught| (caught, status))
+        };
+        await_value(attempt, Option::is_some).unwrap()
+    }
+
+    fn trace(supervisor: rustix::process::Pid, is_too_late: impl Fn() -> bool) -> Option<Self> {
         let pid = Pid::from_raw(supervisor.as_raw_pid());
         ptrace::seize(pid, Options::PTRACE_O_TRACESYSGOOD).and_then(|()| ptrace::interrupt(pid)).unwrap();
+        let traced = Self(pid);
         loop {
             let signal = match waitpid(pid, Some(WaitPidFlag::__WALL)).unwrap() {
-                WaitStatus::PtraceSyscall(_) if Self::enters_sending(pid) => return Self(pid),
+                WaitStatus::PtraceSyscall(_) if is_too_late() => return None,
+                WaitStatus::PtraceSyscall(_) if Self::enters_sending(pid) => return Some(traced),
                 WaitStatus::Stopped(_, signal) => Some(signal),
                 _ => None,
             };
@@ -61,6 +76,14 @@ impl Drop for AboutToSend {
         // It may have been killed.
         let _ = ptrace::detach(self.0, None);
     }
+}
+
+/// Asks the logs, since `status` would tell too late.
+fn has_successor(cluster: &TestCluster, term: Term) -> bool {
+    let nodes = cluster.lab.layout().machines().into_iter().filter(|it| matches!(it, Machine::Node(_)));
+    let logs: String = nodes.map(|node| fs::read_to_string(cluster.lab.log(node)).unwrap()).collect();
+    let mut promotions = logs.split("promoted term=").skip(1).filter_map(|rest| rest.split_once(' '));
+    promotions.any(|(number, _)| Term(number.parse().unwrap()) > term)
 }
 
 /// The reference load alone, so that every connection with output keeps moving.
@@ -102,9 +125,8 @@ fn assert_only_fresh_output(cluster: &TestCluster, service: SocketAddrV4, load: 
 /// If `cut_off`, the zombie's peers can't tell it that it has been replaced, and only the gateway stops it.
 fn fences_a_woken_primary(cluster: &TestCluster, target: Target, cut_off: bool) {
     let load = start_load(cluster, target);
-    let before = cluster.await_state("service", State::Protected);
+    let (caught, before) = AboutToSend::catch(cluster);
     let (zombie, gateway) = (before.primary.unwrap(), Machine::Gateway(1));
-    let caught = AboutToSend::catch(cluster.supervisor("service", zombie));
     cluster.ok(&format!("dev fault pause {zombie}"));
     if cut_off {
         let peers: Vec<_> = before.backups.iter().map(|backup| machine(*backup).into()).collect();
@@ -149,10 +171,18 @@ fn a_woken_gateway_drops_the_answers_of_a_primary_that_has_been_replaced() {
     cluster.ok("dev fault pause g2");
     cluster.await_route_via(&[1]);
     let load = start_load(&cluster, target);
-    let (primary, gateway) = (cluster.status("service").primary.unwrap(), Machine::Gateway(1));
 
-    let caught = AboutToSend::catch(cluster.supervisor("service", primary));
-    cluster.ok("dev fault pause g1");
+    let pause_in_time = || {
+        let (caught, before) = AboutToSend::catch(&cluster);
+        cluster.ok("dev fault pause g1");
+        if has_successor(&cluster, before.term) {
+            cluster.ok("dev fault resume g1");
+            return None;
+        }
+        Some((caught, before.primary.unwrap()))
+    };
+    let (caught, primary) = await_value(pause_in_time, Option::is_some).unwrap();
+    let gateway = Machine::Gateway(1);
     let at_gateway = Capture::start(&cluster.lab, gateway);
     drop(caught);
     await_value(|| answers_in_tunnel(&at_gateway.take(), primary, gateway), |queued| *queued > 0);
