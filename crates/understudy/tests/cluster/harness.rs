@@ -230,12 +230,23 @@ pub fn light_load() -> Plan {
 }
 
 /// The reference load, and beside it connections that are idle, opening, half-closed and in mid-transfer.
+///
+/// On a small machine a cluster gets fewer cores than it needs. Its daemons and the transfers still take one, and
+/// the rate shrinks with the rest. Otherwise queues would grow with no fault at all.
 pub fn reference_load() -> Plan {
+    let cores = cores().clamp(2, 2 * CORES_FOR_A_CLUSTER);
+    let clusters = cores.div_ceil(CORES_FOR_A_CLUSTER);
+    let (spare, needed) = (cores - clusters, (CORES_FOR_A_CLUSTER - 1) * clusters);
+    let rate = Plan::default().rate * spare as u32 / needed as u32;
     let max_stall = Some(PROMISED_STALL);
-    Plan { idle: 8, opening: 4, half_closed: 2, transfers: 1, max_stall, ..Plan::default() }
+    Plan { rate, idle: 8, opening: 4, half_closed: 2, transfers: 1, max_stall, ..Plan::default() }
 }
 
-/// Waits for as many answers as the reference load gets in this many seconds.
+fn cores() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Waits for as many answers as the full reference load gets in this many seconds.
 #[track_caller]
 pub fn await_flow(load: &Load, seconds: u64) {
     load.wait_for_answers(seconds * u64::from(Plan::default().rate)).unwrap();
@@ -279,7 +290,7 @@ static ONE_ENDED: Condvar = Condvar::new();
 
 impl Turn {
     pub fn wait() -> Self {
-        let most = thread::available_parallelism().map_or(1, usize::from).div_ceil(CORES_FOR_A_CLUSTER);
+        let most = cores().div_ceil(CORES_FOR_A_CLUSTER);
         let running = RUNNING.lock().unwrap_or_else(PoisonError::into_inner);
         *ONE_ENDED.wait_while(running, |running| *running >= most).unwrap_or_else(PoisonError::into_inner) +=
             1;
