@@ -12,6 +12,7 @@ mod holders;
 mod observation;
 mod view;
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, Weak};
@@ -45,7 +46,13 @@ pub async fn run(
     routes.for_members = Some(holders::for_members(api));
     let (name, credentials, current, history) = (credentials.identity(), &credentials, &current, &history);
     let store = Store::new(&cluster.etcd, credentials);
+    let last_lease = &Cell::new(None);
     let follow = store.while_connected(|session| async move {
+        // What took this daemon's lease may have taken the nodes' too, and a new view would show them all as down.
+        if last_lease.get().is_some_and(|lease| lease != session.lease()) {
+            tokio::time::sleep(view::LINGER).await;
+        }
+        last_lease.set(Some(session.lease()));
         session.restrict_access().await?;
         holders::repeat_revocations(&session, credentials).await?;
         session.transact(Vec::new(), vec![store::put(keys::VERSIONS, &Versions::of_this_build())]).await?;

@@ -21,7 +21,7 @@ use crate::store::{self, Change, Revision, Session, keys};
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a node's reports outlive its lease. An etcd leader that wakes from a pause revokes every lease
 /// that it thinks is overdue, and the living take this long to notice and write their reports again.
-const LINGER: Duration = Duration::from_secs(2);
+pub const LINGER: Duration = Duration::from_secs(2);
 
 /// The value at [`keys::PLAN`].
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
