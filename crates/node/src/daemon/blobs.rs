@@ -44,11 +44,10 @@ struct Fetch {
 
 impl Fetch {
     /// Replicas of one program have their primaries all over the fleet, and each asks its own for the same files.
-    fn is_worth_awaiting(&self, source: NodeId, needed: &BTreeSet<ContentHash>) -> bool {
-        if source == self.source {
-            return !self.blobs.is_disjoint(needed);
-        }
-        self.blobs.is_subset(needed) && self.last_progress.lock().elapsed() < STALLED_AFTER
+    fn is_worth_awaiting(&self, source: NodeId, needed: &BTreeSet<ContentHash>, store: &BlobStore) -> bool {
+        let brings_nothing_else = || self.blobs.difference(needed).all(|blob| store.contains(*blob));
+        let is_moving = || self.last_progress.lock().elapsed() < STALLED_AFTER;
+        !self.blobs.is_disjoint(needed) && (source == self.source || (is_moving() && brings_nothing_else()))
     }
 }
 
@@ -70,7 +69,7 @@ impl Blobs {
     pub fn fetch(&self, credentials: &Credentials, from: NodeAddress, blobs: &[ContentHash]) -> Result<()> {
         let mut needed = BTreeSet::from_iter(blobs.iter().copied());
         let mut fetching = self.fetching.lock();
-        while fetching.iter().any(|other| other.is_worth_awaiting(from.node, &needed)) {
+        while fetching.iter().any(|other| other.is_worth_awaiting(from.node, &needed, &self.store)) {
             self.fetched.wait_for(&mut fetching, STALLED_AFTER / 4);
         }
         needed.retain(|blob| !self.store.contains(*blob));
