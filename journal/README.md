@@ -12,7 +12,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 | Failover | [replication](replication.md), [the fence](fence.md), [noticing failures](failure-detection.md), [the stall](failover-stall.md), [clients' timers](client-timers.md), [reordering](reordering.md), [transport](transport.md) |
 | Sharing machines | [fair shares](fair-shares.md), [rebuilds](rebuild-bandwidth.md), [300 nodes](scale.md) |
 | Operating | [the control plane](control-plane.md), [observation](observation.md), [upgrades](upgrades.md), [rights and revocation](rights.md), [a first use](first-use.md) |
-| Testing | [the load generator](load-generator.md), [the local cluster](local-cluster.md), [the campaign](campaign.md), [drains](testing-drains.md), [zombies](zombie-tests.md), [separate machines](separate-machines.md) |
+| Testing | [the load generator](load-generator.md), [the local cluster](local-cluster.md), [the campaign](campaign.md), [drains](testing-drains.md), [zombies](zombie-tests.md), [two cores](two-cores.md), [separate machines](separate-machines.md) |
 
 | Bugs, each with its cause and its test | |
 |---|---|

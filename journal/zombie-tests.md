@@ -13,3 +13,18 @@ leaves such datagrams in the socket of a paused gateway, which then never hears 
 
 **Can they fail?** With the deliberate bug `gateway-ignores-terms` all three did, on the first run. With `early-ack`, so did both
 tests that pause the two backups.
+
+## An old packet after the wake: whose was it?
+
+**Symptom.** At a load average of 335, two of the tests saw a bare ACK, 12 KB behind what the client had seen, arrive after the wake.
+
+**The wrong guess** was that the primary had sent unconfirmed packets again after giving a gateway up. It does do that,
+but in the reproduction the first copy was as late as the second.
+
+**Cause.** Tracing had slowed the victim so much that it was replaced, and knew it, before it was caught. Both logs
+show that. So the test held up the *new* primary's output. In the gateway's test, slowing the tracer reproduced it at once, and a trace in the gateway
+showed the packet: of the latest term, from the new primary, 4 s in the paused gateway's socket, and let out under a fresh lease. For Redis the caught
+process was a backup by then, and most likely relaying. Beside busy loops a backup was caught again, but that packet was not reproduced.
+
+**No fence failed,** and TCP allows a late packet, so the system is unchanged. The tests now look in the logs for a successor, while they trace and once more after
+pausing the gateway. If there is one they let go and catch that one. What they assert is the same.
