@@ -83,3 +83,5 @@ changed as other work came in, so this is no check of one commit. The first colu
 | rounds with a stall over 3 s | 7 | 2: 3.1 and 4.3 s, each after about 3 to 5 s with no gateway at all |
 
 The other 68 rounds' longest stalls were 0.8 to 2.3 s. No other promise was broken in any round.
+
+Another 718 faults in 28 rounds, up to 28ccc90, had no stall over 3 s, and one failover of 404 without a cause. The simulator passed 100,000 seeds at 831b675.
