@@ -3,17 +3,19 @@
 **Problem.** The stall at failover starts with detection, but a false alarm under load causes a failover of its own.
 And an idle node's work must follow its own replicas, not the fleet.
 
-- **Heartbeats go between daemons that share a service,** from a thread at nice -20 with its own UDP socket. One datagram has a
+- **Heartbeats go between daemons that share a service,** from a real-time thread with its own UDP socket. One datagram has a
   pulse for each shared replica, so the same mechanism reports a dead machine and one dead or stuck process.
 - **Only primaries beat fast** (every 40 ms; suspected after 5 silent ticks, so 160-200 ms after the last beat). No client waits
   on a backup's failure, so those beat every 200 ms and get 1 s. With 8 primaries and 16 backups, all with different peers,
   that is 560 datagrams a second where one rate for all would be 1,200.
+- **A quiet primary beats slowly too,** if its node has more than 12 replicas: under five epochs a second, it is suspected after 680 ms.
+  Watching it closely cost more than its requests (`scale.md`). Under overload every limit grows (`overload.md`).
 - **Silence is counted in the observer's ticks, not by its clock,** and a tick reads the socket first. A machine that
   was paused for 10 s counts one tick, and so suspects nobody on waking.
-- **A process that ends is reported at once.** One that is stopped is found by a ping (every 250 ms for a primary) and `waitid`;
+- **A process that ends is reported at once.** One that is stopped is found by a ping (every 250 ms for a busy primary, else every second) and `waitid`;
   one that is stuck, after 1.5 s. It is killed only after 30 s: it may hold the only other current copy in its memory,
   and when a whole machine is resumed, the daemon may wake before it.
-- **The socket is read at most every 20 ms,** since waking costs more than a datagram (`scale.md`).
+- **The socket is read only at ticks,** since waking costs more than a datagram (`scale.md`).
 - **Links are replaced when heartbeats come back.** TCP's backoff doubles, so after a 10 s partition an old connection could
   stay silent for several seconds more.
 

@@ -40,3 +40,20 @@ themselves. Test: `a_list_of_files_too_long_for_etcd_reaches_every_replica`.
 
 **Votes and leases queued behind epochs** on a link that was behind. They now overtake all but the frame that is being
 sent and what the socket already holds. Test: `a_frame_overtakes_bulk_that_is_waiting_and_no_other`.
+
+## At the size of a fleet
+
+**`status` showed 2,089 services as unprotected** for a moment after etcd's paused leader woke. It revokes the leases that it thinks are overdue, and the
+nodes' reports went with them until each had noticed. Control daemons now keep a node's reports for 2 s after its lease, and the grace is 2 s shorter.
+Test: `etcds_leader_wakes_from_a_pause_and_no_node_is_taken_for_down`.
+
+**A node fetched a shared file once for each source** (found by reading). Its 16 backups of one program have 16 primaries. A fetch now waits for another
+of the same files, unless that has stalled. The test then found that a founder also fetched what `apply` was about to send it, so `apply` sends files first.
+Test: `a_file_that_many_services_share_is_stored_once_on_each_node_and_not_sent_for_each`.
+
+**A service with no room for a third copy said only "no word from n4".** The controller now records what rules the nodes out, and `status` shows it.
+Test: `services_that_find_no_room_stay_degraded_say_why_and_fill_no_node`.
+
+**A rack's return moved replicas twice,** and handed over 259 primaries where 56 would do: replicas went to whichever node was free, and primaries went first.
+Now only nodes above the mean give, backups first, and only to the emptiest. In the planner's test 913 repairs are undone by 1,044 moves; with
+the rule about the mean left out it took 1,205.
