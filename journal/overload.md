@@ -1,7 +1,7 @@
 # A fleet that is only busy
 
 **Problem.** With 300 nodes on 32 cores, a lost rack set off 3,150 failovers where the faults explain some 600, and each one added load.
-A fifth of that fleet on six cores showed it in small: 3,188 suspicions and 188 failovers, for 56 primaries killed.
+A fifth of that fleet on six cores showed it in small: over one run, 3,188 suspicions and 188 failovers, where 56 primaries were killed.
 
 Five things fed themselves. Each now grows calmer under overload, and none delays the replacement of a dead machine by more than 1.5 s.
 
@@ -19,9 +19,9 @@ Five things fed themselves. Each now grows calmer under overload, and none delay
   work, so once answers took 100 ms they stayed late. Questions are now a millisecond further apart for each service that is late, up to 800 ms.
   Failover doesn't wait for them, since a new primary announces itself.
 
-Before the last three, a full-size run never came back from its kill: 7,000 threads waited for a core for four minutes, and the longest stall was
+With the gateways unchanged, and overload judged only by answers that did come, a full-size run never came back from its kill: 7,000 threads waited for a core for four minutes, and the longest stall was
 146 s. Memory had run out too (`scale.md`), so the shares are not known. The next run was overloaded from its start, on a host that withheld
 some of its cores. It had 10,000 threads waiting at times, recovered each time within 10 s, and restarted no replica.
 
 **Wrong guesses.** I thought that the daemon's `fork` held up the heart; it uses `posix_spawn`. And I thought that a scheduling group for each node cost more
-than it gave. Without them the small fleet's longest stall was 1,217 ms, against 465.
+than it gave. Without them the small fleet's longest stall was 1,217 ms, against 465, in one run each.
