@@ -67,10 +67,10 @@ fn next_generation(fleet: &Fleet, mut service: Service) -> Option<Service> {
 }
 
 /// Sorts first the services that the next failure is likeliest to stop: few copies, in few racks, and
-/// then the small ones, which are safe again soonest.
+/// then the large ones, whose copies would otherwise go on alone long after the rest are done.
 fn exposure(fleet: &Fleet, service: &Service, health: &Health) -> impl Ord + use<> {
     let copies = health.copies();
-    (copies.len(), fleet.racks_among(copies), health.memory(), service.id)
+    (copies.len(), fleet.racks_among(copies), Reverse(health.memory()), service.id)
 }
 
 /// Takes note of what the service's primary has finished.
