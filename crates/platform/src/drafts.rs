@@ -11,6 +11,7 @@ use std::os::fd::AsRawFd;
 
 use abi::USER_TOP;
 use linux_raw_sys::general::{PAGE_IS_WRITTEN, PM_SCAN_WP_MATCHING, page_region, pm_scan_arg};
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use rustix::process::Pid;
 
 use crate::carriers::CarrierId;
@@ -33,8 +34,8 @@ pub(crate) struct Drafting {
 }
 
 pub(crate) struct Suspects {
-    /// Addresses, in no order, and some more than once.
-    pages: Vec<u64>,
+    /// Each counts once, or a program that keeps writing the same pages would seem to fill an epoch.
+    pages: FxHashSet<u64>,
     /// How many more there are, whose addresses were lost.
     unknown: u64,
 }
@@ -53,8 +54,8 @@ impl Suspects {
 
     fn add(&mut self, address: u64) {
         let page = address - address % PAGE;
-        if page < USER_TOP.0 && self.pages.last() != Some(&page) {
-            self.pages.push(page);
+        if page < USER_TOP.0 {
+            self.pages.insert(page);
         }
     }
 
@@ -66,7 +67,10 @@ impl Suspects {
         let open_below = |page: &u64| open.partition_point(|open| open < page);
         let is_close =
             |page: &u64, next: &u64| next - page <= WIDEST_GAP && open_below(page) == open_below(next);
-        let clusters = self.pages.chunk_by(is_close).map(|pages| pages[0]..pages[pages.len() - 1] + PAGE);
+        let mut pages =
+            Vec::from_iter(self.pages.iter().copied().filter(|page| open.binary_search(page).is_err()));
+        pages.sort_unstable();
+        let clusters = pages.chunk_by(is_close).map(|pages| pages[0]..pages[pages.len() - 1] + PAGE);
         clusters.collect()
     }
 }
@@ -105,17 +109,15 @@ impl Platform {
     }
 
     /// The pages that may have been written since they were last taken, in no order.
-    pub fn suspects_in(&self, id: ProcessId) -> &[u64] {
+    pub fn suspects_in(&self, id: ProcessId) -> impl Iterator<Item = &u64> {
         let suspects = self.process(id).drafting.as_ref().and_then(|drafting| drafting.suspects.as_ref());
-        suspects.map_or(&[], |suspects| &suspects.pages)
+        suspects.into_iter().flat_map(|suspects| &suspects.pages)
     }
 
     /// The drafts that were written since they were last taken, in order. The process must be halted.
     /// The `open` pages, which are in order too, may be left out and unwatched: the caller answers for them.
     pub fn take_written(&mut self, id: ProcessId, open: &[u64]) -> Result<Vec<Range<u64>>> {
-        let Some(mut suspects) = self.acquit(id) else { return Ok(Vec::new()) };
-        suspects.pages.retain(|page| open.binary_search(page).is_err());
-        suspects.pages.sort_unstable();
+        let Some(suspects) = self.acquit(id) else { return Ok(Vec::new()) };
         self.take_written_in(id, &suspects.ranges_around(open))
     }
 
@@ -177,7 +179,7 @@ impl Platform {
         let Some(drafting) = process.and_then(|process| process.drafting.as_mut()) else { return };
         let suspects = drafting.suspects.get_or_insert_with(|| {
             self.suspected.push(id);
-            Suspects { pages: Vec::with_capacity(USUAL_SUSPECTS), unknown: 0 }
+            Suspects { pages: FxHashSet::with_capacity_and_hasher(USUAL_SUSPECTS, FxBuildHasher), unknown: 0 }
         });
         let before = suspects.count();
         add(suspects);

@@ -32,6 +32,8 @@ const TIMER: u64 = u64::MAX;
 const BACKSTOP: u64 = 2_000_000;
 /// A timer that nothing needs is put off when it is this close.
 const IMMINENT: u64 = 300_000;
+/// And before a sleep this long, which no trap or packet is likely to end first.
+const LONG_SLEEP: u64 = 50_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -91,7 +93,10 @@ impl Watcher {
     /// In a virtual machine, setting a timer costs as much as two traps, and being woken by it far more.
     /// So it is set only if it would otherwise be late, or is about to go off too early.
     fn wake_by(&mut self, now: u64, deadline: u64) -> Result<()> {
-        let is_needless = |armed: u64| armed < now + IMMINENT && armed + IMMINENT < deadline;
+        let is_needless = |armed: u64| {
+            armed + IMMINENT < deadline
+                && (armed < now + IMMINENT || armed < now + BACKSTOP && deadline > now + LONG_SLEEP)
+        };
         if self.armed_for.is_none_or(|armed| deadline < armed || is_needless(armed)) {
             let it_value = timespec(Duration::from_nanos(deadline.max(1)));
             let once = Itimerspec { it_interval: Timespec::default(), it_value };

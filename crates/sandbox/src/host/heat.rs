@@ -26,8 +26,8 @@ impl Heat {
     }
 
     /// Opens the suspects that the last epoch wrote too.
-    pub fn begin_cut(&mut self, suspects: &[u64]) {
-        for page in suspects.iter().filter(|page| self.written.binary_search(page).is_ok()) {
+    pub fn begin_cut<'a>(&mut self, suspects: impl IntoIterator<Item = &'a u64>) {
+        for page in suspects.into_iter().filter(|page| self.written.binary_search(page).is_ok()) {
             if let Err(place) = self.open.binary_search(page)
                 && self.open.len() < MAX_OPEN
             {

@@ -38,9 +38,9 @@ pub fn all() -> Vec<Trial> {
             r#"python3 -c "import mmap; mmap.mmap(-1, 1 << 45, mmap.MAP_PRIVATE)[::1 << 40] = bytes(range(32))""#,
         ),
     ];
-    cases
-        .map(|(name, script)| crate::trial(module_path!(), name, move || run_with_slow_backups(script)))
-        .into()
+    let with_slow_backups =
+        cases.map(|(name, script)| crate::trial(module_path!(), name, move || run_with_slow_backups(script)));
+    with_slow_backups.into_iter().chain(crate::trials![rewriting_one_page_fills_no_epoch]).collect()
 }
 
 fn run_with_slow_backups(script: &str) {
@@ -69,4 +69,19 @@ fn run_with_slow_backups(script: &str) {
         }
     };
     assert_eq!(exit, ExitStatus::Exited(0));
+}
+
+fn rewriting_one_page_fills_no_epoch() {
+    let folder = tempfile::tempdir().unwrap();
+    let dirty_after_copying = |blocks: u32| {
+        let count = format!("count={blocks}");
+        let command = ["/bin/sh", "-c", "dd if=/dev/zero of=/dev/null bs=8192 $0 status=none", &count];
+        let (mut sandbox, mut most) = (embedded::start(embedded::setup(&command, &[], folder.path())), 0);
+        while sandbox.exit_status().is_none() {
+            run_for(&mut sandbox, Duration::from_micros(200)).unwrap();
+            most = most.max(sandbox.dirty_bytes());
+        }
+        most
+    };
+    assert!(dirty_after_copying(5000) < dirty_after_copying(1) + DIRTY_MARK);
 }
