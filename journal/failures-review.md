@@ -89,3 +89,7 @@ decides something now is too.
 
 The tests of mutexes with a restore at every call once ran out of their two minutes, at a load average of 500. That is no livelock:
 each restore follows a call, no thread spins on one, and six runs took 0.5-0.6 s each, with 480-570 lines of trace.
+
+**The log's segments could grow beyond need.** `disk_use_starts_small_and_levels_off` failed in 44 runs of 400, 24 at a time. Removing
+segments on another thread was the wrong guess: without that it failed in 29. A new segment's size followed the room in the live
+ones, used or not, so one large segment led to a larger. It now follows what they hold, and the test failed in none of 800 runs.

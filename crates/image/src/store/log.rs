@@ -255,7 +255,7 @@ impl Log {
     }
 
     fn new_segment(&mut self) -> Segment {
-        let log_size: u64 = self.live.iter().map(|segment| segment.size).sum();
+        let log_size: u64 = self.live.iter().map(|segment| segment.used).sum();
         let size = (log_size / 2).next_multiple_of(SMALLEST_SEGMENT).clamp(SMALLEST_SEGMENT, LARGEST_SEGMENT);
         self.next_file += 1;
         Segment { file: self.next_file - 1, size, ..Segment::default() }
