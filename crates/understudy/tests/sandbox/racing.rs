@@ -15,11 +15,19 @@ use crate::programs::{PATIENCE, compile, folder};
 const STEPS: &str = "6000";
 
 pub fn all() -> Vec<Trial> {
-    crate::trials![no_write_to_a_draft_is_lost, no_write_is_lost_on_a_host_that_refuses_fault_logs]
+    crate::trials![
+        no_write_to_a_draft_is_lost,
+        no_write_is_lost_between_drafts_and_traps,
+        no_write_is_lost_on_a_host_that_refuses_fault_logs
+    ]
 }
 
 fn no_write_to_a_draft_is_lost() {
-    (1..=2).for_each(race);
+    (1..=2).for_each(|seed| race(seed, |_| false));
+}
+
+fn no_write_is_lost_between_drafts_and_traps() {
+    race(4, |epoch| epoch % 16 < 6);
 }
 
 fn no_write_is_lost_on_a_host_that_refuses_fault_logs() {
@@ -30,12 +38,12 @@ fn no_write_is_lost_on_a_host_that_refuses_fault_logs() {
     let on_such_a_host = std::thread::spawn(move || {
         seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
         assert!(!sandbox::can_draft().unwrap());
-        race(3);
+        race(3, |_| false);
     });
     on_such_a_host.join().unwrap();
 }
 
-fn race(seed: u64) {
+fn race(seed: u64, is_strict_after: fn(u64) -> bool) {
     let blobs = tempfile::tempdir().unwrap();
     let program = compile(&folder("sandbox/racing_memory.c"));
     let setup = embedded::setup(&["/race", &seed.to_string(), STEPS], &[(&program, "/race")], blobs.path());
@@ -47,6 +55,7 @@ fn race(seed: u64) {
         let longest = if random.random_ratio(1, 40) { 30_000 } else { 1_000 };
         run_for(&mut sandbox, Duration::from_micros(random.random_range(0..longest))).unwrap();
         let index = sandbox.image().index() + 1;
+        sandbox.set_strict(is_strict_after(index));
         let cut = sandbox.cut(index).unwrap();
         if index > 1 && random.random_ratio(1, 60) {
             // That epoch is lost, the backup becomes the primary, and the primary its backup.
