@@ -29,7 +29,7 @@ That was enough on the faster machines only. The longest stall of Redis and `dis
 On a queue that grows, a server's round over its connections grows too, and so latency turns into a stall. There was no needless failover.
 So the tests' rate follows the cores that a cluster gets. A rate in plain proportion, 2,000, still stalled one connection for 4.3 s on the
 slowest machine: the daemons and the transfers don't shrink. One core is now set aside for those, which leaves 1,333. With four
-cores, or eight and more, it is 4,000 as before.
+cores or more it is 4,000 as before, and no more clusters run at once than get four each.
 
 ## Also found there
 

@@ -234,9 +234,7 @@ pub fn light_load() -> Plan {
 /// On a small machine a cluster gets fewer cores than it needs. Its daemons and the transfers still take one, and
 /// the rate shrinks with the rest. Otherwise queues would grow with no fault at all.
 pub fn reference_load() -> Plan {
-    let cores = cores().clamp(2, 2 * CORES_FOR_A_CLUSTER);
-    let clusters = cores.div_ceil(CORES_FOR_A_CLUSTER);
-    let (spare, needed) = (cores - clusters, (CORES_FOR_A_CLUSTER - 1) * clusters);
+    let (spare, needed) = (cores().clamp(2, CORES_FOR_A_CLUSTER) - 1, CORES_FOR_A_CLUSTER - 1);
     let rate = Plan::default().rate * spare as u32 / needed as u32;
     let max_stall = Some(PROMISED_STALL);
     Plan { rate, idle: 8, opening: 4, half_closed: 2, transfers: 1, max_stall, ..Plan::default() }
@@ -290,7 +288,7 @@ static ONE_ENDED: Condvar = Condvar::new();
 
 impl Turn {
     pub fn wait() -> Self {
-        let most = cores().div_ceil(CORES_FOR_A_CLUSTER);
+        let most = (cores() / CORES_FOR_A_CLUSTER).max(1);
         let running = RUNNING.lock().unwrap_or_else(PoisonError::into_inner);
         *ONE_ENDED.wait_while(running, |running| *running >= most).unwrap_or_else(PoisonError::into_inner) +=
             1;
