@@ -1,46 +1,67 @@
-# Neighbours that dirty more than the link can carry
+# Neighbours that dirty more than the machine can carry
 
 **Problem.** A primary could have 16 MiB uncommitted, in epochs of up to 32 MiB. With twenty offenders behind 1 Gb/s, each connection
 gets 2.5 MB/s, so that is six seconds of held output. Meanwhile TCP keeps the link's queue full, and everyone waits in it.
+Once the link was shared out, the neighbour's p99 was still 35-52 times its quiet one in three of the four cases.
+Sparse offenders ship almost nothing, and disks in memory changed little: it was waiting for cores.
 
 ## What is built
 
 - **The window is a time** (`backpressure.rs`): what has lately been committed in 50 ms, in epochs of a third of that.
 - **Replicas take turns on the link** (`uplink.rs`), through one number in shared memory, at four fifths of `node --link-mbit`.
   A light sender may take eight turns in advance, so it doesn't wait. Copies and base files take turns too.
-- **Messages are compressed** only while their connection waits for turns. What that gains was not measured.
-- **`status` says throttled** after 200 ms of waiting in a second, and whether for the link or for the backups.
+- **A service is heavy** if it dirties much in large epochs for each packet that it sends (`sharing/appetite.rs`). Use can't tell:
+  behind 1 Gb/s an offender ships less than Redis at the reference load.
+- **Heavy replicas give way** while a light one on their machine has clients. They keep to half of the cores (`sharing/cores.rs`),
+  and book four times as long as each large write took, on one number for the disk (`sharing/disk.rs`). A turn comes within 50 ms.
+- **`status` says throttled** after 200 ms of waiting in a second, and for what: the link, the backups, or the cores and disk.
 
 Pacing by measured delay would need no link speed, and would also protect a receiver's link. It was not built: our machine's
 own scheduling noise was larger than the millisecond of queue that it would have to see.
 
-## Measured
+## Cores: priorities, or separate cores?
 
-`bench neighbours`: twenty offenders at 400 MB/s of random bytes, 1 Gb/s, Redis beside them at 4,000 requests/s. Runs of 4 s, a development
-build, disks in memory, and 32 cores that were busy with other work (load average 24-36). The quiet figures show how noisy that was.
+Each was applied from outside to a running `bench neighbours`: 8 AMD cores, 10 Gb/s, one run of 4 s, quiet p99 3.1 and 3.8 ms.
 
-| Build | Quiet p99 | Crowded p99, two runs | Longest hold on the node | Offenders' longest answer |
-|---|---|---|---|---|
-| f262394 | 7.9 ms | 23 and 20 ms | not measured | 515 ms |
-| b743cfc | 11.4 ms | 677 and 8,188 ms | under 250 ms; under 1 s | 471 ms |
+| The offenders' replicas | Neighbour's p99, sparse | random | Longest hold, sparse and random |
+|---|---|---|---|
+| as they were | 87 ms | 796 ms | 250, 500 ms |
+| nice 19 | 28 | 61 | 250, 250 |
+| `SCHED_IDLE` | 14 | 101 | 100, 1,000 |
+| in a control group with `cpu.idle` | 11 | 25 | 1,000, 3,000, and one degraded |
+| as they were, and the neighbour `SCHED_RR` | 64 | 188 | 250, 500 |
+| **on half of the cores** | 6.6 | 23 | 250, 250 |
+| that, and nice 19 | 6.4 | 25 | 250, 250 |
 
-In all four, every offender showed as throttled, and no service was degraded or failed over. Each backup node received 50 MB/s, and held
-at most 707 MiB for programs of 423 MiB, with 42 idle replicas besides.
+Holds are upper bounds of buckets. Priorities help less, and the strongest starves the offenders. On 32 cores we also tried keeping the
+neighbour to the other half (13 ms against 16-18) and `SCHED_BATCH` for offenders (22). Neither was clearly better, so neither is built.
 
-**The target of twice the quiet p99 is missed.** Redis ships about 4.5 MB/s to each backup, which is more than an equal share. It lives on the
-light sender's allowance. In the second row it fell behind once, was given one turn in a round like an offender, and never caught up.
-Now it keeps eight turns unless it waits 85% of the time. That gave 96 and 10 ms against a quiet 3.1 ms, but two offenders changed node in the first of those runs.
+## The disk
 
-**Not measured:** twenty offenders at 10 Gb/s, the sparse pattern with twenty, real disks, and `bench density` at its full size. Nothing shares out
-processors or disks, and nothing limits what several nodes send to one.
+With cores shared out, random offenders still cost the neighbour 21-71 ms, and 9-10 ms with the disks in memory. With turns on the
+disk, one run had 18 ms against 48 without, and the next 38 against 291; the machine was growing noisy. The price is high: the
+offenders together shipped 60 MB/s in place of 250, since a small write books almost as much as a large one.
+
+## Where it stands
+
+`docs/performance.md` has the table. Holds, memory and failovers are within their targets. **The neighbour's p99 is 2.2 to 3.0 times its quiet
+one in the median runs, and the target is 2.** We have not found the rest. It is not a lack of cores: beside random offenders
+four of 32 were busy. All three nodes share one disk there, so heavy replicas together may have three quarters of its time.
 
 ## What went wrong on the way
 
+- **Drafts undid it.** Once writes no longer trapped, an offender ran on until the supervisor got a core, and epochs meant to be 32 KiB
+  were up to 4 MiB. Behind 1 Gb/s, on a busy machine, answers took 15-37 s. Looking every 40 µs didn't help. Now a program that does little but wait for
+  its machine has its writes trapped again (`Sandbox::set_strict`), and its median epoch is 80 KiB.
+- **Being behind wiped the verdict.** A service that held its output forgot that it was heavy, and so got a light one's turns. Now the verdict stands.
+- **Waiting 85% of the time first made a service heavy.** Then a starved neighbour could count as heavy too, and nobody gave way: one run had a
+  p99 of 1.5 s. Such a service now only loses its extra turns on the link.
 - **Learning the round trip failed.** The window first aimed at 40 ms above a learned, unloaded commit time. In a model with a 200 ms round trip it never
-  saw an unloaded commit, and carried 0.5 of 10 MB/s. Now it goes below 1 MiB only when the link is the limit.
+  saw an unloaded commit, and carried 0.5 of 10 MB/s. Now it goes below 1 MiB only when its own machine is the limit.
 - **One fault opened 64 pages,** several epochs' worth. Shortening that stride took an offender's longest hold from 232 to 132 ms at 2.5 MB/s.
 - **Every offender was degraded.** Back-pressure kept the leading connection's backlog so short that it counted as light, and the other fell behind for good.
 - **The end-to-end test found failovers with no fault,** twice. First, a base file went out unpaced just before a primary was deposed; base files now take turns.
   Then a primary was deposed while all three nodes sent at full rate. Late or lost heartbeats now count for nothing while any node's link is full.
-  Neither cause is proven: heartbeats were then also read up to 20 ms late, while 10 ms counted as slow, and idle primaries were deposed in later runs too.
-  The test is `offenders_are_throttled_and_nothing_stalls_grows_or_fails_over`.
+  Neither cause is proven. The test is `offenders_are_throttled_and_nothing_stalls_grows_or_fails_over`.
+
+**Not shared out:** what several nodes send to one, memory bandwidth, and the cores of a program that only computes, for which there is `--cpus`.
