@@ -3,7 +3,7 @@
 **Target.** With eight primaries and sixteen backups on each node, the worst p99 is within twice that of one service alone. **It is missed by far.**
 
 `bench density` puts all three nodes, their gateways and the clients on one machine, so the 24 services share 32 cores and one disk, and not three
-machines' worth. A service takes 1.2 to 1.3 cores with its gateway's part, and 24 would want all 32 before the clients have any.
+machines' worth. A service takes about 1.3 cores with its gateway's part, and 24 would want all 32 before the clients have any.
 
 Redis with 30 MB, 32 AMD cores, single runs of 3 s. The last row is c565227, over two runs; the others are 831b675.
 

@@ -51,7 +51,7 @@ four of 32 were busy. All three nodes share one disk there, so heavy replicas to
 ## What went wrong on the way
 
 - **Drafts undid it.** Once writes no longer trapped, an offender ran on until the supervisor got a core, and epochs meant to be 32 KiB
-  were up to 4 MiB. Behind 1 Gb/s, on a busy machine, answers took 15-37 s. Looking every 40 µs didn't help. Now a program that does little but wait for
+  were up to 4 MiB. Behind 1 Gb/s, on a busy machine, answers took 15-37 s even when we looked every 40 µs. Now a program that does little but wait for
   its machine has its writes trapped again (`Sandbox::set_strict`), and its median epoch is 80 KiB.
 - **Being behind wiped the verdict.** A service that held its output forgot that it was heavy, and so got a light one's turns. Now the verdict stands.
 - **Waiting 85% of the time first made a service heavy.** Then a starved neighbour could count as heavy too, and nobody gave way: one run had a
