@@ -35,4 +35,9 @@ So the second of stall above did not come back, and the heap's size hardly matte
 60 ms the replica processes used nine tenths of a core, and no function took over 2% of the samples, but for the old program's exit on its own core. It is the
 ordinary cost of traps, paid for a backlog and for cold pages.
 
+**With drafts** (509c352, the worst of three): `dispatch` at 2 GB stalled for 359 ms after a kill and 360 after a pause, and Redis at 200 MB for 352 after a kill
+and 43 in a drain. But a drain at 2 GB took **271 ms** (median 123), and not at the handover, where three more drains listed no stall of 50 ms. Their stalls, of
+64 to 125 ms, came 0.8 s later, as the drain ended and the old replica was deleted. All nodes of a local cluster share a disk, so we suspect the freeing
+of its two checkpoints. Deleting them in small steps has not been tried.
+
 **The primary's death beside a slow backup** stalled for 8 to 23 s, and now for 2 s at most: see `lagging-backups.md`.

@@ -68,7 +68,7 @@ dropped (so no power was lost). Clocks differed by up to 9 ms, and an earlier re
 
 **No reset, gap, repeated effect, forgotten answer, early release or zombie output.** The five isolations at 2 GB cost 0.86 s at most,
 so the 4.28 s above did not come back. We had aimed at 100 random faults, and the first of these two breaches kept us from it.
-Neither is fixed.
+Both are taken up in `lagging-backups.md`.
 
 - **A backup stayed behind for good** (`re-protection`; 4 min 43 s, until the run ended). The primary goes at the pace of its faster
   backup. The slower one received about 6% fewer epochs a second than were made, fell out of the log, copied the difference from
@@ -89,3 +89,36 @@ With no faults and no side connections, one program at a time with 200 MB, 13 s 
 | Redis | 4.8 ms | 9.9 ms |
 
 With both programs and their bulk transfers on these links, p50 was 20-24 ms for `dispatch` and 12-15 ms for Redis.
+
+## After the work on lagging backups
+
+Three servers of 8 cores and a client of 4, in `disk` mode. Both programs ran at once, each at the reference load, with the same side connections
+as above. The server with a primary struck itself, by SIGKILL with its packets dropped, by SIGSTOP for 10 s, or by dropping packets for 6 s, whenever
+both services were `protected`. Every answer was checked, but no packets or traces were kept. The hosts stole about a quarter of one server's busy time.
+
+| build | heap | program | its primary killed, paused, isolated | answers checked | longest stall of any connection after each: least, median, worst |
+|---|---|---|---|---|---|
+| cdb5fd1 or just before | 200 MB | `dispatch` | 4, 6, 3 | 994,208 | 0.38, 0.49, 0.81 s |
+| | | Redis | 3, 7, 4 | 942,684 | 0.32, 0.39, 0.66 s |
+| f18a55f | 2 GB | `dispatch` | 2, 4, 3 | 1,401,694 | 0.73, 0.90, 1.51 s |
+| | | Redis | 3, 5, 4 | 1,369,107 | 0.56, 0.68, 1.41 s |
+| f18a55f, with only opening connections beside the 64 | 2 GB | `dispatch` | 2, 0, 0 | 678,704 | 0.40, 0.69, 0.98 s |
+| | | Redis | 3, 0, 3 | 673,641 | 0.32, 0.60, **2.18 s** |
+| 509c352 | 1 GB | `dispatch` | 2, 2, 3 | 851,699 | 0.37, 0.45, 0.77 s |
+| | | Redis | 3, 3, 3 | 810,838 | 0.34, 0.38, 0.71 s |
+
+**No reset, no wrong answer, and no stall over 3 s.** The target of 500 ms at 2 GB is **missed** here, though one machine of the same kind meets it
+(`failover-stall.md`). We don't know why one isolation took 2.18 s: its logs were overwritten. (Preloading 2 GB did report a gap in `dispatch`'s history.
+We had started a second load on it too early, and the checker takes itself for the only client. The load in the table began afresh.)
+
+**Latency,** one program at a time, with no side connections, 8 s a run. The least of one datagram's round trips to the client was 1.1-2.0 ms.
+
+| ms | round trip of a datagram: p50 / p99 | `dispatch`: p50 / p99 | Redis: p50 / p99 |
+|---|---|---|---|
+| 509c352, 1 GB, three runs | 1.4-1.8 / 2.8-3.3 | 3.6-3.8 / 6.1-6.3 | 4.2-4.8 / 8.1-9.6 |
+| f18a55f, 2 GB, four runs | 2.9 / 4.5 | 8.4-9.9 / 20-29 | 5.1-6.6 / 14-18 |
+| the same, one backup paused, two runs | | 27 / 67, then 8.1 / 21 | 8.5 / 20, then 5.5 / 14 |
+| the same, one backup 200 ms late, two runs | | 18 / 44-46 | 9.7-10 / 21-23 |
+
+An answer takes two round trips, one to the gateway and one to a backup, so at 1 GB they are most of it. A paused or slow backup moved Redis's p99 by less
+than half, but **doubled or trebled `dispatch`'s** in three runs of four. Our guess is a checkpoint on one of the two disks that every commit then needs.
