@@ -40,4 +40,5 @@ and 43 in a drain. But a drain at 2 GB took **271 ms** (median 123), and not at 
 64 to 125 ms, came 0.8 s later, as the drain ended and the old replica was deleted. All nodes of a local cluster share a disk, so we suspect the freeing
 of its two checkpoints. Deleting them in small steps has not been tried.
 
-**The primary's death beside a slow backup** stalled for 8 to 23 s, and now for 2 s at most: see `lagging-backups.md`.
+**The primary's death beside a slow backup** stalled for 8 to 23 s, and now for 2 s at most on one machine: see `lagging-backups.md`.
+If that backup is not current, it can still take over 5 s (`separate-machines.md`).

@@ -122,3 +122,16 @@ We had started a second load on it too early, and the checker takes itself for t
 
 An answer takes two round trips, one to the gateway and one to a backup, so at 1 GB they are most of it. A paused or slow backup moved Redis's p99 by less
 than half, but **doubled or trebled `dispatch`'s** in three runs of four. Our guess is a checkpoint on one of the two disks that every commit then needs.
+At 1 GB with 509c352, one run with a late backup gave 5.3 / 11.9 for `dispatch` and 5.4 / 14.3 for Redis, which is also more than half as much again.
+
+### Open: beside a backup that is 200 ms late and not current
+
+One run, 509c352, 1 GB, with idle, opening and half-closed connections. All that one server sent was delayed by 200 ms, and `dispatch`'s primary was then killed.
+Nothing was reset or answered wrongly, but it **stalled for 5.1 s, and for 5.7 s when the killed machine came back.** On one machine the same fault costs 1.9 s.
+
+- The late backup never kept up with `dispatch`: the service was `degraded` from the load's first second. The backup copied three times, for 3 to 4 s each, since
+  a copy's connection is new and gets no head start. Each time the log had left it behind again within 2 s. We guess that it was silent for a second, and so was owed
+  only 16 MiB. The kill came during the third copy, and the successor had to wait for its end.
+- The returning replica then copied *from the late backup*, on which every commit depended. The second stall lasted as long as that copy. When that backup's
+  link is late, the copy should come from the primary.
+- Redis's late backup was current, and Redis stalled for at most 0.43 s. Control then handed its primary to the late machine, for balance.
