@@ -20,9 +20,9 @@ use crate::replay::{Flow, KEPT_FOR, Replay};
 const FIRST_ASK: Duration = Duration::from_millis(100);
 const LAST_ASK: Duration = Duration::from_millis(400);
 /// When many services are late at once, their machines are busy, and each question would be more work for
-/// three of them. So questions are at least this much further apart for each service that is late, up to a limit.
+/// three of them. So questions are at least this much further apart for each service that is late, up to
+/// [`LAST_ASK`]. Output that waits for a lease is asked about as usual, or its primary would send it elsewhere.
 const RESTRAINT: Duration = Duration::from_millis(1);
-const MAX_RESTRAINT: Duration = Duration::from_millis(800);
 /// After a silence this long, clients are backing off, so what they sent is replayed.
 const OUTAGE: Duration = Duration::from_millis(600);
 /// A way that was chosen or used this recently isn't left just because another works too.
@@ -209,11 +209,10 @@ impl Forwarder {
             shared.counters.unleased += 1;
         }
         self.wait.take_if(|wait| now >= wait.last_need + KEPT_FOR);
-        let restraint = (RESTRAINT * shared.late_services).min(MAX_RESTRAINT);
+        let restraint = (RESTRAINT * shared.late_services).min(LAST_ASK);
         if let Some(wait) = self.wait.as_mut().filter(|wait| now >= wait.next_ask) {
-            wait.is_late = true;
-            wait.next_ask = wait.last_ask + restraint;
-            if now >= wait.next_ask {
+            (wait.is_late, wait.next_ask) = (true, (wait.last_ask + restraint).min(now + FIRST_ASK));
+            if now >= wait.next_ask || !self.held.is_empty() {
                 self.ask(now, shared);
             }
         }

@@ -200,5 +200,5 @@ fn the_more_services_are_late_the_more_seldom_each_is_asked() {
         }
         gateway.counters().searches / u64::from(services)
     };
-    assert_eq!([1, 50, 1000].map(asks_for_each_in_two_seconds), [11, 11, 3]);
+    assert_eq!([1, 50, 1000].map(asks_for_each_in_two_seconds), [11, 11, 6]);
 }
