@@ -4,7 +4,7 @@ use std::process::Command;
 
 use sabotage::Bug;
 
-use crate::harness::{Turn, UNDERSTUDY};
+use crate::harness::{Turn, UNDERSTUDY, bearable};
 
 /// Runs one round, and returns whether it passed, and what was printed.
 fn campaign(arguments: &str, bug: Option<Bug>) -> (bool, String) {
@@ -24,8 +24,11 @@ fn campaign(arguments: &str, bug: Option<Bug>) -> (bool, String) {
 }
 
 #[track_caller]
-fn assert_passes(arguments: &str) {
-    let (passed, printed) = campaign(arguments, None);
+fn assert_passes(seed: u64) {
+    // Saving the heap every few seconds is part of the load.
+    let (rate, heap) = (bearable(100), bearable(4096));
+    let arguments = format!("--seed {seed} --faults 10 --services 4 --rate {rate} --heap {heap}K");
+    let (passed, printed) = campaign(&arguments, None);
     assert!(passed, "{printed}");
 }
 
@@ -43,12 +46,12 @@ fn assert_caught(bug: Bug, faults: &str, promises: &[&str]) {
 
 #[test]
 fn random_faults_break_no_promise() {
-    assert_passes("--seed 1 --faults 10 --services 4 --rate 100");
+    assert_passes(1);
 }
 
 #[test]
 fn random_faults_break_no_promise_with_the_durabilities_swapped() {
-    assert_passes("--seed 2 --faults 10 --services 4 --rate 100");
+    assert_passes(2);
 }
 
 #[test]

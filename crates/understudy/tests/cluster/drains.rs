@@ -12,7 +12,7 @@ use lab::load::Plan;
 use wire::NodeId;
 
 use crate::census;
-use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
+use crate::harness::{TestCluster, assert_unharmed, await_value, bearable, light_load, machine};
 
 fn start_drain(cluster: &TestCluster, node: NodeId) -> Child {
     cluster.command(&format!("drain {node}")).stdout(Stdio::null()).spawn().unwrap()
@@ -39,7 +39,7 @@ fn every_node_of_a_full_cluster_is_drained_in_turn_with_never_fewer_than_three_c
         |all| all.iter().all(|it| *it == 8),
     );
     assert!(cluster.services().iter().all(|service| service.racks == 3));
-    let load = cluster.load(&targets, Plan { rate: 20, connections: 2, ..light_load() });
+    let load = cluster.load(&targets, Plan { rate: bearable(20), connections: 2, ..light_load() });
 
     let began = census::now();
     for &node in &names {

@@ -230,14 +230,16 @@ pub fn light_load() -> Plan {
 }
 
 /// The reference load, and beside it connections that are idle, opening, half-closed and in mid-transfer.
-///
-/// On a small machine a cluster gets fewer cores than it needs. Its daemons and the transfers still take one, and
-/// the rate shrinks with the rest. Otherwise queues would grow with no fault at all.
 pub fn reference_load() -> Plan {
-    let (spare, needed) = (cores().clamp(2, CORES_FOR_A_CLUSTER) - 1, CORES_FOR_A_CLUSTER - 1);
-    let rate = Plan::default().rate * spare as u32 / needed as u32;
-    let max_stall = Some(PROMISED_STALL);
+    let (rate, max_stall) = (bearable(Plan::default().rate), Some(PROMISED_STALL));
     Plan { rate, idle: 8, opening: 4, half_closed: 2, transfers: 1, max_stall, ..Plan::default() }
+}
+
+/// On a small machine a cluster gets fewer cores than it needs. Its daemons and the transfers still take one, and
+/// the load shrinks with the rest. Otherwise queues would grow with no fault at all.
+pub fn bearable(full: u32) -> u32 {
+    let (spare, needed) = (cores().clamp(2, CORES_FOR_A_CLUSTER) - 1, CORES_FOR_A_CLUSTER - 1);
+    full * spare as u32 / needed as u32
 }
 
 fn cores() -> usize {
