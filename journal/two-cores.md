@@ -31,6 +31,19 @@ So the tests' rate follows the cores that a cluster gets. A rate in plain propor
 slowest machine: the daemons and the transfers don't shrink. One core is now set aside for those, which leaves 1,333. With four
 cores or more it is 4,000 as before, and no more clusters run at once than get four each.
 
+The drain of a full cluster saturated both cores too, and stalled for 4.7 s. With a third of its rate: 0.8, 0.9 and 2.995 s.
+
+**The campaign's stalls were nearly all Redis's,** and the one that we traced was a FIN that came 4 s late, with no fault. They begin when it saves,
+and the saving child holds closed connections open. We blamed the child's small share of the supervisor, wrongly: it lacks a core.
+So the heap that it saves shrinks as well. The weakness itself stays, and is among [the known breaches](../docs/promises.md).
+
+| `random_faults_…` | runs that failed |
+|---|---|
+| 100 requests/s, 4 MB | 8 of 16 |
+| a third of the rate | 3 of 16 |
+| that, and no limit on the child's share | 3 of 4, on the slower machines |
+| a third of the rate and of the heap | 0 of 16 |
+
 ## Also found there
 
 - **A base file was fetched twice.** A fetch was awaited only if all its files were needed, which is no longer so once the first has arrived.
