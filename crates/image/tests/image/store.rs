@@ -4,7 +4,7 @@ use std::fs::{self, OpenOptions};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use image::store::{Entry, Mark, Need, Options, Recovered, Store, StoreError, Ticket};
 use image::{BlobStore, Image};
@@ -308,7 +308,12 @@ fn disk_use_starts_small_and_levels_off() {
         running.sync().unwrap();
         if index % 20 == 0 {
             running.checkpoint(index - 3, &recovered.image);
-            assert!(machine.disk_use() < 4 << 20, "{} bytes after entry {index}", machine.disk_use());
+            // Unused segments are freed on another thread.
+            let start = Instant::now();
+            while machine.disk_use() >= 4 << 20 {
+                assert!(start.elapsed().as_secs() < 30, "{} bytes after entry {index}", machine.disk_use());
+                std::thread::sleep(Duration::from_millis(1));
+            }
         }
     }
     drop(running);
