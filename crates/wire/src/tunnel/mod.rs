@@ -38,9 +38,11 @@ const REPLY: u8 = 2;
 const DATA: u8 = 3;
 const UNKNOWN: u8 = 4;
 
-/// The least time between two handshakes with one peer.
-const RETRY: Duration = Duration::from_millis(50);
-/// Openings whose replies are still awaited, for one peer. With [`RETRY`] this allows a round trip of 800 ms.
+/// The least time between two handshakes with one peer. It doubles with each that is unanswered: a gateway that
+/// starts has thousands to make, and repeats of those that only wait their turn would keep it from finishing any.
+const FIRST_RETRY: Duration = Duration::from_millis(50);
+const LAST_RETRY: Duration = Duration::from_millis(800);
+/// Openings whose replies are still awaited, for one peer.
 const MAX_OPENINGS: usize = 16;
 /// Replies that no data has confirmed yet, for all peers. Anyone can replay an opening.
 const MAX_UNCONFIRMED: usize = 4096;
@@ -249,7 +251,8 @@ impl Tunnel {
 
     fn open(&mut self, now: Instant, to: SocketAddr) {
         let peer = self.peers.entry(to).or_insert_with(|| Peer::new(now));
-        if peer.last_opened.is_some_and(|last| now < last + RETRY) {
+        let pause = (FIRST_RETRY * (1 << peer.openings.len().saturating_sub(1))).min(LAST_RETRY);
+        if peer.last_opened.is_some_and(|last| now < last + pause) {
             return;
         }
         peer.last_opened = Some(now);
@@ -302,6 +305,8 @@ impl Tunnel {
         let peer = self.peers.entry(session.peer.address).or_insert_with(|| Peer::new(now));
         peer.last_used = now;
         self.ready.push(session.peer.address);
+        // Their replies are no longer worth checking.
+        peer.openings.drain(..).for_each(|opening| drop(self.openings.remove(&opening)));
         if let Some(oldest) = push_bounded(&mut peer.sessions, id, SESSIONS_PER_PEER) {
             self.sessions.remove(&oldest);
         }
