@@ -14,8 +14,8 @@ with 128, with the disks in memory. Both extras were left over from the program'
 never made good. 510 starts and promotions took over a second, and 169 replicas were killed for not answering. Three things were changed at once, so their shares are not known:
 - Each sandbox made a network namespace, which takes host-wide locks. A node now makes one empty namespace, which its sandboxes join. The filter still forbids them every socket call.
   The wait for a new stub also polled every 20 µs, and now backs off.
-- Heartbeats were 29% of the CPU under light load, most of it in waking for each datagram. The socket was then read at most every 20 ms, and the figures in
-  `docs/capacity.md` are from that build. It is 4 ms now: a beat that is 10 ms late counts against its sender, and idle primaries were seen to be
+- Heartbeats were 29% of the CPU under light load, most of it in waking for each datagram. The socket was then read at most every 20 ms.
+  Then it was 4 ms: a beat that is 10 ms late counts against its sender, and idle primaries were seen to be
   deposed with no fault. That this was the cause is likely, and not proven.
 - The benchmark's own observer asked 300 nodes every second. It now asks every two.
 
@@ -25,15 +25,36 @@ their own that they would have, and the benchmark starts 200 services at a time.
 
 **The third run got further, and is still a miss.** `apply` took 67 s, and the calm fleet 64% of the machine: replicas 27%, heartbeats 16%, etcd 4%. A paused rack and 20 drains passed. After
 the kill up to 9,700 threads waited for a core, and overload fed itself: over the run, replicas were suspected 56,000 times and about 3,150 primaries were replaced without a handover, where the faults explain
-some 600. All were protected after 147 s. The run reached its time limit before the clients' report. **Open:** nothing damps failovers when the cause is overload, and each one adds load. The next thing to try is for a
-node that suspects many machines at once to grow more patient.
+some 600. All were protected after 147 s. The run reached its time limit before the clients' report. What damps that now is in `overload.md`.
 
-**The same fleet on 40 machines** (160 cores) had no such trouble, with the 400.
+**The same fleet on 40 machines** (160 cores) had no such trouble, with the 400: a paused rack stalled clients for 302 ms at most.
+
+**The fourth run ran out of memory,** and half of its CPU went on the lab's own network: the bridge copied each heartbeat for a dead node, and each ARP request, to 300 ports.
+Machines now know their neighbours, and nodes get no floods. A small checkpoint no longer keeps a spare, which would have grown to 31 GB.
+
+**The fifth was at 95% of the machine when calm.** The profile was flat: a quiet service costs what its wake-ups cost, with cold caches. So they were counted, and cut.
+- A quiet primary on a full node beats and is pinged as seldom as a backup. It is then suspected after 680 ms, where a busy one still takes 200. Slowing every beat
+  would have been simpler, and would have cost the services that matter.
+- Heartbeats are read once a tick.
+- A backup hears of a commit with the next epoch, or after 1.2 s. A link with little on its way sets no timer until it could be stuck.
+- Free memory is given back ever more seldom, and a quiet primary's drafts with it.
+
+An idle node went from 2.6% of a core and 58 kB/s to 1.4-1.9% and 22-29 kB/s, and the calm fleet left about half of the machine idle.
+
+**The sixth finished, with stalls of 14 to 29 s** that I had caused. Gateways put off their questions by up to 800 ms, but a primary gives a gateway 500 ms to let output out, and then
+sends it through another, which was late too. Held output is now always asked about, and the limit is 400 ms. With 1,500 services that took the rack's return from 33 s to 1.5 s.
+
+**The seventh and eighth kept the promise through the kill, the pause and the drains, and broke it when the rack restarted** (19 and 23 s). The new gateway's core was full and 12 MB waited in its socket, for about that long.
+Its work must have been handshakes, though it was not profiled. My first guess was its own repeated openings, and backing those off changed nothing. Next I had it
+greet 250 services a second before it reports itself healthy. That could be tried only with 480 services on eight cores, where the trouble doesn't show: the longest stalls of four runs were
+0.2, 0.4, 0.9 and 4.1 s with it, and 0.2, 0.2, 0.3 and 0.6 s without. So it was left out. **Open:** try it at full size, and drop openings that arrived before the last reply to their sender.
+
+**Rebuilds took the small services first,** so a 2 GB copy began 11 s late and finished 50 s after the rest. The largest now go first.
 
 **Not done.**
-- A lone request wakes threads over 30 times: the program's calls, three disk threads, and a lease round for the client's bare ACK. That is why one request a second costs 3 ms.
+- A lone request still has its primary scheduled about 15 times, and each backup four.
+- A gateway answers every repeat of an opening that waited in its queue, and does handshakes on its forwarding thread.
 - Gateways make one system call for each packet and datagram. Batching was not tried: small packets already share datagrams, and throughput grows with more gateways.
-- A few seconds after etcd's paused leader woke, `status` showed 2,089 services as not protected for one reading. Nothing moved, and no client noticed. The likely cause is that it revoked leases.
 - The first 4 MiB of a copy are outside the rebuild budget, so with 4 MB heaps only the controller's four copies for each node limit the traffic.
 
 **A flaw in one test.** On the 40 machines the rack was paused first and killed 30 s after it woke, before it had been given primaries again. So that kill lost only backups. In the
