@@ -38,7 +38,10 @@ ordinary cost of traps, paid for a backlog and for cold pages.
 **With drafts** (509c352, the worst of three): `dispatch` at 2 GB stalled for 359 ms after a kill and 360 after a pause, and Redis at 200 MB for 352 after a kill
 and 43 in a drain. But a drain at 2 GB took **271 ms** (median 123), and not at the handover, where three more drains listed no stall of 50 ms. Their stalls, of
 64 to 125 ms, came 0.8 s later, as the drain ended and the old replica was deleted. All nodes of a local cluster share a disk, so we suspect the freeing
-of its two checkpoints. Deleting them in small steps has not been tried.
+of its two checkpoints.
+
+**That was it.** On a quiet Intel machine, three drains of `dispatch` at 2 GB stalled for 146 ms in the median and 204 at worst, and for 21 and 27 with the
+files in memory. Now the folder is renamed at once, and a thread shortens its files in steps: 20 and 29 ms on the disk.
 
 **The primary's death beside a slow backup** stalled for 8 to 23 s, and now for 2 s at most on one machine: see `lagging-backups.md`.
 If that backup is not current, it can still take over 5 s (`separate-machines.md`).

@@ -4,6 +4,7 @@
 //! lock
 //! gateways
 //! blobs/
+//! discarded/
 //! replicas/SERVICE_ID/assignment
 //! replicas/SERVICE_ID/store/
 //! ```
@@ -29,7 +30,23 @@ impl Folder {
         fs::set_permissions(&self.0, PermissionsExt::from_mode(0o700)).with_context(context)?;
         let lock = File::create(self.0.join("lock")).with_context(context)?;
         lock.try_lock().with_context(|| format!("another node is using {}", self.0.display()))?;
+        fs::read_dir(self.discarded()).into_iter().flatten().flatten().for_each(|it| delete_later(it.path()));
         Ok(lock)
+    }
+
+    /// Takes a replica's folder away at once, and frees its room by and by.
+    pub fn discard(&self, service: ServiceId) -> io::Result<()> {
+        let aside = self.discarded().join(format!("{service}-{:x}", rand::random::<u64>()));
+        // A full disk may have no room even for a new name.
+        match create_private(&self.discarded()).and_then(|()| fs::rename(self.replica(service), &aside)) {
+            Ok(()) => delete_later(aside),
+            Err(_) => fs::remove_dir_all(self.replica(service))?,
+        }
+        Ok(())
+    }
+
+    fn discarded(&self) -> PathBuf {
+        self.0.join("discarded")
     }
 
     pub fn gateways(&self) -> PathBuf {
@@ -60,6 +77,14 @@ impl Folder {
         let names = fs::read_dir(self.replicas())?.filter_map(|entry| Some(entry.ok()?.file_name()));
         Ok(names.filter_map(|name| name.to_str()?.parse().ok()).collect())
     }
+}
+
+fn delete_later(folder: PathBuf) {
+    std::thread::spawn(move || {
+        if let Err(error) = image::store::delete_gently(&folder) {
+            tracing::warn!("can't delete {}: {error}", folder.display());
+        }
+    });
 }
 
 fn create_private(folder: &Path) -> io::Result<()> {
@@ -97,4 +122,30 @@ pub(crate) fn save(path: &Path, value: &impl Serialize) -> Result<()> {
 
 fn checksum(text: &str) -> String {
     format!("{:016x}", xxhash_rust::xxh3::xxh3_64(text.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use super::*;
+
+    #[test]
+    fn a_discarded_replica_is_gone_at_once_and_its_room_is_freed_even_after_a_restart() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (folder, service) = (Folder(scratch.path().into()), ServiceId(7));
+        for store in [folder.store(service), folder.discarded().join("before-the-restart")] {
+            fs::create_dir_all(&store).unwrap();
+            fs::write(store.join("checkpoint"), vec![1; 3 << 20]).unwrap();
+        }
+        let _claim = folder.claim().unwrap();
+        folder.discard(service).unwrap();
+        assert!(folder.services().unwrap().is_empty());
+
+        let start = Instant::now();
+        while fs::read_dir(folder.discarded()).unwrap().count() > 0 {
+            assert!(start.elapsed() < Duration::from_secs(60));
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
 }

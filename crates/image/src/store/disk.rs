@@ -5,7 +5,7 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -148,6 +148,19 @@ pub fn gently(work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     work()?;
     std::thread::sleep(start.elapsed().min(LONGEST_REST));
     Ok(())
+}
+
+/// Deletes a folder and all that is in it, slowly enough not to hold up other stores on the same disk.
+pub fn delete_gently(folder: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let (entry, about) = entry.and_then(|entry| Ok((entry.path(), entry.metadata()?)))?;
+        if about.is_dir() {
+            delete_gently(&entry)?;
+        } else if about.is_file() && about.nlink() == 1 {
+            shorten(&OpenOptions::new().write(true).open(entry)?, FREED_AT_ONCE)?;
+        }
+    }
+    fs::remove_dir_all(folder)
 }
 
 /// Frees a file's blocks beyond `len` in steps: all other writes wait while the disk discards them.

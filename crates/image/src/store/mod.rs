@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use state::ContentHash;
 
 use self::disk::Disk;
+pub use self::disk::delete_gently;
 use self::log::Record;
 pub use self::recovery::salvage;
 use self::writer::{Job, Writer};

@@ -161,7 +161,7 @@ impl Node {
         if folder.exists() {
             // The assignment goes first, so that a crash here can't bring back half a replica.
             let _ = fs::remove_file(self.0.folder.assignment(service));
-            fs::remove_dir_all(&folder).with_context(|| format!("can't delete {}", folder.display()))?;
+            self.0.folder.discard(service).with_context(|| format!("can't delete {}", folder.display()))?;
         }
         Ok(())
     }
