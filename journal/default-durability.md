@@ -17,3 +17,6 @@ nothing from it, and that the disk had not been ours alone.
 **Choice.** `disk` stays. Its medians meet the bar, though narrowly, and one of Redis's runs did not. On a disk that others keep busy,
 choose `memory`. These runs are too short to say what checkpoints do to p99, which is the next thing to measure; the three replicas
 also start theirs at about the same time, and need not.
+
+**Later,** at 5274d1c, `disk` had p99 of 2.2 ms for Redis and 2.1 for `dispatch`, and `memory` 1.7 and 1.6. One run of Redis in `disk` mode
+had 7.5. Over ten minutes, with the checkpoints taking turns, Redis had 3.7 on an AMD machine. `disk` stays.

@@ -64,3 +64,7 @@ a fault and a scan for each of them, but the gain was within the noise too.
 
 `tests/sandbox/racing_memory.c` has threads, the kernel and the vDSO write the same pages across cuts, forks and failovers, under both
 designs. It fails if overruns of the log are ignored.
+
+**What it cost elsewhere.** At f5b7eaa, `dispatch` on Zen 3 had p50 of 5.8-6.8 ms against 3.7-5.6 before, and no better p99
+(`docs/performance.md`). Choosing traps for a program that writes few pages for its calls has not been tried. Whole-program optimization with one
+unit of code gave about 4% more throughput for 3.6 times the build's time, and was left off.
