@@ -85,3 +85,36 @@ changed as other work came in, so this is no check of one commit. The first colu
 The other 68 rounds' longest stalls were 0.8 to 2.3 s. No other promise was broken in any round.
 
 Another 718 faults in 28 rounds, up to 28ccc90, had no stall over 3 s, and one failover of 404 without a cause. The simulator passed 100,000 seeds at 831b675.
+
+## The final code: f5b7eaa
+
+Seven machines of the same kind ran a test build for 15 minutes. Each began at a seed that had not been used (8122000, 8123000 … 8128000), and
+went up by one. Every round is counted, and none was repeated. The reference load is 4,000 requests/s and 200 MB for each of two services.
+
+| | default: all four programs | reference load: Redis and `dispatch` | reference load: two of `dispatch` |
+|---|---|---|---|
+| faults, rounds | 1,424 in 56 | 204 in 8 | 228 in 9 |
+| answers, packets checked | 10.4 M, 32.5 M | 5.8 M, 5.3 M | 7.5 M, 10.5 M |
+| failovers (without a cause) | 927 (1) | 78 (0) | 81 (0) |
+| stalls while servable: 0.1-0.5 s, to 1, to 2, to 3, more | 2,396, 437, 491, 4, 0 | 580, 42, 25, 0, **2** | 239, 43, 27, 2, **2** |
+| a round's longest: median, worst | 1.12 s, 2.32 s | 1.54 s, **48.56 s** | 1.15 s, **3.30 s** |
+| rounds that failed | 0 | **2** | **1** |
+| services at the end: protected, holding with cause | 327, 9 | 14, 2 | 18, 0 |
+
+**No reset, gap, repeated effect, forgotten answer, early release, zombie output or crash.** The simulator passed 100,000 seeds; its longest
+stall for one fault was 2.89 s, on a lossy network.
+
+**The 3 s promise was broken in 3 of the 17 rounds at the reference load, while its conditions held.** Neither cause is fixed.
+
+| round | while servable | what the captures show |
+|---|---|---|
+| 8127002, 8127005 | 48.56 s, 5.61 s | One short-lived connection to Redis got its answer at once, and its FIN 48.6 and 6.5 s later. We put that down to the child that saves the heap: it inherits the socket, and [is ten times slower](background-work.md) than on Linux. It needs no fault. A trial at 82d9d06 saw 52 s. |
+| 8128008 | 3.30 s, 3.02 s | There was no gateway for 4.1 s. When one came back the service answered all that it had at once, and the client then sent nothing on these connections for 3 s: [its own backoff](client-timers.md). The slowest request took 7.4 s in all. |
+
+**Another 84 stalls passed 3 s, and were excused:** less than 3 s of each, in one piece, was servable. To see whether the checker hides
+anything there, we listed the faults around each. None had fewer than two. Those that we read were mostly two copies out at once, or one out while another that had
+just restarted had no vote yet; the longest, about a minute, we take to be services in `memory` mode that were left holding. [The promises](../docs/promises.md) list what the checker lets pass.
+
+**The failover without a cause** (8122006) had one. A program was killed, and a backup's disk then failed, so the primary had to stand again
+once that replica was back. But the replica retries ever more seldom, and started 2.6 s after its disk was mended, when the checker had forgotten the fault.
+Clients waited 7.7 s, of which 4 s came after the mending, and none of that counts as servable.

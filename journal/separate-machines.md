@@ -135,3 +135,36 @@ Nothing was reset or answered wrongly, but it **stalled for 5.1 s, and for 5.7 s
 - The returning replica then copied *from the late backup*, on which every commit depended. The second stall lasted as long as that copy. When that backup's
   link is late, the copy should come from the primary.
 - Redis's late backup was current, and Redis stalled for at most 0.43 s. Control then handed its primary to the late machine, for balance.
+
+## The final code: f5b7eaa
+
+Two clusters, each of four servers with 8 cores (so that a drain has somewhere to go), three of them with etcd and a control daemon, and a client with 6 cores
+and its own gateway. A test build ran both programs at once, each at the reference load with the side connections above. `dispatch` was in `disk` mode,
+and Redis, with 200 MB and no saves, in each mode by turns. `campaign --check` judged the histories, packets and traces of seven runs of 4 to 5 minutes.
+
+Every 4 s, if both services were `protected`, a fault was drawn, and the machine with the drawn role struck itself, two times in three a primary's. That made 223:
+20 kills, 14 more with an emptied disk, 22 pauses (7 of 10 s), 12 pauses of the gateway, 22 isolations, 34 partial and 20 one-way partitions, 17 of loss (1-30%),
+26 of delay (5-600 ms), 19 of duplication and 17 drains. In the last run the servers lost power, and their unsynced writes: twelve times one, and then all four together.
+
+| | `dispatch` of 200 MB | `dispatch` of 2 GB | power, 200 MB, both in `disk` mode |
+|---|---|---|---|
+| faults | 115 | 108 | 12, and 4 at once |
+| answers, packets checked | 7.5 M, 13.0 M | 8.2 M, 17.0 M | 2.8 M, 5.2 M |
+| failovers (without a cause) | 53 (0) | 58 (1) | 15 (0) |
+| stalls while servable: 0.1-0.5 s, to 1, to 2, to 3, more | 2,846, 42, 28, 0, 0 | 756, 29, 24, 0, 0 | 997, 8, 7, 1, 0 |
+| longest stall: while servable, in all | 1.94 s, 2.35 s | 1.61 s, 1.99 s | 2.31 s, **8.87 s** |
+
+**No reset, gap, repeated effect, forgotten answer, early release or zombie output, no stall over 3 s while servable, and every service ended `protected`.**
+
+- **The only stalls over 3 s came when all four lost power,** for 4.5 to 4.9 s each: 7.8 s for Redis and 8.9 s for `dispatch`. That had its primary 1.6 s after its last machine
+  was back, and its last connection went on 2.3 s later. So it passes counted from when two copies had votes, and **took 3.9 s counted from the machines' return.**
+- The failover without a cause came after the load, as `rm` removed a primary just before its backups.
+- After a fault on its primary, the longest stall of `dispatch` had a median of 0.41-0.56 s in each of the six runs, at either size. The slowest single fault is a primary that can send but not
+  receive: 1.5-1.8 s, in a trial of 21 such faults at 82d9d06.
+- With the bulk transfers on these links, p50 was 18-36 ms for `dispatch` and 9-21 ms for Redis, and stalls of 0.1 s came without any fault.
+
+**What this doesn't show.** Clocks differed by up to 1.5-4.9 ms, about the time of a commit, so only a grossly early release could be seen. Waiting for `protected` kept
+most faults from overlapping. No fault was like the open breach above, which needs a backup that stays late.
+
+**Two mistakes of the harness,** found in the first trial and mended before these runs. The servers' clocks were 70 ms ahead until after the services had started, which looked like
+early releases. And the last `status` was taken during a move for balance; it now waits up to 60 s for moves to end, as the campaign does.
