@@ -118,3 +118,11 @@ just restarted had no vote yet; the longest, about a minute, we take to be servi
 **The failover without a cause** (8122006) had one. A program was killed, and a backup's disk then failed, so the primary had to stand again
 once that replica was back. But the replica retries ever more seldom, and started 2.6 s after its disk was mended, when the checker had forgotten the fault.
 Clients waited 7.7 s, of which 4 s came after the mending, and none of that counts as servable.
+
+### Once more, at 4dd1bcb
+
+One change came later: a removed replica's folder is deleted gently. A release build with it ran on twelve machines (seeds 8138000 to 8149000 and up):
+1,016 faults with the default settings, and 308 of drains, kills and old disks, 79 of those at the reference load. **All 52 rounds passed,** with 11.2 M answers and 893
+failovers. One had no cause that the checker saw (8141004); it came 2.8 s after a disk was mended, like the one above. Stalls while servable, as in the table: 2,533, 419, 445, 1, 0,
+and the longest was 2.06 s. Another 82 passed 3 s and were excused. At the end 283 services were protected, and 17 held with cause. The rounds that had failed were
+not played again, and the change doesn't touch their causes.

@@ -168,3 +168,5 @@ most faults from overlapping. No fault was like the open breach above, which nee
 
 **Two mistakes of the harness,** found in the first trial and mended before these runs. The servers' clocks were 70 ms ahead until after the services had started, which looked like
 early releases. And the last `status` was taken during a move for balance; it now waits up to 60 s for moves to end, as the campaign does.
+
+**At 4dd1bcb,** one change later, a release build had one more such run at 2 GB: 26 faults, 4 of them drains, 13 failovers and 2.7 M answers. Every promise was kept, and the longest stall was 1.69 s.
