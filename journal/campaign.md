@@ -126,3 +126,10 @@ One change came later: a removed replica's folder is deleted gently. A release b
 failovers. One had no cause that the checker saw (8141004); it came 2.8 s after a disk was mended, like the one above. Stalls while servable, as in the table: 2,533, 419, 445, 1, 0,
 and the longest was 2.06 s. Another 82 passed 3 s and were excused. At the end 283 services were protected, and 17 held with cause. The rounds that had failed were
 not played again, and the change doesn't touch their causes.
+
+## An hour's soak
+
+`make soak` at 9590a4a, on 8 AMD cores: Redis and two `dispatch`, 100 MB and 2,000 requests/s each, with a node paused every two minutes. 24.8 million answers
+were checked; there was no reset, and the longest stall was 428 ms. Descriptors stayed at 433, shared memory at 935 MB and disks at 2.9 GB.
+Private memory, of the whole cluster, rose from 330 to about 580 MB in the first 33 minutes, and then stayed there (at most 593, and 605 in the last third).
+We take that for the allocator's keeping what each replica's largest log and copy needed, and have not shown it.
