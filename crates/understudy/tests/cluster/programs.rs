@@ -25,13 +25,13 @@ fn store_survives(build: &str, program: &str) {
 
 #[test]
 fn java_survives_a_crash_and_a_drain() {
-    store_survives("javac -d . $PROGRAMS/../../crates/lab/src/bench/Store.java", "java Store");
+    store_survives("javac -d . $PROGRAMS/../../crates/testing/lab/src/bench/Store.java", "java Store");
 }
 
 #[test]
 fn node_survives_a_crash_and_a_drain() {
     store_survives(
-        "cp $PROGRAMS/../../crates/lab/src/campaign/programs/collected.js store.js",
+        "cp $PROGRAMS/../../crates/testing/lab/src/campaign/programs/collected.js store.js",
         "node store.js",
     );
 }
