@@ -4,7 +4,6 @@ mod apply;
 mod control;
 mod cp;
 mod daemon;
-mod dev;
 mod doctor;
 mod drain;
 mod etcd;
@@ -13,6 +12,7 @@ mod forget;
 mod gateway;
 mod init;
 mod issue;
+mod lab;
 mod logs;
 mod node;
 mod nodes;
@@ -34,7 +34,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use ::control::home::Home;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
 /// Runs unmodified Linux servers as fault-tolerant services.
@@ -80,10 +80,14 @@ enum Command {
         after_help = "Example:\n  understudy sandbox --restore-every 50ms -- python3 -c 'print(sum(range(10**7)))'"
     )]
     Sandbox(sandbox::Arguments),
-    Dev(dev::Arguments),
-    Load(Box<lab::load::Arguments>),
-    Bench(lab::bench::Arguments),
-    Campaign(lab::campaign::Arguments),
+    /// Run a whole cluster on this machine, and break it
+    Dev(lab::Arguments),
+    /// Put services under load, and check every answer
+    Load(lab::Arguments),
+    /// Measure services on a local cluster
+    Bench(lab::Arguments),
+    /// Strike a local cluster with random faults, and check every promise
+    Campaign(lab::Arguments),
     Init(init::Arguments),
     Issue(issue::Arguments),
     Renew(renew::Arguments),
@@ -124,10 +128,7 @@ fn is_broken_pipe(error: &(dyn std::error::Error + 'static)) -> bool {
 }
 
 fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
-    let home = || {
-        let folder = home.or_else(|| Some(std::env::home_dir()?.join(".understudy")));
-        Home::new(folder.context("set UNDERSTUDY_HOME to the cluster's folder")?)
-    };
+    let home = || Home::or_default(home);
     let outcome = match command {
         Command::Sandbox(arguments) => return sandbox::main(arguments),
         Command::Run(arguments) => run::main(&home()?, arguments),
@@ -144,10 +145,7 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Drain(arguments) => drain::main(&home()?, arguments),
         Command::Undrain(arguments) => drain::undo(&home()?, arguments),
         Command::Forget(arguments) => forget::main(&home()?, arguments),
-        Command::Load(arguments) => lab::load::command(*arguments),
-        Command::Bench(arguments) => lab::bench::command(arguments),
-        Command::Campaign(arguments) => lab::campaign::command(arguments),
-        Command::Dev(arguments) => dev::main(&home()?, arguments),
+        Command::Dev(_) | Command::Load(_) | Command::Bench(_) | Command::Campaign(_) => lab::hand_over(),
         Command::Init(arguments) => init::main(&home()?, arguments),
         Command::Issue(arguments) => issue::main(&home()?, arguments),
         Command::Renew(arguments) => renew::main(&home()?, arguments),

@@ -1,23 +1,40 @@
 //! What the commands that talk to a cluster share: reaching it, and printing.
 
+use std::fs::File;
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use control::client::{Cluster, Survey};
 use control::home::Home;
 use indicatif::{ProgressBar, ProgressStyle};
-use lab::dev::{Lab, Machine};
+use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use serde::Serialize;
 use tabwriter::TabWriter;
 
-/// Does `work` with the cluster in `home`. A local cluster can't be reached from outside, so this
-/// process moves into its clients' network for good.
+/// Does `work` with the cluster in `home`. If that names a network namespace, this process moves
+/// there for good.
 pub fn with_cluster<T>(home: &Home, work: impl AsyncFnOnce(&Cluster) -> Result<T>) -> Result<T> {
-    if Lab::is_in(home) {
-        Lab::open(home)?.network(Machine::Clients)?.enter()?;
-    }
+    enter_its_network(home)?;
     let cluster = Cluster::open(home)?;
     control::block_on(work(&cluster))
+}
+
+fn enter_its_network(home: &Home) -> Result<()> {
+    let link = home.network_namespace();
+    if !link.is_symlink() {
+        return Ok(());
+    }
+    let enter =
+        |namespace: File| Ok(move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network))?);
+    match File::open(&link).and_then(enter) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            Err(error).context("can't enter the cluster's network: run this as root, or with sudo")
+        }
+        entered => entered.with_context(|| {
+            format!("{} leads to no network: for a local cluster, `understudy dev down`, and then `understudy dev up`", link.display())
+        }),
+    }
 }
 
 pub fn warn_if_partial(survey: &Survey) {

@@ -1,5 +1,5 @@
 //! The forwarder behind `run --publish`: a process that joins connections on 127.0.0.1 to the service,
-//! until the service is removed. It is an ordinary client, and nothing protects it.
+//! until the service or its cluster is removed. It is an ordinary client, and nothing protects it.
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::os::fd::{AsFd, OwnedFd};
@@ -11,13 +11,12 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use control::fleet::Scope;
 use control::home::Home;
-use lab::dev::Lab;
 use tokio::net::TcpStream;
 use wire::ServiceName;
 
 use crate::operator::with_cluster;
 
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy)]
 pub struct Ports {
@@ -46,18 +45,14 @@ impl FromStr for Ports {
 /// Starts the forwarder, with `listener` as its standard input.
 pub fn spawn(home: &Home, name: ServiceName, ports: Ports, listener: TcpListener) -> Result<()> {
     let local = listener.local_addr()?;
-    let forwarder = Command::new(std::env::current_exe()?)
+    Command::new(std::env::current_exe()?)
         .args(["publish", name.as_str(), &ports.service.to_string()])
         .env("UNDERSTUDY_HOME", home.path())
         .stdin(OwnedFd::from(listener))
         .stdout(Stdio::null())
         .stderr(Stdio::null())
         .process_group(0)
-        .spawn()?
-        .id();
-    if Lab::is_in(home) {
-        Lab::open(home)?.adopt(forwarder)?;
-    }
+        .spawn()?;
     println!("{local} leads to its port {}", ports.service);
     Ok(())
 }
@@ -74,12 +69,11 @@ pub fn main(home: &Home, Arguments { name, port }: Arguments) -> Result<()> {
     with_cluster(home, async |cluster| {
         let service = cluster.survey(Scope::Service(name)).await?.service(name)?.clone();
         tokio::spawn(forward(tokio::net::TcpListener::from_std(listener)?, (service.address, port).into()));
-        while cluster
-            .fleet(Scope::Service(name))
-            .await
-            .ok()
-            .is_none_or(|it| it.services.contains_key(&service.id))
-        {
+        let is_kept = async || {
+            let fleet = tokio::time::timeout(LOOK_EVERY, cluster.fleet(Scope::Service(name))).await;
+            fleet.ok().and_then(Result::ok).is_none_or(|it| it.services.contains_key(&service.id))
+        };
+        while home.holds_a_cluster() && is_kept().await {
             tokio::time::sleep(LOOK_EVERY).await;
         }
         Ok(())

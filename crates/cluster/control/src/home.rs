@@ -93,6 +93,12 @@ impl Home {
         ))
     }
 
+    /// `folder`, or else the user's own.
+    pub fn or_default(folder: Option<PathBuf>) -> Result<Self> {
+        let folder = folder.or_else(|| Some(std::env::home_dir()?.join(".understudy")));
+        Self::new(folder.context("set UNDERSTUDY_HOME to the cluster's folder")?)
+    }
+
     pub fn path(&self) -> &Path {
         &self.0
     }
@@ -193,6 +199,11 @@ impl Home {
 
     pub fn credentials_folder(&self) -> PathBuf {
         self.0.join("credentials")
+    }
+
+    /// If there is a link of this name, the cluster is reached from the network namespace that it leads to.
+    pub fn network_namespace(&self) -> PathBuf {
+        self.0.join("netns")
     }
 
     /// For what can be fetched again.

@@ -24,7 +24,7 @@ pub struct Fleet(TemporaryLab);
 
 impl Fleet {
     pub fn up(layout: Layout) -> Result<Self> {
-        Ok(Self(TemporaryLab::up(layout, &std::env::current_exe()?)?))
+        Ok(Self(TemporaryLab::up(layout, &crate::executable("understudy")?)?))
     }
 
     /// Starts `s1`, `s2` and so on from one file, which grows and is applied again.

@@ -115,7 +115,7 @@ impl Cluster {
     /// As [`start`](Self::start), with the rest of the layout given.
     pub fn with(layout: Layout) -> Result<Self> {
         let layout = Layout { volatile_disks: false, ..layout };
-        Ok(Self(TemporaryLab::up(layout, &std::env::current_exe()?)?))
+        Ok(Self(TemporaryLab::up(layout, &crate::executable("understudy")?)?))
     }
 
     /// Runs the program as a service.

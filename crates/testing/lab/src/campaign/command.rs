@@ -111,7 +111,7 @@ impl Arguments {
 
     fn play_round(&self, folder: &Path, seed: u64, faults: usize) -> Result<Verdict> {
         ensure!(!folder.exists(), "{} is in the way: remove it, or give another --out", folder.display());
-        let (record, understudy) = (&Record::create(folder)?, &std::env::current_exe()?);
+        let (record, understudy) = (&Record::create(folder)?, &crate::executable("understudy")?);
         Round { settings: &self.round, seed, faults, record, understudy }.play()?;
         let verdict = judge(record, &folder.with_extension("svg"))?;
         if verdict.findings.is_empty() && verdict.remarks.is_empty() && !self.keep {

@@ -13,6 +13,7 @@ use ipnet::Ipv4Net;
 use rustix::process::{Pid, setpriority_process};
 use wire::{Identity, Role};
 
+use super::cgroup::allow_missing;
 use super::namespace::Tool;
 use super::switch::Switch;
 use super::{Lab, Machine, Target, router};
@@ -20,6 +21,9 @@ use crate::parallel::some_at_once;
 
 /// Starting a machine is mostly waiting for the kernel, so this needn't follow the number of cores.
 const MACHINES_AT_ONCE: usize = 16;
+/// The descriptor on which the clients' router holds its network namespace. A link to `/proc/PID/ns/net`
+/// would lead to the real network, once the cluster was gone and another process had that id.
+const HELD_NETWORK: u8 = 9;
 const NICENESS: i32 = -15;
 const READY_TIMEOUT: Duration = Duration::from_secs(180);
 
@@ -66,6 +70,9 @@ impl Lab {
                 // Hashing on ports as well spreads one client's connections over the gateways.
                 network.tune(&[("ipv4/fib_multipath_hash_policy", "1")])?;
                 network.run(Tool::Ip, &router::route(DEFAULT_SERVICE_NETWORK, &hops))?;
+                daemon = Command::new("sh");
+                daemon.arg("-c").arg(format!(r#"exec "$0" "$@" {HELD_NETWORK}</proc/self/ns/net"#));
+                daemon.arg(&self.settings.program).env("UNDERSTUDY_HOME", self.folder(machine));
                 daemon.args(["dev", "router"]).arg(DEFAULT_SERVICE_NETWORK.to_string());
                 daemon.args(gateways.into_iter().map(|gateway| second_port(gateway).to_string()));
             }
@@ -100,7 +107,18 @@ impl Lab {
         if !matches!(machine, Machine::Node(_)) {
             self.processes(machine).into_iter().for_each(put_before_nodes);
         }
+        if machine == Machine::Clients {
+            self.show_operators_the_way()?;
+        }
         Ok(())
+    }
+
+    /// The cluster can't be reached from outside, so its home names the clients' network.
+    fn show_operators_the_way(&self) -> Result<()> {
+        let router = *self.processes(Machine::Clients).first().context("the router did not start")?;
+        let link = self.home.network_namespace();
+        allow_missing(fs::remove_file(&link))?;
+        Ok(std::os::unix::fs::symlink(format!("/proc/{router}/fd/{HELD_NETWORK}"), link)?)
     }
 
     fn issue(&self, machine: Machine) -> Result<()> {

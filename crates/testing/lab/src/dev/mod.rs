@@ -13,6 +13,7 @@ mod boot;
 mod capture;
 mod cgroup;
 mod clock;
+mod command;
 mod faults;
 mod lag;
 mod layout;
@@ -30,13 +31,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 pub use capture::Capture;
+pub use command::{Arguments, command};
 use control::home::{Home, replace_file};
 pub use faults::{Action, DiskFault};
 pub use lag::{Lag, Lagging};
 pub use layout::{Layout, Machine, Target};
 pub use namespace::{Namespace, Traffic};
 pub use oddity::Oddity;
-pub use router::route_through_healthy_gateways;
 use serde::{Deserialize, Serialize};
 pub use temporary::TemporaryLab;
 
@@ -111,6 +112,7 @@ impl Lab {
         cgroup_of(home)?.destroy()?;
         if Self::is_in(home) {
             home.disband()?;
+            allow_missing(fs::remove_file(home.network_namespace()))?;
             // The settings mark the rest as ours to delete, so they go last.
             for entry in fs::read_dir(home.path().join(FOLDER))? {
                 let path = entry?.path();
@@ -167,7 +169,7 @@ impl Lab {
     }
 
     /// Has `dev down` end a process too.
-    pub fn adopt(&self, pid: u32) -> Result<()> {
+    fn adopt(&self, pid: u32) -> Result<()> {
         self.cgroup.child("adopted").adopt(pid)
     }
 

@@ -8,9 +8,9 @@ use anyhow::{Context, Result};
 use control::home::Home;
 use control::size::parse_size;
 use ipnet::Ipv4Net;
-use lab::dev::{Action, Lab, Layout, Machine, Target, route_through_healthy_gateways};
 
-use crate::daemon;
+use super::router::route_through_healthy_gateways;
+use super::{Action, Lab, Layout, Machine, Target};
 
 /// Run a whole cluster on this machine, and break it
 #[derive(clap::Args)]
@@ -67,7 +67,7 @@ enum Command {
     Router { services: Ipv4Net, gateways: Vec<SocketAddr> },
 }
 
-pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
+pub fn command(home: &Home, arguments: Arguments) -> Result<()> {
     match arguments.command {
         Command::Up { nodes, racks, gateways, link_mbit, node_memory, plain_disks } => {
             let layout = Layout {
@@ -79,7 +79,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
                 volatile_disks: !plain_disks,
                 ..Layout::default()
             };
-            Lab::up(home, layout, &std::env::current_exe()?)?;
+            Lab::up(home, layout, &crate::executable("understudy")?)?;
             println!(
                 "The cluster in {} is up. Nodes: {nodes}, racks: {racks}, gateways: {gateways}.",
                 home.path().display()
@@ -94,7 +94,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         Command::Fault { action, targets } => Lab::open(home)?.fault(action, &targets),
         Command::Down => Lab::down(home),
         Command::Router { services, gateways } => {
-            daemon::start_logging();
+            tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
             route_through_healthy_gateways(services, &gateways)
         }
     }
