@@ -1,13 +1,12 @@
 //! What the daemons share: their settings, their logs and their limits.
 
-use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use control::home::{ClusterConfig, Home, MachineConfig, create_private_folder};
+pub use hosting::start_logging;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tracing_subscriber::EnvFilter;
 use wire::{Credentials, Role};
 
 /// Each overrides the key of the same name in the home's `machine.toml`.
@@ -49,14 +48,4 @@ impl DaemonOptions {
         start_logging();
         Ok(Setup { cluster, credentials, machine, data })
     }
-}
-
-/// Logs to standard error. `UNDERSTUDY_LOG` filters, and `UNDERSTUDY_LOG_FORMAT=json` makes each line an object.
-pub fn start_logging() {
-    let filter = EnvFilter::try_from_env("UNDERSTUDY_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    let _already_started = match std::env::var("UNDERSTUDY_LOG_FORMAT").as_deref() {
-        Ok("json") => logs.json().try_init(),
-        _ => logs.with_ansi(std::io::stderr().is_terminal()).try_init(),
-    };
 }

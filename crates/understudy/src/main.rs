@@ -104,11 +104,6 @@ enum Command {
     },
     #[command(hide = true)]
     Publish(publish::Arguments),
-    #[command(hide = true, name = ::node::REPLICA_SUBCOMMAND)]
-    Replica {
-        /// Only so that `ps` shows it
-        service: String,
-    },
 }
 
 fn main() -> ExitCode {
@@ -157,10 +152,6 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Etcd(arguments) => etcd::main(&home()?, arguments),
         Command::Completions { shell } => print_completions(shell),
         Command::Publish(arguments) => publish::main(&home()?, arguments),
-        Command::Replica { service: _ } => {
-            daemon::start_logging();
-            ::node::run_replica()
-        }
     };
     outcome.map(|()| ExitCode::SUCCESS)
 }

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use control::agent;
 use control::home::Home;
 use control::size::parse_size;
+use node::agent;
 use wire::Role;
 
 use crate::daemon::{DaemonOptions, Setup};

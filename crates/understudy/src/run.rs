@@ -53,7 +53,7 @@ pub struct ServiceOptions {
 impl ServiceOptions {
     /// Puts the program's files in `blobs`, and the list of them too.
     pub fn program_spec(&self, blobs: &BlobStore) -> Result<ProgramSpec> {
-        node::listing::stow(self.program.clone().into_spec(blobs)?, blobs)
+        image::listing::stow(self.program.clone().into_spec(blobs)?, blobs)
     }
 
     pub fn to_spec(&self, program: ProgramSpec) -> ServiceSpec {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
-use node::ProgramState;
+use model::ProgramState;
 use serde::{Deserialize, Serialize};
 use state::StateVersion;
 use wire::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec};

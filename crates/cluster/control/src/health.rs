@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use node::{MemberReport, ProgramState, ReplicaRole};
+use model::{MemberReport, ProgramState, ReplicaRole};
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, Term};
 
@@ -11,7 +11,7 @@ use crate::fleet::COPIES;
 /// What a node says of one replica. Nothing in it changes under steady load, since a change is a write to etcd.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
-    pub replica: node::Report,
+    pub replica: model::Report,
     /// The image's size in bytes, roughly.
     pub memory: u64,
 }
@@ -161,11 +161,11 @@ impl<'a> Health<'a> {
         troubles
     }
 
-    fn replicas(&self) -> impl Iterator<Item = (NodeId, &'a node::Report)> {
+    fn replicas(&self) -> impl Iterator<Item = (NodeId, &'a model::Report)> {
         self.reports.iter().map(|(node, report)| (*node, &report.replica))
     }
 
-    fn primarys_report(&self) -> Option<(NodeId, &'a node::Report)> {
+    fn primarys_report(&self) -> Option<(NodeId, &'a model::Report)> {
         let term = self.term();
         self.replicas().find(|(_, replica)| replica.role == ReplicaRole::Primary && replica.term == term)
     }
@@ -193,13 +193,13 @@ pub(crate) mod tests {
             current: current.contains(&node),
             copied_percent: None,
         };
-        let replica = node::Report {
+        let replica = model::Report {
             role: if from == primary { ReplicaRole::Primary } else { ReplicaRole::Backup },
             term: Term(term),
             primary: Some(primary),
             members: members.iter().filter(|_| from == primary).map(member).collect(),
             program: ProgramState::Running { restarts: 0 },
-            ..node::Report::default()
+            ..model::Report::default()
         };
         Report { replica, memory: 0 }
     }

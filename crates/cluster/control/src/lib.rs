@@ -19,15 +19,15 @@ pub mod fleet;
 pub mod health;
 pub mod home;
 pub mod https;
-mod membership;
-mod metrics;
+pub mod membership;
+pub mod metrics;
 pub mod overview;
 pub mod placement;
 pub mod routes;
 mod runtime;
 pub mod size;
 pub mod status;
-mod store;
+pub mod store;
 pub mod usages;
 pub mod versions;
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use node::Counters;
+use model::Counters;
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId};
 

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
 
-use node::ProgramState;
+use model::ProgramState;
 use serde::{Deserialize, Serialize};
 use state::StateVersion;
 use wire::{NodeId, ServiceName, Term};

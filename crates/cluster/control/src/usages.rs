@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::future::join_all;
-use node::Usage;
+use model::Usage;
 use tokio::time::timeout;
 use wire::{Credentials, Identity, NodeId};
 

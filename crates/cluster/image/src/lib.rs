@@ -25,6 +25,7 @@ mod error;
 mod export;
 mod granule;
 mod image;
+pub mod listing;
 mod open;
 mod packing;
 mod records;

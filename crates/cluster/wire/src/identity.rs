@@ -3,10 +3,9 @@
 use std::fmt;
 use std::str::FromStr;
 
+use model::{BadName, GatewayId, Label, NodeId};
 use rustls::pki_types::{CertificateDer, ServerName};
 use serde::{Deserialize, Serialize};
-
-use crate::names::{BadName, GatewayId, Label, NodeId};
 
 /// Certificates name their holder `NAME.ROLE.understudy`.
 const DOMAIN: &str = "understudy";

@@ -5,11 +5,9 @@
 mod authority;
 mod credentials;
 mod identity;
-mod names;
 pub mod packet;
 mod protocol;
 mod revoked;
-mod spec;
 pub mod tls;
 pub mod traffic;
 pub mod tunnel;
@@ -17,7 +15,9 @@ pub mod tunnel;
 pub use authority::Authority;
 pub use credentials::{Credentials, CredentialsError};
 pub use identity::{Identity, Role};
-pub use names::{BadName, GatewayId, NodeId, ServiceId, ServiceName, Term};
+pub use model::{
+    BadName, CopiedContent, CopiedFile, Durability, GatewayId, NodeId, ProgramSpec, RestartPolicy, ServiceId,
+    ServiceName, ServiceSpec, Term, User,
+};
 pub use protocol::{Protocol, Topic};
 pub use revoked::Revoked;
-pub use spec::{CopiedContent, CopiedFile, Durability, ProgramSpec, RestartPolicy, ServiceSpec, User};

@@ -37,7 +37,7 @@ mod template;
 mod userfault;
 
 pub use carriers::CarrierId;
-pub use counter::{give_up_counter, host_clock, host_wall_clock};
+pub use counter::{host_clock, host_wall_clock};
 pub use cpu::CpuFeatures;
 pub use error::{Error, Result};
 pub use events::{Deadline, Event, Woken};

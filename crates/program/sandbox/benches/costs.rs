@@ -7,8 +7,8 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use image::{BlobStore, Image};
+use model::ProgramSpec;
 use sandbox::{Attention, Sandbox, Setup};
-use wire::ProgramSpec;
 
 fn main() {
     let folder = tempfile::tempdir().unwrap();
@@ -16,7 +16,6 @@ fn main() {
     let setup = |arguments: &[&str]| setup(&workloads, arguments, folder.path());
 
     let native = Command::new(&workloads).arg("time").output().unwrap().stdout;
-    sandbox::give_up_counter().unwrap();
     let sandboxed = run_until_output(&mut start(setup(&["time"])));
     println!("{:<36}{:>12}{:>12}{:>8}", "microseconds for", "Linux", "sandbox", "ratio");
     for ((what, native), (_, sandboxed)) in timings(&native).into_iter().zip(timings(&sandboxed)) {

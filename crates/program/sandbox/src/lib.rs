@@ -26,8 +26,7 @@ use image::Image;
 use kernel::Kernel;
 pub use kernel::{ExitStatus, LaunchError, Stream};
 pub use platform::{
-    CpuFeatures, EmptyNetwork, FaultLog, give_up_counter, host_wall_clock, release_free_memory,
-    run_in_real_time,
+    CpuFeatures, EmptyNetwork, FaultLog, host_wall_clock, release_free_memory, run_in_real_time,
 };
 use state::Format;
 pub use tcp::Mark;

@@ -5,9 +5,9 @@ use std::net::Ipv4Addr;
 
 use image::{BlobStore, Image};
 use kernel::{Host as _, Kernel, Launch};
+use model::ProgramSpec;
 use platform::Platform;
 use state::Format;
-use wire::ProgramSpec;
 
 use crate::host::{Host, Records};
 use crate::run::Announced;

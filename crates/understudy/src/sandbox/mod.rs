@@ -70,7 +70,6 @@ pub fn main(arguments: Arguments) -> Result<ExitCode> {
     let mut outside = Outside::new(arguments.tun.as_deref(), arguments.address)?;
     let mut chain = Chain::new(folder.path());
 
-    sandbox::give_up_counter()?;
     let mut sandbox = Sandbox::start(setup, Image::new()?).map_err(|failure| failure.error)?;
     let status = loop {
         if let Some(status) = serve(&mut sandbox, &mut outside, arguments.restore_every)? {

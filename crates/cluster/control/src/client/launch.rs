@@ -9,7 +9,7 @@ use axum::body::Body;
 use axum::http::Method;
 use futures::{StreamExt, stream};
 use image::BlobStore;
-use node::{Exit, ProgramState};
+use model::{Exit, ProgramState};
 use state::ContentHash;
 use tokio::time::{Instant, sleep};
 use tokio_util::io::ReaderStream;
@@ -211,7 +211,7 @@ async fn upload_missing(
     spec: &ServiceSpec,
     blobs: &BlobStore,
 ) -> Result<(), Failure> {
-    let program = node::listing::unstow(&spec.program, blobs).map_err(Failure::refused)?;
+    let program = image::listing::unstow(&spec.program, blobs).map_err(Failure::refused)?;
     let needed: BTreeSet<_> = program.blobs().collect();
     let missing: Vec<ContentHash> =
         within(CALL_TIMEOUT, agent.call(Method::POST, "/v1/blobs/missing", &needed)).await?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use axum::http::Method;
 use futures::TryStreamExt;
-use node::{Logs, Surviving};
+use model::{Logs, Surviving};
 use wire::NodeId;
 
 use super::{CALL_TIMEOUT, Cluster, within};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use node::Counters;
+use model::Counters;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use wire::{Credentials, NodeId, ServiceId};

@@ -3,7 +3,7 @@
 
 mod scrape;
 
-use node::{Counters, ReplicaRole, Usage};
+use model::{Counters, ReplicaRole, Usage};
 pub use scrape::Scrape;
 use scrape::Value::{self, Counter, Gauge, Histogram};
 use wire::Credentials;
@@ -13,7 +13,7 @@ use crate::fleet::Fleet;
 use crate::https;
 use crate::status::{NodeStatus, ServiceStatus};
 
-type ReplicaMetric = (&'static str, &'static str, fn(&node::Report, &Counters) -> Value);
+type ReplicaMetric = (&'static str, &'static str, fn(&model::Report, &Counters) -> Value);
 
 const OF_EACH_REPLICA: &[ReplicaMetric] = &[
     ("replica_primary", "Whether it is the primary.", |it, _| flag(it.role == ReplicaRole::Primary)),

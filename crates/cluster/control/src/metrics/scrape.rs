@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use node::Timings;
+use model::Timings;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;

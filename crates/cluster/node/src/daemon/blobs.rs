@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::{Buf, Bytes};
+use hosting::uplink::{Turns, Uplink};
 use image::BlobStore;
 use parking_lot::{Condvar, Mutex};
 use state::ContentHash;
@@ -19,7 +20,6 @@ use wire::{Credentials, NodeId, Role};
 
 use super::Daemon;
 use crate::NodeAddress;
-use crate::uplink::{Turns, Uplink};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A fetch that has brought nothing for this long holds up no fetch from another source.

@@ -10,12 +10,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hosting::channel::Verdict;
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId};
 
 use super::link::{Grade, Link, Quality, Sounding};
 use super::patience::Patience;
-use crate::channel::Verdict;
 
 pub(super) const TICK: Duration = Duration::from_millis(40);
 /// Busy primaries beat at every tick. Few clients or none wait on another replica's failure, so those beat this seldom.
@@ -157,8 +157,8 @@ impl Detector {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::channel::Life;
     use crate::daemon::lateness::Passage;
+    use hosting::channel::Life;
 
     const PRIMARY: Pulse = Pulse { verdict: Verdict::Alive(Life(1)), primary: true, quiet: false };
     const BACKUP: Pulse = Pulse { primary: false, ..PRIMARY };

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use hosting::channel::Verdict;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -21,7 +22,6 @@ use super::detector::{Detector, Pulse, TICK, TICKS_PER_SLOW_BEAT};
 use super::hosted::{Condition, Status};
 use super::lateness::Passage;
 use super::link::{Quality, Sounding};
-use crate::channel::Verdict;
 use crate::{NodeAddress, ReplicaRole};
 
 type Pulses = Vec<(ServiceId, Pulse)>;
@@ -108,7 +108,7 @@ pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
 impl Heart {
     fn run(mut self) {
         let be_least_nice = |_| rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20);
-        if let Err(error) = sandbox::run_in_real_time().or_else(be_least_nice) {
+        if let Err(error) = platform::run_in_real_time().or_else(be_least_nice) {
             tracing::warn!("heartbeats run at ordinary priority: {error}");
         }
         for tick in 0.. {

@@ -7,12 +7,12 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use hosting::channel::{Answer, Channel, Life, Order, Question, Verdict};
+use hosting::folder::{self, Folder};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::process::Signal;
 use wire::{GatewayId, NodeId, ServiceId};
 
-use crate::channel::{Answer, Channel, Life, Order, Question, Verdict};
-use crate::folder::{self, Folder};
 use crate::{Assignment, Counters, Placement, Report};
 
 pub(super) struct Hosted {

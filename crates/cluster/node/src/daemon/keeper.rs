@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command};
 use std::sync::Arc;
@@ -13,13 +13,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use hosting::channel::{Channel, Copying, Life, Notice, Order};
 use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions};
 
 use super::Daemon;
 use super::cpu_limit::CpuLimit;
 use super::hosted::{Condition, Hosted, Line, Process};
-use crate::channel::{Channel, Copying, Life, Notice, Order};
-use crate::{Counters, REPLICA_SUBCOMMAND, ReplicaRole, Report};
+use crate::{Counters, REPLICA_EXECUTABLE, ReplicaRole, Report};
 
 /// Only a primary's failure holds up clients, so only busy primaries are asked often.
 const PING_PRIMARY: Duration = Duration::from_millis(250);
@@ -76,12 +76,11 @@ impl Keeper {
             return Ok(());
         }
         let (channel, theirs) = Channel::pair()?;
-        // Not the executable's path: after an upgrade in place, that would be another version.
-        let mut command = Command::new("/proc/self/exe");
+        let mut command = Command::new(format!("/proc/self/fd/{}", self.daemon.executable.as_raw_fd()));
         self.daemon.empty_network.iter().for_each(|network| network.lend_to(&mut command));
         let mut child = command
-            .arg0("understudy")
-            .args([REPLICA_SUBCOMMAND, self.hosted.original.name.as_str()])
+            .arg0(REPLICA_EXECUTABLE)
+            .arg(self.hosted.original.name.as_str())
             // Only the first arena can give back all that is free in it.
             .env("MALLOC_ARENA_MAX", "1")
             .stdin(theirs)

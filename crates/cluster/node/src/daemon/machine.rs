@@ -9,10 +9,10 @@ pub(super) fn memory_bytes() -> u64 {
 
 /// Whether a program here can be shown fewer CPU features than the machine has.
 pub fn can_hide_cpu_features() -> bool {
-    sandbox::CpuFeatures::can_be_hidden()
+    platform::CpuFeatures::can_be_hidden()
 }
 
 /// The names of this machine's CPU features. A replica can go only where all of its service's are.
 pub fn cpu_features() -> BTreeSet<String> {
-    sandbox::CpuFeatures::of_machine().names().into_iter().map(String::from).collect()
+    platform::CpuFeatures::of_machine().names().into_iter().map(String::from).collect()
 }

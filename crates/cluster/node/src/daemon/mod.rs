@@ -26,6 +26,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
+use hosting::channel::{Answer, Order, Question};
+use hosting::folder::{self, Folder};
+use hosting::slate::Slate;
+use hosting::uplink::Uplink;
 use image::BlobStore;
 use parking_lot::Mutex;
 use wire::{Credentials, NodeId, ServiceId};
@@ -33,10 +37,6 @@ use wire::{Credentials, NodeId, ServiceId};
 pub use self::heartbeat::Beat;
 use self::hosted::Hosted;
 pub use self::machine::{can_hide_cpu_features, cpu_features};
-use crate::channel::{Answer, Order, Question};
-use crate::folder::{self, Folder};
-use crate::slate::Slate;
-use crate::uplink::Uplink;
 use crate::{Assignment, Config, GatewayAddress, Logs, ReplicaRole, Report, Usage};
 
 /// A handle on the daemon, whose threads run until the process ends. Calls block, most only briefly.
@@ -49,6 +49,8 @@ struct Daemon {
     credentials: Credentials,
     folder: Folder,
     _claim: File,
+    /// The replicas'. Not its path: after an upgrade in place, that would be another version.
+    executable: File,
     blobs: blobs::Blobs,
     rebuilds: rebuilds::Rebuilds,
     uplink: Uplink,
@@ -57,8 +59,8 @@ struct Daemon {
     pacemaker: heartbeat::Pacemaker,
     overload: overload::Overload,
     /// For the sandboxes. Without the privilege to make it, each makes its own.
-    empty_network: Option<sandbox::EmptyNetwork>,
-    _keeps_fault_logs_ready: Option<sandbox::FaultLog>,
+    empty_network: Option<platform::EmptyNetwork>,
+    _keeps_fault_logs_ready: Option<platform::FaultLog>,
     /// The heartbeat thread takes this lock, so nothing slow happens under it.
     replicas: Mutex<BTreeMap<ServiceId, Arc<Hosted>>>,
     gateways: Mutex<Vec<GatewayAddress>>,
@@ -90,14 +92,15 @@ impl Node {
             name,
             credentials,
             _claim: claim,
+            executable: replica_executable()?,
             blobs: blobs::Blobs::new(blob_store, uplink),
             rebuilds: rebuilds::Rebuilds::new(config.rebuild_rate),
             uplink,
             slate,
             pacemaker: heartbeat::Pacemaker::new()?,
             overload: overload::Overload::default(),
-            empty_network: sandbox::EmptyNetwork::create().ok(),
-            _keeps_fault_logs_ready: sandbox::FaultLog::of_this_thread().ok(),
+            empty_network: platform::EmptyNetwork::create().ok(),
+            _keeps_fault_logs_ready: platform::FaultLog::of_this_thread().ok(),
             replicas: Mutex::default(),
             gateways: Mutex::new(folder::load(&folder.gateways()).unwrap_or_default()),
             changing: Mutex::default(),
@@ -138,7 +141,7 @@ impl Node {
     /// Like `assign`, and also founds the group and starts the program. Call it once in a service's
     /// life, on one node, which must hold the spec's blobs. The other members just get `assign`.
     pub fn create(&self, assignment: Assignment) -> Result<()> {
-        let program = crate::listing::unstow(&assignment.spec.program, self.blobs())?;
+        let program = image::listing::unstow(&assignment.spec.program, self.blobs())?;
         if let Some(blob) = program.blobs().find(|blob| !self.blobs().contains(*blob)) {
             bail!("{} lacks the copied file with hash {blob}", self.name());
         }
@@ -212,7 +215,8 @@ impl Node {
             };
             all.bytes.extend(&part.bytes);
             all.next = part.next;
-            if part.bytes.len() < crate::channel::MAX_LOG || all.bytes.len() >= crate::process::LOG_BYTES {
+            if part.bytes.len() < hosting::channel::MAX_LOG || all.bytes.len() >= hosting::channel::LOG_BYTES
+            {
                 return Ok(all);
             }
         }
@@ -255,4 +259,10 @@ impl Daemon {
     fn count_rejections(&self, count: u64) {
         self.rejected.fetch_add(count, Ordering::Relaxed);
     }
+}
+
+fn replica_executable() -> Result<File> {
+    let path = std::env::current_exe()?.with_file_name(crate::REPLICA_EXECUTABLE);
+    File::open(&path)
+        .with_context(|| format!("can't open {}: install it beside `understudy`", path.display()))
 }

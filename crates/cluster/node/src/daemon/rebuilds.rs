@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
+use hosting::channel::{Copying, Order};
 use parking_lot::Mutex;
 
 use super::hosted::Hosted;
-use crate::channel::{Copying, Order};
 
 /// More than one, since a copy may be held up by its other end.
 const FAVOURED: usize = 3;

@@ -4,12 +4,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use hosting::channel::{Answer, Question};
+use hosting::damage::Salvage;
 use wire::ServiceId;
 
 use super::Node;
 use crate::Surviving;
-use crate::channel::{Answer, Question};
-use crate::damage::Salvage;
 
 /// For a replica to load a salvaged image, and to hear from the others.
 const PATIENCE: Duration = Duration::from_secs(60);

@@ -8,7 +8,7 @@ use std::str::FromStr;
 
 use image::BlobStore;
 use kernel::fs::BaseKind;
-use wire::{CopiedContent, CopiedFile, ProgramSpec};
+use model::{CopiedContent, CopiedFile, ProgramSpec};
 
 use super::manifest::{Manifest, join};
 use super::system::SystemFolders;

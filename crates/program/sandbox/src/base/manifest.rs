@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use kernel::fs::{BaseEntry, BaseKind};
-use wire::{CopiedContent, CopiedFile};
+use model::{CopiedContent, CopiedFile};
 
 /// As many as Linux follows.
 const MAX_LINKS: usize = 40;

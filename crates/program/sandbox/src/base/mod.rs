@@ -17,8 +17,8 @@ use std::os::unix::fs::FileExt;
 
 use image::BlobStore;
 use kernel::fs::{Base, BaseEntry, BaseKind, Blob};
+use model::{CopiedContent, ProgramSpec};
 use state::ContentHash;
-use wire::{CopiedContent, ProgramSpec};
 
 pub use self::copy::{CopyError, CopySpec, add_copy};
 pub use self::large::LargeFile;

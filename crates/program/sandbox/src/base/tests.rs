@@ -169,7 +169,7 @@ fn an_archived_image_is_its_layers_in_order_and_nothing_of_the_machine() {
     assert_eq!(fixture.text("/data/b"), "2");
     assert_eq!(fixture.program.command, ["server", "-v"]);
     assert_eq!(fixture.program.env, ["A=1", "B=2"]);
-    assert_eq!(fixture.program.user, wire::User { uid: 7, gid: 8 });
+    assert_eq!(fixture.program.user, model::User { uid: 7, gid: 8 });
 }
 
 #[test]

@@ -10,7 +10,7 @@ use super::{Lab, Machine};
 impl Lab {
     /// The replica process of a service on a node, which is also its program's supervisor.
     pub fn supervisor(&self, machine: Machine, service: ServiceName) -> Option<Pid> {
-        let wanted = format!("understudy\0{}\0{service}\0", node::REPLICA_SUBCOMMAND);
+        let wanted = format!("{}\0{service}\0", node::REPLICA_EXECUTABLE);
         let is_wanted =
             |pid: &u32| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it == wanted.as_bytes());
         Pid::from_raw(self.processes(machine).into_iter().find(is_wanted)? as i32)

@@ -13,8 +13,9 @@ use std::time::{Duration, Instant};
 
 use image::store::{self, Store};
 use image::{BlobStore, Image, snapshot};
-use node::messages::{Beat, Heading, Offer, Piece};
+use node::Beat;
 use rand::prelude::*;
+use replica_process::{Heading, Offer, Piece};
 use sandbox::{ExitStatus, Sandbox, Setup};
 use serde::Serialize;
 use serde::de::DeserializeOwned;

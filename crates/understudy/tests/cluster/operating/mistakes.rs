@@ -80,7 +80,8 @@ fn missing_privileges_are_explained() {
     // The build folder may be out of other users' reach.
     let public = TempDir::new().unwrap();
     fs::set_permissions(&public, fs::Permissions::from_mode(0o777)).unwrap();
-    assert!(Command::new("cp").arg(UNDERSTUDY).arg(public.path()).status().unwrap().success());
+    let executables = [UNDERSTUDY, env!("CARGO_BIN_EXE_understudy-replica")];
+    assert!(Command::new("cp").args(executables).arg(public.path()).status().unwrap().success());
     let as_nobody = |arguments: &str, home: PathBuf| {
         let mut command = Command::new(public.path().join("understudy"));
         command.args(arguments.split(' ')).env("UNDERSTUDY_HOME", home).uid(NOBODY).gid(NOBODY);

@@ -3,8 +3,8 @@
 use std::io::{BufRead, BufReader, Read};
 
 use image::BlobStore;
+use model::{CopiedContent, CopiedFile};
 use tar::EntryType;
-use wire::{CopiedContent, CopiedFile};
 
 use super::ImageError;
 use crate::base::manifest::{Manifest, join};

@@ -7,8 +7,8 @@ use std::io;
 use std::path::Path;
 
 use image::BlobStore;
+use model::{CopiedContent, ProgramSpec, User};
 use serde::Deserialize;
-use wire::{CopiedContent, ProgramSpec, User};
 
 use self::layout::{Layout, Platform};
 use super::manifest::Manifest;

@@ -1,0 +1,231 @@
+//! What the daemon and a replica process say to each other, over a socket pair. No request waits on it.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
+
+use model::{Counters, GatewayAddress, Logs, NodeAddress, Placement, Report, Surviving};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::{
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketFlags, SocketType,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use state::ContentHash;
+use wire::{GatewayId, NodeId, ServiceId};
+
+use crate::Config;
+
+const MAX_MESSAGE: usize = 64 << 10;
+/// The most hashes, and bytes of log, that one message carries.
+pub const MAX_BLOBS: usize = 1024;
+pub const MAX_LOG: usize = 48 << 10;
+/// How much of a program's log is kept, at least.
+pub const LOG_BYTES: usize = 256 << 10;
+
+/// One run of one replica process. Chosen at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Life(pub u32);
+
+/// What heartbeats say of the service's replica on another node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    Alive(Life),
+    /// Its machine is silent, or its process is stopped or stuck.
+    Suspected,
+    /// Its process has ended.
+    Gone(Life),
+}
+
+/// From the daemon.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// The first message, which comes with the machine's slate. The assignment, which may be large, is on disk.
+    Start {
+        config: Config,
+        service: ServiceId,
+        life: Life,
+    },
+    Place(Placement),
+    /// Start the service's group, on the nodes of the placement that came before.
+    Found,
+    Gateways(Vec<GatewayAddress>),
+    Peer {
+        node: NodeId,
+        verdict: Verdict,
+    },
+    /// An encoded message from a gateway that doesn't know this replica's own port.
+    FromGateway(GatewayId, Vec<u8>),
+    /// Comes with an accepted socket, whose route has been read.
+    Accept,
+    /// Ends a [`Notice::NeedBlobs`], whether or not they came.
+    BlobsFetched {
+        from: NodeId,
+    },
+    /// Ends a [`Notice::Stock`], whether or not the blob came.
+    Stocked {
+        from: NodeId,
+        blob: ContentHash,
+    },
+    /// This replica's share of the node's budget for rebuilds, in bytes a second.
+    CopyRates {
+        sending: u64,
+        receiving: u64,
+    },
+    /// The machine is about to stop.
+    Resign,
+    Ping {
+        /// Whether the machine is short of processor time.
+        overloaded: bool,
+    },
+    Ask {
+        id: u64,
+        question: Question,
+    },
+}
+
+/// From a replica process.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Notice {
+    Report(Report),
+    Pong(Counters),
+    /// A peer knew of a later placement.
+    Learned(Placement),
+    /// Have this blob on disk, ahead of the epoch that will need it.
+    Stock {
+        from: NodeAddress,
+        blob: ContentHash,
+    },
+    NeedBlobs {
+        from: NodeAddress,
+        blobs: Vec<ContentHash>,
+    },
+    Copying(Copying),
+    /// The process is ending, and this is why.
+    Failed(String),
+    Answer {
+        id: u64,
+        answer: Result<Answer, String>,
+    },
+}
+
+/// A replica's part in rebuilds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copying {
+    pub sending: bool,
+    pub receiving: bool,
+    /// How many current copies the service has meanwhile.
+    pub copies: u8,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Question {
+    Logs {
+        from: u64,
+    },
+    /// Comes with the file to write the archive to.
+    Files {
+        path: String,
+    },
+    Surviving,
+    Recover,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    Logs(Logs),
+    Surviving(Option<Surviving>),
+}
+
+pub struct Channel(OwnedFd);
+
+impl Channel {
+    pub fn pair() -> io::Result<(Self, OwnedFd)> {
+        let (ours, theirs) =
+            rustix::net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        Ok((Self(ours), theirs))
+    }
+
+    pub fn from_standard_input() -> io::Result<Self> {
+        Ok(Self(io::stdin().as_fd().try_clone_to_owned()?))
+    }
+
+    /// Waits while the other end's queue is full.
+    pub fn send(&self, message: &impl Serialize) -> io::Result<()> {
+        self.send_with(message, None, SendFlags::empty())
+    }
+
+    /// Fails if the other end's queue is full.
+    pub fn try_send(&self, message: &impl Serialize, file: Option<BorrowedFd>) -> io::Result<()> {
+        self.send_with(message, file, SendFlags::DONTWAIT)
+    }
+
+    fn send_with(
+        &self,
+        message: &impl Serialize,
+        file: Option<BorrowedFd>,
+        flags: SendFlags,
+    ) -> io::Result<()> {
+        let bytes = postcard::to_stdvec(message).map_err(io::Error::other)?;
+        if bytes.len() > MAX_MESSAGE {
+            return Err(Errno::MSGSIZE.into());
+        }
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        if file.is_some() {
+            control.push(SendAncillaryMessage::ScmRights(file.as_slice()));
+        }
+        let flags = flags | SendFlags::NOSIGNAL;
+        retry_on_intr(|| rustix::net::sendmsg(&self.0, &[IoSlice::new(&bytes)], &mut control, flags))?;
+        Ok(())
+    }
+
+    /// The next message if one is waiting, and the descriptor that came with it.
+    pub fn try_receive<T: DeserializeOwned>(&self) -> io::Result<Option<(T, Option<OwnedFd>)>> {
+        let peek = RecvFlags::DONTWAIT | RecvFlags::PEEK | RecvFlags::TRUNC;
+        let mut bytes = match rustix::net::recv(&self.0, &mut [0u8; 0], peek) {
+            Ok((_, 0)) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok((_, length)) => vec![0; length],
+            Err(Errno::AGAIN) => return Ok(None),
+            Err(error) => return Err(error.into()),
+        };
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        rustix::net::recvmsg(
+            &self.0,
+            &mut [IoSliceMut::new(&mut bytes)],
+            &mut control,
+            RecvFlags::CMSG_CLOEXEC,
+        )?;
+        let file = control.drain().find_map(|message| match message {
+            RecvAncillaryMessage::ScmRights(mut files) => files.next(),
+            _ => None,
+        });
+        Ok(Some((postcard::from_bytes(&bytes).map_err(io::Error::other)?, file)))
+    }
+
+    /// Whether a message arrived, or the other end closed, before the time was up.
+    pub fn wait(&self, timeout: Duration) -> bool {
+        self.poll(PollFlags::IN, timeout)
+    }
+
+    /// Whether the other end's queue is mostly empty.
+    pub fn has_room(&self) -> bool {
+        self.poll(PollFlags::OUT, Duration::ZERO)
+    }
+
+    fn poll(&self, flags: PollFlags, timeout: Duration) -> bool {
+        let timeout = Timespec::try_from(timeout).ok();
+        retry_on_intr(|| rustix::event::poll(&mut [PollFd::new(&self.0, flags)], timeout.as_ref())) == Ok(1)
+    }
+}
+
+impl AsFd for Channel {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}

@@ -1,0 +1,151 @@
+//! What a node keeps on disk, and where.
+//!
+//! ```text
+//! lock
+//! gateways
+//! blobs/
+//! discarded/
+//! replicas/SERVICE_ID/assignment
+//! replicas/SERVICE_ID/store/
+//! ```
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use wire::ServiceId;
+
+#[derive(Clone)]
+pub struct Folder(pub PathBuf);
+
+impl Folder {
+    /// Makes the folder private, and this process's own for as long as the returned file is open.
+    pub fn claim(&self) -> Result<File> {
+        let context = || format!("can't use the folder {}", self.0.display());
+        create_private(&self.replicas()).with_context(context)?;
+        fs::set_permissions(&self.0, PermissionsExt::from_mode(0o700)).with_context(context)?;
+        let lock = File::create(self.0.join("lock")).with_context(context)?;
+        lock.try_lock().with_context(|| format!("another node is using {}", self.0.display()))?;
+        fs::read_dir(self.discarded()).into_iter().flatten().flatten().for_each(|it| delete_later(it.path()));
+        Ok(lock)
+    }
+
+    /// Takes a replica's folder away at once, and frees its room by and by.
+    pub fn discard(&self, service: ServiceId) -> io::Result<()> {
+        let aside = self.discarded().join(format!("{service}-{:x}", rand::random::<u64>()));
+        // A full disk may have no room even for a new name.
+        match create_private(&self.discarded()).and_then(|()| fs::rename(self.replica(service), &aside)) {
+            Ok(()) => delete_later(aside),
+            Err(_) => fs::remove_dir_all(self.replica(service))?,
+        }
+        Ok(())
+    }
+
+    fn discarded(&self) -> PathBuf {
+        self.0.join("discarded")
+    }
+
+    pub fn gateways(&self) -> PathBuf {
+        self.0.join("gateways")
+    }
+
+    pub fn blobs(&self) -> PathBuf {
+        self.0.join("blobs")
+    }
+
+    fn replicas(&self) -> PathBuf {
+        self.0.join("replicas")
+    }
+
+    pub fn replica(&self, service: ServiceId) -> PathBuf {
+        self.replicas().join(service.to_string())
+    }
+
+    pub fn assignment(&self, service: ServiceId) -> PathBuf {
+        self.replica(service).join("assignment")
+    }
+
+    pub fn store(&self, service: ServiceId) -> PathBuf {
+        self.replica(service).join("store")
+    }
+
+    pub fn services(&self) -> io::Result<Vec<ServiceId>> {
+        let names = fs::read_dir(self.replicas())?.filter_map(|entry| Some(entry.ok()?.file_name()));
+        Ok(names.filter_map(|name| name.to_str()?.parse().ok()).collect())
+    }
+}
+
+fn delete_later(folder: PathBuf) {
+    std::thread::spawn(move || {
+        if let Err(error) = image::store::delete_gently(&folder) {
+            tracing::warn!("can't delete {}: {error}", folder.display());
+        }
+    });
+}
+
+fn create_private(folder: &Path) -> io::Result<()> {
+    if folder.is_dir() {
+        return Ok(());
+    }
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    File::open(folder.join(".."))?.sync_all()
+}
+
+/// The first line is a checksum of the rest: a flipped bit could otherwise be another valid address.
+pub fn load<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let read = || -> Result<T> {
+        let text = fs::read_to_string(path)?;
+        let (_, json) =
+            text.split_once('\n').filter(|(sum, json)| *sum == checksum(json)).context("damaged")?;
+        Ok(serde_json::from_str(json)?)
+    };
+    read().with_context(|| format!("can't read {}", path.display()))
+}
+
+/// Replaces a file durably, and as a whole.
+pub fn save(path: &Path, value: &impl Serialize) -> Result<()> {
+    let write = || -> Result<()> {
+        let (folder, json) = (path.parent().context("no folder")?, serde_json::to_string(value)?);
+        create_private(folder)?;
+        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        draft.write_all(format!("{}\n{json}", checksum(&json)).as_bytes())?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        Ok(File::open(folder)?.sync_all()?)
+    };
+    write().with_context(|| format!("can't write {}", path.display()))
+}
+
+fn checksum(text: &str) -> String {
+    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(text.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use super::*;
+
+    #[test]
+    fn a_discarded_replica_is_gone_at_once_and_its_room_is_freed_even_after_a_restart() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (folder, service) = (Folder(scratch.path().into()), ServiceId(7));
+        for store in [folder.store(service), folder.discarded().join("before-the-restart")] {
+            fs::create_dir_all(&store).unwrap();
+            fs::write(store.join("checkpoint"), vec![1; 3 << 20]).unwrap();
+        }
+        let _claim = folder.claim().unwrap();
+        folder.discard(service).unwrap();
+        assert!(folder.services().unwrap().is_empty());
+
+        let start = Instant::now();
+        while fs::read_dir(folder.discarded()).unwrap().count() > 0 {
+            assert!(start.elapsed() < Duration::from_secs(60));
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! What a node's daemon and its replica processes share: the channel between them, the folder on disk, and
+//! the machine's link.
+
+#![deny(unsafe_code)]
+
+pub mod channel;
+mod config;
+pub mod damage;
+pub mod folder;
+mod logging;
+pub mod slate;
+pub mod trace;
+pub mod uplink;
+
+pub use config::Config;
+pub use logging::start_logging;
+
+/// The replica process's executable, which lies beside the daemon's.
+pub const REPLICA_EXECUTABLE: &str = "understudy-replica";

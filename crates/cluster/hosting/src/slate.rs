@@ -1,0 +1,88 @@
+//! A few numbers in memory that all of a machine's replicas share, by which they keep out of each other's way.
+//!
+//! They are all times, and none is a lock: a replica that dies or is stopped holds nobody up.
+
+use std::io;
+use std::os::fd::{BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use rustix::fs::MemfdFlags;
+use rustix::mm::{Advice, MapFlags, ProtFlags};
+use rustix::time::ClockId;
+
+/// In nanoseconds since the machine's boot.
+#[repr(C)]
+struct Times {
+    link_booked_until: AtomicU64,
+    disk_booked_until: AtomicU64,
+    light_busy_until: AtomicU64,
+}
+
+#[derive(Clone, Copy)]
+pub struct Slate {
+    times: &'static Times,
+    /// The zero of the monotonic clock, which all processes agree on.
+    boot: Instant,
+}
+
+/// One time on the [`Slate`].
+#[derive(Clone, Copy)]
+pub struct SharedInstant {
+    nanos: &'static AtomicU64,
+    boot: Instant,
+}
+
+impl Slate {
+    pub fn create() -> io::Result<OwnedFd> {
+        let file = rustix::fs::memfd_create("slate", MemfdFlags::CLOEXEC)?;
+        rustix::fs::ftruncate(&file, size_of::<Times>() as u64)?;
+        Ok(file)
+    }
+
+    /// Maps what [`create`](Self::create) made, for the rest of the process's life.
+    #[expect(unsafe_code)]
+    pub fn open(file: BorrowedFd) -> io::Result<Self> {
+        let (size, access) = (size_of::<Times>(), ProtFlags::READ | ProtFlags::WRITE);
+        // SAFETY: the mapping is new, aligned to a page and never removed, and all who share it use it atomically.
+        let times = unsafe {
+            let memory = rustix::mm::mmap(std::ptr::null_mut(), size, access, MapFlags::SHARED, file, 0)?;
+            rustix::mm::madvise(memory, size, Advice::LinuxDontFork)?;
+            &*memory.cast()
+        };
+        let reckon_boot = |_| {
+            let uptime = rustix::time::clock_gettime(ClockId::Monotonic);
+            Instant::now() - Duration::new(uptime.tv_sec as u64, uptime.tv_nsec as u32)
+        };
+        // Being preempted between the two readings makes it seem later.
+        Ok(Self { times, boot: (0..3).map(reckon_boot).min().expect("there are three") })
+    }
+
+    pub fn link_booked_until(self) -> SharedInstant {
+        SharedInstant { nanos: &self.times.link_booked_until, boot: self.boot }
+    }
+
+    pub fn disk_booked_until(self) -> SharedInstant {
+        SharedInstant { nanos: &self.times.disk_booked_until, boot: self.boot }
+    }
+
+    /// Until when heavy replicas should give way, because a light one has clients.
+    pub fn light_busy_until(self) -> SharedInstant {
+        SharedInstant { nanos: &self.times.light_busy_until, boot: self.boot }
+    }
+}
+
+impl SharedInstant {
+    pub fn get(self) -> Instant {
+        self.boot + Duration::from_nanos(self.nanos.load(Ordering::Relaxed))
+    }
+
+    /// Changes it in one step, and returns what it has become.
+    pub fn update(self, change: impl Fn(Instant) -> Instant) -> Instant {
+        let changed = |nanos| change(self.boot + Duration::from_nanos(nanos));
+        let in_nanos = |nanos| Some((changed(nanos) - self.boot).as_nanos() as u64);
+        let (Ok(before) | Err(before)) =
+            self.nanos.fetch_update(Ordering::Relaxed, Ordering::Relaxed, in_nanos);
+        changed(before)
+    }
+}

@@ -1,0 +1,185 @@
+//! Turns on the machine's link, shared by all of its replica processes.
+//!
+//! A queue in the link delays everyone, so replicas queue here instead. The machine has one number on
+//! its [`Slate`]: the time up to which its link is booked. A sender books what it has just sent, and sends
+//! more when that booking has come up. So heavy senders go in rotation, and the link is never quite full.
+//! A light sender may run a few turns into debt, and so waits for nobody while it keeps within its share.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use wire::tls::{self, Connection};
+
+use crate::slate::{SharedInstant, Slate};
+
+/// The rest is for packet headers, client traffic and heartbeats.
+const SHARE_OF_LINK: f64 = 0.8;
+/// How long a turn occupies the link, and so about how long a light sender can find it busy.
+const TURN: Duration = Duration::from_micros(200);
+const SMALLEST_TURN: usize = 8 << 10;
+/// How many turns a light sender gets in a round, and may take in advance.
+const LIGHT_TURNS: usize = 8;
+/// Time that the link stood idle can be booked for this long, which makes up for senders that wake late.
+const GRACE: Duration = Duration::from_micros(800);
+
+#[derive(Clone, Copy)]
+pub struct Uplink {
+    booked_until: SharedInstant,
+    bytes_per_second: f64,
+}
+
+impl Uplink {
+    pub fn new(slate: Slate, link_mbit: u32) -> Self {
+        let bytes_per_second = f64::from(link_mbit.max(1)) * 1e6 / 8.0 * SHARE_OF_LINK;
+        Self { booked_until: slate.link_booked_until(), bytes_per_second }
+    }
+
+    /// Whether senders are waiting for their turns.
+    pub fn is_full(self, now: Instant) -> bool {
+        self.booked_until.get() > now
+    }
+
+    fn turn_bytes(self) -> usize {
+        ((self.bytes_per_second * TURN.as_secs_f64()) as usize).max(SMALLEST_TURN)
+    }
+
+    /// Books the time for these bytes, and returns how long it is until that is over.
+    fn book(self, now: Instant, bytes: usize) -> Duration {
+        let length = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
+        self.booked_until.update(|booked| booked.max(now - GRACE) + length) - now
+    }
+}
+
+/// One connection's use of the [`Uplink`].
+pub struct Turns {
+    uplink: Uplink,
+    /// What was sent ahead of its booking, and when each booking comes up.
+    debts: VecDeque<(Instant, usize)>,
+    debt: usize,
+}
+
+/// Decides how many turns a connection gets in a round.
+#[derive(Clone, Copy, Default)]
+pub struct Standing {
+    /// It always has more to send, however short back-pressure keeps its backlog.
+    pub heavy: bool,
+    /// It gets twice as many, or it would never catch up with another that carries the same epochs.
+    pub behind: bool,
+}
+
+impl Turns {
+    pub fn new(uplink: Uplink) -> Self {
+        Self { uplink, debts: VecDeque::new(), debt: 0 }
+    }
+
+    /// Sends what may be sent now. If the rest waits for a turn, and not for the socket, says until when.
+    pub fn flush(
+        &mut self,
+        connection: &mut Connection,
+        now: Instant,
+        standing: Standing,
+    ) -> Result<Option<Instant>, tls::Error> {
+        loop {
+            let allowed = self.allowance(now, connection.backlog(), standing);
+            let sent = connection.flush_at_most(allowed)?;
+            if sent > 0 {
+                self.sent(now, sent);
+            }
+            if connection.backlog() == 0 || sent < allowed {
+                return Ok(None);
+            } else if allowed == 0 {
+                return Ok(self.next());
+            }
+        }
+    }
+
+    /// For a copy, on a thread of its own: waits until the socket has taken everything.
+    pub fn flush_blocking(
+        &mut self,
+        connection: &mut Connection,
+        patience: Duration,
+    ) -> Result<(), tls::Error> {
+        while let Some(next) =
+            self.flush(connection, Instant::now(), Standing { heavy: true, behind: true })?
+        {
+            std::thread::sleep(next.saturating_duration_since(Instant::now()));
+        }
+        connection.flush_blocking(patience)
+    }
+
+    fn allowance(&mut self, now: Instant, backlog: usize, standing: Standing) -> usize {
+        while let Some((_, bytes)) = self.debts.pop_front_if(|(due, _)| *due <= now) {
+            self.debt -= bytes;
+        }
+        let turn = self.uplink.turn_bytes();
+        let turns = if standing.heavy { 1 } else { LIGHT_TURNS } * if standing.behind { 2 } else { 1 };
+        if self.debt < turns * turn { turn.min(backlog) } else { 0 }
+    }
+
+    fn sent(&mut self, now: Instant, bytes: usize) {
+        let wait = self.uplink.book(now, bytes);
+        if !wait.is_zero() {
+            self.debts.push_back((now + wait, bytes));
+            self.debt += bytes;
+        }
+    }
+
+    fn next(&self) -> Option<Instant> {
+        self.debts.front().map(|(due, _)| *due)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsFd;
+
+    use super::*;
+
+    const HEAVY: Standing = Standing { heavy: true, behind: false };
+    const ENDLESS: usize = 1 << 30;
+
+    /// Senders that share a link so slow that no booking comes up during a test.
+    fn senders<const N: usize>() -> [Turns; N] {
+        let file = Slate::create().unwrap();
+        let open = || Uplink { bytes_per_second: 1.0, ..Uplink::new(Slate::open(file.as_fd()).unwrap(), 1) };
+        std::array::from_fn(|_| Turns::new(open()))
+    }
+
+    fn send_all_allowed(turns: &mut Turns, now: Instant, mut backlog: usize, standing: Standing) -> usize {
+        let offered = backlog;
+        while let bytes @ 1.. = turns.allowance(now, backlog, standing) {
+            turns.sent(now, bytes);
+            backlog -= bytes;
+        }
+        offered - backlog
+    }
+
+    #[test]
+    fn heavy_senders_go_in_rotation() {
+        let ([mut first, mut second], now) = (senders(), Instant::now());
+        assert_eq!(send_all_allowed(&mut first, now, ENDLESS, HEAVY), SMALLEST_TURN);
+        assert_eq!(send_all_allowed(&mut second, now, ENDLESS, HEAVY), SMALLEST_TURN);
+        let next = first.next().unwrap();
+        assert_eq!(send_all_allowed(&mut second, next, ENDLESS, HEAVY), 0);
+        assert_eq!(send_all_allowed(&mut first, next, ENDLESS, HEAVY), SMALLEST_TURN);
+        assert!(first.next() > second.next());
+    }
+
+    #[test]
+    fn a_light_sender_does_not_wait_until_it_has_had_several_turns() {
+        let ([mut heavy, mut light], now) = (senders(), Instant::now());
+        send_all_allowed(&mut heavy, now, ENDLESS, HEAVY);
+        let sent: usize =
+            (0..1000).map(|_| send_all_allowed(&mut light, now, 1024, Standing::default())).sum();
+        assert_eq!(sent, LIGHT_TURNS * SMALLEST_TURN);
+    }
+
+    #[test]
+    fn a_sender_that_is_behind_gets_more() {
+        let ([mut behind], now) = (senders(), Instant::now());
+        assert_eq!(
+            send_all_allowed(&mut behind, now, ENDLESS, Standing { behind: true, ..HEAVY }),
+            2 * SMALLEST_TURN
+        );
+    }
+}

@@ -1,0 +1,28 @@
+//! A program's list of files, kept as one more blob.
+//!
+//! An image can have any number of files, and a spec goes through etcd and is saved with every placement.
+
+use std::io::Read;
+
+use anyhow::{Context, Result};
+use model::ProgramSpec;
+
+use crate::BlobStore;
+
+/// Moves `copies` into `blobs`.
+pub fn stow(mut program: ProgramSpec, blobs: &BlobStore) -> Result<ProgramSpec> {
+    if !program.copies.is_empty() {
+        let listing = postcard::to_stdvec(&std::mem::take(&mut program.copies))?;
+        program.listing = Some(blobs.ingest(&listing[..], None).context("can't store the list of files")?.0);
+    }
+    Ok(program)
+}
+
+/// The program with its `copies` again.
+pub fn unstow(program: &ProgramSpec, blobs: &BlobStore) -> Result<ProgramSpec> {
+    let Some(listing) = program.listing else { return Ok(program.clone()) };
+    let mut bytes = Vec::new();
+    let read = blobs.open_blob(listing).and_then(|mut file| file.read_to_end(&mut bytes));
+    read.context("can't read the list of files")?;
+    Ok(ProgramSpec { copies: postcard::from_bytes(&bytes)?, ..program.clone() })
+}

@@ -1,0 +1,53 @@
+//! What a node is told: which replicas to host, and where their peers are.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use serde::{Deserialize, Serialize};
+use state::StateVersion;
+
+use crate::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec};
+
+/// An order to host a replica of a service.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub service: ServiceId,
+    pub name: ServiceName,
+    /// The service's own address.
+    pub address: Ipv4Addr,
+    pub spec: ServiceSpec,
+    pub placement: Placement,
+}
+
+/// Where a service should be. Its primary moves the group towards this, one safe step at a time.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Placement {
+    /// Grows with each change. An older placement is ignored.
+    pub generation: u64,
+    pub members: Vec<NodeAddress>,
+    /// Nodes that are no longer wanted, and may still be in the group. They keep their replicas until told.
+    pub leaving: Vec<NodeAddress>,
+    pub preferred_primary: Option<NodeId>,
+    /// Every node that may hold a replica reads this version.
+    pub state_version: StateVersion,
+}
+
+impl Placement {
+    /// Every node that may hold a replica.
+    pub fn nodes(&self) -> impl Iterator<Item = &NodeAddress> {
+        self.members.iter().chain(&self.leaving)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeAddress {
+    pub node: NodeId,
+    /// Its daemon's TCP and UDP port.
+    pub address: SocketAddr,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayAddress {
+    pub gateway: GatewayId,
+    /// Its tunnel's UDP port.
+    pub address: SocketAddr,
+}

@@ -1,0 +1,16 @@
+//! Plain types that every part shares: names, specs, placements and reports. They do nothing, so any crate
+//! may use them.
+
+#![forbid(unsafe_code)]
+
+mod assignment;
+mod names;
+mod report;
+mod spec;
+mod timings;
+
+pub use assignment::{Assignment, GatewayAddress, NodeAddress, Placement};
+pub use names::{BadName, GatewayId, Label, NodeId, ServiceId, ServiceName, Term};
+pub use report::{Counters, Exit, Logs, MemberReport, ProgramState, ReplicaRole, Report, Surviving, Usage};
+pub use spec::{CopiedContent, CopiedFile, Durability, ProgramSpec, RestartPolicy, ServiceSpec, User};
+pub use timings::Timings;

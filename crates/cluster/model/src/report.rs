@@ -1,0 +1,131 @@
+//! What a node says about itself and its replicas.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Timings;
+use crate::{NodeId, ServiceId, Term};
+
+/// One replica's view of its service. It changes with events, never with load.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub service: ServiceId,
+    /// That of the latest placement that the replica has seen.
+    pub generation: u64,
+    pub role: ReplicaRole,
+    pub term: Term,
+    /// The primary of `term`, as far as this replica knows.
+    pub primary: Option<NodeId>,
+    /// The whole group, the primary included. Only a primary fills this in.
+    pub members: Vec<MemberReport>,
+    /// From committed state.
+    pub program: ProgramState,
+    /// Why no output can be released, when this replica knows that none can.
+    pub holding: Option<String>,
+    /// Why the program is being slowed down.
+    pub throttled: Option<String>,
+    /// The system calls that the program has tried and that the sandbox lacks. Only a primary fills this in.
+    pub unsupported_calls: Vec<String>,
+    /// On a primary: whether the program has been busy ever since it was started, and so may not listen yet.
+    pub warming_up: bool,
+    /// On a primary: whether it came by a handover, and not by a failover.
+    pub handed_over: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaRole {
+    /// Its process is starting or has failed, or it waits for a primary to take it in.
+    #[default]
+    Waiting,
+    /// Catching up. It has no vote.
+    Learner,
+    Backup,
+    Primary,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MemberReport {
+    pub node: NodeId,
+    pub voter: bool,
+    /// Whether it is alive, and could catch up within a second.
+    pub current: bool,
+    /// How much of the image it has been sent, in steps of a few percent, while it is being copied to.
+    pub copied_percent: Option<u8>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum ProgramState {
+    #[default]
+    Starting,
+    Running {
+        restarts: u32,
+    },
+    /// It has ended for good. Its files and logs remain.
+    Exited(Exit),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exit {
+    /// As a shell would give it: 128 plus the number of a signal, or 127 if the program could not start.
+    pub status: i32,
+    /// For people: "exited with status 1", "could not start: ...".
+    pub reason: String,
+}
+
+/// A stretch of what the program wrote to its standard output and error. Only the last part is kept.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Logs {
+    pub bytes: Vec<u8>,
+    /// The offset to ask for next.
+    pub next: u64,
+}
+
+/// What one copy of a service holds, for choosing the best: the greatest `(term, index)`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Surviving {
+    pub term: Term,
+    pub index: u64,
+    /// Whether it is what can be read of files that were found damaged.
+    pub was_set_aside: bool,
+}
+
+/// A replica's use of its machine. Counters start again with its process.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Counters {
+    /// How long the process had been counting.
+    pub age: Duration,
+    pub memory_bytes: u64,
+    pub epochs: u64,
+    pub epoch_bytes: u64,
+    /// How long the program was stopped for each epoch.
+    pub pause: Timings,
+    /// From the cut of an epoch with output to its release.
+    pub hold: Timings,
+    /// Epochs that are cut and not committed.
+    pub uncommitted_bytes: u64,
+    /// How far the slowest backup is behind, in log entries.
+    pub lag: u64,
+    /// Times that it replaced a primary that had failed, and one that stepped down.
+    pub failovers: u64,
+    pub handovers: u64,
+    /// Copies of the image that it has begun to receive.
+    pub copies: u64,
+    /// What it has received in them.
+    pub copied_bytes: u64,
+    pub packets_in: u64,
+    pub packets_out: u64,
+    /// Connections and datagrams that were turned away.
+    pub rejected: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    /// The machine's physical memory.
+    pub memory_bytes: u64,
+    pub cores: u32,
+    /// Connections and datagrams that the daemon turned away.
+    pub rejected: u64,
+    /// At most about a second old.
+    pub replicas: Vec<(ServiceId, Counters)>,
+}

@@ -1,0 +1,113 @@
+//! What operators ask of a node directly. None of it needs etcd or a control daemon.
+
+use anyhow::{Result, ensure};
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use control::agent::{Founding, Holdings};
+use control::https::{self, Failure, Routes};
+use control::metrics::{self, Scrape};
+use futures::TryStreamExt;
+use model::{Logs, Surviving, Usage};
+use state::ContentHash;
+use tokio_util::io::{ReaderStream, StreamReader, SyncIoBridge};
+use wire::ServiceId;
+
+use super::{Agent, assignments, reports};
+
+type Answer<T> = Result<Json<T>, Failure>;
+
+pub fn routes(agent: Agent) -> Routes {
+    let for_onlookers = Router::new()
+        .route("/metrics", get(metrics))
+        .route("/v1/usage", get(usage))
+        .with_state(agent.clone());
+    let for_operators = Router::new()
+        .route("/v1/holdings", get(holdings))
+        .route("/v1/blobs", post(upload))
+        .route("/v1/blobs/missing", post(missing))
+        .route("/v1/replicas", post(found))
+        .route("/v1/replicas/{id}/logs/{from}", get(logs))
+        .route("/v1/replicas/{id}/files", post(files))
+        .route("/v1/replicas/{id}/surviving", get(surviving))
+        .route("/v1/replicas/{id}/recover", post(recover))
+        .with_state(agent);
+    Routes { for_operators, for_onlookers, for_members: None }
+}
+
+impl Agent {
+    async fn answer<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&crate::Node) -> Result<T> + Send + 'static,
+    ) -> Answer<T> {
+        self.ask(call).await.map(Json).map_err(Failure::refused)
+    }
+}
+
+async fn holdings(State(agent): State<Agent>) -> Answer<Holdings> {
+    let services =
+        |node: &crate::Node| node.assignments().into_iter().filter_map(assignments::remembered).collect();
+    agent.answer(move |node| Ok(Holdings { services: services(node), reports: reports::gather(node) })).await
+}
+
+async fn usage(State(agent): State<Agent>) -> Answer<Usage> {
+    let Json(usage) = agent.answer(|node| Ok(node.usage())).await?;
+    Ok(Json(Usage { rejected: usage.rejected + https::rejected(), ..usage }))
+}
+
+async fn metrics(State(agent): State<Agent>) -> Result<Scrape, Failure> {
+    let Json(usage) = usage(State(agent.clone())).await?;
+    let Json(holdings) = holdings(State(agent.clone())).await?;
+    Ok(metrics::of_node(&agent.credentials, &holdings, &usage))
+}
+
+async fn missing(
+    State(agent): State<Agent>,
+    Json(blobs): Json<Vec<ContentHash>>,
+) -> Answer<Vec<ContentHash>> {
+    agent.answer(|node| Ok(blobs.into_iter().filter(|blob| !node.blobs().contains(*blob)).collect())).await
+}
+
+async fn upload(State(agent): State<Agent>, body: Body) -> Answer<ContentHash> {
+    let contents =
+        SyncIoBridge::new(StreamReader::new(body.into_data_stream().map_err(std::io::Error::other)));
+    agent.answer(|node| Ok(node.blobs().ingest(contents, None)?.0)).await
+}
+
+async fn found(State(agent): State<Agent>, Json(Founding { service, spec }): Json<Founding>) -> Answer<()> {
+    let founded = agent.founded.clone();
+    let create = move |node: &crate::Node| {
+        ensure!(
+            service.founder() == Some(node.name()),
+            "{} is not to start on {}",
+            service.name,
+            node.name()
+        );
+        node.create(assignments::assignment(&service, spec)).map(|()| founded.notify_one())
+    };
+    agent.answer(create).await
+}
+
+async fn logs(State(agent): State<Agent>, Path((id, from)): Path<(String, u64)>) -> Answer<Logs> {
+    agent.answer(move |node| node.logs(id.parse()?, from)).await
+}
+
+/// Sends a tar archive.
+async fn files(
+    State(agent): State<Agent>,
+    Path(id): Path<String>,
+    Json(path): Json<String>,
+) -> Result<Body, Failure> {
+    let Json(mut archive) = agent.answer(move |node| node.read_files(id.parse()?, &path)).await?;
+    std::io::Seek::rewind(&mut archive).map_err(Failure::refused)?;
+    Ok(Body::from_stream(ReaderStream::with_capacity(tokio::fs::File::from_std(archive), 1 << 18)))
+}
+
+async fn surviving(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<Option<Surviving>> {
+    agent.answer(move |node| node.surviving(id.parse()?)).await
+}
+
+async fn recover(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<()> {
+    agent.answer(move |node| node.recover(id.parse::<ServiceId>()?)).await
+}

@@ -1,0 +1,105 @@
+//! The control plane's end inside each node daemon. It passes the node its assignments, publishes the
+//! node's reports, and answers operators.
+//!
+//! The node doesn't depend on it: it remembers its assignments, and starts and fails over without etcd.
+
+mod api;
+mod assignments;
+mod reports;
+mod stopping;
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use control::fleet;
+use control::home::{ClusterConfig, second_port};
+use control::https;
+use control::membership;
+use control::store::keys;
+use control::versions::Versions;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Notify;
+use wire::{Credentials, NodeId};
+
+pub struct Config {
+    pub cluster: ClusterConfig,
+    pub credentials: Credentials,
+    pub node: crate::Config,
+    pub rack: String,
+    /// What to offer to replicas, in bytes. By default, all but an eighth of the machine's memory.
+    pub memory: Option<u64>,
+    /// CPU features to offer to no service.
+    pub hidden_cpu_features: Vec<String>,
+}
+
+/// Starts the node, and looks after it until it is told to stop and has handed its primaries over.
+pub async fn run(config: Config) -> Result<()> {
+    let mut told_to_stop = signal(SignalKind::terminate())?;
+    let address = config.node.listen;
+    let listener = https::bind(second_port(address)).await?;
+    let reports_changed = Arc::new(Notify::new());
+    let notify = reports_changed.clone();
+    let node = crate::Node::start(config.node, move |_| notify.notify_one())?;
+    let record = fleet::Node {
+        rack: config.rack,
+        address,
+        agent: second_port(address),
+        memory: config.memory.unwrap_or_else(|| node.usage().memory_bytes / 8 * 7),
+        cpu: crate::cpu_features()
+            .iter()
+            .filter(|name| !config.hidden_cpu_features.contains(name))
+            .map(String::as_str)
+            .collect(),
+        hides_cpu: crate::can_hide_cpu_features(),
+        versions: Versions::of_this_build(),
+    };
+    let credentials = config.credentials.clone();
+    let agent = Agent { name: node.name(), node, credentials, reports_changed, founded: Arc::default() };
+
+    let (agent, record, is_in_use) = (&agent, &record, || !agent.node.reports().is_empty());
+    let follow =
+        membership::take_part(&config.cluster, &config.credentials, is_in_use, |session| async move {
+            session.register(&keys::NODES.key(agent.name), record).await?;
+            tokio::select! {
+                outcome = reports::publish(agent, &session) => outcome,
+                outcome = assignments::follow(agent, &session) => outcome,
+            }
+        });
+    tokio::pin!(follow);
+    let stop = async {
+        let outcome = tokio::select! {
+            _ = told_to_stop.recv() => Ok(()),
+            dismissal = &mut follow => Err(dismissal),
+        };
+        // Reports go on meanwhile, so that the handovers are seen for what they are.
+        tokio::select! {
+            handed_over = stopping::hand_over(agent) => handed_over.and(outcome),
+            dismissal = &mut follow, if outcome.is_ok() => Err(dismissal),
+        }
+    };
+    tokio::select! {
+        outcome = stop => outcome,
+        never = https::serve(listener, &config.credentials, api::routes(agent.clone())) => match never {},
+    }
+}
+
+#[derive(Clone)]
+struct Agent {
+    name: NodeId,
+    node: crate::Node,
+    credentials: Credentials,
+    reports_changed: Arc<Notify>,
+    /// An operator has started a service here, behind the back of [`assignments::follow`].
+    founded: Arc<Notify>,
+}
+
+impl Agent {
+    /// The node's calls block, and must not hold up the renewal of its lease.
+    async fn ask<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&crate::Node) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let node = self.node.clone();
+        tokio::task::spawn_blocking(move || call(&node)).await.context("the node failed")?
+    }
+}

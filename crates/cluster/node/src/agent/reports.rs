@@ -1,0 +1,58 @@
+//! Publishing a node's reports: one key under its lease, written only when something has changed.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use control::fleet::Reports;
+use control::health::Report;
+use control::store::{self, Session, keys};
+use tokio::time::{sleep, timeout};
+
+use super::Agent;
+
+/// Bounds a node's writes to etcd while a rack's failovers and rebuilds are going on.
+const BETWEEN_WRITES: Duration = Duration::from_millis(100);
+/// Memory changes without an event.
+const MEASURE_EVERY: Duration = Duration::from_secs(2);
+const PROGRESS_STEP_PERCENT: u8 = 10;
+
+pub async fn publish(agent: &Agent, session: &Session) -> Result<Infallible> {
+    let key = keys::REPORTS.key(agent.name);
+    let mut revision = session.revision_of(&key).await?;
+    let mut published = None;
+    loop {
+        let mut reports = agent.ask(|node| Ok(gather(node))).await?;
+        drop_small_changes(&mut reports, published.as_ref().unwrap_or(&Reports::new()));
+        if published.as_ref() != Some(&reports) {
+            // The guard keeps a write that was given up on from landing after a newer one.
+            let (guard, write) = (store::unchanged(&key, revision), session.put_while_alive(&key, &reports));
+            revision =
+                session.transact(vec![guard], vec![write]).await?.with_context(|| store::contested(&key))?;
+            published = Some(reports);
+            sleep(BETWEEN_WRITES).await;
+        }
+        let _ = timeout(MEASURE_EVERY, agent.reports_changed.notified()).await;
+    }
+}
+
+pub fn gather(node: &crate::Node) -> Reports {
+    let counters: BTreeMap<_, _> = node.usage().replicas.into_iter().collect();
+    let report = |replica: model::Report| {
+        let memory = counters.get(&replica.service).map_or(0, |counters| counters.memory_bytes);
+        (replica.service, Report { replica, memory })
+    };
+    node.reports().into_iter().map(report).collect()
+}
+
+fn drop_small_changes(reports: &mut Reports, published: &Reports) {
+    for (service, report) in reports {
+        // Placement leaves more slack than this.
+        let is_close = |earlier: &u64| earlier.abs_diff(report.memory) < (earlier / 8).max(16 << 20);
+        report.memory = published.get(service).map(|it| it.memory).filter(is_close).unwrap_or(report.memory);
+        for percent in report.replica.members.iter_mut().filter_map(|member| member.copied_percent.as_mut()) {
+            *percent -= *percent % PROGRESS_STEP_PERCENT;
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! Copies of the image, for replicas that are new or far behind.
+//!
+//! Each copy has its own connection, and a thread of low priority at both ends that keeps to the rate
+//! that the daemon has granted. So a live epoch never queues behind a copy.
+//!
+//! The receiver dials and sends a [`CopyRequest`]. The source answers with an [`Offer`], and then the chunks.
+
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use hosting::channel::Copying;
+use hosting::uplink::{Turns, Uplink};
+use image::Image;
+use mio::Waker;
+use model::NodeAddress;
+use replica::Mark;
+use serde::{Deserialize, Serialize};
+use state::ContentHash;
+use wire::tls::{Connection, Route};
+use wire::{Credentials, NodeId, ServiceId};
+
+use super::links::Heading;
+use super::throttle::{Allowance, Throttle};
+
+/// Heartbeats end a copy from a failed source much sooner. This one may be at the back of a long queue.
+const PATIENCE: Duration = Duration::from_secs(20);
+const CHUNKS_AHEAD: usize = 8;
+const NICENESS: i32 = 10;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CopyRequest {
+    /// The index of the receiver's image, or 0 for everything.
+    pub since: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Offer {
+    mark: Mark,
+    blobs: Vec<ContentHash>,
+    /// At most about this much follows.
+    bytes: u64,
+}
+
+enum Piece {
+    Offer(Offer),
+    Chunk(Bytes),
+}
+
+/// A copy on its way in. Dropping it ends its thread.
+pub(super) struct Import {
+    pub source: NodeId,
+    pieces: mpsc::Receiver<Result<Piece>>,
+    offer: Option<Offer>,
+    pub received: u64,
+    blobs_lost: bool,
+}
+
+impl Import {
+    /// Makes the next [`advance`](Self::advance) fail.
+    pub fn fail(&mut self) {
+        self.blobs_lost = true;
+    }
+
+    /// Puts the next chunk into the image, if one has arrived and `has_blobs` finds all that the copy needs.
+    pub fn advance(
+        &mut self,
+        image: &mut Image,
+        has_blobs: impl FnOnce(&[ContentHash]) -> bool,
+    ) -> Result<Progress> {
+        ensure!(!self.blobs_lost, "its base files could not be fetched");
+        if self.offer.is_none()
+            && let Some(Piece::Offer(offer)) = self.pieces.try_recv().ok().transpose()?
+        {
+            self.offer = Some(offer);
+        }
+        let Some(offer) = self.offer.as_mut().filter(|offer| has_blobs(&offer.blobs)) else {
+            return Ok(Progress::Waiting);
+        };
+        offer.blobs.clear();
+        let Some(Piece::Chunk(chunk)) = self.pieces.try_recv().ok().transpose()? else {
+            return Ok(Progress::Waiting);
+        };
+        self.received += chunk.len() as u64;
+        Ok(match image.import(&chunk)? {
+            Some(_) => Progress::Whole(offer.mark.clone()),
+            None => Progress::Percent((self.received * 100 / offer.bytes.max(1)).min(99) as u8),
+        })
+    }
+}
+
+pub(super) enum Progress {
+    Waiting,
+    Percent(u8),
+    Whole(Mark),
+}
+
+/// Starts a replica's copies, in both directions.
+pub(super) struct Copies {
+    credentials: Credentials,
+    route: Route,
+    uplink: Uplink,
+    waker: Arc<Waker>,
+    pub sending: Arc<Allowance>,
+    pub receiving: Arc<Allowance>,
+}
+
+impl Copies {
+    pub fn new(credentials: Credentials, service: ServiceId, uplink: Uplink, waker: Arc<Waker>) -> Self {
+        Self {
+            credentials,
+            route: Route::Replica(service),
+            uplink,
+            waker,
+            sending: Arc::default(),
+            receiving: Arc::default(),
+        }
+    }
+
+    pub fn copying(&self, copies: u8) -> Copying {
+        let (sending, receiving) = (self.sending.is_in_use(), self.receiving.is_in_use());
+        if sending || receiving { Copying { sending, receiving, copies } } else { Copying::default() }
+    }
+
+    pub fn request(&self, source: NodeAddress, since: u64) -> Result<Import> {
+        let mut connection =
+            Connection::connect(&self.credentials, source.address, source.node.into(), self.route)?;
+        connection.send(Heading::Copy(CopyRequest { since }).encode());
+        let (sender, pieces) = mpsc::sync_channel(CHUNKS_AHEAD);
+        let (mut throttle, waker) = (Throttle::new(self.receiving.clone()), self.waker.clone());
+        self.in_background(move || {
+            let mut piece = connection.receive_blocking(PATIENCE).map_err(Into::into).and_then(read_offer);
+            while let (true, Ok(())) = (piece.is_ok(), sender.send(piece)) {
+                waker.wake()?;
+                let chunk =
+                    connection.receive_blocking(PATIENCE).inspect(|chunk| throttle.spend(chunk.len()));
+                piece = chunk.map(Piece::Chunk).map_err(Into::into);
+            }
+            Ok(())
+        })?;
+        Ok(Import { source: source.node, pieces, offer: None, received: 0, blobs_lost: false })
+    }
+
+    /// Sends the image's settled state, which `mark` stands for.
+    pub fn serve(
+        &self,
+        mut connection: Box<Connection>,
+        request: CopyRequest,
+        image: &Image,
+        mark: Mark,
+    ) -> Result<()> {
+        ensure!(request.since <= image.settled_index(), "the receiver's image is ahead of this one");
+        let export = image.export(request.since);
+        let offer = Offer { mark, blobs: export.blobs(), bytes: image.touched_bytes() };
+        connection.send(postcard::to_stdvec(&offer)?.into());
+        let (mut throttle, mut turns) = (Throttle::new(self.sending.clone()), Turns::new(self.uplink));
+        self.in_background(move || {
+            for chunk in export {
+                throttle.spend(chunk.len());
+                connection.send(chunk.into());
+                turns.flush_blocking(&mut connection, PATIENCE)?;
+            }
+            Ok(())
+        })
+    }
+
+    fn in_background(&self, work: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
+        let waker = self.waker.clone();
+        thread::Builder::new().name("copy".into()).spawn(move || {
+            let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
+            if let Err(error) = work() {
+                tracing::info!("a copy ended early: {error:#}");
+            }
+            let _ = waker.wake();
+        })?;
+        Ok(())
+    }
+}
+
+fn read_offer(frame: Bytes) -> Result<Piece> {
+    Ok(Piece::Offer(postcard::from_bytes(&frame)?))
+}

@@ -1,0 +1,112 @@
+//! The replica's log and checkpoints, in the terms of [`replica`].
+
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Result;
+use hosting::damage::{self, check_blobs, epoch_in, set_aside};
+use image::store::{self, Recovered, Store, StoreError, Ticket};
+use image::{BlobStore, Image};
+use mio::Waker;
+use replica::{Entry, Mark, Position, Saved, SyncId};
+use wire::Term;
+
+pub(super) struct Disk {
+    folder: PathBuf,
+    store: Store,
+    /// The last entry that was handed to the store.
+    written: Position,
+    syncs: VecDeque<(Ticket, SyncId, Position)>,
+}
+
+impl Disk {
+    /// Loads what was saved. If that is damaged, it is set aside and this fails: the next process starts
+    /// empty, and is repaired from the other replicas.
+    pub fn open(
+        folder: &Path,
+        options: store::Options,
+        blobs: &BlobStore,
+        waker: Arc<Waker>,
+    ) -> Result<(Self, Image, Saved)> {
+        let wake = move || drop(waker.wake());
+        let (store, Recovered { meta, image, mark, entries }) =
+            match Store::open(folder, options, epoch_in, wake) {
+                Err(damage @ StoreError::Corrupt(_)) => return Err(set_aside(folder, damage.into())),
+                opened => opened?,
+            };
+        check_blobs(blobs, &image, &entries).map_err(|damage| set_aside(folder, damage))?;
+        let mark = Mark { index: mark.index, term: Term(mark.term), note: mark.note };
+        let saved = Saved { meta, mark, entries: entries.into_iter().map(entry).collect() };
+        Ok((
+            Self { folder: folder.to_owned(), store, written: Position::default(), syncs: VecDeque::new() },
+            image,
+            saved,
+        ))
+    }
+
+    pub fn append(&mut self, entry: Entry) -> Result<()> {
+        if let Some(epoch) = entry.epoch() {
+            image::blobs_needed(&epoch)?.into_iter().for_each(|blob| self.store.need_blob(blob));
+        }
+        self.written = Position { term: entry.term, index: entry.index };
+        self.store.append(store::Entry { index: entry.index, term: entry.term.0, bytes: entry.bytes });
+        Ok(())
+    }
+
+    pub fn set_meta(&mut self, meta: &[u8]) {
+        self.store.set_meta(meta);
+    }
+
+    pub fn install(&mut self, mark: Mark, basis: u64, image: &Image) {
+        self.written = Position { term: mark.term, index: mark.index };
+        self.store.install(stored(mark), basis, image);
+    }
+
+    pub fn checkpoint_need(&self) -> store::Need {
+        self.store.checkpoint_need()
+    }
+
+    pub fn checkpoint(&mut self, mark: Mark, image: &Image) {
+        self.store.checkpoint(stored(mark), image);
+    }
+
+    /// The replica has its vote again.
+    pub fn repaired(&self) {
+        damage::discard(&self.folder);
+    }
+
+    /// If it `may_wait`, the sync may be finished on return, and nothing will wake the caller for that.
+    pub fn sync(&mut self, id: SyncId, may_wait: bool) {
+        let ticket = if may_wait { self.store.sync_here() } else { self.store.sync() };
+        self.syncs.push_back((ticket, id, self.written));
+    }
+
+    /// Says whether to be woken when a sync finishes. Returns `true` if so, and one has finished already.
+    pub fn wake_for_syncs(&self, wanted: bool) -> bool {
+        self.store.hush(!wanted);
+        let is_done =
+            |(ticket, ..): &(Ticket, _, _)| self.store.durable().is_ok_and(|durable| *ticket <= durable);
+        wanted && self.syncs.front().is_some_and(is_done)
+    }
+
+    /// The latest sync that has finished since the last call, and how far it went. An error ends the replica.
+    pub fn synced(&mut self) -> Result<Option<(SyncId, Position)>> {
+        let durable = self.store.durable().map_err(|error| match error {
+            // What was written is sound, and every replica's disk may fill at the same time.
+            StoreError::Full => error.into(),
+            // After a failed sync, reading gives back bytes that may not be on the disk.
+            _ => set_aside(&self.folder, error.into()),
+        })?;
+        let finished = std::iter::from_fn(|| self.syncs.pop_front_if(|(ticket, ..)| *ticket <= durable));
+        Ok(finished.last().map(|(_, id, written)| (id, written)))
+    }
+}
+
+fn entry(store::Entry { index, term, bytes }: store::Entry) -> Entry {
+    Entry { index, term: Term(term), bytes }
+}
+
+fn stored(mark: Mark) -> store::Mark {
+    store::Mark { index: mark.index, term: mark.term.0, note: mark.note }
+}

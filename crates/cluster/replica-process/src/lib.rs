@@ -1,0 +1,378 @@
+//! The replica process: one event loop that joins a [`Replica`], its image, its disk and its peers.
+//!
+//! A request's way: [`Gateways`] hands a client's packet to the replica, which asks for it to be
+//! delivered to the [`Program`]. The answer waits for the next cut. The replica sends that epoch over
+//! the [`Links`], and once it is committed, asks for the answer to go to a gateway.
+//!
+//! Any error ends the process, and nothing is committed or released on the way out. The daemon starts another.
+
+#![deny(unsafe_code)]
+
+mod actions;
+mod backpressure;
+mod blobs;
+mod checkpoint_turns;
+mod copies;
+#[expect(unsafe_code)]
+mod counter;
+mod disk;
+mod files;
+mod gateways;
+mod large_files;
+mod links;
+mod orders;
+mod pacing;
+mod peers;
+mod ports;
+mod program;
+mod records;
+mod reporting;
+mod sharing;
+mod throttle;
+mod tidying;
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use hosting::Config;
+use hosting::channel::{Channel, Life, Notice, Order};
+use hosting::damage::set_aside;
+use hosting::folder::{self, Folder};
+use hosting::slate::Slate;
+use hosting::trace::{Event, Trace, packet_hash};
+use hosting::uplink::Uplink;
+use image::store::{self, Need};
+use image::{BlobStore, Image};
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token, Waker};
+use model::{Assignment, Counters};
+use replica::{Input, Limits, Position, Replica, ReplicaId};
+use sandbox::{Attention, Setup};
+use state::Moment;
+use wire::{Credentials, NodeId, ServiceId, Term};
+
+use self::blobs::BlobGate;
+use self::checkpoint_turns::CheckpointTurns;
+pub use self::copies::Offer;
+use self::copies::{Copies, Import};
+use self::disk::Disk;
+use self::files::FilesRequest;
+use self::gateways::Gateways;
+use self::large_files::LargeFiles;
+pub use self::links::{Heading, Piece};
+use self::links::{Links, Shortcut};
+use self::program::Program;
+use self::reporting::Reporting;
+use self::sharing::Sharing;
+use self::tidying::Tidying;
+
+const WAKER: Token = Token(0);
+const DAEMON: Token = Token(1);
+const TUNNEL: Token = Token(2);
+const SHORTCUT: Token = Token(3);
+
+/// Who has the image.
+enum Part {
+    Backup(Box<Image>),
+    Primary(Box<Program>, Term),
+    /// Only within a promotion or a demotion.
+    Changing,
+}
+
+impl Part {
+    fn image(&self) -> &Image {
+        match self {
+            Part::Backup(image) => image,
+            Part::Primary(program, _) => program.image(),
+            Part::Changing => unreachable!("nothing looks at the image while it changes hands"),
+        }
+    }
+}
+
+struct Process {
+    name: NodeId,
+    assignment: Assignment,
+    /// The zero of the replica's clock.
+    origin: Instant,
+    poll: Poll,
+    daemon: Arc<Channel>,
+    orders_waiting: bool,
+
+    replica: Replica,
+    part: Part,
+    /// When the open epoch is to be cut, if it can be.
+    next_cut: Option<Instant>,
+    last_cut: Instant,
+    /// Whether the group has dismissed this replica.
+    retired: bool,
+
+    links: Links,
+    gateways: Gateways,
+    disk: Disk,
+    checkpoint_turns: CheckpointTurns,
+    blobs: BlobStore,
+    blob_gate: BlobGate,
+    large_files: LargeFiles,
+    copies: Copies,
+    import: Option<Import>,
+    /// Whether the import may have chunks waiting.
+    import_busy: bool,
+
+    files_requests: Vec<FilesRequest>,
+    reporting: Reporting,
+    sharing: Sharing,
+    tidying: Tidying,
+    counters: Counters,
+    trace: Trace,
+}
+
+/// The body of a replica process. The daemon tells it everything through its standard input.
+pub fn run_replica() -> Result<()> {
+    // A daemon that died before this is noticed by its closed channel.
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    rustix::thread::set_name(c"replica")?;
+    let daemon = Arc::new(Channel::from_standard_input()?);
+    live(daemon.clone()).inspect_err(|error| {
+        // The daemon may be what has failed.
+        let _ = daemon.send(&Notice::Failed(format!("{error:#}")));
+    })
+}
+
+fn live(daemon: Arc<Channel>) -> Result<()> {
+    daemon.wait(Duration::MAX);
+    let first = daemon.try_receive().context("only a node starts replicas: run `understudy node`")?;
+    let Some((Order::Start { config, service, life }, Some(slate))) = first else {
+        bail!("no order to start")
+    };
+    let mut process = Process::new(daemon, &config, service, life, Slate::open(slate.as_fd())?)?;
+    let _span = tracing::info_span!("replica", service = %process.assignment.name).entered();
+    process.obey_daemon(Instant::now())?;
+    let mut events = Events::with_capacity(64);
+    loop {
+        if let Err(error) = process.turn().and_then(|()| process.wait(&mut events)) {
+            process.trace.write(|| Event::Failed { error: format!("{error:#}") })?;
+            // Peers take over when this process is gone, and tidying up would wait for the disk.
+            std::mem::forget(process);
+            return Err(error);
+        }
+    }
+}
+
+impl Process {
+    fn new(
+        daemon: Arc<Channel>,
+        config: &Config,
+        service: ServiceId,
+        life: Life,
+        slate: Slate,
+    ) -> Result<Self> {
+        let (folder, credentials) = (Folder(config.data.clone()), Credentials::load(&config.credentials)?);
+        let name = credentials.identity().node().context("these are not a node's credentials")?;
+        let assignment: Assignment = folder::load(&folder.assignment(service))?;
+        let (id, durability) = (ReplicaId::new(rand::random()), assignment.spec.durability);
+        let mut trace =
+            Trace::open(config.commit_traces.as_deref(), assignment.name, name, sandbox::host_wall_clock)?;
+        trace.write(|| Event::Started { service: assignment.name, node: name, durability })?;
+        let uplink = Uplink::new(slate, config.link_mbit);
+        let poll = Poll::new()?;
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
+        poll.registry().register(&mut SourceFd(&daemon.as_fd().as_raw_fd()), DAEMON, Interest::READABLE)?;
+
+        let blobs = BlobStore::open(&folder.blobs())?.used_by(&service.to_string());
+        let sharing = Sharing::new(slate);
+        let options = store::Options {
+            blobs: Some(blobs.clone()),
+            next_turn: Some(sharing.disk_turns()),
+            fault_file: config.disk_faults.clone(),
+        };
+        let (disk, image, saved) = Disk::open(&folder.store(service), options, &blobs, waker.clone())?;
+        let replica_config =
+            replica::Config { service, node: name, id, durability, limits: Limits::default() };
+        let replica = Replica::new(Moment(0), replica_config, saved)
+            .map_err(|damage| set_aside(&folder.store(service), damage.into()))?;
+        Ok(Self {
+            name,
+            origin: Instant::now(),
+            daemon,
+            orders_waiting: true,
+            replica,
+            part: Part::Backup(Box::new(image)),
+            next_cut: None,
+            last_cut: Instant::now(),
+            retired: false,
+            links: Links::new(
+                name,
+                life,
+                service,
+                credentials.clone(),
+                uplink,
+                poll.registry().try_clone()?,
+                Shortcut::bind(config, &credentials, service, poll.registry(), SHORTCUT)?,
+            ),
+            gateways: Gateways::bind(config, &credentials, poll.registry(), TUNNEL)?,
+            disk,
+            checkpoint_turns: CheckpointTurns::default(),
+            large_files: LargeFiles::new(blobs.clone(), waker.clone()),
+            blob_gate: BlobGate::new(blobs.clone()),
+            blobs,
+            copies: Copies::new(credentials, service, uplink, waker),
+            import: None,
+            import_busy: false,
+            files_requests: Vec::new(),
+            reporting: Reporting::default(),
+            sharing,
+            tidying: Tidying::new(Instant::now()),
+            counters: Counters::default(),
+            trace,
+            assignment,
+            poll,
+        })
+    }
+
+    /// Takes in what has arrived, a bounded amount from each source, and sends what follows from it.
+    fn turn(&mut self) -> Result<()> {
+        let now = Instant::now();
+        self.obey_daemon(now)?;
+        self.hear_peers(now)?;
+        self.hear_disk()?;
+        self.hear_gateways(now);
+        self.act()?;
+        // What a commit has just released need not wait for the next cut.
+        self.gateways.flush();
+        self.advance_import()?;
+        self.cut_if_due()?;
+        self.announce_large_files();
+        if self.sharing.review(now)? {
+            self.links.send_to_all(Heading::Heavy);
+        }
+        self.links.heavy = self.sharing.gets_fewer_turns();
+        self.links.dial(now);
+        self.checkpoint_if_due(now);
+        self.flush();
+        self.fetch_blobs()?;
+        self.serve_files()?;
+        self.tidy_if_quiet(now);
+        self.report()
+    }
+
+    fn hear_disk(&mut self) -> Result<()> {
+        if let Some((sync, Position { term, index })) = self.disk.synced()? {
+            self.trace.write(|| Event::Saved { term, index })?;
+            self.tell(Input::Synced(sync));
+        }
+        Ok(())
+    }
+
+    fn hear_gateways(&mut self, now: Instant) {
+        let messages = self.gateways.receive(now);
+        if !messages.is_empty() {
+            let arrived = self.moment(Instant::now());
+            for (from, message) in messages {
+                self.replica.handle(arrived, Input::Gateway { from, message });
+            }
+        }
+    }
+
+    /// Cuts the open epoch when its time has come. If it can't be taken yet, the program waits.
+    fn cut_if_due(&mut self) -> Result<()> {
+        self.next_cut = None;
+        let Part::Primary(program, term) = &mut self.part else { return Ok(()) };
+        let now = Instant::now();
+        let not_before = self.last_cut + self.replica.epoch_spacing();
+        let next_cut = program.next_cut(now).map(|at| at.max(not_before));
+        let due = next_cut.is_some_and(|at| at <= now);
+        let index = self.replica.next_epoch().filter(|_| program.may_cut());
+        let waits = if due { index.is_none() } else { now < not_before && program.is_full() };
+        program.set_paused(waits);
+        self.sharing.note_waiting(now, waits.then(|| self.sharing.bottleneck(self.links.is_contended())));
+        match index {
+            _ if !due => self.next_cut = next_cut,
+            None => {}
+            Some(index) => {
+                self.last_cut = now;
+                program.sandbox().into_iter().for_each(|it| it.set_strict(self.sharing.needs_small_epochs()));
+                let (epoch, bulk) = program.cut(index, &mut self.counters)?;
+                self.sharing.note_cut(now, bulk, epoch.output.len());
+                self.trace.write(|| {
+                    let packets = epoch.output.iter().map(|packet| packet_hash(packet)).collect();
+                    Event::Cut { term: *term, index, synced: epoch.synced, packets }
+                })?;
+                self.replica.propose(epoch);
+                self.act()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn checkpoint_if_due(&mut self, now: Instant) {
+        let (need, links) = (self.disk.checkpoint_need(), &self.links);
+        let has_turn = self.checkpoint_turns.has_come(
+            now,
+            need == Need::Due,
+            links.is_a_peer_checkpointing(),
+            links.rank(),
+        );
+        if (has_turn || need == Need::Overdue)
+            && let Some(mark) = self.replica.checkpoint_mark()
+        {
+            self.disk.checkpoint(mark, self.part.image());
+        }
+        self.links.announce_checkpointing(self.disk.checkpoint_need() == Need::BeingMet);
+    }
+
+    fn flush(&mut self) {
+        self.gateways.flush();
+        self.links.flush(Instant::now());
+    }
+
+    /// Sleeps, or runs the program, until there is something for the next turn.
+    fn wait(&mut self, events: &mut Events) -> Result<()> {
+        let has_synced = self.disk.wake_for_syncs(self.replica.awaits_disk());
+        let busy = has_synced || self.gateways.readable || self.links.is_readable() || self.import_busy;
+        let replica = self.replica.deadline().map(|at| self.origin + (at - Moment(0)));
+        let deadlines = [busy.then(Instant::now), replica, self.links.deadline(), self.next_cut];
+        let deadline = deadlines.into_iter().flatten().min();
+        let attention = match &mut self.part {
+            Part::Primary(program, _) => {
+                program.run(deadline, self.poll.registry().as_fd(), &mut self.counters)?
+            }
+            _ => None,
+        };
+        let timeout = match attention {
+            None => deadline.map(|at| at.saturating_duration_since(Instant::now())),
+            Some(Attention::Interrupt | Attention::Deadline) => Some(Duration::ZERO),
+            Some(Attention::Output | Attention::Idle | Attention::Dirty) => return Ok(()),
+        };
+        match self.poll.poll(events, timeout) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
+            polled => polled?,
+        }
+        for event in events.iter() {
+            match event.token() {
+                WAKER => {}
+                DAEMON => self.orders_waiting = true,
+                TUNNEL => self.gateways.readable = true,
+                link => self.links.mark_readable(link),
+            }
+        }
+        Ok(())
+    }
+
+    fn moment(&self, instant: Instant) -> Moment {
+        Moment(0) + (instant - self.origin)
+    }
+
+    /// Leases are measured from when a message is handled, so the clock is read after it has arrived.
+    fn tell(&mut self, input: Input) {
+        self.replica.handle(self.moment(Instant::now()), input);
+    }
+
+    fn setup(&self) -> Result<Setup> {
+        let Assignment { name, address, spec, .. } = &self.assignment;
+        let (program, blobs) = (image::listing::unstow(&spec.program, &self.blobs)?, self.blobs.clone());
+        Ok(Setup { program, blobs, hostname: name.to_string(), address: *address, mtu: wire::traffic::MTU })
+    }
+}

@@ -1,0 +1,66 @@
+//! What the frames on a link say, and what a replica is told of them.
+
+use anyhow::Result;
+use bytes::Bytes;
+use hosting::channel::Life;
+use model::Placement;
+use serde::{Deserialize, Serialize};
+use state::ContentHash;
+use wire::NodeId;
+use wire::tls::Connection;
+
+use super::pieces::Twin;
+use crate::copies::CopyRequest;
+
+/// Starts each frame. In `Message`, the rest of the frame is the payload.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Heading {
+    /// Opens a link, each way.
+    Link(Greeting),
+    /// Opens a connection for one copy.
+    Copy(CopyRequest),
+    Message,
+    /// Replicas pass placements on, so that all know each other's addresses even if only one was told.
+    Placement(Placement),
+    /// How much of its copy the sender has received, in percent.
+    Copied(u8),
+    /// As `Message`, but compressed.
+    Packed,
+    /// A later epoch will need this large base file.
+    Stock(ContentHash),
+    Stocked(ContentHash),
+    /// As `Message`, but it has also gone by the shortcut.
+    Twin(Twin),
+    /// Whether the sender is now writing a checkpoint.
+    Checkpointing(bool),
+    /// From the primary, as long as it holds: the service is heavy, and its replicas give way to others.
+    Heavy,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Greeting {
+    pub life: Life,
+    pub placement: Placement,
+    pub shortcut_port: u16,
+}
+
+impl Heading {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("plain data serializes").into()
+    }
+
+    pub(super) fn split(frame: Bytes) -> Result<(Self, Bytes)> {
+        let (heading, rest) = postcard::take_from_bytes(&frame)?;
+        Ok((heading, frame.slice(frame.len() - rest.len()..)))
+    }
+}
+
+pub(crate) enum Arrived {
+    Message(NodeId, Bytes),
+    Placement(Placement),
+    Copied(NodeId, u8),
+    Heavy,
+    Stock(NodeId, ContentHash),
+    Stocked(NodeId, ContentHash),
+    CopyRequest(CopyRequest, Box<Connection>),
+}

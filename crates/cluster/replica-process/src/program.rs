@@ -1,0 +1,379 @@
+//! The program, on a primary: runs it, cuts its epochs, and restarts it if its policy says so.
+
+use std::collections::VecDeque;
+use std::os::fd::BorrowedFd;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytes::Bytes;
+use image::{Encoding, Image};
+use model::{Counters, Exit, ProgramState};
+use replica::{Epoch, Start};
+use sandbox::{Attention, ExitStatus, NotStarted, Sandbox, Setup};
+use state::StateVersion;
+use wire::{RestartPolicy, ServiceSpec};
+
+use super::backpressure::{Backpressure, Flight, Sizes};
+use super::pacing::{Open, Pacing};
+use super::records::{self, LogTail};
+use super::sharing::Bottleneck;
+
+/// The program waits while this many epochs are uncommitted, as when the service is holding.
+const MAX_UNCOMMITTED: usize = 64;
+const FIRST_RESTART_DELAY: Duration = Duration::from_millis(100);
+const LONGEST_RESTART_DELAY: Duration = Duration::from_secs(30);
+
+enum Run {
+    Sandbox(Box<Sandbox>),
+    /// The program could not start. All that the image holds is the reason.
+    Stillborn(Box<Image>),
+}
+
+/// What users may see of the program.
+#[derive(Clone)]
+pub(super) struct Visible {
+    pub state: ProgramState,
+    pub log_end: u64,
+}
+
+struct Uncommitted {
+    index: u64,
+    /// When it was cut, if it has packets.
+    held_since: Option<Instant>,
+    mark: Option<sandbox::Mark>,
+    flight: Flight,
+    visible: Visible,
+}
+
+/// The node's records as they will be after the open epoch.
+struct Ledger {
+    state: ProgramState,
+    /// Whether the open epoch must be cut for the ledger's sake.
+    changed: bool,
+    log: LogTail,
+    policy: RestartPolicy,
+    started_at: Instant,
+    restart_at: Option<Instant>,
+    restart_delay: Duration,
+}
+
+pub(super) struct Program {
+    run: Run,
+    ledger: Ledger,
+    pacing: Pacing,
+    pub backpressure: Backpressure,
+    /// When the cut began that the program has not yet resumed from.
+    stopped_at: Option<Instant>,
+    uncommitted: VecDeque<Uncommitted>,
+    pub committed: Visible,
+    pub is_warming_up: bool,
+}
+
+impl Program {
+    pub fn promote(
+        now: Instant,
+        setup: Setup,
+        spec: &ServiceSpec,
+        mut image: Image,
+        start: Start,
+    ) -> Result<Self> {
+        image.set_encoding(Encoding::PackedDeltas);
+        let (state, log) = (records::program_state(&image), LogTail::load(&image));
+        let committed = Visible { state: state.clone(), log_end: log.end() };
+        let mut ledger = Ledger {
+            state,
+            changed: false,
+            log,
+            policy: spec.restart,
+            started_at: now,
+            restart_at: None,
+            restart_delay: FIRST_RESTART_DELAY,
+        };
+        let run = if Sandbox::can_restore(&image) {
+            let mut sandbox = Sandbox::restore(setup, image).map_err(|failed| failed.error)?;
+            if start == Start::Recovered {
+                sandbox.reset_connections();
+                ledger.remark(sandbox.image_mut(), "recovered from a copy that may lack the last answers");
+            }
+            Run::Sandbox(Box::new(sandbox))
+        } else if ledger.state == ProgramState::Starting {
+            launch(setup, image, &mut ledger)?
+        } else {
+            Run::Stillborn(Box::new(image))
+        };
+        Ok(Self {
+            run,
+            ledger,
+            pacing: Pacing::new(now, spec.epoch),
+            backpressure: Backpressure::new(now),
+            stopped_at: None,
+            uncommitted: VecDeque::new(),
+            is_warming_up: committed.state == ProgramState::Starting,
+            committed,
+        })
+    }
+
+    /// Ends the program, and returns the image as of the last committed epoch.
+    pub fn demote(self) -> Image {
+        let mut image = match self.run {
+            Run::Sandbox(sandbox) => sandbox.into_image(),
+            Run::Stillborn(image) => *image,
+        };
+        image.roll_back();
+        image
+    }
+
+    pub fn image(&self) -> &Image {
+        match &self.run {
+            Run::Sandbox(sandbox) => sandbox.image(),
+            Run::Stillborn(image) => image,
+        }
+    }
+
+    pub fn unsupported_calls(&self) -> Vec<String> {
+        match &self.run {
+            Run::Sandbox(sandbox) => sandbox.unsupported_calls(),
+            Run::Stillborn(_) => Vec::new(),
+        }
+    }
+
+    pub fn sandbox(&mut self) -> Option<&mut Sandbox> {
+        match &mut self.run {
+            Run::Sandbox(sandbox) => Some(sandbox),
+            Run::Stillborn(_) => None,
+        }
+    }
+
+    /// Lets the program run until something needs attention. `None` if there is nothing to run.
+    ///
+    /// An error means that the machine has failed the program, as by killing one of its processes.
+    pub fn run(
+        &mut self,
+        deadline: Option<Instant>,
+        interrupt: BorrowedFd,
+        counters: &mut Counters,
+    ) -> Result<Option<Attention>> {
+        if let Some(pause) = self.stopped_at.take().map(|at| at.elapsed()) {
+            self.pacing.resumed(Instant::now(), pause);
+            counters.pause.add(pause);
+        }
+        let Run::Sandbox(sandbox) = &mut self.run else { return Ok(None) };
+        if self.ledger.restart_at.take_if(|at| *at <= Instant::now()).is_some() {
+            match sandbox.restart() {
+                Ok(()) => self.ledger.restarted(),
+                Err(sandbox::Error::Launch(cause)) => {
+                    self.ledger.could_not_start(sandbox.image_mut(), &cause)
+                }
+                Err(error) => return Err(error.into()),
+            }
+            return Ok(Some(Attention::Output));
+        }
+        sandbox.set_dirty_mark(self.pacing.dirty_mark(self.backpressure.full_epoch()));
+        let deadline = deadline.into_iter().chain(self.ledger.restart_at).min();
+        let attention = sandbox.run(deadline, interrupt)?;
+        self.is_warming_up = self.is_warming_up && !sandbox.is_asleep();
+        Ok(Some(attention))
+    }
+
+    pub fn deliver(&mut self, packet: &[u8]) {
+        if let Some(sandbox) = self.sandbox() {
+            sandbox.deliver(packet);
+        }
+    }
+
+    /// When the open epoch should be cut, or `None` while there is no reason to.
+    pub fn next_cut(&mut self, now: Instant) -> Option<Instant> {
+        let mut open =
+            Open { output: self.ledger.changed, in_flight: self.uncommitted.len(), ..Open::default() };
+        if let Some(sandbox) = self.sandbox() {
+            open.output |= sandbox.has_output();
+            (open.dirty_bytes, open.busy) = (sandbox.dirty_bytes(), !sandbox.is_idle());
+        }
+        open.full = open.dirty_bytes >= self.backpressure.full_epoch();
+        self.pacing.next_cut(now, open)
+    }
+
+    /// Has the open epoch cut even if nothing waits for it.
+    pub fn want_epoch(&mut self) {
+        self.ledger.changed = true;
+    }
+
+    pub fn tidy(&mut self) {
+        self.sandbox().into_iter().for_each(Sandbox::tidy);
+    }
+
+    pub fn upgrade_state(&mut self, version: StateVersion) {
+        if self.sandbox().is_some_and(|sandbox| sandbox.upgrade_state(version)) {
+            tracing::info!(%version, "upgraded the saved state");
+            self.want_epoch();
+        }
+    }
+
+    pub fn is_full(&mut self) -> bool {
+        self.dirty_bytes() >= self.backpressure.full_epoch()
+    }
+
+    pub fn may_cut(&self) -> bool {
+        self.uncommitted.len() < MAX_UNCOMMITTED && self.backpressure.has_room()
+    }
+
+    pub fn set_paused(&mut self, paused: bool) {
+        if let Some(sandbox) = self.sandbox() {
+            sandbox.set_paused(paused);
+        }
+    }
+
+    fn dirty_bytes(&mut self) -> u64 {
+        self.sandbox().map_or(0, |sandbox| sandbox.dirty_bytes())
+    }
+
+    /// Also returns its [`bulk`](Backpressure::bulk).
+    pub fn cut(&mut self, index: u64, counters: &mut Counters) -> Result<(Epoch, u64)> {
+        let dirty = self.dirty_bytes();
+        let (began, ledger) = (Instant::now(), &mut self.ledger);
+        let (epoch, mark) = match &mut self.run {
+            Run::Sandbox(sandbox) => {
+                let cut = sandbox.cut_with(index, |image, cut| {
+                    cut.console.iter().for_each(|(_, text)| ledger.log.append(image, text));
+                    cut.exit.into_iter().for_each(|status| ledger.exited(image, status));
+                    ledger.save(image);
+                })?;
+                let output = cut.packets.into_iter().map(Bytes::from).collect();
+                (Epoch { payload: cut.epoch, synced: cut.follows_fsync, output }, Some(cut.mark))
+            }
+            Run::Stillborn(image) => {
+                ledger.save(image);
+                (Epoch { payload: image.cut(index), synced: false, output: Vec::new() }, None)
+            }
+        };
+        self.pacing.was_cut(began);
+        self.stopped_at = Some(began);
+        let visible = Visible { state: ledger.state.clone(), log_end: ledger.log.end() };
+        let held_since = (!epoch.output.is_empty()).then_some(began);
+        let sizes = Sizes { dirty, shipped: epoch.payload.len() as u64, still_dirty: self.dirty_bytes() };
+        let bulk = self.backpressure.bulk(dirty);
+        let flight = self.backpressure.was_cut(began, sizes);
+        self.uncommitted.push_back(Uncommitted { index, held_since, mark, flight, visible });
+        counters.epochs += 1;
+        counters.epoch_bytes += epoch.payload.len() as u64;
+        Ok((epoch, bulk))
+    }
+
+    /// Every epoch up to `index` is committed, and its output is on its way.
+    pub fn settle(&mut self, now: Instant, index: u64, bottleneck: Bottleneck, counters: &mut Counters) {
+        match &mut self.run {
+            Run::Sandbox(sandbox) => sandbox.image_mut().settle(index),
+            Run::Stillborn(image) => image.settle(index),
+        }
+        while let Some(epoch) = self.uncommitted.pop_front_if(|epoch| epoch.index <= index) {
+            if let (Some(sandbox), Some(mark)) = (self.sandbox(), epoch.mark) {
+                sandbox.released(mark);
+            }
+            epoch.held_since.into_iter().for_each(|since| counters.hold.add(now - since));
+            self.backpressure.committed(now, epoch.flight, bottleneck);
+            self.committed = epoch.visible;
+        }
+    }
+}
+
+/// Fails if this machine is at fault, so that another gets its turn.
+fn launch(setup: Setup, mut image: Image, ledger: &mut Ledger) -> Result<Run> {
+    // Every replica needs the copied files, also those that the program has yet to open.
+    setup.program.blobs().for_each(|blob| image.need_blob(blob));
+    match Sandbox::start(setup, image) {
+        Ok(sandbox) => {
+            ledger.set(ProgramState::Running { restarts: 0 });
+            Ok(Run::Sandbox(Box::new(sandbox)))
+        }
+        Err(NotStarted { error: sandbox::Error::Launch(cause), mut image }) => {
+            image.roll_back();
+            ledger.could_not_start(&mut image, &cause);
+            Ok(Run::Stillborn(image))
+        }
+        Err(NotStarted { error, .. }) => Err(error.into()),
+    }
+}
+
+impl Ledger {
+    fn set(&mut self, state: ProgramState) {
+        (self.state, self.changed) = (state, true);
+    }
+
+    fn save(&mut self, image: &mut Image) {
+        if std::mem::take(&mut self.changed) {
+            records::set_program_state(image, &self.state);
+        }
+    }
+
+    /// Adds a line of our own to the program's log.
+    fn remark(&mut self, image: &mut Image, text: &str) {
+        self.log.append(image, format!("understudy: {text}\n").as_bytes());
+        self.changed = true;
+    }
+
+    fn could_not_start(&mut self, image: &mut Image, cause: &dyn std::fmt::Display) {
+        let reason = format!("could not start: {cause}");
+        self.remark(image, &reason);
+        self.set(ProgramState::Exited(Exit { status: 127, reason }));
+    }
+
+    fn exited(&mut self, image: &mut Image, status: ExitStatus) {
+        if matches!(self.state, ProgramState::Exited(_)) || self.restart_at.is_some() {
+            return;
+        }
+        let reason = match status {
+            ExitStatus::Exited(code) => format!("exited with status {code}"),
+            ExitStatus::Killed(signal) => format!("was killed by {signal:?}"),
+            ExitStatus::OutOfMemory => "was killed for passing its memory limit (raise --memory)".to_owned(),
+        };
+        let exit = Exit { status: status.code().into(), reason };
+        if self.policy == RestartPolicy::Never
+            || (self.policy == RestartPolicy::OnFailure && exit.status == 0)
+        {
+            self.remark(image, &format!("the program {}", exit.reason));
+            return self.set(ProgramState::Exited(exit));
+        }
+        if self.started_at.elapsed() > LONGEST_RESTART_DELAY {
+            self.restart_delay = FIRST_RESTART_DELAY;
+        }
+        self.remark(image, &format!("the program {}, and restarts in {:?}", exit.reason, self.restart_delay));
+        self.restart_at = Some(Instant::now() + self.restart_delay);
+        self.restart_delay = (self.restart_delay * 2).min(LONGEST_RESTART_DELAY);
+    }
+
+    fn restarted(&mut self) {
+        let before = if let ProgramState::Running { restarts } = self.state { restarts } else { 0 };
+        self.set(ProgramState::Running { restarts: before + 1 });
+        self.started_at = Instant::now();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use image::BlobStore;
+
+    use super::*;
+
+    /// Launches a command on a machine that has lost the copied file `/lost`.
+    fn launch_command(command: &str) -> Result<Program> {
+        let (here, elsewhere) = (tempfile::tempdir()?, tempfile::tempdir()?);
+        let mut spec = ServiceSpec::default();
+        (spec.program.command, spec.program.memory) = (vec![command.into()], 64 << 20);
+        let copy = "/usr/bin/true:/lost".parse().unwrap();
+        sandbox::base::add_copy(&mut spec.program, &copy, &BlobStore::open(elsewhere.path())?)?;
+        let (program, blobs) = (spec.program.clone(), BlobStore::open(here.path())?);
+        let setup =
+            Setup { program, blobs, hostname: "test".into(), address: Ipv4Addr::new(10, 0, 0, 1), mtu: 1500 };
+        Program::promote(Instant::now(), setup, &spec, Image::new()?, Start::Fresh)
+    }
+
+    #[test]
+    fn only_the_programs_own_failure_to_start_is_recorded() {
+        let stillborn = launch_command("/no/such/program").unwrap();
+        assert!(matches!(stillborn.ledger.state, ProgramState::Exited(Exit { status: 127, .. })));
+        let fault = launch_command("/lost").err().expect("the machine's fault was recorded as the program's");
+        assert!(matches!(fault.downcast_ref(), Some(sandbox::Error::Blob(..))), "{fault}");
+    }
+}

@@ -1,0 +1,112 @@
+//! Tells the daemon how the replica is, whenever that changes.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use hosting::channel::{Copying, Notice};
+use hosting::trace::Event;
+use model::{Counters, MemberReport, ReplicaRole, Report};
+use replica::{Holding, MemberStatus, Role};
+use wire::NodeId;
+
+use super::{Part, Process, records};
+
+const PROGRESS_STEP: u8 = 5;
+
+#[derive(Default)]
+pub(super) struct Reporting {
+    last: Option<Report>,
+    copying: Copying,
+    /// On a primary: how far each copy has come.
+    copied: BTreeMap<NodeId, u8>,
+    /// On the receiver of a copy: what it last said.
+    told_percent: u8,
+}
+
+impl Reporting {
+    pub fn note_copied(&mut self, node: NodeId, percent: u8) {
+        self.copied.insert(node, percent);
+    }
+
+    /// Whom to tell what, if this replica's copy has come another step.
+    pub fn progress_to_tell(&mut self, percent: u8) -> Option<(NodeId, u8)> {
+        let percent = percent - percent % PROGRESS_STEP;
+        let primary = self.last.as_ref()?.primary?;
+        (std::mem::replace(&mut self.told_percent, percent) != percent).then_some((primary, percent))
+    }
+
+    fn member(&self, &MemberStatus { node, voter, current, copying }: &MemberStatus) -> MemberReport {
+        let copied_percent = copying.then(|| self.copied.get(&node).copied().unwrap_or(0));
+        MemberReport { node, voter, current, copied_percent }
+    }
+}
+
+impl Process {
+    pub(super) fn report(&mut self) -> Result<()> {
+        let (status, reporting) = (self.replica.status(), &mut self.reporting);
+        reporting.copied.retain(|node, _| status.members.iter().any(|it| it.node == *node && it.copying));
+        if status.role != Role::Primary {
+            self.sharing.forget_program();
+        } else if !matches!(status.holding, None | Some(Holding::CatchingUp)) {
+            self.sharing.note_outage();
+        }
+        let throttled_by = self.sharing.throttled_by().filter(|_| status.holding.is_none());
+
+        // Others estimate: of the live replicas, all but the one that is being copied to.
+        let copies =
+            if status.role == Role::Primary { status.current_voters() } else { self.links.count_alive() };
+        let copying = self.copies.copying(copies as u8);
+        if std::mem::replace(&mut reporting.copying, copying) != copying {
+            self.daemon.send(&Notice::Copying(copying))?;
+        }
+
+        let report = Report {
+            service: self.assignment.service,
+            generation: status.generation,
+            role: match status.role {
+                Role::Waiting => ReplicaRole::Waiting,
+                Role::Learner => ReplicaRole::Learner,
+                Role::Backup => ReplicaRole::Backup,
+                Role::Primary => ReplicaRole::Primary,
+            },
+            term: status.term,
+            primary: status.primary,
+            members: status.members.iter().map(|member| reporting.member(member)).collect(),
+            program: match &self.part {
+                Part::Primary(program, _) => program.committed.state.clone(),
+                backup => records::program_state(backup.image()),
+            },
+            unsupported_calls: match &self.part {
+                Part::Primary(program, _) => program.unsupported_calls(),
+                _ => Vec::new(),
+            },
+            warming_up: matches!(&self.part, Part::Primary(program, _) if program.is_warming_up),
+            handed_over: status.handed_over,
+            holding: status.holding.map(|why| why.to_string()),
+            throttled: throttled_by.map(|cause| cause.to_string()),
+        };
+        if reporting.last.as_ref() != Some(&report) {
+            tracing::debug!(?report);
+            self.trace.write(|| Event::Reported(report.clone()))?;
+            let votes = |it: &Report| matches!(it.role, ReplicaRole::Backup | ReplicaRole::Primary);
+            if votes(&report) && !reporting.last.as_ref().is_some_and(votes) {
+                tracing::info!(term = %report.term, "has its vote");
+                self.disk.repaired();
+            }
+            self.daemon.send(&Notice::Report(report.clone()))?;
+            reporting.last = Some(report);
+        }
+        Ok(())
+    }
+
+    pub(super) fn count(&self) -> Counters {
+        Counters {
+            age: self.origin.elapsed(),
+            memory_bytes: self.part.image().touched_bytes(),
+            uncommitted_bytes: self.replica.uncommitted_bytes(),
+            lag: self.replica.lag(),
+            rejected: self.links.rejected() + self.gateways.rejected(),
+            ..self.counters.clone()
+        }
+    }
+}

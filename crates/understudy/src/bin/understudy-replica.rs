@@ -1,0 +1,14 @@
+//! The replica process, which only a node's daemon starts. Its one argument is the service's name, for `ps`.
+
+use std::process::ExitCode;
+
+fn main() -> ExitCode {
+    hosting::start_logging();
+    match replica_process::run_replica() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("understudy-replica: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
