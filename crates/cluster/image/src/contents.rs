@@ -78,6 +78,8 @@ pub struct Contents {
     pub revocations: Revocations,
     /// Homes that no other granule may get while the program still maps them.
     pub vacated: Vec<Home>,
+    /// When homes run short, granules give theirs up in turn, from here.
+    next_to_vacate: (ObjectId, u64),
 }
 
 /// The first page of a page's granule, and the page's position in it.
@@ -110,6 +112,7 @@ impl Contents {
             stamp: 1,
             revocations: Revocations::default(),
             vacated: Vec::new(),
+            next_to_vacate: Default::default(),
         }
     }
 
@@ -134,6 +137,25 @@ impl Contents {
         let (first, page) = locate(page);
         let empty = || Granule::new(Arc::default(), 0, self.role);
         (self.granules.entry((object, first)).or_insert_with(empty), page, &self.arena)
+    }
+
+    /// The home of the page's granule. Any granule that is written takes one while there are some, and each
+    /// replica in an order of its own, so one that the program needs is taken from a granule that it doesn't map.
+    pub fn home(&mut self, object: ObjectId, page: u64) -> Option<&mut Home> {
+        let (granule, _, arena) = self.granule(object, page);
+        if granule.find_home(arena).is_none() {
+            let vacated =
+                self.vacate_from(self.next_to_vacate).or_else(|| self.vacate_from(Default::default()));
+            self.granule(object, page).0.home = vacated;
+        }
+        self.granule(object, page).0.home.as_mut()
+    }
+
+    fn vacate_from(&mut self, start: (ObjectId, u64)) -> Option<Home> {
+        let mut granules = self.granules.range_mut(start..);
+        let (key, home) = granules.find_map(|(key, granule)| Some((*key, granule.vacate_home()?)))?;
+        self.next_to_vacate = key;
+        Some(home)
     }
 
     /// A frame for the page that nothing else shares.

@@ -4,7 +4,7 @@
 //! program writes. It names every object and record in order, with contents only where they changed;
 //! the receiver deletes what is not named. So nothing needs to remember what was deleted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -191,7 +191,32 @@ struct Relatives {
     remaining: BTreeMap<ObjectId, usize>,
     family: ObjectId,
     /// By family and first page.
-    sent: BTreeMap<(ObjectId, u64), (ObjectId, Arc<Table>)>,
+    sent: BTreeMap<(ObjectId, u64), Holders>,
+}
+
+/// Who was first to have each frame, among a family's granules at one place. A clone may share a page with
+/// any relative, whatever those between them have written.
+#[derive(Default)]
+struct Holders {
+    /// By the page, and the address of its frame.
+    first: HashMap<(usize, usize), ObjectId>,
+    /// They keep those addresses from being used again.
+    tables: Vec<Arc<Table>>,
+}
+
+impl Holders {
+    fn add(&mut self, object: ObjectId, table: &Arc<Table>) {
+        if self.tables.last().is_none_or(|last| !Arc::ptr_eq(last, table)) {
+            for (page, frame) in table.frames() {
+                self.first.entry((page, Arc::as_ptr(frame).addr())).or_insert(object);
+            }
+            self.tables.push(Arc::clone(table));
+        }
+    }
+
+    fn of(&self, page: usize, frame: &Arc<Frame>) -> Option<ObjectId> {
+        self.first.get(&(page, Arc::as_ptr(frame).addr())).copied()
+    }
 }
 
 impl Relatives {
@@ -206,15 +231,15 @@ impl Relatives {
         self.remaining.entry(family).and_modify(|count| *count -= 1);
     }
 
-    fn earlier(&self, first: u64) -> Option<(ObjectId, &Table)> {
-        self.sent.get(&(self.family, first)).map(|(object, table)| (*object, &**table))
+    fn earlier(&self, first: u64) -> Option<&Holders> {
+        self.sent.get(&(self.family, first))
     }
 
     fn remember(&mut self, object: ObjectId, first: u64, table: &Arc<Table>) {
         match self.remaining[&self.family] {
-            0 => self.sent.remove(&(self.family, first)),
-            _ => self.sent.insert((self.family, first), (object, Arc::clone(table))),
-        };
+            0 => drop(self.sent.remove(&(self.family, first))),
+            _ => self.sent.entry((self.family, first)).or_default().add(object, table),
+        }
     }
 }
 
@@ -226,7 +251,7 @@ struct Chunk {
 
 impl Chunk {
     /// Adds some pages of a granule, as far as they changed.
-    fn pages(&mut self, granule: &Granule, pages: Pages, since: u64, relative: Option<(ObjectId, &Table)>) {
+    fn pages(&mut self, granule: &Granule, pages: Pages, since: u64, relatives: Option<&Holders>) {
         let (mut numbers, mut frames) = (Vec::new(), Vec::<&Frame>::new());
         for page in pages {
             let at = (page % GRANULE_PAGES) as usize;
@@ -237,8 +262,8 @@ impl Chunk {
             if granule.changed(at) <= since {
                 continue;
             }
-            match relative.filter(|(_, table)| table.frame(at).is_some_and(|its| Arc::ptr_eq(its, frame))) {
-                Some((object, _)) => self.extend_run(page..page + 1, Some(object)),
+            match relatives.and_then(|relatives| relatives.of(at, frame)) {
+                Some(object) => self.extend_run(page..page + 1, Some(object)),
                 None => {
                     numbers.push(page);
                     frames.push(frame);

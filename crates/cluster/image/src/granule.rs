@@ -8,8 +8,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use crate::ZERO_PAGE;
 use crate::arena::{Arena, Frame, Home};
+use crate::{GRANULE_PAGES, ZERO_PAGE};
 
 #[derive(Clone, Default)]
 struct Entry {
@@ -191,6 +191,15 @@ impl Granule {
             self.home = Home::new(arena);
         }
         self.home.as_mut()
+    }
+
+    /// Gives up a home that the program doesn't map, empty. The frames that were in it move out.
+    pub fn vacate_home(&mut self) -> Option<Home> {
+        let mut home = self.home.take_if(|home| !home.mapped)?;
+        let residents = self.table.frames().filter(|(page, frame)| frame.place() == home.place(*page));
+        residents.for_each(|(_, frame)| frame.evict());
+        home.punch(0..GRANULE_PAGES as usize);
+        Some(home)
     }
 
     /// Zeroes pages, and says whether that took any away from under a mapping of the program's.

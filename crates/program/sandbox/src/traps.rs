@@ -213,10 +213,7 @@ impl Sandbox {
         {
             match self.host.resolve(space, self.host.queue.ranks.of(tid), fault, &mapping) {
                 Ok(Resolution::Resolved) => return Ok(None),
-                // A program that fills the image, with pages very far apart, would do so on any machine.
-                Ok(Resolution::OutOfMemory) | Err(Error::Image(image::Error::Full)) => {
-                    return Ok(Some(Trap::OutOfMemory));
-                }
+                Ok(Resolution::OutOfMemory) => return Ok(Some(Trap::OutOfMemory)),
                 Ok(Resolution::Forbidden) => {}
                 Err(error) => return Err(error),
             }

@@ -156,9 +156,7 @@ impl Image {
         self.outbox = Outbox::new(self.outbox.encoding);
 
         self.contents.revocations.0.clear();
-        self.contents.vacated.clear();
-        let homes = self.contents.granules.values_mut().filter_map(|granule| granule.home.as_mut());
-        homes.for_each(|home| home.mapped = false);
+        self.forget_mappings();
     }
 
     fn reach_by_epoch(&mut self, index: u64) {

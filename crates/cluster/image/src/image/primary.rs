@@ -123,7 +123,7 @@ impl Image {
 /// The program's mappings.
 impl Image {
     /// Holds until a [`Revocation::Unmap`] names it (when `zero`, `move_range` or `drop_object` covers
-    /// the whole granule), or until `roll_back`.
+    /// the whole granule), or until `forget_mappings` or `roll_back`.
     pub fn extent(&mut self, object: ObjectId, offset: u64) -> Result<Extent, Error> {
         self.require(object)?;
         if offset >= OBJECT_LIMIT {
@@ -131,6 +131,13 @@ impl Image {
         }
         let start = self.home(object, offset / PAGE)?.place(0).file_offset();
         Ok(Extent { file_offset: start + offset % GRANULE, len: GRANULE - offset % GRANULE })
+    }
+
+    /// The program maps nothing any more, so every extent may go to another granule. This cures [`Error::Full`].
+    pub fn forget_mappings(&mut self) {
+        self.contents.vacated.clear();
+        let homes = self.contents.granules.values_mut().filter_map(|granule| granule.home.as_mut());
+        homes.for_each(|home| home.mapped = false);
     }
 
     /// Makes the pages that overlap `range` present in the memfd, for reading. That is neither shipped nor charged.
@@ -188,8 +195,7 @@ impl Image {
     }
 
     fn home(&mut self, object: ObjectId, page: u64) -> Result<&Home, Error> {
-        let (granule, _, arena) = self.contents.granule(object, page);
-        let home = granule.find_home(arena).ok_or(Error::Full)?;
+        let home = self.contents.home(object, page).ok_or(Error::Full)?;
         home.mapped = true;
         Ok(home)
     }

@@ -112,6 +112,40 @@ fn hundreds_of_clones_share_their_pages_everywhere() {
 }
 
 #[test]
+fn a_copy_shares_pages_with_a_relative_whatever_those_between_them_wrote() {
+    let mut image = with_heap(4 * MB);
+    for child in 2..12 {
+        image.clone_object(HEAP, ObjectId(child)).unwrap();
+        if child % 2 == 0 {
+            image.zero(ObjectId(child), PAGE..4 * MB - PAGE).unwrap();
+        }
+    }
+    commit(&mut image);
+    let mut backup = Image::new().unwrap();
+    copy(image.export(0), &mut backup);
+    assert_eq!(backup.touched_bytes(), image.touched_bytes());
+}
+
+#[test]
+fn a_granule_can_be_mapped_however_many_others_have_been() {
+    let mut image = with_heap(MB);
+    let mut expected = vec![0; MB as usize];
+    image.read(HEAP, 0, &mut expected).unwrap();
+    let first_extent = image.extent(HEAP, 0).unwrap();
+    let mut offsets = (1..).map(|granule| granule * image::GRANULE);
+    let refused = offsets.find(|offset| image.extent(HEAP, *offset).is_err()).unwrap();
+
+    image.forget_mappings();
+    assert_eq!(image.extent(HEAP, refused).unwrap(), first_extent);
+    assert_eq!(resident(&image), MB, "the old pages are left in the extent");
+    let mut found = vec![0; MB as usize];
+    let extent = image.extent(HEAP, 0).unwrap();
+    image.populate(HEAP, 0..MB).unwrap();
+    memfd(&image).read_exact_at(&mut found, extent.file_offset).unwrap();
+    assert!(found == expected);
+}
+
+#[test]
 fn an_export_has_only_what_changed_and_charges_nothing() {
     let mut image = with_heap(8 * MB);
     let (since, pending) = (image.index(), image.export(0));

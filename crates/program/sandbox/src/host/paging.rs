@@ -107,7 +107,15 @@ impl Host {
         let page = GuestAddr(fault.address).page_floor().0;
         let window = match self.paging.windows.at(space, page) {
             Some(window) => window.clone(),
-            None => self.open_window(space, page, mapping)?,
+            None => match self.open_window(space, page, mapping) {
+                // The shortage is ours, and so is a second failure: another machine may have room.
+                Err(Error::Image(image::Error::Full)) => {
+                    self.close_all_windows()?;
+                    self.image.forget_mappings();
+                    self.open_window(space, page, mapping)?
+                }
+                opened => opened?,
+            },
         };
         match (window.shows, mapping.backing) {
             (Some((object, offset)), _) => {
@@ -202,11 +210,13 @@ impl Host {
     }
 
     fn make_room_for_window(&mut self) -> Result<(), Error> {
-        if self.paging.windows.len() >= MAX_WINDOWS {
-            for space in self.spaces.keys().copied().collect::<Vec<_>>() {
-                self.collect_drafts_in(space, EVERYWHERE)?;
-                self.unmap_on_host(space, EVERYWHERE)?;
-            }
+        if self.paging.windows.len() >= MAX_WINDOWS { self.close_all_windows() } else { Ok(()) }
+    }
+
+    fn close_all_windows(&mut self) -> Result<(), Error> {
+        for space in self.spaces.keys().copied().collect::<Vec<_>>() {
+            self.collect_drafts_in(space, EVERYWHERE)?;
+            self.unmap_on_host(space, EVERYWHERE)?;
         }
         Ok(())
     }
