@@ -80,7 +80,7 @@ fn missing_privileges_are_explained() {
     // The build folder may be out of other users' reach.
     let public = TempDir::new().unwrap();
     fs::set_permissions(&public, fs::Permissions::from_mode(0o777)).unwrap();
-    let executables = [UNDERSTUDY, env!("CARGO_BIN_EXE_understudy-replica")];
+    let executables = ["", "-replica", "-lab"].map(|suffix| format!("{UNDERSTUDY}{suffix}"));
     assert!(Command::new("cp").args(executables).arg(public.path()).status().unwrap().success());
     let as_nobody = |arguments: &str, home: PathBuf| {
         let mut command = Command::new(public.path().join("understudy"));
