@@ -51,6 +51,7 @@ impl Kernel {
     /// Starts the program again after it has exited, with the files that it left.
     pub fn restart(&mut self, host: &mut dyn Host, launch: &Launch) -> Result<(), LaunchError> {
         self.tasks.system.hostname = launch.hostname.clone().into_bytes();
+        self.forget_sessions_pids();
         let mut cx = self.create_first_process(host, Credentials::of(launch.uid, launch.gid));
         let launched = run_first_program(&mut cx, launch);
         if launched.is_err() {
@@ -74,15 +75,19 @@ fn run_first_program(cx: &mut Call, launch: &Launch) -> Result<(), LaunchError> 
         cx.install(Body::Console(Console::Output(stream)), OpenFlags::WRITE_ONLY).map_err(failed)?;
     }
 
+    execute(cx, &launch.command, &launch.environment).map_err(failed)
+}
+
+/// Runs a command as a shell would find it.
+pub(crate) fn execute(cx: &mut Call, command: &[Vec<u8>], environment: &[Vec<u8>]) -> Result<(), Errno> {
     let mut reason = Errno::ENOENT;
-    for path in candidates(name, &launch.environment) {
-        let (arguments, environment) = (launch.command.clone(), launch.environment.clone());
+    for path in candidates(command.first().map_or(&[], Vec::as_slice), environment) {
         match cx.execute(Program {
             directory: linux_raw_sys::general::AT_FDCWD,
             path,
             flags: 0,
-            arguments,
-            environment,
+            arguments: command.to_vec(),
+            environment: environment.to_vec(),
             may_wait: false,
         }) {
             Ok(()) => return Ok(()),
@@ -90,7 +95,7 @@ fn run_first_program(cx: &mut Call, launch: &Launch) -> Result<(), LaunchError> 
             Err(errno) => reason = errno,
         }
     }
-    Err(failed(reason))
+    Err(reason)
 }
 
 /// The paths that a shell would try for a command.

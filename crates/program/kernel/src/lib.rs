@@ -22,6 +22,7 @@ mod host;
 mod launch;
 mod memory;
 mod net;
+mod operator;
 mod pipe;
 mod posix_queue;
 mod run;
@@ -62,6 +63,7 @@ state::saved! {
         epolls: epoll::Epolls,
         net: net::Network,
         terminals: terminal::Terminals,
+        operator: operator::Operator,
     }
     derived {
         scheduler: run::Scheduler,
@@ -84,12 +86,18 @@ impl Kernel {
 
     /// When [`Kernel::advance`] next has something to do.
     pub fn deadline(&self) -> Option<Moment> {
-        self.alarms.earliest().into_iter().chain(self.net.stack.next_deadline()).min()
+        self.alarms
+            .earliest()
+            .into_iter()
+            .chain(self.net.stack.next_deadline())
+            .chain(self.sessions_deadline())
+            .min()
     }
 
     /// Fires the timers that are due.
     pub fn advance(&mut self, now: Moment) {
         self.ring_alarms(now);
+        self.advance_sessions(now);
         self.with_stack(|stack| stack.advance(now));
     }
 

@@ -122,7 +122,11 @@ impl Pipe {
         Ok(room)
     }
 
-    fn room(self, kernel: &Kernel) -> usize {
+    pub fn has_reader(self, kernel: &Kernel) -> bool {
+        kernel.pipes.shared[self.0].readers > 0
+    }
+
+    pub fn room(self, kernel: &Kernel) -> usize {
         kernel.pipes.shared[self.0].capacity - kernel.pipes.bytes.get(self.0).len()
     }
 

@@ -15,6 +15,8 @@ pub struct Cut {
     /// For [`Sandbox::released`], even if there are no packets.
     pub mark: Mark,
     pub console: Vec<(Stream, Vec<u8>)>,
+    /// Answers to [`Sandbox::operate`], and news for operators.
+    pub events: Vec<operations::Event>,
     /// Set in the first cut after the program has ended, and again after a restore.
     pub exit: Option<ExitStatus>,
     /// The program was told during this epoch that data is on disk.
@@ -22,9 +24,12 @@ pub struct Cut {
 }
 
 impl Sandbox {
-    /// Whether packets, console output or the exit status wait for a cut.
+    /// Whether packets, events, console output or the exit status wait for a cut.
     pub fn has_output(&self) -> bool {
-        self.kernel.wants_to_transmit() || !self.host.console.is_empty() || self.exit_to_cut().is_some()
+        self.kernel.wants_to_transmit()
+            || self.kernel.has_events()
+            || !self.host.console.is_empty()
+            || self.exit_to_cut().is_some()
     }
 
     /// At most how large the next epoch is, so far, with its console output.
@@ -46,6 +51,7 @@ impl Sandbox {
     pub fn cut_with(&mut self, index: u64, finish: impl FnOnce(&mut Image, &Cut)) -> Result<Cut, Error> {
         self.stop_threads()?;
         self.host.check()?;
+        let events = self.kernel.take_events(&mut self.host);
         self.host.collect_drafts()?;
         self.enforce_memory_limit();
         self.host.check()?;
@@ -57,6 +63,7 @@ impl Sandbox {
             packets,
             mark,
             console: std::mem::take(&mut self.host.console),
+            events,
             exit: self.exit_to_cut(),
             follows_fsync: std::mem::take(&mut self.host.follows_fsync),
         };

@@ -102,6 +102,12 @@ impl Sandbox {
         self.kernel.signal_program(signal);
     }
 
+    /// Does what an operator asks. The answer comes with a later cut.
+    pub fn operate(&mut self, request: operations::Request) {
+        self.host.read_clock();
+        self.kernel.operate(&mut self.host, request);
+    }
+
     /// Keeps threads from running, for back-pressure. Packets and timers are still served.
     pub fn set_paused(&mut self, paused: bool) {
         self.is_paused = paused;

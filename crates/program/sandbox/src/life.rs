@@ -88,6 +88,13 @@ impl Sandbox {
         self.host.image
     }
 
+    /// Limits change at once, and the command at the next `restart`. Other files need a rebase first.
+    pub fn reconfigure(&mut self, setup: Setup) {
+        self.host.machine.memory_limit = setup.program.memory;
+        self.host.base.replace_files(&setup.program);
+        self.setup = setup;
+    }
+
     /// Starts the program again after it has exited, with the files that it left.
     pub fn restart(&mut self) -> Result<(), Error> {
         self.host.read_clock();

@@ -1,6 +1,7 @@
 //! The network's side of the stack: packets in, packets out at a cut, their release, and time.
 
 use std::collections::VecDeque;
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use smoltcp::wire::{IpProtocol, Ipv4Packet};
@@ -223,6 +224,22 @@ impl Stack {
             self.drive(id, now, |stream, _| stream.ending = Some(Ending::Abandoned(Error::ConnectionReset)));
             let reset = Segment::bare(Control::Rst, connection.next_seq(), Some(connection.next_ack()));
             self.send_reset(connection.route, &reset);
+        }
+    }
+
+    /// Takes another address. Peers outside belong to the old one, so they are forgotten and told nothing.
+    pub fn move_to(&mut self, now: Moment, address: Ipv4Addr) {
+        self.abort_all(now);
+        (self.outbox.packets, self.outbox.bytes) = (Vec::new(), 0);
+        let old = std::mem::replace(&mut self.saved.config.address, address);
+        let bound = self.saved.sockets.iter().filter(|(_, socket)| socket.local.ip() == old);
+        for id in
+            Vec::from_iter(bound.map(|(id, _)| *id).filter(|id| !self.saved.connections.contains_key(id)))
+        {
+            let socket = &mut self.saved.sockets[id];
+            for own in [&mut socket.local, &mut socket.requested].into_iter().filter(|it| it.ip() == old) {
+                own.set_ip(address.into());
+            }
         }
     }
 

@@ -20,7 +20,7 @@ pub(super) struct Context {
     users: u32,
 }
 
-pub(super) fn first_context(cx: &mut Call) -> ContextId {
+pub(crate) fn first_context(cx: &mut Call) -> ContextId {
     let root = Node::Inode(InodeId::ROOT);
     add(cx, Context { root, working: root, umask: 0o022, users: 1 })
 }

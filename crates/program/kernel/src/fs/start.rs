@@ -1,5 +1,7 @@
 //! What a new service finds in its file system besides the base.
 
+use std::net::Ipv4Addr;
+
 use abi::Errno;
 use linux_raw_sys::general::S_IFREG;
 
@@ -7,7 +9,7 @@ use super::device::DEVICES;
 use super::proc::MOUNTS;
 use super::{Follow, Identity, Inode, InodeId, Kind, Node, Walk, contents, context};
 use crate::Launch;
-use crate::call::Call;
+use crate::call::{Call, require};
 use crate::file::Fd;
 use crate::task::{Credentials, Powers};
 
@@ -90,6 +92,18 @@ fn add_own_name(cx: &mut Call, launch: &Launch) -> Result<(), Errno> {
     let localhost = if size == 0 { "127.0.0.1\tlocalhost" } else { "" };
     let lines = format!("{localhost}\n{}\t{}\n", launch.address, launch.hostname);
     contents::write_at(cx, hosts, size, lines.as_bytes())
+}
+
+/// The names of a copied service lead to the copy, so that it doesn't take the original for itself.
+pub(crate) fn change_own_name(cx: &mut Call, old: Ipv4Addr, new: Ipv4Addr, name: &str) -> Result<(), Errno> {
+    let hosts = Walk::new(cx, Fd::WORKING_DIRECTORY).find(b"/etc/hosts", 0)?;
+    let (hosts, size) = pin(cx, hosts)?;
+    require(size <= contents::STEP, Errno::EFBIG)?;
+    let mut lines = vec![0; size as usize];
+    contents::read_at(cx, hosts, 0, &mut lines)?;
+    let lines = String::from_utf8_lossy(&lines).replace(&format!("\n{old}\t"), &format!("\n{new}\t{name} "));
+    contents::write_at(cx, hosts, 0, lines.as_bytes())?;
+    contents::resize(cx, hosts, lines.len() as u64)
 }
 
 /// The machine's `/etc/shadow` is private, and PAM refuses an account that has no line there, even to root.

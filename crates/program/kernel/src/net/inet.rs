@@ -164,6 +164,7 @@ impl Transport for Inet {
     }
 
     fn listen(&self, cx: &mut Call, backlog: u32) -> Result<(), Errno> {
+        cx.kernel.operator.note_listener_change();
         cx.kernel.with_stack(|stack| stack.listen(self.id, backlog)).map_err(errno)
     }
 
@@ -225,6 +226,9 @@ impl Transport for Inet {
 
     fn close(&self, cx: &mut Call) {
         let now = cx.now();
+        if cx.kernel.net.stack.info(self.id).state == tcp::State::Listen {
+            cx.kernel.operator.note_listener_change();
+        }
         cx.kernel.with_stack(|stack| stack.close(now, self.id));
     }
 }

@@ -134,8 +134,12 @@ impl Kernel {
     /// Sends a signal from outside to the program, or to the daemons that it left.
     pub fn signal_program(&mut self, signal: Signal) {
         let running = self.tasks.system.first_exit.is_none();
-        let targets: Vec<_> =
-            if running { vec![Pid::FIRST] } else { self.tasks.children_of(Pid::INIT).collect() };
+        let is_daemon = |pid: &Pid| !self.is_in_operators_session(*pid);
+        let targets: Vec<_> = if running {
+            vec![Pid::FIRST]
+        } else {
+            self.tasks.children_of(Pid::INIT).filter(is_daemon).collect()
+        };
         for pid in targets {
             self.post_signal((pid, ANY_THREAD), SigInfo::from_process(signal, SI_USER as i32, 0, 0, 0));
         }

@@ -106,11 +106,10 @@ impl Kernel {
         if pid == Pid::FIRST {
             self.tasks.system.first_exit = Some(status);
             if status != ExitStatus::Exited(0) {
-                for other in self.tasks.processes.keys().copied().collect::<Vec<_>>() {
-                    self.post_signal((other, ANY_THREAD), SigInfo::from_kernel(Signal::SIGKILL));
-                }
+                self.kill_all();
             }
         }
+        self.note_end_for_sessions(pid, status);
     }
 
     fn hand_on_children(&mut self, pid: Pid) {

@@ -41,13 +41,34 @@ impl Kernel {
         host: &'a mut dyn Host,
         credentials: Credentials,
     ) -> Call<'a> {
-        let (pid, tid) = (Pid::FIRST, Pid::FIRST.first_thread());
-        self.tasks.system.last_pid = pid.0;
+        self.tasks.system.last_pid = Pid::FIRST.0;
         self.tasks.system.first_exit = None;
-        let (uid, started) = (credentials.user.real, host.now());
+        self.create_process(host, Pid::FIRST, Pid::INIT, credentials)
+    }
+
+    /// Makes a process for an operator, in the root directory and a session of its own.
+    pub(crate) fn create_outsider<'a>(
+        &'a mut self,
+        host: &'a mut dyn Host,
+        credentials: Credentials,
+    ) -> Call<'a> {
+        let pid = Pid(self.fresh_tid().0);
+        let mut cx = self.create_process(host, pid, pid, credentials);
+        cx.thread_mut().fs = fs::first_context(&mut cx);
+        cx
+    }
+
+    fn create_process<'a>(
+        &'a mut self,
+        host: &'a mut dyn Host,
+        pid: Pid,
+        session: Pid,
+        credentials: Credentials,
+    ) -> Call<'a> {
+        let (tid, uid, started) = (pid.first_thread(), credentials.user.real, host.now());
         self.add_process(
             pid,
-            Process { parent: Pid::INIT, group: pid, session: Pid::INIT, uid, started, ..Process::default() },
+            Process { parent: Pid::INIT, group: pid, session, uid, started, ..Process::default() },
         );
         self.add_thread(tid, Thread { pid, credentials, ..Thread::default() }, Registers::default());
 

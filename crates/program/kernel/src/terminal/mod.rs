@@ -7,7 +7,7 @@ mod requests;
 use std::time::Duration;
 
 use abi::{Errno, GuestAddr, SigInfo, Signal};
-use linux_raw_sys::general::{VMIN, VTIME};
+use linux_raw_sys::general::{VEOF, VMIN, VTIME};
 use serde::{Deserialize, Serialize};
 use state::{Queues, Table};
 
@@ -126,7 +126,7 @@ impl TerminalFile {
         if self.is_master { terminal.slaves == Some(0) } else { terminal.master_closed }
     }
 
-    fn room(self, kernel: &Kernel) -> usize {
+    pub fn room(self, kernel: &Kernel) -> usize {
         match self.is_master {
             true => INPUT_CAPACITY.saturating_sub(self.terminal(kernel).discipline.load()),
             false => SCREEN_CAPACITY.saturating_sub(kernel.terminals.screens.get(self.number).len()),
@@ -183,21 +183,59 @@ impl TerminalFile {
             return self.wait_for(Ready::WRITE, how)?.block();
         }
         let count = buffer.take(&mut cx.guest(), &mut bytes)?;
-        let (settings, mut shown) = (self.terminal(cx.kernel).discipline.settings(), Vec::new());
-        for &byte in &bytes[..count] {
+        self.transfer(cx.kernel, &bytes[..count]);
+        Ok(())
+    }
+
+    /// Writes to the other side. The caller has made sure of the room.
+    pub fn transfer(self, kernel: &mut Kernel, bytes: &[u8]) {
+        let (settings, mut shown) = (self.terminal(kernel).discipline.settings(), Vec::new());
+        for &byte in bytes {
             if !self.is_master {
                 settings.show(byte, &mut shown);
-            } else if let Some(signal) = self.terminal_mut(cx.kernel).discipline.press(byte, &mut shown) {
-                self.signal_foreground(cx.kernel, signal);
+            } else if let Some(signal) = self.terminal_mut(kernel).discipline.press(byte, &mut shown) {
+                self.signal_foreground(kernel, signal);
             }
         }
         // Echo that nobody reads is lost.
-        if !shown.is_empty() && (TerminalFile { is_master: false, ..self }).room(cx.kernel) > 0 {
-            cx.kernel.terminals.screens.get_mut(self.number).push(&shown);
-            cx.kernel.notify(Channel::Terminal(TerminalFile { is_master: true, ..self }), Ready::READ);
+        if !shown.is_empty() && (TerminalFile { is_master: false, ..self }).room(kernel) > 0 {
+            kernel.terminals.screens.get_mut(self.number).push(&shown);
+            kernel.notify(Channel::Terminal(TerminalFile { is_master: true, ..self }), Ready::READ);
         }
-        cx.kernel.notify(self.other_side(), Ready::READ);
-        Ok(())
+        kernel.notify(self.other_side(), Ready::READ);
+    }
+
+    pub fn resize(self, kernel: &mut Kernel, window: [u16; 4]) {
+        if std::mem::replace(&mut self.terminal_mut(kernel).window, window) != window {
+            self.signal_foreground(kernel, Signal::SIGWINCH);
+        }
+    }
+}
+
+/// For a master that the kernel itself holds, on an operator's behalf.
+impl TerminalFile {
+    pub fn create_unlocked(cx: &mut Call, window: [u16; 4]) -> Result<TerminalFile, Errno> {
+        let master = TerminalFile::create(cx)?;
+        let terminal = master.terminal_mut(cx.kernel);
+        (terminal.unlocked, terminal.window) = (true, window);
+        Ok(master)
+    }
+
+    pub fn slave_path(self) -> Vec<u8> {
+        format!("/dev/pts/{}", self.number).into()
+    }
+
+    pub fn type_end_of_file(self, kernel: &mut Kernel) {
+        self.transfer(kernel, &[self.terminal(kernel).discipline.settings().key(VEOF)]);
+    }
+
+    pub fn peek_screen(self, kernel: &Kernel, count: usize) -> Vec<u8> {
+        kernel.terminals.screens.get(self.number).slices(0, count).concat()
+    }
+
+    pub fn consume_screen(self, kernel: &mut Kernel, count: usize) {
+        kernel.terminals.screens.get_mut(self.number).consume(count);
+        kernel.notify(self.other_side(), Ready::WRITE);
     }
 }
 
@@ -213,7 +251,7 @@ impl Kernel {
 
 impl FileOps for TerminalFile {
     fn name(&self, _: &Kernel, _: &OpenFile) -> Vec<u8> {
-        if self.is_master { "/dev/ptmx".into() } else { format!("/dev/pts/{}", self.number).into() }
+        if self.is_master { "/dev/ptmx".into() } else { self.slave_path() }
     }
 
     fn read(&self, cx: &mut Call, _: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {

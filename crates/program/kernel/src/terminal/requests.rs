@@ -1,6 +1,6 @@
 //! The requests of ioctl_tty(2). Either side of a pseudo-terminal takes them, for the slave.
 
-use abi::{Errno, GuestAddr, Signal};
+use abi::{Errno, GuestAddr};
 use linux_raw_sys::general::{TCIFLUSH, TCIOFLUSH, TCION, TCOFLUSH};
 use linux_raw_sys::ioctl::*;
 
@@ -61,9 +61,7 @@ impl TerminalFile {
             }
             TIOCSWINSZ => {
                 let window = cx.read(argument.cast())?;
-                if std::mem::replace(&mut self.terminal_mut(cx.kernel).window, window) != window {
-                    self.signal_foreground(cx.kernel, Signal::SIGWINCH);
-                }
+                self.resize(cx.kernel, window);
             }
             TIOCSPTLCK if self.is_master => {
                 self.terminal_mut(cx.kernel).unlocked = cx.read(argument.cast::<i32>())? == 0

@@ -2,6 +2,7 @@
 
 mod arguments;
 mod fake_host;
+mod operator;
 
 use std::collections::BTreeSet;
 use std::ops::Range;

@@ -58,6 +58,10 @@ impl BaseFiles {
         }
     }
 
+    pub(crate) fn replace_files(&mut self, program: &ProgramSpec) {
+        self.manifest = Manifest::new(&program.copies);
+    }
+
     /// See [`Sandbox::prepare_large_files`](crate::Sandbox::prepare_large_files).
     pub(crate) fn prepare_large_files(&mut self, prepare: Box<dyn Fn(LargeFile)>) {
         self.large = Some(LargeFiles::new(prepare));

@@ -1,0 +1,220 @@
+//! Changing a service's files from outside, as `understudy cp` and `understudy update` do.
+//!
+//! Contents arrive as blobs, so a change of any size is a few records, and happens within one epoch.
+
+use std::collections::BTreeMap;
+
+use abi::Errno;
+use linux_raw_sys::general::IN_CLOSE_WRITE;
+use operations::{Change, Content, File, Listing, MAX_LISTED};
+
+use super::inode::Data;
+use super::tree::join;
+use super::{BaseEntry, BaseKind, Follow, Inode, InodeId, Kind, Node, Target, Walk};
+use super::{create, most_inodes, remove, report};
+use crate::call::{Call, require};
+use crate::file::Fd;
+
+const LARGEST_LISTING: u64 = 256 << 20;
+const LONGEST_KEPT_NAME: usize = 256;
+
+/// Checks everything before it changes anything.
+pub(crate) fn copy_in(
+    cx: &mut Call,
+    listing: Listing,
+    name: Option<&str>,
+    destination: &str,
+) -> Result<(), String> {
+    let changes = read(cx, listing)?;
+    let is_folder = |file: &File| file.content == Content::Directory;
+    let top_is_folder = changes.first().and_then(|top| top.file.as_ref()).is_some_and(is_folder);
+    let (directory, name) =
+        find_top(cx, destination, name, top_is_folder).map_err(|errno| format!("{destination}: {errno}"))?;
+    for is_for_real in [false, true] {
+        // Where each folder of the listing is, if it exists.
+        let mut folders = BTreeMap::new();
+        for Change { path, file, .. } in &changes {
+            let Some(file) = file else { continue };
+            let (above, last) = path.rsplit_once('/').unwrap_or(("", path));
+            let (directory, name) = match folders.get(above) {
+                _ if path.is_empty() => (Some(directory), &name[..]),
+                Some(&directory) if is_name(last) => (directory, last.as_bytes()),
+                _ => return Err("the list of files is damaged".to_owned()),
+            };
+            let failed = |errno| format!("{}: {errno}", [destination, path].join("/").trim_end_matches('/'));
+            let id = match directory {
+                Some(directory) => copy_one(cx, directory, name, file, is_for_real).map_err(failed)?,
+                None => None,
+            };
+            if is_folder(file) {
+                folders.insert(path.as_str(), id);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The directory and the name that the top of a copy is to have.
+fn find_top(
+    cx: &mut Call,
+    destination: &str,
+    name: Option<&str>,
+    is_folder: bool,
+) -> Result<(InodeId, Vec<u8>), Errno> {
+    let target = Walk::new(cx, Fd::WORKING_DIRECTORY).target(destination.as_bytes(), Follow::Yes)?;
+    let (directory, name) = match target.node {
+        Some(node) if node.is_directory(cx.kernel) => (node, name.unwrap_or(".").into()),
+        None if target.ends_in_slash && !is_folder => return Err(Errno::ENOENT),
+        _ => (target.directory, target.name),
+    };
+    let Node::Inode(directory) = directory else { return Err(Errno::EROFS) };
+    require(name == b"." || str::from_utf8(&name).is_ok_and(is_name), Errno::EINVAL)?;
+    Ok((directory, name))
+}
+
+/// A folder that is there already stays as it is.
+fn copy_one(
+    cx: &mut Call,
+    directory: InodeId,
+    name: &[u8],
+    file: &File,
+    is_for_real: bool,
+) -> Result<Option<InodeId>, Errno> {
+    let present = if name == b"." { Some(directory) } else { child(cx, directory, name)? };
+    let is_folder = file.content == Content::Directory;
+    match present.map(|id| cx.kernel.fs.tree.inodes[id].is_directory()) {
+        Some(true) if is_folder => Ok(present),
+        Some(true) => Err(Errno::EISDIR),
+        Some(false) if is_folder => Err(Errno::ENOTDIR),
+        _ if is_for_real => put(cx, directory, name, file).map(Some),
+        _ => Ok(None),
+    }
+}
+
+/// Returns the paths of some of the files that were left as the program had them.
+pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Vec<String>, String> {
+    let changes = read(cx, listing)?;
+    fix_moved_files(cx).map_err(|errno| errno.to_string())?;
+    let is_folder =
+        |change: &&Change| change.file.as_ref().is_some_and(|it| it.content == Content::Directory);
+    // A folder must be empty before it can go, or make way for a file.
+    let (folders, others): (Vec<_>, Vec<_>) = changes.iter().partition(is_folder);
+    let mut kept = Vec::new();
+    for change in folders.into_iter().chain(others.into_iter().rev()) {
+        if rebase_one(cx, change).is_err() && kept.len() < MAX_LISTED {
+            kept.push(change.path[..change.path.floor_char_boundary(LONGEST_KEPT_NAME)].to_owned());
+        }
+    }
+    Ok(kept)
+}
+
+/// Fails if what the program did is in the way.
+fn rebase_one(cx: &mut Call, Change { path, existed, file }: &Change) -> Result<(), Errno> {
+    let mut names = path.split('/').filter(|name| is_name(name)).map(str::as_bytes);
+    let Some(name) = names.next_back() else { return Ok(()) };
+    let mut directory = InodeId::ROOT;
+    for name in names {
+        directory = match child(cx, directory, name)? {
+            Some(id) => id,
+            None if *existed => return Ok(()),
+            None => create(cx, &target(directory, name, None), Kind::EMPTY_DIRECTORY, 0o755)?,
+        };
+    }
+    // The old base may be asked once more, for the last time: the new one would bring its own names.
+    cx.kernel.fs.tree.complete(cx.host.base(), directory)?;
+    let Some(id) = child(cx, directory, name)? else {
+        // What the program has deleted stays deleted.
+        return file
+            .iter()
+            .filter(|_| !existed)
+            .try_for_each(|file| put(cx, directory, name, file).map(drop));
+    };
+    let inode = &mut cx.kernel.fs.tree.inodes[id];
+    let is_untouched = match &inode.kind {
+        Kind::Regular(regular) => matches!(regular.data, Data::Unpinned(_) | Data::Blob(_)),
+        Kind::Symlink(_) | Kind::Directory { .. } => true,
+        _ => false,
+    };
+    match file {
+        Some(File { content: Content::Directory, .. }) if inode.is_directory() => Ok(()),
+        _ if !(*existed && is_untouched) => Err(Errno::EEXIST),
+        Some(file) => put(cx, directory, name, file).map(drop),
+        None => take_away(cx, directory, name, id),
+    }
+}
+
+/// Files of the base that were renamed, or whose folders were, still name their old paths in it.
+fn fix_moved_files(cx: &mut Call) -> Result<(), Errno> {
+    let tree = &mut cx.kernel.fs.tree;
+    let mut remaining = vec![(b"/".to_vec(), InodeId::ROOT)];
+    while let Some((path, id)) = remaining.pop() {
+        match &tree.inodes[id].kind {
+            Kind::Directory { origin: Some(origin) } if *origin != path => {
+                tree.complete(cx.host.base(), id)?
+            }
+            Kind::Regular(file) if matches!(&file.data, Data::Unpinned(origin) if *origin != path) => {
+                tree.pin(cx.host.base(), id)?
+            }
+            _ => {}
+        }
+        remaining.extend(tree.entries_from(id, 0).map(|(_, entry)| (join(&path, &entry.name), entry.inode)));
+    }
+    Ok(())
+}
+
+/// Puts a file in the place of whatever has its name. Whoever has the old one open keeps it.
+fn put(cx: &mut Call, directory: InodeId, name: &[u8], file: &File) -> Result<InodeId, Errno> {
+    if let Some(old) = child(cx, directory, name)? {
+        take_away(cx, directory, name, old)?;
+    }
+    let (kind, base_kind) = match &file.content {
+        Content::Directory => (Kind::EMPTY_DIRECTORY, BaseKind::Directory),
+        Content::Symlink { target } => (Kind::Symlink(target.clone().into()), BaseKind::Directory),
+        &Content::File { size, .. } => (Kind::empty_file(), BaseKind::File { size }),
+    };
+    let File { mode, uid, gid, modified, .. } = *file;
+    let model =
+        Inode::from_base(Vec::new(), BaseEntry { kind: base_kind, permissions: mode, uid, gid, modified });
+    let id = create(cx, &target(directory, name, None), kind, mode)?;
+    let inode = &mut cx.kernel.fs.tree.inodes[id];
+    (inode.permissions, inode.uid, inode.gid, inode.modified) = (mode & 0o7777, uid, gid, model.modified);
+    if let Content::File { hash, .. } = file.content {
+        inode.kind = model.kind;
+        inode.regular_mut().data = Data::Blob(hash);
+        report(cx, id, IN_CLOSE_WRITE);
+    }
+    Ok(id)
+}
+
+fn take_away(cx: &mut Call, directory: InodeId, name: &[u8], id: InodeId) -> Result<(), Errno> {
+    let is_directory = cx.kernel.fs.tree.inodes[id].is_directory();
+    remove(cx, &target(directory, name, Some(id)), is_directory)
+}
+
+fn target(directory: InodeId, name: &[u8], id: Option<InodeId>) -> Target {
+    Target {
+        directory: Node::Inode(directory),
+        name: name.to_vec(),
+        ends_in_slash: false,
+        node: id.map(Node::Inode),
+    }
+}
+
+fn child(cx: &mut Call, directory: InodeId, name: &[u8]) -> Result<Option<InodeId>, Errno> {
+    require(cx.kernel.fs.tree.inodes[directory].is_directory(), Errno::ENOTDIR)?;
+    cx.kernel.fs.tree.child(cx.host.base(), directory, name)
+}
+
+fn is_name(name: &str) -> bool {
+    !matches!(name, "" | "." | "..") && name.len() <= super::NAME_MAX && !name.contains(['/', '\0'])
+}
+
+fn read(cx: &mut Call, Listing { hash, size }: Listing) -> Result<Vec<Change>, String> {
+    let mut bytes = vec![0; size.min(LARGEST_LISTING) as usize];
+    cx.host.read_blob(hash, 0, &mut bytes).map_err(|errno| errno.to_string())?;
+    let changes: Vec<Change> = postcard::from_bytes(&bytes).map_err(|_| "the list of files is damaged")?;
+    if cx.kernel.fs.tree.population() + changes.len() as u64 >= most_inodes(cx) {
+        return Err(format!("it has no room for {} more files: raise its limits", changes.len()));
+    }
+    Ok(changes)
+}

@@ -1,0 +1,132 @@
+//! What operators do to the program from outside: see the `operations` crate.
+
+mod sessions;
+
+use abi::{SigInfo, Signal};
+use operations::{Event, MAX_LISTED, Operation, OperationId, Outcome, Request};
+use state::Table;
+use tcp::State;
+
+use crate::call::Call;
+use crate::task::Credentials;
+use crate::{ExitStatus, Host, Kernel, fs};
+
+/// Far more operations than can finish while one of them is still being repeated.
+const REMEMBERED: usize = 4096;
+
+state::saved! {
+    #[derive(Default)]
+    pub(crate) struct Operator {
+        /// How each of the latest operations went, and its place among them.
+        outcomes: Table<OperationId, (u64, Outcome), 120>,
+        sessions: sessions::Sessions,
+    }
+    derived {
+        events: Vec<Event>,
+        listeners_changed: bool,
+    }
+}
+
+impl Operator {
+    pub fn note_listener_change(&mut self) {
+        self.listeners_changed = true;
+    }
+
+    fn remember(&mut self, id: OperationId, outcome: Outcome) {
+        if self.outcomes.len() >= REMEMBERED
+            && let Some((&oldest, _)) = self.outcomes.iter().min_by_key(|(_, (place, _))| *place)
+        {
+            self.outcomes.remove(&oldest);
+        }
+        let place = self.outcomes.values().map(|(place, _)| place + 1).max().unwrap_or(0);
+        self.outcomes.insert(id, (place, outcome));
+    }
+}
+
+impl Kernel {
+    /// The answer comes from [`Kernel::take_events`].
+    pub fn operate(&mut self, host: &mut dyn Host, Request { ticket, id, operation }: Request) {
+        let outcome = match (operation, self.operator.outcomes.get(&id)) {
+            (Operation::Session(call), _) => return self.call_session(host, ticket, id, call),
+            (_, Some((_, earlier))) => earlier.clone(),
+            (operation, None) => {
+                let outcome = self.carry_out(host, id, operation);
+                self.operator.remember(id, outcome.clone());
+                outcome
+            }
+        };
+        self.operator.events.push(Event::Answer(ticket, outcome));
+    }
+
+    /// Whether an epoch should be cut for the sake of [`Kernel::take_events`].
+    pub fn has_events(&self) -> bool {
+        !self.operator.events.is_empty() || self.operator.listeners_changed || self.sessions_have_news()
+    }
+
+    /// Call it just before saving, and hold the events.
+    pub fn take_events(&mut self, host: &mut dyn Host) -> Vec<Event> {
+        self.serve_sessions(host);
+        if std::mem::take(&mut self.operator.listeners_changed) {
+            let reachable = self.net.stack.sockets().map(|(_, socket)| socket).filter(|socket| {
+                socket.state == State::Listen && !socket.local.ip().to_canonical().is_loopback()
+            });
+            let ports = std::collections::BTreeSet::from_iter(reachable.map(|socket| socket.local.port()));
+            self.operator.events.push(Event::Listening(ports.into_iter().take(MAX_LISTED).collect()));
+        }
+        std::mem::take(&mut self.operator.events)
+    }
+
+    fn carry_out(&mut self, host: &mut dyn Host, id: OperationId, operation: Operation) -> Outcome {
+        let is_running = self.exit_status().is_none();
+        match operation {
+            Operation::Signal(_) | Operation::Exec(_) if !is_running => refusal("its program is not running"),
+            Operation::Signal(number) => match Signal::new(number.into()) {
+                Ok(signal) => {
+                    self.signal_program(signal);
+                    Outcome::Done
+                }
+                Err(_) => refusal(format!("there is no signal {number}")),
+            },
+            Operation::KillAll => {
+                self.kill_all();
+                Outcome::Done
+            }
+            Operation::Exec(command) => self.open_session(host, id, command),
+            Operation::Session(_) => refusal("that is not an operation of its own"),
+            Operation::CopyIn { listing, name, destination } => self
+                .as_root(host, |cx| fs::copy_in(cx, listing, name.as_deref(), &destination))
+                .map_or_else(refusal, |()| Outcome::Done),
+            Operation::Rebase { .. } if is_running => refusal("its program is running"),
+            Operation::Rebase { listing } => {
+                self.as_root(host, |cx| fs::rebase(cx, listing)).map_or_else(refusal, Outcome::Kept)
+            }
+            Operation::Adopt { address, hostname } => {
+                self.close_sessions(host);
+                let (before, now) = (self.net.stack.address(), host.now());
+                self.with_stack(|stack| stack.move_to(now, address));
+                // The program may have put anything in the place of /etc/hosts.
+                let _ = self.as_root(host, |cx| fs::change_own_name(cx, before, address, &hostname));
+                self.tasks.system.hostname = hostname.into_bytes();
+                Outcome::Done
+            }
+        }
+    }
+
+    pub(crate) fn kill_all(&mut self) {
+        for pid in self.tasks.processes.keys().copied().collect::<Vec<_>>() {
+            self.signal_process(pid, SigInfo::from_kernel(Signal::SIGKILL));
+        }
+    }
+
+    /// Lends `work` a process of root's, which never runs.
+    fn as_root<T>(&mut self, host: &mut dyn Host, work: impl FnOnce(&mut Call) -> T) -> T {
+        let mut cx = self.create_outsider(host, Credentials::of(0, 0));
+        let result = work(&mut cx);
+        cx.end_process(ExitStatus::Exited(0));
+        result
+    }
+}
+
+fn refusal(reason: impl Into<String>) -> Outcome {
+    Outcome::Refused(reason.into())
+}

@@ -1,0 +1,90 @@
+//! Operators at work beside a hostile program.
+
+use std::time::Duration;
+
+use kernel::Kernel;
+use operations::{Command, Event, Operation, OperationId, Outcome, Request, SessionCall, Ticket, Window};
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use state::MemoryRecords;
+
+use crate::fake_host::FakeHost;
+use crate::{Run, for_each_seed, launch, program, supported_calls};
+
+fn start(random: StdRng) -> Run {
+    let mut host = FakeHost::new(program());
+    let kernel = Kernel::start(&mut host, &launch()).expect("the program starts");
+    Run { kernel, host, records: MemoryRecords::default(), random }
+}
+
+fn exec(terminal: Option<Window>) -> Operation {
+    Operation::Exec(Command {
+        arguments: vec!["/program".into()],
+        workdir: "/".into(),
+        terminal,
+        ..Command::default()
+    })
+}
+
+fn any_operation(random: &mut StdRng) -> Operation {
+    let small = |random: &mut StdRng| random.random_range(0..3);
+    Operation::Session(match random.random_range(0..20) {
+        0..4 => return exec(random.random_bool(0.5).then(Window::default)),
+        4 => return Operation::Signal(random.random()),
+        5 => {
+            return Operation::Adopt { address: [10, 0, 0, random.random()].into(), hostname: "copy".into() };
+        }
+        6 => SessionCall::Close,
+        7 => SessionCall::Resize(Window { rows: random.random(), columns: 80 }),
+        8 => SessionCall::Signal { count: small(random), signal: random.random_range(0..70) },
+        9..14 => SessionCall::Read { received: [small(random), small(random)] },
+        _ => SessionCall::Write {
+            offset: small(random),
+            bytes: vec![random.random(); random.random_range(0..9000)],
+            is_last: random.random_ratio(1, 4),
+        },
+    })
+}
+
+#[test]
+fn random_operations_never_panic() {
+    for_each_seed(0..150, |random| {
+        let (supported, mut run) = (supported_calls(), start(random));
+        for step in 0..1500 {
+            run.host.now = run.host.now + Duration::from_millis(run.random.random_range(0..400));
+            if step % 7 == 0 {
+                let id = OperationId(step / 100 + run.random.random_range(0..3));
+                let operation = any_operation(&mut run.random);
+                run.kernel.operate(&mut run.host, Request { ticket: Ticket(step), id, operation });
+                run.kernel.take_events(&mut run.host);
+            }
+            if step % 199 == 0 {
+                run.restore();
+            }
+            run.schedule();
+            match run.host.running.choose(&mut run.random) {
+                Some(&tid) => run.call(tid, &supported),
+                None if run.kernel.exit_status().is_some() => {
+                    drop(run.kernel.restart(&mut run.host, &launch()))
+                }
+                None => run.kernel.signal_program(abi::Signal::SIGKILL),
+            }
+        }
+    });
+}
+
+#[test]
+fn a_command_that_is_asked_for_again_after_a_restore_runs_once() {
+    for_each_seed(0..1, |random| {
+        let mut run = start(random);
+        let close = Operation::Session(SessionCall::Close);
+        for (operation, threads) in [(exec(None), 2), (exec(None), 2), (close, 1), (exec(None), 1)] {
+            run.kernel.operate(&mut run.host, Request { ticket: Ticket(1), id: OperationId(7), operation });
+            assert_eq!(run.kernel.take_events(&mut run.host), [Event::Answer(Ticket(1), Outcome::Done)]);
+            run.restore();
+            run.schedule();
+            assert_eq!(run.host.running.len(), threads);
+        }
+    });
+}

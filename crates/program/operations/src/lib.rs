@@ -1,0 +1,175 @@
+//! What an operator can do to a running program, as plain data.
+//!
+//! A [`Request`] goes into the kernel, and its answer comes out with a later cut as an [`Event`], which is
+//! held like any output. An operator who hears nothing sends the same request again, to whichever replica
+//! is the primary by then. The kernel's saved state says what it has already done, so nothing happens twice.
+
+#![forbid(unsafe_code)]
+
+use std::net::Ipv4Addr;
+
+use serde::{Deserialize, Serialize};
+use state::ContentHash;
+
+/// The most bytes of one stream in a request or an answer.
+pub const MAX_PIECE: usize = 28 << 10;
+/// The most ports in an event, and names in an outcome.
+pub const MAX_LISTED: usize = 64;
+
+state::id! {
+    /// Chosen at random by the operator. That of an [`Operation::Exec`] also names its session.
+    pub struct OperationId(u64);
+    /// Tells the answers to repeats of one operation apart.
+    pub struct Ticket(u64);
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    pub ticket: Ticket,
+    pub id: OperationId,
+    pub operation: Operation,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Operation {
+    /// Sends a signal to the program.
+    Signal(u8),
+    /// Sends `SIGKILL` to every process.
+    KillAll,
+    /// Starts a command beside the program, and opens a session for its streams.
+    Exec(Command),
+    Session(SessionCall),
+    /// Copies files in, as `docker cp` does. `listing` holds a `Vec<Change>`, parents first, whose paths are
+    /// relative to the top. Without a `name`, the top is a folder whose contents go in `destination`.
+    CopyIn {
+        listing: Listing,
+        name: Option<String>,
+        destination: String,
+    },
+    /// Brings the files from one base to the next, except those that the program has written. `listing` holds
+    /// a `Vec<Change>`, parents first. Until it is answered, the kernel's host must still show the old base.
+    Rebase {
+        listing: Listing,
+    },
+    /// Makes a copy of another service into one of its own. Its connections and sessions end, and their peers,
+    /// who belong to the original, are told nothing.
+    Adopt {
+        address: Ipv4Addr,
+        hostname: String,
+    },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Command {
+    pub arguments: Vec<String>,
+    /// Each is `KEY=VALUE`.
+    pub environment: Vec<String>,
+    pub workdir: String,
+    pub uid: u32,
+    pub gid: u32,
+    /// Without a terminal, it gets three pipes.
+    pub terminal: Option<Window>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Window {
+    pub rows: u16,
+    pub columns: u16,
+}
+
+/// Each may be repeated without harm.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SessionCall {
+    /// Standard input from `offset` on. It is answered when some of it has been taken.
+    Write {
+        offset: u64,
+        bytes: Vec<u8>,
+        is_last: bool,
+    },
+    /// Frees what the operator has received of standard output and error, and waits for more.
+    Read {
+        received: [u64; 2],
+    },
+    Resize(Window),
+    /// Signals the command's process group. `count` is how many the operator has sent before.
+    Signal {
+        count: u64,
+        signal: u8,
+    },
+    /// Hangs up on the command if it still runs.
+    Close,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    Answer(Ticket, Outcome),
+    /// The TCP ports that clients can reach have changed.
+    Listening(Vec<u16>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    Refused(String),
+    /// The command could not be run. `status` is what a shell would give.
+    NotRun {
+        status: u8,
+        reason: String,
+    },
+    /// How far standard input has come, or `None` if it takes no more.
+    Taken(Option<u64>),
+    /// What follows the received part of each stream. `exit` is set when that is all.
+    Output {
+        streams: [Vec<u8>; 2],
+        exit: Option<u8>,
+    },
+    /// Some of the files that a rebase left as the program had them.
+    Kept(Vec<String>),
+}
+
+impl Outcome {
+    /// Whether it is no larger than a sound kernel makes them.
+    pub fn is_bounded(&self) -> bool {
+        match self {
+            Self::Done | Self::Taken(_) => true,
+            Self::Refused(reason) | Self::NotRun { reason, .. } => reason.len() <= MAX_PIECE,
+            Self::Output { streams, .. } => streams.iter().all(|bytes| bytes.len() <= MAX_PIECE),
+            Self::Kept(paths) => {
+                paths.len() <= MAX_LISTED && paths.iter().map(String::len).sum::<usize>() <= MAX_PIECE
+            }
+        }
+    }
+}
+
+/// A blob with a list of files. It, and the blobs that it names, must be among those that the image needs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    pub hash: ContentHash,
+    pub size: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    pub path: String,
+    /// Whether the old base had something there.
+    pub existed: bool,
+    pub file: Option<File>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct File {
+    /// Permission bits.
+    pub mode: u32,
+    pub uid: u32,
+    pub gid: u32,
+    /// Nanoseconds since 1970.
+    pub modified: i64,
+    pub content: Content,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Content {
+    Directory,
+    File { hash: ContentHash, size: u64 },
+    Symlink { target: String },
+}
