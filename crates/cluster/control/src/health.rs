@@ -74,14 +74,24 @@ impl<'a> Health<'a> {
     }
 
     pub fn is_vouched_for(&self, node: NodeId) -> bool {
-        self.member(node).is_some_and(|member| member.voter && member.current)
+        self.member(node).is_some_and(|member| member.voter && member.current) && !self.has_disk_error(node)
+    }
+
+    /// Such a replica may keep up from memory, but could not help to elect a primary.
+    pub fn has_disk_error(&self, node: NodeId) -> bool {
+        self.replicas().any(|(from, replica)| from == node && replica.disk_error.is_some())
     }
 
     /// The current copies: those that the primary vouches for, and that answer for themselves too.
     pub fn copies(&self) -> Vec<NodeId> {
+        self.current_voters().filter(|node| !self.has_disk_error(*node)).collect()
+    }
+
+    fn current_voters(&self) -> impl Iterator<Item = NodeId> {
         let voting =
             self.replicas().filter(|(_, it)| matches!(it.role, ReplicaRole::Primary | ReplicaRole::Backup));
-        voting.map(|(node, _)| node).filter(|node| self.is_vouched_for(*node)).collect()
+        let is_current = |node: &NodeId| self.member(*node).is_some_and(|it| it.voter && it.current);
+        voting.map(|(node, _)| node).filter(is_current)
     }
 
     /// Whether the group could take in a new member. A lone founder or recovered copy can.
@@ -96,7 +106,7 @@ impl<'a> Health<'a> {
     /// Whether output is being released.
     pub fn is_serving(&self) -> bool {
         self.primarys_report().is_some_and(|(_, primary)| primary.holding.is_none())
-            && self.copies().len() > COPIES / 2
+            && self.current_voters().count() > COPIES / 2
     }
 
     /// As the replica that is furthest on has it.
@@ -145,6 +155,9 @@ impl<'a> Health<'a> {
             let Some((_, replica)) = self.replicas().find(|(from, _)| *from == node) else {
                 return Some(format!("no word from {node}"));
             };
+            if let Some(error) = &replica.disk_error {
+                return Some(format!("on {node}, {error}"));
+            }
             let copied = self.member(node).and_then(|member| member.copied_percent);
             match (copied, &replica.holding, self.primary()) {
                 (Some(percent), ..) => Some(format!("copying to {node} ({percent}%)")),

@@ -1,4 +1,4 @@
-//! A replica's files after damage or a failed write: setting them aside, and salvaging them.
+//! A replica's files after damage: setting them aside, and salvaging them.
 //!
 //! They are kept until the replica is repaired from the others. If the others are lost too, they may be the
 //! best that is left, and an operator who accepts the loss can go on from them.

@@ -23,6 +23,9 @@ pub struct Report {
     pub program: ProgramState,
     /// Why no output can be released, when this replica knows that none can.
     pub holding: Option<String>,
+    /// Why its disk takes no writes. The replica keeps what it has in memory, and can't vote meanwhile.
+    #[serde(default)]
+    pub disk_error: Option<String>,
     /// Why the program is being slowed down.
     pub throttled: Option<String>,
     /// The system calls that the program has tried and that the sandbox lacks. Only a primary fills this in.

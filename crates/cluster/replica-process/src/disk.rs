@@ -90,14 +90,14 @@ impl Disk {
         wanted && self.syncs.front().is_some_and(is_done)
     }
 
+    /// Why the disk takes no writes just now. To the replica it is only slow.
+    pub fn trouble(&self) -> Option<StoreError> {
+        self.store.trouble()
+    }
+
     /// The latest sync that has finished since the last call, and how far it went. An error ends the replica.
     pub fn synced(&mut self) -> Result<Option<(SyncId, Position)>> {
-        let durable = self.store.durable().map_err(|error| match error {
-            // What was written is sound, and every replica's disk may fill at the same time.
-            StoreError::Full => error.into(),
-            // After a failed sync, reading gives back bytes that may not be on the disk.
-            _ => set_aside(&self.folder, error.into()),
-        })?;
+        let durable = self.store.durable()?;
         let finished = std::iter::from_fn(|| self.syncs.pop_front_if(|(ticket, ..)| *ticket <= durable));
         Ok(finished.last().map(|(_, id, written)| (id, written)))
     }

@@ -83,12 +83,20 @@ impl Process {
             warming_up: matches!(&self.part, Part::Primary(program, _) if program.is_warming_up),
             handed_over: status.handed_over,
             holding: status.holding.map(|why| why.to_string()),
+            disk_error: self.disk.trouble().map(|error| error.to_string()),
             throttled: throttled_by.map(|cause| cause.to_string()),
         };
         if reporting.last.as_ref() != Some(&report) {
             tracing::debug!(?report);
             self.trace.write(|| Event::Reported(report.clone()))?;
-            let votes = |it: &Report| matches!(it.role, ReplicaRole::Backup | ReplicaRole::Primary);
+            let known_error = reporting.last.as_ref().and_then(|last| last.disk_error.as_ref());
+            if let Some(error) = report.disk_error.as_ref().filter(|error| Some(*error) != known_error) {
+                tracing::warn!("{error}: going on from memory, and trying again");
+            }
+            // A vote counts only from disk.
+            let votes = |it: &Report| {
+                matches!(it.role, ReplicaRole::Backup | ReplicaRole::Primary) && it.disk_error.is_none()
+            };
             if votes(&report) && !reporting.last.as_ref().is_some_and(votes) {
                 tracing::info!(term = %report.term, "has its vote");
                 self.disk.repaired();

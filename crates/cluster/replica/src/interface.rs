@@ -77,7 +77,7 @@ pub struct Epoch {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SyncId(pub u64);
 
-/// There is no input for a failed disk: the host ends the replica, and starts another when it can.
+/// There is no input for a full or failing disk: the host keeps trying, so it is only a slow one.
 #[derive(Debug)]
 pub enum Input {
     /// The host must have every blob that [`Message::epochs`] need before it hands a message in.

@@ -51,7 +51,7 @@ pub enum Holding {
     NoGroup,
     #[error("no majority: nothing is heard from {}", list(.0))]
     Unreachable(Vec<NodeId>),
-    #[error("no backup is current")]
+    #[error("no majority has stored the last epochs")]
     CatchingUp,
     #[error("a primary is being elected")]
     Electing,

@@ -1,12 +1,12 @@
 //! One replica's disk is damaged, full, failing or slow: the service goes on, and the replica is repaired.
 
 use std::fs::{self, OpenOptions};
-use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::Instant;
 
 use control::health::State;
+use control::status::ServiceStatus;
 use lab::dev::{Action, DiskFault, Machine, Target};
 use lab::load::{Load, Plan};
 
@@ -127,6 +127,22 @@ fn flip_bits(path: &Path) {
     }
 }
 
+/// A batch starts a block, with its number and length. Damage to the very last one would pass for a torn write.
+fn damage_last_batch_but_one(store: &Path) {
+    let mut batches = Vec::new();
+    for segment in files(store, "segment-") {
+        let (bytes, mut offset) = (fs::read(&segment).unwrap(), 0);
+        let field = |at: usize| bytes.get(at..at + 8).map(|it| u64::from_le_bytes(it.try_into().unwrap()));
+        while let Some(length) = field(offset + 8).filter(|length| *length > 0) {
+            batches.push((field(offset), segment.clone(), offset as u64));
+            offset += (32 + length as usize).next_multiple_of(4096);
+        }
+    }
+    batches.sort();
+    let (_, segment, offset) = &batches[batches.len() - 2];
+    OpenOptions::new().write(true).open(segment).unwrap().write_all_at(b"damage", offset + 32).unwrap();
+}
+
 fn truncate(path: &Path) {
     let file = OpenOptions::new().write(true).open(path).unwrap();
     file.set_len(file.metadata().unwrap().len() / 3).unwrap();
@@ -197,25 +213,54 @@ fn in_memory_mode_a_full_or_failing_disk_takes_its_replica_out_until_it_is_mende
     survive_broken_disks("memory");
 }
 
+/// Every disk is one that the service needs, and in `memory` mode so is every process.
+#[test]
+fn a_service_keeps_its_memory_and_connections_while_most_or_all_of_its_disks_are_broken() {
+    for durability in ["memory", "disk"] {
+        let scene = Scene::new(durability, patient_load());
+        let term = scene.cluster.status("jobs").term;
+        for (fault, count) in [(DiskFault::Full, 2), (DiskFault::Failing, 3)] {
+            let victims = &scene.await_protected()[..count];
+            let set =
+                |fault| victims.iter().for_each(|it| scene.cluster.lab.set_disk_fault(*it, fault).unwrap());
+            set(Some(fault));
+            let complaints = |status: &ServiceStatus| {
+                status.reason.as_ref().map_or(0, |reason| reason.matches(", the disk ").count())
+            };
+            await_value(
+                || scene.cluster.status("jobs"),
+                |it| it.state == State::Holding && complaints(it) == count,
+            );
+            set(None);
+            let mended = Instant::now();
+            scene.load.wait_for_answers(50).unwrap();
+            assert!(mended.elapsed() < PROMISED_STALL, "{:?}", mended.elapsed());
+        }
+        scene.await_protected();
+        assert_eq!(scene.cluster.status("jobs").term, term);
+        if durability == "disk" {
+            // What was written again is really there.
+            scene.cluster.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
+        }
+        assert_unharmed(scene.load);
+    }
+}
+
 #[test]
 fn recover_goes_on_from_files_that_were_set_aside_if_nothing_else_is_left() {
-    let (cluster, nodes) = (three_nodes(), [1, 2, 3].map(Machine::Node));
+    let cluster = three_nodes();
     let target = cluster.run_redis("kv", "--durability disk");
     let redis = |command| cluster.ok(&format!("dev exec -- redis-cli -h {} {command}", target.address.ip()));
     drop(cluster.connect("kv", 6379));
     redis("set kept yes");
     let store = |node| files(&cluster.lab.disk(node).join("replicas"), "").remove(0).join("store");
-    let await_setting_aside = |node| await_value(|| store(node).with_extension("damaged").exists(), |it| *it);
     let before = cluster.await_state("kv", State::Protected);
     let (primary, backups) = (machine(before.primary.unwrap()), before.backups.iter().map(|it| machine(*it)));
+    (0..20).for_each(|_| drop(redis("incr later")));
 
-    // Both backups' writes fail, and then the primary's disk is lost.
-    backups.clone().for_each(|node| cluster.lab.set_disk_fault(node, Some(DiskFault::Failing)).unwrap());
-    let _unanswered =
-        cluster.among_clients(|| TcpStream::connect_timeout(&target.address, Duration::from_secs(1)));
-    backups.clone().for_each(|node| assert!(await_setting_aside(node)));
+    // Both backups' logs are damaged shortly before their ends, and the primary's disk is lost.
     cluster.lab.fault(Action::Kill, &[Target::Nodes]).unwrap();
-    nodes.into_iter().for_each(|node| cluster.lab.set_disk_fault(node, None).unwrap());
+    backups.clone().for_each(|node| damage_last_batch_but_one(&store(node)));
     cluster.ok(&format!("dev fault wipe {primary}"));
     backups.for_each(|node| cluster.lab.fault(Action::Restart, &[node.into()]).unwrap());
 

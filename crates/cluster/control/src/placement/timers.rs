@@ -73,7 +73,10 @@ impl Timers {
             for member in service.placement.members {
                 let progressing =
                     health.member(member).is_some_and(|it| it.current || it.copied_percent.is_some());
-                if !progressing && health.primary().is_some() && fleet.is_alive(member) {
+                if (!progressing || health.has_disk_error(member))
+                    && health.primary().is_some()
+                    && fleet.is_alive(member)
+                {
                     let replica = (service.id, member);
                     self.lagging_since.insert(replica, earlier.get(&replica).copied().unwrap_or(now));
                 }

@@ -6,10 +6,9 @@ use std::fs::File;
 use std::io::{self, BufReader, ErrorKind};
 use std::sync::Arc;
 
-use rustix::fs::Advice;
 use serde::{Deserialize, Serialize};
 
-use super::disk::{Disk, DiskFile, gently};
+use super::disk::{Disk, DiskFile, forget_cached, gently};
 use super::{Mark, StoreError};
 use crate::envelope::{self, Envelope};
 use crate::{Error, Export, Image, snapshot};
@@ -47,7 +46,8 @@ pub fn write(
     export: Export,
     pace: impl Fn() -> Pace,
 ) -> io::Result<Option<u64>> {
-    let mut out = Output { file: disk.create(SPARE)?, offset: 0, waiting: Vec::new() };
+    let file = disk.retries.until_done(|| disk.create(SPARE))?;
+    let mut out = Output { disk, file, offset: 0, waiting: Vec::new() };
     let mut sealed = HEADER.begin(0);
     envelope::push(&mut sealed, header);
     for piece in std::iter::once(HEADER.seal(sealed, [])).chain(export) {
@@ -63,28 +63,29 @@ pub fn write(
             Pace::Abandon => return Ok(None),
         }
     }
-    out.file.write_at(out.offset, &out.waiting)?;
-    let size = out.offset + out.waiting.len() as u64;
+    out.flush(out.waiting.len())?;
+    let size = out.offset;
     out.file.trim(size)?;
-    disk.publish(out.file, SPARE, NAME)?;
+    disk.publish(SPARE, NAME)?;
     if size < WORTH_A_SPARE && disk.path(SPARE).exists() {
         disk.remove(SPARE)?;
     }
     Ok(Some(size))
 }
 
-struct Output {
+struct Output<'a> {
+    disk: &'a Disk,
     file: DiskFile,
     offset: u64,
     waiting: Vec<u8>,
 }
 
-impl Output {
+impl Output<'_> {
     fn flush(&mut self, len: usize) -> io::Result<()> {
-        self.file.write_at(self.offset, &self.waiting[..len])?;
+        self.disk.retries.until_done(|| self.file.save(self.offset, &self.waiting[..len]))?;
         self.offset += len as u64;
         self.waiting.drain(..len);
-        self.file.sync()
+        Ok(())
     }
 }
 
@@ -100,7 +101,7 @@ pub fn load(disk: &Disk, image: &mut Image) -> Result<(Header, u64), StoreError>
         let header = envelope::items(body).next().unwrap_or(Err(Error::Damaged("it has no header")))?;
         snapshot::read_chunks(&mut reader, image).map(|()| header)
     });
-    rustix::fs::fadvise(&file, 0, None, Advice::DontNeed).map_err(io::Error::from)?;
+    forget_cached(&file)?;
     match loaded {
         Ok(header) => Ok((header, file.metadata()?.len())),
         Err(Error::Io(error)) => Err(error.into()),

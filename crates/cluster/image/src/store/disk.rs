@@ -11,10 +11,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
-use rustix::fs::{OFlags, RenameFlags};
+use rustix::fs::{Advice, OFlags, RenameFlags};
 use rustix::io::Errno;
 
 use super::NextTurn;
+use super::retry::Retries;
 
 pub const BLOCK: usize = 4096;
 const SECTOR: usize = 512;
@@ -44,6 +45,7 @@ pub struct Disk {
     folder: File,
     fault_file: Option<PathBuf>,
     next_turn: Option<NextTurn>,
+    pub retries: Retries,
 }
 
 impl Disk {
@@ -51,6 +53,7 @@ impl Disk {
         path: &Path,
         fault_file: Option<PathBuf>,
         next_turn: Option<NextTurn>,
+        retries: Retries,
     ) -> io::Result<Arc<Self>> {
         let path = std::path::absolute(path)?;
         let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
@@ -60,7 +63,7 @@ impl Disk {
         let (folder, start) = (File::open(&path)?, Instant::now());
         loop {
             match folder.try_lock() {
-                Ok(()) => return Ok(Arc::new(Self { path, folder, fault_file, next_turn })),
+                Ok(()) => return Ok(Arc::new(Self { path, folder, fault_file, next_turn, retries })),
                 Err(TryLockError::Error(error)) => return Err(error),
                 Err(TryLockError::WouldBlock) if start.elapsed() > LOCK_PATIENCE => {
                     return Err(io::Error::other(format!("another process is using {}", path.display())));
@@ -86,7 +89,7 @@ impl Disk {
     }
 
     pub fn reopen(self: &Arc<Self>, name: &str) -> io::Result<DiskFile> {
-        let file = OpenOptions::new().write(true).open(self.path(name))?;
+        let file = OpenOptions::new().read(true).write(true).open(self.path(name))?;
         match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
             // This file system has only cached writes.
             Ok(()) | Err(Errno::INVAL) => {}
@@ -98,24 +101,29 @@ impl Disk {
             aligned: Vec::new(),
             unsynced: Vec::new(),
             turn: Turn::Free,
+            has_failed: false,
         })
     }
 
-    /// Syncs a file, and then gives it another name for good. A file with that name gets the old one.
-    pub fn publish(&self, mut file: DiskFile, name: &str, new_name: &str) -> io::Result<()> {
-        file.sync()?;
-        match rustix::fs::renameat_with(&self.folder, name, &self.folder, new_name, RenameFlags::EXCHANGE) {
-            // There is no such file, or this file system can only replace it.
-            Err(Errno::NOENT | Errno::INVAL) => fs::rename(self.path(name), self.path(new_name))?,
-            exchanged => exchanged?,
-        }
-        self.folder.sync_all()
+    /// Gives a file that is saved another name for good. A file with that name gets the old one.
+    pub fn publish(&self, name: &str, new_name: &str) -> io::Result<()> {
+        let folder = &self.folder;
+        self.retries.until_done(|| {
+            match rustix::fs::renameat_with(folder, name, folder, new_name, RenameFlags::EXCHANGE) {
+                // There is no such file, or this file system can only replace it.
+                Err(Errno::NOENT | Errno::INVAL) => fs::rename(self.path(name), self.path(new_name)),
+                exchanged => Ok(exchanged?),
+            }
+        })?;
+        self.retries.until_done(|| folder.sync_all())
     }
 
     /// Takes its time over a large file.
     pub fn remove(&self, name: &str) -> io::Result<()> {
-        shorten(&OpenOptions::new().write(true).open(self.path(name))?, FREED_AT_ONCE)?;
-        fs::remove_file(self.path(name))
+        self.retries.until_done(|| {
+            shorten(&OpenOptions::new().write(true).open(self.path(name))?, FREED_AT_ONCE)?;
+            fs::remove_file(self.path(name))
+        })
     }
 
     /// Holds a lock on the file of faults meanwhile, so that a test can tell when the disk is really well again.
@@ -163,6 +171,10 @@ pub fn delete_gently(folder: &Path) -> io::Result<()> {
     fs::remove_dir_all(folder)
 }
 
+pub fn forget_cached(file: &File) -> io::Result<()> {
+    Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
+}
+
 /// Frees a file's blocks beyond `len` in steps: all other writes wait while the disk discards them.
 fn shorten(file: &File, len: u64) -> io::Result<()> {
     let steps = (len..file.metadata()?.len()).step_by(FREED_AT_ONCE as usize).collect::<Vec<_>>();
@@ -176,6 +188,7 @@ pub struct DiskFile {
     /// On the faulty disk writes wait here, so that killing the process loses them as a power cut would.
     unsynced: Vec<(u64, Vec<u8>)>,
     turn: Turn,
+    has_failed: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -187,8 +200,31 @@ enum Turn {
 }
 
 impl DiskFile {
-    /// Writes at the start of a block, and pads to the end of one.
-    pub fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    /// Writes durably at the start of a block, and pads to the end of one. After an error, call it again.
+    pub fn save(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let has_failed = std::mem::replace(&mut self.has_failed, true);
+        self.write_at(offset, bytes)?;
+        self.sync()?;
+        if has_failed {
+            self.verify(offset, bytes)?;
+        }
+        self.has_failed = false;
+        Ok(())
+    }
+
+    fn verify(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        forget_cached(&self.file)?;
+        for (offset, piece) in (offset..).step_by(LARGEST_WRITE).zip(bytes.chunks(LARGEST_WRITE)) {
+            let blocks = blocks_for(&mut self.aligned, piece);
+            self.file.read_exact_at(blocks, offset)?;
+            if !blocks.starts_with(piece) {
+                return Err(io::Error::other("it does not give back what was written"));
+            }
+        }
+        Ok(())
+    }
+
+    fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         if bytes.len() >= LARGE_WRITE {
             if let Turn::Comes(at) = self.turn {
                 std::thread::sleep(at.saturating_duration_since(Instant::now()));
@@ -228,17 +264,14 @@ impl DiskFile {
     pub fn trim(&mut self, len: u64) -> io::Result<()> {
         let len = len.next_multiple_of(BLOCK as u64);
         if self.file.metadata()?.len() > len + len / 4 {
-            shorten(&self.file, len)?;
+            self.disk.retries.until_done(|| shorten(&self.file, len))?;
         }
         Ok(())
     }
 
     fn write_through(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         for (offset, piece) in (offset..).step_by(LARGEST_WRITE).zip(bytes.chunks(LARGEST_WRITE)) {
-            let padded = piece.len().next_multiple_of(BLOCK);
-            self.aligned.resize(self.aligned.len().max(padded + BLOCK), 0);
-            let start = self.aligned.as_ptr().align_offset(BLOCK);
-            let blocks = &mut self.aligned[start..][..padded];
+            let blocks = blocks_for(&mut self.aligned, piece);
             blocks[..piece.len()].copy_from_slice(piece);
             blocks[piece.len()..].fill(0);
             self.file.write_all_at(blocks, offset)?;
@@ -259,4 +292,12 @@ impl DiskFile {
         }
         Ok(())
     }
+}
+
+/// Whole, aligned blocks of `buffer` that have room for `bytes`.
+fn blocks_for<'a>(buffer: &'a mut Vec<u8>, bytes: &[u8]) -> &'a mut [u8] {
+    let padded = bytes.len().next_multiple_of(BLOCK);
+    buffer.resize(buffer.len().max(padded + BLOCK), 0);
+    let start = buffer.as_ptr().align_offset(BLOCK);
+    &mut buffer[start..][..padded]
 }

@@ -169,7 +169,8 @@ impl Log {
             .is_some_and(|segment| segment.used + Salt::room(bytes as usize) as u64 <= segment.size)
     }
 
-    /// Makes the records durable, and returns the room that they took.
+    /// Makes the records durable, and returns the room that they took. After an error, the same records
+    /// must be written next: the batch may have landed, and must not also turn up in another place.
     pub fn write(&mut self, records: &[Record]) -> io::Result<u64> {
         let batch = self.salt.seal(self.next_batch, records);
         let room = batch.len().next_multiple_of(BLOCK) as u64;
@@ -177,8 +178,7 @@ impl Log {
             self.start_segment()?;
         }
         let (segment, file) = self.live.back_mut().zip(self.writing.as_mut()).expect("a segment was started");
-        file.write_at(segment.used, &batch)?;
-        file.sync()?;
+        file.save(segment.used, &batch)?;
         segment.used += room;
         segment.size = segment.size.max(segment.used);
         segment.note_entries(records);
@@ -241,8 +241,10 @@ impl Log {
 
     fn start_segment(&mut self) -> io::Result<()> {
         self.look_ahead()?;
-        let (file, segment) = match self.spare.pop_front() {
-            Some(spare) => (self.disk.reopen(&segment_name(spare.file))?, spare),
+        let (file, segment) = match self.spare.front() {
+            Some(spare) => {
+                (self.disk.reopen(&segment_name(spare.file))?, self.spare.pop_front().expect("it is there"))
+            }
             // Slower flushes, as the file grows, are better than waiting for zeros.
             None => {
                 let segment = self.new_segment();
@@ -275,13 +277,11 @@ impl Drop for Log {
 
 /// In small, synced steps, so that the log's own flush never has much of this to wait for.
 fn fill_with_zeros(disk: &Arc<Disk>, segment: &Segment) -> io::Result<()> {
-    let mut file = disk.create(&segment_name(segment.file))?;
+    let mut file = disk.retries.until_done(|| disk.create(&segment_name(segment.file)))?;
     let zeros = vec![0; ZEROS_AT_ONCE.min(segment.size) as usize];
     for offset in (0..segment.size).step_by(zeros.len()) {
-        gently(|| {
-            file.write_at(offset, &zeros[..zeros.len().min((segment.size - offset) as usize)])?;
-            file.sync()
-        })?;
+        let zeros = &zeros[..zeros.len().min((segment.size - offset) as usize)];
+        gently(|| disk.retries.until_done(|| file.save(offset, zeros)))?;
     }
     Ok(())
 }

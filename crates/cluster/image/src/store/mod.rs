@@ -11,6 +11,7 @@ mod checkpoint;
 mod disk;
 mod log;
 mod recovery;
+mod retry;
 mod writer;
 
 use std::io;
@@ -28,6 +29,7 @@ use self::disk::Disk;
 pub use self::disk::delete_gently;
 use self::log::Record;
 pub use self::recovery::salvage;
+use self::retry::Retries;
 use self::writer::{Job, Writer};
 use crate::{BlobStore, Image};
 
@@ -97,6 +99,12 @@ pub enum StoreError {
 
 impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
+        Self::from(&error)
+    }
+}
+
+impl From<&io::Error> for StoreError {
+    fn from(error: &io::Error) -> Self {
         if error.kind() == io::ErrorKind::StorageFull { Self::Full } else { Self::Disk(error.to_string()) }
     }
 }
@@ -140,6 +148,7 @@ impl Progress {
 
 /// Dropping it waits for the syncs that were asked for, and abandons the rest.
 pub struct Store {
+    disk: Arc<Disk>,
     jobs: mpsc::Sender<Job>,
     /// Its thread lets go of it only to wait for jobs.
     writer: Arc<Mutex<Writer>>,
@@ -154,24 +163,31 @@ pub struct Store {
 }
 
 impl Store {
-    /// Creates the folder if need be. `wake` is called, on another thread, when `durable` has news.
+    /// Creates the folder if need be. `wake` is called, on another thread, when `durable` or `trouble` has news.
     pub fn open(
         folder: &Path,
         options: Options,
         epoch_in: EpochIn,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), StoreError> {
-        let disk = Disk::open(folder, options.fault_file, options.next_turn)?;
+        let wake = Arc::new(wake);
+        let retries = Retries::new({
+            let wake = Arc::clone(&wake);
+            move || wake()
+        });
+        let disk = Disk::open(folder, options.fault_file, options.next_turn, retries)?;
         let progress = Arc::new(Progress::default());
         let (log, recovered) = recovery::recover(&disk, &progress, epoch_in)?;
         let (jobs, queue) = mpsc::channel();
-        let writer = Writer::new(disk, log, recovered.meta.clone(), options.blobs, &progress, jobs.clone());
+        let writer =
+            Writer::new(disk.clone(), log, recovered.meta.clone(), options.blobs, &progress, jobs.clone());
         let writer = Arc::new(Mutex::new(writer));
         let thread = std::thread::Builder::new().name("store-log".into());
         let store = Self {
+            disk,
             jobs,
             writer: Arc::clone(&writer),
-            thread: Some(thread.spawn(move || Writer::run(&writer, &queue, &wake))?),
+            thread: Some(thread.spawn(move || Writer::run(&writer, &queue, &*wake))?),
             progress,
             unsent: Vec::new(),
             taken: 0,
@@ -212,7 +228,10 @@ impl Store {
         let shared = Arc::clone(&self.writer);
         let Some(mut writer) = shared.try_lock().ok().filter(is_free) else { return self.sync() };
         (self.ticket.0, self.sent) = (self.ticket.0 + 1, self.taken);
-        writer.write_now(std::mem::take(&mut self.unsent), self.ticket);
+        if !writer.write_now(std::mem::take(&mut self.unsent), self.ticket) {
+            // The writer's thread tries again.
+            self.send_records(None);
+        }
         self.ticket
     }
 
@@ -221,7 +240,12 @@ impl Store {
         self.progress.hushed.store(hushed, Ordering::SeqCst);
     }
 
-    /// The latest sync that is done. After one error, always that error.
+    /// Why the disk takes no writes just now. They are tried again, and syncs finish when it does.
+    pub fn trouble(&self) -> Option<StoreError> {
+        self.disk.retries.error()
+    }
+
+    /// The latest sync that is done. An error is for good, as when the store's files have been taken away.
     pub fn durable(&self) -> Result<Ticket, StoreError> {
         match self.progress.failure.get() {
             Some(failure) => Err(failure.clone()),
@@ -295,6 +319,7 @@ impl Store {
 
 impl Drop for Store {
     fn drop(&mut self) {
+        self.disk.retries.give_up();
         self.send(Job::Stop);
         if let Some(thread) = self.thread.take() {
             let _ = thread.join();

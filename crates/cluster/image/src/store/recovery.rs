@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use rustix::fs::Advice;
 
-use super::disk::{BLOCK, Disk};
+use super::disk::{BLOCK, Disk, forget_cached};
 use super::log::{Log, Record, SEGMENT_PREFIX, Salt, Segment, segment_name};
+use super::retry::Retries;
 use super::{EpochIn, Mark, Progress, Recovered, StoreError, checkpoint};
 use crate::envelope::{self, Envelope};
 use crate::{Error, Image};
@@ -41,7 +41,7 @@ pub fn recover(
 
 /// What is left of a damaged folder: its checkpoint, which must be sound, and its log as far as the damage.
 pub fn salvage(folder: &Path, epoch_in: EpochIn) -> Result<Recovered, StoreError> {
-    Ok(read(&Disk::open(folder, None, None)?, epoch_in)?.recovered)
+    Ok(read(&Disk::open(folder, None, None, Retries::new(|| {}))?, epoch_in)?.recovered)
 }
 
 struct Found {
@@ -143,8 +143,10 @@ impl Scan<'_> {
     fn segment(&mut self, file: u64) -> Result<Segment, StoreError> {
         let name = segment_name(file);
         let (mut opened, mut bytes) = (File::open(self.disk.path(&name))?, Vec::new());
+        // After a failed sync, the page cache may hold what the disk does not.
+        forget_cached(&opened)?;
         opened.read_to_end(&mut bytes)?;
-        rustix::fs::fadvise(&opened, 0, None, Advice::DontNeed).map_err(io::Error::from)?;
+        forget_cached(&opened)?;
 
         let size = bytes.len().next_multiple_of(BLOCK) as u64;
         let mut segment = Segment { file, size, first_batch: u64::MAX, ..Segment::default() };
@@ -180,8 +182,8 @@ fn read_format(disk: &Disk) -> Result<Salt, StoreError> {
 fn write_format(disk: &Arc<Disk>) -> io::Result<Salt> {
     let salt = rand::random();
     let mut file = disk.create(UNFINISHED_FORMAT)?;
-    file.write_at(0, &FORMAT.seal(FORMAT.begin(0), [salt]))?;
-    disk.publish(file, UNFINISHED_FORMAT, FORMAT_NAME)?;
+    file.save(0, &FORMAT.seal(FORMAT.begin(0), [salt]))?;
+    disk.publish(UNFINISHED_FORMAT, FORMAT_NAME)?;
     Ok(Salt(salt))
 }
 

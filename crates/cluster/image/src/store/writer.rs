@@ -1,5 +1,4 @@
-//! The store's own thread. It does jobs in order, and stops for good at the first failure: after a
-//! failed write or sync, nothing is known about what the disk holds.
+//! The store's own thread. It does jobs in order, and goes on to the next only when the disk has taken one.
 
 use std::collections::HashSet;
 use std::io;
@@ -108,10 +107,14 @@ impl Writer {
             && self.log.has_room(bytes)
     }
 
-    /// For the event loop, while the writer's thread has nothing to do.
-    pub fn write_now(&mut self, records: Vec<Record>, ticket: Ticket) {
+    /// For the event loop, while the writer's thread has nothing to do. If this fails, that thread must be woken.
+    pub fn write_now(&mut self, records: Vec<Record>, ticket: Ticket) -> bool {
         self.gather(records, Some(ticket));
-        self.flush(&|| {}).unwrap_or_else(|error| self.fail(error));
+        let is_written = self.write_gathered().is_ok();
+        if is_written {
+            self.flush(&|| {}).unwrap_or_else(|error| self.fail(error));
+        }
+        is_written
     }
 
     fn fail(&self, error: io::Error) {
@@ -125,6 +128,10 @@ impl Writer {
     fn serve(&mut self, jobs: impl Iterator<Item = Job>, wake: &dyn Fn()) -> io::Result<ControlFlow<()>> {
         if self.has_failed() {
             return Ok(ControlFlow::Break(()));
+        }
+        // What the event loop failed to write goes first, and as it is.
+        if !self.gathered.is_empty() {
+            self.flush(wake)?;
         }
         for job in jobs {
             if !matches!(job, Job::CheckpointEnded(_)) {
@@ -160,28 +167,34 @@ impl Writer {
         self.ticket = self.ticket.max(ticket);
     }
 
-    fn flush(&mut self, wake: &dyn Fn()) -> io::Result<()> {
+    fn write_gathered(&mut self) -> io::Result<()> {
         if !self.gathered.is_empty() {
-            let began = Instant::now();
+            let (began, quick_flushes) = (Instant::now(), std::mem::take(&mut self.quick_flushes));
             let room = self.log.write(&self.gathered)?;
-            self.quick_flushes =
-                if began.elapsed() < QUICK { self.quick_flushes.saturating_add(1) } else { 0 };
+            self.quick_flushes = if began.elapsed() < QUICK { quick_flushes.saturating_add(1) } else { 0 };
             self.progress.log_size.fetch_add(room, Ordering::Relaxed);
             self.progress.written.fetch_add(std::mem::take(&mut self.gathered_size), Ordering::Relaxed);
+            self.gathered.clear();
         }
+        Ok(())
+    }
+
+    fn flush(&mut self, wake: &dyn Fn()) -> io::Result<()> {
+        Arc::clone(&self.disk).retries.until_done(|| self.write_gathered())?;
         if let Some(Ticket(ticket)) = self.ticket.take() {
             self.progress.durable.store(ticket, Ordering::SeqCst);
             if !self.progress.hushed.load(Ordering::SeqCst) {
                 wake();
             }
         }
-        self.gathered.clear();
         self.log.look_ahead()
     }
 
     fn make_durable(&mut self, blob: ContentHash) -> io::Result<()> {
         match &self.blobs {
-            Some(blobs) if self.durable_blobs.insert(blob) => blobs.make_durable(blob),
+            Some(blobs) if self.durable_blobs.insert(blob) => {
+                self.disk.retries.until_done(|| blobs.make_durable(blob))
+            }
             _ => Ok(()),
         }
     }
@@ -201,7 +214,9 @@ impl Writer {
         self.progress.log_size.store(0, Ordering::Relaxed);
         move || {
             if let Some(store) = store {
-                blobs.into_iter().try_for_each(|blob| store.make_durable(blob))?;
+                blobs
+                    .into_iter()
+                    .try_for_each(|blob| disk.retries.until_done(|| store.make_durable(blob)))?;
             }
             checkpoint::write(&disk, &header, export, pace)
         }

@@ -63,9 +63,16 @@ impl Running {
     fn sync(&mut self) -> Result<(), StoreError> {
         let ticket = self.store.sync();
         while self.store.durable()? < ticket {
+            self.store.trouble().map_or(Ok(()), Err)?;
             self.news.recv().unwrap();
         }
         Ok(())
+    }
+
+    fn await_mending(&self) {
+        while self.store.trouble().is_some() {
+            self.news.recv().unwrap();
+        }
     }
 
     fn checkpoint(&mut self, index: u64, image: &Image) {
@@ -169,23 +176,48 @@ fn a_power_cut_leaves_some_state_no_older_than_the_last_sync() {
 }
 
 #[test]
-fn after_a_disk_fault_nothing_is_acknowledged_even_if_the_disk_recovers() {
-    for fault in ["full", "failing"] {
+fn what_a_full_or_failing_disk_refused_is_acknowledged_only_once_it_is_really_there() {
+    for (fault, round) in ["full", "failing"].into_iter().flat_map(|fault| [0, 1, 2, 3].map(|it| (fault, it)))
+    {
         let machine = Machine::new();
         let (mut running, _) = machine.start();
-        running.store.append(entry(1, 100));
+        let entries = [entry(1, 100), entry(2, 20_000 << round), entry(3, 100)];
+        running.store.append(entries[0].clone());
         running.sync().unwrap();
+        let before = running.store.durable().unwrap();
         machine.set_fault(fault);
-        running.store.append(entry(2, 100));
+        running.store.append(entries[1].clone());
         let error = running.sync().unwrap_err();
         assert_eq!(matches!(error, StoreError::Full), fault == "full", "{error}");
+        running.store.append(entries[2].clone());
+        assert!(running.sync().is_err() && running.store.durable().unwrap() == before);
+
         machine.set_fault("");
-        running.store.append(entry(3, 100));
-        assert!(running.sync().is_err());
+        running.await_mending();
+        running.sync().unwrap();
+        machine.set_fault("failing");
         drop(running);
-        let entries = machine.start().1.entries;
-        assert!(entries[0] == entry(1, 100) && entries.len() <= 2);
+        assert_eq!(machine.start().1.entries, entries);
     }
+}
+
+#[test]
+fn a_checkpoint_waits_for_room() {
+    let machine = Machine::new();
+    let (mut running, _) = machine.start();
+    let mut primary = Primary::take_over(Image::new().unwrap(), Model::default(), 1);
+    (0..50).for_each(|_| primary.act());
+    primary.cut(1);
+    primary.image.settle(1);
+    machine.set_fault("full");
+    running.store.checkpoint(mark(1), &primary.image);
+    while running.store.trouble().is_none() {
+        running.news.recv().unwrap();
+    }
+    machine.set_fault("");
+    running.checkpoint(1, &primary.image);
+    drop(running);
+    primary.model.assert_matches(&machine.start().1.image);
 }
 
 #[test]
@@ -211,10 +243,11 @@ fn a_sync_on_the_callers_thread_is_as_durable_and_fails_as_loudly() {
     running.store.sync_here();
     assert!(running.sync().is_err());
     machine.set_fault("");
-    running.store.append(entry(last + 1, 100));
+    running.await_mending();
+    running.store.append(entry(last + 2, 100));
     running.store.sync_here();
     drop(running);
-    assert_eq!(machine.start().1.entries.len() as u64, last);
+    assert_eq!(machine.start().1.entries.len() as u64, last + 2);
 }
 
 #[test]

@@ -32,6 +32,8 @@ pub(crate) struct Primary {
     opening: u64,
     running: bool,
     stranded: bool,
+    /// Whether this replica's own disk helps a quorum.
+    has_disk: bool,
     feeds: Vec<Feed>,
     output: Output,
     succession: Succession,
@@ -45,6 +47,7 @@ impl Primary {
             opening,
             running: false,
             stranded: false,
+            has_disk: true,
             feeds: Vec::new(),
             output: Output::new(now, leases),
             succession: Succession::default(),
@@ -184,9 +187,10 @@ impl Primary {
     fn judge(&mut self, now: Moment, local: &Local) {
         self.feeds.iter_mut().for_each(|feed| feed.judge(now, local));
         let last = local.log().last().index;
-        let has_disk = local.disk.stored(last) == last || !local.disk.is_stuck(now, DISK_PATIENCE);
-        let stranded =
-            !local.roster().is_quorum(|member| self.of(local, member.id, has_disk, |feed| feed.reachable));
+        self.has_disk = local.disk.stored(last) == last || !local.disk.is_stuck(now, DISK_PATIENCE);
+        let stranded = !local
+            .roster()
+            .is_quorum(|member| self.of(local, member.id, self.has_disk, |feed| feed.reachable));
         if stranded != self.stranded {
             self.stranded = stranded;
             self.feeds.iter_mut().for_each(Feed::beat_soon);
@@ -292,7 +296,8 @@ impl Primary {
         if !self.running {
             return Some(Holding::Electing);
         }
-        (!local.roster().is_quorum(|member| self.is_current(local, member))).then_some(Holding::CatchingUp)
+        let keeps_up = |member: &Member| self.of(local, member.id, self.has_disk, Feed::is_current);
+        (!local.roster().is_quorum(keeps_up)).then_some(Holding::CatchingUp)
     }
 
     pub fn members(&self, local: &Local) -> Vec<MemberStatus> {
