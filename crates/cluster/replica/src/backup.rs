@@ -88,7 +88,7 @@ impl Replica {
         if pulse.term == term && self.primary.is_some() {
             return None;
         }
-        self.local.consensus.follow(pulse.term, from.id);
+        self.local.consensus.follow(pulse.term);
         self.shed_old_roles();
         let local = &mut self.local;
         if local.log().last().index == 0 {

@@ -1,233 +1,260 @@
-//! Raft's rules for terms, votes, matching logs and commit, as the `raft` crate has them.
+//! Raft's rules for terms, votes, matching logs and commit, with pre-vote and joint consensus.
 //!
-//! The crate sees only the indexes and terms of entries, and is never ticked. What to send and when is
-//! decided outside, where bytes, disks and failure detection are known.
+//! Nothing here knows a clock or a payload. What to send and when is decided outside, where bytes, disks
+//! and failure detection are known.
 
-use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, MessageType};
-use raft::{Changer, GetEntriesContext, ProgressTracker, Raft, RaftState, StateRole, Storage, StorageError};
 use wire::Term;
 
 use crate::entry::{Kind, encode};
 use crate::log::Log;
-use crate::roster::{Member, Roster};
+use crate::roster::Roster;
 use crate::{Entry, Position, ReplicaId};
 
-pub(crate) struct Consensus {
-    raft: Raft<Log>,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RaftRole {
+    Follower,
+    /// It asks whether it could win the next term, and so changes nobody's.
+    PreCandidate,
+    Candidate,
+    Leader,
 }
 
-impl Consensus {
-    pub fn new(me: ReplicaId, log: Log, term: Term, vote: Option<ReplicaId>) -> Self {
-        let config = raft::Config { id: me.number(), pre_vote: true, ..raft::Config::default() };
-        let silence = slog::Logger::root(slog::Discard, slog::o!());
-        let mut raft = Raft::new(&config, log, &silence).expect("the configuration is valid");
-        raft.become_follower(term.0, raft::INVALID_ID);
-        raft.vote = vote.map_or(raft::INVALID_ID, ReplicaId::number);
-        let mut consensus = Self { raft };
-        consensus.adopt_roster();
-        consensus
-    }
-
-    pub fn log(&self) -> &Log {
-        self.raft.store()
-    }
-
-    pub fn term(&self) -> Term {
-        Term(self.raft.term)
-    }
-
-    pub fn vote(&self) -> Option<ReplicaId> {
-        ReplicaId::from_number(self.raft.vote)
-    }
-
-    pub fn committed(&self) -> u64 {
-        self.raft.raft_log.committed
-    }
-
-    pub fn role(&self) -> StateRole {
-        self.raft.state
-    }
-
-    /// Stops leading or campaigning. Terms never go back.
-    pub fn step_down(&mut self, term: Term) {
-        self.raft.become_follower(term.0.max(self.raft.term), raft::INVALID_ID);
-    }
-
-    pub fn follow(&mut self, term: Term, leader: ReplicaId) {
-        if (self.raft.term, self.raft.leader_id) != (term.0, leader.number()) {
-            self.raft.become_follower(term.0, leader.number());
-        }
-    }
-
-    /// Gives the vote of a new term outside an ordinary election.
-    pub fn pledge(&mut self, term: Term, candidate: ReplicaId) {
-        assert!(term > self.term(), "a term has one vote");
-        self.step_down(term);
-        self.raft.vote = candidate.number();
-    }
-
-    pub fn campaign(&mut self, trial: bool) {
-        self.raft.campaign(if trial { raft::CAMPAIGN_PRE_ELECTION } else { raft::CAMPAIGN_ELECTION });
-        self.raft.msgs.clear();
-    }
-
-    /// Weighs a request for a vote, and returns the answer's term and verdict.
-    pub fn consider(&mut self, from: ReplicaId, trial: bool, term: Term, last: Position) -> (Term, bool) {
-        let kind = if trial { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
-        let request =
-            eraftpb::Message { index: last.index, log_term: last.term.0, ..message(kind, from, term) };
-        self.step(request).map_or((self.term(), false), |answer| (Term(answer.term), !answer.reject))
-    }
-
-    /// Counts a vote. If that makes this replica the leader, [`open_term`](Self::open_term) must follow.
-    pub fn count(&mut self, from: ReplicaId, trial: bool, term: Term, granted: bool) {
-        let kind =
-            if trial { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse };
-        self.step(eraftpb::Message { reject: !granted, ..message(kind, from, term) });
-    }
-
-    /// Leads the term that this replica pledged to itself. [`open_term`](Self::open_term) must follow.
-    pub fn seize(&mut self, roster: &Roster) {
-        assert_eq!(self.raft.vote, self.raft.id);
-        *self.raft.mut_prs() = tracker(roster);
-        self.raft.state = StateRole::Candidate;
-        self.raft.become_leader();
-    }
-
-    /// Fills the entry that Raft begins each term with.
-    pub fn open_term(&mut self, roster: &Roster) -> &Entry {
-        self.fill_proposal(Kind::Roster, encode(roster))
-    }
-
-    pub fn propose(&mut self, kind: Kind, content: Vec<u8>) -> &Entry {
-        assert!(self.raft.state == StateRole::Leader && self.raft.append_entry(&mut [Default::default()]));
-        self.fill_proposal(kind, content)
-    }
-
-    fn fill_proposal(&mut self, kind: Kind, content: Vec<u8>) -> &Entry {
-        let at = Position { term: self.term(), index: self.raft.raft_log.last_index() };
-        self.keep([Entry::new(at, kind, content, self.committed())]);
-        self.log().get(at.index).expect("it was just kept")
-    }
-
-    /// Takes a leader's entries if they fit, and returns the first index that changed.
-    /// `previous` must not be below the committed index.
-    pub fn append(&mut self, previous: Position, entries: Vec<Entry>) -> Result<Option<u64>, Gap> {
-        let outline =
-            |entry: &Entry| eraftpb::Entry { index: entry.index, term: entry.term.0, ..Default::default() };
-        let outlines: Vec<_> = entries.iter().map(outline).collect();
-        let (first_new, _) =
-            self.raft.raft_log.maybe_append(previous.index, previous.term.0, 0, &outlines).ok_or(Gap)?;
-        if first_new == 0 {
-            return Ok(None);
-        }
-        self.keep(entries.into_iter().skip_while(|entry| entry.index < first_new));
-        Ok(Some(first_new))
-    }
-
-    /// Puts whole entries in place of the outlines that Raft has just accepted.
-    fn keep(&mut self, entries: impl IntoIterator<Item = Entry>) {
-        let log = &mut self.raft.raft_log;
-        let unchanged = log.unstable.offset - 1;
-        let roster_dropped = log.store.roster_index() > unchanged;
-        log.store.drop_after(unchanged);
-        entries.into_iter().for_each(|entry| log.store.push(entry));
-        let last = log.store.last();
-        log.stable_entries(last.index, last.term.0);
-        // A replica's id dies with its memory, so for Raft's purposes memory is stable storage.
-        log.persisted = last.index;
-        if roster_dropped || log.store.roster_index() > unchanged {
-            self.adopt_roster();
-        }
-    }
-
-    /// On a leader: commits what a quorum has stored.
-    pub fn commit_stored(&mut self, stored: impl Fn(ReplicaId) -> u64) {
-        for (id, progress) in self.raft.mut_prs().iter_mut() {
-            progress.matched = ReplicaId::from_number(*id).map_or(0, &stored);
-        }
-        self.raft.maybe_commit();
-    }
-
-    /// On a follower: `index` must be known to match the leader's log.
-    pub fn commit_to(&mut self, index: u64) {
-        self.raft.raft_log.commit_to(index);
-    }
-
-    pub fn compact(&mut self, through: u64) {
-        let through = through.min(self.committed());
-        self.raft.mut_store().drop_through(through);
-    }
-
-    fn adopt_roster(&mut self) {
-        *self.raft.mut_prs() = tracker(self.log().roster());
-    }
-
-    fn step(&mut self, message: eraftpb::Message) -> Option<eraftpb::Message> {
-        self.raft.step(message).expect("only proposals are refused");
-        self.raft.msgs.drain(..).next()
-    }
+pub(crate) struct Consensus {
+    me: ReplicaId,
+    log: Log,
+    term: Term,
+    vote: Option<ReplicaId>,
+    committed: u64,
+    role: RaftRole,
+    /// A term that has a leader needs no more votes, each of which would cost a write to disk.
+    knows_leader: bool,
+    /// Who has granted this campaign a vote, or refused it.
+    answers: Vec<(ReplicaId, bool)>,
 }
 
 /// The entries don't follow anything in the log.
 pub(crate) struct Gap;
 
-fn message(kind: MessageType, from: ReplicaId, term: Term) -> eraftpb::Message {
-    eraftpb::Message { msg_type: kind, from: from.number(), term: term.0, ..Default::default() }
+impl Consensus {
+    pub fn new(me: ReplicaId, log: Log, term: Term, vote: Option<ReplicaId>) -> Self {
+        let (committed, role) = (log.base().index, RaftRole::Follower);
+        Self { me, log, term, vote, committed, role, knows_leader: false, answers: Vec::new() }
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    pub fn vote(&self) -> Option<ReplicaId> {
+        self.vote
+    }
+
+    pub fn committed(&self) -> u64 {
+        self.committed
+    }
+
+    pub fn role(&self) -> RaftRole {
+        self.role
+    }
+
+    /// Stops leading or campaigning. Terms never go back, and a vote lasts as long as its term.
+    pub fn step_down(&mut self, term: Term) {
+        if term > self.term {
+            (self.term, self.vote) = (term, None);
+        }
+        (self.role, self.knows_leader) = (RaftRole::Follower, false);
+    }
+
+    pub fn follow(&mut self, term: Term) {
+        self.step_down(term);
+        self.knows_leader = true;
+    }
+
+    /// Gives the vote of a new term outside an ordinary election.
+    pub fn pledge(&mut self, term: Term, candidate: ReplicaId) {
+        assert!(term > self.term, "a term has one vote");
+        self.step_down(term);
+        self.vote = Some(candidate);
+    }
+
+    /// Every quorum has two voters or more, so this never wins by itself.
+    pub fn campaign(&mut self, trial: bool) {
+        if !trial {
+            self.pledge(Term(self.term.0 + 1), self.me);
+        }
+        self.role = if trial { RaftRole::PreCandidate } else { RaftRole::Candidate };
+        (self.knows_leader, self.answers) = (false, vec![(self.me, true)]);
+    }
+
+    /// Weighs a request for a vote, and returns the answer's term and verdict.
+    pub fn consider(&mut self, from: ReplicaId, trial: bool, term: Term, last: Position) -> (Term, bool) {
+        if term > self.term && !trial {
+            self.step_down(term);
+        }
+        let is_free = self.vote.map_or(!self.knows_leader, |vote| vote == from);
+        let granted = (term > self.term || (term == self.term && is_free)) && last >= self.log.last();
+        if granted && !trial {
+            self.vote = Some(from);
+        }
+        (if granted { term } else { self.term }, granted)
+    }
+
+    /// Counts a vote. If that makes this replica the leader, [`open_term`](Self::open_term) must follow.
+    pub fn count(&mut self, from: ReplicaId, trial: bool, term: Term, granted: bool) {
+        // A pre-vote that is granted bears the term that was asked for, which nobody has entered.
+        if term > self.term && !(trial && granted) {
+            return self.step_down(term);
+        }
+        let asker = if trial { RaftRole::PreCandidate } else { RaftRole::Candidate };
+        if term < self.term || self.role != asker || self.answers.iter().any(|(voter, _)| *voter == from) {
+            return;
+        }
+        self.answers.push((from, granted));
+        let roster = self.log.roster();
+        if roster.is_quorum(|voter| self.answers.contains(&(voter.id, true))) {
+            if trial { self.campaign(false) } else { self.role = RaftRole::Leader }
+        } else if !roster.is_quorum(|voter| !self.answers.contains(&(voter.id, false))) {
+            self.step_down(self.term);
+        }
+    }
+
+    /// Leads the term that this replica pledged to itself. [`open_term`](Self::open_term) must follow.
+    pub fn seize(&mut self) {
+        assert_eq!(self.vote, Some(self.me));
+        self.role = RaftRole::Leader;
+    }
+
+    /// Each term begins with a roster, since only an entry of its own can commit those of earlier terms.
+    pub fn open_term(&mut self, roster: &Roster) -> &Entry {
+        self.propose(Kind::Roster, encode(roster))
+    }
+
+    pub fn propose(&mut self, kind: Kind, content: Vec<u8>) -> &Entry {
+        assert_eq!(self.role, RaftRole::Leader);
+        let at = Position { term: self.term, index: self.log.last().index + 1 };
+        self.log.push(Entry::new(at, kind, content, self.committed));
+        self.log.get(at.index).expect("it was just pushed")
+    }
+
+    /// Takes a leader's entries if they fit, and returns the first index that changed.
+    pub fn append(&mut self, previous: Position, entries: Vec<Entry>) -> Result<Option<u64>, Gap> {
+        assert!(previous.index >= self.committed, "committed entries are never replaced");
+        if !self.log.contains(previous) {
+            return Err(Gap);
+        }
+        // A late or repeated append must not cut off what has followed it.
+        let known = entries.iter().take_while(|entry| self.log.contains(entry.position())).count();
+        let Some(first_new) = entries.get(known).map(|entry| entry.index) else { return Ok(None) };
+        self.log.drop_after(first_new - 1);
+        entries.into_iter().skip(known).for_each(|entry| self.log.push(entry));
+        Ok(Some(first_new))
+    }
+
+    /// On a leader: commits what a quorum has stored. An earlier term's entry could still be replaced though
+    /// a quorum has it, so it commits only with one of this term.
+    pub fn commit_stored(&mut self, stored: impl Fn(ReplicaId) -> u64) {
+        let reached = self.log.roster().quorum_reached(|voter| stored(voter.id));
+        if self.log.term(reached) == Some(self.term) {
+            self.commit_to(reached);
+        }
+    }
+
+    /// On a follower: `index` must be known to match the leader's log.
+    pub fn commit_to(&mut self, index: u64) {
+        assert!(index <= self.log.last().index, "only what is in the log commits");
+        self.committed = self.committed.max(index);
+    }
+
+    pub fn compact(&mut self, through: u64) {
+        self.log.drop_through(through.min(self.committed));
+    }
 }
 
-fn tracker(roster: &Roster) -> ProgressTracker {
-    let change = |change_type, member: &Member| ConfChangeSingle {
-        change_type,
-        node_id: member.id.number(),
-        ..Default::default()
-    };
-    let mut tracker = ProgressTracker::new(1);
-    for member in if roster.is_joint() { &roster.outgoing } else { &roster.voters } {
-        let added = Changer::new(&tracker).simple(&[change(ConfChangeType::AddNode, member)]);
-        let (configuration, progress) = added.expect("one voter may always be added");
-        tracker.apply_conf(configuration, progress, 1);
-    }
-    if roster.is_joint() {
-        let removals = roster.outgoing.iter().map(|member| change(ConfChangeType::RemoveNode, member));
-        let additions = roster.voters.iter().map(|member| change(ConfChangeType::AddNode, member));
-        let joined =
-            Changer::new(&tracker).enter_joint(false, &removals.chain(additions).collect::<Vec<_>>());
-        let (configuration, progress) = joined.expect("both sets have voters");
-        tracker.apply_conf(configuration, progress, 1);
-    }
-    tracker
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::entry::Summary;
+    use crate::roster::Member;
 
-impl Storage for Log {
-    fn initial_state(&self) -> raft::Result<RaftState> {
-        Ok(RaftState::default())
+    fn id(number: u64) -> ReplicaId {
+        ReplicaId::new(number)
     }
 
-    /// Raft reads entries only to send them, and this is its signal that someone else will.
-    fn entries(
-        &self,
-        _low: u64,
-        _high: u64,
-        _max_size: impl Into<Option<u64>>,
-        _context: GetEntriesContext,
-    ) -> raft::Result<Vec<eraftpb::Entry>> {
-        Err(StorageError::LogTemporarilyUnavailable.into())
+    fn at(term: u64, index: u64) -> Position {
+        Position { term: Term(term), index }
     }
 
-    fn term(&self, index: u64) -> raft::Result<u64> {
-        Ok(Log::term(self, index).ok_or(StorageError::Compacted)?.0)
+    fn epochs(places: &[Position]) -> Vec<Entry> {
+        places.iter().map(|place| Entry::new(*place, Kind::Epoch, Vec::new(), 0)).collect()
     }
 
-    fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.base().index + 1)
+    /// Replica 1, with three entries of term 1, of which the first is committed.
+    fn follower(voters: &[u64], outgoing: &[u64]) -> Consensus {
+        let member = |number: &u64| Member { node: format!("n{number}").parse().unwrap(), id: id(*number) };
+        let [voters, outgoing] = [voters, outgoing].map(|set| set.iter().map(member).collect());
+        let roster = Roster { voters, outgoing, generation: 0 };
+        let log = Log::after(&Summary { position: at(1, 1), roster, epoch_term: None });
+        let mut consensus = Consensus::new(id(1), log, Term(1), None);
+        assert!(consensus.append(at(1, 1), epochs(&[at(1, 2), at(1, 3)])).is_ok());
+        consensus
     }
 
-    fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.last().index)
+    #[test]
+    fn a_term_has_one_vote_and_it_goes_to_no_shorter_log() {
+        let mut voter = follower(&[1, 2, 3], &[]);
+        assert_eq!(voter.consider(id(2), false, Term(2), at(1, 2)), (Term(2), false));
+        assert_eq!(voter.consider(id(3), false, Term(2), at(1, 3)), (Term(2), true));
+        voter.step_down(Term(2));
+        assert_eq!(voter.consider(id(2), false, Term(2), at(1, 9)), (Term(2), false));
+        assert_eq!(voter.consider(id(3), false, Term(1), at(1, 9)), (Term(2), false));
     }
 
-    fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<eraftpb::Snapshot> {
-        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    #[test]
+    fn a_pre_vote_changes_no_term_and_counts_for_no_real_one() {
+        let mut replica = follower(&[1, 2, 3], &[]);
+        assert_eq!(replica.consider(id(2), true, Term(5), at(1, 3)), (Term(5), true));
+        assert_eq!((replica.term(), replica.vote()), (Term(1), None));
+        replica.campaign(true);
+        replica.count(id(2), true, Term(2), true);
+        replica.count(id(3), true, Term(2), true);
+        assert_eq!((replica.term(), replica.role()), (Term(2), RaftRole::Candidate));
+    }
+
+    #[test]
+    fn a_joint_roster_needs_a_majority_of_each_set() {
+        let mut candidate = follower(&[1, 2, 4], &[1, 2, 3]);
+        candidate.campaign(false);
+        (0..2).for_each(|_| candidate.count(id(4), false, Term(2), true));
+        candidate.count(id(3), false, Term(1), true);
+        assert_eq!(candidate.role(), RaftRole::Candidate);
+        candidate.count(id(3), false, Term(2), true);
+        assert_eq!(candidate.role(), RaftRole::Leader);
+    }
+
+    #[test]
+    fn an_earlier_terms_entries_commit_only_with_one_of_this_term() {
+        let mut leader = follower(&[1, 2, 3], &[]);
+        leader.campaign(false);
+        leader.count(id(2), false, Term(2), true);
+        leader.open_term(&leader.log().roster().clone());
+        leader.commit_stored(|_| 3);
+        leader.commit_stored(|voter| if voter == id(1) { 4 } else { 0 });
+        assert_eq!(leader.committed(), 1);
+        leader.commit_stored(|voter| if voter == id(1) { 0 } else { 4 });
+        assert_eq!(leader.committed(), 4);
+    }
+
+    #[test]
+    fn only_a_conflict_shortens_the_log() {
+        let mut follower = follower(&[1, 2, 3], &[]);
+        assert_eq!(follower.append(at(1, 1), epochs(&[at(1, 2)])).ok(), Some(None));
+        assert!(follower.append(at(2, 3), epochs(&[at(2, 4)])).is_err());
+        assert_eq!(follower.log().last(), at(1, 3));
+        assert_eq!(follower.append(at(1, 1), epochs(&[at(2, 2)])).ok(), Some(Some(2)));
+        assert_eq!(follower.log().last(), at(2, 2));
     }
 }

@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-use raft::StateRole;
 use sabotage::Bug;
 use state::Moment;
 use wire::Term;
 
 use crate::backup::Following;
+use crate::consensus::RaftRole;
 use crate::message::{Body, Handover, Leases};
 use crate::roster::Member;
 use crate::{Position, Replica, ReplicaId};
@@ -86,7 +86,7 @@ impl Replica {
     }
 
     fn is_candidate(&self, now: Moment) -> bool {
-        self.local.consensus.role() == StateRole::Candidate && now < self.election.candidacy_ends
+        self.local.consensus.role() == RaftRole::Candidate && now < self.election.candidacy_ends
     }
 
     /// How many voters should try before this one. The preferred primary goes first, the last one last.
@@ -101,7 +101,7 @@ impl Replica {
 
     fn canvass(&mut self) {
         let local = &mut self.local;
-        let trial = local.consensus.role() == StateRole::PreCandidate;
+        let trial = local.consensus.role() == RaftRole::PreCandidate;
         let (term, mut last) = (Term(local.term().0 + u64::from(trial)), local.log().last());
         if sabotage::is(Bug::PromoteStale) {
             last = Position { term, index: last.index + 1 };
@@ -172,14 +172,12 @@ impl Replica {
         self.local.consensus.count(from.id, trial, term, granted);
         self.shed_old_roles();
         match (before, self.local.consensus.role()) {
-            (StateRole::PreCandidate, StateRole::Candidate) => self.stand(now),
-            (StateRole::Candidate, StateRole::Leader) => {
+            (RaftRole::PreCandidate, RaftRole::Candidate) => self.stand(now),
+            (RaftRole::Candidate, RaftRole::Leader) => {
                 let handed_over = self.election.handed_over.take().filter(|(good_for, _)| *good_for == term);
                 self.lead(now, &self.local.roster().clone(), handed_over.map(|(_, leases)| leases));
             }
-            (StateRole::Candidate, StateRole::Candidate)
-                if !granted && !trial && term == self.local.term() =>
-            {
+            (RaftRole::Candidate, RaftRole::Candidate) if !granted && !trial && term == self.local.term() => {
                 // The vote is split. Both start afresh, at different times.
                 self.election.candidacy_ends = now;
                 self.election.next_try = Some(now + self.election.pause());

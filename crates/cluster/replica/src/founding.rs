@@ -99,7 +99,7 @@ impl Replica {
                 self.local.note_leases(now, LONGEST_LEASE);
             }
             self.local.lineage = lineage;
-            self.local.consensus.seize(&roster);
+            self.local.consensus.seize();
             self.lead(now, &roster, None);
         }
     }

@@ -276,7 +276,7 @@ impl Replica {
                 && check_witnesses(&rally.roster, |node| rally.answers[&node]).is_ok()
         };
         if let Some(rally) = self.regroup.rally.take_if(is_won) {
-            self.local.consensus.seize(&rally.roster);
+            self.local.consensus.seize();
             self.lead(now, &rally.roster, None);
         }
     }

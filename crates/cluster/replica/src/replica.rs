@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use raft::StateRole;
 use state::Moment;
 use wire::traffic::{Inbound, Outbound};
 use wire::{Durability, GatewayId, NodeId, Term};
 
 use crate::backup::Following;
+use crate::consensus::RaftRole;
 use crate::election::Election;
 use crate::founding::Founding;
 use crate::local::Local;
@@ -273,7 +273,7 @@ impl Replica {
     /// Follows anything that may have changed Raft's term or role.
     pub(crate) fn shed_old_roles(&mut self) {
         let local = &mut self.local;
-        if let Some(primary) = self.primary.take_if(|_| local.consensus.role() != StateRole::Leader) {
+        if let Some(primary) = self.primary.take_if(|_| local.consensus.role() != RaftRole::Leader) {
             primary.demote(local);
         }
         self.following.take_if(|following| following.term != local.term());

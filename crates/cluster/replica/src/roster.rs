@@ -19,10 +19,6 @@ impl ReplicaId {
         Self(NonZeroU64::MIN.saturating_add(seat as u64))
     }
 
-    pub(crate) fn from_number(number: u64) -> Option<Self> {
-        NonZeroU64::new(number).map(Self)
-    }
-
     pub(crate) fn number(self) -> u64 {
         self.0.get()
     }
