@@ -1,7 +1,12 @@
 // A program that fills the kernel's buffers without end is refused, and can go on afterwards.
 // Linux has other limits, so these run only in the sandbox, with little memory.
 #include "../syscalls/streams.h"
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/sysinfo.h>
+#include <sys/xattr.h>
 
 static char block[1 << 16];
 
@@ -23,6 +28,67 @@ static int make_sockets(int ends[2]) { return socketpair(AF_UNIX, SOCK_DGRAM | S
 TEST(pipes) { fill_until(make_pipe, ENOMEM); }
 
 TEST(unix_sockets) { fill_until(make_sockets, ENOBUFS); }
+
+static long free_megabytes(void) {
+    struct sysinfo system;
+    CHECK_EQ(sysinfo(&system), 0);
+    return system.freeram >> 20;
+}
+
+// Each object takes at least `size` bytes, so only so many fit in the 64 MB.
+static long hoard(int (*make)(long number), long size, int refusal) {
+    CHECK_EQ(setrlimit(RLIMIT_NOFILE, &(struct rlimit){1 << 20, 1 << 20}), 0);
+    long count = 0;
+    while (make(count) >= 0) CHECK(++count * size < 64 << 20);
+    CHECK_EQ(errno, refusal);
+    CHECK(count > 2000 && free_megabytes() < 4);
+    return count;
+}
+
+static void hoard_descriptors(int (*make)(long number), long size) {
+    int first = dup(0);
+    hoard(make, size, ENOMEM);
+    CHECK_EQ(close_range(first, ~0u, 0), 0);
+    CHECK(free_megabytes() > 56 && make(0) >= 0);
+}
+
+static char *long_name(long number) {
+    static char name[256];
+    sprintf(name, "%0240ld", number);
+    return name;
+}
+
+static void hoard_names(int (*make)(long number), long size) {
+    for (long count = hoard(make, size, ENOSPC); count >= 0; count--) unlink(long_name(count));
+    CHECK(free_megabytes() > 56 && make(0) >= 0);
+}
+
+static int make_socket(long number) { return socket(AF_INET, SOCK_STREAM, 0); }
+
+static int make_interest(long number) {
+    static int epoll;
+    if (number == 0) epoll = epoll_create1(0);
+    int counter = eventfd(0, 0);
+    return counter < 0 ? -1 : epoll_ctl(epoll, EPOLL_CTL_ADD, counter, &(struct epoll_event){.events = EPOLLIN});
+}
+
+static int make_link(long number) { return link("original", long_name(number)); }
+
+static int make_symlink_with_attribute(long number) {
+    memset(block, 'x', 4000);
+    return symlink(block, long_name(number)) ?: lsetxattr(long_name(number), "trusted.a", block, 4000, 0);
+}
+
+TEST(sockets) { hoard_descriptors(make_socket, 1000); }
+
+TEST(epoll_interests) { hoard_descriptors(make_interest, 500); }
+
+TEST(links) {
+    close(creat("original", 0600));
+    hoard_names(make_link, 500);
+}
+
+TEST(symlinks_with_attributes) { hoard_names(make_symlink_with_attribute, 16000); }
 
 // Each socket is in flight in the one before, so one close ends them all.
 TEST(descriptors_in_flight) {

@@ -32,13 +32,21 @@ impl Records {
     }
 
     pub fn of_kind(&self, kind: Kind) -> impl Iterator<Item = (RecordKey, &[u8])> {
-        let keys = RecordKey { kind, id: 0, part: 0 }..=RecordKey { kind, id: u64::MAX, part: u64::MAX };
-        self.0.range(keys).map(|(key, record)| (*key, &*record.value))
+        self.0.range(keys_of(kind)).map(|(key, record)| (*key, &*record.value))
+    }
+
+    /// The values are shared, not copied.
+    pub fn shares_of_kind(&self, kind: Kind) -> Vec<(RecordKey, Arc<[u8]>)> {
+        self.0.range(keys_of(kind)).map(|(key, record)| (*key, Arc::clone(&record.value))).collect()
     }
 
     pub fn blobs(&self) -> impl Iterator<Item = ContentHash> {
         self.of_kind(BLOB).filter_map(|(key, value)| as_blob(key, value))
     }
+}
+
+fn keys_of(kind: Kind) -> std::ops::RangeInclusive<RecordKey> {
+    RecordKey { kind, id: 0, part: 0 }..=RecordKey { kind, id: u64::MAX, part: u64::MAX }
 }
 
 /// The key of the record that says that a blob is needed. Its value is the whole hash.

@@ -130,6 +130,13 @@ impl Program {
         }
     }
 
+    pub fn memory_bytes(&self) -> u64 {
+        match &self.run {
+            Run::Sandbox(sandbox) => sandbox.memory_bytes(),
+            Run::Stillborn(image) => image.touched_bytes(),
+        }
+    }
+
     pub fn unsupported_calls(&self) -> Vec<String> {
         match &self.run {
             Run::Sandbox(sandbox) => sandbox.unsupported_calls(),

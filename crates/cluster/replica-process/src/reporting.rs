@@ -110,7 +110,10 @@ impl Process {
     pub(super) fn count(&self) -> Counters {
         Counters {
             age: self.origin.elapsed(),
-            memory_bytes: self.part.image().touched_bytes(),
+            memory_bytes: match &self.part {
+                crate::Part::Primary(program, _) => program.memory_bytes(),
+                backup => backup.image().touched_bytes(),
+            },
             uncommitted_bytes: self.replica.uncommitted_bytes(),
             lag: self.replica.lag(),
             rejected: self.links.rejected() + self.gateways.rejected(),

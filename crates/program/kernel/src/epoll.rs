@@ -185,6 +185,7 @@ impl Epoll {
         }
         require(self.find(cx.kernel, file, fd).is_err(), Errno::EEXIST)?;
         require(epolls.interests.len() < MAX_INTERESTS, Errno::ENOSPC)?;
+        cx.require_memory(Errno::ENOMEM)?;
         let newest = epolls.interests.range(self.interests()).next_back();
         let id = (self, newest.map_or(0, |((_, age), _)| age + 1));
 

@@ -43,6 +43,7 @@ impl Kernel {
     pub fn start(host: &mut dyn Host, launch: &Launch) -> Result<Kernel, LaunchError> {
         let mut kernel = Kernel::default();
         host.fill_random(&mut kernel.tasks.system.boot_id);
+        host.fill_random(&mut *kernel.fs.tree.hash_key);
         crate::net::start(&mut kernel, host, launch);
         kernel.restart(host, launch)?;
         Ok(kernel)

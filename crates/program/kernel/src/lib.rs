@@ -17,6 +17,7 @@ mod epoll;
 mod event;
 mod exec;
 mod file;
+mod footprint;
 pub mod fs;
 mod host;
 mod launch;
@@ -52,6 +53,7 @@ state::saved! {
         waits: wait::Waits,
         alarms: alarm::Alarms,
         memory: memory::Memory,
+        pages: footprint::Pages,
         files: file::Files,
         system_v: system_v::SystemV,
         posix_queues: posix_queue::PosixQueues,
@@ -74,11 +76,10 @@ impl Kernel {
     /// Goes on from saved records. Every thread that was running is runnable again.
     pub fn restore(records: &dyn RecordSource) -> Result<Kernel, LoadError> {
         let mut kernel = Kernel::load(records)?;
-        kernel.fs.tree.rebuild_index();
         kernel.waits.rebuild_index();
         kernel.alarms.rebuild_index();
         kernel.epolls.rebuild_index();
-        kernel.net.rebuild_index();
+        kernel.net.rebuild_index(&kernel.files);
         kernel.rebuild_signal_driven();
         kernel.rebuild_schedule();
         Ok(kernel)

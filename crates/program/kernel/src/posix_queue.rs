@@ -3,7 +3,7 @@
 use abi::{Errno, SigInfo, Signal};
 use linux_raw_sys::general::{S_IFREG, SI_MESGQ};
 use serde::{Deserialize, Serialize};
-use state::Table;
+use state::{Table, Weighed};
 
 use crate::Kernel;
 use crate::call::{Call, require};
@@ -48,7 +48,7 @@ state::saved! {
     #[derive(Default)]
     pub(crate) struct PosixQueues {
         pub all: Table<QueueId, Queue, 30>,
-        messages: Table<(QueueId, u64), Vec<u8>, 31>,
+        messages: Weighed<(QueueId, u64), Vec<u8>, 31>,
     }
 }
 

@@ -34,7 +34,8 @@ impl Sandbox {
 
     /// At most how large the next epoch is, so far, with its console output.
     pub fn dirty_bytes(&self) -> u64 {
-        self.host.image.dirty_bytes() + self.host.platform.suspects() * PAGE + self.host.console_bytes
+        let pages = self.host.image.dirty_bytes() + self.host.platform.suspects() * PAGE;
+        pages + self.kernel.unsaved_bytes() + self.host.console_bytes
     }
 
     /// Has the next cut give back memory that only a busy program gains from.
@@ -71,6 +72,7 @@ impl Sandbox {
         self.exit_is_cut |= cut.exit.is_some();
         self.announced = Announced::default();
 
+        self.kernel.note_pages(self.host.image.touched_bytes());
         self.format.write(&mut self.host.image, |sink| self.kernel.save_changes(sink));
         self.host.save(self.format);
         finish(&mut self.host.image, &cut);

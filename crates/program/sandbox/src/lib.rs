@@ -116,6 +116,11 @@ impl Sandbox {
         }
     }
 
+    /// The program's pages and the kernel's objects.
+    pub fn memory_bytes(&self) -> u64 {
+        self.host.image.touched_bytes() + self.kernel.object_bytes()
+    }
+
     pub fn exit_status(&self) -> Option<ExitStatus> {
         self.kernel.exit_status()
     }

@@ -119,6 +119,7 @@ impl Sandbox {
         };
         match load() {
             Ok((mut kernel, records, platform, format)) => {
+                kernel.forgive_pages(image.touched_bytes());
                 let host = Host::new(&setup, image, records, platform);
                 kernel.resume_after_takeover(host.now());
                 Ok(Self::new(setup, kernel, host, format))
@@ -127,7 +128,8 @@ impl Sandbox {
         }
     }
 
-    fn new(setup: Setup, kernel: Kernel, host: Host, format: Format) -> Self {
+    fn new(setup: Setup, kernel: Kernel, mut host: Host, format: Format) -> Self {
+        host.page_limit = kernel.page_limit(host.machine.memory_limit);
         Self {
             left_at: host.now(),
             punctual_until: host.now(),

@@ -88,6 +88,7 @@ impl Sandbox {
 
     /// Ends the processes whose drafts have taken the service past its memory limit, until it is within it.
     pub(crate) fn enforce_memory_limit(&mut self) {
+        self.host.page_limit = self.kernel.page_limit(self.host.machine.memory_limit);
         while let Some(space) = self.host.take_greediest() {
             self.end_users_of(space, Trap::OutOfMemory);
         }

@@ -5,18 +5,25 @@
 
 #![forbid(unsafe_code)]
 
+mod buckets;
 mod format;
 mod names;
 mod queues;
 mod record;
 mod table;
 mod time;
+mod weighed;
 
+pub use buckets::Buckets;
 #[cfg(feature = "rehearsal")]
 pub use format::rehearsed;
 pub use format::{Format, StateVersion};
 pub use names::{ContentHash, ObjectId};
 pub use queues::{ByteQueue, Queues};
-pub use record::{Key, Kind, LoadError, MemoryRecords, RecordKey, RecordSink, RecordSource, Saved};
+pub use record::{
+    DEFERRED_KINDS, Fetch, Key, Kind, LoadError, MemoryRecords, RecordKey, RecordSink, RecordSource, Saved,
+    is_deferred,
+};
 pub use table::{Single, Table};
 pub use time::Moment;
+pub use weighed::{Weighed, Weight};

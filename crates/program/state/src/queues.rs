@@ -165,4 +165,9 @@ impl<K: Key, const KIND: u8> Saved for Queues<K, KIND> {
         }
         Ok(loaded)
     }
+
+    /// The bytes are in a queue and in its records.
+    fn footprint(&self) -> u64 {
+        2 * self.total() as u64
+    }
 }

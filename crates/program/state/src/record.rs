@@ -23,6 +23,21 @@ pub struct RecordKey {
     pub part: u64,
 }
 
+impl RecordKey {
+    pub(crate) fn of(kind: u8, key: impl Key) -> Self {
+        let (id, part) = key.pack();
+        Self { kind: Kind(kind), id, part }
+    }
+}
+
+/// The kinds that are loaded with [`RecordSource::defer`]: inodes, names and extended attributes.
+pub const DEFERRED_KINDS: [Kind; 3] = [Kind(32), Kind(33), Kind(35)];
+
+pub const fn is_deferred(kind: Kind) -> bool {
+    let [Kind(inodes), Kind(names), Kind(attributes)] = DEFERRED_KINDS;
+    kind.0 == inodes || kind.0 == names || kind.0 == attributes
+}
+
 /// Takes the records that changed.
 pub trait RecordSink {
     fn put(&mut self, key: RecordKey, value: &[u8]);
@@ -33,6 +48,25 @@ pub trait RecordSink {
 /// Gives back all records of a kind, in key order.
 pub trait RecordSource {
     fn records(&self, kind: Kind) -> Box<dyn Iterator<Item = (RecordKey, &[u8])> + '_>;
+
+    /// Only the keys of a kind's records, in order, and a way to get each later.
+    fn defer(&self, kind: Kind) -> (Vec<RecordKey>, Box<dyn Fetch>) {
+        let records: Vec<(_, Vec<u8>)> = self.records(kind).map(|(key, value)| (key, value.into())).collect();
+        (records.iter().map(|(key, _)| *key).collect(), Box::new(records))
+    }
+}
+
+/// Gives a record that was deferred. Each is asked for at most once, and has not been put or deleted
+/// since it was listed. So it may be read from the records as they are by then.
+pub trait Fetch {
+    fn fetch(&self, key: RecordKey) -> Vec<u8>;
+}
+
+/// Records in the order of their keys.
+impl<Bytes: AsRef<[u8]>> Fetch for Vec<(RecordKey, Bytes)> {
+    fn fetch(&self, key: RecordKey) -> Vec<u8> {
+        self[self.partition_point(|(other, _)| *other < key)].1.as_ref().to_vec()
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -52,6 +86,17 @@ pub trait Saved: Sized {
     /// Hands over what changed since the last call, or since loading.
     fn save_changes(&mut self, sink: &mut dyn RecordSink);
     fn load(source: &dyn RecordSource) -> Result<Self, LoadError>;
+
+    /// About how much memory it takes with its records, beyond a fixed amount. It follows from the contents
+    /// alone, so a restore leaves it the same.
+    fn footprint(&self) -> u64 {
+        0
+    }
+
+    /// About how much `save_changes` has to encode.
+    fn unsaved_bytes(&self) -> u64 {
+        0
+    }
 }
 
 /// Declares a struct whose every field is [`Saved`], so that none can be left out of an epoch.
@@ -77,6 +122,14 @@ macro_rules! saved {
 
             fn load(source: &dyn $crate::RecordSource) -> ::std::result::Result<Self, $crate::LoadError> {
                 Ok(Self { $($field: $crate::Saved::load(source)?,)* $($($index: Default::default(),)*)? })
+            }
+
+            fn footprint(&self) -> u64 {
+                0 $(+ $crate::Saved::footprint(&self.$field))*
+            }
+
+            fn unsaved_bytes(&self) -> u64 {
+                0 $(+ $crate::Saved::unsaved_bytes(&self.$field))*
             }
         }
     };
@@ -137,8 +190,18 @@ macro_rules! id {
 
 pub(crate) fn put(sink: &mut dyn RecordSink, key: RecordKey, value: &impl Serialize, buffer: &mut Vec<u8>) {
     buffer.clear();
-    *buffer = postcard::to_extend(value, std::mem::take(buffer)).expect("plain data always serializes");
+    append(value, buffer);
     sink.put(key, buffer);
+}
+
+pub(crate) fn append(value: &impl Serialize, buffer: &mut Vec<u8>) {
+    *buffer = postcard::to_extend(value, std::mem::take(buffer)).expect("plain data always serializes");
+}
+
+#[track_caller]
+pub(crate) fn expect_row<Row>(row: Option<Row>, kind: u8, key: impl Debug) -> Row {
+    let Some(row) = row else { panic!("table {kind} has no row {key:?}") };
+    row
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(key: RecordKey, bytes: &[u8]) -> Result<T, LoadError> {

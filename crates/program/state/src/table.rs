@@ -9,6 +9,9 @@ use serde::de::DeserializeOwned;
 
 use crate::record::{self, Key, Kind, LoadError, RecordKey, RecordSink, RecordSource, Saved};
 
+/// What an image spends on keeping a small record.
+const RECORD_OVERHEAD: usize = 160;
+
 /// An ordered map with one record for each row. Keep rows small: a changed row is saved whole.
 #[derive(Debug)]
 pub struct Table<K, V, const KIND: u8> {
@@ -64,24 +67,21 @@ impl<K: Key, V, const KIND: u8> Index<K> for Table<K, V, KIND> {
 
     #[track_caller]
     fn index(&self, key: K) -> &V {
-        let Some(row) = self.rows.get(&key) else { panic!("table {KIND} has no row {key:?}") };
-        row
+        record::expect_row(self.rows.get(&key), KIND, key)
     }
 }
 
 impl<K: Key, V, const KIND: u8> IndexMut<K> for Table<K, V, KIND> {
     #[track_caller]
     fn index_mut(&mut self, key: K) -> &mut V {
-        let Some(row) = self.get_mut(&key) else { panic!("table {KIND} has no row {key:?}") };
-        row
+        record::expect_row(self.get_mut(&key), KIND, key)
     }
 }
 
 impl<K: Key, V: Serialize + DeserializeOwned, const KIND: u8> Saved for Table<K, V, KIND> {
     fn save_changes(&mut self, sink: &mut dyn RecordSink) {
         for key in drain_changed(&mut self.changed) {
-            let (id, part) = key.pack();
-            let name = RecordKey { kind: Kind(KIND), id, part };
+            let name = RecordKey::of(KIND, key);
             match self.rows.get(&key) {
                 Some(row) => record::put(sink, name, row, &mut self.buffer),
                 None => sink.delete(name),
@@ -95,6 +95,15 @@ impl<K: Key, V: Serialize + DeserializeOwned, const KIND: u8> Saved for Table<K,
             .map(|(key, bytes)| Ok((K::unpack(key.id, key.part), record::decode(key, bytes)?)))
             .collect::<Result<_, LoadError>>()?;
         Ok(Self { rows, ..Self::default() })
+    }
+
+    /// A tree's nodes are about half full.
+    fn footprint(&self) -> u64 {
+        (self.rows.len() * (2 * size_of::<(K, V)>() + RECORD_OVERHEAD)) as u64
+    }
+
+    fn unsaved_bytes(&self) -> u64 {
+        (self.changed.len() * size_of::<(RecordKey, V)>()) as u64
     }
 }
 

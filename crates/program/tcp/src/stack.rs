@@ -84,6 +84,10 @@ impl Saved for Stack {
         }
         Ok(stack)
     }
+
+    fn footprint(&self) -> u64 {
+        self.saved.footprint()
+    }
 }
 
 impl Stack {

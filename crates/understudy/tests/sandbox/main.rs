@@ -10,6 +10,7 @@ mod increments;
 mod pinning;
 mod programs;
 mod racing;
+mod restoring;
 mod servers;
 mod syscalls;
 
@@ -41,6 +42,7 @@ fn main() {
         increments::all(),
         pinning::all(),
         racing::all(),
+        restoring::all(),
         servers::all(),
         syscalls::all(),
     ];

@@ -184,6 +184,11 @@ impl RecordSource for Image {
     fn records(&self, kind: Kind) -> Box<dyn Iterator<Item = (RecordKey, &[u8])> + '_> {
         Box::new(self.contents.records.of_kind(kind))
     }
+
+    fn defer(&self, kind: Kind) -> (Vec<RecordKey>, Box<dyn state::Fetch>) {
+        let records = self.contents.records.shares_of_kind(kind);
+        (records.iter().map(|(key, _)| *key).collect(), Box::new(records))
+    }
 }
 
 /// Splits a buffer that belongs at `offset` by pages: the page, the offset in it, the part of the buffer.

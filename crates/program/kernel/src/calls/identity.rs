@@ -203,6 +203,7 @@ fn getgroups(cx: &mut Call, room: i32, to: UserPtr<u32>) -> Outcome {
 fn setgroups(cx: &mut Call, count: u32, from: UserPtr<u32>) -> Outcome {
     require(Group::is_free(cx), Errno::EPERM)?;
     require(count as usize <= MAX_GROUPS, Errno::EINVAL)?;
+    cx.require_memory(Errno::ENOMEM)?;
     let mut groups = cx.read_array(from, count as usize)?;
     groups.sort_unstable();
     cx.thread_mut().credentials.groups = groups;

@@ -61,6 +61,7 @@ fn msgsnd(cx: &mut Call, id: IpcId, from: UserPtr<i64>, len: usize, flags: u32) 
             .map(|queue| queue.bytes + queue.count * MESSAGE_OVERHEAD);
         cx.check_buffer_budget(loads.sum::<u64>() as usize).map_err(|_| Errno::ENOMEM)?;
     }
+    cx.require_memory(Errno::ENOMEM)?;
     let serial = cx.kernel.fresh_id();
     cx.kernel.system_v.messages.waiting.insert((id, serial), Message { kind, text });
     cx.kernel.system_v.messages.queues[id] =

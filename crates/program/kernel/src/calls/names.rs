@@ -15,7 +15,7 @@ calls![
 ];
 
 /// The most that one call lists, however large the program's buffer.
-const LONGEST_LISTING: usize = 1 << 20;
+const LONGEST_LISTING: usize = 32 << 10;
 
 fn mkdir(cx: &mut Call, path: GuestAddr, mode: u32) -> Outcome {
     mkdirat(cx, Fd::WORKING_DIRECTORY, path, mode)

@@ -182,8 +182,8 @@ fn describe_file_system(cx: &mut Call, node: Node, to: UserPtr<FileSystemStat>) 
         status.blocks = cx.host.machine().memory_limit / PAGE_SIZE;
         status.free_blocks = fs::free_space(cx) / PAGE_SIZE;
         status.available_blocks = status.free_blocks;
-        status.inodes = fs::most_inodes(cx);
-        status.free_inodes = status.inodes.saturating_sub(cx.kernel.fs.tree.population());
+        status.free_inodes = fs::free_inodes(cx);
+        status.inodes = status.free_inodes + cx.kernel.fs.tree.inode_count();
     }
     cx.write(to, &status)?;
     Ok(0)

@@ -69,7 +69,7 @@ fn sysinfo(cx: &mut Call, to: UserPtr<SystemInfo>) -> Outcome {
     let info = SystemInfo {
         uptime: (cx.now() - Moment(0)).as_secs() + 1,
         total_memory,
-        free_memory: total_memory.saturating_sub(cx.host.memory_used()),
+        free_memory: total_memory.saturating_sub(cx.memory_used()),
         threads: cx.kernel.tasks.threads.len() as u64,
         unit: 1,
         ..SystemInfo::default()

@@ -99,6 +99,7 @@ fn timer_create(cx: &mut Call, clock: i32, event: UserPtr<Event>, to: UserPtr<i3
     let clock = cx.clock(clock)?;
     let timers = &cx.kernel.signals.timers;
     require(timers.len() < MAX_TIMERS, Errno::EAGAIN)?;
+    cx.require_memory(Errno::EAGAIN)?;
     let id = timers
         .range((cx.pid, 0)..=(cx.pid, i32::MAX))
         .zip(0..)

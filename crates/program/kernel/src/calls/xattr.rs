@@ -1,7 +1,5 @@
 //! Extended attributes. They are kept, and mean nothing to the kernel: there are no access lists.
 
-use std::collections::BTreeMap;
-
 use abi::{Errno, GuestAddr};
 use linux_raw_sys::general::{
     AT_SYMLINK_NOFOLLOW, S_IFDIR, S_IFMT, S_IFREG, XATTR_CREATE, XATTR_REPLACE, XATTR_SIZE_MAX,
@@ -11,6 +9,7 @@ use super::attributes::change;
 use super::calls;
 use crate::call::{Call, Outcome, require};
 use crate::file::Fd;
+use crate::fs;
 use crate::fs::{Access, Identity, InodeId, NAME_MAX, Node};
 use crate::task::Powers;
 
@@ -29,7 +28,7 @@ calls![
     fremovexattr = remove::<ByDescriptor>,
 ];
 
-/// For all of a file's names and values, which are one record. About what ext4 allows.
+/// For all of a file's names and values, which are one row. About what ext4 allows.
 const ROOM_PER_FILE: usize = 4096;
 
 /// How a call's first argument names its file.
@@ -70,37 +69,34 @@ fn set<N: Naming>(
     require(flags & !(XATTR_CREATE | XATTR_REPLACE) == 0, Errno::EINVAL)?;
     require(size <= XATTR_SIZE_MAX as usize, Errno::E2BIG)?;
     let (id, name) = prepare::<N>(cx, file, name, Access::WRITE)?;
-    let mut attributes = attributes_of(cx, id);
+    let mut attributes = cx.kernel.fs.tree.attributes(id);
     let existed = attributes.insert(name, cx.read_array(value.cast(), size)?).is_some();
     require(!existed || flags & XATTR_CREATE == 0, Errno::EEXIST)?;
     require(existed || flags & XATTR_REPLACE == 0, Errno::ENODATA)?;
     let total: usize = attributes.iter().map(|(name, value)| name.len() + value.len()).sum();
-    require(total <= ROOM_PER_FILE, Errno::ENOSPC)?;
-    cx.kernel.fs.attributes.insert(id, attributes);
+    require(total <= ROOM_PER_FILE && fs::free_inodes(cx) > 0, Errno::ENOSPC)?;
+    cx.kernel.fs.tree.set_attributes(id, attributes);
     change(cx, Node::Inode(id), |_| ())
 }
 
 fn get<N: Naming>(cx: &mut Call, file: u64, name: GuestAddr, to: GuestAddr, size: usize) -> Outcome {
     let (id, name) = prepare::<N>(cx, file, name, Access::READ)?;
-    let value = attributes_of(cx, id).remove(&name).ok_or(Errno::ENODATA)?;
+    let value = cx.kernel.fs.tree.attributes(id).remove(&name).ok_or(Errno::ENODATA)?;
     answer(cx, &value, to, size)
 }
 
 fn list<N: Naming>(cx: &mut Call, file: u64, to: GuestAddr, size: usize) -> Outcome {
     let Node::Inode(id) = N::find(cx, file)? else { return Ok(0) };
     let names: Vec<u8> =
-        attributes_of(cx, id).into_keys().flat_map(|name| name.into_iter().chain([0])).collect();
+        cx.kernel.fs.tree.attributes(id).into_keys().flat_map(|name| name.into_iter().chain([0])).collect();
     answer(cx, &names, to, size)
 }
 
 fn remove<N: Naming>(cx: &mut Call, file: u64, name: GuestAddr) -> Outcome {
     let (id, name) = prepare::<N>(cx, file, name, Access::WRITE)?;
-    cx.kernel
-        .fs
-        .attributes
-        .get_mut(&id)
-        .and_then(|attributes| attributes.remove(&name))
-        .ok_or(Errno::ENODATA)?;
+    let mut attributes = cx.kernel.fs.tree.attributes(id);
+    attributes.remove(&name).ok_or(Errno::ENODATA)?;
+    cx.kernel.fs.tree.set_attributes(id, attributes);
     change(cx, Node::Inode(id), |_| ())
 }
 
@@ -126,10 +122,6 @@ fn prepare<N: Naming>(
         require(identity.has(Powers::SYS_ADMIN), refusal)?;
     }
     Ok((id, name))
-}
-
-fn attributes_of(cx: &Call, id: InodeId) -> BTreeMap<Vec<u8>, Vec<u8>> {
-    cx.kernel.fs.attributes.get(&id).cloned().unwrap_or_default()
 }
 
 /// A size of zero only asks for the length.

@@ -91,6 +91,7 @@ impl Call<'_> {
         let table = self.thread().files;
         let fd = self.kernel.files.descriptors.lowest_free(table, least);
         require(u64::from(fd) < self.limit(RLIMIT_NOFILE), Errno::EMFILE)?;
+        self.require_memory(Errno::ENOMEM)?;
         Ok(fd)
     }
 

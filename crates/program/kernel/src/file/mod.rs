@@ -200,7 +200,8 @@ impl Call<'_> {
 
     /// For objects that will become open files, of which there are `pending` already.
     pub fn check_room_for_file(&self, pending: usize) -> Result<(), Errno> {
-        require(self.kernel.files.open.len() + pending < MAX_OPEN_FILES, Errno::ENFILE)
+        require(self.kernel.files.open.len() + pending < MAX_OPEN_FILES, Errno::ENFILE)?;
+        self.require_memory(Errno::ENOMEM)
     }
 
     /// Pipes and unix sockets keep their bytes in the host's memory, so together they have a bound.

@@ -35,7 +35,7 @@ pub(crate) fn pause(cx: &mut Call, done: u64) -> Outcome {
 
 pub(crate) fn free_space(cx: &Call) -> u64 {
     let limit = cx.host.machine().memory_limit;
-    (limit - limit / RESERVED_SHARE).saturating_sub(cx.host.memory_used())
+    (limit - limit / RESERVED_SHARE).saturating_sub(cx.memory_used())
 }
 
 /// Fills `into` from a range within an open file.

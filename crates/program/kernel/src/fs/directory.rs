@@ -40,21 +40,26 @@ pub(crate) fn list(
         Node::Nameless(_) => return Err(Errno::ENOTDIR),
     };
     let kernel = &*cx.kernel;
-    let mut show = |at: u64, name: &[u8], node: Node| {
-        let Stat { inode, mode, .. } = node.stat(kernel);
-        at < position || take(Listed { name, inode, file_type: mode & S_IFMT, next: at + 1 })
+    let mut show = |at: u64, name: &[u8], (inode, file_type)| {
+        at < position || take(Listed { name, inode, file_type, next: at + 1 })
     };
-    let _finished = show(0, b".", directory)
-        && show(1, b"..", parent)
+    let identify = |node: Node| {
+        let Stat { inode, mode, .. } = node.stat(kernel);
+        (inode, mode & S_IFMT)
+    };
+    let _finished = show(0, b".", identify(directory))
+        && show(1, b"..", identify(parent))
         && match directory {
             Node::Inode(id) => {
                 let mut entries = kernel.fs.tree.entries_from(id, position);
-                entries.all(|(cookie, entry)| show(cookie, &entry.name, Node::Inode(entry.inode)))
+                entries
+                    .all(|(cookie, entry)| show(cookie, &entry.name, (entry.inode.0, entry.file_type.into())))
             }
             Node::Proc(node) => {
                 let mut children = node.children(cx).into_iter();
-                children
-                    .all(|child| show(FIRST_NAME + child.rank(), child.name().as_bytes(), Node::Proc(child)))
+                children.all(|child| {
+                    show(FIRST_NAME + child.rank(), child.name().as_bytes(), identify(Node::Proc(child)))
+                })
             }
             Node::Nameless(_) => true,
         };

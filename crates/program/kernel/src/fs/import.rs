@@ -11,7 +11,7 @@ use operations::{Change, Content, File, Listing, MAX_LISTED};
 use super::inode::Data;
 use super::tree::join;
 use super::{BaseEntry, BaseKind, Follow, Inode, InodeId, Kind, Node, Target, Walk};
-use super::{create, most_inodes, remove, report};
+use super::{create, free_inodes, remove, report};
 use crate::call::{Call, require};
 use crate::file::Fd;
 
@@ -213,7 +213,7 @@ fn read(cx: &mut Call, Listing { hash, size }: Listing) -> Result<Vec<Change>, S
     let mut bytes = vec![0; size.min(LARGEST_LISTING) as usize];
     cx.host.read_blob(hash, 0, &mut bytes).map_err(|errno| errno.to_string())?;
     let changes: Vec<Change> = postcard::from_bytes(&bytes).map_err(|_| "the list of files is damaged")?;
-    if cx.kernel.fs.tree.population() + changes.len() as u64 >= most_inodes(cx) {
+    if changes.len() as u64 >= free_inodes(cx) {
         return Err(format!("it has no room for {} more files: raise its limits", changes.len()));
     }
     Ok(changes)

@@ -87,7 +87,21 @@ pub(crate) enum Data {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Timestamp {
     pub seconds: i64,
+    #[serde(with = "fixed_length")]
     pub nanos: u32,
+}
+
+/// An inode whose record changed in length would have the rest of its bucket shipped with it.
+mod fixed_length {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(number: &u32, to: S) -> Result<S::Ok, S::Error> {
+        number.to_le_bytes().serialize(to)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<u32, D::Error> {
+        Deserialize::deserialize(from).map(u32::from_le_bytes)
+    }
 }
 
 impl From<Duration> for Timestamp {

@@ -128,6 +128,7 @@ impl Inotify {
     }
 
     pub fn add_watch(self, cx: &mut Call, inode: InodeId, mask: u32) -> Result<i32, Errno> {
+        cx.require_memory(Errno::ENOMEM)?;
         let watchers = &mut cx.kernel.fs.inotify;
         if let Some(watch) = watchers.watches.get_mut(&(inode, self)) {
             require(mask & IN_MASK_CREATE == 0, Errno::EEXIST)?;

@@ -25,9 +25,7 @@ mod terminals;
 mod tree;
 mod walk;
 
-use std::collections::BTreeMap;
-
-use state::Table;
+use state::{Table, Weighed};
 
 pub use self::base::{Base, BaseEntry, BaseKind, Blob};
 pub(crate) use self::contents::{CHUNK, STEP, allocate, copy_ahead, free_space, pause, resize, zero_range};
@@ -40,7 +38,7 @@ pub(crate) use self::import::{copy_in, rebase};
 pub(crate) use self::inode::{Inode, InodeId, Kind, Regular, Timestamp};
 pub(crate) use self::inotify::{Inotify, report};
 pub(crate) use self::locks::lock_whole_file;
-pub(crate) use self::names::{Renaming, create, find_socket, link, make_socket, most_inodes, remove, rename};
+pub(crate) use self::names::{Renaming, create, find_socket, free_inodes, link, make_socket, remove, rename};
 pub(crate) use self::node::Node;
 pub(crate) use self::open::{
     PathFile, is_running, open, open_executable, open_memory_file, wait_for_base_file,
@@ -59,12 +57,11 @@ state::saved! {
     #[derive(Default)]
     pub(crate) struct FileSystem {
         pub tree: tree::Tree,
-        pub attributes: Table<InodeId, BTreeMap<Vec<u8>, Vec<u8>>, 35>,
         contexts: Table<ContextId, context::Context, 36>,
         /// The inodes of open FIFOs and terminals, whose bodies know nothing of the file system.
         special_files: Table<FileId, InodeId, 37>,
         /// What each open file of `/proc` held when it was last read from its start.
-        snapshots: Table<FileId, Vec<u8>, 38>,
+        snapshots: Weighed<FileId, Vec<u8>, 38>,
         locks: locks::Locks,
         inotify: inotify::Watchers,
         /// What each open directory has asked of `F_NOTIFY`.

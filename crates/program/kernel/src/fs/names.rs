@@ -1,6 +1,6 @@
 //! Adding, removing and moving names, under Linux's rules.
 
-use abi::{Errno, PAGE_SIZE};
+use abi::Errno;
 use linux_raw_sys::general::*;
 
 use super::inotify::{report_entry, report_self};
@@ -140,13 +140,13 @@ pub(crate) fn find_socket(cx: &mut Call, path: &[u8]) -> Result<u64, Errno> {
     }
 }
 
-/// Inodes and names live in the host's memory, so each counts as a page of the service's limit.
-pub(crate) fn most_inodes(cx: &Call) -> u64 {
-    cx.host.machine().memory_limit / PAGE_SIZE
+/// Inodes and names are kept in memory, so the memory limit decides how many more there can be.
+pub(crate) fn free_inodes(cx: &Call) -> u64 {
+    cx.room_for_names() / super::tree::FILE_FOOTPRINT
 }
 
 fn require_room(cx: &Call) -> Result<(), Errno> {
-    require(cx.kernel.fs.tree.population() < most_inodes(cx), Errno::ENOSPC)
+    require(free_inodes(cx) > 0, Errno::ENOSPC)
 }
 
 /// A directory whose names the caller may change.

@@ -141,6 +141,5 @@ pub(super) fn free_if_unused(cx: &mut Call, id: InodeId) {
         cx.host.drop_object(object);
     }
     inotify::report_end(cx, id);
-    cx.kernel.fs.attributes.remove(&id);
-    cx.kernel.fs.tree.inodes.remove(&id);
+    cx.kernel.fs.tree.remove(id);
 }

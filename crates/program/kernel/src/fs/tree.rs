@@ -1,63 +1,137 @@
-//! Inodes and their names, each a record of its own, filled in from the base as they are needed.
+//! Inodes and their names, filled in from the base as they are needed.
 //!
 //! A directory of the base is read in full before any name is removed from it. After that the base
 //! is never asked about it again, so nothing has to record that a name is gone.
+//!
+//! A name's position in a listing, its *cookie*, comes from its hash. So one table serves both listing and
+//! looking up, and a restore has no index to build.
 
-use std::collections::HashMap;
+use std::hash::Hasher;
 use std::io;
 
 use abi::Errno;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use state::{Single, Table};
+use siphasher::sip::SipHasher13;
+use state::{Buckets, Single};
 
 use super::inode::Data;
 use super::{Base, Inode, InodeId, Kind};
 
-/// A newer entry has a lower cookie, so that a listing ends even while it is being added to.
-const FIRST_COOKIE: u64 = 1 << 62;
+/// Set in every cookie, which keeps them clear of the positions of `.` and `..`.
+const COOKIE_MARK: u64 = 1 << 62;
+/// Names with the same hash take the first free cookie among this many.
+const COOKIES_FOR_A_HASH: u64 = 256;
+
+/// What an inode and a name take of memory, with their shares of records, beyond the bytes of their strings.
+const INODE_FOOTPRINT: u64 = size_of::<(InodeId, Inode)>() as u64 + 96;
+const NAME_FOOTPRINT: u64 = 160;
+pub(super) const FILE_FOOTPRINT: u64 = INODE_FOOTPRINT + NAME_FOOTPRINT;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Entry {
     pub name: Vec<u8>,
     pub inode: InodeId,
+    /// The `S_IF*` bits, so that a listing fetches no inodes.
+    pub file_type: u16,
 }
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Totals {
+    last_inode: u64,
+    inodes: u64,
+    footprint: u64,
+}
+
+pub(crate) type Attributes = std::collections::BTreeMap<Vec<u8>, Vec<u8>>;
 
 state::saved! {
     #[derive(Default)]
     pub(crate) struct Tree {
-        pub inodes: Table<InodeId, Inode, 32>,
-        /// By directory and cookie, which is the entry's position in a listing.
-        entries: Table<(InodeId, u64), Entry, 33>,
-        last_number: Single<u64, 34>,
-    }
-    derived {
-        cookies: FxHashMap<InodeId, HashMap<Vec<u8>, u64>>,
+        pub inodes: Buckets<InodeId, Inode, 32>,
+        /// By directory and cookie.
+        entries: Buckets<(InodeId, u64), Entry, 33>,
+        attributes: Buckets<InodeId, Attributes, 35>,
+        totals: Single<Totals, 34>,
+        /// Clients often choose names, and must not be able to choose ones that collide.
+        pub hash_key: Single<[u8; 16], 63>,
     }
 }
 
+fn inode_footprint(inode: &Inode) -> u64 {
+    INODE_FOOTPRINT + if let Kind::Symlink(target) = &inode.kind { 2 * target.len() as u64 } else { 0 }
+}
+
+/// A name is in its entry, in the inode that remembers it, and in the records of both.
+fn name_footprint(name: &[u8]) -> u64 {
+    NAME_FOOTPRINT + 4 * name.len() as u64
+}
+
+fn attributes_footprint(attributes: &Attributes) -> u64 {
+    const MAP: usize = 640;
+    const EACH: usize = 128;
+    let bytes = attributes.iter().map(|(name, value)| EACH + 2 * (name.len() + value.len()));
+    (MAP + bytes.sum::<usize>()) as u64
+}
+
 impl Tree {
-    pub fn rebuild_index(&mut self) {
-        for (&(directory, cookie), entry) in self.entries.iter() {
-            self.cookies.entry(directory).or_default().insert(entry.name.clone(), cookie);
-        }
+    pub fn inode_count(&self) -> u64 {
+        self.totals.inodes
     }
 
-    /// The inodes or the names, whichever there are more of.
-    pub fn population(&self) -> u64 {
-        self.inodes.len().max(self.entries.len()) as u64
+    /// The memory that all rows would take, were they all loaded.
+    pub fn full_footprint(&self) -> u64 {
+        self.totals.footprint
     }
 
     pub(super) fn add(&mut self, inode: Inode) -> InodeId {
-        let id = InodeId(self.fresh_number());
+        let totals = &mut *self.totals;
+        totals.last_inode += 1;
+        totals.inodes += 1;
+        totals.footprint += inode_footprint(&inode);
+        let id = InodeId(totals.last_inode);
         self.inodes.insert(id, inode);
         id
     }
 
+    /// Forgets an inode that has no names.
+    pub(super) fn remove(&mut self, id: InodeId) {
+        self.set_attributes(id, Attributes::new());
+        if let Some(inode) = self.inodes.remove(&id) {
+            self.totals.inodes -= 1;
+            self.totals.footprint -= inode_footprint(&inode);
+        }
+    }
+
+    /// An inode's extended attributes.
+    pub fn attributes(&self, id: InodeId) -> Attributes {
+        self.attributes.get(&id).cloned().unwrap_or_default()
+    }
+
+    pub fn set_attributes(&mut self, id: InodeId, attributes: Attributes) {
+        let old = if attributes.is_empty() {
+            self.attributes.remove(&id)
+        } else {
+            self.totals.footprint += attributes_footprint(&attributes);
+            self.attributes.insert(id, attributes)
+        };
+        old.inspect(|old| self.totals.footprint -= attributes_footprint(old));
+    }
+
+    fn first_cookie(&self, name: &[u8]) -> u64 {
+        let mut hasher = SipHasher13::new_with_key(&self.hash_key);
+        hasher.write(name);
+        COOKIE_MARK | ((hasher.finish() % (COOKIE_MARK / 2)) & !(COOKIES_FOR_A_HASH - 1))
+    }
+
+    fn find(&self, directory: InodeId, name: &[u8]) -> Option<((InodeId, u64), &Entry)> {
+        let first = self.first_cookie(name);
+        let mut alike = self.entries.between((directory, first), (directory, first + COOKIES_FOR_A_HASH - 1));
+        alike.find(|(_, entry)| entry.name == name)
+    }
+
     /// What a name leads to, among the entries that are already in the tree.
     pub(super) fn known_child(&self, directory: InodeId, name: &[u8]) -> Option<InodeId> {
-        let cookie = *self.cookies.get(&directory)?.get(name)?;
-        Some(self.entries[(directory, cookie)].inode)
+        self.find(directory, name).map(|(_, entry)| entry.inode)
     }
 
     pub(super) fn child(
@@ -79,7 +153,7 @@ impl Tree {
     pub(super) fn complete(&mut self, base: &mut dyn Base, directory: InodeId) -> Result<(), Errno> {
         let Kind::Directory { origin: Some(origin) } = &self.inodes[directory].kind else { return Ok(()) };
         let origin = origin.clone();
-        for (name, entry) in base.list(&origin).map_err(base_failure)?.into_iter().rev() {
+        for (name, entry) in base.list(&origin).map_err(base_failure)? {
             if self.known_child(directory, &name).is_none() {
                 self.add_named(directory, &name, Inode::from_base(join(&origin, &name), entry));
             }
@@ -108,8 +182,8 @@ impl Tree {
         cookie: u64,
     ) -> impl Iterator<Item = (u64, &Entry)> {
         self.entries
-            .range((directory, cookie)..=(directory, u64::MAX))
-            .map(|(&(_, cookie), entry)| (cookie, entry))
+            .between((directory, cookie), (directory, u64::MAX))
+            .map(|((_, cookie), entry)| (cookie, entry))
     }
 
     pub(super) fn add_named(&mut self, directory: InodeId, name: &[u8], inode: Inode) -> InodeId {
@@ -120,9 +194,13 @@ impl Tree {
 
     /// Gives an inode a name that is free.
     pub(super) fn attach(&mut self, directory: InodeId, name: &[u8], id: InodeId) {
-        let cookie = FIRST_COOKIE - self.fresh_number();
-        self.entries.insert((directory, cookie), Entry { name: name.to_vec(), inode: id });
-        self.cookies.entry(directory).or_default().insert(name.to_vec(), cookie);
+        let mut cookie = self.first_cookie(name);
+        while self.entries.contains_key(&(directory, cookie)) {
+            cookie += 1;
+        }
+        let file_type = self.inodes[id].kind.file_type() as u16;
+        self.entries.insert((directory, cookie), Entry { name: name.to_vec(), inode: id, file_type });
+        self.totals.footprint += name_footprint(name);
         self.remember_name(id, directory, name);
         self.count_link(directory, id, 1);
     }
@@ -136,12 +214,9 @@ impl Tree {
 
     /// Takes a name from a complete directory. The inode stays, even with no links.
     pub(super) fn detach(&mut self, directory: InodeId, name: &[u8]) {
-        let Some(names) = self.cookies.get_mut(&directory) else { return };
-        let Some(cookie) = names.remove(name) else { return };
-        if names.is_empty() {
-            self.cookies.remove(&directory);
-        }
-        if let Some(entry) = self.entries.remove(&(directory, cookie)) {
+        let key = self.find(directory, name).map(|(key, _)| key);
+        if let Some(entry) = key.and_then(|key| self.entries.remove(&key)) {
+            self.totals.footprint -= name_footprint(name);
             self.count_link(directory, entry.inode, -1);
         }
     }
@@ -176,11 +251,6 @@ impl Tree {
             push_name(&mut path, &self.inodes[id].name);
             path
         })
-    }
-
-    fn fresh_number(&mut self) -> u64 {
-        *self.last_number += 1;
-        *self.last_number
     }
 }
 

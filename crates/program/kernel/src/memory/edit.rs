@@ -110,7 +110,8 @@ impl Call<'_> {
     }
 
     pub fn check_area_count(&self) -> Result<(), Errno> {
-        require(self.kernel.memory.spaces[self.space].areas < MAX_AREAS, Errno::ENOMEM)
+        require(self.kernel.memory.spaces[self.space].areas < MAX_AREAS, Errno::ENOMEM)?;
+        self.require_memory(Errno::ENOMEM)
     }
 
     /// Maps an area in place of whatever is there.

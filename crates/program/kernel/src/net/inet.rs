@@ -47,6 +47,7 @@ impl Inet {
             Kind::SequencedPacket => return Err(Errno::ESOCKTNOSUPPORT),
         };
         require(protocol == 0 || protocol == socket.family_and_protocol().1, Errno::EPROTONOSUPPORT)?;
+        kernel.net.open_sockets += 1;
         Ok(Inet { id: kernel.net.stack.open(socket.protocol, family), ..socket })
     }
 
@@ -171,6 +172,7 @@ impl Transport for Inet {
     fn accept(&self, cx: &mut Call) -> Outcome<(Socket, Name)> {
         let accepted = cx.kernel.with_stack(|stack| stack.accept(self.id));
         let (id, peer) = accepted.map_err(|error| self.stop(error, Ready::READ))?;
+        cx.kernel.net.open_sockets += 1;
         Ok((Socket::Inet(Inet { id, ..*self }), inet_address::to_name(peer)))
     }
 
@@ -229,6 +231,7 @@ impl Transport for Inet {
         if cx.kernel.net.stack.info(self.id).state == tcp::State::Listen {
             cx.kernel.operator.note_listener_change();
         }
+        cx.kernel.net.open_sockets -= 1;
         cx.kernel.with_stack(|stack| stack.close(now, self.id));
     }
 }

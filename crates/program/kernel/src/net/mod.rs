@@ -28,7 +28,7 @@ pub(crate) use self::netlink::Netlink;
 pub(crate) use self::socket::{OpenSocket, Socket};
 pub(crate) use self::transport::{Envelope, Flags, Kind, Name, Received};
 pub(crate) use self::unix::{Unix, open_system_log};
-use crate::file::FileId;
+use crate::file::{Body, FileId, OpenFile};
 use crate::wait::Channel;
 use crate::{Host, Kernel, Launch};
 
@@ -46,6 +46,8 @@ state::saved! {
         /// Where bytes stop between the program and the stack.
         scratch: Vec<u8>,
         transfers: u64,
+        /// How many of the stack's sockets the program has open.
+        open_sockets: u64,
     }
 }
 
@@ -59,11 +61,20 @@ impl Network {
             netlink_ports: Table::default(),
             scratch: Vec::new(),
             transfers: 0,
+            open_sockets: 0,
         }
     }
 
-    pub fn rebuild_index(&mut self) {
+    pub fn rebuild_index(&mut self, files: &crate::file::Files) {
         self.unix.rebuild_index();
+        let is_inet = |file: &&OpenFile| matches!(file.body, Body::Socket(Socket::Inet(_)));
+        self.open_sockets = files.open.values().filter(is_inet).count() as u64;
+    }
+
+    /// The program's part of the stack's memory: each of its sockets as if connected, without what is queued.
+    pub fn open_sockets_footprint(&self) -> u64 {
+        const CONNECTED_SOCKET: u64 = 1536;
+        self.open_sockets * CONNECTED_SOCKET
     }
 
     /// The bytes that wait in unix and netlink sockets.

@@ -1,7 +1,7 @@
 //! Message queues. Each message is a record of its own.
 
 use serde::{Deserialize, Serialize};
-use state::Table;
+use state::{Table, Weighed, Weight};
 
 use super::IpcId;
 use crate::Pid;
@@ -27,11 +27,17 @@ pub(crate) struct Message {
     pub text: Vec<u8>,
 }
 
+impl Weight for Message {
+    fn weight(&self) -> usize {
+        self.text.len()
+    }
+}
+
 state::saved! {
     #[derive(Default)]
     pub(crate) struct Messages {
         pub queues: Table<IpcId, Queue, 28>,
         /// In the order in which they were sent.
-        pub waiting: Table<(IpcId, u64), Message, 29>,
+        pub waiting: Weighed<(IpcId, u64), Message, 29>,
     }
 }

@@ -110,6 +110,7 @@ impl Call<'_> {
     }
 
     pub fn create_resource(&mut self, family: Family, key: i32, flags: u32) -> Result<IpcId, Errno> {
+        self.require_memory(Errno::ENOMEM)?;
         let id = IpcId(self.kernel.system_v.last_id.checked_add(1).ok_or(Errno::ENOSPC)?);
         *self.kernel.system_v.last_id = id.0;
         let (uid, gid) = (self.credentials().user.effective, self.credentials().group.effective);

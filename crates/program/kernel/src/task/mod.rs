@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use abi::{Errno, GuestAddr, Registers, SigSet, SigStack, Signal};
 use serde::{Deserialize, Serialize};
-use state::{Moment, Single, Table};
+use state::{Moment, Single, Table, Weighed, Weight};
 
 pub(crate) use self::capabilities::{Capabilities, Powers};
 pub(crate) use self::credentials::{Credentials, Ids};
@@ -68,6 +68,12 @@ pub(crate) struct Thread {
     pub shunned_cpus: u64,
 }
 
+impl Weight for Thread {
+    fn weight(&self) -> usize {
+        self.credentials.groups.weight()
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Process {
     pub parent: Pid,
@@ -113,7 +119,7 @@ pub enum ExitStatus {
 state::saved! {
     #[derive(Default)]
     pub(crate) struct Tasks {
-        pub threads: Table<Tid, Thread, 9>,
+        pub threads: Weighed<Tid, Thread, 9>,
         pub registers: Table<Tid, Registers, 10>,
         pub run_time: Table<Tid, Duration, 11>,
         pub processes: Table<Pid, Process, 12>,

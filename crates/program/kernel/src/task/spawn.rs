@@ -148,6 +148,7 @@ impl Call<'_> {
     fn check_room_for(&self, how: &Spawn) -> Result<(), Errno> {
         let tasks = &self.kernel.tasks;
         require(tasks.threads.len() < MAX_THREADS, Errno::EAGAIN)?;
+        self.require_memory(Errno::ENOMEM)?;
         if !self.credentials().has(Powers::SYS_RESOURCE)
             && tasks.threads.len() as u64 >= self.limit(RLIMIT_NPROC)
         {

@@ -131,7 +131,13 @@ impl Run {
         let mark = self.kernel.transmit(self.host.now, &mut |_| {});
         self.kernel.released(mark, self.host.now);
         self.kernel.save_changes(&mut self.records);
+        let page_limit = self.kernel.page_limit(u64::MAX);
         self.kernel = Kernel::restore(&self.records).expect("what was saved loads");
+        assert_eq!(
+            self.kernel.page_limit(u64::MAX),
+            page_limit,
+            "a restore changed what the objects count for"
+        );
         self.host.running.clear();
     }
 }

@@ -112,7 +112,7 @@ impl Host {
 
     /// While the service is past its memory limit: the space that has done most to take it there.
     pub fn take_greediest(&mut self) -> Option<SpaceId> {
-        if self.image.touched_bytes() <= self.machine.memory_limit {
+        if self.image.touched_bytes() <= self.page_limit {
             self.over_limit.clear();
         }
         let (&space, _) = self.over_limit.iter().max_by_key(|(_, charged)| **charged)?;
@@ -173,7 +173,7 @@ impl Host {
         }
         self.paging.drafts.buffer = buffer;
         // A page that was only read before, or that a relative shares, is charged no earlier than this.
-        if self.image.touched_bytes() > charged.max(self.machine.memory_limit) {
+        if self.image.touched_bytes() > charged.max(self.page_limit) {
             *self.over_limit.entry(space).or_default() += self.image.touched_bytes() - charged;
         }
         Ok(())

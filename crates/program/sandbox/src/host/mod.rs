@@ -80,6 +80,8 @@ pub(crate) struct Host {
     now: Moment,
     pub records: Records,
     pub machine: Machine,
+    /// What the kernel last said that the image's pages may take.
+    pub page_limit: u64,
     pub base: BaseFiles,
     pub paging: Paging,
     spaces: FxHashMap<SpaceId, Space>,
@@ -116,6 +118,7 @@ impl Host {
             clock,
             now: clock.now(),
             records,
+            page_limit: machine.memory_limit,
             machine,
             base: BaseFiles::new(&setup.program, setup.blobs.clone()),
             paging: Paging::default(),

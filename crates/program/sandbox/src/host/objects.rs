@@ -87,7 +87,7 @@ impl Objects for Host {
 impl Host {
     /// Whether writing these bytes keeps the service within its memory limit.
     pub(super) fn check_room(&self, object: ObjectId, bytes: Range<u64>) -> Result<(), OutOfMemory> {
-        let room = self.machine.memory_limit.saturating_sub(self.image.touched_bytes());
+        let room = self.page_limit.saturating_sub(self.image.touched_bytes());
         let surely_fits = (bytes.end - bytes.start) + 2 * PAGE <= room;
         if surely_fits || self.image.growth_from_writing(object, bytes) <= room {
             Ok(())

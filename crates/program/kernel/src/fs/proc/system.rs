@@ -149,7 +149,7 @@ fn running_threads(cx: &Call) -> usize {
 }
 
 fn meminfo(cx: &mut Call) -> String {
-    let (total, used) = (cx.host.machine().memory_limit, cx.host.memory_used());
+    let (total, used) = (cx.host.machine().memory_limit, cx.memory_used());
     let free = total.saturating_sub(used);
     let rows = [
         ("MemTotal:", total),
