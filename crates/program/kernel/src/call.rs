@@ -20,6 +20,8 @@ pub(crate) struct Call<'a> {
     pub pid: Pid,
     pub space: SpaceId,
     pub progress: Progress,
+    /// What this attempt has used of its [turn](crate::turn).
+    pub work: u64,
 }
 
 /// What a call remembers from before it blocked. All else it works out again.
@@ -43,6 +45,8 @@ pub(crate) type Outcome<T = u64> = Result<T, Stop>;
 pub(crate) enum Stop {
     Fail(Errno),
     Block(Wait),
+    /// It has had its [turn](crate::turn), and has more to do.
+    Pause,
     /// The thread has ended, or has become another program and is ready to run as that.
     Diverted,
 }
@@ -73,7 +77,7 @@ pub(crate) use guest;
 impl<'a> Call<'a> {
     pub fn new(kernel: &'a mut Kernel, host: &'a mut dyn Host, tid: Tid) -> Self {
         let Thread { pid, space, .. } = kernel.tasks.threads[tid];
-        Call { kernel, host, tid, pid, space, progress: Progress::default() }
+        Call { kernel, host, tid, pid, space, progress: Progress::default(), work: 0 }
     }
 
     pub fn thread(&self) -> &Thread {

@@ -20,6 +20,7 @@ use crate::Kernel;
 use crate::call::{Call, require};
 use crate::file::{Body, Fd, FileId, FileOps, OpenFile, Ready};
 use crate::task::Tid;
+use crate::turn::{TURN, cost};
 use crate::wait::Channel;
 
 /// Like `fs.epoll.max_user_watches`.
@@ -219,7 +220,7 @@ impl Epoll {
         self.find(kernel, file, fd).map(|id| kernel.epolls.remove(id))
     }
 
-    /// Gives the program up to `most` events, and returns how many.
+    /// Gives the program up to `most` events, and returns how many. It looks no further than a turn allows.
     pub fn report(self, cx: &mut Call, to: UserPtr<Event>, most: usize) -> Result<usize, Errno> {
         let epolls = &cx.kernel.epolls;
         let turn = (self, epolls.turns.get(&self).copied().unwrap_or(0));
@@ -229,9 +230,12 @@ impl Epoll {
         let mut events = SmallVec::<[(u64, Event); 32]>::new();
         let mut spent = SmallVec::<[InterestId; 32]>::new();
         let mut fired = SmallVec::<[InterestId; 4]>::new();
+        let mut work = 0;
         while events.len() < most
+            && work < TURN
             && let Some((&id, &place)) = in_turn.next()
         {
+            work += 2 * cost::POLL;
             let interest = &epolls.interests[id];
             let ready = interest.ready_events(cx.kernel, cx.tid);
             if ready != 0 {
@@ -243,6 +247,7 @@ impl Epoll {
             }
         }
         let left_out = in_turn.next().map(|(id, _)| *id);
+        cx.spend(work);
         events.sort_by_key(|(place, _)| *place);
         let events: SmallVec<[Event; 32]> = events.into_iter().map(|(_, event)| event).collect();
 

@@ -31,6 +31,7 @@ mod signal;
 mod system_v;
 mod task;
 mod terminal;
+mod turn;
 mod wait;
 
 use state::{LoadError, Moment, RecordSource, Saved, Single};

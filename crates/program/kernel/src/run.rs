@@ -194,6 +194,7 @@ impl Call<'_> {
             Ok(value) => self.finish(Ok(value)),
             Err(Stop::Fail(errno)) => self.finish(Err(errno)),
             Err(Stop::Block(wait)) => self.block(wait),
+            Err(Stop::Pause) => self.block(self.next_turn()),
             Err(Stop::Diverted) => Next::Leave,
         }
     }

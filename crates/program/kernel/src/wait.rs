@@ -45,6 +45,8 @@ pub(crate) enum Channel {
     /// semaphore of a set, or as receiving from a POSIX message queue.
     Semaphore(crate::system_v::IpcId, u16),
     Receiving(crate::posix_queue::QueueId),
+    /// Any notification, for a call with more channels than it could join in a turn.
+    Everything,
 }
 
 /// What a signal handler does to a blocked call. See signal(7).
@@ -119,6 +121,8 @@ state::saved! {
     derived {
         lines: BTreeMap<(Channel, u64), (Tid, u32)>,
         last_ticket: u64,
+        /// The threads that [watch everything](Waits::watch_everything), and have had no news since.
+        watchful: Vec<Tid>,
     }
 }
 
@@ -129,6 +133,19 @@ impl Waits {
             self.last_ticket = self.last_ticket.max(ticket);
             join_lines(&mut self.lines, tid, ticket, &call.channels);
         }
+        self.watchful = self.waiters(Channel::Everything, u32::MAX).collect();
+    }
+
+    /// Begins a look over many files. If it [saw nothing](Waits::saw_nothing) by its end, the thread can
+    /// wait on [`Channel::Everything`], and miss no change.
+    pub fn watch_everything(&mut self, tid: Tid) {
+        if !self.saw_nothing(tid) {
+            self.watchful.push(tid);
+        }
+    }
+
+    pub fn saw_nothing(&self, tid: Tid) -> bool {
+        self.watchful.contains(&tid)
     }
 
     pub fn is_asleep(&self, tid: Tid) -> bool {
@@ -192,6 +209,10 @@ impl Kernel {
         let waiters: SmallVec<[Tid; 4]> = self.waits.waiters(channel, events.bits()).collect();
         for tid in waiters {
             self.wake(tid, true);
+        }
+        if !self.waits.watchful.is_empty() {
+            self.waits.watchful.clear();
+            self.notify(Channel::Everything, Ready::READ);
         }
         self.signal_owners(channel, events);
         for epoll in self.epolls.note(channel, events) {

@@ -6,7 +6,6 @@ use zerocopy::IntoBytes;
 use super::{calls, descriptor, storage};
 use crate::call::{Call, Outcome, Stop, fail, require};
 use crate::file::{Body, Buffer, Fd, Ready, Transfer};
-use crate::fs;
 use crate::memory::aio::{Completion, Context};
 use crate::memory::{Area, Placement};
 use crate::wait::{Channel, OnSignal, Wait};
@@ -65,14 +64,13 @@ fn io_destroy(cx: &mut Call, name: GuestAddr) -> Outcome {
 fn io_submit(cx: &mut Call, name: GuestAddr, count: i64, requests: UserPtr<GuestAddr>) -> Outcome {
     require(count >= 0, Errno::EINVAL)?;
     context(cx, name)?;
-    let mut moved = 0;
     while cx.progress.note < count as u64 {
-        if moved >= fs::STEP {
-            return fs::pause(cx, 0);
+        if cx.is_turn_over() {
+            return cx.pause(0);
         }
         match submit(cx, name, requests.at(cx.progress.note as usize)) {
             Ok(bytes) => {
-                moved += bytes;
+                cx.spend(bytes + crate::turn::cost::TRANSFER);
                 (cx.progress.note, cx.progress.done) = (cx.progress.note + 1, 0);
             }
             Err(Stop::Fail(_)) if cx.progress.note > 0 => break,

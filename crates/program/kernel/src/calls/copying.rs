@@ -5,12 +5,14 @@ use abi::{Errno, UserPtr};
 use super::calls;
 use crate::call::{Call, Outcome, Stop, fail, require};
 use crate::file::{Body, Buffer, Fd, OpenFile, OpenFlags, Ready, Transfer};
-use crate::fs::{self, CHUNK, STEP};
+use crate::fs::{CHUNK, STEP};
 use crate::wait::Wait;
 
 calls![sendfile, copy_file_range];
 
 const LONGEST_COPY: u64 = 0x7fff_f000;
+/// A read and a write, and clearing the room for them however little they move.
+const CHUNK_COST: u64 = 4 * crate::turn::cost::TRANSFER;
 
 /// One end of a copy. Its offset is kept in the program's memory, or else is the file's position.
 #[derive(Clone, Copy)]
@@ -73,11 +75,11 @@ pub(super) fn source_and_sink(cx: &Call, from: Fd, to: Fd) -> Result<(OpenFile, 
 }
 
 fn copy(cx: &mut Call, from: End, to: End, count: u64) -> Outcome {
-    let (count, pause_at) = (count.min(LONGEST_COPY), cx.progress.done + STEP);
+    let count = count.min(LONGEST_COPY);
     let sink = cx.file(to.fd)?;
     while cx.progress.done < count {
-        if cx.progress.done >= pause_at {
-            return fs::pause(cx, cx.progress.done);
+        if cx.is_turn_over() {
+            return cx.pause(cx.progress.done);
         }
         // The read and the write are calls of their own, with no progress yet.
         let progress = std::mem::take(&mut cx.progress);
@@ -85,7 +87,11 @@ fn copy(cx: &mut Call, from: End, to: End, count: u64) -> Outcome {
         cx.progress = progress;
         match (outcome, sink.body.channel(cx.kernel, cx.tid)) {
             (Ok(0), _) => break,
-            (Ok(moved), _) => cx.progress.done += moved,
+            (Ok(moved), _) => {
+                cx.progress.done += moved;
+                cx.spend(moved + CHUNK_COST);
+            }
+            (Err(Stop::Pause), _) => return Err(Stop::Pause),
             (Err(Stop::Fail(Errno::EAGAIN)), Some(channel)) if !sink.is_nonblocking() => {
                 return Wait::default().or(channel, Ready::WRITE).block();
             }

@@ -120,10 +120,9 @@ fn close_range(cx: &mut Call, first: u32, last: u32, flags: u32) -> Outcome {
         cx.unshare_table();
     }
     let [first, last] = [first, last].map(|fd| Fd(fd.try_into().unwrap_or(i32::MAX)));
-    for (fd, _) in cx.descriptors(first..=last) {
-        if flags & ONLY_ON_EXEC != 0 { cx.set_close_on_exec(fd, true)? } else { cx.close(fd)? }
-    }
-    Ok(0)
+    cx.each_descriptor_in_turns(first..=last, |cx, fd| {
+        if flags & ONLY_ON_EXEC != 0 { cx.set_close_on_exec(fd, true) } else { cx.close(fd) }
+    })
 }
 
 fn dup(cx: &mut Call, fd: Fd) -> Outcome {

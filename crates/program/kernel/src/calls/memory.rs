@@ -268,7 +268,11 @@ fn mincore(cx: &mut Call, addr: GuestAddr, len: u64, residency: GuestAddr) -> Ou
     let range = page_range(addr, len)?;
     mapped(cx, &range)?;
     let pages = (range.end - range.start) / PAGE_SIZE;
-    for done in (0..pages).step_by(STEP as usize) {
+    for done in (cx.progress.done..pages).step_by(STEP as usize) {
+        if cx.is_turn_over() {
+            return cx.pause(done);
+        }
+        cx.spend(STEP);
         cx.write_bytes(residency + done, &[1; STEP as usize][..(pages - done).min(STEP) as usize])?;
     }
     Ok(0)

@@ -164,15 +164,20 @@ fn each_message(
     transfer: impl Fn(&mut Call, UserPtr<Header>) -> Outcome<(u64, bool)>,
 ) -> Outcome {
     while cx.progress.note < count.min(MAX_PIECES).into() {
+        if cx.is_turn_over() {
+            return cx.pause(0);
+        }
         let entry = batch.at(cx.progress.note as usize).addr;
         let (length, go_on) = match transfer(cx, entry.cast()) {
             Ok(finished) => finished,
+            Err(Stop::Pause) => return Err(Stop::Pause),
             Err(stop @ Stop::Block(_)) if !cx.is_interrupted() => return Err(stop),
             Err(_) if cx.progress.done > 0 => (cx.progress.done, false),
             Err(_) if cx.progress.note > 0 => break,
             Err(stop) => return Err(stop),
         };
         cx.write((entry + offset_of!(BatchEntry, transferred) as u64).cast(), &(length as u32))?;
+        cx.spend(length + crate::turn::cost::TRANSFER);
         cx.progress.note += 1;
         cx.progress.done = 0;
         if !go_on {

@@ -12,7 +12,7 @@ use crate::pipe::Pipe;
 calls![pipe, pipe2: "no packet mode (O_DIRECT)", splice, tee, vmsplice];
 
 /// The most that one call moves.
-const STEP: usize = 256 << 10;
+const STEP: usize = crate::turn::TURN as usize;
 
 fn pipe(cx: &mut Call, ends: UserPtr<[i32; 2]>) -> Outcome {
     pipe2(cx, ends, OpenFlags::empty())

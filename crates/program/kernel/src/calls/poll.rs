@@ -8,15 +8,20 @@ use state::Moment;
 use zerocopy::{Immutable, IntoBytes};
 
 use super::calls;
+use crate::call::Stop;
 use crate::call::{Call, Outcome, fail, require};
 use crate::epoll::{Epoll, Event};
 use crate::file::{Body, Fd, OpenFlags, Ready};
+use crate::turn::{TURN, cost};
+use crate::wait::Channel;
 use crate::wait::{OnSignal, Wait};
 
 calls![
     poll, ppoll, select, pselect6, epoll_create, epoll_create1, epoll_wait, epoll_pwait, epoll_pwait2,
     epoll_ctl: "EPOLLEXCLUSIVE wakes every epoll",
 ];
+
+const POLLS_IN_A_TURN: usize = (TURN / cost::POLL) as usize;
 
 abi::user_struct! {
     /// `struct pollfd`.
@@ -72,7 +77,8 @@ fn leave_time<T: From<Duration> + IntoBytes + Immutable>(
     to: UserPtr<T>,
     outcome: Outcome,
 ) -> Outcome {
-    if let Some(deadline) = cx.progress.deadline.filter(|_| outcome.is_ok() || cx.is_interrupted()) {
+    let ends = outcome.is_ok() || cx.is_interrupted() && !matches!(outcome, Err(Stop::Pause));
+    if let Some(deadline) = cx.progress.deadline.filter(|_| ends) {
         let _ = cx.write(to, &T::from(deadline - cx.now()));
     }
     outcome
@@ -98,8 +104,37 @@ fn ppoll(
 
 fn poll_list(cx: &mut Call, list: UserPtr<Polled>, count: u32, timeout: Option<Duration>) -> Outcome {
     require(u64::from(count) <= cx.limit(RLIMIT_NOFILE), Errno::EINVAL)?;
-    let mut survey = Survey::new(cx, timeout);
-    let mut entries = cx.read_array(list, count as usize)?;
+    let (mut survey, count) = (Survey::new(cx, timeout), count as usize);
+    if count <= POLLS_IN_A_TURN {
+        let found = poll_piece(cx, &mut survey, list, count)?;
+        return survey.conclude(cx, found);
+    }
+    // The call's progress is the entries that this pass has looked at, and its note those that were ready.
+    let start = cx.progress.done as usize;
+    if start == 0 {
+        cx.kernel.waits.watch_everything(cx.tid);
+    }
+    let end = count.min(start + POLLS_IN_A_TURN);
+    cx.progress.note += poll_piece(cx, &mut survey, list.at(start), end - start)? as u64;
+    if end < count {
+        return cx.pause(end as u64);
+    }
+    cx.progress.done = 0;
+    survey.wait = Wait::on(Channel::Everything);
+    match survey.conclude(cx, cx.progress.note as usize) {
+        Err(Stop::Block(_)) if !cx.kernel.waits.saw_nothing(cx.tid) && !cx.is_interrupted() => cx.pause(0),
+        outcome => outcome,
+    }
+}
+
+/// Returns how many are ready.
+fn poll_piece(
+    cx: &mut Call,
+    survey: &mut Survey,
+    list: UserPtr<Polled>,
+    count: usize,
+) -> Result<usize, Errno> {
+    let mut entries = cx.read_array(list, count)?;
     let mut changed = false;
     for entry in &mut entries {
         let wanted = Ready::from_bits_retain(entry.wanted.into()) | Ready::ERROR | Ready::HANG_UP;
@@ -112,7 +147,7 @@ fn poll_list(cx: &mut Call, list: UserPtr<Polled>, count: u32, timeout: Option<D
     if changed {
         cx.write_bytes(list.addr, entries.as_bytes())?;
     }
-    survey.conclude(cx, entries.iter().filter(|entry| entry.found != 0).count())
+    Ok(entries.iter().filter(|entry| entry.found != 0).count())
 }
 
 fn select(
@@ -249,6 +284,10 @@ fn await_events(
     require((1..=i32::MAX / size_of::<Event>() as i32).contains(&most), Errno::EINVAL)?;
     let Body::Epoll(epoll) = file.body else { return fail(Errno::EINVAL) };
     match epoll.report(cx, to, most as usize)? {
+        0 if cx.is_turn_over() => {
+            timeout.inspect(|&timeout| _ = cx.deadline_after(timeout));
+            cx.pause(0)
+        }
         0 => Survey { wait: Wait::on(epoll.changes()), ..Survey::new(cx, timeout) }.conclude(cx, 0),
         count => Ok(count as u64),
     }

@@ -7,8 +7,10 @@ use zerocopy::IntoBytes;
 use super::calls;
 use crate::call::{Call, Outcome, Stop, require};
 use crate::exec::Program;
+use crate::file::Descriptors;
 use crate::file::{Body, Fd, OpenFlags};
 use crate::task::{Life, ProcessFile, Spawn};
+use crate::turn::{TURN, cost};
 use crate::wait::{Channel, OnSignal, Wait};
 use crate::{ExitStatus, Pid, fs};
 
@@ -196,6 +198,12 @@ fn exit(cx: &mut Call, code: i32) -> Outcome {
 }
 
 fn exit_group(cx: &mut Call, code: i32) -> Outcome {
+    cx.end_other_threads();
+    if cx.owns_table() && cx.highest_descriptor().is_some_and(|fd| u64::from(fd) * cost::CLOSE > TURN) {
+        // What it closes may send it a signal, which must not change how it ends.
+        cx.set_mask(!abi::SigSet::EMPTY);
+        cx.each_descriptor_in_turns(Descriptors::ALL, Call::close)?;
+    }
     cx.end_process(ExitStatus::Exited(code as u8));
     Err(Stop::Diverted)
 }

@@ -14,8 +14,6 @@ calls![
 ];
 
 const FIELD_SIZE: usize = 65;
-/// `getrandom` may return less than was asked for, if that was more than 256 bytes.
-const MAX_RANDOM_BYTES: usize = 32 << 20;
 
 abi::user_struct! {
     struct SystemInfo {
@@ -78,13 +76,10 @@ fn sysinfo(cx: &mut Call, to: UserPtr<SystemInfo>) -> Outcome {
     Ok(0)
 }
 
-fn getrandom(cx: &mut Call, to: GuestAddr, len: usize, flags: u32) -> Outcome {
+fn getrandom(cx: &mut Call, to: GuestAddr, len: u64, flags: u32) -> Outcome {
     let exclusive = GRND_RANDOM | GRND_INSECURE;
     require(flags & !(GRND_NONBLOCK | exclusive) == 0 && flags & exclusive != exclusive, Errno::EINVAL)?;
-    let mut bytes = vec![0; len.min(MAX_RANDOM_BYTES)];
-    cx.host.fill_random(&mut bytes);
-    cx.write_bytes(to, &bytes)?;
-    Ok(bytes.len() as u64)
+    crate::fs::Device::Random.read(cx, &mut crate::file::Buffer::user(to, len))
 }
 
 /// For a call that every program tries and none needs, so that it isn't reported as unsupported.

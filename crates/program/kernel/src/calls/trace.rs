@@ -154,8 +154,8 @@ pub(super) fn run(cx: &mut Call, entry: &Entry, arguments: [u64; 6]) -> Outcome 
         }
         Ok(value) => format!(") = {}", *value as i64),
         Err(Stop::Fail(errno)) => format!(") = -1 {errno:?} ({errno})"),
-        Err(Stop::Block(_)) if cx.progress.resumed => return outcome,
-        Err(Stop::Block(_)) => " <unfinished ...>".into(),
+        Err(Stop::Block(_) | Stop::Pause) if cx.progress.resumed => return outcome,
+        Err(Stop::Block(_) | Stop::Pause) => " <unfinished ...>".into(),
         Err(Stop::Diverted) if matches!(call, Sysno::execve | Sysno::execveat) => ") = 0".into(),
         Err(Stop::Diverted) => ") = ?".into(),
     };

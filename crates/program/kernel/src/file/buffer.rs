@@ -52,6 +52,15 @@ impl Buffer {
         bytes
     }
 
+    pub fn is_the_kernels(&self) -> bool {
+        matches!(self.place, Place::Kernel(_))
+    }
+
+    /// Leaves no more than this many bytes remaining.
+    pub fn shorten(&mut self, most: usize) {
+        self.len = self.done + self.remaining().min(most);
+    }
+
     pub fn remaining(&self) -> usize {
         self.len - self.done
     }

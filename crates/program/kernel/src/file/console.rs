@@ -8,12 +8,11 @@ use state::{Queues, Single};
 use super::{Buffer, FileOps, OpenFile, Ready, Stat, Transfer};
 use crate::call::{Call, Outcome, guest, require};
 use crate::task::Tid;
+use crate::turn::TURN;
 use crate::wait::{Channel, Wait};
 use crate::{Kernel, Stream};
 
 const INPUT_CAPACITY: usize = 64 << 10;
-/// The most that one attempt writes, so that the host's copy of unsent output stays small.
-const OUTPUT_STEP: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Console {
@@ -72,14 +71,14 @@ impl FileOps for Console {
     fn write(&self, cx: &mut Call, _: &OpenFile, buffer: &mut Buffer, _: Transfer) -> Outcome {
         let Console::Output(stream) = *self else { return Err(Errno::EBADF.into()) };
         buffer.skip(cx.progress.done as usize);
-        let mut bytes = vec![0; buffer.remaining().min(OUTPUT_STEP)];
+        let mut bytes = vec![0; buffer.remaining().min(TURN as usize)];
         let count = buffer.take(&mut cx.guest(), &mut bytes)?;
         cx.host.write_console(stream, &bytes[..count]);
-        if count == OUTPUT_STEP {
-            cx.progress.done = buffer.done();
-            return Wait::default().until(Some(cx.now())).block();
+        if count as u64 == TURN && buffer.remaining() > 0 {
+            cx.pause_transfer(buffer)
+        } else {
+            Ok(buffer.done())
         }
-        Ok(buffer.done())
     }
 
     fn readiness(&self, kernel: &Kernel, _: &OpenFile, _: Tid) -> Ready {

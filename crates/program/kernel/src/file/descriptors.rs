@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use state::Table;
 
 use super::{Body, FileId, OpenFile, OpenFlags};
-use crate::call::{Call, require};
+use crate::call::{Call, Outcome, require};
+use crate::turn::{TURN, cost};
 
 state::id! {
     pub(crate) struct Fd(i32);
@@ -131,6 +132,29 @@ impl Call<'_> {
         self.kernel.files.descriptors.list(self.thread().files, fds).collect()
     }
 
+    /// The call's count of what is done is the descriptor to go on from.
+    pub fn each_descriptor_in_turns(
+        &mut self,
+        fds: RangeInclusive<Fd>,
+        act: impl Fn(&mut Self, Fd) -> Result<(), Errno>,
+    ) -> Outcome {
+        let rest = Fd(self.progress.done as i32).max(*fds.start())..=*fds.end();
+        let listed = self.kernel.files.descriptors.list(self.thread().files, rest).map(|(fd, _)| fd);
+        for fd in listed.take((TURN / cost::CLOSE) as usize + 1).collect::<Vec<_>>() {
+            if self.is_turn_over() {
+                return self.pause(fd.into());
+            }
+            self.spend(cost::CLOSE);
+            act(self, fd)?;
+        }
+        Ok(0)
+    }
+
+    /// Whether no other thread uses the caller's table.
+    pub fn owns_table(&self) -> bool {
+        self.kernel.files.descriptors.users[self.thread().files] == 1
+    }
+
     pub fn highest_descriptor(&self) -> Option<Fd> {
         let (table, entries) = (self.thread().files, &self.kernel.files.descriptors.entries);
         entries.range((table, Fd(0))..=(table, Fd(i32::MAX))).next_back().map(|(&(_, fd), _)| fd)
@@ -167,7 +191,7 @@ impl Call<'_> {
 
     /// Gives the caller a table that no other thread uses.
     pub fn unshare_table(&mut self) {
-        if self.kernel.files.descriptors.users[self.thread().files] > 1 {
+        if !self.owns_table() {
             let copy = self.inherit_table(false);
             self.leave_table();
             self.thread_mut().files = copy;

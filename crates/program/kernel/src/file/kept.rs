@@ -9,10 +9,29 @@ use syscalls::x86_64::Sysno::{self, *};
 use super::{Fd, FileId};
 use crate::call::Call;
 
-/// The calls that wait for the file that their first argument names.
-const KEEPERS: [Sysno; 16] = [
-    read, write, readv, writev, preadv2, pwritev2, recvfrom, recvmsg, recvmmsg, sendto, sendmsg, sendmmsg,
-    accept, accept4, connect, sendfile,
+/// The calls that wait for, or pause in, the file that their first argument names.
+const KEEPERS: [Sysno; 21] = [
+    read,
+    write,
+    readv,
+    writev,
+    preadv2,
+    pwritev2,
+    recvfrom,
+    recvmsg,
+    recvmmsg,
+    sendto,
+    sendmsg,
+    sendmmsg,
+    accept,
+    accept4,
+    connect,
+    sendfile,
+    pread64,
+    pwrite64,
+    preadv,
+    pwritev,
+    copy_file_range,
 ];
 
 /// It owns a reference to the file.
@@ -43,6 +62,7 @@ impl Call<'_> {
 
     /// The call, or its thread, has ended.
     pub fn release_kept_file(&mut self) {
+        crate::fs::release_claim(self);
         if let Some(kept) = self.kernel.files.kept.remove(&self.tid) {
             self.release_file(kept.file);
         }

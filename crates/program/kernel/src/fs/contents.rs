@@ -12,25 +12,18 @@ use crate::Kernel;
 use crate::call::{Call, Outcome, require};
 use crate::file::{Body, Contents};
 use crate::memory::{Area, SpaceId, View};
-use crate::wait::{OnSignal, Wait};
 
 /// Well inside an object, even with a mapping that runs past the end.
 pub(super) const LARGEST_FILE: u64 = 1 << 46;
 /// How much is copied at a time.
 pub(crate) const CHUNK: usize = 64 << 10;
 /// A longer transfer pauses after each step, so that epochs and other threads go on meanwhile.
-pub(crate) const STEP: u64 = 4 << 20;
+pub(crate) const STEP: u64 = crate::turn::TURN;
 /// Files leave this fraction of the memory limit free, so that the program lives to see `ENOSPC`.
 const RESERVED_SHARE: u64 = 32;
 
 fn regular<'a>(cx: &'a Call, id: InodeId) -> &'a Regular {
     cx.kernel.fs.tree.inodes[id].regular()
-}
-
-/// Has the call made again at once, with `done` bytes behind it. No signal cuts it short.
-pub(crate) fn pause(cx: &mut Call, done: u64) -> Outcome {
-    cx.progress.done = done;
-    Wait::default().until(Some(cx.now())).on_signal(OnSignal::Defer).block()
 }
 
 pub(crate) fn free_space(cx: &Call) -> u64 {
@@ -143,7 +136,7 @@ pub(super) fn object_of(cx: &mut Call, id: InodeId) -> Result<ObjectId, Errno> {
 pub(crate) fn copy_ahead(cx: &mut Call, id: InodeId) -> Outcome {
     cx.kernel.fs.tree.pin(cx.host.base(), id)?;
     let is_large_blob = matches!(*regular(cx, id), Regular { data: Data::Blob(_), size, .. } if size > STEP);
-    if is_large_blob && copy_step(cx, id).is_ok() { pause(cx, 0) } else { Ok(0) }
+    if is_large_blob && copy_step(cx, id).is_ok() { cx.pause(0) } else { Ok(0) }
 }
 
 fn copy_step(cx: &mut Call, id: InodeId) -> Result<(), Errno> {

@@ -3,7 +3,7 @@
 use abi::Errno;
 use serde::{Deserialize, Serialize};
 
-use super::contents::{CHUNK, STEP, pause};
+use super::contents::CHUNK;
 use super::{InodeId, Node, locks};
 use crate::call::{Call, Outcome, fail};
 use crate::file::{Buffer, Contents, FileOps, OpenFile, Stat, Transfer};
@@ -29,6 +29,27 @@ pub(super) const DEVICES: [(&str, u64, Option<Device>); 7] = [
 ];
 
 impl Device {
+    pub fn read(self, cx: &mut Call, buffer: &mut Buffer) -> Outcome {
+        if self == Device::Null {
+            return Ok(0);
+        }
+        buffer.skip(cx.progress.done as usize);
+        let mut chunk = vec![0; buffer.remaining().min(CHUNK)];
+        while buffer.remaining() > 0 {
+            if cx.is_turn_over() && buffer.done() > 0 {
+                return cx.pause_transfer(buffer);
+            }
+            if self == Device::Random {
+                cx.host.fill_random(&mut chunk);
+            }
+            match buffer.put(&mut cx.guest(), &chunk) {
+                Ok(count) => cx.spend(count as u64),
+                Err(errno) => return cx.stop_after(buffer.done(), errno.into()),
+            }
+        }
+        Ok(buffer.done())
+    }
+
     pub(super) fn numbered(number: u64) -> Option<Device> {
         DEVICES.iter().find(|(_, known, _)| *known == number)?.2
     }
@@ -46,25 +67,7 @@ impl FileOps for DeviceFile {
     }
 
     fn read(&self, cx: &mut Call, _: &OpenFile, buffer: &mut Buffer, _: Transfer) -> Outcome {
-        if self.device == Device::Null {
-            return Ok(0);
-        }
-        buffer.skip(cx.progress.done as usize);
-        let mut chunk = vec![0; buffer.remaining().min(CHUNK)];
-        while buffer.remaining() > 0 {
-            if buffer.done() - cx.progress.done >= STEP {
-                return pause(cx, buffer.done());
-            }
-            if self.device == Device::Random {
-                cx.host.fill_random(&mut chunk);
-            }
-            match buffer.put(&mut cx.guest(), &chunk) {
-                Err(errno) if buffer.done() == 0 => return fail(errno),
-                Err(_) => break,
-                Ok(_) => {}
-            }
-        }
-        Ok(buffer.done())
+        self.device.read(cx, buffer)
     }
 
     fn write(&self, _: &mut Call, _: &OpenFile, buffer: &mut Buffer, _: Transfer) -> Outcome {

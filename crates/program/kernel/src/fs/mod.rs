@@ -4,6 +4,7 @@
 //! and from then on are like any other. A path is resolved to a [`Node`] by a [`walk`].
 
 mod base;
+mod claims;
 mod contents;
 mod context;
 mod device;
@@ -28,7 +29,8 @@ mod walk;
 use state::{Table, Weighed};
 
 pub use self::base::{Base, BaseEntry, BaseKind, Blob};
-pub(crate) use self::contents::{CHUNK, STEP, allocate, copy_ahead, free_space, pause, resize, zero_range};
+pub(crate) use self::claims::release_claim;
+pub(crate) use self::contents::{CHUNK, STEP, allocate, copy_ahead, free_space, resize, zero_range};
 pub(crate) use self::context::{ContextId, first_context, inherit_context, release_context};
 pub(crate) use self::device::{Device, DeviceFile};
 pub(crate) use self::directory::{DirectoryFile, Listed, list};
@@ -62,6 +64,7 @@ state::saved! {
         special_files: Table<FileId, InodeId, 37>,
         /// What each open file of `/proc` held when it was last read from its start.
         snapshots: Weighed<FileId, Vec<u8>, 38>,
+        claims: Table<crate::Tid, claims::Claim, 61>,
         locks: locks::Locks,
         inotify: inotify::Watchers,
         /// What each open directory has asked of `F_NOTIFY`.

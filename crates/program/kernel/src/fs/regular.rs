@@ -5,6 +5,7 @@ use linux_raw_sys::general::*;
 use linux_raw_sys::ioctl::FIONREAD;
 use serde::{Deserialize, Serialize};
 
+use super::claims::Claim;
 use super::contents::{self, CHUNK, LARGEST_FILE, STEP};
 use super::inode::Data;
 use super::{InodeId, Node, locks, report};
@@ -69,12 +70,13 @@ fn finish_step(
     start: u64,
     moved: u64,
     buffer: &Buffer,
+    claim: Claim,
 ) -> Outcome {
     if how.offset.is_none() && moved > 0 {
         cx.kernel.files.open[file.id].position = start + moved;
     }
     let done = cx.progress.done + moved;
-    if moved < STEP || buffer.remaining() == 0 { Ok(done) } else { contents::pause(cx, done) }
+    if moved < STEP || buffer.remaining() == 0 { Ok(done) } else { claim.pause(cx, done) }
 }
 
 impl FileOps for RegularFile {
@@ -83,6 +85,7 @@ impl FileOps for RegularFile {
     }
 
     fn read(&self, cx: &mut Call, file: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {
+        let claim = Claim::for_reading(file, how).await_others(cx)?;
         buffer.skip(cx.progress.done as usize);
         let start = how.offset.map_or(file.position, |offset| offset + cx.progress.done);
         let len = self.size(cx.kernel).saturating_sub(start).min(buffer.remaining() as u64);
@@ -93,7 +96,7 @@ impl FileOps for RegularFile {
         if moved > 0 {
             report(cx, self.0, IN_ACCESS);
         }
-        finish_step(cx, file, how, start, moved, buffer)
+        finish_step(cx, file, how, start, moved, buffer, claim)
     }
 
     fn write(&self, cx: &mut Call, file: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {
@@ -101,6 +104,7 @@ impl FileOps for RegularFile {
         if buffer.remaining() == 0 {
             return Ok(0);
         }
+        let claim = Claim::for_writing(self.0, file, how).await_others(cx)?;
         let start = match how.offset {
             _ if file.flags.contains(OpenFlags::APPEND) => self.size(cx.kernel),
             Some(offset) => offset + cx.progress.done,
@@ -115,7 +119,7 @@ impl FileOps for RegularFile {
         if file.flags.intersects(OpenFlags::DATA_SYNC | OpenFlags::FILE_SYNC) {
             cx.host.require_disk();
         }
-        finish_step(cx, file, how, start, moved, buffer)
+        finish_step(cx, file, how, start, moved, buffer, claim)
     }
 
     fn can_seek(&self) -> bool {

@@ -37,6 +37,8 @@ const STANDARD_LINKS: &[(&str, &str)] = &[
     ("/var/lock", "../run/lock"),
 ];
 
+const LONGEST_PASSWD: u64 = 4 << 20;
+
 const ROOT_USER: Identity = Identity { uid: 0, gid: 0, powers: Powers::all() };
 
 pub fn is_standard_directory(path: &str) -> bool {
@@ -115,7 +117,7 @@ fn add_shadow(cx: &mut Call) -> Result<(), Errno> {
     }
     let passwd = find(cx, b"/etc/passwd")?;
     let (passwd, size) = pin(cx, passwd)?;
-    let mut accounts = vec![0; size.min(contents::STEP) as usize];
+    let mut accounts = vec![0; size.min(LONGEST_PASSWD) as usize];
     contents::read_at(cx, passwd, 0, &mut accounts)?;
     let accounts = String::from_utf8_lossy(&accounts);
     let names = accounts.lines().filter_map(|line| Some(line.split_once(':')?.0));

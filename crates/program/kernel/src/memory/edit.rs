@@ -179,7 +179,7 @@ impl Call<'_> {
             room = left;
         }
         work(self, &step)?;
-        if step.end < range.end { fs::pause(self, step.end - range.start) } else { Ok(0) }
+        if step.end < range.end { self.pause(step.end - range.start) } else { Ok(0) }
     }
 
     /// How much of an area lies before the end of its file.

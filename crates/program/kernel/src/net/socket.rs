@@ -13,6 +13,7 @@ use crate::Kernel;
 use crate::call::{Call, Outcome, Stop, require};
 use crate::file::{Body, Buffer, Fd, FileId, FileOps, OpenFile, OpenFlags, Ready, Stat, Target, Transfer};
 use crate::task::Tid;
+use crate::turn::TURN;
 use crate::wait::{Channel, OnSignal};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -86,7 +87,14 @@ impl OpenSocket {
             };
             match step {
                 Ok(count) if buffer.remaining() == 0 => return Ok(sent + count as u64),
-                Ok(count) => sent += count as u64,
+                Ok(count) => {
+                    sent += count as u64;
+                    cx.spend(count as u64);
+                    // Not cut short: an edge-triggered program would take that for a full buffer.
+                    if cx.is_turn_over() && !buffer.is_the_kernels() {
+                        return cx.pause(sent);
+                    }
+                }
                 Err(stop) => break self.with(flags).limit_wait(cx, Ready::WRITE, stop),
             }
         };
@@ -105,12 +113,39 @@ impl OpenSocket {
             let copied = buffer.put(&mut cx.guest(), &[byte])?;
             return Ok(Received { copied, length: 1, ..Received::default() });
         }
+        let before = cx.progress.done as usize;
+        let is_long =
+            is_stream && !flags.contains(Flags::PEEK) && buffer.remaining() > before + TURN as usize;
+        if is_long && self.socket.queued(cx.kernel).0 > TURN as usize {
+            return self.receive_in_turns(cx, buffer, flags);
+        }
         if is_stream && flags.contains(Flags::WAIT_ALL) {
             return self.with(flags).receive_all(cx, buffer, flags);
+        }
+        if is_stream && before > 0 {
+            buffer.skip(before);
+            let has_more = self.socket.queued(cx.kernel).0 > 0;
+            let last = has_more.then(|| self.socket.receive(cx, buffer, flags).ok()).flatten();
+            return Ok(last.unwrap_or_default().after(before));
         }
         self.socket
             .receive(cx, buffer, flags)
             .map_err(|stop| self.with(flags).limit_wait(cx, Ready::READ, stop))
+    }
+
+    /// Takes a turn's worth of a stream that has more. To stop there would tell an edge-triggered program
+    /// that nothing is left.
+    fn receive_in_turns(self, cx: &mut Call, buffer: &mut Buffer, flags: Flags) -> Outcome<Received> {
+        let before = cx.progress.done as usize;
+        buffer.skip(before);
+        buffer.shorten(TURN as usize);
+        match self.socket.receive(cx, buffer, flags) {
+            Ok(piece) if buffer.remaining() == 0 && piece.envelope.files.is_empty() => {
+                cx.pause(buffer.done())
+            }
+            Err(stop) if before == 0 => Err(self.with(flags).limit_wait(cx, Ready::READ, stop)),
+            last => Ok(last.unwrap_or_default().after(before)),
+        }
     }
 
     /// Fills the buffer, unless the stream ends, fails, times out or brings descriptors first.
@@ -118,14 +153,13 @@ impl OpenSocket {
         let before = cx.progress.done as usize;
         buffer.skip(before);
         let is_ending = (*self.socket).readiness(cx.kernel).intersects(Ready::READ_HANG_UP | Ready::ERROR);
-        let mut received = match self.socket.receive(cx, buffer, flags) {
+        let received = match self.socket.receive(cx, buffer, flags) {
             Ok(received) => received,
             Err(Stop::Block(_)) => Received::default(),
             Err(_) if before > 0 => Received::default(),
             Err(stop) => return Err(stop),
         };
-        received.copied += before;
-        received.length = received.copied;
+        let received = received.after(before);
         let was_cut_short = !received.envelope.files.is_empty()
             || !flags.contains(Flags::PEEK) && self.socket.queued(cx.kernel).0 > 0;
         if buffer.remaining() == 0 || is_ending || was_cut_short {

@@ -74,6 +74,13 @@ pub(crate) struct Received {
     pub envelope: Envelope,
 }
 
+impl Received {
+    /// As the last piece of a stream, which followed `before` bytes.
+    pub(super) fn after(self, before: usize) -> Received {
+        Received { copied: before + self.copied, length: before + self.copied, ..self }
+    }
+}
+
 /// An option's level and name.
 pub(super) type OptionName = (u32, u32);
 

@@ -15,6 +15,7 @@ use self::discipline::Discipline;
 use crate::call::{Call, Outcome, fail, guest, require};
 use crate::file::{Buffer, FileOps, OpenFile, OpenFlags, Ready, Transfer};
 use crate::task::{Pid, Tid};
+use crate::turn::cost;
 use crate::wait::{Channel, Wait};
 use crate::{Kernel, fs};
 
@@ -183,6 +184,7 @@ impl TerminalFile {
             return self.wait_for(Ready::WRITE, how)?.block();
         }
         let count = buffer.take(&mut cx.guest(), &mut bytes)?;
+        cx.spend(count as u64 * cost::KEY);
         self.transfer(cx.kernel, &bytes[..count]);
         Ok(())
     }
@@ -269,6 +271,9 @@ impl FileOps for TerminalFile {
         while buffer.remaining() > 0 {
             if let Err(stop) = self.write_some(cx, buffer, how) {
                 return cx.stop_after(buffer.done(), stop);
+            }
+            if cx.is_turn_over() && buffer.remaining() > 0 {
+                return cx.pause_transfer(buffer);
             }
         }
         Ok(buffer.done())

@@ -5,9 +5,8 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use syscalls::x86_64::Sysno;
 
-/// Where the program has writable memory.
-pub const SCRATCH: u64 = 0x10_0000;
-pub const SCRATCH_SIZE: u64 = 0x2_0000;
+use crate::caller::{SCRATCH, SCRATCH_SIZE};
+
 const SLOT: u64 = 128;
 const SLOTS: u64 = 96;
 

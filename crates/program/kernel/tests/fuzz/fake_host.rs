@@ -20,6 +20,8 @@ pub struct FakeHost {
     pub now: Moment,
     pub program: Vec<u8>,
     pub running: Vec<Tid>,
+    /// The bytes that have been read from and written to objects.
+    pub copied: usize,
     objects: HashMap<ObjectId, Pages>,
     machine: Machine,
 }
@@ -34,7 +36,7 @@ impl FakeHost {
             float_state_size: 832,
             vdso,
         };
-        FakeHost { now: Moment(1), program, running: Vec::new(), objects: HashMap::new(), machine }
+        FakeHost { now: Moment(1), program, running: Vec::new(), copied: 0, objects: HashMap::new(), machine }
     }
 
     pub fn has_object(&self, object: ObjectId) -> bool {
@@ -71,6 +73,7 @@ impl Objects for FakeHost {
     }
 
     fn read_object(&mut self, object: ObjectId, offset: u64, into: &mut [u8]) {
+        self.copied += into.len();
         let pages = self.pages(object);
         for (page, part, within) in pieces(offset, into.len()) {
             into[part].copy_from_slice(&pages.get(&page).map_or(&[0; PAGE as usize], |bytes| bytes)[within]);
@@ -82,6 +85,7 @@ impl Objects for FakeHost {
         if self.memory_used() + bytes.len() as u64 > MEMORY_LIMIT {
             return Err(OutOfMemory);
         }
+        self.copied += bytes.len();
         for (page, part, within) in pieces(offset, bytes.len()) {
             self.pages(object).entry(page).or_insert_with(|| Box::new([0; _]))[within]
                 .copy_from_slice(&bytes[part]);

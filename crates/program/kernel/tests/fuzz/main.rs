@@ -1,8 +1,10 @@
 //! Hostile programs get errors, and never a panic. `FUZZ_SEEDS=A..B` runs other seeds, or one again.
 
 mod arguments;
+mod caller;
 mod fake_host;
 mod operator;
+mod turns;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -11,14 +13,14 @@ use std::time::Duration;
 
 use abi::{GuestAddr, Registers, Signal};
 use kernel::calls::Support;
-use kernel::{Backing, Kernel, Launch, Next, Objects, Tid, Trap};
+use kernel::{Backing, Kernel, Next, Objects, Tid, Trap};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use state::{MemoryRecords, Saved};
 use syscalls::x86_64::Sysno;
 
-use crate::arguments::{SCRATCH, SCRATCH_SIZE};
+use crate::caller::{SCRATCH, launch, program};
 use crate::fake_host::FakeHost;
 
 /// The calls that have worked at least once, which shows how deep the fuzzing gets.
@@ -38,26 +40,6 @@ fn for_each_seed(usual: Range<u64>, run: fn(StdRng)) {
 fn supported_calls() -> Vec<Sysno> {
     let supported = kernel::calls::support().filter(|(_, support)| *support != Support::Refused);
     supported.map(|(name, _)| name.parse().unwrap()).collect()
-}
-
-fn launch() -> Launch {
-    Launch {
-        command: vec![b"/program".to_vec()],
-        environment: Vec::new(),
-        workdir: b"/tmp".to_vec(),
-        hostname: "fuzz".into(),
-        address: [10, 200, 0, 1].into(),
-        mtu: 1400,
-        uid: 0,
-        gid: 0,
-    }
-}
-
-/// A static ELF file whose one segment is the scratch memory.
-fn program() -> Vec<u8> {
-    let header = [0x01_0102_464c_457f, 0, 0x1_003e_0002, SCRATCH, 64, 0, 0x38_0040_0000_0000, 1];
-    let segment = [0x7_0000_0001, 0, SCRATCH, 0, 120, SCRATCH_SIZE, 4096];
-    header.iter().chain(&segment).flat_map(|word| word.to_le_bytes()).collect()
 }
 
 struct Run {

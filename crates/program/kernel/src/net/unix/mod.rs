@@ -23,6 +23,7 @@ use super::transport::{Envelope, Flags, Kind, Name, OptionName, PeerCredentials,
 use crate::Kernel;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Buffer, Ready};
+use crate::turn::TURN;
 use crate::wait::Channel;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -260,7 +261,11 @@ impl Transport for Unix {
         let credentials = envelope.credentials.or(Some(own_credentials));
         let envelope = Envelope { name: own.name.clone(), files: envelope.files.clone(), credentials };
 
-        let mut bytes = vec![0; if is_stream { buffer.remaining().min(room) } else { buffer.remaining() }];
+        let mut bytes =
+            vec![
+                0;
+                if is_stream { buffer.remaining().min(room).min(TURN as usize) } else { buffer.remaining() }
+            ];
         let taken = buffer.take(&mut cx.guest(), &mut bytes)?;
         require(is_stream || taken == bytes.len(), Errno::EFAULT)?;
         if *cx.kernel.net.unix.system_log == Some(receiver) {
