@@ -1,5 +1,6 @@
 .PHONY: deb fixtures simulate build campaign compatibility conformance demo test lint bench soak packages
 .PHONY: bench-targets bench-baseline bench-failover bench-crowds bench-endurance bench-fleet bench-programs
+.PHONY: bench-machine bench-alone bench-stock
 
 build:
 	@scripts/install-packages scripts/packages-to-build.txt
@@ -31,7 +32,30 @@ DURATION = 10s
 RUNS_OF = --runs $(RUNS) --duration $(DURATION)
 FOR_EACH = set -e; for program in $(PROGRAMS); do
 
-bench: bench-targets bench-baseline bench-failover bench-crowds bench-endurance bench-fleet bench-programs
+bench: bench-machine bench-alone bench-stock bench-targets bench-baseline bench-failover bench-crowds bench-endurance bench-fleet bench-programs
+
+# To measure another version with these three: AGAINST=--understudy=FILE
+bench-machine: packages build
+	set -e; for program in threaded redis; do \
+	machine="$(UNDERSTUDY) bench machine $(AGAINST) --program $$program --runs $(RUNS)"; \
+	$$machine --rate 500,1000,2000,4000 --test steady,kill,drain --plot target/machine-$$program.svg; \
+	$$machine --flush-time 1ms; \
+	$$machine --test overload --duration 60s; done
+	$(UNDERSTUDY) bench alone $(AGAINST) --heap 200M --test neighbours --runs $(RUNS)
+
+bench-alone: packages build
+	set -e; for setup in native protected; do \
+	alone="$(UNDERSTUDY) bench alone $(AGAINST) --setup $$setup"; \
+	$$alone --test steady,highest; \
+	$$alone --connections 1000; \
+	$$alone --test fill --heap 2G; \
+	for program in forks select go node; do $$alone --program $$program; done; \
+	for program in java java-pool java-selector; do \
+	$$alone --program $$program --warm-up 10s; $$alone --program $$program --warm-up 10s --garbage 50M; done; done
+
+bench-stock: packages build
+	@scripts/install-packages scripts/packages-to-bench.txt
+	$(UNDERSTUDY) bench stock $(AGAINST) --runs $(RUNS)
 
 bench-targets: packages build
 	$(FOR_EACH) $(UNDERSTUDY) bench targets --program $$program $(RUNS_OF) --plot target/latency-$$program.svg; done

@@ -3,6 +3,7 @@ package main
 
 import (
 	"bufio"
+	"flag"
 	"fmt"
 	"io"
 	"log"
@@ -18,13 +19,15 @@ var (
 )
 
 func main() {
+	every := flag.Duration("collect-every", 100*time.Millisecond, "0 leaves it to the runtime")
+	flag.Parse()
 	listener, err := net.Listen("tcp", ":6379")
 	if err != nil {
 		log.Fatal(err)
 	}
 	// A light load would never start the collector, which stops goroutines with signals.
 	go func() {
-		for range time.Tick(100 * time.Millisecond) {
+		for range time.Tick(*every) {
 			runtime.GC()
 		}
 	}()

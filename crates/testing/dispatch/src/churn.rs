@@ -1,5 +1,6 @@
 //! A background thread that dirties pages at a set rate, and notices if one of its writes is lost.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -9,6 +10,9 @@ const PAGE: usize = 4096;
 const TICK: Duration = Duration::from_millis(1);
 /// A thread that was slowed or stopped makes up for no more than this.
 const LONGEST_DEBT: Duration = Duration::from_millis(10);
+
+/// The bytes of the pages that it has dirtied.
+pub static DIRTIED: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Pattern {
@@ -47,6 +51,7 @@ pub fn start(bytes_a_second: u64, region: u64, pattern: Pattern) {
                 number += 1;
                 owed -= 1.0;
             }
+            DIRTIED.store((number - count) * PAGE as u64, Ordering::Relaxed);
         }
     });
 }

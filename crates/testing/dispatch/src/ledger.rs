@@ -5,21 +5,19 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Mutex;
+use std::sync::atomic::Ordering;
 
 use rustix::rand::{GetRandomFlags, getrandom};
 use rustix::time::{ClockId, clock_gettime};
 use zerocopy::IntoBytes;
 
-use crate::protocol::{Answer, Operation, Request, VALUE_SIZE, Value, stamped_value};
-
-struct State {
-    values: Vec<Value>,
-    last: Answer,
-}
+use crate::churn::DIRTIED;
+use crate::protocol::{Answer, Operation, Request, VALUE_SIZE};
+use crate::values::Values;
 
 pub struct Ledger {
     keys: u64,
-    state: Mutex<State>,
+    values: Values,
     journal: Option<Mutex<File>>,
 }
 
@@ -33,14 +31,13 @@ fn nanoseconds(clock: ClockId) -> u64 {
 }
 
 impl Ledger {
-    pub fn new(heap: u64, journal: Option<&Path>) -> io::Result<Self> {
+    pub fn new(heap: u64, journal: Option<&Path>, is_forked: bool) -> io::Result<Self> {
         let keys = (heap / VALUE_SIZE as u64).max(1);
         let journal = journal
             .map(|path| File::options().read(true).append(true).create(true).open(path))
             .transpose()?;
-        let values = (0..keys).map(|key| stamped_value(key, 0)).collect();
-        let state = Mutex::new(State { values, last: Answer::default() });
-        Ok(Self { keys, state, journal: journal.map(Mutex::new) })
+        let values = if is_forked { Values::shared(keys)? } else { Values::private(keys) };
+        Ok(Self { keys, values, journal: journal.map(Mutex::new) })
     }
 
     pub fn keys(&self) -> u64 {
@@ -58,32 +55,34 @@ impl Ledger {
         getrandom(&mut random, GetRandomFlags::empty())?;
         let digest = request.digest(payload);
 
-        let state = &mut *self.state.lock().expect("no thread panics");
-        let value = state.values.get_mut(request.key.get() as usize).ok_or_else(|| invalid("no such key"))?;
-        let result: &[u8] = match operation {
-            Operation::Count => &self.keys.to_le_bytes(),
-            Operation::Get => value,
-            Operation::Set => {
-                &std::mem::replace(value, payload.try_into().map_err(|_| invalid("not a value"))?)
-            }
-            Operation::Echo => payload,
-            Operation::Save | Operation::ReadJournal => &from_journal,
-        };
-        // The clocks are read under the lock, so that they are in the order of the sequence.
-        let mut answer = Answer {
-            sequence: state.last.sequence + 1,
-            random: random.into(),
-            monotonic_ns: nanoseconds(ClockId::Monotonic).into(),
-            wall_ns: nanoseconds(ClockId::Realtime).into(),
-            previous: state.last.hash,
-            hash: 0.into(),
-            length: (result.len() as u64).into(),
-        };
-        answer.hash = answer.due_hash(digest, result).into();
-        state.last = answer;
-        out.extend_from_slice(answer.as_bytes());
-        out.extend_from_slice(result);
-        Ok(())
+        self.values.locked(|last, values| {
+            let value = values.get_mut(request.key.get() as usize).ok_or_else(|| invalid("no such key"))?;
+            let result: &[u8] = match operation {
+                Operation::Count => &self.keys.to_le_bytes(),
+                Operation::Dirtied => &DIRTIED.load(Ordering::Relaxed).to_le_bytes(),
+                Operation::Get => value,
+                Operation::Set => {
+                    &std::mem::replace(value, payload.try_into().map_err(|_| invalid("not a value"))?)
+                }
+                Operation::Echo => payload,
+                Operation::Save | Operation::ReadJournal => &from_journal,
+            };
+            // The clocks are read under the lock, so that they are in the order of the sequence.
+            let mut answer = Answer {
+                sequence: last.sequence + 1,
+                random: random.into(),
+                monotonic_ns: nanoseconds(ClockId::Monotonic).into(),
+                wall_ns: nanoseconds(ClockId::Realtime).into(),
+                previous: last.hash,
+                hash: 0.into(),
+                length: (result.len() as u64).into(),
+            };
+            answer.hash = answer.due_hash(digest, result).into();
+            *last = answer;
+            out.extend_from_slice(answer.as_bytes());
+            out.extend_from_slice(result);
+            Ok(())
+        })
     }
 
     fn use_journal(&self, operation: Operation, record: &[u8]) -> io::Result<Vec<u8>> {

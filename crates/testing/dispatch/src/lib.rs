@@ -4,12 +4,12 @@
 //! no answer can be made twice, and clients can prove from their records that the server never
 //! forgot, repeated or forked anything. [`protocol`] has the details.
 
-#![forbid(unsafe_code)]
-
 mod churn;
 mod ledger;
+mod legacy;
 pub mod protocol;
 mod serve;
+mod values;
 
 use std::io;
 use std::net::TcpListener;
@@ -36,6 +36,9 @@ pub struct Settings {
     /// The file to which `save` requests are appended and synced
     #[arg(long)]
     pub journal: Option<PathBuf>,
+    /// Where the old ways of serving note each request
+    #[arg(long, default_value = "/tmp/access.log")]
+    pub access_log: PathBuf,
     #[arg(long, default_value = "pool")]
     pub mode: Mode,
     /// Threads in the pool
@@ -45,14 +48,22 @@ pub struct Settings {
 
 /// Fills the heap, and then serves until accepting fails. Clients that come early wait in the backlog.
 pub fn run(listener: &TcpListener, settings: &Settings) -> io::Result<()> {
-    let ledger = Arc::new(ledger::Ledger::new(settings.heap, settings.journal.as_deref())?);
+    let ledger = Arc::new(ledger::Ledger::new(
+        settings.heap,
+        settings.journal.as_deref(),
+        settings.mode == Mode::Forks,
+    )?);
     if settings.dirty_rate > 0 {
         churn::start(settings.dirty_rate, settings.dirty_region, settings.dirty_pattern);
     }
     println!("dispatch: serving {} keys on {}", ledger.keys(), listener.local_addr()?);
+    let clerk = || legacy::Clerk::new(ledger.clone(), &settings.access_log);
     match settings.mode {
         Mode::Pool => serve::with_pool(listener, &ledger, settings.workers.into()),
         Mode::Threads => serve::with_threads(listener, &ledger),
+        Mode::Workers => legacy::with_workers(listener, &clerk()?, settings.workers.into()),
+        Mode::Forks => legacy::with_forks(listener, &*clerk()?),
+        Mode::Select => legacy::with_select(listener, &*clerk()?),
     }
 }
 

@@ -24,6 +24,8 @@ pub enum Operation {
     Save,
     /// Answers with the whole journal.
     ReadJournal,
+    /// Answers with the bytes that the background thread has dirtied so far, as eight bytes.
+    Dirtied,
 }
 
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -49,7 +51,7 @@ impl Request {
 
     pub fn operation(&self) -> Option<Operation> {
         use Operation::*;
-        [Count, Get, Set, Echo, Save, ReadJournal]
+        [Count, Get, Set, Echo, Save, ReadJournal, Dirtied]
             .into_iter()
             .find(|known| *known as u32 == self.operation.get())
     }

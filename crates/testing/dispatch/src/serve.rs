@@ -14,8 +14,8 @@ use zerocopy::FromBytes;
 use crate::ledger::{Ledger, invalid};
 use crate::protocol::{LONGEST_PAYLOAD, Request};
 
-const READ_SIZE: usize = 64 << 10;
-const CONNECTION_STACK: usize = 256 << 10;
+pub const READ_SIZE: usize = 64 << 10;
+pub const CONNECTION_STACK: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Mode {
@@ -23,29 +23,38 @@ pub enum Mode {
     Pool,
     /// A thread for each connection
     Threads,
+    /// The old way, with a thread for each connection that hands its requests to a pool
+    Workers,
+    /// The old way, with a process for each connection, shared memory and a semaphore
+    Forks,
+    /// The old way, with one thread and `select`
+    Select,
 }
 
-struct Connection {
-    stream: TcpStream,
+/// Appends the answer to a request and its payload.
+type Answerer<'a> = &'a dyn Fn(&Request, &[u8], &mut Vec<u8>) -> io::Result<()>;
+
+pub struct Connection {
+    pub stream: TcpStream,
     input: Vec<u8>,
     output: Vec<u8>,
     written: usize,
 }
 
 impl Connection {
-    fn accept(listener: &TcpListener) -> io::Result<Self> {
+    pub fn accept(listener: &TcpListener) -> io::Result<Self> {
         let (stream, _) = listener.accept()?;
         stream.set_nodelay(true)?;
         Ok(Self { stream, input: Vec::new(), output: Vec::new(), written: 0 })
     }
 
-    fn has_output(&self) -> bool {
+    pub fn has_output(&self) -> bool {
         !self.output.is_empty()
     }
 
     /// Reads once and answers, unless earlier answers still wait. Returns whether the connection goes on.
-    fn step(&mut self, ledger: &Ledger, buffer: &mut [u8]) -> bool {
-        match self.try_step(ledger, buffer) {
+    pub fn step(&mut self, answer: Answerer, buffer: &mut [u8]) -> bool {
+        match self.try_step(answer, buffer) {
             Ok(open) => open,
             Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => true,
             Err(error) => {
@@ -55,14 +64,14 @@ impl Connection {
         }
     }
 
-    fn try_step(&mut self, ledger: &Ledger, buffer: &mut [u8]) -> io::Result<bool> {
+    fn try_step(&mut self, answer: Answerer, buffer: &mut [u8]) -> io::Result<bool> {
         if !self.has_output() {
             let count = self.stream.read(buffer)?;
             if count == 0 {
                 return Ok(false);
             }
             self.input.extend_from_slice(&buffer[..count]);
-            self.answer_all(ledger)?;
+            self.answer_all(answer)?;
         }
         while self.written < self.output.len() {
             self.written += self.stream.write(&self.output[self.written..])?;
@@ -72,7 +81,7 @@ impl Connection {
         Ok(true)
     }
 
-    fn answer_all(&mut self, ledger: &Ledger) -> io::Result<()> {
+    fn answer_all(&mut self, answer: Answerer) -> io::Result<()> {
         let mut unanswered = &self.input[..];
         while let Ok((request, rest)) = Request::ref_from_prefix(unanswered) {
             let length = request.length.get() as usize;
@@ -80,7 +89,7 @@ impl Connection {
                 return Err(invalid("the request is too long"));
             }
             let Some((payload, rest)) = rest.split_at_checked(length) else { break };
-            ledger.answer(request, payload, &mut self.output)?;
+            answer(request, payload, &mut self.output)?;
             unanswered = rest;
         }
         self.input.drain(..self.input.len() - unanswered.len());
@@ -93,7 +102,9 @@ pub fn with_threads(listener: &TcpListener, ledger: &Arc<Ledger>) -> io::Result<
         let (mut connection, ledger) = (Connection::accept(listener)?, ledger.clone());
         thread::Builder::new().stack_size(CONNECTION_STACK).spawn(move || {
             let mut buffer = vec![0; READ_SIZE];
-            while connection.step(&ledger, &mut buffer) {}
+            while connection.step(&|request, payload, out| ledger.answer(request, payload, out), &mut buffer)
+            {
+            }
         })?;
     }
 }
@@ -113,7 +124,9 @@ impl Worker {
                 let id = event.data.u64();
                 let Some(connection) = connections.get_mut(&id) else { continue };
                 let had_output = connection.has_output();
-                if !connection.step(ledger, &mut buffer) {
+                if !connection
+                    .step(&|request, payload, out| ledger.answer(request, payload, out), &mut buffer)
+                {
                     connections.remove(&id);
                 } else if connection.has_output() != had_output {
                     let interest = if had_output { EventFlags::IN } else { EventFlags::OUT };

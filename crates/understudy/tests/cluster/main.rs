@@ -1,6 +1,7 @@
 //! End-to-end tests: the real command and daemons, on a local cluster for each test. They need root.
 
 mod backups;
+mod benchmarks;
 mod campaign;
 mod capture;
 mod census;

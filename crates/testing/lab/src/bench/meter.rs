@@ -65,7 +65,7 @@ fn received_bytes(lab: &Lab, machine: Machine) -> Result<u64> {
 }
 
 /// Private pages and page tables, and each memory file once, whether or not its pages are mapped.
-fn memory(processes: &[u32]) -> u64 {
+pub fn memory(processes: &[u32]) -> u64 {
     let private: u64 = processes.iter().map(|pid| private_bytes(*pid)).sum();
     let descriptors = processes.iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd"))).flatten();
     let memory_files: BTreeMap<_, _> = descriptors

@@ -1,18 +1,23 @@
 //! `understudy bench`. Each benchmark starts a cluster of its own, checks every answer, and takes the
 //! cluster down. Figures from different commits are compared, so options are only ever added.
 
+mod curve;
 mod density;
 mod failover;
 mod fleet;
 mod gateways;
 mod latency;
+mod machine;
 mod meter;
 mod native;
 mod neighbours;
+mod program;
+mod rig;
 mod save;
 mod scale;
 mod sentinel;
 mod service;
+mod stock;
 mod subject;
 mod targets;
 
@@ -32,6 +37,12 @@ pub struct Arguments {
 
 #[derive(Debug, clap::Subcommand)]
 enum Benchmark {
+    /// A full machine under the bursty load: eight services on three nodes, which share eight cores
+    Machine(machine::Arguments),
+    /// The same tests, for one service of 1 GB
+    #[command(mut_arg("services", |it| it.default_value("1")), mut_arg("heap", |it| it.default_value("1G")))]
+    Alone(machine::Arguments),
+    Stock(stock::Arguments),
     Targets(targets::Arguments),
     Latency(latency::Arguments),
     Failover(failover::Arguments),
@@ -45,6 +56,8 @@ enum Benchmark {
 
 pub fn command(arguments: Arguments) -> Result<()> {
     match arguments.benchmark {
+        Benchmark::Machine(arguments) | Benchmark::Alone(arguments) => machine::run(&arguments),
+        Benchmark::Stock(arguments) => stock::run(&arguments),
         Benchmark::Targets(arguments) => targets::run(&arguments),
         Benchmark::Latency(arguments) => latency::run(&arguments),
         Benchmark::Failover(arguments) => failover::run(&arguments),

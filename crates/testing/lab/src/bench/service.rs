@@ -1,87 +1,25 @@
 //! The program that is measured, and the cluster that runs it.
 
-use std::net::Ipv4Addr;
 use std::ops::Deref;
-use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use anyhow::{Context, Result, ensure};
 use control::health::State;
 use control::status::ServiceStatus;
-use serde::Serialize;
 use wire::Durability;
 
+use super::program::CommandLine;
+pub use super::program::Program;
 use crate::dev::{Lag, Lagging, Layout, Machine, TemporaryLab};
-use crate::load::{Load, Plan, Protocol, Report, Target};
+use crate::load::{Load, Plan, Report, Target};
 
 const NAME: &str = "measured";
 /// Enough to copy a large heap on a slow machine.
 const PATIENCE: Duration = Duration::from_secs(300);
 const SLOWNESS_MS: u32 = 200;
 const GLANCE: Duration = Duration::from_millis(200);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Program {
-    Redis,
-    Dispatch,
-    /// dispatch, with a thread for each connection
-    Threads,
-    /// A store in Java, with its default garbage collector
-    Java,
-}
-
-/// How a program is started, inside the sandbox and outside.
-pub struct CommandLine {
-    pub words: Vec<String>,
-    /// A file that the words name, and that is not among the system's.
-    pub file: Option<PathBuf>,
-}
-
-impl Program {
-    fn protocol(self) -> Protocol {
-        match self {
-            Self::Redis | Self::Java => Protocol::Redis,
-            Self::Dispatch | Self::Threads => Protocol::Dispatch,
-        }
-    }
-
-    pub fn target(self, address: Ipv4Addr) -> Target {
-        self.protocol().at(address)
-    }
-
-    /// Redis and Java get their heap from the load generator.
-    pub fn command_line(self, heap: u64, scratch: &Path) -> Result<CommandLine> {
-        let line = |words: &[&str], file| CommandLine {
-            words: words.iter().map(|word| word.to_string()).collect(),
-            file,
-        };
-        match self {
-            Self::Redis => Ok(line(&["redis-server", "--protected-mode", "no", "--save", ""], None)),
-            Self::Java => {
-                let source = scratch.join("Store.java");
-                fs::write(&source, include_str!("Store.java"))?;
-                let with_room_for_garbage = format!("-Xmx{}", heap + heap.max(256 << 20));
-                Ok(line(&["java", &with_room_for_garbage, &source.to_string_lossy()], Some(source.clone())))
-            }
-            Self::Dispatch | Self::Threads => {
-                let path = std::env::current_exe()?.with_file_name("dispatch");
-                ensure!(path.exists(), "there is no {}: build it with `make build`", path.display());
-                let mode = if self == Self::Threads { "threads" } else { "pool" };
-                let words = [&path.to_string_lossy(), "--heap", &heap.to_string(), "--mode", mode];
-                Ok(line(&words, Some(path.clone())))
-            }
-        }
-    }
-}
-
-impl std::fmt::Display for Program {
-    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
-        self.serialize(out)
-    }
-}
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Options {

@@ -44,6 +44,13 @@ impl Cgroup {
         listed.lines().filter_map(|line| line.parse().ok()).collect()
     }
 
+    /// With those of the groups below it.
+    pub fn all_processes(&self) -> Vec<u32> {
+        let below = fs::read_dir(&self.0).into_iter().flatten().flatten().map(|entry| entry.path());
+        let below = below.filter(|path| path.is_dir()).flat_map(|path| Self(path).all_processes());
+        self.processes().into_iter().chain(below).collect()
+    }
+
     pub fn cpu_time(&self) -> Result<Duration> {
         let figures = fs::read_to_string(self.0.join("cpu.stat"))?;
         let used = figures.lines().find_map(|line| line.strip_prefix("usage_usec "));

@@ -1,11 +1,11 @@
 //! Wall clocks that jump. Linux has no namespace for them, so each node gets a library that reads its own.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 
 use super::{Lab, Machine};
 
@@ -17,15 +17,7 @@ impl Lab {
     }
 
     pub(super) fn build_clock_library(&self) -> Result<()> {
-        let source = self.clock_library().with_extension("c");
-        fs::write(&source, include_str!("clock.c"))?;
-        let built = Command::new("cc")
-            .args(["-O2", "-shared", "-fPIC", "-o"])
-            .args([self.clock_library(), source])
-            .output()
-            .context("can't run cc: install the package build-essential")?;
-        ensure!(built.status.success(), "cc: {}", String::from_utf8_lossy(&built.stderr));
-        Ok(())
+        super::build_library(include_str!("clock.c"), &self.clock_library())
     }
 
     pub(super) fn give_movable_clock(&self, machine: Machine, daemon: &mut Command) -> Result<()> {

@@ -19,6 +19,7 @@ mod lag;
 mod layout;
 mod namespace;
 mod oddity;
+mod preload;
 mod replicas;
 mod router;
 mod switch;
@@ -41,8 +42,12 @@ pub use oddity::Oddity;
 use serde::{Deserialize, Serialize};
 pub use temporary::TemporaryLab;
 
-use self::cgroup::{Cgroup, allow_missing};
+pub(crate) use self::cgroup::Cgroup;
+use self::cgroup::allow_missing;
+pub(crate) use self::namespace::Tool;
+pub(crate) use self::preload::build_library;
 use self::switch::Switch;
+pub(crate) use self::temporary::Undertaker;
 
 const FOLDER: &str = "dev";
 const SETTINGS_FILE: &str = "settings.json";
@@ -212,7 +217,7 @@ fn settings_file(home: &Home) -> PathBuf {
 }
 
 /// Named after the home, so that it can be found even if the folder has been deleted.
-fn cgroup_of(home: &Home) -> Result<Cgroup> {
+pub(crate) fn cgroup_of(home: &Home) -> Result<Cgroup> {
     let path = fs::canonicalize(home.path()).unwrap_or_else(|_| home.path().components().collect());
     let hash = xxhash_rust::xxh3::xxh3_64(path.as_os_str().as_encoded_bytes());
     Cgroup::top_level(&format!("understudy-{hash:016x}"))

@@ -22,7 +22,7 @@ pub struct Traffic {
 }
 
 impl Namespace {
-    pub(super) fn create() -> Result<Self> {
+    pub(crate) fn create() -> Result<Self> {
         on_a_new_thread(|| {
             // SAFETY: only `FILES` can invalidate descriptors that other threads hold, and it is not set.
             unsafe { unshare_unsafe(UnshareFlags::NEWNET) }
@@ -36,7 +36,7 @@ impl Namespace {
         Ok(Self(File::open("/proc/thread-self/ns/net")?))
     }
 
-    pub(super) fn of_process(pid: u32) -> Result<Self> {
+    pub(crate) fn of_process(pid: u32) -> Result<Self> {
         Ok(Self(File::open(format!("/proc/{pid}/ns/net"))?))
     }
 
@@ -71,12 +71,12 @@ impl Namespace {
     }
 
     /// A path by which another program can open this namespace.
-    pub(super) fn path(&self) -> String {
+    pub(crate) fn path(&self) -> String {
         format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd())
     }
 
     /// Sets parameters under `/proc/sys/net`. One that this kernel lacks has nothing to turn off.
-    pub(super) fn tune(&self, settings: &[(&str, &str)]) -> Result<()> {
+    pub(crate) fn tune(&self, settings: &[(&str, &str)]) -> Result<()> {
         self.within(|| {
             settings.iter().try_for_each(|(key, value)| {
                 super::cgroup::allow_missing(fs::write(format!("/proc/sys/net/{key}"), value))
@@ -85,14 +85,14 @@ impl Namespace {
         })
     }
 
-    pub(super) fn run(&self, tool: Tool, script: &str) -> Result<()> {
+    pub(crate) fn run(&self, tool: Tool, script: &str) -> Result<()> {
         self.within(|| tool.run(script))
     }
 }
 
 /// The programs that configure a network, each of which reads a script.
 #[derive(Clone, Copy)]
-pub(super) enum Tool {
+pub(crate) enum Tool {
     Ip,
     Tc,
     Nft,

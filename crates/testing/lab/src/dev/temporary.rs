@@ -80,10 +80,10 @@ impl Deref for TemporaryLab {
 }
 
 /// Runs `dev down` when its standard input closes, so also if this process is killed.
-struct Undertaker(Child);
+pub struct Undertaker(Child);
 
 impl Undertaker {
-    fn hire(home: &Home, program: &Path) -> Result<Self> {
+    pub fn hire(home: &Home, program: &Path) -> Result<Self> {
         let mut command = Command::new("sh");
         command.args(["-c", r#"read -r _; exec "$0" dev down"#]).arg(program);
         Ok(Self(command.env("UNDERSTUDY_HOME", home.path()).stdin(Stdio::piped()).process_group(0).spawn()?))

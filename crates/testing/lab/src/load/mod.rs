@@ -5,6 +5,7 @@
 //! answer for its key, at the latest in the final read-back. `dispatch`'s answers must also form one
 //! unbroken chain. A service must therefore have no other client while a load runs on it.
 
+mod arrivals;
 mod chain;
 mod checker;
 mod codec;
@@ -17,7 +18,7 @@ mod report;
 mod service;
 mod worker;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -29,7 +30,10 @@ pub use self::codec::Request;
 pub use self::command::{Arguments, command};
 pub use self::history::{Entry, Link, check_saved, read_history};
 pub use self::plan::{Plan, Protocol, Target};
-pub use self::report::{Figures, Latency, Report, Second, ServiceReport, Stall, Violation, ViolationKind};
+pub use self::prepare::{dirtied_bytes, preload};
+pub use self::report::{
+    Figures, Latency, Report, Second, ServiceReport, Stall, Violation, ViolationKind, Wait,
+};
 use self::service::Service;
 use self::worker::Worker;
 
@@ -42,12 +46,22 @@ struct Progress {
     stop: AtomicBool,
     /// Services whose connections have all been opened, or have failed.
     started: AtomicUsize,
+    /// Overrides every service's rate, unless it is zero.
+    rate: AtomicU32,
+}
+
+/// Of one service's main connections.
+#[derive(Default)]
+struct Counts {
+    /// Those that were sent on schedule.
+    requests: AtomicU64,
+    answers: AtomicU64,
 }
 
 /// A load that is running. Its threads are in the network namespace of the thread that started it.
 pub struct Load {
     progress: Arc<Progress>,
-    answers: Vec<Arc<AtomicU64>>,
+    counts: Vec<Arc<Counts>>,
     patience: Duration,
     workers: Vec<Worker>,
     recorder: Option<JoinHandle<Result<()>>>,
@@ -70,11 +84,11 @@ impl Load {
             .unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from).div_ceil(4));
         let mut shares: Vec<Vec<Service>> =
             (0..threads.clamp(1, targets.len())).map(|_| Vec::new()).collect();
-        let mut answers = Vec::new();
+        let mut counts = Vec::new();
         for (index, (target, prepared)) in targets.iter().zip(prepared).enumerate() {
             let history = recorder.as_ref().map(|_| entries.clone());
             let service = Service::new(index, *target, prepared, plan.clone(), progress.clone(), history)?;
-            answers.push(service.answers());
+            counts.push(service.counts());
             let share = index % shares.len();
             shares[share].push(service);
         }
@@ -82,7 +96,7 @@ impl Load {
             .into_iter()
             .map(|share| Worker::start(share, progress.clone(), plan.closed_loop.is_none()))
             .collect::<Result<_>>()?;
-        let load = Self { progress, answers, patience: plan.patience, workers, recorder };
+        let load = Self { progress, counts, patience: plan.patience, workers, recorder };
         while load.progress.started.load(Ordering::Relaxed) < targets.len() && !load.has_ended() {
             thread::sleep(GLANCE);
         }
@@ -96,7 +110,17 @@ impl Load {
 
     /// The answers so far from each target, on its main connections.
     pub fn answers(&self) -> Vec<u64> {
-        self.answers.iter().map(|count| count.load(Ordering::Relaxed)).collect()
+        self.counts.iter().map(|counts| counts.answers.load(Ordering::Relaxed)).collect()
+    }
+
+    /// The requests that have so far been due at each target.
+    pub fn requests(&self) -> Vec<u64> {
+        self.counts.iter().map(|counts| counts.requests.load(Ordering::Relaxed)).collect()
+    }
+
+    /// From now on every target gets this many requests a second.
+    pub fn set_rate(&self, rate: u32) {
+        self.progress.rate.store(rate, Ordering::Relaxed);
     }
 
     /// Waits until every target has given this many more answers. Fails if none comes for the plan's

@@ -89,6 +89,9 @@ pub struct Plan {
     /// Requests a second, each timed from when it should have been sent
     #[arg(long, default_value_t = 4000)]
     pub rate: u32,
+    /// Send at random times, and twice as fast for 200 ms about every 2 s, with the same mean rate
+    #[arg(long)]
+    pub bursty: bool,
     /// Ignore the rate, and keep this many requests in flight on each connection
     #[arg(long, value_name = "DEPTH")]
     pub closed_loop: Option<usize>,
@@ -143,6 +146,9 @@ pub struct Plan {
     /// Threads for all targets together [default: a quarter of the cores]
     #[arg(long)]
     pub threads: Option<usize>,
+    /// Whether the report has each request's [`Wait`](super::Wait).
+    #[arg(skip)]
+    pub keep_waits: bool,
 }
 
 impl Default for Plan {

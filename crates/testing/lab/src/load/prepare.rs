@@ -104,6 +104,17 @@ pub(super) fn prepare_all(targets: &[Target], plan: &Plan) -> Result<Vec<Prepare
     })
 }
 
+/// Returns once the target answers, with a heap of this size.
+pub fn preload(target: Target, heap: u64, patience: Duration) -> Result<()> {
+    prepare_all(&[target], &Plan { heap: Some(heap), patience, ..Plan::default() }).map(drop)
+}
+
+/// How much a `dispatch` has dirtied in the background. No load may be running on it.
+pub fn dirtied_bytes(target: Target, patience: Duration) -> Result<u64> {
+    let payload = Client::connect(target, patience)?.ask_dispatch(Operation::Dirtied)?.payload?;
+    Ok(u64::from_le_bytes(payload[..].try_into()?))
+}
+
 fn prepare(target: Target, plan: &Plan) -> Result<Prepared> {
     let mut client = Client::connect(target, plan.patience)?;
     if target.protocol == Protocol::Redis {

@@ -36,6 +36,16 @@ pub struct ServiceReport {
     pub violations: Vec<Violation>,
     /// The seconds in which answers came.
     pub timeline: Vec<Second>,
+    /// In the order of the answers, if the plan asks for them.
+    #[serde(skip)]
+    pub waits: Vec<Wait>,
+}
+
+/// One timed request.
+#[derive(Clone, Copy, Debug)]
+pub struct Wait {
+    pub due: Instant,
+    pub answered: Instant,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -139,6 +149,7 @@ pub(super) struct Tally {
     latencies: Spread,
     send_lags: Spread,
     warm_up: Duration,
+    keep_waits: bool,
     max_stall: Option<Duration>,
     measured_from: Option<Instant>,
     measured_for: Duration,
@@ -146,13 +157,21 @@ pub(super) struct Tally {
 
 impl Tally {
     pub fn new(index: usize, target: Target, plan: &Plan) -> Self {
-        let (stalls, violations, timeline) = Default::default();
+        let (stalls, violations, timeline, waits) = Default::default();
         Self {
             index,
-            report: ServiceReport { target, figures: Figures::default(), stalls, violations, timeline },
+            report: ServiceReport {
+                target,
+                figures: Figures::default(),
+                stalls,
+                violations,
+                timeline,
+                waits,
+            },
             latencies: Spread::new(),
             send_lags: Spread::new(),
             warm_up: plan.warm_up,
+            keep_waits: plan.keep_waits,
             max_stall: plan.max_stall,
             measured_from: None,
             measured_for: Duration::ZERO,
@@ -186,6 +205,7 @@ impl Tally {
             return;
         };
         self.latencies.record(latency);
+        self.report.waits.extend(self.keep_waits.then(|| Wait { due: now - latency, answered: now }));
         let (unix_second, latency_ms) = (unix_time(now).as_secs(), milliseconds(latency));
         match self.report.timeline.last_mut() {
             Some(second) if second.unix_second == unix_second => {
@@ -275,6 +295,14 @@ impl Figures {
         self.wrong_answers += other.wrong_answers;
         self.unanswered += other.unanswered;
         self.long_stalls += other.long_stalls;
+    }
+}
+
+impl Latency {
+    pub fn of<'a>(waits: impl IntoIterator<Item = &'a Wait>) -> Self {
+        let mut spread = Spread::new();
+        waits.into_iter().for_each(|wait| spread.record(wait.answered - wait.due));
+        spread.latency()
     }
 }
 

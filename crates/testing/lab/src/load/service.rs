@@ -1,7 +1,7 @@
 //! The load on one service: its clients, what they ask and when.
 
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -12,13 +12,14 @@ use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::arrivals::Bursts;
 use super::checker::Checker;
 use super::codec::Request;
 use super::connection::{Connection, Reading};
 use super::history::{Entry, Recorder};
 use super::prepare::Prepared;
 use super::report::{Tally, ViolationKind};
-use super::{Plan, Progress, Protocol, Target};
+use super::{Counts, Plan, Progress, Protocol, Target};
 
 /// How often a phase that waits for answers looks whether they have all come.
 const PHASE_TICK: Duration = Duration::from_millis(10);
@@ -94,10 +95,11 @@ pub(super) struct Service {
     keys: u64,
     ranks: Zipf<f64>,
     random: StdRng,
+    bursts: Option<Bursts>,
     checker: Checker,
     tally: Tally,
     recorder: Recorder,
-    answers: Arc<AtomicU64>,
+    counts: Arc<Counts>,
 }
 
 impl Service {
@@ -118,6 +120,7 @@ impl Service {
             (Kind::Idle, plan.idle),
         ];
         let kinds = kinds.into_iter().flat_map(|(kind, count)| std::iter::repeat_n(kind, count));
+        let seed = plan.seed ^ xxh3_64(&index.to_le_bytes());
         Ok(Self {
             target,
             phase: Phase::Connecting,
@@ -128,18 +131,19 @@ impl Service {
             last_heard: Instant::now(),
             keys: prepared.keys,
             ranks: Zipf::new(prepared.keys as f64, plan.zipf)?,
-            random: StdRng::seed_from_u64(plan.seed ^ xxh3_64(&index.to_le_bytes())),
+            random: StdRng::seed_from_u64(seed),
+            bursts: plan.bursty.then(|| Bursts::new(!seed, Instant::now())),
             checker: Checker::new(prepared.last_answer),
             tally: Tally::new(index, target, &plan),
             recorder: Recorder::new(target, history),
-            answers: Arc::default(),
+            counts: Arc::default(),
             plan,
             progress,
         })
     }
 
-    pub fn answers(&self) -> Arc<AtomicU64> {
-        self.answers.clone()
+    pub fn counts(&self) -> Arc<Counts> {
+        self.counts.clone()
     }
 
     pub fn is_done(&self) -> bool {
@@ -233,7 +237,8 @@ impl Service {
         }
         while let Some(due) = self.next_tick.filter(|due| *due <= now) {
             if self.phase == Phase::Running {
-                self.next_tick = Some(due + self.interval());
+                let (rate, evenly) = (self.rate(), due + self.interval());
+                self.next_tick = Some(self.bursts.as_mut().map_or(evenly, |bursts| bursts.after(due, rate)));
                 self.ask_on_schedule(due, io);
             } else {
                 self.next_tick = Some(now + PHASE_TICK);
@@ -257,7 +262,14 @@ impl Service {
     }
 
     fn interval(&self) -> Duration {
-        Duration::from_secs(1) / self.target.rate.unwrap_or(self.plan.rate)
+        Duration::from_secs(1) / self.rate()
+    }
+
+    fn rate(&self) -> u32 {
+        match self.progress.rate.load(Ordering::Relaxed) {
+            0 => self.target.rate.unwrap_or(self.plan.rate),
+            overriding => overriding,
+        }
     }
 
     /// Popular keys are scattered over the whole heap.
@@ -281,6 +293,7 @@ impl Service {
         let key = self.draw_key();
         let (index, request) = (key as usize % self.plan.connections, self.draw_request(key));
         self.tally.sending(due);
+        self.counts.requests.fetch_add(1, Ordering::Relaxed);
         self.ask(index, request, due);
         self.go_on(index, io);
     }
@@ -326,7 +339,7 @@ impl Service {
                 }
                 self.recorder.add(index, &asked, reply, now);
                 self.tally.answered(measured.then_some(asked.intended), now);
-                self.answers.fetch_add(measured.into(), Ordering::Relaxed);
+                self.counts.answers.fetch_add(measured.into(), Ordering::Relaxed);
             });
             match result {
                 Ok((_, false)) => {}

@@ -29,6 +29,7 @@ fn dispatch(mode: Mode, journal: Option<&Path>) -> Target {
         dirty_pattern: Pattern::Sparse,
         dirty_region: 0,
         journal: journal.map(Into::into),
+        access_log: "/dev/null".into(),
         mode,
         workers: 2,
     };
@@ -85,7 +86,8 @@ fn assert_caught(report: &Report, kind: ViolationKind, words: &str) {
 #[test]
 fn honest_servers_pass_with_every_kind_of_connection_and_again_in_a_closed_loop() {
     let redis = Redis::start();
-    let targets = [dispatch(Mode::Pool, None), dispatch(Mode::Threads, None), redis.target];
+    let modes = [Mode::Pool, Mode::Threads, Mode::Workers, Mode::Select];
+    let targets = Vec::from_iter(modes.map(|mode| dispatch(mode, None)).into_iter().chain([redis.target]));
     let history = tempfile::NamedTempFile::new().unwrap();
     for closed_loop in [None, Some(4)] {
         let history = history.path();

@@ -1,0 +1,103 @@
+//! What clients see when one of the machine's nodes is killed or drained.
+
+use std::time::{Duration, Instant};
+use std::{fmt, thread};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+use super::{Machine, Test, p99_ms, seconds_to_recover};
+use crate::bench::greatest;
+use crate::bench::service::checked;
+use crate::load::{Latency, Plan, ServiceReport};
+
+const BEFORE: Duration = Duration::from_secs(6);
+const AFTER: Duration = Duration::from_secs(10);
+
+/// Each figure is the worst service's.
+#[derive(Serialize)]
+struct Struck {
+    test: Test,
+    rate: u32,
+    command_seconds: f64,
+    failovers: usize,
+    p99_before_ms: f64,
+    /// The longest that a request waited.
+    longest_wait_ms: f64,
+    /// The longest that a connection waited and got nothing.
+    longest_silence_ms: f64,
+    seconds_to_recover: f64,
+    /// Of the requests that were due once the longest wait was over.
+    p99_after_ms: f64,
+}
+
+impl Machine<'_> {
+    pub(super) fn strike(&self, test: Test) -> Result<()> {
+        let services = self.rig.await_protection()?;
+        let first = services.iter().find(|service| service.address == self.targets[0].address.ip());
+        let victim = first.and_then(|service| service.primary.as_ref()).context("it has no primary")?;
+        let spare = self.drained_node()?;
+        let load = self.load(&self.targets, &Plan { keep_waits: true, ..self.plan(self.rate()) })?;
+        thread::sleep(BEFORE);
+
+        let struck = Instant::now();
+        match spare.filter(|_| test == Test::Drain) {
+            Some(spare) => self
+                .rig
+                .order(&format!("undrain {spare}"))
+                .and_then(|_| self.rig.order(&format!("drain {victim}")))?,
+            None => self.rig.order(&format!("dev fault kill {victim}"))?,
+        };
+        let command_seconds = struck.elapsed().as_secs_f64();
+        thread::sleep(AFTER);
+        let report = checked(load)?;
+
+        let worst = |figure: &dyn Fn(&ServiceReport) -> f64| greatest(report.services.iter().map(figure));
+        let since = |service: &ServiceReport| {
+            Vec::from_iter(service.waits.iter().copied().filter(|it| it.answered >= struck))
+        };
+        let p99_before_ms =
+            worst(&|service| Latency::of(service.waits.iter().filter(|it| it.answered < struck)).p99_ms);
+        let p99_after = |service: &ServiceReport| {
+            let longest = since(service).into_iter().max_by_key(|wait| wait.answered - wait.due);
+            p99_ms(&service.waits, longest.map_or(struck, |wait| wait.answered)..)
+        };
+        self.arguments.rig.print(&Struck {
+            test,
+            rate: self.rate(),
+            command_seconds,
+            failovers: self.failovers_since(&services)?,
+            p99_before_ms,
+            longest_wait_ms: worst(&|service| Latency::of(&since(service)).max_ms),
+            longest_silence_ms: report.total.longest_stall_ms,
+            seconds_to_recover: worst(&|service| seconds_to_recover(&service.waits, struck, p99_before_ms)),
+            p99_after_ms: worst(&p99_after),
+        })?;
+        if test == Test::Kill {
+            self.rig.order(&format!("dev fault restart {victim}"))?;
+        }
+        Ok(())
+    }
+
+    fn drained_node(&self) -> Result<Option<String>> {
+        let nodes: Vec<serde_json::Value> = serde_json::from_str(&self.rig.order("nodes --json")?)?;
+        Ok(nodes
+            .iter()
+            .find(|node| node["state"] == "drained")
+            .and_then(|node| Some(node["name"].as_str()?.into())))
+    }
+}
+
+impl fmt::Display for Struck {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { rate, command_seconds, failovers, longest_wait_ms, longest_silence_ms, .. } = self;
+        self.test.serialize(&mut *out)?;
+        writeln!(
+            out,
+            " at {rate}/s each: longest wait {longest_wait_ms:.0} ms, longest silence {longest_silence_ms:.0} ms"
+        )?;
+        write!(out, "  worst p99 {:.2} ms before, and within twice that ", self.p99_before_ms)?;
+        writeln!(out, "after {:.1} s; {:.2} ms after the stall", self.seconds_to_recover, self.p99_after_ms)?;
+        write!(out, "  {failovers} services changed primary, and the command took {command_seconds:.1} s")
+    }
+}
