@@ -18,7 +18,7 @@ impl Process {
         let mut unapplied = Vec::new();
         let mut now = Instant::now();
         loop {
-            let action = self.replica.poll(self.moment(now));
+            let action = self.replica.poll(self.clock.moment(now));
             if !action.as_ref().is_some_and(may_pass_unapplied) {
                 self.apply(now, &mut unapplied)?;
             }
@@ -29,14 +29,12 @@ impl Process {
                 (Action::ToGateway { to, message }, _) => self.send_to_gateway(now, to, message)?,
                 (Action::Deliver(packet), Part::Primary(program, _)) => {
                     self.counters.packets_in += 1;
-                    program.deliver(&packet);
+                    program.deliver(now, &packet);
                 }
 
                 (Action::Apply { index, epoch }, Part::Backup(_)) => unapplied.push((index, epoch)),
                 (Action::Settle(index), Part::Primary(program, _)) => {
-                    program.backpressure.delay = self.links.delay();
-                    let bottleneck = self.sharing.bottleneck(self.links.is_contended());
-                    program.settle(now, index, bottleneck, &mut self.counters);
+                    program.settle(now, index, &mut self.counters)
                 }
                 (Action::Promote { term, start }, _) => self.promote(term, start)?,
                 (Action::Demote, _) => self.demote(),

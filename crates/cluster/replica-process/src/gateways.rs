@@ -1,12 +1,15 @@
 //! A replica's own tunnel to the gateways.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Instant;
 
 use anyhow::Result;
 use hosting::Config;
-use mio::{Registry, Token};
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
 use model::GatewayAddress;
 use wire::traffic::{Inbound, Outbound};
 use wire::{Credentials, GatewayId, Role, tunnel};
@@ -17,6 +20,8 @@ const BURST: usize = 256;
 pub(super) struct Gateways {
     socket: tunnel::Socket,
     addresses: BTreeMap<GatewayId, SocketAddr>,
+    token: Token,
+    wakes: bool,
     pub readable: bool,
     garbled: u64,
     buffer: Vec<u8>,
@@ -31,13 +36,31 @@ impl Gateways {
     ) -> Result<Self> {
         let mut socket = super::ports::bind(config, credentials, &[Role::Gateway])?;
         socket.register(registry, token)?;
-        Ok(Self { socket, addresses: BTreeMap::new(), readable: true, garbled: 0, buffer: Vec::new() })
+        Ok(Self {
+            socket,
+            addresses: BTreeMap::new(),
+            token,
+            wakes: true,
+            readable: true,
+            garbled: 0,
+            buffer: Vec::new(),
+        })
     }
 
     /// Also makes sessions with them, so that a takeover has no handshakes to wait for.
     pub fn set(&mut self, now: Instant, gateways: &[GatewayAddress]) {
         self.addresses = gateways.iter().map(|it| (it.gateway, it.address)).collect();
         self.addresses.values().for_each(|address| self.socket.prepare(now, *address));
+    }
+
+    /// While not `wanted`, datagrams gather in the socket, and their senders have nobody to wake.
+    pub fn wake_for_input(&mut self, registry: &Registry, wanted: bool) -> io::Result<()> {
+        self.readable |= !wanted;
+        if std::mem::replace(&mut self.wakes, wanted) == wanted {
+            return Ok(());
+        }
+        let interest = if wanted { Interest::READABLE } else { Interest::PRIORITY };
+        registry.reregister(&mut SourceFd(&self.socket.as_fd().as_raw_fd()), self.token, interest)
     }
 
     pub fn rejected(&self) -> u64 {

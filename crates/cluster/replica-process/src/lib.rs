@@ -9,9 +9,9 @@
 #![deny(unsafe_code)]
 
 mod actions;
-mod backpressure;
 mod blobs;
 mod checkpoint_turns;
+mod clock;
 mod copies;
 #[expect(unsafe_code)]
 mod counter;
@@ -21,7 +21,6 @@ mod gateways;
 mod large_files;
 mod links;
 mod orders;
-mod pacing;
 mod peers;
 mod ports;
 mod program;
@@ -37,6 +36,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use budget::{Group, Path, Plan};
 use hosting::Config;
 use hosting::channel::{Channel, Life, Notice, Order};
 use hosting::damage::set_aside;
@@ -56,6 +56,7 @@ use wire::{Credentials, NodeId, ServiceId, Term};
 
 use self::blobs::BlobGate;
 use self::checkpoint_turns::CheckpointTurns;
+use self::clock::Clock;
 pub use self::copies::Offer;
 use self::copies::{Copies, Import};
 use self::disk::Disk;
@@ -83,6 +84,10 @@ enum Part {
 }
 
 impl Part {
+    fn program(&mut self) -> Option<&mut Program> {
+        if let Part::Primary(program, _) = self { Some(program) } else { None }
+    }
+
     fn image(&self) -> &Image {
         match self {
             Part::Backup(image) => image,
@@ -95,17 +100,13 @@ impl Part {
 struct Process {
     name: NodeId,
     assignment: Assignment,
-    /// The zero of the replica's clock.
-    origin: Instant,
+    clock: Clock,
     poll: Poll,
     daemon: Arc<Channel>,
     orders_waiting: bool,
 
     replica: Replica,
     part: Part,
-    /// When the open epoch is to be cut, if it can be.
-    next_cut: Option<Instant>,
-    last_cut: Instant,
     /// Whether the group has dismissed this replica.
     retired: bool,
 
@@ -195,13 +196,11 @@ impl Process {
             .map_err(|damage| set_aside(&folder.store(service), damage.into()))?;
         Ok(Self {
             name,
-            origin: Instant::now(),
+            clock: Clock { zero: Instant::now() },
             daemon,
             orders_waiting: true,
             replica,
             part: Part::Backup(Box::new(image)),
-            next_cut: None,
-            last_cut: Instant::now(),
             retired: false,
             links: Links::new(
                 name,
@@ -238,14 +237,15 @@ impl Process {
         self.obey_daemon(now)?;
         self.hear_peers(now)?;
         self.hear_disk()?;
-        self.hear_gateways(now);
         self.act()?;
         // What a commit has just released need not wait for the next cut.
         self.gateways.flush();
-        self.advance_import()?;
         self.cut_if_due()?;
+        self.take_input()?;
+        self.advance_import()?;
         self.announce_large_files();
-        if self.sharing.review(now)? {
+        let standing = self.part.program().map(|program| program.review(now, || self.sharing.take_queued()));
+        if self.sharing.review(now, standing.unwrap_or_default())? {
             self.links.send_to_all(Heading::Heavy);
         }
         self.links.heavy = self.sharing.gets_fewer_turns();
@@ -266,44 +266,52 @@ impl Process {
         Ok(())
     }
 
-    fn hear_gateways(&mut self, now: Instant) {
-        let messages = self.gateways.receive(now);
-        if !messages.is_empty() {
-            let arrived = self.moment(Instant::now());
-            for (from, message) in messages {
-                self.replica.handle(arrived, Input::Gateway { from, message });
-            }
+    /// What the budget says to do now, on a primary.
+    fn plan(&mut self) -> Option<Plan> {
+        let group = Group {
+            takes_epochs: self.replica.next_epoch().is_some(),
+            interval: self.replica.epoch_spacing(),
+        };
+        let (path, program) = (self.path(), self.part.program()?);
+        program.budget.path = path;
+        Some(program.plan(Instant::now(), group))
+    }
+
+    fn path(&self) -> Path {
+        Path {
+            round_trip: self.links.delay(),
+            bottleneck: self.sharing.bottleneck(self.links.is_contended()),
         }
     }
 
-    /// Cuts the open epoch when its time has come. If it can't be taken yet, the program waits.
-    fn cut_if_due(&mut self) -> Result<()> {
-        self.next_cut = None;
-        let Part::Primary(program, term) = &mut self.part else { return Ok(()) };
-        let now = Instant::now();
-        let not_before = self.last_cut + self.replica.epoch_spacing();
-        let next_cut = program.next_cut(now).map(|at| at.max(not_before));
-        let due = next_cut.is_some_and(|at| at <= now);
-        let index = self.replica.next_epoch().filter(|_| program.may_cut());
-        let waits = if due { index.is_none() } else { now < not_before && program.is_full() };
-        program.set_paused(waits);
-        self.sharing.note_waiting(now, waits.then(|| self.sharing.bottleneck(self.links.is_contended())));
-        match index {
-            _ if !due => self.next_cut = next_cut,
-            None => {}
-            Some(index) => {
-                self.last_cut = now;
-                program.sandbox().into_iter().for_each(|it| it.set_strict(self.sharing.needs_small_epochs()));
-                let (epoch, bulk) = program.cut(index, &mut self.counters)?;
-                self.sharing.note_cut(now, bulk, epoch.output.len());
-                self.trace.write(|| {
-                    let packets = epoch.output.iter().map(|packet| packet_hash(packet)).collect();
-                    Event::Cut { term: *term, index, synced: epoch.synced, packets }
-                })?;
-                self.replica.propose(epoch);
-                self.act()?;
-            }
+    /// Hands the replica all that the gateways have sent, unless that is to gather for longer.
+    fn take_input(&mut self) -> Result<()> {
+        if self.plan().is_some_and(|plan| !plan.takes_input) {
+            return Ok(());
         }
+        let messages = self.gateways.receive(Instant::now());
+        let arrived = Instant::now();
+        for (from, message) in messages {
+            self.replica.handle(self.clock.moment(arrived), Input::Gateway { from, message });
+        }
+        self.part.program().into_iter().for_each(|program| program.note_intake(arrived));
+        self.act()
+    }
+
+    fn cut_if_due(&mut self) -> Result<()> {
+        let index = self.plan().filter(|plan| plan.cuts).and(self.replica.next_epoch());
+        let (Some(index), Part::Primary(program, term)) = (index, &mut self.part) else { return Ok(()) };
+        let epoch = program.cut(index, &mut self.counters)?;
+        if !epoch.output.is_empty() {
+            self.sharing.note_work(Instant::now());
+        }
+        self.trace.write(|| {
+            let packets = epoch.output.iter().map(|packet| packet_hash(packet)).collect();
+            Event::Cut { term: *term, index, synced: epoch.synced, packets }
+        })?;
+        self.replica.propose(epoch);
+        self.act()?;
+        self.links.flush(Instant::now());
         Ok(())
     }
 
@@ -331,15 +339,24 @@ impl Process {
     /// Sleeps, or runs the program, until there is something for the next turn.
     fn wait(&mut self, events: &mut Events) -> Result<()> {
         let has_synced = self.disk.wake_for_syncs(self.replica.awaits_disk());
-        let busy = has_synced || self.gateways.readable || self.links.is_readable() || self.import_busy;
-        let replica = self.replica.deadline().map(|at| self.origin + (at - Moment(0)));
-        let deadlines = [busy.then(Instant::now), replica, self.links.deadline(), self.next_cut];
-        let deadline = deadlines.into_iter().flatten().min();
-        let attention = match &mut self.part {
-            Part::Primary(program, _) => {
-                program.run(deadline, self.poll.registry().as_fd(), &mut self.counters)?
+        let plan = self.plan();
+        let takes_input = plan.is_none_or(|plan| plan.takes_input);
+        self.gateways.wake_for_input(self.poll.registry(), takes_input)?;
+        let busy = has_synced
+            || plan.is_some_and(|plan| plan.cuts)
+            || (takes_input && self.gateways.readable)
+            || self.links.is_readable()
+            || self.import_busy;
+        let replica = self.replica.deadline().map(|at| self.clock.instant(at));
+        let primary = self.part.program().zip(plan);
+        let review = primary.as_ref().and_then(|(program, plan)| program.review_at(*plan));
+        let deadline =
+            [busy.then(Instant::now), replica, self.links.deadline(), review].into_iter().flatten().min();
+        let attention = match primary {
+            Some((program, plan)) => {
+                program.run(plan, deadline, self.poll.registry().as_fd(), &mut self.counters)?
             }
-            _ => None,
+            None => None,
         };
         let timeout = match attention {
             None => deadline.map(|at| at.saturating_duration_since(Instant::now())),
@@ -361,13 +378,9 @@ impl Process {
         Ok(())
     }
 
-    fn moment(&self, instant: Instant) -> Moment {
-        Moment(0) + (instant - self.origin)
-    }
-
     /// Leases are measured from when a message is handled, so the clock is read after it has arrived.
     fn tell(&mut self, input: Input) {
-        self.replica.handle(self.moment(Instant::now()), input);
+        self.replica.handle(self.clock.now(), input);
     }
 
     fn setup(&self) -> Result<Setup> {

@@ -28,7 +28,7 @@ impl Process {
         match order {
             Order::Start { .. } => bail!("told to start twice"),
             Order::Found => {
-                if let Err(refusal) = self.replica.create(self.moment(now)) {
+                if let Err(refusal) = self.replica.create(self.clock.moment(now)) {
                     tracing::warn!("not founding a group: {refusal}");
                 }
             }
@@ -124,8 +124,7 @@ impl Process {
                 }))
             }
             Question::Recover => {
-                self.replica
-                    .recover(self.moment(Instant::now()), SystemTime::UNIX_EPOCH.elapsed()?.as_secs())?;
+                self.replica.recover(self.clock.now(), SystemTime::UNIX_EPOCH.elapsed()?.as_secs())?;
                 Answer::Done
             }
         }))

@@ -5,21 +5,19 @@ use std::os::fd::BorrowedFd;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use budget::{Budget, Group, Open, Plan, Standing};
 use bytes::Bytes;
 use image::{Encoding, Image};
 use model::{Counters, Exit, ProgramState};
 use replica::{Epoch, Start};
 use sandbox::{Attention, ExitStatus, NotStarted, Sandbox, Setup};
 use state::StateVersion;
+use wire::packet::Headers;
 use wire::{RestartPolicy, ServiceSpec};
 
-use super::backpressure::{Backpressure, Flight, Sizes};
-use super::pacing::{Open, Pacing};
+use super::clock::Clock;
 use super::records::{self, LogTail};
-use super::sharing::Bottleneck;
 
-/// The program waits while this many epochs are uncommitted, as when the service is holding.
-const MAX_UNCOMMITTED: usize = 64;
 const FIRST_RESTART_DELAY: Duration = Duration::from_millis(100);
 const LONGEST_RESTART_DELAY: Duration = Duration::from_secs(30);
 
@@ -41,7 +39,6 @@ struct Uncommitted {
     /// When it was cut, if it has packets.
     held_since: Option<Instant>,
     mark: Option<sandbox::Mark>,
-    flight: Flight,
     visible: Visible,
 }
 
@@ -60,8 +57,10 @@ struct Ledger {
 pub(super) struct Program {
     run: Run,
     ledger: Ledger,
-    pacing: Pacing,
-    pub backpressure: Backpressure,
+    clock: Clock,
+    pub budget: Budget,
+    /// Whether packets have been delivered since the program last ran.
+    has_input: bool,
     /// When the cut began that the program has not yet resumed from.
     stopped_at: Option<Instant>,
     uncommitted: VecDeque<Uncommitted>,
@@ -101,11 +100,13 @@ impl Program {
         } else {
             Run::Stillborn(Box::new(image))
         };
+        let clock = Clock { zero: now };
         Ok(Self {
             run,
             ledger,
-            pacing: Pacing::new(now, spec.epoch),
-            backpressure: Backpressure::new(now),
+            clock,
+            budget: Budget::new(clock.moment(now), spec.epoch),
+            has_input: false,
             stopped_at: None,
             uncommitted: VecDeque::new(),
             is_warming_up: committed.state == ProgramState::Starting,
@@ -156,14 +157,13 @@ impl Program {
     /// An error means that the machine has failed the program, as by killing one of its processes.
     pub fn run(
         &mut self,
+        plan: Plan,
         deadline: Option<Instant>,
         interrupt: BorrowedFd,
         counters: &mut Counters,
     ) -> Result<Option<Attention>> {
-        if let Some(pause) = self.stopped_at.take().map(|at| at.elapsed()) {
-            self.pacing.resumed(Instant::now(), pause);
-            counters.pause.add(pause);
-        }
+        self.stopped_at.take().into_iter().for_each(|at| counters.pause.add(at.elapsed()));
+        self.has_input = false;
         let Run::Sandbox(sandbox) = &mut self.run else { return Ok(None) };
         if self.ledger.restart_at.take_if(|at| *at <= Instant::now()).is_some() {
             match sandbox.restart() {
@@ -175,29 +175,58 @@ impl Program {
             }
             return Ok(Some(Attention::Output));
         }
-        sandbox.set_dirty_mark(self.pacing.dirty_mark(self.backpressure.full_epoch()));
+        sandbox.set_dirty_mark(plan.dirty_mark);
+        sandbox.set_paused(plan.pauses);
         let deadline = deadline.into_iter().chain(self.ledger.restart_at).min();
         let attention = sandbox.run(deadline, interrupt)?;
         self.is_warming_up = self.is_warming_up && !sandbox.is_asleep();
         Ok(Some(attention))
     }
 
-    pub fn deliver(&mut self, packet: &[u8]) {
+    pub fn deliver(&mut self, now: Instant, packet: &[u8]) {
+        match Headers::of(packet) {
+            Some(Headers { source, tcp: Some(segment), .. }) if segment.fin || segment.reset => {
+                self.budget.note_closed(source)
+            }
+            Some(headers) if headers.matters() => {
+                self.budget.note_request(self.clock.moment(now), headers.source)
+            }
+            _ => {}
+        }
         if let Some(sandbox) = self.sandbox() {
             sandbox.deliver(packet);
+            self.has_input = true;
         }
     }
 
-    /// When the open epoch should be cut, or `None` while there is no reason to.
-    pub fn next_cut(&mut self, now: Instant) -> Option<Instant> {
-        let mut open =
-            Open { output: self.ledger.changed, in_flight: self.uncommitted.len(), ..Open::default() };
-        if let Some(sandbox) = self.sandbox() {
-            open.output |= sandbox.has_output();
-            (open.dirty_bytes, open.busy) = (sandbox.dirty_bytes(), !sandbox.is_idle());
+    /// All that clients have sent so far has been delivered.
+    pub fn note_intake(&mut self, now: Instant) {
+        self.budget.note_intake(self.clock.moment(now));
+    }
+
+    pub fn plan(&mut self, now: Instant, group: Group) -> Plan {
+        let open = self.open();
+        self.budget.plan(self.clock.moment(now), open, group)
+    }
+
+    /// See [`Budget::review`].
+    pub fn review(&mut self, now: Instant, queued: impl FnOnce() -> Duration) -> Standing {
+        self.budget.review(self.clock.moment(now), queued)
+    }
+
+    pub fn review_at(&self, plan: Plan) -> Option<Instant> {
+        plan.review_at.map(|at| self.clock.instant(at))
+    }
+
+    fn open(&self) -> Open {
+        let Run::Sandbox(sandbox) = &self.run else {
+            return Open { has_output: self.ledger.changed, ..Open::default() };
+        };
+        Open {
+            has_output: self.ledger.changed || sandbox.has_output(),
+            dirty_bytes: sandbox.dirty_bytes(),
+            is_busy: self.has_input || !sandbox.is_idle(),
         }
-        open.full = open.dirty_bytes >= self.backpressure.full_epoch();
-        self.pacing.next_cut(now, open)
     }
 
     /// Has the open epoch cut even if nothing waits for it.
@@ -216,30 +245,12 @@ impl Program {
         }
     }
 
-    pub fn is_full(&mut self) -> bool {
-        self.dirty_bytes() >= self.backpressure.full_epoch()
-    }
-
-    pub fn may_cut(&self) -> bool {
-        self.uncommitted.len() < MAX_UNCOMMITTED && self.backpressure.has_room()
-    }
-
-    pub fn set_paused(&mut self, paused: bool) {
-        if let Some(sandbox) = self.sandbox() {
-            sandbox.set_paused(paused);
-        }
-    }
-
-    fn dirty_bytes(&mut self) -> u64 {
-        self.sandbox().map_or(0, |sandbox| sandbox.dirty_bytes())
-    }
-
-    /// Also returns its [`bulk`](Backpressure::bulk).
-    pub fn cut(&mut self, index: u64, counters: &mut Counters) -> Result<(Epoch, u64)> {
-        let dirty = self.dirty_bytes();
+    pub fn cut(&mut self, index: u64, counters: &mut Counters) -> Result<Epoch> {
+        let (open, is_strict) = (self.open(), self.budget.standing().needs_small_epochs);
         let (began, ledger) = (Instant::now(), &mut self.ledger);
         let (epoch, mark) = match &mut self.run {
             Run::Sandbox(sandbox) => {
+                sandbox.set_strict(is_strict);
                 let cut = sandbox.cut_with(index, |image, cut| {
                     cut.console.iter().for_each(|(_, text)| ledger.log.append(image, text));
                     cut.exit.into_iter().for_each(|status| ledger.exited(image, status));
@@ -253,31 +264,38 @@ impl Program {
                 (Epoch { payload: image.cut(index), synced: false, output: Vec::new() }, None)
             }
         };
-        self.pacing.was_cut(began);
         self.stopped_at = Some(began);
         let visible = Visible { state: ledger.state.clone(), log_end: ledger.log.end() };
         let held_since = (!epoch.output.is_empty()).then_some(began);
-        let sizes = Sizes { dirty, shipped: epoch.payload.len() as u64, still_dirty: self.dirty_bytes() };
-        let bulk = self.backpressure.bulk(dirty);
-        let flight = self.backpressure.was_cut(began, sizes);
-        self.uncommitted.push_back(Uncommitted { index, held_since, mark, flight, visible });
+        let cut = budget::Cut {
+            index,
+            began: self.clock.moment(began),
+            pause: began.elapsed(),
+            was_busy: open.is_busy,
+            dirty_bytes: open.dirty_bytes,
+            shipped_bytes: epoch.payload.len() as u64,
+            still_dirty_bytes: self.open().dirty_bytes,
+            packets: epoch.output.len(),
+        };
+        self.budget.note_cut(cut);
+        self.uncommitted.push_back(Uncommitted { index, held_since, mark, visible });
         counters.epochs += 1;
         counters.epoch_bytes += epoch.payload.len() as u64;
-        Ok((epoch, bulk))
+        Ok(epoch)
     }
 
     /// Every epoch up to `index` is committed, and its output is on its way.
-    pub fn settle(&mut self, now: Instant, index: u64, bottleneck: Bottleneck, counters: &mut Counters) {
+    pub fn settle(&mut self, now: Instant, index: u64, counters: &mut Counters) {
         match &mut self.run {
             Run::Sandbox(sandbox) => sandbox.image_mut().settle(index),
             Run::Stillborn(image) => image.settle(index),
         }
+        self.budget.note_commit(self.clock.moment(now), index);
         while let Some(epoch) = self.uncommitted.pop_front_if(|epoch| epoch.index <= index) {
             if let (Some(sandbox), Some(mark)) = (self.sandbox(), epoch.mark) {
                 sandbox.released(mark);
             }
             epoch.held_since.into_iter().for_each(|since| counters.hold.add(now - since));
-            self.backpressure.committed(now, epoch.flight, bottleneck);
             self.committed = epoch.visible;
         }
     }

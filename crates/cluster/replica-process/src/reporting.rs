@@ -45,12 +45,12 @@ impl Process {
     pub(super) fn report(&mut self) -> Result<()> {
         let (status, reporting) = (self.replica.status(), &mut self.reporting);
         reporting.copied.retain(|node, _| status.members.iter().any(|it| it.node == *node && it.copying));
-        if status.role != Role::Primary {
-            self.sharing.forget_program();
-        } else if !matches!(status.holding, None | Some(Holding::CatchingUp)) {
-            self.sharing.note_outage();
+        if let Some(program) = self.part.program()
+            && !matches!(status.holding, None | Some(Holding::CatchingUp))
+        {
+            program.budget.note_outage();
         }
-        let throttled_by = self.sharing.throttled_by().filter(|_| status.holding.is_none());
+        let throttled = self.sharing.standing.complaint().filter(|_| status.holding.is_none());
 
         // Others estimate: of the live replicas, all but the one that is being copied to.
         let copies =
@@ -84,7 +84,7 @@ impl Process {
             handed_over: status.handed_over,
             holding: status.holding.map(|why| why.to_string()),
             disk_error: self.disk.trouble().map(|error| error.to_string()),
-            throttled: throttled_by.map(|cause| cause.to_string()),
+            throttled,
         };
         if reporting.last.as_ref() != Some(&report) {
             tracing::debug!(?report);
@@ -109,7 +109,7 @@ impl Process {
 
     pub(super) fn count(&self) -> Counters {
         Counters {
-            age: self.origin.elapsed(),
+            age: self.clock.zero.elapsed(),
             memory_bytes: match &self.part {
                 crate::Part::Primary(program, _) => program.memory_bytes(),
                 backup => backup.image().touched_bytes(),

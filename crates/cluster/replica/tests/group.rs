@@ -175,7 +175,7 @@ fn an_epoch_takes_one_append_and_one_acknowledgement_and_the_other_backup_gets_b
             assert_eq!(group.propose(false), group.settled);
         }
         assert!((2 * 1000..2 * 1200).contains(&group.messages), "{}", group.messages);
-        group.wait(Duration::from_millis(10));
+        group.wait(budget::settings::batches::LONGEST);
         assert_eq!(group.replicas[0].lag(), 0);
     }
 }

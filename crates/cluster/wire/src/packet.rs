@@ -20,6 +20,7 @@ pub struct Segment {
     pub end: TcpSeqNumber,
     pub ack: Option<TcpSeqNumber>,
     pub syn: bool,
+    pub fin: bool,
     pub reset: bool,
 }
 
@@ -41,6 +42,7 @@ impl Headers {
                     end: tcp.seq_number() + tcp.segment_len(),
                     ack: tcp.ack().then(|| tcp.ack_number()),
                     syn: tcp.syn(),
+                    fin: tcp.fin(),
                     reset: tcp.rst(),
                 };
                 between((tcp.src_port(), tcp.dst_port()), Some(segment))

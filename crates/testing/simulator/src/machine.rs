@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use budget::{Budget, Cut, Group, Open, Plan};
 use bytes::Bytes;
 use rand::Rng;
 use replica::{Action, Config, Desired, Epoch, Input, Mark, Message, Replica, ReplicaId, Start, Status};
@@ -46,6 +47,8 @@ pub struct Process {
     /// The number of the copy that is under way, during which the image is torn.
     copy: Option<u64>,
     running: Option<Running>,
+    /// From gateways, until the budget lets it in.
+    gathered: Vec<Input>,
     wake_at: Option<Moment>,
     status: Option<Status>,
 }
@@ -53,6 +56,7 @@ pub struct Process {
 struct Running {
     term: Term,
     program: Program,
+    budget: Budget,
     unsettled: VecDeque<(u64, EpochId)>,
 }
 
@@ -89,6 +93,24 @@ impl Machine {
 }
 
 impl Process {
+    fn plan(&mut self, now: Moment) -> Option<Plan> {
+        let Running { program, budget, .. } = self.running.as_mut()?;
+        let group = Group {
+            takes_epochs: self.replica.next_epoch().is_some(),
+            interval: self.replica.epoch_spacing(),
+        };
+        Some(budget.plan(now, Open { has_output: program.is_dirty, ..Open::default() }, group))
+    }
+
+    /// Returns whether there was any, and the budget let it in.
+    fn take_input(&mut self, now: Moment) -> bool {
+        if self.plan(now).is_some_and(|plan| !plan.takes_input) {
+            return false;
+        }
+        self.running.iter_mut().for_each(|running| running.budget.note_intake(now));
+        self.gathered.drain(..).map(|input| self.replica.handle(now, input)).count() > 0
+    }
+
     fn whole_image(&self) -> Option<EpochId> {
         self.image.filter(|_| self.copy.is_none())
     }
@@ -124,6 +146,7 @@ impl World {
             image: Some(contents.image),
             copy: None,
             running: None,
+            gathered: Vec::new(),
             wake_at: None,
             status: None,
         };
@@ -216,6 +239,7 @@ impl World {
         let machine = &mut self.machines[index];
         let (now, Some(process)) = (machine.clock.read(self.now), &mut machine.process) else { return };
         match happening {
+            Happening::Input(input @ Input::Gateway { .. }) => process.gathered.push(input),
             Happening::Input(input) => process.replica.handle(now, input),
             Happening::Wake => _ = process.wake_at.take_if(|at| self.now >= *at),
             Happening::Tick(term) => {
@@ -277,7 +301,7 @@ impl World {
             match process.replica.poll(now) {
                 Some(Action::Retire) => return self.retire(index),
                 Some(action) => self.perform(index, &mut process, action),
-                None if self.cut_epoch(index, &mut process) => {}
+                None if process.take_input(now) || self.cut_epoch(index, &mut process) => {}
                 None => break,
             }
         }
@@ -292,8 +316,9 @@ impl World {
             life: self.machines[index].life,
             happening: Happening::Wake.into(),
         };
-        process.wake_at =
-            self.wake_earlier(process.wake_at, process.replica.deadline().map(|at| clock.when(at)), wake);
+        let review_at = process.plan(now).and_then(|plan| plan.review_at);
+        let deadline = process.replica.deadline().into_iter().chain(review_at).min();
+        process.wake_at = self.wake_earlier(process.wake_at, deadline.map(|at| clock.when(at)), wake);
         if self.options.trace && process.status.replace(process.replica.status()) != process.status {
             self.trace(format_args!("n{index} {:?} {:?}", process.replica.last(), process.replica.status()));
         }
@@ -332,7 +357,12 @@ impl World {
                 }
             }
             Action::Deliver(packet) => match (&mut process.running, Segment::decode(&packet)) {
-                (Some(running), Some(segment)) => running.program.deliver(now, segment, &mut self.random),
+                (Some(running), Some(segment)) => {
+                    if segment.message.is_some() {
+                        running.budget.note_request(now, segment.client_endpoint());
+                    }
+                    running.program.deliver(now, segment, &mut self.random);
+                }
                 _ => self.oracle.fail("a packet was delivered to no program"),
             },
             Action::Apply { epoch, .. } => {
@@ -342,7 +372,9 @@ impl World {
             }
             Action::Promote { term, start } => self.promote(index, process, term, start),
             Action::Settle(settled) => {
-                let unsettled = &mut process.running.as_mut().expect("only a primary settles").unsettled;
+                let Running { unsettled, budget, .. } =
+                    process.running.as_mut().expect("only a primary settles");
+                budget.note_commit(now, settled);
                 while let Some((_, epoch)) = unsettled.pop_front_if(|(index, _)| *index <= settled) {
                     process.image = Some(epoch);
                 }
@@ -368,14 +400,16 @@ impl World {
         let (now, state) =
             (self.machines[index].clock.read(self.now), self.oracle.state(process.image.unwrap_or_default()));
         let program = Program::restore(now, state, start == Start::Recovered);
-        process.running = Some(Running { term, program, unsettled: VecDeque::new() });
+        process.running =
+            Some(Running { term, program, budget: Budget::new(now, None), unsettled: VecDeque::new() });
         self.happen_after(TICK, index, Happening::Tick(term));
     }
 
     /// Returns whether there was an epoch to cut, and room for it.
     fn cut_epoch(&mut self, machine: usize, process: &mut Process) -> bool {
-        let running = process.running.as_mut().filter(|running| running.program.is_dirty);
-        let (Some(running), Some(index)) = (running, process.replica.next_epoch()) else { return false };
+        let now = self.machines[machine].clock.read(self.now);
+        let index = process.plan(now).filter(|plan| plan.cuts).and(process.replica.next_epoch());
+        let (Some(running), Some(index)) = (&mut process.running, index) else { return false };
         let parent = running.unsettled.back().map(|(_, epoch)| *epoch).or(process.image).unwrap_or_default();
         let synced = self.random.random_bool(self.setup.fsync_share);
         let id = self.oracle.cut(machine, running.term, parent, running.program.state.clone(), synced);
@@ -384,6 +418,7 @@ impl World {
         let packets =
             running.program.output.drain(..).map(|segment| Segment { epoch: id.0, ..segment }.to_client());
         let output: Vec<Bytes> = packets.collect();
+        running.budget.note_cut(Cut { index, began: now, packets: output.len(), ..Cut::default() });
         process.replica.propose(Epoch { payload: id.0.to_le_bytes().into(), synced, output });
         true
     }

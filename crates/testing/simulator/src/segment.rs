@@ -27,12 +27,16 @@ pub fn client_address(client: usize) -> Ipv4Addr {
 }
 
 impl Segment {
+    pub fn client_endpoint(self) -> SocketAddrV4 {
+        SocketAddrV4::new(client_address(self.client), self.port)
+    }
+
     pub fn to_service(self) -> Bytes {
-        self.encode(SocketAddrV4::new(client_address(self.client), self.port), SERVICE)
+        self.encode(self.client_endpoint(), SERVICE)
     }
 
     pub fn to_client(self) -> Bytes {
-        self.encode(SERVICE, SocketAddrV4::new(client_address(self.client), self.port))
+        self.encode(SERVICE, self.client_endpoint())
     }
 
     fn encode(self, from: SocketAddrV4, to: SocketAddrV4) -> Bytes {

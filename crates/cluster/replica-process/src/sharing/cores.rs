@@ -4,29 +4,37 @@
 //! so a light service needs cores that heavy ones stay off. And the lowest priority can starve a replica
 //! into a failover, while half of the cores only slows it.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-#[derive(Default)]
 pub(super) struct Cores {
     /// While it is confined: the cores that it had before.
     usual: Option<CpuSet>,
-    /// The last reading of [`time_queued`].
+    /// The scheduler's statistics of the replica's thread, and its time in the run queue as last read there.
+    statistics: Option<File>,
     queued: Duration,
 }
 
 impl Cores {
+    pub fn new() -> Self {
+        Self {
+            usual: None,
+            statistics: File::open("/proc/thread-self/schedstat").ok(),
+            queued: Duration::ZERO,
+        }
+    }
+
     pub fn is_confined(&self) -> bool {
         self.usual.is_some()
     }
 
     pub fn set_confined(&mut self, confined: bool) -> io::Result<()> {
         if confined && self.usual.is_none() {
-            self.queued = time_queued();
             let usual = self.usual.insert(sched_getaffinity(None)?);
             move_with_children(rustix::process::getpid(), &last_half(usual, first_sibling));
         } else if let Some(usual) = self.usual.take_if(|_| !confined) {
@@ -35,19 +43,18 @@ impl Cores {
         Ok(())
     }
 
-    /// How long this thread has waited for a core while it was confined, since the last call.
-    pub fn take_time_lost(&mut self) -> Duration {
-        if !self.is_confined() {
-            return Duration::ZERO;
-        }
-        let before = std::mem::replace(&mut self.queued, time_queued());
+    /// How long this thread has waited for a core since the last call.
+    pub fn take_queued(&mut self) -> Duration {
+        let before = self.queued;
+        self.queued = self.read_queued().unwrap_or(before);
         self.queued.saturating_sub(before)
     }
-}
 
-fn time_queued() -> Duration {
-    let statistics = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-    Duration::from_nanos(statistics.split(' ').nth(1).and_then(|nanos| nanos.parse().ok()).unwrap_or(0))
+    fn read_queued(&self) -> Option<Duration> {
+        let mut text = [0; 64];
+        let length = self.statistics.as_ref()?.read_at(&mut text, 0).ok()?;
+        Some(Duration::from_nanos(str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?))
+    }
 }
 
 /// Threads of one physical core stay together, or heavy replicas would have a part of every core.

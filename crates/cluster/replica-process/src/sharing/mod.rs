@@ -2,7 +2,6 @@
 //! light replica on the same machine has clients they also *give way*: they keep to half of the [`cores`],
 //! and to a share of the [`disk`]'s time.
 
-mod appetite;
 mod cores;
 mod disk;
 
@@ -10,23 +9,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use budget::settings::sharing::{BELIEVED_FOR, REMINDER};
+use budget::{Bottleneck, Standing};
 use hosting::slate::{SharedInstant, Slate};
 use image::store;
 
-pub(super) use self::appetite::Bottleneck;
-use self::appetite::{Appetite, Verdict};
 use self::cores::Cores;
 use self::disk::DiskTurns;
 
-/// How often a heavy primary tells its backups, and a busy light replica its machine.
-const REMINDER: Duration = Duration::from_millis(500);
-/// How long they believe it.
-const BELIEVED_FOR: Duration = Duration::from_secs(2);
-
 pub(super) struct Sharing {
     /// Of the program, while this replica runs it.
-    appetite: Appetite,
-    verdict: Verdict,
+    pub standing: Standing,
     /// On a primary: when its backups were last told that the service is heavy.
     told_at: Option<Instant>,
     /// On a backup: when it last heard that.
@@ -38,9 +31,10 @@ pub(super) struct Sharing {
 
 impl Sharing {
     pub fn new(slate: Slate) -> Self {
-        let (appetite, verdict, told_at, heard_at, cores) = Default::default();
+        let (standing, told_at, heard_at) = Default::default();
         let disk = Arc::new(DiskTurns::new(slate.disk_booked_until()));
-        Self { appetite, verdict, told_at, heard_at, light_busy_until: slate.light_busy_until(), cores, disk }
+        let (light_busy_until, cores) = (slate.light_busy_until(), Cores::new());
+        Self { standing, told_at, heard_at, light_busy_until, cores, disk }
     }
 
     pub fn disk_turns(&self) -> store::NextTurn {
@@ -50,34 +44,13 @@ impl Sharing {
 
     /// For a new primary, which needs all that it can get.
     pub fn start_afresh(&mut self) -> Result<()> {
-        self.forget_program();
-        self.heard_at = None;
+        (self.standing, self.heard_at) = Default::default();
+        self.cores.take_queued();
         self.give_way(false)
-    }
-
-    /// While a service lacks its majority, what its program waits for says nothing.
-    pub fn note_outage(&mut self) {
-        self.appetite.skip();
-    }
-
-    pub fn forget_program(&mut self) {
-        (self.appetite, self.verdict) = Default::default();
     }
 
     pub fn hear_heavy(&mut self, now: Instant) {
         self.heard_at = Some(now);
-    }
-
-    /// Says what the program waits for from now on, if anything.
-    pub fn note_waiting(&mut self, now: Instant, cause: Option<Bottleneck>) {
-        self.appetite.note_waiting(now, cause);
-    }
-
-    pub fn note_cut(&mut self, now: Instant, bulk: u64, packets: usize) {
-        self.appetite.note_epoch(bulk, packets);
-        if packets > 0 {
-            self.note_work(now);
-        }
     }
 
     /// A client may be waiting for what this replica does.
@@ -87,13 +60,17 @@ impl Sharing {
         }
     }
 
-    /// Brings the verdict up to date, and acts on it. Returns whether the backups are due to hear that the
-    /// service is heavy.
-    pub fn review(&mut self, now: Instant) -> Result<bool> {
-        self.verdict = self.appetite.verdict(now, || self.cores.take_time_lost());
+    /// How long the replica's thread has waited for a core since the last call.
+    pub fn take_queued(&mut self) -> Duration {
+        self.cores.take_queued()
+    }
+
+    /// Acts on the program's standing. Returns whether the backups are due to hear that the service is heavy.
+    pub fn review(&mut self, now: Instant, standing: Standing) -> Result<bool> {
+        self.standing = standing;
         self.heard_at.take_if(|at| now >= *at + BELIEVED_FOR);
         self.give_way(self.is_heavy() && now < self.light_busy_until.get())?;
-        let is_due = self.verdict.heavy && self.told_at.is_none_or(|at| now >= at + REMINDER);
+        let is_due = standing.is_heavy && self.told_at.is_none_or(|at| now >= at + REMINDER);
         self.told_at = is_due.then_some(now).or(self.told_at);
         Ok(is_due)
     }
@@ -104,15 +81,11 @@ impl Sharing {
     }
 
     fn is_heavy(&self) -> bool {
-        self.verdict.heavy || self.heard_at.is_some()
-    }
-
-    pub fn needs_small_epochs(&self) -> bool {
-        self.verdict.needs_small_epochs
+        self.standing.is_heavy || self.heard_at.is_some()
     }
 
     pub fn gets_fewer_turns(&self) -> bool {
-        self.is_heavy() || self.verdict.always_waits
+        self.is_heavy() || self.standing.always_waits
     }
 
     /// What epochs are waiting for, if they are.
@@ -122,9 +95,5 @@ impl Sharing {
             (_, true) => Bottleneck::Neighbours,
             _ => Bottleneck::Backups,
         }
-    }
-
-    pub fn throttled_by(&self) -> Option<Bottleneck> {
-        self.verdict.throttled_by
     }
 }

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
+use budget::Lag;
 use state::Moment;
 use wire::NodeId;
 
-use super::stride::Stride;
 use crate::gone::Gone;
 use crate::local::Local;
 use crate::message::{Ack, Body, ImageState, Pulse};
@@ -65,7 +65,7 @@ pub(super) struct Feed {
     keeps_up: bool,
     pub reachable: bool,
     pub current_since: Option<Moment>,
-    pub stride: Stride,
+    pub lag: Lag,
 }
 
 impl Feed {
@@ -94,7 +94,7 @@ impl Feed {
             keeps_up: false,
             reachable: true,
             current_since: None,
-            stride: Stride::default(),
+            lag: Lag::default(),
         }
     }
 
@@ -182,7 +182,7 @@ impl Feed {
         let current = self.reachable && self.keeps_up && self.image == ImageState::Whole;
         self.current_since = current.then(|| self.current_since.unwrap_or(now));
         self.copies_in_vain = if current { 0 } else { self.copies_in_vain };
-        self.stride.review(now, last, self.stored);
+        self.lag.review(now, last, self.stored);
     }
 
     /// Sends whatever is due. `source` is where a copy should come from.

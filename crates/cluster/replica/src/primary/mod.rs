@@ -1,9 +1,8 @@
 //! Leading a term: proposing epochs, committing what a quorum has stored, and releasing its output.
 
 mod feed;
+mod hedge;
 mod membership;
-mod stride;
-mod thrift;
 
 use std::time::Duration;
 
@@ -13,8 +12,8 @@ use wire::traffic::{Inbound, InboundBody};
 use wire::{GatewayId, NodeId};
 
 use self::feed::Feed;
+use self::hedge::Hedge;
 use self::membership::Succession;
-use self::thrift::Thrift;
 use crate::entry::{Kind, Lineage};
 use crate::local::Local;
 use crate::message::{Ack, Body, Leases, Pulse};
@@ -37,7 +36,7 @@ pub(crate) struct Primary {
     feeds: Vec<Feed>,
     output: Output,
     succession: Succession,
-    thrift: Thrift,
+    hedge: Hedge,
 }
 
 impl Primary {
@@ -51,7 +50,7 @@ impl Primary {
             feeds: Vec::new(),
             output: Output::new(now, leases),
             succession: Succession::default(),
-            thrift: Thrift::new(opening),
+            hedge: Hedge::new(opening),
         };
         primary.enlist(local, local.log().base_keeping(LIKELY_LAG, opening - 1).min(opening - 1) + 1);
         primary
@@ -74,8 +73,8 @@ impl Primary {
 
     pub fn epoch_spacing(&self, local: &Local) -> Duration {
         let wanted =
-            self.feeds.iter().filter(|feed| !feed.stride.spacing.is_zero() && local.wants(feed.node));
-        wanted.map(|feed| feed.stride.spacing).max().unwrap_or_default()
+            self.feeds.iter().filter(|feed| !feed.lag.interval().is_zero() && local.wants(feed.node));
+        wanted.map(|feed| feed.lag.interval()).max().unwrap_or_default()
     }
 
     /// Whether the next commit takes an acknowledgement that is still to come, whatever this disk does.
@@ -226,7 +225,7 @@ impl Primary {
         };
         let source = self.feeds.iter().find(can_give).map_or(local.config.node, |feed| feed.node);
         let hurry = !self.running || self.succession.is_under_way() || local.roster().is_joint();
-        let spared = self.thrift.spared(now, local, &self.feeds, hurry);
+        let spared = self.hedge.spared(now, local, &self.feeds, hurry);
         for feed in &mut self.feeds {
             feed.spared = Some(feed.node) == spared;
             feed.send(now, local, pulse, source);

@@ -1,4 +1,4 @@
-//! Sparing the backup that commits don't need.
+//! Hedged commits: each epoch goes to the faster backup, and to the other only in a batch or when it is overdue.
 //!
 //! The primary and one backup are a quorum. Sending each epoch to the other as well would cost both ends
 //! a wake-up and a sync, so that one gets its entries in batches. Each batch starts a *race*, in which all
@@ -8,23 +8,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use budget::settings::batches;
 use state::Moment;
 use wire::NodeId;
 
 use super::feed::Feed;
 use crate::local::Local;
 use crate::roster::Member;
-
-/// The first entry after this time takes the batch along.
-const GATHERING: Duration = Duration::from_millis(8);
-/// The batch goes alone after this time. Timers are dear, so this is the only one: overdue commits are
-/// otherwise noticed when a packet comes, which in a busy service is soon.
-const LONGEST_GATHERING: Duration = Duration::from_millis(10);
-/// A larger batch would save nothing more.
-const FULL_BATCH: u64 = 128 << 10;
-/// A commit is overdue after this many times as long as races usually take.
-const PATIENCE: u32 = 2;
-const LEAST_PATIENCE: Duration = Duration::from_micros(200);
 
 #[derive(Clone, Copy)]
 enum Phase {
@@ -44,7 +34,7 @@ struct Spell {
     stored: u64,
 }
 
-pub(super) struct Thrift {
+pub(super) struct Hedge {
     phase: Phase,
     loser: Option<NodeId>,
     last_spell: Spell,
@@ -54,7 +44,7 @@ pub(super) struct Thrift {
     last: u64,
 }
 
-impl Thrift {
+impl Hedge {
     pub fn new(last: u64) -> Self {
         let (loser, usual_race, proposed) = Default::default();
         Self {
@@ -78,7 +68,9 @@ impl Thrift {
         if let (Some((index, proposed)), Phase::Race { from }) = (finished.last(), self.phase)
             && index >= from
         {
-            self.usual_race = (self.usual_race * 7 + (now - proposed).min(GATHERING)) / 8;
+            self.usual_race = (self.usual_race * 7
+                + (now - proposed).min(batches::LATEST_OVERDUE / batches::OVERDUE_FACTOR))
+                / 8;
             let loser = self.choose_loser(local, feeds);
             self.last_spell = loser.map_or(self.last_spell, |feed| Spell { committed, stored: feed.stored });
             self.loser = loser.map(|feed| feed.node);
@@ -86,19 +78,21 @@ impl Thrift {
         }
 
         let Phase::Spare { since } = self.phase else { return None };
-        let patience = (self.usual_race * PATIENCE).max(LEAST_PATIENCE);
-        let overdue = self.proposed.front().is_some_and(|(_, at)| now >= *at + patience);
-        let gathering = if last >= next { GATHERING } else { LONGEST_GATHERING };
+        // A near timer is dear. A busy service notices with its next input, and a quiet one a little later.
+        let overdue_after = (self.usual_race * batches::OVERDUE_FACTOR).max(batches::SOONEST_OVERDUE);
+        let overdue = self.proposed.front().is_some_and(|(_, at)| now >= *at + overdue_after);
+        let gathering = if last >= next { batches::USUAL } else { batches::LONGEST };
         let may_wait = |feed: &&Feed| {
             !(hurry || overdue || now >= since + gathering)
-                && local.log().bytes_between(feed.sent(), last) < FULL_BATCH
+                && local.log().bytes_between(feed.sent(), last) < batches::FULL
         };
         let Some(feed) = feeds.iter().find(|feed| Some(feed.node) == self.loser).filter(may_wait) else {
             self.phase = Phase::Race { from: next };
             return None;
         };
         if feed.sent() < last {
-            local.wake_at(since + LONGEST_GATHERING);
+            let late = self.proposed.front().map(|(_, at)| *at + batches::LATEST_OVERDUE);
+            local.wake_at(late.into_iter().fold(since + batches::LONGEST, Moment::min));
         }
         Some(feed.node)
     }

@@ -1,0 +1,177 @@
+//! How fast a service may change. It does no I/O, and takes the time as an argument.
+//!
+//! A primary tells its [`Budget`] of requests, cuts and commits, and on each turn asks for a [`Plan`]: whether
+//! to take input, whether to cut, and whether the program must wait. Nothing else slows a program.
+//!
+//! | the budget of | is in | and follows |
+//! |---|---|---|
+//! | epochs a second | `interval`, `clients`, `lag` | what an epoch costs, and the slowest backup |
+//! | bytes in flight | `window` | what is committed in a given time |
+//! | the machine | `usage` | whether the service is heavy |
+//!
+//! All of their numbers are in [`settings`].
+
+#![forbid(unsafe_code)]
+
+mod clients;
+mod interval;
+mod lag;
+pub mod settings;
+mod usage;
+mod window;
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use state::Moment;
+
+use self::clients::Clients;
+use self::interval::Interval;
+pub use self::lag::Lag;
+use self::usage::Usage;
+pub use self::usage::{Bottleneck, Standing};
+use self::window::Window;
+
+/// The open epoch, and the program that is filling it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Open {
+    /// Whether anything waits to be released: packets, log lines or an exit.
+    pub has_output: bool,
+    pub dirty_bytes: u64,
+    /// Whether a thread of the program runs, or is ready to.
+    pub is_busy: bool,
+}
+
+/// What the group asks of its primary.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Group {
+    /// False during a handover, and while too much is uncommitted.
+    pub takes_epochs: bool,
+    /// The longest [`Lag::interval`] of its backups.
+    pub interval: Duration,
+}
+
+/// The way from the primary to its backups.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Path {
+    /// To the nearest backup. Nothing makes a commit quicker than that.
+    pub round_trip: Duration,
+    pub bottleneck: Bottleneck,
+}
+
+/// An epoch that was just cut.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cut {
+    pub index: u64,
+    pub began: Moment,
+    /// How long the program was stopped.
+    pub pause: Duration,
+    pub was_busy: bool,
+    pub dirty_bytes: u64,
+    pub shipped_bytes: u64,
+    /// Hot pages stay dirty over a cut.
+    pub still_dirty_bytes: u64,
+    pub packets: usize,
+}
+
+/// What to do now, in this order. It holds until `review_at`, or until the program, a client or a backup has done something.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Plan {
+    pub cuts: bool,
+    /// If not, clients' packets are left where they are, and wake nobody.
+    pub takes_input: bool,
+    pub pauses: bool,
+    /// Ask again when the open epoch has this many dirty bytes.
+    pub dirty_mark: u64,
+    pub review_at: Option<Moment>,
+}
+
+pub struct Budget {
+    /// The host keeps this up to date.
+    pub path: Path,
+    clients: Clients,
+    interval: Interval,
+    window: Window,
+    usage: Usage,
+}
+
+impl Budget {
+    /// Epochs adapt, unless they have a `fixed_length`.
+    pub fn new(now: Moment, fixed_length: Option<Duration>) -> Self {
+        Self {
+            path: Path::default(),
+            clients: Clients::new(now),
+            interval: Interval::new(now, fixed_length),
+            window: Window::new(now),
+            usage: Usage::default(),
+        }
+    }
+
+    pub fn plan(&mut self, now: Moment, open: Open, group: Group) -> Plan {
+        let full_epoch = self.window.full_epoch();
+        let is_full = open.dirty_bytes >= full_epoch;
+        let wanted = self.interval.cut_at(now, open, &self.clients, self.window.epochs_in_flight());
+        let cut_at = is_full.then_some(now).or(wanted);
+        let cut_at = cut_at.map(|at| at.max(self.interval.last_cut + group.interval));
+        let is_due = cut_at.is_some_and(|at| at <= now);
+        let cuts = is_due && group.takes_epochs && self.window.has_room();
+        let pauses = !cuts && (is_due || is_full);
+        self.usage.note_waiting(now, pauses.then_some(self.path.bottleneck));
+        let input_at = self.interval.input_at(open, &self.clients);
+        Plan {
+            cuts,
+            takes_input: input_at <= now,
+            pauses,
+            dirty_mark: full_epoch.min(self.interval.dirty_mark()),
+            review_at: cut_at.into_iter().chain([input_at]).filter(|at| now < *at).min(),
+        }
+    }
+
+    /// All the input that there was has been taken, as the plan allowed.
+    pub fn note_intake(&mut self, now: Moment) {
+        self.interval.note_intake(now);
+    }
+
+    /// A packet that its sender expects an answer to.
+    pub fn note_request(&mut self, now: Moment, client: SocketAddrV4) {
+        self.interval.note_intake(now);
+        self.clients.note_request(now, client);
+    }
+
+    /// That client will send no more requests.
+    pub fn note_closed(&mut self, client: SocketAddrV4) {
+        self.clients.note_closed(client);
+    }
+
+    pub fn note_cut(&mut self, cut: Cut) {
+        let newly_dirty = self.window.newly_dirty(cut.dirty_bytes);
+        let is_bulk = newly_dirty >= settings::usage::BULK || cut.dirty_bytes >= self.window.full_epoch();
+        self.usage.note_cut(if is_bulk { newly_dirty } else { 0 }, cut.packets, cut.was_busy);
+        self.clients.note_cut(cut.began);
+        self.interval.note_cut(cut.began, cut.pause);
+        self.window.note_cut(&cut);
+    }
+
+    /// Every epoch up to `index` is committed.
+    pub fn note_commit(&mut self, now: Moment, index: u64) {
+        while let Some(took) = self.window.commit_next(now, index, self.path) {
+            self.interval.note_cost(took.saturating_sub(self.path.round_trip));
+        }
+    }
+
+    /// While a service lacks its majority, what its program waits for says nothing.
+    pub fn note_outage(&mut self) {
+        self.usage.skip();
+    }
+
+    /// Brings the standing up to date. Once in a period, `queued` is asked how long the replica has waited
+    /// for a core since it was last asked.
+    pub fn review(&mut self, now: Moment, queued: impl FnOnce() -> Duration) -> Standing {
+        self.usage.review(now, self.path.bottleneck, queued);
+        self.usage.standing
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.usage.standing
+    }
+}

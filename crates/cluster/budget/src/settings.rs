@@ -1,0 +1,138 @@
+//! Every number that decides how fast a service may change. `journal/budget.md` has the measurements.
+
+use std::time::Duration;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// The time between epochs.
+pub mod interval {
+    use super::*;
+
+    /// Epochs are this many times as far apart as one takes to cut, store and acknowledge.
+    pub const COST_FACTOR: u32 = 3;
+    pub const SHORTEST: Duration = Duration::from_micros(1500);
+    /// Waiting longer would add more to a request's latency than it saves the machine.
+    pub const LONGEST: Duration = ms(6);
+    /// Each commit moves the estimate of their median by this fraction of itself.
+    pub const ESTIMATE_STEP: u32 = 16;
+    /// Each time that this many more epochs are in flight, the shortest interval doubles. So a long path
+    /// doesn't use up [`MAX_IN_FLIGHT`](super::window::MAX_IN_FLIGHT).
+    pub const DOUBLES_EVERY: usize = 8;
+    /// With no output waiting, less than this is not worth an epoch: nobody can tell if it is lost.
+    pub const WORTH_SHIPPING: u64 = 1 << 20;
+    /// How long that much may wait. The next answer would have to wait for all of it to be shipped.
+    pub const SILENT: Duration = ms(25);
+    /// After a cut, a busy program runs for `COST_FACTOR` times as long as it was stopped, up to this.
+    pub const LONGEST_RUN: Duration = ms(100);
+}
+
+/// Telling clients that wait for each answer from those that don't.
+pub mod clients {
+    use super::*;
+
+    /// A client is active for between one and two of these after a request.
+    pub const ACTIVE_FOR: Duration = ms(100);
+    /// After an epoch with requests from half of the active clients, this many take their input as it comes.
+    pub const PROMPT_EPOCHS: u8 = 2;
+}
+
+/// The bytes that may be on their way to the backups.
+pub mod window {
+    use super::*;
+
+    /// The window is what can be committed in this time.
+    pub const COMMIT_TIME: Duration = ms(50);
+    pub const SMALLEST: u64 = 96 << 10;
+    /// The least, unless its own machine is the limit. A far backup or a slow disk takes as long over a few
+    /// bytes as over many, so a smaller window would only starve the program.
+    pub const USUAL: u64 = 1 << 20;
+    /// Bounds memory, and how long output is held when the link's share suddenly falls.
+    pub const LARGEST: u64 = 8 << 20;
+    pub const EPOCHS: u64 = 3;
+    /// The program waits while this many epochs are uncommitted, as when the service is holding.
+    pub const MAX_IN_FLIGHT: usize = 64;
+    /// A newly dirtied page counts for at least this fraction of its size, however little of it has changed.
+    /// It takes memory until it is committed, and the next such page may change entirely.
+    pub const LEAST_DENSITY: u64 = 16;
+    /// With no more than this on its way, a commit takes what a far backup or a slow disk makes any commit take.
+    pub const UNLOADED: u64 = 128 << 10;
+    /// Such a commit may have met a hiccup, and a busy program has no other to correct it.
+    pub const UNLOADED_TRUSTED_FOR: Duration = ms(5000);
+    pub const LONGEST_UNLOADED: Duration = ms(250);
+}
+
+/// Slowing down for a backup that falls behind.
+pub mod lag {
+    use super::*;
+
+    /// A backup is behind if, at the end of a period, it lacks what there was at its start.
+    pub const PERIOD: Duration = ms(500);
+    pub const SHORTEST: Duration = ms(1);
+    pub const LONGEST: Duration = ms(64);
+    /// What the interval is multiplied by, in each period with such a backup.
+    pub const WHILE_BEHIND: f64 = 2.0;
+    pub const WHILE_SLIPPING: f64 = 1.25;
+    pub const WHILE_KEEPING_UP: f64 = 0.875;
+    pub const WHILE_STOPPED: f64 = 0.5;
+    /// A backup is gaining if it stores this many entries for each new one.
+    pub const GAINING: f64 = 1.25;
+    /// It keeps up at this ratio, as a far backup's count is a little off in every period.
+    pub const KEEPING_UP: f64 = 63.0 / 64.0;
+    /// Lags, as parts of a period, below which it keeps up anyway, and above which it is slipping.
+    pub const SLIGHT: f64 = 0.125;
+    pub const SLIPPING: f64 = 0.5;
+    /// A backup that doesn't gain in this many periods of the longest interval is left to itself for a while,
+    /// which is enough for control to replace it.
+    pub const LAST_CHANCES: u32 = 3;
+    pub const LEFT_ALONE_FOR: Duration = ms(60_000);
+}
+
+/// Feeding the backup that commits don't need.
+pub mod batches {
+    use super::*;
+
+    /// The first epoch after this time takes the batch along.
+    pub const USUAL: Duration = ms(40);
+    /// The batch goes alone after this time.
+    pub const LONGEST: Duration = ms(50);
+    /// A larger batch would save nothing more.
+    pub const FULL: u64 = 192 << 10;
+    /// A commit is overdue, and goes to both backups, after this many times as long as those usually take.
+    pub const OVERDUE_FACTOR: u32 = 2;
+    pub const SOONEST_OVERDUE: Duration = Duration::from_micros(200);
+    pub const LATEST_OVERDUE: Duration = ms(10);
+}
+
+/// Judging what a program asks of its machine.
+pub mod usage {
+    use super::*;
+
+    pub const PERIOD: Duration = ms(1000);
+    /// A program is throttled from a period in which it waits for this long.
+    pub const THROTTLED: Duration = ms(200);
+    /// A server that is only catching up on requests waits for less.
+    pub const NEARLY_ALL: Duration = ms(850);
+    /// A program is heavy from a period in which it dirties this many bytes in bulk for each second that it may
+    /// run, and this many for each packet that it sends. At the reference load a packet stands for up to 30 kB.
+    pub const HEAVY_FOR_A_SECOND: f64 = 8e6;
+    pub const HEAVY_FOR_A_PACKET: f64 = 128e3;
+    /// An epoch that is not full is bulk from this size.
+    pub const BULK: u64 = 1 << 20;
+    /// A machine is overloaded from a period in which the replica waits this long for a core, and its program
+    /// has work left over at most cuts.
+    pub const OVERLOADED: Duration = ms(100);
+    /// Each verdict stands until its cause has fallen to this fraction, so that reports don't flicker.
+    pub const HYSTERESIS: u32 = 4;
+}
+
+/// Sharing a machine's link, disk and cores.
+pub mod sharing {
+    use super::*;
+
+    /// How often a heavy primary tells its backups, and a busy light replica its machine.
+    pub const REMINDER: Duration = ms(500);
+    /// How long they believe it.
+    pub const BELIEVED_FOR: Duration = ms(2000);
+}

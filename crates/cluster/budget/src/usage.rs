@@ -1,0 +1,197 @@
+//! What a program has lately asked of its machine, and whether it got that.
+//!
+//! What it uses can't tell whether it is *heavy*. On a crowded link a heavy program ships less than a light
+//! one, since it gets only its share. So it is heavy if it changes memory in bulk, and sends its clients
+//! little for that.
+
+use std::time::Duration;
+
+use state::Moment;
+
+use crate::settings::usage::{
+    HEAVY_FOR_A_PACKET, HEAVY_FOR_A_SECOND, HYSTERESIS, NEARLY_ALL, OVERLOADED, PERIOD, THROTTLED,
+};
+
+/// What epochs wait for, if they do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Bottleneck {
+    Link,
+    #[default]
+    Backups,
+    /// The service is heavy, and gives way to them.
+    Neighbours,
+}
+
+impl Bottleneck {
+    const ALL: [Self; 3] = [Self::Link, Self::Backups, Self::Neighbours];
+}
+
+impl std::fmt::Display for Bottleneck {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str(match self {
+            Self::Link => "it changes memory faster than its share of the machine's link can carry",
+            Self::Backups => "it changes memory faster than its backups can receive and store it",
+            Self::Neighbours => {
+                "it changes memory faster than its share of the machine's cores and disk allows"
+            }
+        })
+    }
+}
+
+/// The judgement of the last period.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Standing {
+    pub throttled_by: Option<Bottleneck>,
+    pub is_heavy: bool,
+    pub always_waits: bool,
+    /// It has had so little of this machine that one large epoch would hold its output for seconds.
+    pub needs_small_epochs: bool,
+    /// Requests come faster than its share of the machine's cores can answer them.
+    pub is_overloaded: bool,
+}
+
+impl Standing {
+    /// Why the program gets less than it asks for, if it does.
+    pub fn complaint(&self) -> Option<String> {
+        const OVERLOAD: &str =
+            "its machine is overloaded: requests come faster than its share of the cores can answer them";
+        self.throttled_by.map(|cause| cause.to_string()).or(self.is_overloaded.then(|| OVERLOAD.to_owned()))
+    }
+}
+
+#[derive(Default)]
+struct Period {
+    start: Option<Moment>,
+    /// For each [`Bottleneck`].
+    waited: [Duration; Bottleneck::ALL.len()],
+    bulk_bytes: u64,
+    packets: u64,
+    /// Cuts with output, and those of them at which the program had work left over.
+    cuts: u32,
+    unfinished_cuts: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Usage {
+    waiting: Option<(Moment, Bottleneck)>,
+    period: Period,
+    pub standing: Standing,
+}
+
+impl Usage {
+    /// Says what the program waits for from now on, if anything.
+    pub fn note_waiting(&mut self, now: Moment, cause: Option<Bottleneck>) {
+        if let Some((since, cause)) = std::mem::replace(&mut self.waiting, cause.map(|cause| (now, cause))) {
+            self.period.waited[cause as usize] += now - since;
+        }
+    }
+
+    /// `bulk_bytes` is the pages that it dirtied, if it was a large epoch.
+    pub fn note_cut(&mut self, bulk_bytes: u64, packets: usize, was_busy: bool) {
+        self.period.bulk_bytes += bulk_bytes;
+        self.period.packets += packets as u64;
+        self.period.cuts += u32::from(packets > 0);
+        self.period.unfinished_cuts += u32::from(packets > 0 && was_busy);
+    }
+
+    /// Starts a period afresh, and lets the last judgement stand.
+    pub fn skip(&mut self) {
+        (self.waiting, self.period) = Default::default();
+    }
+
+    pub fn review(&mut self, now: Moment, bottleneck: Bottleneck, queued: impl FnOnce() -> Duration) {
+        let length = now - *self.period.start.get_or_insert(now);
+        if length < PERIOD {
+            return;
+        }
+        let mut period =
+            std::mem::replace(&mut self.period, Period { start: Some(now), ..Period::default() });
+        let mut queued = queued();
+        // A service that gives way is short of cores on purpose.
+        if bottleneck == Bottleneck::Neighbours {
+            period.waited[bottleneck as usize] += std::mem::take(&mut queued);
+        }
+        self.standing = period.judge(length, queued, self.standing);
+    }
+}
+
+impl Period {
+    fn judge(&self, length: Duration, queued: Duration, last: Standing) -> Standing {
+        let slack = |held_before: bool| if held_before { HYSTERESIS } else { 1 };
+        let waited: Duration = self.waited.iter().sum();
+        let is_throttled = waited * slack(last.throttled_by.is_some()) >= THROTTLED;
+        let cause = Bottleneck::ALL.into_iter().max_by_key(|cause| self.waited[*cause as usize]);
+        let (throttled_by, always_waits) = (cause.filter(|_| is_throttled), waited >= NEARLY_ALL);
+
+        let ran = length.saturating_sub(waited).as_secs_f64();
+        let plenty = (HEAVY_FOR_A_SECOND * ran).max(HEAVY_FOR_A_PACKET * self.packets as f64);
+        let bulk = self.bulk_bytes as f64 * f64::from(slack(last.is_heavy));
+        // It may have waited too long to cut any epoch.
+        let is_heavy = bulk > plenty || last.is_heavy && always_waits;
+        let needs_small_epochs = match throttled_by {
+            Some(Bottleneck::Link | Bottleneck::Neighbours) => always_waits || last.needs_small_epochs,
+            Some(Bottleneck::Backups) => last.needs_small_epochs,
+            None => false,
+        };
+        let is_overloaded =
+            2 * self.unfinished_cuts > self.cuts && queued * slack(last.is_overloaded) >= OVERLOADED;
+        Standing { throttled_by, is_heavy, always_waits, needs_small_epochs, is_overloaded }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The standing after each second, in which a program waits so many ms, dirties so many MB and sends packets.
+    fn standings<const N: usize>(seconds: [(u64, u64, usize); N]) -> [Standing; N] {
+        let (mut usage, mut now) = (Usage::default(), Moment(0));
+        usage.review(now, Bottleneck::Link, Duration::default);
+        seconds.map(|(millis, megabytes, packets)| {
+            usage.note_waiting(now, Some(Bottleneck::Link));
+            usage.note_waiting(now + Duration::from_millis(millis), None);
+            usage.note_cut(megabytes * 1_000_000, packets, false);
+            now = now + PERIOD;
+            usage.review(now, Bottleneck::Link, Duration::default);
+            usage.standing
+        })
+    }
+
+    #[test]
+    fn only_long_waits_count_as_throttling() {
+        let (waits, link) = ([100, 500, 100, 0].map(|millis| (millis, 0, 0)), Some(Bottleneck::Link));
+        assert_eq!(standings(waits).map(|it| it.throttled_by), [None, link, link, None]);
+    }
+
+    #[test]
+    fn a_program_that_dirties_much_for_few_answers_is_heavy_even_once_it_is_slowed() {
+        let seconds = [(0, 400, 20), (0, 5, 20), (950, 0, 20), (0, 1, 20)];
+        assert_eq!(standings(seconds).map(|it| it.is_heavy), [true, true, true, false]);
+    }
+
+    #[test]
+    fn epochs_are_kept_small_from_when_it_does_little_but_wait_until_it_is_not_throttled() {
+        let seconds = [500, 900, 300, 0].map(|millis| (millis, 2, 20));
+        assert_eq!(standings(seconds).map(|it| it.needs_small_epochs), [false, true, true, false]);
+    }
+
+    #[test]
+    fn a_busy_server_is_light_even_while_it_catches_up_and_after_a_heavy_spell() {
+        let seconds = [(0, 64, 4000), (0, 250, 16_000), (700, 60, 2000), (0, 400, 20), (0, 120, 4000)];
+        assert_eq!(standings(seconds).map(|it| it.is_heavy), [false, false, false, true, false]);
+    }
+
+    #[test]
+    fn overload_takes_both_a_backlog_and_a_queue_for_the_cores() {
+        let (mut usage, mut now) = (Usage::default(), Moment(0));
+        usage.review(now, Bottleneck::Backups, Duration::default);
+        let seconds = [(true, 0), (false, 500), (true, 500), (true, 50), (false, 50)];
+        let overloaded = seconds.map(|(was_busy, queued)| {
+            usage.note_cut(0, 10, was_busy);
+            now = now + PERIOD;
+            usage.review(now, Bottleneck::Backups, || Duration::from_millis(queued));
+            usage.standing.is_overloaded
+        });
+        assert_eq!(overloaded, [false, false, true, true, false]);
+    }
+}

@@ -1,0 +1,209 @@
+//! How much of a program's changes may be on their way to the backups.
+//!
+//! Output waits behind everything that was cut before it. So the limit is a time, [`COMMIT_TIME`], and the
+//! *window* is as many bytes as have lately been committed in that time, whether the link, a disk or a
+//! backup's processor is what limits them. A program that has filled its window waits. Its epochs are a
+//! fraction of the window, so it waits often and briefly.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use state::Moment;
+
+use crate::settings::window::{
+    COMMIT_TIME, EPOCHS, LARGEST, LEAST_DENSITY, LONGEST_UNLOADED, MAX_IN_FLIGHT, SMALLEST, UNLOADED,
+    UNLOADED_TRUSTED_FOR, USUAL,
+};
+use crate::{Bottleneck, Cut, Path};
+
+/// An epoch on its way.
+struct Flight {
+    index: u64,
+    cut_at: Moment,
+    weight: u64,
+    /// With the epochs ahead of it.
+    queued: u64,
+}
+
+pub(crate) struct Window {
+    size: u64,
+    flights: VecDeque<Flight>,
+    in_flight: u64,
+    adjusted_at: Moment,
+    /// When the last unloaded commit was, and how long it took.
+    unloaded: (Moment, Duration),
+    /// What part of the dirty bytes has lately been shipped. It rises at once, and falls slowly.
+    density: f64,
+    still_dirty: u64,
+}
+
+impl Window {
+    pub fn new(now: Moment) -> Self {
+        Self {
+            size: USUAL,
+            flights: VecDeque::new(),
+            in_flight: 0,
+            adjusted_at: now,
+            unloaded: (now, Duration::ZERO),
+            density: 1.0,
+            still_dirty: 0,
+        }
+    }
+
+    pub fn epochs_in_flight(&self) -> usize {
+        self.flights.len()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.in_flight < self.size && self.flights.len() < MAX_IN_FLIGHT
+    }
+
+    /// The dirty bytes at which the open epoch is full.
+    pub fn full_epoch(&self) -> u64 {
+        let weight = self.size / EPOCHS;
+        ((weight as f64 / self.density) as u64).min(self.still_dirty + weight * LEAST_DENSITY)
+    }
+
+    /// How many of an open epoch's dirty bytes did not stay so from the last.
+    pub fn newly_dirty(&self, dirty_bytes: u64) -> u64 {
+        dirty_bytes.saturating_sub(self.still_dirty)
+    }
+
+    pub fn note_cut(&mut self, cut: &Cut) {
+        let weight = cut.shipped_bytes.max(self.newly_dirty(cut.dirty_bytes) / LEAST_DENSITY);
+        let density = cut.shipped_bytes as f64 / cut.dirty_bytes.max(1) as f64;
+        self.density = density.max(self.density * 0.75).clamp(1e-6, 1.0);
+        self.still_dirty = cut.still_dirty_bytes;
+        self.in_flight += weight;
+        self.flights.push_back(Flight {
+            index: cut.index,
+            cut_at: cut.began,
+            weight,
+            queued: self.in_flight,
+        });
+    }
+
+    /// Takes out the oldest epoch, if it is committed with `index`, and says how long that took.
+    pub fn commit_next(&mut self, now: Moment, index: u64, path: Path) -> Option<Duration> {
+        let flight = self.flights.pop_front_if(|flight| flight.index <= index)?;
+        self.in_flight -= flight.weight;
+        let took = (now - flight.cut_at).max(Duration::from_micros(1));
+        if flight.queued <= UNLOADED {
+            self.unloaded = (now, took.min(LONGEST_UNLOADED));
+        }
+        if flight.cut_at >= self.adjusted_at {
+            self.adjust(now, flight.queued, took, path);
+        }
+        Some(took)
+    }
+
+    /// The size changes once in a round trip, and by at most a factor of two, so one hiccup costs little.
+    fn adjust(&mut self, now: Moment, queued: u64, took: Duration, path: Path) {
+        let aim = COMMIT_TIME + 2 * self.least_commit(now, path);
+        let fitting = (queued as f64 * aim.div_duration_f64(took)) as u64;
+        let least = if took > aim { self.size / 2 } else { self.size / 16 * 15 };
+        let (smallest, largest) = match path.bottleneck {
+            Bottleneck::Link => (SMALLEST, LARGEST),
+            Bottleneck::Backups => (USUAL, LARGEST),
+            Bottleneck::Neighbours => (SMALLEST, USUAL),
+        };
+        self.size = fitting.clamp(least, self.size * 2).clamp(smallest, largest);
+        self.adjusted_at = now;
+    }
+
+    fn least_commit(&self, now: Moment, path: Path) -> Duration {
+        let (at, took) = self.unloaded;
+        let is_telling = path.bottleneck == Bottleneck::Backups && now < at + UNLOADED_TRUSTED_FOR;
+        if is_telling { took.max(path.round_trip) } else { path.round_trip }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+    const NEAR: Path = Path { round_trip: Duration::ZERO, bottleneck: Bottleneck::Backups };
+
+    fn cut(began: Moment, index: u64, dirty_bytes: u64, shipped_bytes: u64, still_dirty_bytes: u64) -> Cut {
+        Cut { index, began, dirty_bytes, shipped_bytes, still_dirty_bytes, ..Cut::default() }
+    }
+
+    /// A program that always has more to ship, and a pipe that takes one epoch after another.
+    struct Pipe {
+        window: Window,
+        now: Moment,
+        free_at: Moment,
+        last_index: u64,
+        arrivals: VecDeque<(Moment, u64, u64)>,
+    }
+
+    impl Pipe {
+        fn new() -> Self {
+            let now = Moment(0);
+            Self { window: Window::new(now), now, free_at: now, last_index: 0, arrivals: VecDeque::new() }
+        }
+
+        /// Returns the longest commit, and the bytes a second.
+        fn run(&mut self, bytes_per_second: f64, round_trip: Duration, known: Path) -> (Duration, f64) {
+            let (start, mut longest, mut bytes) = (self.now, Duration::ZERO, 0);
+            while self.now < start + 10_000 * MS {
+                while self.window.has_room() {
+                    let size = self.window.full_epoch();
+                    self.free_at =
+                        self.free_at.max(self.now) + Duration::from_secs_f64(size as f64 / bytes_per_second);
+                    self.last_index += 1;
+                    self.window.note_cut(&cut(self.now, self.last_index, size, size, 0));
+                    self.arrivals.push_back((self.free_at + round_trip, self.last_index, size));
+                }
+                let (arrival, index, size) = self.arrivals.pop_front().unwrap();
+                self.now = self.now.max(arrival);
+                let took = self.window.commit_next(self.now, index, known).unwrap();
+                (longest, bytes) = (longest.max(took), bytes + size);
+            }
+            (longest, bytes as f64 / (self.now - start).as_secs_f64())
+        }
+    }
+
+    #[test]
+    fn the_path_is_kept_full_and_its_queue_short_whatever_its_speed() {
+        let (mut pipe, contended) = (Pipe::new(), Path { bottleneck: Bottleneck::Link, ..NEAR });
+        for rate in [100e6, 2e6, 30e6] {
+            pipe.run(rate, MS, contended);
+            let (longest, achieved) = pipe.run(rate, MS, contended);
+            assert!(longest < 150 * MS && achieved > 0.95 * rate, "{rate}: {longest:?}, {achieved}");
+        }
+    }
+
+    #[test]
+    fn a_long_round_trip_is_not_taken_for_a_queue() {
+        let (longest, achieved) = Pipe::new().run(10e6, 200 * MS, NEAR);
+        assert!(longest < 350 * MS && achieved > 3e6, "{longest:?}, {achieved}");
+    }
+
+    #[test]
+    fn a_long_path_whose_round_trip_is_known_is_kept_full() {
+        let (longest, achieved) = Pipe::new().run(10e6, 200 * MS, Path { round_trip: 200 * MS, ..NEAR });
+        assert!(longest < 800 * MS && achieved > 9e6, "{longest:?}, {achieved}");
+    }
+
+    #[test]
+    fn a_backlog_is_not_starved_by_a_disk_that_is_slow_over_any_epoch() {
+        let Pipe { mut window, mut now, .. } = Pipe::new();
+        for size in [1000, 1 << 20, 2 << 20] {
+            window.note_cut(&cut(now, 1, size, size, 0));
+            now = now + 100 * MS;
+            window.commit_next(now, 1, NEAR);
+        }
+        assert_eq!(window.size, 4 << 20);
+    }
+
+    #[test]
+    fn hot_pages_fill_an_epoch_only_if_they_keep_changing() {
+        let (Pipe { mut window, now, .. }, hot) = (Pipe::new(), 8 << 20);
+        (0..30).for_each(|index| window.note_cut(&cut(now, index, hot, 2000, hot)));
+        assert!(window.full_epoch() > hot);
+        window.note_cut(&cut(now, 30, hot, hot, hot));
+        assert!(window.full_epoch() < hot);
+    }
+}

@@ -1,0 +1,160 @@
+//! A budget between model clients, a model program and backups that take a set time.
+
+use std::collections::VecDeque;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use budget::settings::interval::{LONGEST, SHORTEST, SILENT, WORTH_SHIPPING};
+use budget::{Budget, Cut, Group, Open};
+use state::Moment;
+
+const US: Duration = Duration::from_micros(1);
+const MS: Duration = Duration::from_millis(1);
+const STEP: Duration = Duration::from_micros(10);
+const WILLING: Group = Group { takes_epochs: true, interval: Duration::ZERO };
+const ANSWERED: Open = Open { has_output: true, dirty_bytes: 0, is_busy: false };
+
+#[derive(Clone, Copy)]
+enum Clients {
+    /// One of 64 sends a request this often.
+    Open(Duration),
+    /// Each of this many asks again when it has its answer.
+    Closed(u16),
+}
+
+#[derive(Debug, Default)]
+struct Second {
+    epochs: u64,
+    /// The times that input was found.
+    batches: u32,
+    answers: u32,
+    slowest: Duration,
+}
+
+fn client(number: u16) -> SocketAddrV4 {
+    SocketAddrV4::new(Ipv4Addr::new(10, 1, 0, 1), 40_000 + 2 * number)
+}
+
+/// The second second of a program that takes one step over each request.
+fn serve(clients: Clients, commit_time: Duration) -> Second {
+    let (mut now, mut budget, mut second) = (Moment(0), Budget::new(Moment(0), None), Second::default());
+    let (mut arrived, mut unanswered, mut answered) = (Vec::new(), VecDeque::new(), Vec::new());
+    let (mut in_flight, mut index) = (VecDeque::<(Moment, u64, Vec<(u16, Moment)>)>::new(), 0);
+    if let Clients::Closed(count) = clients {
+        arrived.extend((0..count).map(|number| (number, now)));
+    }
+    while now < Moment(0) + 2000 * MS {
+        if now == Moment(0) + 1000 * MS {
+            second = Second::default();
+        }
+        if let Clients::Open(gap) = clients
+            && now.0.is_multiple_of(gap.as_nanos() as u64)
+        {
+            arrived.push(((now.0 / gap.as_nanos() as u64 % 64) as u16, now));
+        }
+        while let Some((_, index, requests)) = in_flight.pop_front_if(|(done, ..)| *done <= now) {
+            budget.note_commit(now, index);
+            for (number, sent) in requests {
+                (second.answers, second.slowest) = (second.answers + 1, second.slowest.max(now - sent));
+                arrived.extend(matches!(clients, Clients::Closed(_)).then_some((number, now)));
+            }
+        }
+        answered.extend(unanswered.pop_front());
+        let open = Open { has_output: !answered.is_empty(), dirty_bytes: 0, is_busy: !unanswered.is_empty() };
+        let plan = budget.plan(now, open, WILLING);
+        if plan.cuts {
+            (index, second.epochs) = (index + 1, second.epochs + 1);
+            budget.note_cut(Cut { index, began: now, ..Cut::default() });
+            in_flight.push_back((now + commit_time, index, std::mem::take(&mut answered)));
+        } else if plan.takes_input {
+            second.batches += u32::from(!arrived.is_empty());
+            arrived.iter().for_each(|(number, _)| budget.note_request(now, client(*number)));
+            unanswered.extend(arrived.drain(..));
+            budget.note_intake(now);
+        }
+        now = now + STEP;
+    }
+    second
+}
+
+#[test]
+fn requests_that_keep_coming_share_an_epoch_and_a_wake_up() {
+    let second = serve(Clients::Open(250 * US), 400 * US);
+    assert!(second.epochs < 700 && second.batches < 1100, "{second:?}");
+    assert!(second.slowest < SHORTEST + MS, "{second:?}");
+}
+
+#[test]
+fn the_dearer_an_epoch_the_fewer_there_are_up_to_a_limit() {
+    let [quick, slow, crawling] = [500, 1500, 20_000].map(|us| serve(Clients::Open(250 * US), us * US));
+    assert!(slow.epochs < quick.epochs / 2, "{quick:?} {slow:?}");
+    assert!(crawling.slowest < 20 * MS + LONGEST + MS, "{crawling:?}");
+}
+
+#[test]
+fn clients_that_wait_for_each_answer_do_not_wait_for_the_interval() {
+    for count in [1, 2, 8, 64] {
+        let second = serve(Clients::Closed(count), 400 * US);
+        let round = 400 * US + STEP * (u32::from(count) + 3);
+        assert!(second.slowest <= round, "{count}: {second:?}");
+    }
+}
+
+#[test]
+fn a_lone_request_is_cut_as_soon_as_the_program_is_idle() {
+    let second = serve(Clients::Open(10 * MS), 400 * US);
+    assert!(second.slowest < 450 * US, "{second:?}");
+}
+
+#[test]
+fn fixed_epochs_end_on_a_grid_however_late_the_last_was_cut() {
+    let at = |ms: u32| Moment(0) + ms * MS;
+    let mut budget = Budget::new(at(0), Some(10 * MS));
+    assert_eq!(budget.plan(at(3), ANSWERED, WILLING).review_at, Some(at(10)));
+    assert!(budget.plan(at(12), ANSWERED, WILLING).cuts);
+    budget.note_cut(Cut { began: at(12), ..Cut::default() });
+    assert_eq!(budget.plan(at(13), ANSWERED, WILLING).review_at, Some(at(20)));
+}
+
+#[test]
+fn slow_cuts_take_at_most_a_quarter_of_a_busy_programs_time_but_one_alone_delays_nothing() {
+    let at = |ms: u32| Moment(0) + ms * MS;
+    let (mut budget, busy) = (Budget::new(at(0), None), Open { is_busy: true, ..ANSWERED });
+    budget.note_cut(Cut { began: at(0), pause: 10 * MS, ..Cut::default() });
+    assert!(budget.plan(at(10), busy, WILLING).review_at < Some(at(11)));
+    budget.note_cut(Cut { began: at(11), pause: 10 * MS, ..Cut::default() });
+    assert_eq!(budget.plan(at(21), busy, WILLING).review_at, Some(at(51)));
+    assert!(budget.plan(at(22), ANSWERED, WILLING).cuts);
+}
+
+#[test]
+fn a_silent_program_gets_an_epoch_only_when_it_has_dirtied_much() {
+    let (now, mut budget) = (Moment(0), Budget::new(Moment(0), None));
+    let silent = |dirty_bytes| Open { dirty_bytes, ..Open::default() };
+    // An epoch is full sooner while nothing is known of how little of a page changes.
+    (0..9).for_each(|_| budget.note_cut(Cut { dirty_bytes: 4096, ..Cut::default() }));
+    assert_eq!(budget.plan(now, silent(4096), WILLING).review_at, None);
+    assert_eq!(budget.plan(now, silent(WORTH_SHIPPING), WILLING).review_at, Some(now + SILENT));
+    assert!(budget.plan(now, silent(100 * WORTH_SHIPPING), WILLING).cuts);
+}
+
+#[test]
+fn input_is_taken_though_full_epochs_come_faster_than_the_interval() {
+    let (mut budget, full) = (Budget::new(Moment(0), None), Open { dirty_bytes: 1 << 30, ..ANSWERED });
+    (0..64).for_each(|number| budget.note_request(Moment(0), client(number)));
+    let intakes = (1..100).filter(|&index| {
+        let now = Moment(0) + index * 500 * US;
+        budget.note_cut(Cut { index: index.into(), began: now, ..Cut::default() });
+        budget.note_commit(now, index.into());
+        let takes_input = budget.plan(now, full, WILLING).takes_input;
+        takes_input.then(|| budget.note_intake(now)).is_some()
+    });
+    assert!(intakes.count() > 20);
+}
+
+#[test]
+fn a_program_waits_while_its_group_takes_no_epochs_and_its_gateways_are_still_heard() {
+    let (now, mut budget) = (Moment(0), Budget::new(Moment(0), None));
+    let plan = budget.plan(now, ANSWERED, Group::default());
+    assert!(plan.pauses && plan.takes_input && !plan.cuts);
+}
