@@ -93,10 +93,11 @@ pub mod lag {
 pub mod batches {
     use super::*;
 
-    /// The first epoch after this time takes the batch along.
-    pub const USUAL: Duration = ms(40);
-    /// The batch goes alone after this time.
-    pub const LONGEST: Duration = ms(50);
+    /// A batch gathers for between these times, and the next epoch takes it along.
+    pub const SHORTEST: Duration = ms(8);
+    pub const LONGEST: Duration = ms(40);
+    /// If none has come this much later, it goes alone.
+    pub const GRACE: Duration = ms(8);
     /// A larger batch would save nothing more.
     pub const FULL: u64 = 192 << 10;
     /// A commit is overdue, and goes to both backups, after this many times as long as those usually take.

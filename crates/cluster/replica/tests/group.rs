@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use budget::settings::batches;
 use replica::{
     Action, Config, Desired, Epoch, Holding, Input, Limits, Message, Refusal, Replica, ReplicaId, Role,
     Saved, SyncId,
@@ -175,7 +176,7 @@ fn an_epoch_takes_one_append_and_one_acknowledgement_and_the_other_backup_gets_b
             assert_eq!(group.propose(false), group.settled);
         }
         assert!((2 * 1000..2 * 1200).contains(&group.messages), "{}", group.messages);
-        group.wait(budget::settings::batches::LONGEST);
+        group.wait(batches::LONGEST + batches::GRACE);
         assert_eq!(group.replicas[0].lag(), 0);
     }
 }

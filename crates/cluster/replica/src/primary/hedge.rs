@@ -38,6 +38,8 @@ pub(super) struct Hedge {
     phase: Phase,
     loser: Option<NodeId>,
     last_spell: Spell,
+    /// How long a batch gathers. It grows only while the last is stored before the next is sent.
+    gathering: Duration,
     usual_race: Duration,
     /// When uncommitted entries were proposed.
     proposed: VecDeque<(u64, Moment)>,
@@ -51,6 +53,7 @@ impl Hedge {
             phase: Phase::Race { from: last + 1 },
             loser,
             last_spell: Spell::default(),
+            gathering: batches::SHORTEST,
             usual_race,
             proposed,
             last,
@@ -81,18 +84,23 @@ impl Hedge {
         // A near timer is dear. A busy service notices with its next input, and a quiet one a little later.
         let overdue_after = (self.usual_race * batches::OVERDUE_FACTOR).max(batches::SOONEST_OVERDUE);
         let overdue = self.proposed.front().is_some_and(|(_, at)| now >= *at + overdue_after);
-        let gathering = if last >= next { batches::USUAL } else { batches::LONGEST };
+        let alone_at = since + self.gathering + batches::GRACE;
+        let leaves_at = if last >= next { since + self.gathering } else { alone_at };
         let may_wait = |feed: &&Feed| {
-            !(hurry || overdue || now >= since + gathering)
+            !(hurry || overdue || now >= leaves_at)
                 && local.log().bytes_between(feed.sent(), last) < batches::FULL
         };
-        let Some(feed) = feeds.iter().find(|feed| Some(feed.node) == self.loser).filter(may_wait) else {
+        let loser = feeds.iter().find(|feed| Some(feed.node) == self.loser);
+        let Some(feed) = loser.filter(may_wait) else {
+            let keeps_up = loser.is_some_and(|feed| feed.stored >= feed.sent() && feed.sent() + 1 < last);
+            self.gathering =
+                if keeps_up { batches::LONGEST.min(2 * self.gathering) } else { batches::SHORTEST };
             self.phase = Phase::Race { from: next };
             return None;
         };
         if feed.sent() < last {
             let late = self.proposed.front().map(|(_, at)| *at + batches::LATEST_OVERDUE);
-            local.wake_at(late.into_iter().fold(since + batches::LONGEST, Moment::min));
+            local.wake_at(late.into_iter().fold(alone_at, Moment::min));
         }
         Some(feed.node)
     }
