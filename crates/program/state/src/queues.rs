@@ -78,6 +78,10 @@ impl ByteQueue {
             sink.put(key(chunk), buffer);
         }
         self.saved = held;
+        // Or a reader that leaves one byte would make the queue keep the most that it ever held.
+        if self.bytes.capacity() > 8 * self.len().max(CHUNK as usize) && !self.is_empty() {
+            self.bytes.shrink_to(2 * self.len());
+        }
     }
 }
 

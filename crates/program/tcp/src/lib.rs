@@ -10,15 +10,15 @@
 //! that all unacknowledged data was lost, and sends it again.
 //!
 //! Left out on purpose: timestamps (a clock that a peer checks is one more thing that could go
-//! back), Nagle's algorithm (epochs already gather small writes) and SYN cookies (a replayed
-//! handshake would open a connection twice). Missing: urgent data, ECN, multicast, and IPv6 other
-//! than `::1` and IPv4-mapped addresses.
+//! back) and Nagle's algorithm (epochs already gather small writes). Missing: ECN, multicast, and
+//! IPv6 other than `::1` and IPv4-mapped addresses.
 
 #![forbid(unsafe_code)]
 
 mod buffers;
 mod calls;
 mod connection;
+mod cookies;
 mod error;
 mod fragments;
 mod icmp;

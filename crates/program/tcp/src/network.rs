@@ -15,6 +15,7 @@ use crate::{Error, Stack};
 const RECENT: Duration = Duration::from_secs(10);
 /// The most that waits for a cut besides connections' own data. More is dropped.
 const OUTBOX_BYTES: usize = 8 << 20;
+const PACKET_OVERHEAD: usize = 48;
 
 /// Names the packets of one call of [`Stack::transmit`]. Later calls give greater marks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,9 +44,13 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
+    pub fn bytes_held(&self) -> usize {
+        self.bytes
+    }
+
     pub fn push_packet(&mut self, packet: Vec<u8>) {
         if self.bytes < OUTBOX_BYTES {
-            self.bytes += packet.len();
+            self.bytes += packet.capacity() + PACKET_OVERHEAD;
             self.packets.push(packet);
         }
     }
@@ -115,7 +120,10 @@ impl Stack {
     fn receive_without_connection(&mut self, now: Moment, route: Route, segment: &Segment) -> bool {
         let ended = self.saved.time_wait.get(route, now, self.resumed);
         let opens = segment.control == Control::Syn && segment.ack.is_none();
+        let may_bring_cookie = segment.control != Control::Syn && !segment.is_reset();
+        let redeemed = may_bring_cookie.then(|| self.receive_cookie(now, route, segment)).flatten();
         match ended {
+            _ if redeemed == Some(true) => false,
             _ if opens && ended.is_none_or(|ended| ended.peer_isn != segment.seq) => {
                 !self.receive_syn(now, route, segment, ended)
             }
@@ -127,7 +135,8 @@ impl Stack {
                 }
                 false
             }
-            None => !segment.is_reset(),
+            // Only a connection's first segment shows its cookie, and this may have overtaken it.
+            None => !segment.is_reset() && redeemed.is_none(),
         }
     }
 
@@ -179,6 +188,7 @@ impl Stack {
 
     /// The packets of `mark`, and of every earlier one, have left. Their timers start now.
     pub fn released(&mut self, mark: Mark, now: Moment) {
+        self.saved.cookies.released(mark, now);
         while let Some((held, id)) = self.held.pop_front_if(|(held, _)| *held <= mark) {
             self.drive(id, now, |stream, _| stream.release(held));
         }
@@ -202,6 +212,7 @@ impl Stack {
     /// the ACKs and window updates that the old primary may have committed and never released.
     pub fn resume_after_takeover(&mut self, now: Moment) {
         self.resumed = now;
+        self.saved.cookies.resume(now);
         let connections = &self.saved.connections;
         let latest = connections.values().map(|connection| connection.last_active).max().unwrap_or_default();
         for id in connections.keys().copied().collect::<Vec<_>>() {
@@ -218,6 +229,7 @@ impl Stack {
     /// forgotten. Listeners stay.
     pub fn abort_all(&mut self, now: Moment) {
         self.saved.time_wait.clear();
+        self.saved.cookies.void_all(now);
         let outside = self.saved.connections.iter().filter(|(_, connection)| !connection.route.is_internal());
         for (id, connection) in outside.map(|(id, connection)| (*id, *connection)).collect::<Vec<_>>() {
             // Not `abort`, which would first send data that may contradict what the peer has.

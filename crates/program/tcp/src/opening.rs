@@ -13,8 +13,10 @@ use crate::{Error, Protocol, Ready, Result, SocketId, Stack, State};
 
 const LONGEST_BACKLOG: u32 = 4096;
 /// Held SYN-ACKs keep handshakes open for longer than programs expect, so this is not their backlog.
-/// Beyond it new SYNs are dropped. Evicting instead could reset a client that has had its SYN-ACK.
-const MAX_HALF_OPEN: usize = 8192;
+/// Beyond it SYNs get cookies. Evicting instead could reset a client that has had its SYN-ACK.
+const MAX_HALF_OPEN: usize = 1024;
+/// How many connections may finish their handshakes beyond a full backlog.
+const MAX_OVERDRAFT: usize = 8192;
 const INTERNAL_SEGMENT: u16 = u16::MAX - HEADERS;
 
 /// A listener's connections that the program has not yet accepted.
@@ -62,14 +64,52 @@ impl Stack {
         syn: &Segment,
         earlier: Option<Ended>,
     ) -> bool {
-        let Some(listener) = self.receiver(Protocol::Tcp, route) else { return false };
-        let parent = &self.saved.sockets[listener];
-        let Role::Listening { backlog } = parent.role else { return false };
+        let Some((listener, backlog)) = self.listener_of(route) else { return false };
         let waiting = self.backlogs.entry(listener).or_default();
-        if waiting.ready.len() > backlog as usize || waiting.half_open.len() >= MAX_HALF_OPEN {
+        let (ready, half_open) = (waiting.ready.len(), waiting.half_open.len());
+        // The service's own connections are not kept out by a flood, and need no cookies.
+        let is_full = half_open >= MAX_HALF_OPEN && !route.is_internal();
+        if ready > backlog {
             self.counters.overflowed += 1;
-            return true;
+        } else if !route.is_internal() && self.saved.cookies.are_given(now, is_full, self.last_mark) {
+            let (cookie, agreed) = self.saved.cookies.make(&self.saved.config.secret, route, syn);
+            let connection = self.connection_from_cookie(now, listener, route, cookie, &agreed);
+            self.outbox.push_segment(route, &connection.syn());
+        } else {
+            let id = self.add_child(listener, route);
+            let mut connection = self.new_connection(id, now, route, earlier);
+            connection.synchronize(syn);
+            self.add_connection(id, now, connection);
         }
+        true
+    }
+
+    /// Returns whether the segment has opened a connection, or `None` if no cookie for its port can be about.
+    pub(crate) fn receive_cookie(&mut self, now: Moment, route: Route, segment: &Segment) -> Option<bool> {
+        if route.is_internal() || !self.saved.cookies.are_taken(now) {
+            return None;
+        }
+        let (listener, backlog) = self.listener_of(route)?;
+        let has_room = self.backlogs.entry(listener).or_default().ready.len() <= backlog + MAX_OVERDRAFT;
+        let (cookies, secret) = (&mut self.saved.cookies, &self.saved.config.secret);
+        let Some((cookie, syn)) = has_room.then(|| cookies.spend(secret, route, segment)).flatten() else {
+            return Some(false);
+        };
+        let (id, connection) =
+            (self.add_child(listener, route), self.connection_from_cookie(now, listener, route, cookie, &syn));
+        self.add_connection(id, now, connection);
+        self.drive(id, now, |stream, _| stream.input(segment));
+        Some(true)
+    }
+
+    fn listener_of(&self, route: Route) -> Option<(SocketId, usize)> {
+        let listener = self.receiver(Protocol::Tcp, route)?;
+        let Role::Listening { backlog } = self.saved.sockets[listener].role else { return None };
+        Some((listener, backlog as usize))
+    }
+
+    fn add_child(&mut self, listener: SocketId, route: Route) -> SocketId {
+        let parent = &self.saved.sockets[listener];
         let id = self.add_socket(Socket {
             owner: Owner::Listener(listener),
             role: Role::Connected,
@@ -79,10 +119,22 @@ impl Stack {
             ..Socket::new(Protocol::Tcp, parent.family)
         });
         self.backlogs.entry(listener).or_default().insert(id, true);
-        let mut connection = self.new_connection(id, now, route, earlier);
+        id
+    }
+
+    /// A half-open connection as it stands once its SYN-ACK has been sent.
+    fn connection_from_cookie(
+        &self,
+        now: Moment,
+        listener: SocketId,
+        route: Route,
+        cookie: u32,
+        syn: &Segment,
+    ) -> Connection {
+        let mut connection = Connection::connecting(route, cookie, self.saved.config.mtu - HEADERS, now);
         connection.synchronize(syn);
-        self.add_connection(id, now, connection);
-        true
+        connection.note_syn_sent(self.saved.buffers.limit(self.saved.sockets[listener].options.receive_buffer));
+        connection
     }
 
     pub fn accept(&mut self, id: SocketId) -> Result<(SocketId, SocketAddr)> {

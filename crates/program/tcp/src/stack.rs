@@ -9,6 +9,7 @@ use state::{LoadError, Moment, RecordSink, RecordSource, Saved, Single, Table};
 
 use crate::buffers::Buffers;
 use crate::connection::{Connection, Ending, Stream, Unsaved};
+use crate::cookies::Cookies;
 use crate::fragments::Fragments;
 use crate::network::Outbox;
 use crate::opening::Backlog;
@@ -19,6 +20,11 @@ use crate::{Counters, Mark, Protocol, Ready, SocketId, State};
 
 /// The least that every IPv4 host takes.
 pub(crate) const LEAST_MTU: u16 = 576;
+/// What each takes with its entries in the indexes, in trees that are half full.
+const SOCKET_BYTES: usize = 2 * size_of::<Socket>() + 64;
+const CONNECTION_BYTES: usize = 2 * (size_of::<Connection>() + size_of::<Unsaved>() + size_of::<Route>());
+/// The same for an ended connection or a spent cookie.
+const MEMORY_BYTES: usize = 128;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Config {
@@ -38,6 +44,7 @@ state::saved! {
         pub connections: Table<SocketId, Connection, 99>,
         pub buffers: Buffers,
         pub time_wait: TimeWait,
+        pub cookies: Cookies,
     }
 }
 
@@ -99,6 +106,7 @@ impl Stack {
             connections: Table::default(),
             buffers: Buffers::default(),
             time_wait: TimeWait::default(),
+            cookies: Cookies::default(),
         })
     }
 
@@ -129,6 +137,14 @@ impl Stack {
 
     pub fn mtu(&self) -> u16 {
         self.saved.config.mtu
+    }
+
+    /// About how much memory the stack takes, whoever made it do so. This costs a few additions.
+    pub fn bytes_held(&self) -> usize {
+        let saved = &self.saved;
+        let sockets = saved.sockets.len() * SOCKET_BYTES + saved.connections.len() * CONNECTION_BYTES;
+        let memories = (saved.time_wait.len() + saved.cookies.len()) * MEMORY_BYTES;
+        sockets + memories + saved.buffers.bytes_held() + self.outbox.bytes_held()
     }
 
     /// A number that no outsider can predict, and that differs with the inputs.

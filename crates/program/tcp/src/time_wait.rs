@@ -50,6 +50,10 @@ impl TimeWait {
         self.by_age = self.entries.iter().map(|(key, ended)| (ended.at, *key)).collect();
     }
 
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
     /// A takeover renews every entry, since the replay that follows may reach back before a long outage.
     pub fn get(&self, route: Route, now: Moment, resumed: Moment) -> Option<Ended> {
         self.entries.get(&key(route)?).copied().filter(|ended| ended.is_recent(now, resumed))

@@ -12,6 +12,10 @@ use crate::{MAX_BUFFER, Options, SocketId};
 /// Once all sockets together hold this much, each may grow only to [`TIGHT_BUFFER`].
 const PLENTY: usize = 256 << 20;
 pub(crate) const TIGHT_BUFFER: usize = 32 << 10;
+/// What a piece beyond a gap takes besides its bytes: an entry here, and a record in each image.
+const PIECE_OVERHEAD: usize = 256;
+/// The most that such pieces take in all, besides the few that any connection may keep.
+const MAX_EARLY: usize = 32 << 20;
 const LEAST_BUFFER: u32 = 2304;
 
 state::saved! {
@@ -27,6 +31,8 @@ state::saved! {
     }
     derived {
         total: usize,
+        /// The part of `total` that early pieces take.
+        early_total: usize,
     }
 }
 
@@ -42,8 +48,17 @@ pub(crate) fn has_room_to_write(queued: usize, limit: usize) -> bool {
 impl Buffers {
     /// Adds a loaded socket's bytes to the total.
     pub fn count(&mut self, id: SocketId) {
-        let early: usize = self.early(id).map(|(_, length)| length).sum();
+        let early: usize = self.early(id).map(|(_, length)| length + PIECE_OVERHEAD).sum();
+        self.early_total += early;
         self.total += self.outgoing(id).len() + self.incoming(id).len() + early;
+    }
+
+    pub fn bytes_held(&self) -> usize {
+        self.total
+    }
+
+    pub fn has_room_for_early(&self) -> bool {
+        self.early_total < MAX_EARLY
     }
 
     pub fn are_tight(&self) -> bool {
@@ -103,14 +118,17 @@ impl Buffers {
     }
 
     pub fn insert_early(&mut self, id: SocketId, offset: i64, bytes: &[u8]) {
-        self.total += bytes.len();
+        self.total += bytes.len() + PIECE_OVERHEAD;
+        self.early_total += bytes.len() + PIECE_OVERHEAD;
         self.early.insert((id, offset as u64), Bytes::copy_from_slice(bytes));
     }
 
     /// Removes the early pieces that start before `end`, and returns them in order.
     pub fn take_early(&mut self, id: SocketId, end: i64) -> Vec<(i64, Bytes)> {
         let pieces = self.early.remove_range((id, 0)..(id, end as u64));
-        self.total -= pieces.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
+        let freed: usize = pieces.iter().map(|(_, bytes)| bytes.len() + PIECE_OVERHEAD).sum();
+        self.total -= freed;
+        self.early_total -= freed;
         pieces.into_iter().map(|((_, offset), bytes)| (offset as i64, bytes)).collect()
     }
 

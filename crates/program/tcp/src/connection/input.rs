@@ -258,7 +258,7 @@ impl Stream<'_> {
 
     fn input_early(&mut self, offset: i64, bytes: &[u8]) {
         self.ack_now();
-        if self.unsaved.reassembly.is_full() {
+        if self.unsaved.reassembly.is_full(self.buffers.has_room_for_early()) {
             return;
         }
         for part in self.unsaved.reassembly.insert(offset..offset + bytes.len() as i64) {

@@ -19,14 +19,14 @@ use self::flight::Flight;
 use self::reassembly::Reassembly;
 use self::timers::Patience;
 use crate::buffers::Buffers;
-use crate::packet::{Route, Segment};
+use crate::packet::{Control, Route, Segment};
 use crate::socket::Socket;
 use crate::{Counters, Error, Ready, SocketId, State};
 
 /// Our window scale, which is enough for the largest buffer.
 const WINDOW_SHIFT: u8 = 7;
 /// What a peer takes that names no segment size (RFC 9293, 3.7.1).
-const DEFAULT_SEGMENT: u16 = 536;
+pub(crate) const DEFAULT_SEGMENT: u16 = 536;
 /// A peer may not make us send more headers than data.
 const LEAST_SEGMENT: u16 = 64;
 
@@ -96,6 +96,23 @@ impl Connection {
         self.peer_isn = syn.seq;
         self.received = 1;
         self.edge += 1;
+    }
+
+    /// For a SYN-ACK that was sent with no connection behind it, from a socket that buffers `room` bytes.
+    pub fn note_syn_sent(&mut self, room: usize) {
+        (self.sent, self.announced) = (1, self.received);
+        self.edge = self.received + room.min(u16::MAX.into()) as i64;
+    }
+
+    /// Our SYN or SYN-ACK.
+    pub fn syn(&self) -> Segment<'static> {
+        Segment {
+            window: (self.edge - self.received).clamp(0, u16::MAX.into()) as u16,
+            max_segment: Some(self.segment_size),
+            window_shift: self.peer_shift.map(|_| WINDOW_SHIFT),
+            sack_permitted: self.sack,
+            ..Segment::bare(Control::Syn, self.isn, (self.state != State::SynSent).then(|| self.next_ack()))
+        }
     }
 
     /// The sequence number of our next new byte.

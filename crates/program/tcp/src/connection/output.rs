@@ -90,12 +90,7 @@ impl Stream<'_> {
     fn emit_range(&self, range: Range<i64>, window: u16, emit: Emit) {
         let connection = &self.connection;
         if range.start == 0 {
-            return emit(&Segment {
-                max_segment: Some(connection.segment_size),
-                window_shift: connection.peer_shift.map(|_| WINDOW_SHIFT),
-                sack_permitted: connection.sack,
-                ..self.segment(Control::Syn, 0, window)
-            });
+            return emit(&connection.syn());
         }
         let control = match range.end - self.written() {
             1.. => Control::Fin,

@@ -5,6 +5,8 @@ use std::ops::Range;
 /// Bounds on what a peer can make us track. Data beyond them is dropped, and comes again.
 const MAX_ISLANDS: usize = 512;
 const MAX_PIECES: usize = 8192;
+/// Kept whatever other connections keep: enough for the peer to see a loss without waiting for its timer.
+const LEAST_PIECES: usize = 4;
 /// A block is repeated this often after it has changed, in case ACKs are lost.
 const REPORTS: u8 = 3;
 
@@ -36,8 +38,8 @@ impl Reassembly {
         !self.islands.is_empty()
     }
 
-    pub fn is_full(&self) -> bool {
-        self.islands.len() >= MAX_ISLANDS || self.pieces >= MAX_PIECES
+    pub fn is_full(&self, stack_has_room: bool) -> bool {
+        self.islands.len() >= MAX_ISLANDS || self.pieces >= if stack_has_room { MAX_PIECES } else { LEAST_PIECES }
     }
 
     /// Notes a range, and returns the parts of it that are new.

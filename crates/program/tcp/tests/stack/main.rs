@@ -1,6 +1,7 @@
 //! The stack from outside: socket calls, scripts of segments, hostile networks, and Linux as the peer.
 
 mod calls;
+mod floods;
 mod fuzz;
 mod linux;
 mod lossy;

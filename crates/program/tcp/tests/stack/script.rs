@@ -165,6 +165,15 @@ impl Script {
         packets.iter().map(|packet| self.describe(packet)).collect()
     }
 
+    /// As `cut`, but passes over the packets for the peer's other ports.
+    pub fn cut_for_port(&mut self) -> Vec<String> {
+        let (mut packets, port) = (Vec::new(), self.peer_port.to_be_bytes());
+        self.mark = self.stack.transmit(self.now, &mut |packet| {
+            packets.extend((packet[22..24] == port).then(|| packet.to_vec()));
+        });
+        packets.iter().map(|packet| self.describe(packet)).collect()
+    }
+
     pub fn release(&mut self) {
         self.stack.released(self.mark, self.now);
     }

@@ -1,0 +1,155 @@
+//! SYN cookies: handshakes that keep no state, for when a flood has taken a listener's room.
+//!
+//! The SYN-ACK's sequence number holds the client's options and a keyed hash. The key is saved, so a new
+//! primary honours it, and gives the same to the same SYN. Unlike Linux's, a cookie is good only once, since
+//! gateways replay whole connections. Its time starts at its release, and again at a takeover.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use state::{Moment, Single, Table};
+
+use crate::Mark;
+use crate::connection::DEFAULT_SEGMENT;
+use crate::packet::{Control, Route, Segment};
+
+/// Cookies go on for this long after there is room again: a repeated SYN must get the number that the first got.
+const GIVEN_FOR: Duration = Duration::from_secs(10);
+/// As long as a half-open connection lasts.
+const TAKEN_FOR: Duration = Duration::from_secs(120);
+/// A generation ends when this many are spent in it. Its cookies are good until the next one ends.
+const SPENT_IN_A_GENERATION: u32 = 16_384;
+
+/// A cookie's low byte has three bits for one of these, four for the window scale, and one for SACK.
+const SEGMENT_SIZES: [u16; 8] = [64, 256, 536, 1000, 1200, 1260, 1308, 1460];
+const NO_SCALE: u8 = 15;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Generation {
+    number: u64,
+    /// Whether any client may hold a cookie that is still good.
+    is_open: bool,
+    spent: u32,
+}
+
+/// When some output last left.
+#[derive(Clone, Copy, Debug, Default)]
+struct Departure {
+    /// The mark before that of its cut, while it is held.
+    held_after: Option<Mark>,
+    at: Moment,
+}
+
+impl Departure {
+    fn is_within(self, span: Duration, now: Moment) -> bool {
+        self.held_after.is_some() || now - self.at < span
+    }
+}
+
+state::saved! {
+    #[derive(Default)]
+    pub(crate) struct Cookies {
+        generation: Single<Generation, 105>,
+        /// By generation and whole hash.
+        spent: Table<(u64, u64), (), 106>,
+    }
+    derived {
+        last_overflow: Departure,
+        last_cookie: Departure,
+    }
+}
+
+impl Cookies {
+    pub fn len(&self) -> usize {
+        self.spent.len()
+    }
+
+    /// Whether a SYN gets a cookie. If so, it goes with the cut after `last_mark`.
+    pub fn are_given(&mut self, now: Moment, is_full: bool, last_mark: Mark) -> bool {
+        let is_open = self.are_taken(now);
+        if is_full {
+            self.last_overflow.held_after = Some(last_mark);
+            if !is_open {
+                self.generation.is_open = true;
+            }
+        }
+        let are_given = self.generation.is_open && self.last_overflow.is_within(GIVEN_FOR, now);
+        if are_given {
+            self.last_cookie.held_after = Some(last_mark);
+        }
+        are_given
+    }
+
+    pub fn are_taken(&mut self, now: Moment) -> bool {
+        if self.generation.is_open && !self.last_cookie.is_within(TAKEN_FOR, now) {
+            self.void_all(now);
+        }
+        self.generation.is_open
+    }
+
+    /// Generations are numbered from the time, so even a state that was rolled back opens none again.
+    pub fn void_all(&mut self, now: Moment) {
+        *self.generation = Generation { number: now.0.max(self.generation.number + 2), ..Generation::default() };
+        self.spent.remove_range(..);
+    }
+
+    pub fn released(&mut self, mark: Mark, now: Moment) {
+        for departure in [&mut self.last_overflow, &mut self.last_cookie] {
+            if departure.held_after.take_if(|before| *before < mark).is_some() {
+                departure.at = now;
+            }
+        }
+    }
+
+    pub fn resume(&mut self, now: Moment) {
+        (self.last_overflow.at, self.last_cookie.at) = (now, now);
+    }
+
+    /// The cookie for a SYN, and as much of the SYN as the cookie tells.
+    pub fn make(&self, secret: &[u8; 32], route: Route, syn: &Segment) -> (u32, Segment<'static>) {
+        let offered = syn.max_segment.unwrap_or(DEFAULT_SEGMENT);
+        let size = SEGMENT_SIZES.iter().rposition(|size| *size <= offered).unwrap_or(0) as u8;
+        let scale = syn.window_shift.map_or(NO_SCALE, |shift| shift.min(NO_SCALE - 1));
+        let options = size << 5 | scale << 1 | u8::from(syn.sack_permitted);
+        let hash = hash(secret, self.generation.number, route, syn.seq, options);
+        (cookie(hash, options), syn_with(syn.seq, options))
+    }
+
+    /// If the segment acknowledges a cookie that is good: that, and the SYN that it answered.
+    pub fn spend(&mut self, secret: &[u8; 32], route: Route, ack: &Segment) -> Option<(u32, Segment<'static>)> {
+        let (shown, peer_isn) = (ack.ack?.wrapping_sub(1), ack.seq.wrapping_sub(1));
+        let (options, latest) = (shown as u8, self.generation.number);
+        let key = [latest, latest.saturating_sub(1)]
+            .into_iter()
+            .map(|number| (number, hash(secret, number, route, peer_isn, options)))
+            .find(|(_, hash)| cookie(*hash, options) == shown)
+            .filter(|key| !self.spent.contains_key(key))?;
+        self.spent.insert(key, ());
+        self.generation.spent += 1;
+        if self.generation.spent >= SPENT_IN_A_GENERATION {
+            (self.generation.number, self.generation.spent) = (latest + 1, 0);
+            self.spent.remove_range(..(latest, 0));
+        }
+        Some((shown, syn_with(peer_isn, options)))
+    }
+}
+
+fn hash(secret: &[u8; 32], generation: u64, route: Route, peer_isn: u32, options: u8) -> u64 {
+    let peer = u64::from(route.ipv4().1.to_bits()) << 32 | u64::from(route.peer.port()) << 16;
+    let input = [generation, peer | u64::from(route.local.port()), u64::from(peer_isn) << 8 | u64::from(options)];
+    let hash = blake3::keyed_hash(secret, input.map(u64::to_le_bytes).as_flattened());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+fn cookie(hash: u64, options: u8) -> u32 {
+    (hash as u32) << 8 | u32::from(options)
+}
+
+fn syn_with(seq: u32, options: u8) -> Segment<'static> {
+    Segment {
+        max_segment: Some(SEGMENT_SIZES[usize::from(options >> 5)]),
+        window_shift: Some(options >> 1 & NO_SCALE).filter(|scale| *scale != NO_SCALE),
+        sack_permitted: options & 1 == 1,
+        ..Segment::bare(Control::Syn, seq, None)
+    }
+}

@@ -1,0 +1,119 @@
+//! Peers that try to make the stack keep much, or keep others out.
+
+use tcp::Error;
+
+use crate::script::Script;
+
+fn flood_with_syns(script: &mut Script) {
+    let port = script.peer_port;
+    for port in 1..20_000 {
+        script.peer_port = port;
+        script.inject("S 0");
+    }
+    script.cut();
+    script.release();
+    (script.peer_port, script.own_isn) = (port, 0);
+}
+
+/// Lets the flood's half-open connections expire.
+fn outwait_flood(script: &mut Script) {
+    while script.stack.next_deadline().is_some() {
+        script.wait_for_timer();
+        script.mark = script.stack.transmit(script.now, &mut |_| {});
+        script.release();
+    }
+}
+
+/// What a cut has for the script's own connection.
+fn answers(script: &mut Script) -> Vec<String> {
+    let answers = script.cut_for_port();
+    script.release();
+    answers
+}
+
+#[test]
+fn a_client_gets_in_during_a_syn_flood_though_a_long_outage_splits_its_handshake() {
+    let mut script = Script::listening();
+    flood_with_syns(&mut script);
+    script.inject("S 0");
+    assert_eq!(answers(&mut script), ["S. 0 ack 1"]);
+    script.now = script.now + std::time::Duration::from_secs(3600);
+    script.take_over();
+    script.inject("S 0");
+    assert_eq!(answers(&mut script), ["S. 0 ack 1"]);
+
+    // The first two segments are lost, and the third alone proves nothing.
+    script.inject(". 4:6 ack 1");
+    assert_eq!(answers(&mut script), [""; 0]);
+    script.inject(". 1:4 ack 1");
+    let (id, _) = script.stack.accept(script.listener).unwrap();
+    assert_eq!(script.read(id), Ok(vec![1, 2, 3]));
+    script.write(id, 1500);
+    assert_eq!(answers(&mut script), [". 1:1001 ack 4", ". 1001:1501 ack 4"]);
+}
+
+#[test]
+fn a_cookie_lasts_while_it_is_held_and_is_given_again_though_there_is_room() {
+    let mut script = Script::listening();
+    flood_with_syns(&mut script);
+    outwait_flood(&mut script);
+    flood_with_syns(&mut script);
+    script.inject("S 0");
+    assert_eq!(script.cut_for_port(), ["S. 0 ack 1"]);
+    // A reset from one of the flood's ports makes room.
+    let port = std::mem::replace(&mut script.peer_port, 1);
+    script.inject("R 1");
+    script.peer_port = port;
+    script.wait_ms(600_000);
+    script.inject("S 0");
+    assert_eq!(answers(&mut script), ["S. 0 ack 1"]);
+    script.inject(". 1 ack 1");
+    script.stack.accept(script.listener).unwrap();
+}
+
+#[test]
+fn a_cookie_opens_one_connection_only() {
+    let mut script = Script::listening();
+    flood_with_syns(&mut script);
+    script.inject("S 0");
+    answers(&mut script);
+    script.inject(". 1:4 ack 1");
+    let (id, _) = script.stack.accept(script.listener).unwrap();
+    // With data unread this resets the connection, which leaves no TIME-WAIT to stop the replay.
+    script.stack.close(script.now, id);
+    for wait in [0, 200_000] {
+        script.take_over();
+        script.wait_ms(wait);
+        script.inject(". 1:4 ack 1");
+        assert_eq!(script.stack.accept(script.listener), Err(Error::WouldBlock));
+    }
+}
+
+#[test]
+fn a_guessed_cookie_opens_nothing() {
+    let mut script = Script::listening();
+    flood_with_syns(&mut script);
+    (1..100_000).for_each(|ack| script.inject(&format!(". 1 ack {ack}")));
+    assert_eq!(script.stack.accept(script.listener), Err(Error::WouldBlock));
+}
+
+#[test]
+fn crumbs_beyond_a_gap_are_bounded_and_leave_room_for_others() {
+    let mut script = Script::listening();
+    for port in 1..=100 {
+        (script.peer_port, script.own_isn) = (port, 0);
+        script.handshake();
+        (2..8194).for_each(|offset| script.inject(&format!(". {offset}:{} ack 1", offset + 1)));
+        answers(&mut script);
+    }
+    script.take_over();
+    answers(&mut script);
+    let records = state::RecordSource::records(&script.records, state::Kind(102)).count();
+    assert!(records < 150_000, "{records} pieces are kept");
+    assert!((records * 200..40 << 20).contains(&script.stack.bytes_held()));
+
+    (script.peer_port, script.own_isn) = (101, 0);
+    script.handshake();
+    script.inject(". 1001:2001 ack 1");
+    script.expect(&[". 1 ack 1 sack 1001:2001"]);
+}
