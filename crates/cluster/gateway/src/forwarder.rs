@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use state::Moment;
-use wire::packet::Headers;
-use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody};
+use wire::packet::{Flow, Headers, TcpSeqNumber};
+use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Sought};
 
 use crate::Service;
 use crate::fence::Fence;
 use crate::gateway::Shared;
 use crate::late::LateAcks;
-use crate::replay::{Flow, KEPT_FOR, Replay};
+use crate::replay::{KEPT_FOR, Replay};
 
 /// With no grant for this long, the primary is asked for one. After as long again, all replicas are.
 const FIRST_ASK: Duration = Duration::from_millis(100);
@@ -34,6 +34,8 @@ const HELD_FOR: Duration = Duration::from_secs(2);
 const MAX_HELD: usize = 4096;
 const MAX_EARLY_DATAGRAMS: usize = 256;
 const MAX_REPLAY_BYTES: usize = 16 << 20;
+/// A service may keep this much whatever the others keep.
+const LEAST_REPLAY_BYTES: usize = 256 << 10;
 
 pub(crate) struct Forwarder {
     pub service: Service,
@@ -60,7 +62,7 @@ pub(crate) struct Held {
 
 impl Held {
     pub fn flow(&self) -> Flow {
-        (self.headers.destination, self.headers.source.port())
+        self.headers.outbound_flow()
     }
 }
 
@@ -105,8 +107,8 @@ impl Forwarder {
     }
 
     pub fn on_client_packet(&mut self, now: Moment, shared: &mut Shared, headers: &Headers, packet: Bytes) {
-        let is_awaited = self.replay.note_inbound(now, headers, &packet);
-        self.replay.trim(now, MAX_REPLAY_BYTES.min(shared.replay_room));
+        let room = MAX_REPLAY_BYTES.min(shared.replay_room()).max(LEAST_REPLAY_BYTES);
+        let is_awaited = self.replay.note_inbound(now, headers, &packet, room);
         if self.hop.is_none() && headers.tcp.is_none() {
             self.early_datagrams.push_back(packet.clone());
             self.early_datagrams.drain(..self.early_datagrams.len().saturating_sub(MAX_EARLY_DATAGRAMS));
@@ -163,11 +165,14 @@ impl Forwarder {
             // A gateway that can't get a lease is no way to a client.
             OutboundBody::Locate(_) | OutboundBody::Probe
                 if self.has_output() && !self.fence.is_open(now) => {}
-            OutboundBody::Locate(mut clients) => {
-                clients.retain(|client| shared.reaches(*client));
-                if !clients.is_empty() {
-                    self.claim(now, shared, from, clients);
+            OutboundBody::Locate(mut sought) => {
+                sought.retain(|sought| shared.can_claim(self.service.id, *sought));
+                if !sought.is_empty() {
+                    self.claim(now, shared, from, sought);
                 }
+            }
+            OutboundBody::Taken { flow, syn } => {
+                shared.clients.note_taken(self.service.id, flow, TcpSeqNumber(syn as i32))
             }
             OutboundBody::Probe => self.claim(now, shared, from, Vec::new()),
             OutboundBody::Answer => {}
@@ -188,6 +193,9 @@ impl Forwarder {
         let Held { serial, headers, packet, .. } = self.held.pop_front()?;
         self.admitted.insert(serial);
         self.replay.note_outbound(&headers);
+        if headers.tcp.is_some_and(|segment| segment.syn) {
+            shared.clients.note_accepted(self.service.id, headers.outbound_flow());
+        }
         Some((*headers.destination.ip(), packet))
     }
 
@@ -340,8 +348,8 @@ impl Forwarder {
     }
 
     /// Goes back the way that the question came.
-    fn claim(&self, now: Moment, shared: &mut Shared, to: SocketAddr, clients: Vec<Ipv4Addr>) {
-        self.send(now, shared, to, InboundBody::Claim(clients));
+    fn claim(&self, now: Moment, shared: &mut Shared, to: SocketAddr, claimed: Vec<Sought>) {
+        self.send(now, shared, to, InboundBody::Claim(claimed));
     }
 
     fn send(&self, now: Moment, shared: &mut Shared, to: SocketAddr, body: InboundBody) {

@@ -8,14 +8,15 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use state::Moment;
 use wire::packet::Headers;
-use wire::traffic::{Inbound, MTU, Outbound};
+use wire::traffic::{Inbound, MTU, Outbound, Sought};
 use wire::{NodeId, ServiceId};
 
+use crate::clients::Clients;
 use crate::forwarder::Forwarder;
+use crate::refusal::{self, Reason};
 
 /// For all services together.
 const MAX_REPLAY_BYTES: usize = 512 << 20;
-const MAX_KNOWN_CLIENTS: usize = 1 << 17;
 
 /// A line of the gateway's table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +55,9 @@ pub struct Counters {
     pub unknown_service: u64,
     /// Datagrams that were forged or garbled, and packets that were malformed or too large.
     pub rejected: u64,
+    /// Connections refused because another gateway's client has the same address and ports.
+    #[serde(default)]
+    pub collisions: u64,
     pub replayed: u64,
     pub new_terms: u64,
     /// Leases that had to be asked for, because none came with output.
@@ -65,20 +69,22 @@ pub struct Counters {
 pub(crate) struct Shared {
     pub outbox: VecDeque<(SocketAddr, Inbound)>,
     pub counters: Counters,
-    /// What the service at hand may keep for replay, given what the others keep.
-    pub replay_room: usize,
+    pub clients: Clients,
+    /// What the services other than the one at hand keep for replay.
+    replay_bytes: usize,
     /// How many other services are [late](Forwarder::is_late).
     pub late_services: u32,
     addresses: FxHashMap<Ipv4Addr, ServiceId>,
-    known_clients: FxHashSet<Ipv4Addr>,
-    is_own_client: Box<dyn Fn(Ipv4Addr) -> bool + Send>,
 }
 
 impl Shared {
-    pub fn reaches(&self, client: Ipv4Addr) -> bool {
-        self.known_clients.contains(&client)
-            || self.addresses.contains_key(&client)
-            || (self.is_own_client)(client)
+    pub fn can_claim(&self, service: ServiceId, sought: Sought) -> bool {
+        let is_service = sought.position.is_none() && self.addresses.contains_key(sought.flow.client.ip());
+        is_service || self.clients.can_claim(service, sought)
+    }
+
+    pub fn replay_room(&self) -> usize {
+        MAX_REPLAY_BYTES.saturating_sub(self.replay_bytes)
     }
 }
 
@@ -91,6 +97,8 @@ pub struct Gateway {
     timers: BTreeSet<(Moment, ServiceId)>,
     /// Services that may have a packet to admit.
     ready: VecDeque<ServiceId>,
+    /// For clients, from the gateway itself.
+    refusals: VecDeque<Bytes>,
     table_is_current: bool,
     shared: Shared,
 }
@@ -101,14 +109,13 @@ impl Gateway {
         let shared = Shared {
             outbox: VecDeque::new(),
             counters: Counters::default(),
-            replay_room: MAX_REPLAY_BYTES,
+            clients: Clients::new(Box::new(is_own_client)),
+            replay_bytes: 0,
             late_services: 0,
             addresses: FxHashMap::default(),
-            known_clients: FxHashSet::default(),
-            is_own_client: Box::new(is_own_client),
         };
-        let (forwarders, timers, ready) = Default::default();
-        Self { session, forwarders, timers, ready, table_is_current: false, shared }
+        let (forwarders, timers, ready, refusals) = Default::default();
+        Self { session, forwarders, timers, ready, refusals, table_is_current: false, shared }
     }
 
     pub fn update(&mut self, update: Update) {
@@ -140,10 +147,16 @@ impl Gateway {
             self.shared.counters.unknown_service += 1;
             return;
         };
-        if self.shared.known_clients.len() == MAX_KNOWN_CLIENTS {
-            self.shared.known_clients.clear();
+        if self.shared.clients.is_taken(id, &headers) {
+            let (client, service) = (headers.source, headers.destination);
+            tracing::warn!(
+                "refused {client} a connection to {service}: a client behind another gateway has one from the same \
+                 address and port. Give their machines different addresses, or different ranges of ports"
+            );
+            self.shared.counters.collisions += 1;
+            return self.refusals.push_back(refusal::of(&headers, &packet, Reason::PortUnreachable));
         }
-        self.shared.known_clients.insert(*headers.source.ip());
+        self.shared.clients.hear(id, &headers);
         self.shared.counters.packets_in += 1;
         self.with(id, |forwarder, shared| forwarder.on_client_packet(now, shared, &headers, packet));
     }
@@ -173,6 +186,9 @@ impl Gateway {
     /// One that is for another service goes straight on to it, as a client's would.
     pub fn admit(&mut self, now: Moment) -> Option<Bytes> {
         loop {
+            if let Some(refusal) = self.refusals.pop_front() {
+                return Some(refusal);
+            }
             let id = *self.ready.front()?;
             let Some((to, packet)) =
                 self.with(id, |forwarder, shared| forwarder.admit(now, shared)).flatten()
@@ -210,11 +226,11 @@ impl Gateway {
     /// Works on one service, and then sees to its timer and its part in what is shared.
     fn with<T>(&mut self, id: ServiceId, work: impl FnOnce(&mut Forwarder, &mut Shared) -> T) -> Option<T> {
         let forwarder = self.forwarders.get_mut(&id)?;
-        self.shared.replay_room += forwarder.replay.bytes();
+        self.shared.replay_bytes -= forwarder.replay.bytes();
         self.shared.late_services -= u32::from(forwarder.is_late());
         let outcome = work(forwarder, &mut self.shared);
         self.shared.late_services += u32::from(forwarder.is_late());
-        self.shared.replay_room -= forwarder.replay.bytes();
+        self.shared.replay_bytes += forwarder.replay.bytes();
         if let Some(deadline) =
             forwarder.deadline().filter(|deadline| forwarder.timer.is_none_or(|at| *deadline < at))
         {
@@ -244,7 +260,7 @@ impl Gateway {
     fn remove(&mut self, id: ServiceId) {
         let Some(forwarder) = self.forwarders.remove(&id) else { return };
         self.shared.addresses.remove(&forwarder.service.address);
-        self.shared.replay_room += forwarder.replay.bytes();
+        self.shared.replay_bytes -= forwarder.replay.bytes();
         self.shared.late_services -= u32::from(forwarder.is_late());
         if let Some(at) = forwarder.timer {
             self.timers.remove(&(at, id));

@@ -9,17 +9,21 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use state::Moment;
-use wire::packet::TcpSeqNumber;
+use wire::packet::{Flow, TcpSeqNumber};
 
 use crate::forwarder::Held;
-use crate::replay::Flow;
 
 /// Less than the time after which a primary follows up its output.
 const LONGEST_WAIT: Duration = Duration::from_millis(80);
+/// Beyond this nothing more waits.
+const MAX_PACKETS: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct LateAcks {
     flows: BTreeMap<Flow, Gathering>,
+    /// When each ends, in order. Some have ended sooner.
+    ends: VecDeque<(Moment, Flow)>,
+    packets: usize,
 }
 
 struct Gathering {
@@ -34,29 +38,36 @@ impl LateAcks {
     /// if the client has just sent one of them again.
     pub fn pass(&mut self, held: Held, overdue: Option<TcpSeqNumber>, output: &mut VecDeque<Held>) {
         let flow = held.flow();
-        if let Some(wanted) = overdue {
+        if let Some(wanted) = overdue.filter(|_| !self.flows.contains_key(&flow)) {
             let ends = held.since + LONGEST_WAIT;
-            self.flows.entry(flow).or_insert(Gathering { wanted, ends, packets: VecDeque::new() });
+            self.flows.insert(flow, Gathering { wanted, ends, packets: VecDeque::new() });
+            self.ends.push_back((ends, flow));
         }
         let Some(gathering) = self.flows.get_mut(&flow) else { return output.push_back(held) };
         let ack = held.headers.tcp.and_then(|segment| segment.ack);
-        if ack.is_some_and(|ack| ack < gathering.wanted) {
+        if ack.is_some_and(|ack| ack < gathering.wanted) && self.packets < MAX_PACKETS {
+            self.packets += 1;
             return gathering.packets.push_back(held);
         }
         output.push_back(held);
+        self.packets -= gathering.packets.len();
         output.append(&mut gathering.packets);
         self.flows.remove(&flow);
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.flows.values().map(|gathering| gathering.ends).min()
+        self.ends.front().map(|(ends, _)| *ends)
     }
 
     /// Lets go what has waited long enough, the latest packet first.
     pub fn advance(&mut self, now: Moment, output: &mut VecDeque<Held>) {
-        for (_, mut gathering) in self.flows.extract_if(.., |_, gathering| now >= gathering.ends) {
-            output.extend(gathering.packets.pop_back());
-            output.extend(gathering.packets);
+        while let Some((_, flow)) = self.ends.pop_front_if(|(ends, _)| now >= *ends) {
+            for (_, mut gathering) in self.flows.extract_if(flow..=flow, |_, gathering| now >= gathering.ends)
+            {
+                self.packets -= gathering.packets.len();
+                output.extend(gathering.packets.pop_back());
+                output.extend(gathering.packets);
+            }
         }
     }
 }

@@ -5,12 +5,14 @@
 
 #![forbid(unsafe_code)]
 
+mod clients;
 mod daemon;
 mod device;
 mod fence;
 mod forwarder;
 mod gateway;
 mod late;
+mod refusal;
 mod replay;
 
 pub use daemon::{Config, Daemon, Handle};

@@ -1,16 +1,16 @@
 //! Clients' segments that the service has not acknowledged, kept for a new primary.
 //!
-//! A client would send them again itself, but after waits that double, and so too late.
+//! A client would send them again itself, but after waits that double, and so too late. Any client can fill this
+//! with what will never be acknowledged. So no packet causes a scan, and each flow has only its share of the room.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::net::SocketAddrV4;
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use state::Moment;
-use wire::packet::{Headers, Segment, TcpSeqNumber};
+use wire::packet::{Flow, Headers, Segment, TcpSeqNumber};
 
 /// Longer than a client's longest wait, after which it brings a fresh copy.
 pub(crate) const KEPT_FOR: Duration = Duration::from_secs(150);
@@ -23,34 +23,76 @@ const MAX_OVERDUE: usize = 256;
 /// A bare ACK is kept until the primary has had something this much younger, by whatever way.
 const ACKS_KEPT_FOR: Duration = Duration::from_secs(1);
 const MAX_ACKS: usize = 4096;
-const OVERHEAD: usize = 160;
+/// More than the full-sized segments of a usual window.
+const MAX_IN_A_FLOW: usize = 4096;
+const OVERHEAD: usize = 200;
+/// A small packet takes less memory than this, but as long to send again.
+const LEAST_COST: usize = 1024;
 
-/// The client's end, and the service's port.
-pub(crate) type Flow = (SocketAddrV4, u16);
+/// When a packet came, and a number that keeps those of one moment in order.
+type Arrival = (Moment, u64);
+
+struct Kept {
+    flow: Flow,
+    end: i64,
+    packet: Bytes,
+}
+
+/// One flow's segments, by where they end. Positions count from one sequence number, so they never wrap.
+struct Segments {
+    /// A recent sequence number, and its position.
+    anchor: (TcpSeqNumber, i64),
+    list: VecDeque<Span>,
+    cost: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Span {
+    start: i64,
+    end: i64,
+    arrival: Arrival,
+}
+
+impl Segments {
+    fn position(&self, number: TcpSeqNumber) -> i64 {
+        self.anchor.1 + i64::from(number.0.wrapping_sub(self.anchor.0.0))
+    }
+
+    fn number(&self, position: i64) -> TcpSeqNumber {
+        TcpSeqNumber(self.anchor.0.0.wrapping_add((position - self.anchor.1) as i32))
+    }
+
+    fn find(&self, end: i64) -> Result<usize, usize> {
+        self.list.binary_search_by_key(&end, |span| span.end)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Replay {
-    /// By order of arrival.
-    packets: BTreeMap<u64, (Moment, Flow, Bytes)>,
-    flows: FxHashMap<Flow, VecDeque<(u64, Segment)>>,
+    packets: BTreeMap<Arrival, Kept>,
+    flows: HashMap<Flow, Segments>,
     /// Flows in which the client has sent a kept segment again, since their last output.
     repeating: FxHashSet<Flow>,
     /// Each flow's latest bare ACK. Nothing answers one, and yet a service that misses it may wait for long.
-    acks: FxHashMap<Flow, (Moment, Segment, Bytes)>,
+    acks: BTreeMap<Flow, (Moment, Segment, Bytes)>,
     acks_swept: Moment,
     next_review: Option<Moment>,
     arrivals: u64,
-    bytes: usize,
+    cost: usize,
+}
+
+fn cost(packet: &Bytes) -> usize {
+    (packet.len() + OVERHEAD).max(LEAST_COST)
 }
 
 impl Replay {
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.cost
     }
 
     pub fn packets(&self) -> impl Iterator<Item = &Bytes> {
         let acks = self.acks.values().map(|(.., packet)| packet);
-        self.packets.values().map(|(.., packet)| packet).chain(acks)
+        self.packets.values().map(|kept| &kept.packet).chain(acks)
     }
 
     pub fn has_acks(&self) -> bool {
@@ -70,47 +112,70 @@ impl Replay {
         if !self.repeating.remove(&flow) {
             return None;
         }
-        let is_overdue = |arrival: &u64| now - self.packets[arrival].0 >= OVERDUE.start;
-        let overdue = self.flows.get(&flow)?.iter().take_while(|(arrival, _)| is_overdue(arrival));
-        overdue.map(|(_, segment)| segment.end).reduce(TcpSeqNumber::max)
+        // Later bytes came later, but for the first few, which the client has just sent again.
+        let segments = self.flows.get(&flow)?;
+        let is_overdue = |span: &Span| now - span.arrival.0 >= OVERDUE.start;
+        let first = segments.list.iter().take(MAX_OVERDUE).position(is_overdue)?;
+        let (mut overdue, mut fresh) = (first, segments.list.len());
+        while fresh - overdue > 1 {
+            let middle = overdue.midpoint(fresh);
+            *(if is_overdue(&segments.list[middle]) { &mut overdue } else { &mut fresh }) = middle;
+        }
+        Some(segments.number(segments.list[overdue].end))
     }
 
     /// Returns whether someone waits for the packet to get through. Of a bare ACK that shows only when it comes twice.
     /// A datagram is never kept, since a second copy would have a second effect.
-    pub fn note_inbound(&mut self, now: Moment, headers: &Headers, packet: &Bytes) -> bool {
+    pub fn note_inbound(&mut self, now: Moment, headers: &Headers, packet: &Bytes, room: usize) -> bool {
         let Some(segment) = headers.tcp else { return true };
-        let flow = (headers.source, headers.destination.port());
+        let flow = headers.inbound_flow();
         if segment.reset || segment.syn {
-            self.forget(flow, |_| true);
+            self.forget(flow, None);
             self.acks.remove(&flow);
         }
         if !headers.matters() {
             if self.acks.len() == MAX_ACKS {
-                self.acks.clear();
+                self.acks.pop_first();
             }
             let before = self.acks.insert(flow, (now, segment, packet.clone()));
             return before.is_some_and(|(_, before, _)| before.ack == segment.ack);
         }
-        let does_not_follow = |kept: &&VecDeque<(u64, Segment)>| {
-            kept.back().is_some_and(|(_, latest)| segment.start != latest.end)
-        };
-        let kept = self.flows.get(&flow).filter(does_not_follow);
-        if kept.is_some_and(|kept| kept.iter().any(|(_, kept)| kept.start == segment.start)) {
-            self.repeating.insert(flow);
-            self.forget(flow, |kept| (kept.start, kept.end) == (segment.start, segment.end));
-        }
-        self.next_review.get_or_insert(now + OVERDUE.start);
-        self.arrivals += 1;
-        self.flows.entry(flow).or_default().push_back((self.arrivals, segment));
-        self.packets.insert(self.arrivals, (now, flow, packet.clone()));
-        self.bytes += packet.len() + OVERHEAD;
+        self.keep(now, flow, segment, packet, room);
+        self.trim(now, room);
         true
     }
 
+    fn keep(&mut self, now: Moment, flow: Flow, segment: Segment, packet: &Bytes, room: usize) {
+        let share = if self.cost < room / 2 { room } else { room / 2 / (self.flows.len() + 1) };
+        let new = || Segments { anchor: (segment.start, 0), list: VecDeque::new(), cost: 0 };
+        let segments = self.flows.entry(flow).or_insert_with(new);
+        self.arrivals += 1;
+        let (start, end) = (segments.position(segment.start), segments.position(segment.end));
+        let span = Span { start, end, arrival: (now, self.arrivals) };
+        let next = segments.list.partition_point(|kept| kept.end <= start);
+        if segments.list.get(next).is_some_and(|kept| kept.start == start) {
+            self.repeating.insert(flow);
+        }
+        match segments.find(end) {
+            Ok(place) if segments.list[place].start < start => return,
+            Ok(place) => {
+                let replaced = std::mem::replace(&mut segments.list[place], span);
+                let freed = self.packets.remove(&replaced.arrival).map_or(0, |kept| cost(&kept.packet));
+                (segments.cost, self.cost) = (segments.cost - freed, self.cost - freed);
+            }
+            Err(_) if segments.list.len() == MAX_IN_A_FLOW || segments.cost > share => return,
+            Err(place) => segments.list.insert(place, span),
+        }
+        (segments.cost, self.cost) = (segments.cost + cost(packet), self.cost + cost(packet));
+        self.packets.insert(span.arrival, Kept { flow, end, packet: packet.clone() });
+        self.next_review.get_or_insert(now + OVERDUE.start);
+    }
+
     pub fn note_outbound(&mut self, headers: &Headers) {
-        if let Some(segment) = headers.tcp {
-            let flow = (headers.destination, headers.source.port());
-            self.forget(flow, |kept| segment.reset || segment.ack.is_some_and(|ack| kept.end <= ack));
+        match headers.tcp {
+            Some(Segment { reset: true, .. }) => self.forget(headers.outbound_flow(), None),
+            Some(Segment { ack: ack @ Some(_), .. }) => self.forget(headers.outbound_flow(), ack),
+            _ => {}
         }
     }
 
@@ -122,45 +187,48 @@ impl Replay {
         if self.next_review.take_if(|due| now >= *due).is_none() {
             return Vec::new();
         }
-        let recent = || self.packets.values().skip_while(|(since, ..)| now - *since >= OVERDUE.end);
-        self.next_review = recent().next().map(|(oldest, ..)| match now - *oldest {
-            age if age < OVERDUE.start => *oldest + OVERDUE.start,
+        let horizon = Moment(now.0.saturating_sub(OVERDUE.end.as_nanos() as u64 - 1));
+        let recent = self.packets.range((horizon, 0)..).map(|((since, _), kept)| (*since, &kept.packet));
+        self.next_review = recent.clone().next().map(|(oldest, _)| match now - oldest {
+            age if age < OVERDUE.start => oldest + OVERDUE.start,
             age => now + age.min(LAST_RETRY),
         });
-        let overdue = recent().take_while(|(since, ..)| OVERDUE.contains(&(now - *since)));
-        overdue.take(MAX_OVERDUE).map(|(.., packet)| packet.clone()).collect()
+        let overdue = recent.take_while(|(since, _)| now - *since >= OVERDUE.start);
+        overdue.take(MAX_OVERDUE).map(|(_, packet)| packet.clone()).collect()
     }
 
     fn next_expiry(&self) -> Option<Moment> {
-        self.packets.first_key_value().map(|(_, (since, ..))| *since + KEPT_FOR)
+        self.packets.first_key_value().map(|((since, _), _)| *since + KEPT_FOR)
     }
 
-    /// Drops the oldest packets, until none has expired and the rest fit `bytes`.
-    pub fn trim(&mut self, now: Moment, bytes: usize) {
-        while self.next_expiry().is_some_and(|expiry| now >= expiry || self.bytes > bytes) {
-            let (_, (_, flow, packet)) = self.packets.pop_first().expect("it has an expiry");
-            self.bytes -= packet.len() + OVERHEAD;
-            let kept = self.flows.get_mut(&flow).expect("each packet is in its flow");
-            kept.pop_front();
-            if kept.is_empty() {
+    /// Drops the oldest packets, until none has expired and the rest fit `room`.
+    pub fn trim(&mut self, now: Moment, room: usize) {
+        while self.next_expiry().is_some_and(|expiry| now >= expiry || self.cost > room) {
+            let (_, Kept { flow, end, packet }) = self.packets.pop_first().expect("it has an expiry");
+            let segments = self.flows.get_mut(&flow).expect("each packet is in its flow");
+            segments.list.remove(segments.find(end).expect("each packet is in its flow"));
+            (segments.cost, self.cost) = (segments.cost - cost(&packet), self.cost - cost(&packet));
+            if segments.list.is_empty() {
                 self.flows.remove(&flow);
                 self.repeating.remove(&flow);
             }
         }
     }
 
-    fn forget(&mut self, flow: Flow, is_done: impl Fn(&Segment) -> bool) {
-        let Some(kept) = self.flows.get_mut(&flow) else { return };
-        kept.retain(|(arrival, segment)| {
-            let done = is_done(segment);
-            if done && let Some((.., packet)) = self.packets.remove(arrival) {
-                self.bytes -= packet.len() + OVERHEAD;
-            }
-            !done
-        });
-        if kept.is_empty() {
+    /// Drops what `ack` covers, or all of the flow.
+    fn forget(&mut self, flow: Flow, ack: Option<TcpSeqNumber>) {
+        let Some(segments) = self.flows.get_mut(&flow) else { return };
+        let end = ack.map_or(i64::MAX, |ack| segments.position(ack));
+        segments.anchor = ack.map_or(segments.anchor, |ack| (ack, end));
+        while let Some(span) = segments.list.pop_front_if(|span| span.end <= end) {
+            let freed = self.packets.remove(&span.arrival).map_or(0, |kept| cost(&kept.packet));
+            (segments.cost, self.cost) = (segments.cost - freed, self.cost - freed);
+        }
+        if segments.list.is_empty() {
             self.flows.remove(&flow);
             self.repeating.remove(&flow);
+        } else if segments.list.capacity() > 8 * segments.list.len() {
+            segments.list.shrink_to(2 * segments.list.len());
         }
     }
 }

@@ -202,3 +202,19 @@ fn the_more_services_are_late_the_more_seldom_each_is_asked() {
     };
     assert_eq!([1, 50, 1000].map(asks_for_each_in_two_seconds), [11, 11, 6]);
 }
+
+#[test]
+fn a_flood_on_one_connection_neither_slows_the_gateway_nor_pushes_out_what_others_sent() {
+    let mut bench = Bench::new(1);
+    let request = segment([10, 1, 0, 2], SERVICE, ACK, 1, 0, b"request");
+    bench.gateway.handle_client(bench.now, request.clone());
+    // With a scan for each packet this takes minutes.
+    for number in 0..300_000 {
+        bench
+            .gateway
+            .handle_client(bench.now, segment(CLIENT, SERVICE, ACK, (1 << 29) + 2 * number, 0, b"x"));
+    }
+    bench.primary_says(1, None, OutboundBody::Locate(Vec::new()));
+    let replayed = bench.sent_packets(replica(1));
+    assert!(replayed.contains(&request) && replayed.len() < 10_000, "{} were replayed", replayed.len());
+}

@@ -7,6 +7,7 @@ mod credentials;
 mod identity;
 pub mod packet;
 mod protocol;
+mod recent;
 mod revoked;
 pub mod tls;
 pub mod traffic;
@@ -20,4 +21,5 @@ pub use model::{
     ServiceName, ServiceSpec, Term, User,
 };
 pub use protocol::{Protocol, Topic};
+pub use recent::Recent;
 pub use revoked::Revoked;

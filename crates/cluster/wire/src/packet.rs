@@ -2,8 +2,17 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
+use serde::{Deserialize, Serialize};
 pub use smoltcp::wire::TcpSeqNumber;
 use smoltcp::wire::{IpProtocol, Ipv4Packet, TcpPacket, UdpPacket};
+
+/// One of a service's connections, or a series of datagrams. The client is the other end, whoever began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Flow {
+    pub client: SocketAddrV4,
+    /// The service's.
+    pub port: u16,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Headers {
@@ -22,6 +31,13 @@ pub struct Segment {
     pub syn: bool,
     pub fin: bool,
     pub reset: bool,
+}
+
+impl Segment {
+    /// Whether it is the first SYN of a handshake.
+    pub fn opens(&self) -> bool {
+        self.syn && self.ack.is_none()
+    }
 }
 
 impl Headers {
@@ -53,6 +69,16 @@ impl Headers {
             }
             _ => between((0, 0), None),
         })
+    }
+
+    /// The flow of a client's packet.
+    pub fn inbound_flow(&self) -> Flow {
+        Flow { client: self.source, port: self.destination.port() }
+    }
+
+    /// The flow of a service's packet.
+    pub fn outbound_flow(&self) -> Flow {
+        Flow { client: self.destination, port: self.source.port() }
     }
 
     /// Whether its loss would keep someone waiting. A bare ACK or a reset is sent and forgotten.

@@ -1,11 +1,11 @@
 //! What gateways and replicas say to each other through the tunnel.
 
-use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::packet::{Flow, Headers};
 use crate::{ServiceId, Term};
 
 /// The largest IP packet that fits one tunnel message, and so one 1500-byte datagram.
@@ -13,8 +13,10 @@ pub const MTU: u16 = 1348;
 /// The lease that a gateway asks for, unless its answers are too slow for that.
 pub const SHORTEST_LEASE: Duration = Duration::from_millis(300);
 pub const LONGEST_LEASE: Duration = Duration::from_millis(1200);
-/// The most clients that one message names.
-pub const MAX_CLIENTS: usize = 256;
+/// The most flows that one message names.
+pub const MAX_SOUGHT: usize = 60;
+/// The two ends of a connection never differ by more than this about where it stands.
+const LARGEST_WINDOW: u32 = 8 << 20;
 
 /// A reading of a gateway's clock. When a primary hands it back, it is a lease from that reading on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +55,38 @@ impl Admitted {
     }
 }
 
+/// The sequence numbers that a connection has come to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    client: u32,
+    service: u32,
+}
+
+impl Position {
+    pub fn of_inbound(headers: &Headers) -> Option<Self> {
+        let segment = headers.tcp?;
+        Some(Self { client: segment.start.0 as u32, service: segment.ack?.0 as u32 })
+    }
+
+    pub fn of_outbound(headers: &Headers) -> Option<Self> {
+        Self::of_inbound(headers).map(|it| Self { client: it.service, service: it.client })
+    }
+
+    pub fn is_near(self, other: Self) -> bool {
+        let is_near =
+            |one: u32, other: u32| (one.wrapping_sub(other) as i32).unsigned_abs() <= LARGEST_WINDOW;
+        is_near(self.client, other.client) && is_near(self.service, other.service)
+    }
+}
+
+/// What a primary needs a gateway for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sought {
+    pub flow: Flow,
+    /// With one, only the gateway that has seen the connection there will do. Without, any that reaches the address.
+    pub position: Option<Position>,
+}
+
 /// From a gateway to a replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inbound {
@@ -70,8 +104,8 @@ pub enum InboundBody {
     Packet(Bytes),
     /// Wants a lease now, by the way that this message came.
     Ask,
-    /// Can deliver to these clients. With none, it only shows that the gateway is there.
-    Claim(Vec<Ipv4Addr>),
+    /// Is what was sought for these. With none, it only shows that the gateway is there.
+    Claim(Vec<Sought>),
 }
 
 /// From a primary to a gateway.
@@ -92,10 +126,12 @@ pub enum OutboundBody {
     Packet { serial: u64, packet: Bytes },
     /// Answers an `Ask`.
     Answer,
-    /// Tells the term, and wants a `Claim` from a gateway that can deliver to any of these clients.
-    Locate(Vec<Ipv4Addr>),
+    /// Tells the term, and wants a `Claim` from a gateway that is what is sought for any of these.
+    Locate(Vec<Sought>),
     /// Wants a `Claim` in any case.
     Probe,
+    /// The SYN with this number is between the ports of a connection that another gateway carries.
+    Taken { flow: Flow, syn: u32 },
 }
 
 macro_rules! encodings {
@@ -126,7 +162,9 @@ mod tests {
         let (service, term) = (ServiceId(u64::MAX), Term(u64::MAX));
         let stamp = Stamp { session: u64::MAX, nanos: u64::MAX, lease_millis: u16::MAX };
         let packet = Bytes::from(vec![0; MTU.into()]);
-        let clients = vec![Ipv4Addr::BROADCAST; MAX_CLIENTS];
+        let flow = Flow { client: "255.255.255.255:65535".parse().unwrap(), port: u16::MAX };
+        let position = Some(Position { client: u32::MAX, service: u32::MAX });
+        let clients = vec![Sought { flow, position }; MAX_SOUGHT];
         let admitted = Admitted { latest: u64::MAX, recent: u32::MAX };
         let mut buffer = Vec::new();
         for body in [InboundBody::Packet(packet.clone()), InboundBody::Claim(clients.clone())] {

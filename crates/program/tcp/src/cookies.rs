@@ -89,7 +89,8 @@ impl Cookies {
 
     /// Generations are numbered from the time, so even a state that was rolled back opens none again.
     pub fn void_all(&mut self, now: Moment) {
-        *self.generation = Generation { number: now.0.max(self.generation.number + 2), ..Generation::default() };
+        *self.generation =
+            Generation { number: now.0.max(self.generation.number + 2), ..Generation::default() };
         self.spent.remove_range(..);
     }
 
@@ -116,7 +117,12 @@ impl Cookies {
     }
 
     /// If the segment acknowledges a cookie that is good: that, and the SYN that it answered.
-    pub fn spend(&mut self, secret: &[u8; 32], route: Route, ack: &Segment) -> Option<(u32, Segment<'static>)> {
+    pub fn spend(
+        &mut self,
+        secret: &[u8; 32],
+        route: Route,
+        ack: &Segment,
+    ) -> Option<(u32, Segment<'static>)> {
         let (shown, peer_isn) = (ack.ack?.wrapping_sub(1), ack.seq.wrapping_sub(1));
         let (options, latest) = (shown as u8, self.generation.number);
         let key = [latest, latest.saturating_sub(1)]
@@ -136,7 +142,8 @@ impl Cookies {
 
 fn hash(secret: &[u8; 32], generation: u64, route: Route, peer_isn: u32, options: u8) -> u64 {
     let peer = u64::from(route.ipv4().1.to_bits()) << 32 | u64::from(route.peer.port()) << 16;
-    let input = [generation, peer | u64::from(route.local.port()), u64::from(peer_isn) << 8 | u64::from(options)];
+    let input =
+        [generation, peer | u64::from(route.local.port()), u64::from(peer_isn) << 8 | u64::from(options)];
     let hash = blake3::keyed_hash(secret, input.map(u64::to_le_bytes).as_flattened());
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }

@@ -95,8 +95,10 @@ impl Stack {
         let Some((cookie, syn)) = has_room.then(|| cookies.spend(secret, route, segment)).flatten() else {
             return Some(false);
         };
-        let (id, connection) =
-            (self.add_child(listener, route), self.connection_from_cookie(now, listener, route, cookie, &syn));
+        let (id, connection) = (
+            self.add_child(listener, route),
+            self.connection_from_cookie(now, listener, route, cookie, &syn),
+        );
         self.add_connection(id, now, connection);
         self.drive(id, now, |stream, _| stream.input(segment));
         Some(true)
@@ -133,7 +135,8 @@ impl Stack {
     ) -> Connection {
         let mut connection = Connection::connecting(route, cookie, self.saved.config.mtu - HEADERS, now);
         connection.synchronize(syn);
-        connection.note_syn_sent(self.saved.buffers.limit(self.saved.sockets[listener].options.receive_buffer));
+        connection
+            .note_syn_sent(self.saved.buffers.limit(self.saved.sockets[listener].options.receive_buffer));
         connection
     }
 

@@ -1,22 +1,46 @@
 //! Losing a gateway costs no connection, whether it is one of a pair or on the client's own machine.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
 use control::health::State;
 use control::home::{default_port, second_port};
-use lab::dev::Machine;
+use lab::dev::{Layout, Machine};
 use lab::load::{Load, Target};
 use rustix::process::{Pid, Signal, kill_process};
+use socket2::{Domain, Socket, Type};
 use wire::Role;
 
-use crate::harness::{TestCluster, assert_unharmed, await_flow, await_value, reference_load};
+use crate::harness::{
+    PATIENCE, PROMISED_STALL, TestCluster, assert_unharmed, await_flow, await_value, reference_load,
+};
+use crate::moves::four_nodes;
 
 fn run_both(cluster: &TestCluster) -> [Target; 2] {
     [cluster.run_redis("kv", ""), cluster.run_dispatch("depot", "", "")]
+}
+
+fn start_own_gateway(cluster: &TestCluster, machine: Machine) {
+    let (name, network) = (format!("own-{machine}"), cluster.lab.network(machine).unwrap());
+    if !cluster.scratch(&name).exists() {
+        cluster.ok(&format!("issue gateway {name} --address {} --out {name}", machine.address()));
+    }
+    let mut gateway = cluster.command("gateway --local");
+    cluster.lab.spawn(machine, gateway.env("UNDERSTUDY_HOME", cluster.scratch(&name))).unwrap();
+    let health = second_port(SocketAddr::new(machine.address().into(), default_port(Role::Gateway)));
+    await_value(|| network.within(|| Ok(TcpStream::connect(health)?)), Result::is_ok).unwrap();
+}
+
+fn kill_own_gateway(cluster: &TestCluster, machine: Machine) {
+    let is_gateway =
+        |pid: &Pid| fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("--local"));
+    let gateway = cluster.processes(machine, "understudy").into_iter().find(is_gateway).unwrap();
+    kill_process(gateway, Signal::KILL).unwrap();
+    await_value(|| cluster.lab.processes(machine).len(), |count| *count == 1);
 }
 
 #[test]
@@ -43,14 +67,7 @@ fn a_gateway_on_the_clients_own_machine_outlasts_a_failover_and_its_own_crash() 
     let cluster = TestCluster::start();
     let targets = run_both(&cluster);
     let network = cluster.lab.network(CLIENT).unwrap();
-    cluster.ok(&format!("issue gateway own --address {} --out own", CLIENT.address()));
-    let start_gateway = || {
-        let mut gateway = cluster.command("gateway --local");
-        cluster.lab.spawn(CLIENT, gateway.env("UNDERSTUDY_HOME", cluster.scratch("own"))).unwrap();
-        let health = second_port(SocketAddr::new(CLIENT.address().into(), default_port(Role::Gateway)));
-        await_value(|| network.within(|| Ok(TcpStream::connect(health)?)), Result::is_ok).unwrap();
-    };
-    start_gateway();
+    start_own_gateway(&cluster, CLIENT);
     let load = network.within(|| Load::start(&targets, &reference_load())).unwrap();
 
     for name in ["kv", "depot"] {
@@ -61,14 +78,93 @@ fn a_gateway_on_the_clients_own_machine_outlasts_a_failover_and_its_own_crash() 
         cluster.ok(&format!("dev fault restart {primary}"));
         await_value(|| cluster.services(), |all| all.iter().all(|it| it.state == State::Protected));
     }
-    let is_gateway =
-        |pid: &Pid| fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("--local"));
-    let gateway = cluster.processes(CLIENT, "understudy").into_iter().find(is_gateway).unwrap();
-    kill_process(gateway, Signal::KILL).unwrap();
-    await_value(|| cluster.lab.processes(CLIENT).len(), |count| *count == 1);
-    start_gateway();
+    kill_own_gateway(&cluster, CLIENT);
+    start_own_gateway(&cluster, CLIENT);
     await_flow(&load, 2);
     assert_unharmed(load);
+}
+
+#[test]
+fn clients_on_two_machines_with_one_private_address_are_told_apart() {
+    const MACHINES: [Machine; 2] = [Machine::Control(2), Machine::Control(3)];
+    const PRIVATE: [u8; 4] = [192, 168, 7, 7];
+    let cluster = TestCluster::with(four_nodes());
+    let service = cluster.run_redis("kv", "").address;
+    let publisher = cluster.connect("kv", 6379);
+    for machine in MACHINES {
+        let add_address =
+            || Ok(Command::new("ip").args(["address", "add", "192.168.7.7/32", "dev", "lo"]).status()?);
+        assert!(cluster.lab.network(machine).unwrap().within(add_address).unwrap().success());
+        start_own_gateway(&cluster, machine);
+    }
+    let connect = |machine, port| {
+        let new_socket = || Ok(Socket::new(Domain::IPV4, Type::STREAM, None)?);
+        let socket = cluster.lab.network(machine).unwrap().within(new_socket).unwrap();
+        socket.bind(&SocketAddr::from((PRIVATE, port)).into())?;
+        socket.connect_timeout(&service.into(), PATIENCE)?;
+        socket.set_read_timeout(Some(PROMISED_STALL))?;
+        io::Result::Ok(TcpStream::from(socket))
+    };
+    let exchange = |mut stream: &TcpStream, request: &str, answer: &str| {
+        stream.write_all(request.as_bytes()).unwrap();
+        let mut heard = vec![0; answer.len()];
+        stream.read_exact(&mut heard).unwrap();
+        assert_eq!(String::from_utf8_lossy(&heard), answer);
+    };
+    // Subscribers only listen, so no packet of theirs shows a new primary the way.
+    let subscribers = [(MACHINES[0], 5000), (MACHINES[1], 5001)].map(|(at, port)| connect(at, port).unwrap());
+    let greeting = "*3\r\n$9\r\nsubscribe\r\n$4\r\nnews\r\n:1\r\n";
+    subscribers.iter().for_each(|it| exchange(it, "SUBSCRIBE news\r\n", greeting));
+    let publish = || exchange(&publisher, "PUBLISH news x\r\n", ":2\r\n");
+    let hear = || {
+        subscribers.iter().for_each(|it| exchange(it, "", "*3\r\n$7\r\nmessage\r\n$4\r\nnews\r\n$1\r\nx\r\n"))
+    };
+
+    // Others talk until the gateways have forgotten the subscribers' last ACKs, which they would replay.
+    let talkers = [(MACHINES[0], 5002), (MACHINES[1], 5003)].map(|(at, port)| connect(at, port).unwrap());
+    for _ in 0..25 {
+        talkers.iter().for_each(|it| exchange(it, "PING\r\n", "+PONG\r\n"));
+        thread::sleep(Duration::from_millis(100));
+    }
+    cluster.ok(&format!("drain {}", cluster.status("kv").primary.unwrap()));
+    publish();
+    hear();
+
+    // Meanwhile the other machine is the only one with that address, and answers with resets.
+    kill_own_gateway(&cluster, MACHINES[0]);
+    publish();
+    thread::sleep(Duration::from_secs(1));
+    start_own_gateway(&cluster, MACHINES[0]);
+    hear();
+
+    assert_eq!(connect(MACHINES[1], 5000).unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
+    assert!(fs::read_to_string(cluster.lab.log(MACHINES[1])).unwrap().contains("same address and port"));
+    publish();
+    hear();
+}
+
+#[test]
+fn a_connect_waits_while_every_gateway_restarts() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let service = cluster.run_redis("kv", "").address;
+    cluster.connect("kv", 6379);
+    thread::scope(|scope| {
+        let faults = scope.spawn(|| {
+            for _ in 0..3 {
+                cluster.ok("dev fault kill g1 g2");
+                cluster.ok("dev fault restart g1 g2");
+            }
+        });
+        cluster.among_clients(|| {
+            while !faults.is_finished() {
+                let refusal = TcpStream::connect_timeout(&service, Duration::from_millis(1)).err();
+                assert!(
+                    refusal.as_ref().is_none_or(|it| it.kind() == io::ErrorKind::TimedOut),
+                    "{refusal:?}"
+                );
+            }
+        });
+    });
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod fence;
 mod held;
 mod link;
 mod routes;
+mod search;
 
 use std::time::Duration;
 
@@ -12,14 +13,15 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use sabotage::Bug;
 use state::Moment;
-use wire::packet::Headers;
-use wire::traffic::{Inbound, InboundBody, MAX_CLIENTS, Outbound, OutboundBody, Stamp};
+use wire::packet::{Flow, Headers};
+use wire::traffic::{Inbound, InboundBody, MAX_SOUGHT, Outbound, OutboundBody, Sought, Stamp};
 use wire::{GatewayId, NodeId};
 
 use self::fence::Fence;
 use self::held::{Held, Released};
 use self::link::{Link, Step, Way};
-use self::routes::{LinkId, Routes, Unrouted};
+use self::routes::{LinkId, Routes};
+use self::search::Unrouted;
 use crate::Action;
 use crate::local::Local;
 use crate::message::{Body, Leases};
@@ -35,7 +37,6 @@ pub(crate) struct Output {
     link_ids: FxHashMap<GatewayId, LinkId>,
     routes: Routes,
     unrouted: Unrouted,
-    routes_changed: bool,
     /// Grows with each stamp, so that a pulse with this number was sent after the stamp came.
     round: u64,
     /// No lease of this term lasts beyond this.
@@ -52,7 +53,6 @@ impl Output {
             link_ids: FxHashMap::default(),
             routes: Routes::default(),
             unrouted: Unrouted::default(),
-            routes_changed: false,
             round: 0,
             granted_until: now,
         }
@@ -120,17 +120,17 @@ impl Output {
             InboundBody::Ask => link.note_ask(self.round, way),
             InboundBody::Packet(packet) => {
                 let Some(headers) = Headers::of(&packet) else { return };
-                self.routes.heard(headers.source, id);
-                self.routes_changed = true;
-                local.actions.push_back(Action::Deliver(packet));
+                if self.routes.heard(&headers, id) {
+                    self.stop_waiting(now, local, headers.inbound_flow(), id);
+                    local.actions.push_back(Action::Deliver(packet));
+                }
             }
-            InboundBody::Claim(clients) => {
-                clients.into_iter().for_each(|client| self.routes.claimed(client, id));
-                self.routes_changed = true;
+            InboundBody::Claim(claimed) => {
                 // It is there, and yet lacks these: they were lost on the way.
                 if link.is_probed() {
                     link.take_unconfirmed().into_iter().for_each(|packet| self.route(now, local, packet));
                 }
+                claimed.into_iter().for_each(|sought| self.on_claim(now, local, id, sought));
             }
         }
     }
@@ -154,12 +154,6 @@ impl Output {
         for id in (0..self.links.len()).map(LinkId) {
             self.watch(now, local, id, backups.clone());
         }
-        if std::mem::take(&mut self.routes_changed) && self.unrouted.next_search().is_some() {
-            self.unrouted
-                .take_routed(&self.routes)
-                .into_iter()
-                .for_each(|packet| self.route(now, local, packet));
-        }
         while let Some(packet) = self.held.release(&local.consensus) {
             self.route(now, local, packet);
         }
@@ -177,10 +171,46 @@ impl Output {
         }
     }
 
+    fn on_claim(&mut self, now: Moment, local: &mut Local, id: LinkId, Sought { flow, position }: Sought) {
+        if position.is_some() {
+            self.routes.claim_flow(flow, id);
+        } else if self.unrouted.awaits_carrier(flow) {
+            let packets = self.unrouted.guess(flow, id);
+            return packets.into_iter().for_each(|packet| self.send_packet(now, local, id, packet));
+        } else {
+            self.routes.claim_host(*flow.client.ip(), id);
+        }
+        self.stop_waiting(now, local, flow, id);
+    }
+
+    /// The flow may have a route now, through `id`.
+    fn stop_waiting(&mut self, now: Moment, local: &mut Local, flow: Flow, id: LinkId) {
+        if let Some(waiting) = self.unrouted.take(flow).filter(|waiting| !waiting.guesses.contains(&id)) {
+            waiting.packets.into_iter().for_each(|packet| self.route(now, local, packet));
+        }
+    }
+
     fn route(&mut self, now: Moment, local: &mut Local, packet: Released) {
-        let Some(id) = self.routes.get(packet.headers().destination) else {
-            return self.unrouted.push(now, packet);
-        };
+        let (chosen, too_late) = self.routes.choose(packet.headers());
+        if let Some(opener) = too_late {
+            let (link, flow) = (&self.links[opener.link.0], packet.headers().outbound_flow());
+            send(
+                local,
+                [link.gateway],
+                link.way,
+                None,
+                OutboundBody::Taken { flow, syn: opener.syn.0 as u32 },
+            );
+        }
+        if let Some(id) = chosen {
+            return self.send_packet(now, local, id, packet);
+        }
+        for guess in self.unrouted.push(now, packet.clone()) {
+            self.send_packet(now, local, guess, packet.clone());
+        }
+    }
+
+    fn send_packet(&mut self, now: Moment, local: &mut Local, id: LinkId, packet: Released) {
         let link = &mut self.links[id.0];
         let body = link.number(now, packet);
         send(local, [link.gateway], link.way, link.grant, body);
@@ -212,8 +242,8 @@ impl Output {
         gateways.sort();
         gateways.dedup();
         for way in [None].into_iter().chain(backups.filter(|_| search.through_backups).map(Some)) {
-            for clients in search.clients.chunks(MAX_CLIENTS) {
-                send(local, gateways.iter().copied(), way, None, OutboundBody::Locate(clients.to_vec()));
+            for sought in search.sought.chunks(MAX_SOUGHT) {
+                send(local, gateways.iter().copied(), way, None, OutboundBody::Locate(sought.to_vec()));
             }
         }
     }

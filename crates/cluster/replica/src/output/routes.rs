@@ -1,128 +1,106 @@
-//! Which gateway each client is behind, and the search for one when that isn't known.
+//! Which gateway carries each connection.
+//!
+//! An address doesn't tell: clients on two machines, each with a gateway of its own, may have the same private one.
+//! So it serves only for what opens a connection, and for datagrams.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::net::{Ipv4Addr, SocketAddrV4};
-use std::time::Duration;
+use std::net::Ipv4Addr;
 
-use rustc_hash::FxHashMap;
-use state::Moment;
+use wire::Recent;
+use wire::packet::{Flow, Headers, TcpSeqNumber};
 
-use super::held::Released;
-
-/// A table that outgrows this is emptied, and learned again.
-const MAX_ROUTES: usize = 1 << 17;
-/// What waits for a route. The oldest give way: TCP sends again what still matters.
-const MAX_UNROUTED_BYTES: usize = 4 << 20;
-/// Longer than any wait between two of TCP's tries.
-const GIVE_UP: Duration = Duration::from_secs(130);
-/// New clients are gathered for this long after a search, so that a burst shares a few broadcasts.
-const SEARCH_GAP: Duration = Duration::from_millis(5);
-const FIRST_RETRY: Duration = Duration::from_millis(100);
-const LAST_RETRY: Duration = Duration::from_millis(800);
+const ROUTES: usize = 1 << 16;
 
 /// A gateway's place among the primary's links.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct LinkId(pub usize);
 
 #[derive(Default)]
+struct Route {
+    carrier: Option<LinkId>,
+    /// Whether the carrier has been given up.
+    is_lost: bool,
+    /// A SYN takes no route from a connection that is there, until the service has answered it.
+    opener: Option<Opener>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Opener {
+    pub link: LinkId,
+    pub syn: TcpSeqNumber,
+    is_refused: bool,
+}
+
+#[derive(Default)]
 pub(super) struct Routes {
-    /// By port too, because a router may spread one client's connections over several gateways.
-    flows: FxHashMap<SocketAddrV4, LinkId>,
-    hosts: FxHashMap<Ipv4Addr, LinkId>,
+    flows: Recent<Flow, Route, ROUTES>,
+    hosts: Recent<Ipv4Addr, LinkId, ROUTES>,
+}
+
+/// Whether a service's packet belongs to a connection that some gateway should know.
+pub(super) fn needs_carrier(headers: &Headers) -> bool {
+    headers.tcp.is_some_and(|segment| !segment.syn)
 }
 
 impl Routes {
-    pub fn get(&self, client: SocketAddrV4) -> Option<LinkId> {
-        self.flows.get(&client).or_else(|| self.hosts.get(client.ip())).copied()
+    /// The way for a service's packet, and an opener that this packet shows to have come too late.
+    pub fn choose(&mut self, headers: &Headers) -> (Option<LinkId>, Option<Opener>) {
+        let (mut carrier, mut refused) = (None, None);
+        if let Some(route) = self.flows.get_mut(&headers.outbound_flow()) {
+            let answers = |opener: &mut Opener| headers.tcp.is_some_and(|it| it.ack == Some(opener.syn + 1));
+            if let Some(opener) = route.opener.take_if(answers) {
+                (route.carrier, route.is_lost) = (Some(opener.link), false);
+            }
+            carrier = route.carrier.filter(|_| !route.is_lost);
+            let is_elsewhere = |opener: &&mut Opener| carrier.is_some_and(|link| link != opener.link);
+            if let Some(opener) = route.opener.as_mut().filter(is_elsewhere) {
+                refused = (!std::mem::replace(&mut opener.is_refused, true)).then_some(*opener);
+            }
+        }
+        let host = || self.hosts.get(headers.destination.ip()).copied().filter(|_| !needs_carrier(headers));
+        // What the service opens is a new connection, whoever carried the last one between those ports.
+        let opens = headers.tcp.is_some_and(|segment| segment.opens());
+        (carrier.filter(|_| !opens).or_else(host), refused)
     }
 
-    pub fn heard(&mut self, client: SocketAddrV4, link: LinkId) {
-        self.make_room();
-        self.flows.insert(client, link);
-        self.hosts.insert(*client.ip(), link);
+    /// Returns whether the client's packet is to be believed.
+    pub fn heard(&mut self, headers: &Headers, link: LinkId) -> bool {
+        let flow = headers.inbound_flow();
+        match headers.tcp {
+            // This is how a machine answers a segment for a connection that it doesn't have. That is
+            // news only if it is the machine that had the connection.
+            Some(segment) if segment.reset && segment.ack.is_none() => {
+                return self.flows.get(&flow).is_some_and(|route| route.carrier == Some(link));
+            }
+            Some(segment) if segment.opens() => {
+                let opener = Opener { link, syn: segment.start, is_refused: false };
+                self.flows.entry(flow, Route::default).opener = Some(opener);
+            }
+            _ => {
+                let route = self.flows.entry(flow, Route::default);
+                (route.carrier, route.is_lost) = (Some(link), false);
+            }
+        }
+        *self.hosts.entry(*flow.client.ip(), || link) = link;
+        true
     }
 
-    pub fn claimed(&mut self, client: Ipv4Addr, link: LinkId) {
-        self.make_room();
-        self.hosts.entry(client).or_insert(link);
+    pub fn claim_flow(&mut self, flow: Flow, link: LinkId) {
+        let route = self.flows.entry(flow, Route::default);
+        if route.carrier.is_none() || route.is_lost {
+            (route.carrier, route.is_lost) = (Some(link), false);
+        }
+    }
+
+    pub fn claim_host(&mut self, client: Ipv4Addr, link: LinkId) {
+        self.hosts.entry(client, || link);
     }
 
     pub fn forget(&mut self, lost: LinkId) {
-        self.flows.retain(|_, link| *link != lost);
-        self.hosts.retain(|_, link| *link != lost);
-    }
-
-    fn make_room(&mut self) {
-        if self.hosts.len() >= MAX_ROUTES {
-            self.hosts.clear();
-        }
-        if self.flows.len() >= MAX_ROUTES {
-            self.flows.clear();
-        }
-    }
-}
-
-/// Packets for clients that no gateway is known to reach.
-#[derive(Default)]
-pub(super) struct Unrouted {
-    packets: VecDeque<(Moment, Released)>,
-    bytes: usize,
-    sought: BTreeSet<Ipv4Addr>,
-    last_search: Moment,
-    next_search: Option<Moment>,
-    retries: u32,
-}
-
-pub(super) struct Search {
-    pub clients: Vec<Ipv4Addr>,
-    /// Every second search takes that way too.
-    pub through_backups: bool,
-}
-
-impl Unrouted {
-    pub fn push(&mut self, now: Moment, packet: Released) {
-        if self.sought.insert(*packet.headers().destination.ip()) {
-            (self.next_search, self.retries) = (Some(self.last_search + SEARCH_GAP), 0);
-        }
-        self.bytes += packet.bytes().len();
-        self.packets.push_back((now, packet));
-        while let Some((_, oldest)) = self.packets.pop_front_if(|_| self.bytes > MAX_UNROUTED_BYTES) {
-            self.bytes -= oldest.bytes().len();
-        }
-    }
-
-    /// Takes out the packets that now have a route, in order.
-    pub fn take_routed(&mut self, routes: &Routes) -> Vec<Released> {
-        let mut routed = Vec::new();
-        self.retain(|_, packet| {
-            let has_route = routes.get(packet.headers().destination).is_some();
-            routed.extend(has_route.then(|| packet.clone()));
-            !has_route
+        self.hosts.retain(|link| *link != lost);
+        self.flows.retain(|route| {
+            route.is_lost |= route.carrier == Some(lost);
+            route.opener.take_if(|opener| opener.link == lost);
+            true
         });
-        routed
-    }
-
-    pub fn next_search(&self) -> Option<Moment> {
-        self.next_search
-    }
-
-    pub fn search(&mut self, now: Moment) -> Option<Search> {
-        self.next_search.filter(|due| now >= *due)?;
-        self.retain(|since, _| now < since + GIVE_UP);
-        self.next_search?;
-        self.retries = self.retries.saturating_add(1);
-        (self.last_search, self.next_search) =
-            (now, Some(now + (FIRST_RETRY * self.retries).min(LAST_RETRY)));
-        Some(Search {
-            clients: self.sought.iter().copied().collect(),
-            through_backups: self.retries.is_multiple_of(2),
-        })
-    }
-
-    fn retain(&mut self, mut keep: impl FnMut(Moment, &Released) -> bool) {
-        self.packets.retain(|(since, packet)| keep(*since, packet));
-        self.bytes = self.packets.iter().map(|(_, packet)| packet.bytes().len()).sum();
-        self.sought = self.packets.iter().map(|(_, packet)| *packet.headers().destination.ip()).collect();
-        self.next_search.take_if(|_| self.packets.is_empty());
     }
 }

@@ -39,7 +39,8 @@ impl Reassembly {
     }
 
     pub fn is_full(&self, stack_has_room: bool) -> bool {
-        self.islands.len() >= MAX_ISLANDS || self.pieces >= if stack_has_room { MAX_PIECES } else { LEAST_PIECES }
+        self.islands.len() >= MAX_ISLANDS
+            || self.pieces >= if stack_has_room { MAX_PIECES } else { LEAST_PIECES }
     }
 
     /// Notes a range, and returns the parts of it that are new.

@@ -1,0 +1,127 @@
+//! Output that has no route, and the search for one.
+//!
+//! First the gateways are asked which of them carries the connection. If none does, it has died or restarted, and
+//! the primary guesses: it tries one that can reach the client's address, and if the client says nothing, all of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use state::Moment;
+use wire::packet::Flow;
+use wire::traffic::{Position, Sought};
+
+use super::held::Released;
+use super::routes::{LinkId, needs_carrier};
+
+/// Beyond this, flows that have been sought for long give way: TCP sends again what still matters.
+const MAX_BYTES: usize = 4 << 20;
+const PACKET_OVERHEAD: usize = 128;
+/// Longer than any wait between two of TCP's tries.
+const GIVE_UP: Duration = Duration::from_secs(130);
+/// Flows are gathered for this long after a search, so that a burst shares a few broadcasts.
+const SEARCH_GAP: Duration = Duration::from_millis(5);
+/// A carrier that answers later than this loses nothing, but another machine may see a packet of its client's.
+const GUESS_AFTER: Duration = Duration::from_millis(20);
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+const LAST_RETRY: Duration = Duration::from_millis(800);
+
+#[derive(Default)]
+pub(super) struct Waiting {
+    pub packets: Vec<Released>,
+    /// The gateways that have had all of the packets.
+    pub guesses: Vec<LinkId>,
+    /// Whether the first guess has drawn no answer.
+    tries_all: bool,
+    since: Moment,
+    due: Moment,
+    /// The first search is for the carrier alone.
+    searches: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Unrouted {
+    flows: BTreeMap<Flow, Waiting>,
+    by_due: BTreeSet<(Moment, Flow)>,
+    bytes: usize,
+    last_search: Moment,
+}
+
+#[derive(Default)]
+pub(super) struct Search {
+    pub sought: Vec<Sought>,
+    /// Every second retry takes that way too.
+    pub through_backups: bool,
+}
+
+fn cost(packet: &Released) -> usize {
+    packet.bytes().len() + PACKET_OVERHEAD
+}
+
+impl Unrouted {
+    /// Returns the gateways that are being tried for its flow.
+    pub fn push(&mut self, now: Moment, packet: Released) -> Vec<LinkId> {
+        let flow = packet.headers().outbound_flow();
+        let waiting = self.flows.entry(flow).or_insert_with(|| {
+            self.by_due.insert((now, flow));
+            let searches = u32::from(!needs_carrier(packet.headers()));
+            Waiting { since: now, due: now, searches, ..Waiting::default() }
+        });
+        self.bytes += cost(&packet);
+        waiting.packets.push(packet);
+        let guesses = waiting.guesses.clone();
+        while let Some(&(_, flow)) = self.by_due.last().filter(|_| self.bytes > MAX_BYTES) {
+            self.take(flow);
+        }
+        guesses
+    }
+
+    pub fn take(&mut self, flow: Flow) -> Option<Waiting> {
+        let waiting = self.flows.remove(&flow)?;
+        self.by_due.remove(&(waiting.due, flow));
+        self.bytes -= waiting.packets.iter().map(cost).sum::<usize>();
+        Some(waiting)
+    }
+
+    pub fn awaits_carrier(&self, flow: Flow) -> bool {
+        let latest = self.flows.get(&flow).and_then(|waiting| waiting.packets.last());
+        latest.is_some_and(|packet| needs_carrier(packet.headers()))
+    }
+
+    /// A gateway can reach the flow's address. Returns the packets to try through it, which go on waiting.
+    pub fn guess(&mut self, flow: Flow, link: LinkId) -> Vec<Released> {
+        let is_wanted =
+            |it: &&mut Waiting| it.guesses.is_empty() || (it.tries_all && !it.guesses.contains(&link));
+        let Some(waiting) = self.flows.get_mut(&flow).filter(is_wanted) else { return Vec::new() };
+        waiting.guesses.push(link);
+        waiting.packets.clone()
+    }
+
+    pub fn next_search(&self) -> Option<Moment> {
+        self.by_due.first().map(|(due, _)| (*due).max(self.last_search + SEARCH_GAP))
+    }
+
+    pub fn search(&mut self, now: Moment) -> Option<Search> {
+        self.next_search().filter(|due| now >= *due)?;
+        self.last_search = now;
+        let mut search = Search::default();
+        while let Some(&(due, flow)) = self.by_due.first().filter(|(due, _)| now >= *due) {
+            let waiting = self.flows.get_mut(&flow).expect("what is due is waiting");
+            if waiting.tries_all || now >= waiting.since + GIVE_UP {
+                self.take(flow);
+                continue;
+            }
+            waiting.tries_all = !waiting.guesses.is_empty();
+            let latest = waiting.packets.last().map(Released::headers).filter(|it| needs_carrier(it));
+            let position = latest.and_then(Position::of_outbound);
+            search.sought.extend(position.map(|position| Sought { flow, position: Some(position) }));
+            search.sought.extend((waiting.searches > 0).then_some(Sought { flow, position: None }));
+            search.through_backups |= waiting.searches > 0 && waiting.searches.is_multiple_of(2);
+
+            waiting.due = now + (FIRST_RETRY * waiting.searches).clamp(GUESS_AFTER, LAST_RETRY);
+            waiting.searches += 1;
+            self.by_due.remove(&(due, flow));
+            self.by_due.insert((waiting.due, flow));
+        }
+        Some(search)
+    }
+}
