@@ -6,8 +6,7 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use state::{Moment, Single, Table};
+use state::{Moment, Table};
 
 use crate::Mark;
 use crate::connection::DEFAULT_SEGMENT;
@@ -23,14 +22,6 @@ const SPENT_IN_A_GENERATION: u32 = 16_384;
 /// A cookie's low byte has three bits for one of these, four for the window scale, and one for SACK.
 const SEGMENT_SIZES: [u16; 8] = [64, 256, 536, 1000, 1200, 1260, 1308, 1460];
 const NO_SCALE: u8 = 15;
-
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Generation {
-    number: u64,
-    /// Whether any client may hold a cookie that is still good.
-    is_open: bool,
-    spent: u32,
-}
 
 /// When some output last left.
 #[derive(Clone, Copy, Debug, Default)]
@@ -49,7 +40,8 @@ impl Departure {
 state::saved! {
     #[derive(Default)]
     pub(crate) struct Cookies {
-        generation: Single<Generation, 105>,
+        /// Those whose cookies are good, with how many were spent while each was the latest. Empty in calm times.
+        generations: Table<u64, u32, 105>,
         /// By generation and whole hash.
         spent: Table<(u64, u64), (), 106>,
     }
@@ -70,10 +62,11 @@ impl Cookies {
         if is_full {
             self.last_overflow.held_after = Some(last_mark);
             if !is_open {
-                self.generation.is_open = true;
+                // Numbered from the time, so that no cookie of an earlier flood becomes good again.
+                self.generations.insert(now.0, 0);
             }
         }
-        let are_given = self.generation.is_open && self.last_overflow.is_within(GIVEN_FOR, now);
+        let are_given = (is_open || is_full) && self.last_overflow.is_within(GIVEN_FOR, now);
         if are_given {
             self.last_cookie.held_after = Some(last_mark);
         }
@@ -81,16 +74,18 @@ impl Cookies {
     }
 
     pub fn are_taken(&mut self, now: Moment) -> bool {
-        if self.generation.is_open && !self.last_cookie.is_within(TAKEN_FOR, now) {
-            self.void_all(now);
+        if !self.generations.is_empty() && !self.last_cookie.is_within(TAKEN_FOR, now) {
+            self.void_all();
         }
-        self.generation.is_open
+        !self.generations.is_empty()
     }
 
-    /// Generations are numbered from the time, so even a state that was rolled back opens none again.
-    pub fn void_all(&mut self, now: Moment) {
-        *self.generation =
-            Generation { number: now.0.max(self.generation.number + 2), ..Generation::default() };
+    fn latest(&self) -> u64 {
+        self.generations.keys().next_back().copied().unwrap_or_default()
+    }
+
+    pub fn void_all(&mut self) {
+        self.generations.remove_range(..);
         self.spent.remove_range(..);
     }
 
@@ -112,7 +107,7 @@ impl Cookies {
         let size = SEGMENT_SIZES.iter().rposition(|size| *size <= offered).unwrap_or(0) as u8;
         let scale = syn.window_shift.map_or(NO_SCALE, |shift| shift.min(NO_SCALE - 1));
         let options = size << 5 | scale << 1 | u8::from(syn.sack_permitted);
-        let hash = hash(secret, self.generation.number, route, syn.seq, options);
+        let hash = hash(secret, self.latest(), route, syn.seq, options);
         (cookie(hash, options), syn_with(syn.seq, options))
     }
 
@@ -124,16 +119,17 @@ impl Cookies {
         ack: &Segment,
     ) -> Option<(u32, Segment<'static>)> {
         let (shown, peer_isn) = (ack.ack?.wrapping_sub(1), ack.seq.wrapping_sub(1));
-        let (options, latest) = (shown as u8, self.generation.number);
-        let key = [latest, latest.saturating_sub(1)]
-            .into_iter()
-            .map(|number| (number, hash(secret, number, route, peer_isn, options)))
+        let (options, latest) = (shown as u8, self.latest());
+        let key = (self.generations.keys())
+            .map(|&number| (number, hash(secret, number, route, peer_isn, options)))
             .find(|(_, hash)| cookie(*hash, options) == shown)
             .filter(|key| !self.spent.contains_key(key))?;
         self.spent.insert(key, ());
-        self.generation.spent += 1;
-        if self.generation.spent >= SPENT_IN_A_GENERATION {
-            (self.generation.number, self.generation.spent) = (latest + 1, 0);
+        let spent = self.generations.get_mut(&latest)?;
+        *spent += 1;
+        if *spent >= SPENT_IN_A_GENERATION {
+            self.generations.insert(latest + 1, 0);
+            self.generations.remove_range(..latest);
             self.spent.remove_range(..(latest, 0));
         }
         Some((shown, syn_with(peer_isn, options)))

@@ -229,7 +229,7 @@ impl Stack {
     /// forgotten. Listeners stay.
     pub fn abort_all(&mut self, now: Moment) {
         self.saved.time_wait.clear();
-        self.saved.cookies.void_all(now);
+        self.saved.cookies.void_all();
         let outside = self.saved.connections.iter().filter(|(_, connection)| !connection.route.is_internal());
         for (id, connection) in outside.map(|(id, connection)| (*id, *connection)).collect::<Vec<_>>() {
             // Not `abort`, which would first send data that may contradict what the peer has.
