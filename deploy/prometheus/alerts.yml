@@ -43,6 +43,12 @@ groups:
         annotations:
           summary: "{{ $labels.service }} keeps failing over"
           next_step: "`understudy events {{ $labels.service }}` shows between which nodes."
+      - alert: CopiesDiffered
+        expr: sum by (service) (increase(understudy_scrub_differences_total[1h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A copy of {{ $labels.service }} was wrong, and a failover before its repair would have shown that"
+          next_step: "`understudy events {{ $labels.service }}` names the nodes. If it is always one, test its memory; if not, report a bug."
 
   - name: understudy-machines
     rules:

@@ -51,7 +51,10 @@ fn row(service: ServiceStatus) -> [String; 8] {
     let throttled = service.throttled.map(|why| format!("throttled: {why}"));
     let calls = service.unsupported_calls;
     let unsupported = (!calls.is_empty()).then(|| format!("tried unsupported calls: {}", calls.join(", ")));
-    let notes: Vec<_> = [service.reason, throttled, restarts, unsupported].into_iter().flatten().collect();
+    let differences: u64 = service.differences.values().sum();
+    let repaired = (differences > 0).then(|| format!("differences repaired: {differences}"));
+    let notes: Vec<_> =
+        [service.reason, throttled, repaired, restarts, unsupported].into_iter().flatten().collect();
     [
         service.name.to_string(),
         service.address.to_string(),

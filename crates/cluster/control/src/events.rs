@@ -46,6 +46,8 @@ pub enum Kind {
     Moving,
     Restarted,
     Throttled,
+    /// The scrub found copies that differed.
+    Repaired,
     Forgotten,
     #[serde(untagged)]
     Service(State),
@@ -155,6 +157,11 @@ impl Seen {
         // With no primary, nobody may know the count.
         if now.restarts > before.restarts && before.primary.is_some() {
             tell(Kind::Restarted, format!("restarts: {}", now.restarts));
+        }
+        for (node, count) in
+            now.differences.iter().filter(|(node, it)| before.differences.get(node) < Some(it))
+        {
+            tell(Kind::Repaired, format!("the copy on {node} was wrong (differences found so far: {count})"));
         }
         if let (None, Some(why)) = (before.throttled, &now.throttled) {
             tell(Kind::Throttled, why.clone());

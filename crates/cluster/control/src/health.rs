@@ -1,5 +1,6 @@
 //! How a service is doing, judged from what its replicas report.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use model::{MemberReport, ProgramState, ReplicaRole};
@@ -130,6 +131,11 @@ impl<'a> Health<'a> {
 
     pub fn was_handed_over(&self) -> bool {
         self.primarys_report().is_some_and(|(_, primary)| primary.handed_over)
+    }
+
+    /// What the scrub has found on each node, since the replica's process there started.
+    pub fn differences(&self) -> BTreeMap<NodeId, u64> {
+        self.replicas().map(|(node, it)| (node, it.differences)).filter(|(_, count)| *count > 0).collect()
     }
 
     pub fn memory(&self) -> u64 {

@@ -1,5 +1,6 @@
 //! What `status` and `nodes` show. Scripts depend on these fields: add to them, and change none.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
 
@@ -37,6 +38,9 @@ pub struct ServiceStatus {
     pub throttled: Option<String>,
     /// The system calls that the program has tried, and that failed because the sandbox lacks them.
     pub unsupported_calls: Vec<String>,
+    /// How many differences between its copies each node has found, and had repaired.
+    #[serde(default)]
+    pub differences: BTreeMap<NodeId, u64>,
     /// The version that its state may be saved in.
     pub state_version: StateVersion,
 }
@@ -79,6 +83,7 @@ impl ServiceStatus {
             reason: (!reasons.is_empty()).then(|| reasons.join("; ")),
             state_version: service.placement.state_version,
             throttled: health.throttled().map(str::to_owned),
+            differences: health.differences(),
             unsupported_calls: health.unsupported_calls().to_vec(),
         }
     }
@@ -124,7 +129,7 @@ pub struct NodeStatus {
 
 impl NodeStatus {
     pub fn all(fleet: &Fleet) -> Vec<Self> {
-        let mut held = std::collections::BTreeMap::<NodeId, Vec<&Service>>::new();
+        let mut held = BTreeMap::<NodeId, Vec<&Service>>::new();
         for service in fleet.services.values() {
             service.holders().for_each(|node| held.entry(node).or_default().push(service));
         }

@@ -132,6 +132,23 @@ impl Contents {
         self.granules.get(&(object, first))?.table().frame(page).map(Arc::as_ref)
     }
 
+    /// The pages in a range that have frames, in order.
+    pub fn frames(&self, object: ObjectId, pages: Pages) -> impl Iterator<Item = (u64, &Frame)> {
+        self.granules.range(overlapping(object, &pages)).flat_map(move |(&(_, first), granule)| {
+            let frames = granule.table().frames_in(within(&pages, first));
+            frames.map(move |(page, frame)| (first + page as u64, &**frame))
+        })
+    }
+
+    /// Marks pages as changed, so that increments have them.
+    pub fn stamp_pages(&mut self, object: ObjectId, pages: Pages) {
+        for page in Vec::from_iter(self.frames(object, pages).map(|(page, _)| page)) {
+            let stamp = self.stamp;
+            let (granule, page, _) = self.granule(object, page);
+            granule.stamp(page, stamp);
+        }
+    }
+
     /// The page's granule, made if need be, and its position there.
     pub fn granule(&mut self, object: ObjectId, page: u64) -> (&mut Granule, usize, &Arc<Arena>) {
         let (first, page) = locate(page);

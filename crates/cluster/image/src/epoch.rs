@@ -1,11 +1,13 @@
 //! An epoch's bytes: the operations that lead from one index to the next, in order.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use state::{ContentHash, ObjectId, RecordKey};
 
 use crate::diff::Runs;
 use crate::envelope::{self, Envelope};
-use crate::{ALL_PAGES, Error, Pages, records};
+use crate::{ALL_PAGES, Error, Pages, Region, records};
 
 /// The header is the index before the epoch, and its own.
 pub const EPOCH: Envelope<2> = Envelope(b'E');
@@ -70,6 +72,14 @@ pub enum Op<'a> {
         len: usize,
         #[serde(with = "serde_bytes")]
         ops: &'a [u8],
+    },
+    /// What a region should hold by now. It changes nothing.
+    Check {
+        region: Region,
+        checksum: u64,
+    },
+    DeleteRecords {
+        keys: Range<RecordKey>,
     },
 }
 

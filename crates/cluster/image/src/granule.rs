@@ -42,7 +42,11 @@ impl Table {
     }
 
     pub fn frames(&self) -> impl Iterator<Item = (usize, &Arc<Frame>)> {
-        self.entries.iter().enumerate().filter_map(|(page, entry)| Some((page, entry.frame.as_ref()?)))
+        self.frames_in(0..self.entries.len())
+    }
+
+    pub fn frames_in(&self, pages: Range<usize>) -> impl Iterator<Item = (usize, &Arc<Frame>)> {
+        self.held(pages).filter_map(|page| Some((page, self.frame(page)?)))
     }
 
     /// A table with only these of the pages.

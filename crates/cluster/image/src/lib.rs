@@ -11,7 +11,7 @@
 //! - `granule`, `contents`, `copies`: which frame each page has. Frames are shared copy-on-write, and that one
 //!   mechanism serves `fork`, `mremap`, undo and exports.
 //! - `open`, `diff`, `epoch`, `packing`, `undo`: what changed, how it travels, and how it is taken back.
-//! - `image`: the operations of a primary, a backup and an importer.
+//! - `image`: the operations of a primary, a backup and an importer, and the scrub that compares them.
 
 mod arena;
 mod bitmap;
@@ -38,7 +38,7 @@ pub use contents::Revocation;
 pub use epoch::{Encoding, blobs_needed};
 pub use error::Error;
 pub use export::Export;
-pub use image::{Extent, Image};
+pub use image::{Extent, Image, Region};
 
 pub const PAGE: u64 = 4096;
 /// Objects get their place in the memfd in aligned pieces of this size.

@@ -1,6 +1,7 @@
 //! Records as an image keeps them. The blobs that it needs are records too, of a reserved kind.
 
 use std::collections::BTreeMap;
+use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
 use state::{ContentHash, Kind, RecordKey};
@@ -31,13 +32,30 @@ impl Records {
         old.map(|record| record.value)
     }
 
-    pub fn of_kind(&self, kind: Kind) -> impl Iterator<Item = (RecordKey, &[u8])> {
-        self.0.range(keys_of(kind)).map(|(key, record)| (*key, &*record.value))
-    }
-
     /// The values are shared, not copied.
     pub fn shares_of_kind(&self, kind: Kind) -> Vec<(RecordKey, Arc<[u8]>)> {
         self.0.range(keys_of(kind)).map(|(key, record)| (*key, Arc::clone(&record.value))).collect()
+    }
+
+    pub fn delete(&mut self, keys: impl RangeBounds<RecordKey>) {
+        self.0.extract_if(keys, |_, _| true).for_each(drop);
+    }
+
+    /// Marks records as changed, so that increments have them.
+    pub fn stamp(&mut self, keys: Range<RecordKey>, stamp: u64) {
+        self.0.range_mut(keys).for_each(|(_, record)| record.changed = stamp);
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn range(&self, keys: impl RangeBounds<RecordKey>) -> impl Iterator<Item = (RecordKey, &[u8])> {
+        self.0.range(keys).map(|(key, record)| (*key, &*record.value))
+    }
+
+    pub fn of_kind(&self, kind: Kind) -> impl Iterator<Item = (RecordKey, &[u8])> {
+        self.range(keys_of(kind))
     }
 
     pub fn blobs(&self) -> impl Iterator<Item = ContentHash> {

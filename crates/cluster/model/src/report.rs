@@ -34,6 +34,9 @@ pub struct Report {
     pub warming_up: bool,
     /// On a primary: whether it came by a handover, and not by a failover.
     pub handed_over: bool,
+    /// [`Counters::differences`], as of the last second.
+    #[serde(default)]
+    pub differences: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,6 +119,10 @@ pub struct Counters {
     pub copies: u64,
     /// What it has received in them.
     pub copied_bytes: u64,
+    /// What the scrub has found: on a primary, pages and records that changed unnoticed, and on a backup,
+    /// regions that differed from the primary's.
+    #[serde(default)]
+    pub differences: u64,
     pub packets_in: u64,
     pub packets_out: u64,
     /// Connections and datagrams that were turned away.

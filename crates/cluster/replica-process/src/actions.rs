@@ -72,6 +72,7 @@ impl Process {
             self.links.flush(now);
             self.sharing.note_work(now);
             epochs.drain(..).try_for_each(|(index, epoch)| image.apply(index, &epoch))?;
+            self.report_differences();
         }
         Ok(())
     }

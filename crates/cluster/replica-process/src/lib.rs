@@ -26,6 +26,7 @@ mod ports;
 mod program;
 mod records;
 mod reporting;
+mod scrub;
 mod sharing;
 mod throttle;
 mod tidying;

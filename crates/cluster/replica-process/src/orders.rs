@@ -54,6 +54,7 @@ impl Process {
             Order::Ping { overloaded } => {
                 self.tell(Input::Overloaded(overloaded));
                 let counters = self.count();
+                self.reporting.differences = counters.differences;
                 tracing::trace!(?counters);
                 self.daemon.send(&Notice::Pong(counters))?;
             }

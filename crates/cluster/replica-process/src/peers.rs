@@ -44,6 +44,7 @@ impl Process {
                         self.daemon.send(&Notice::Stock { from, blob })?;
                     }
                 }
+                Arrived::Differs(node, region) => self.repair(node, region),
                 Arrived::Heavy => self.sharing.hear_heavy(now),
                 Arrived::Stocked(node, blob) => self.large_files.note_stocked(node, blob),
                 Arrived::CopyRequest(request, connection) => {

@@ -17,6 +17,7 @@ use wire::{RestartPolicy, ServiceSpec};
 
 use super::clock::Clock;
 use super::records::{self, LogTail};
+use super::scrub::ScrubPace;
 
 const FIRST_RESTART_DELAY: Duration = Duration::from_millis(100);
 const LONGEST_RESTART_DELAY: Duration = Duration::from_secs(30);
@@ -61,6 +62,7 @@ pub(super) struct Program {
     pub budget: Budget,
     /// Whether packets have been delivered since the program last ran.
     has_input: bool,
+    scrub: ScrubPace,
     /// When the cut began that the program has not yet resumed from.
     stopped_at: Option<Instant>,
     uncommitted: VecDeque<Uncommitted>,
@@ -107,6 +109,7 @@ impl Program {
             clock,
             budget: Budget::new(clock.moment(now), spec.epoch),
             has_input: false,
+            scrub: ScrubPace::new(now),
             stopped_at: None,
             uncommitted: VecDeque::new(),
             is_warming_up: committed.state == ProgramState::Starting,
@@ -205,6 +208,7 @@ impl Program {
     }
 
     pub fn plan(&mut self, now: Instant, group: Group) -> Plan {
+        self.ledger.changed |= self.scrub_at().is_some_and(|at| at <= now);
         let open = self.open();
         self.budget.plan(self.clock.moment(now), open, group)
     }
@@ -215,7 +219,14 @@ impl Program {
     }
 
     pub fn review_at(&self, plan: Plan) -> Option<Instant> {
-        plan.review_at.map(|at| self.clock.instant(at))
+        plan.review_at.map(|at| self.clock.instant(at)).into_iter().chain(self.scrub_at()).min()
+    }
+
+    /// When the scrub wants a cut of its own, if none is coming or under way.
+    fn scrub_at(&self) -> Option<Instant> {
+        let Run::Sandbox(sandbox) = &self.run else { return None };
+        (self.uncommitted.is_empty() && !self.ledger.changed)
+            .then(|| self.scrub.due(sandbox.image().scrub_cost()))
     }
 
     fn open(&self) -> Open {
@@ -251,11 +262,18 @@ impl Program {
         let (epoch, mark) = match &mut self.run {
             Run::Sandbox(sandbox) => {
                 sandbox.set_strict(is_strict);
+                let slice = self.scrub.take_slice(began, sandbox.image().scrub_cost());
+                sandbox.scrub(slice);
+                sandbox.image_mut().scrub(slice);
                 let cut = sandbox.cut_with(index, |image, cut| {
                     cut.console.iter().for_each(|(_, text)| ledger.log.append(image, text));
                     cut.exit.into_iter().for_each(|status| ledger.exited(image, status));
                     ledger.save(image);
                 })?;
+                if cut.differences > 0 {
+                    tracing::error!(cut.differences, "the scrub found and repaired unnoticed changes");
+                    counters.differences += cut.differences;
+                }
                 let output = cut.packets.into_iter().map(Bytes::from).collect();
                 (Epoch { payload: cut.epoch, synced: cut.follows_fsync, output }, Some(cut.mark))
             }

@@ -21,6 +21,8 @@ pub(super) struct Reporting {
     copied: BTreeMap<NodeId, u8>,
     /// On the receiver of a copy: what it last said.
     told_percent: u8,
+    /// Follows the counter only at each ping, since a report is a write to etcd.
+    pub differences: u64,
 }
 
 impl Reporting {
@@ -82,6 +84,7 @@ impl Process {
             },
             warming_up: matches!(&self.part, Part::Primary(program, _) if program.is_warming_up),
             handed_over: status.handed_over,
+            differences: reporting.differences,
             holding: status.holding.map(|why| why.to_string()),
             disk_error: self.disk.trouble().map(|error| error.to_string()),
             throttled,

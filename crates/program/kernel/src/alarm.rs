@@ -22,16 +22,16 @@ pub(crate) enum Alarm {
 impl Key for Alarm {
     fn pack(self) -> (u64, u64) {
         match self {
-            Alarm::Wake(tid) => (0, tid.0 as u64),
-            Alarm::Timer(pid, timer) => (1, (pid.0 as u64) << 32 | u64::from(timer as u32)),
+            Alarm::Wake(tid) => (0, tid.pack().0),
+            Alarm::Timer(pid, timer) => (1, pid.pack().0 << 32 | timer.pack().0),
             Alarm::TimerFile(id) => (2, id),
         }
     }
 
     fn unpack(tag: u64, id: u64) -> Alarm {
         match tag {
-            0 => Alarm::Wake(Tid(id as i32)),
-            1 => Alarm::Timer(Pid((id >> 32) as i32), id as i32),
+            0 => Alarm::Wake(Tid::unpack(id, 0)),
+            1 => Alarm::Timer(Pid::unpack(id >> 32, 0), i32::unpack(id, 0)),
             _ => Alarm::TimerFile(id),
         }
     }

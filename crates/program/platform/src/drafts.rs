@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 
 use abi::USER_TOP;
 use linux_raw_sys::general::{PAGE_IS_WRITTEN, PM_SCAN_WP_MATCHING, page_region, pm_scan_arg};
@@ -135,6 +136,18 @@ impl Platform {
             scanned = scanned.and_then(|()| alive());
         }
         Ok(self.unless_dead(id, "scan for written pages", scanned)?.map_or_else(Vec::new, |()| written))
+    }
+
+    /// The pages in a range that have drafts, whether or not they are marked as written.
+    pub fn drafts_in(&mut self, id: ProcessId, range: Range<u64>) -> Result<Vec<u64>> {
+        const PRESENT: u64 = 1 << 63;
+        const OF_FILE: u64 = 1 << 61;
+        let Some(drafting) = &self.process(id).drafting else { return Ok(Vec::new()) };
+        let mut entries = vec![[0; 8]; ((range.end - range.start) / PAGE) as usize];
+        let read = drafting.pagemap.read_at(entries.as_flattened_mut(), range.start / PAGE * 8);
+        self.unless_dead(id, "read a page map", read)?;
+        let pages = range.step_by(PAGE as usize).zip(entries.into_iter().map(u64::from_ne_bytes));
+        Ok(pages.filter(|(_, entry)| entry & (PRESENT | OF_FILE) == PRESENT).map(|(page, _)| page).collect())
     }
 
     /// Fills `into` from the ranges, and says whether it could: not if it meets a hole in the file.

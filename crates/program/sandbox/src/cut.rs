@@ -21,6 +21,8 @@ pub struct Cut {
     pub exit: Option<ExitStatus>,
     /// The program was told during this epoch that data is on disk.
     pub follows_fsync: bool,
+    /// The pages and records that [`Sandbox::scrub`] found to differ from the image. Each is a bug of ours.
+    pub differences: u64,
 }
 
 impl Sandbox {
@@ -67,6 +69,7 @@ impl Sandbox {
             events,
             exit: self.exit_to_cut(),
             follows_fsync: std::mem::take(&mut self.host.follows_fsync),
+            differences: 0,
         };
         self.host.console_bytes = 0;
         self.exit_is_cut |= cut.exit.is_some();
@@ -75,6 +78,7 @@ impl Sandbox {
         self.kernel.note_pages(self.host.image.touched_bytes());
         self.format.write(&mut self.host.image, |sink| self.kernel.save_changes(sink));
         self.host.save(self.format);
+        cut.differences = self.compare_with_image()?;
         finish(&mut self.host.image, &cut);
         cut.epoch = self.host.image.cut(index);
         self.host.revoke()?;

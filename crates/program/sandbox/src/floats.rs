@@ -6,7 +6,7 @@
 use kernel::Tid;
 use platform::{FPU_SIZE, Fpu};
 use rustc_hash::FxHashMap;
-use state::{Key, Kind, LoadError, RecordKey, RecordSink, RecordSource, Saved};
+use state::{Key, Kind, LoadError, RecordKey, RecordSink, RecordSource, Sampler, Saved};
 
 const KIND: Kind = Kind(130);
 const PART: usize = 64;
@@ -48,16 +48,32 @@ fn parts(fpu: &Fpu) -> &[[u8; PART]] {
     fpu.0.as_chunks().0
 }
 
+fn trimmed(part: &[u8]) -> &[u8] {
+    &part[..part.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)]
+}
+
 impl Saved for Floats {
     fn save_changes(&mut self, sink: &mut dyn RecordSink) {
         for (thread, changed) in std::mem::take(&mut self.changed) {
             let pairs = parts(self.get(thread)).iter().zip(parts(&self.initial)).enumerate();
             for (index, (part, initial)) in pairs.filter(|(index, _)| changed & 1 << index != 0) {
                 let key = RecordKey { kind: KIND, id: thread.pack().0, part: index as u64 };
-                let length = part.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
-                if part == initial { sink.delete(key) } else { sink.put(key, &part[..length]) }
+                if part == initial { sink.delete(key) } else { sink.put(key, trimmed(part)) }
             }
         }
+    }
+
+    fn sample(&self, sampler: &mut Sampler) {
+        sampler.offer(KIND, |from| {
+            let mut threads = Vec::from_iter(self.threads.keys().filter(|thread| thread.pack().0 >= from.id));
+            threads.sort_unstable();
+            threads.into_iter().flat_map(|&thread| {
+                let key = move |part| RecordKey { kind: KIND, id: thread.pack().0, part };
+                let pairs = parts(self.get(thread)).iter().zip(parts(&self.initial)).zip(0..);
+                let saved = pairs.filter(|((part, initial), _)| part != initial);
+                saved.map(move |((part, _), index)| (key(index), trimmed(part).to_vec()))
+            })
+        });
     }
 
     fn load(source: &dyn RecordSource) -> Result<Self, LoadError> {

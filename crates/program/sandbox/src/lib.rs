@@ -18,6 +18,7 @@ mod life;
 mod priority;
 mod run;
 mod run_queue;
+mod scrub;
 mod traps;
 mod windows;
 
@@ -65,6 +66,7 @@ pub struct Sandbox {
     announced: Announced,
     dirty_mark: u64,
     exit_is_cut: bool,
+    scrub: scrub::Scrub,
 }
 
 impl Sandbox {

@@ -145,6 +145,7 @@ impl Sandbox {
             announced: Announced::default(),
             dirty_mark: u64::MAX,
             exit_is_cut: false,
+            scrub: Default::default(),
         }
     }
 }

@@ -60,6 +60,13 @@ impl Windows {
             .map(move |window| window.range.start.max(range.start)..window.range.end.min(range.end))
     }
 
+    /// The first window that may have drafts at this place or a later one, and its space.
+    pub fn next_drafted(&self, (space, address): (SpaceId, u64)) -> Option<(SpaceId, Range<u64>)> {
+        let mut later = self.by_address.range((space, address + 1)..).filter(|(_, window)| window.is_drafted);
+        let (&(found, _), Window { range, .. }) = later.next()?;
+        Some((found, range.start.max(if found == space { address } else { 0 })..range.end))
+    }
+
     /// The most of `range` around `address`, which is in no window, that is in no window.
     pub fn gap(&self, space: SpaceId, address: u64, range: Range<u64>) -> Range<u64> {
         let below = self.by_address.range((space, range.start)..=(space, address)).next_back();

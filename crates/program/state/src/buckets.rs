@@ -11,6 +11,7 @@ use rustc_hash::FxHashSet;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::Sampler;
 use crate::record::{self, Fetch, Key, Kind, LoadError, RecordKey, RecordSink, RecordSource, Saved};
 use crate::table::drain_changed;
 
@@ -33,6 +34,12 @@ impl<K, V, const KIND: u8> Default for Buckets<K, V, KIND> {
 
 fn position<K: Key, V>(rows: &[(K, V)], key: &K) -> Result<usize, usize> {
     rows.binary_search_by(|(other, _)| other.cmp(key))
+}
+
+fn encode<K: Key, V: Serialize>(rows: &[(K, V)], mut buffer: Vec<u8>) -> Vec<u8> {
+    buffer.clear();
+    rows.iter().for_each(|(key, row)| record::append(&(key.pack(), row), &mut buffer));
+    buffer
 }
 
 impl<K: Key, V: DeserializeOwned, const KIND: u8> Buckets<K, V, KIND> {
@@ -162,10 +169,17 @@ impl<K: Key, V: Serialize + DeserializeOwned, const KIND: u8> Saved for Buckets<
                 sink.delete(RecordKey::of(KIND, first));
                 continue;
             };
-            self.buffer.clear();
-            rows.iter().for_each(|(key, row)| record::append(&(key.pack(), row), &mut self.buffer));
+            self.buffer = encode(rows, std::mem::take(&mut self.buffer));
             sink.put(RecordKey::of(KIND, first), &self.buffer);
         }
+    }
+
+    fn sample(&self, sampler: &mut Sampler) {
+        sampler.offer(Kind(KIND), |from| {
+            self.buckets.range(K::unpack(from.id, from.part)..).map(|(&first, bucket)| {
+                (RecordKey::of(KIND, first), bucket.get().map(|rows| encode(rows, Vec::new())))
+            })
+        });
     }
 
     fn load(source: &dyn RecordSource) -> Result<Self, LoadError> {

@@ -10,6 +10,7 @@ mod format;
 mod names;
 mod queues;
 mod record;
+mod sample;
 mod table;
 mod time;
 mod weighed;
@@ -24,6 +25,7 @@ pub use record::{
     DEFERRED_KINDS, Fetch, Key, Kind, LoadError, MemoryRecords, RecordKey, RecordSink, RecordSource, Saved,
     is_deferred,
 };
+pub use sample::{Sample, Sampler};
 pub use table::{Single, Table};
 pub use time::Moment;
 pub use weighed::{Weighed, Weight};

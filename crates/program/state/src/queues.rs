@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::Sampler;
 use crate::record::{Key, Kind, LoadError, RecordKey, RecordSink, RecordSource, Saved};
 use crate::table::drain_changed;
 
@@ -61,7 +62,7 @@ impl ByteQueue {
     }
 
     fn save(&mut self, key: impl Fn(u64) -> RecordKey, sink: &mut dyn RecordSink, buffer: &mut Vec<u8>) {
-        let held = self.head..self.head + self.len() as u64;
+        let held = self.held();
         let (before, now) = (chunks(&self.saved), chunks(&held));
         before.take_while(|chunk| !now.contains(chunk)).for_each(|chunk| sink.delete(key(chunk)));
 
@@ -69,12 +70,7 @@ impl ByteQueue {
         let shortened =
             now.take(1).filter(|first| held.start != self.saved.start && !appended.contains(first));
         for chunk in shortened.chain(appended.clone()) {
-            let start = held.start.max(chunk * CHUNK);
-            buffer.clear();
-            buffer.extend(((start % CHUNK) as u16).to_le_bytes());
-            for piece in self.slices((start - self.head) as usize, (CHUNK - start % CHUNK) as usize) {
-                buffer.extend_from_slice(piece);
-            }
+            self.encode(chunk, buffer);
             sink.put(key(chunk), buffer);
         }
         self.saved = held;
@@ -82,6 +78,19 @@ impl ByteQueue {
         if self.bytes.capacity() > 8 * self.len().max(CHUNK as usize) && !self.is_empty() {
             self.bytes.shrink_to(2 * self.len());
         }
+    }
+
+    fn encode(&self, chunk: u64, record: &mut Vec<u8>) {
+        let start = self.head.max(chunk * CHUNK);
+        record.clear();
+        record.extend(((start % CHUNK) as u16).to_le_bytes());
+        for piece in self.slices((start - self.head) as usize, (CHUNK - start % CHUNK) as usize) {
+            record.extend_from_slice(piece);
+        }
+    }
+
+    fn held(&self) -> Range<u64> {
+        self.head..self.head + self.len() as u64
     }
 }
 
@@ -146,6 +155,21 @@ impl<K: Key, const KIND: u8> Saved for Queues<K, KIND> {
                 self.queues.remove(&key);
             }
         }
+    }
+
+    fn sample(&self, sampler: &mut Sampler) {
+        sampler.offer(Kind(KIND), |from| {
+            let mut queues = Vec::from_iter(self.queues.iter().map(|(key, queue)| (key.pack().0, queue)));
+            queues.sort_unstable_by_key(|(id, _)| *id);
+            queues.into_iter().flat_map(move |(id, queue)| {
+                let keys = chunks(&queue.held()).map(move |part| RecordKey { kind: Kind(KIND), id, part });
+                keys.filter(move |key| *key >= from).map(move |key| {
+                    let mut record = Vec::new();
+                    queue.encode(key.part, &mut record);
+                    (key, record)
+                })
+            })
+        });
     }
 
     fn load(source: &dyn RecordSource) -> Result<Self, LoadError> {

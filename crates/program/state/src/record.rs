@@ -7,7 +7,7 @@ use std::hash::Hash;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::StateVersion;
+use crate::{Sampler, StateVersion};
 
 /// Which table a record belongs to. Stored state depends on these numbers.
 ///
@@ -24,6 +24,10 @@ pub struct RecordKey {
 }
 
 impl RecordKey {
+    pub const fn first(kind: Kind) -> Self {
+        Self { kind, id: 0, part: 0 }
+    }
+
     pub(crate) fn of(kind: u8, key: impl Key) -> Self {
         let (id, part) = key.pack();
         Self { kind: Kind(kind), id, part }
@@ -86,6 +90,8 @@ pub trait Saved: Sized {
     /// Hands over what changed since the last call, or since loading.
     fn save_changes(&mut self, sink: &mut dyn RecordSink);
     fn load(source: &dyn RecordSource) -> Result<Self, LoadError>;
+    /// Offers every record, changed or not, just after `save_changes`.
+    fn sample(&self, sampler: &mut Sampler);
 
     /// About how much memory it takes with its records, beyond a fixed amount. It follows from the contents
     /// alone, so a restore leaves it the same.
@@ -120,6 +126,10 @@ macro_rules! saved {
                 $($crate::Saved::save_changes(&mut self.$field, sink);)*
             }
 
+            fn sample(&self, sampler: &mut $crate::Sampler) {
+                $($crate::Saved::sample(&self.$field, sampler);)*
+            }
+
             fn load(source: &dyn $crate::RecordSource) -> ::std::result::Result<Self, $crate::LoadError> {
                 Ok(Self { $($field: $crate::Saved::load(source)?,)* $($($index: Default::default(),)*)? })
             }
@@ -135,7 +145,7 @@ macro_rules! saved {
     };
 }
 
-/// A table's key: an id, or a pair of ids.
+/// A table's key: an id, or a pair of ids. Packing keeps the order of keys.
 pub trait Key: Copy + Ord + Hash + Debug {
     fn pack(self) -> (u64, u64);
     fn unpack(id: u64, part: u64) -> Self;
@@ -154,7 +164,17 @@ macro_rules! integer_keys {
         }
     )*};
 }
-integer_keys!(u8 u16 u32 u64 i32);
+integer_keys!(u8 u16 u32 u64);
+
+impl Key for i32 {
+    fn pack(self) -> (u64, u64) {
+        ((self ^ i32::MIN).cast_unsigned().into(), 0)
+    }
+
+    fn unpack(id: u64, _: u64) -> Self {
+        id as i32 ^ i32::MIN
+    }
+}
 
 /// Pairs don't nest: each half must be a single id.
 impl<A: Key, B: Key> Key for (A, B) {
@@ -192,6 +212,10 @@ pub(crate) fn put(sink: &mut dyn RecordSink, key: RecordKey, value: &impl Serial
     buffer.clear();
     append(value, buffer);
     sink.put(key, buffer);
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, Vec::new()).expect("plain data always serializes")
 }
 
 pub(crate) fn append(value: &impl Serialize, buffer: &mut Vec<u8>) {

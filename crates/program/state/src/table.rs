@@ -7,6 +7,7 @@ use rustc_hash::FxHashSet;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::Sampler;
 use crate::record::{self, Key, Kind, LoadError, RecordKey, RecordSink, RecordSource, Saved};
 
 /// What an image spends on keeping a small record.
@@ -89,6 +90,13 @@ impl<K: Key, V: Serialize + DeserializeOwned, const KIND: u8> Saved for Table<K,
         }
     }
 
+    fn sample(&self, sampler: &mut Sampler) {
+        sampler.offer(Kind(KIND), |from| {
+            let rows = self.rows.range(K::unpack(from.id, from.part)..);
+            rows.map(|(key, row)| (RecordKey::of(KIND, *key), record::encode(row)))
+        });
+    }
+
     fn load(source: &dyn RecordSource) -> Result<Self, LoadError> {
         let rows = source
             .records(Kind(KIND))
@@ -157,6 +165,10 @@ impl<V: Serialize + DeserializeOwned, const KIND: u8> Saved for Single<V, KIND> 
         if std::mem::take(&mut self.changed) {
             record::put(sink, Self::KEY, &self.value, &mut self.buffer);
         }
+    }
+
+    fn sample(&self, sampler: &mut Sampler) {
+        sampler.offer(Kind(KIND), |_| [(Self::KEY, record::encode(&self.value))]);
     }
 
     fn load(source: &dyn RecordSource) -> Result<Self, LoadError> {

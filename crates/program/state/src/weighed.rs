@@ -5,7 +5,7 @@ use std::ops::{Deref, Index, IndexMut, RangeBounds};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Key, LoadError, RecordSink, RecordSource, Saved, Table};
+use crate::{Key, LoadError, RecordSink, RecordSource, Sampler, Saved, Table};
 
 pub trait Weight {
     /// The bytes that it owns beyond its own size. They must be the same after a restore, so not capacities.
@@ -95,6 +95,10 @@ impl<K: Key, V: Weight + Serialize + DeserializeOwned, const KIND: u8> Saved for
     fn save_changes(&mut self, sink: &mut dyn RecordSink) {
         self.take_back();
         self.table.save_changes(sink);
+    }
+
+    fn sample(&self, sampler: &mut Sampler) {
+        self.table.sample(sampler);
     }
 
     fn load(source: &dyn RecordSource) -> Result<Self, LoadError> {

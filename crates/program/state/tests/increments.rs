@@ -7,22 +7,37 @@ use std::rc::Rc;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use state::{
-    Buckets, Fetch, Kind, MemoryRecords, Queues, RecordKey, RecordSource, Saved, Single, Table, Weighed,
+    Buckets, Fetch, Kind, MemoryRecords, Queues, RecordKey, RecordSource, Sample, Saved, Single, Table,
+    Weighed,
 };
 
 state::saved! {
     #[derive(Default)]
-    struct Sample {
+    struct Live {
         rows: Table<(u32, i32), u64, 1>,
         total: Single<u64, 2>,
         queues: Queues<u32, 3>,
     }
 }
 
+/// A whole pass of a scrub.
+fn sampled(live: &Live, budget: u64) -> MemoryRecords {
+    let (mut records, mut from) = (MemoryRecords::default(), RecordKey::first(Kind(0)));
+    loop {
+        let sample = Sample::take(from, budget, |sampler| live.sample(sampler));
+        assert!(sample.keys.start == from && sample.records.iter().all(|(key, _)| sample.keys.contains(key)));
+        records.0.extend(sample.records);
+        from = sample.keys.end;
+        if sample.is_last {
+            return records;
+        }
+    }
+}
+
 #[test]
 fn increments_rebuild_the_live_state() {
     let mut random = StdRng::seed_from_u64(1);
-    let (mut live, mut records) = (Sample::default(), MemoryRecords::default());
+    let (mut live, mut records) = (Live::default(), MemoryRecords::default());
     for _ in 0..20_000 {
         let (id, size) = (random.random_range(0..3), random.random_range(0..5000));
         match random.random_range(0..8) {
@@ -34,9 +49,10 @@ fn increments_rebuild_the_live_state() {
             5 if size < 500 => live.queues.clear(id),
             _ => {
                 live.save_changes(&mut records);
-                let loaded = Sample::load(&records).unwrap();
+                assert_eq!(sampled(&live, size as u64), records);
+                let loaded = Live::load(&records).unwrap();
                 assert_eq!((&*loaded.rows, *loaded.total), (&*live.rows, *live.total));
-                let contents = |sample: &Sample, id| sample.queues.get(id).slices(0, usize::MAX).concat();
+                let contents = |live: &Live, id| live.queues.get(id).slices(0, usize::MAX).concat();
                 assert!((0..3).all(|id| contents(&loaded, id) == contents(&live, id)));
                 if size < 1000 {
                     live = loaded;

@@ -80,6 +80,10 @@ impl Saved for Stack {
         self.saved.save_changes(sink);
     }
 
+    fn sample(&self, sampler: &mut state::Sampler) {
+        self.saved.sample(sampler);
+    }
+
     fn load(source: &dyn RecordSource) -> Result<Self, LoadError> {
         let mut stack = Self::around(Tables::load(source)?);
         stack.saved.time_wait.rebuild();

@@ -15,6 +15,8 @@ pub enum Bug {
     /// A new primary releases while a gateway may still have a lease from the old one.
     IgnoreOldLeases,
     SkipDirtyPage,
+    /// A written page doesn't even reach the primary's own image.
+    MissWrite,
     /// A changed kernel object is left out of an epoch.
     SkipRecord,
     PromoteStale,

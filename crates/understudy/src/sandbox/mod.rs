@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use image::{BlobStore, Image};
 use sandbox::{Attention, ExitStatus, Sandbox, Setup, Signal};
 use tracing::Level;
@@ -114,6 +114,9 @@ fn serve(
         if restore_is_due || is_due(cut_at) || attention == Some(Attention::Dirty) {
             cut_at = None;
             let began = Instant::now();
+            if restore_is_due {
+                sandbox.scrub(u64::MAX);
+            }
             let exit = cut_and_release(sandbox, outside)?;
             rested_at = Instant::now() + (REST * began.elapsed()).min(LONGEST_HOLD);
             if exit.is_some() || restore_is_due {
@@ -129,6 +132,7 @@ fn serve(
 fn cut_and_release(sandbox: &mut Sandbox, outside: &mut Outside) -> Result<Option<ExitStatus>> {
     let index = sandbox.image().index() + 1;
     let cut = sandbox.cut(index)?;
+    ensure!(cut.differences == 0, "{} pages or records changed unnoticed, which is a bug", cut.differences);
     sandbox.image_mut().settle(index);
     let anyone_reads = outside.release(&cut)?;
     sandbox.released(cut.mark);

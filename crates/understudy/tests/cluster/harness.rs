@@ -14,11 +14,12 @@ use std::time::{Duration, Instant};
 use control::client::Cluster;
 use control::fleet::{Fleet, Scope};
 use control::health::State;
-use control::status::{NodeStatus, ServiceStatus};
+use control::status::{NodeState, NodeStatus, ServiceStatus};
 pub use lab::PROMISED_STALL;
 use lab::dev::{Layout, Machine, TemporaryLab};
 use lab::load::{Load, Plan, Protocol, Report, Target};
 use rustix::process::Pid;
+use sabotage::Bug;
 use wire::NodeId;
 
 pub const UNDERSTUDY: &str = env!("CARGO_BIN_EXE_understudy");
@@ -30,6 +31,7 @@ const LOG_LINES_SHOWN: usize = 25;
 
 pub struct TestCluster {
     pub lab: TemporaryLab,
+    is_sabotaged: bool,
     _turn: Turn,
 }
 
@@ -41,7 +43,21 @@ impl TestCluster {
 
     pub fn with(layout: Layout) -> Self {
         let turn = Turn::wait();
-        Self { lab: TemporaryLab::up(layout, UNDERSTUDY.as_ref()).unwrap(), _turn: turn }
+        Self { lab: TemporaryLab::up(layout, UNDERSTUDY.as_ref()).unwrap(), is_sabotaged: false, _turn: turn }
+    }
+
+    /// Three nodes that have a deliberate bug.
+    pub fn sabotaged(bug: Bug) -> Self {
+        let mut cluster = Self::with(Layout { nodes: 3, ..Layout::default() });
+        cluster.is_sabotaged = true;
+        cluster.ok("dev fault kill n1 n2 n3");
+        let mut restart = cluster.command("dev fault restart n1 n2 n3");
+        assert!(restart.env(sabotage::VARIABLE, format!("{bug:?}")).status().unwrap().success());
+        await_value(
+            || cluster.lab.nodes().unwrap(),
+            |nodes| nodes.iter().all(|it| it.state == NodeState::Up),
+        );
+        cluster
     }
 
     /// A path for the test's own files.
@@ -188,6 +204,13 @@ impl TestCluster {
         Target { protocol, address: SocketAddr::new(self.status(name).address.into(), port), rate: None }
     }
 
+    /// A line from some log, if the scrub has found a difference.
+    fn difference_found(&self) -> Option<String> {
+        let mut logs =
+            self.lab.layout().machines().into_iter().flat_map(|it| fs::read_to_string(self.lab.log(it)));
+        logs.find_map(|log| log.lines().find(|line| line.contains("the scrub found")).map(str::to_owned))
+    }
+
     fn show_logs(&self) {
         let test = thread::current().name().unwrap_or_default().replace("::", "-");
         let keep = std::env::var_os("UNDERSTUDY_KEEP_LOGS").map(|folder| Path::new(&folder).join(test));
@@ -210,11 +233,13 @@ impl TestCluster {
 
 impl Drop for TestCluster {
     fn drop(&mut self) {
-        if thread::panicking() {
+        let difference = self.difference_found().filter(|_| !self.is_sabotaged);
+        if thread::panicking() || difference.is_some() {
             self.show_logs();
         }
         let went_down = self.lab.take_down().is_ok();
         assert!(went_down || thread::panicking(), "`dev down` failed");
+        assert!(difference.is_none() || thread::panicking(), "{difference:?}");
     }
 }
 

@@ -25,6 +25,7 @@ mod programs;
 mod replica_process;
 mod reprotection;
 mod scale;
+mod scrub;
 mod security;
 mod unlike;
 mod zombies;

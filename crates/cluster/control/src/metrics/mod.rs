@@ -21,6 +21,7 @@ const OF_EACH_REPLICA: &[ReplicaMetric] = &[
     ("failovers", "Times that it replaced a failed primary.", |_, it| Counter(it.failovers)),
     ("handovers", "Times that a primary handed over to it.", |_, it| Counter(it.handovers)),
     ("copies", "Copies of the image that it began to receive.", |_, it| Counter(it.copies)),
+    ("scrub_differences", "Differences that it found between copies.", |_, it| Counter(it.differences)),
     ("replica_rejections", "Connections and datagrams turned away.", |_, it| Counter(it.rejected)),
 ];
 

@@ -48,6 +48,8 @@ impl Image {
                 }
                 Op::PatchRecord { len, runs, .. } => runs.fit(usize::from(*len)),
                 Op::PutRecord { .. } | Op::DeleteRecord { .. } => true,
+                Op::Check { region, .. } => region.is_valid(),
+                Op::DeleteRecords { keys } => keys.start <= keys.end,
                 Op::Packed { .. } => false,
             };
             if !possible {
@@ -81,6 +83,8 @@ impl Image {
                 contents.records.set(key, Some(value.into()), contents.stamp);
             }
             Op::DeleteRecord { key } => _ = contents.records.set(key, None, contents.stamp),
+            Op::DeleteRecords { keys } => contents.records.delete(keys),
+            Op::Check { region, checksum } => self.compare(region, checksum),
             Op::Packed { .. } => unreachable!("`check` refuses it"),
         }
     }

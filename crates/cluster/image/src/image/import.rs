@@ -132,6 +132,6 @@ impl Import {
 
     fn delete_records_before(&self, contents: &mut Contents, end: Bound<RecordKey>) {
         let unnamed = (self.last_record.map_or(Unbounded, Excluded), end);
-        contents.records.0.extract_if(unnamed, |_, _| true).for_each(drop);
+        contents.records.delete(unnamed);
     }
 }

@@ -4,6 +4,7 @@ mod backup;
 mod import;
 mod outbox;
 mod primary;
+mod scrub;
 
 use std::io;
 use std::ops::Range;
@@ -14,12 +15,14 @@ use state::{ContentHash, Kind, ObjectId, RecordKey, RecordSource};
 use self::import::Import;
 use self::outbox::Outbox;
 pub use self::primary::Extent;
+pub use self::scrub::Region;
+use self::scrub::Scrub;
 use crate::arena::Arena;
 use crate::contents::Contents;
 use crate::copies::Copies;
 use crate::granule::Role;
 use crate::open::OpenPages;
-use crate::{Error, Export, GRANULE, OBJECT_LIMIT, PAGE};
+use crate::{ALL_PAGES, Error, Export, GRANULE, OBJECT_LIMIT, PAGE};
 
 /// A service's objects and records. It is a primary's from its first change until [`Image::roll_back`].
 pub struct Image {
@@ -32,6 +35,7 @@ pub struct Image {
     copies: Copies,
     outbox: Outbox,
     import: Option<Import>,
+    scrub: Scrub,
 }
 
 impl Image {
@@ -46,6 +50,7 @@ impl Image {
             copies: Copies::default(),
             outbox: Outbox::default(),
             import: None,
+            scrub: Scrub::default(),
         })
     }
 
@@ -74,9 +79,7 @@ impl Image {
 
     /// The offsets of an object's pages that were written, in order. All others are zeros.
     pub fn touched_pages(&self, object: ObjectId) -> impl Iterator<Item = u64> + '_ {
-        self.contents.granules.range((object, 0)..(object, u64::MAX)).flat_map(|(&(_, first), granule)| {
-            granule.table().frames().map(move |(page, _)| (first + page as u64) * PAGE)
-        })
+        self.contents.frames(object, ALL_PAGES).map(|(page, _)| page * PAGE)
     }
 
     /// Bytes in an object's pages that were written, shared or not.

@@ -108,6 +108,13 @@ impl Outbox {
         Some(Runs(&self.new_runs))
     }
 
+    /// Ships a page that has not changed here, onto zeros.
+    pub fn ship_whole(&mut self, (object, page): PageName, bytes: &Page) {
+        self.new_runs.clear();
+        diff::push_run(&mut self.new_runs, bytes, 0..bytes.len());
+        envelope::push(&mut self.bytes, &Op::Patch { object, page, runs: Runs(&self.new_runs) });
+    }
+
     pub fn ship_record(&mut self, key: RecordKey, before: Option<&[u8]>, value: &[u8]) {
         if sabotage::strikes_now_and_then(Bug::SkipRecord) {
             return;

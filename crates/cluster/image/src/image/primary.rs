@@ -268,6 +268,7 @@ impl Image {
         self.contents.revocations = revocations;
         self.contents.vacated.clear();
         self.copies.trim(&mut self.contents);
+        self.ship_scrub();
         let epoch = self.outbox.cut(self.index, index);
         self.reach_by_epoch(index);
         epoch

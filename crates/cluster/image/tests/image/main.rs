@@ -5,6 +5,7 @@ mod costs;
 mod hostile;
 mod model;
 mod replication;
+mod scrub;
 mod store;
 
 /// The seeds for a random test that ordinarily has `count`.

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use bytes::Bytes;
 use hosting::channel::Life;
+use image::Region;
 use model::Placement;
 use serde::{Deserialize, Serialize};
 use state::ContentHash;
@@ -35,6 +36,8 @@ pub enum Heading {
     Checkpointing(bool),
     /// From the primary, as long as it holds: the service is heavy, and its replicas give way to others.
     Heavy,
+    /// To the primary: the sender's image differs from its checksum.
+    Differs(Region),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -60,6 +63,7 @@ pub(crate) enum Arrived {
     Placement(Placement),
     Copied(NodeId, u8),
     Heavy,
+    Differs(NodeId, Region),
     Stock(NodeId, ContentHash),
     Stocked(NodeId, ContentHash),
     CopyRequest(CopyRequest, Box<Connection>),

@@ -193,6 +193,7 @@ impl Peer {
                 arrived.push(Arrived::Placement(placement));
             }
             (Heading::Copied(percent), _) => arrived.push(Arrived::Copied(node, percent)),
+            (Heading::Differs(region), _) => arrived.push(Arrived::Differs(node, region)),
             (Heading::Heavy, _) => arrived.push(Arrived::Heavy),
             (Heading::Copy(_), _) => bail!("{node} asked for a copy on its link"),
         }

@@ -11,6 +11,7 @@ use image::{GRANULE, PAGE};
 use kernel::SpaceId;
 use platform::Tracking;
 use rustc_hash::FxHashMap;
+use sabotage::Bug;
 use smallvec::SmallVec;
 use state::ObjectId;
 
@@ -94,7 +95,9 @@ impl Host {
             heat.begin_cut(self.platform.suspects_in(process));
             let written = self.platform.take_written(process, heat.open_pages())?;
             self.collect(space, &heat.with_written(pages_in(&written)), |host, page, bytes| {
-                if heat.cools(page, host.image.ship(space.object(), page, bytes)?) {
+                // Any sooner, the bug would end most programs as they start.
+                let is_missed = host.image.index() > 200 && sabotage::strikes_now_and_then(Bug::MissWrite);
+                if heat.cools(page, !is_missed && host.image.ship(space.object(), page, bytes)?) {
                     host.platform.protect(process, page..page + PAGE, Tracking::Drafted)?;
                 }
                 Ok(())
@@ -108,6 +111,38 @@ impl Host {
             self.discard_drafts(space, granule)?;
         }
         Ok(())
+    }
+
+    /// Compares drafts with the image from `cursor` on, just after they were collected, and ships those that
+    /// differ. Returns how many did, and leaves no cursor at the end. All other memory *is* the image.
+    pub fn scrub_drafts(
+        &mut self,
+        cursor: &mut Option<(SpaceId, u64)>,
+        budget: &mut u64,
+    ) -> Result<u64, Error> {
+        let mut differences = 0;
+        while *budget > 0 && cursor.is_some() {
+            let Some((space, window)) = cursor.take().and_then(|from| self.paging.windows.next_drafted(from))
+            else {
+                break;
+            };
+            let range =
+                window.start..window.end.min(window.start.saturating_add((*budget / PAGE).max(1) * PAGE));
+            let pages = self.platform.drafts_in(self.spaces[&space].process, range.clone())?;
+            self.collect(space, &pages, |host, page, bytes| {
+                let mut held = [0; PAGE as usize];
+                host.image.read(space.object(), page, &mut held)?;
+                if held != *bytes {
+                    differences += 1;
+                    host.image.ship(space.object(), page, bytes)?;
+                }
+                Ok(())
+            })?;
+            // Asking which pages have drafts costs about as much as comparing one in eight.
+            let cost = (pages.len() as u64 * PAGE).max((range.end - range.start) / 8).max(4 * PAGE);
+            (*cursor, *budget) = (Some((space, range.end)), budget.saturating_sub(cost));
+        }
+        Ok(differences)
     }
 
     /// While the service is past its memory limit: the space that has done most to take it there.

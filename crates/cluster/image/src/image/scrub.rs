@@ -1,0 +1,212 @@
+//! The scrub of backups: a continuous comparison of their images with the primary's.
+//!
+//! An epoch may end with checksums of some *regions* of the primary's image as that epoch leaves it. A backup
+//! computes its own when it applies the epoch, and reports the regions that differ. The primary then ships
+//! those whole. So the repair reaches every backup and every log by the usual way, and nobody loses a vote.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use state::{Kind, MemoryRecords, ObjectId, RecordKey, RecordSink};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::Image;
+use crate::epoch::{Op, is_valid};
+use crate::{ALL_PAGES, PAGE, Pages, ZERO_PAGE};
+
+/// What a region may cost to check, in bytes. That also bounds its repair.
+const REGION_COST: u64 = 256 << 10;
+/// What visiting a record or an object costs besides its bytes.
+const ITEM_COST: u64 = 256;
+/// More differences than this, between two cuts, wait for the next pass.
+const MOST_PENDING: usize = 16;
+const FIRST_RECORD: RecordKey = RecordKey::first(Kind(0));
+const END_OF_RECORDS: RecordKey = RecordKey { kind: Kind(u8::MAX), id: u64::MAX, part: u64::MAX };
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Region {
+    Pages { object: ObjectId, pages: Pages },
+    Records { keys: Range<RecordKey> },
+}
+
+impl Region {
+    pub(super) fn is_valid(&self) -> bool {
+        match self {
+            Self::Pages { pages, .. } => is_valid(pages),
+            Self::Records { keys } => keys.start <= keys.end,
+        }
+    }
+}
+
+/// Where the next region starts. A pass takes the records, and then each object.
+#[derive(Clone, Copy)]
+enum Cursor {
+    Record(RecordKey),
+    Page(ObjectId, u64),
+}
+
+#[derive(Default)]
+pub(super) struct Scrub {
+    cursor: Cursor,
+    /// What the pass has cost so far, and what the last one did.
+    this_pass: u64,
+    last_pass: u64,
+    /// For the next cut.
+    budget: u64,
+    to_repair: Vec<Region>,
+    /// On a backup.
+    differences: Vec<Region>,
+}
+
+impl Default for Cursor {
+    fn default() -> Self {
+        Self::Record(FIRST_RECORD)
+    }
+}
+
+impl Image {
+    /// About what a whole pass costs, in bytes.
+    pub fn scrub_cost(&self) -> u64 {
+        let items = self.contents.objects.len() + self.contents.records.len();
+        // That leaves out long records, and that each clone's share in a page is checked. A pass meets both.
+        let at_least = self.touched_bytes() + items as u64 * ITEM_COST;
+        at_least.max(self.scrub.last_pass).max(self.scrub.this_pass)
+    }
+
+    /// Has the next cut end with checksums of the next `budget` bytes, or of the rest of the pass.
+    pub fn scrub(&mut self, budget: u64) {
+        self.scrub.budget = budget;
+    }
+
+    /// The regions that were found to differ from the primary's, in the epochs applied since the last call.
+    pub fn take_differences(&mut self) -> Vec<Region> {
+        std::mem::take(&mut self.scrub.differences)
+    }
+
+    /// Has the next cut ship a region whole. It is a peer's word, and may be anything.
+    pub fn repair(&mut self, region: Region) {
+        let pending = &mut self.scrub.to_repair;
+        if region.is_valid() && pending.len() < MOST_PENDING && !pending.contains(&region) {
+            pending.push(region);
+        }
+    }
+
+    /// Makes `live` the only records in a range, besides the `kept` ones, which are in order. Returns how
+    /// many were otherwise.
+    pub fn reconcile_records(
+        &mut self,
+        keys: Range<RecordKey>,
+        live: &MemoryRecords,
+        kept: &[RecordKey],
+    ) -> u64 {
+        let records = &self.contents.records;
+        let stale = records
+            .range(keys.clone())
+            .map(|(key, _)| key)
+            .filter(|key| !live.0.contains_key(key) && kept.binary_search(key).is_err());
+        let wrong =
+            live.0.iter().filter(|(key, value)| keys.contains(key) && records.get(**key) != Some(value));
+        let (stale, wrong) = (Vec::from_iter(stale), Vec::from_iter(wrong));
+        stale.iter().for_each(|key| self.delete(*key));
+        wrong.iter().for_each(|(key, value)| self.put(**key, value));
+        (stale.len() + wrong.len()) as u64
+    }
+
+    pub(super) fn compare(&mut self, region: Region, checksum: u64) {
+        if self.checksum(&region) != checksum && self.scrub.differences.len() < MOST_PENDING {
+            self.scrub.differences.push(region);
+        }
+    }
+
+    /// Ends the open epoch with repairs and checksums. Every other change must be in it already.
+    pub(super) fn ship_scrub(&mut self) {
+        for region in std::mem::take(&mut self.scrub.to_repair) {
+            self.ship_region(region);
+        }
+        let mut budget = std::mem::take(&mut self.scrub.budget);
+        while budget > 0
+            && let Some((region, cost)) = self.next_region(budget.min(REGION_COST))
+        {
+            self.outbox.push(Op::Check { checksum: self.checksum(&region), region });
+            budget = budget.saturating_sub(cost);
+            self.scrub.this_pass += cost;
+        }
+    }
+
+    /// Gives nothing at the end of a pass.
+    fn next_region(&mut self, budget: u64) -> Option<(Region, u64)> {
+        let (mut cost, contents, cursor) = (ITEM_COST, &self.contents, &mut self.scrub.cursor);
+        let mut is_full = |more: u64| {
+            let was_full = cost > budget.max(ITEM_COST);
+            cost += if was_full { 0 } else { more };
+            was_full
+        };
+        let region = match *cursor {
+            Cursor::Record(start) => {
+                let mut records = contents.records.range(start..END_OF_RECORDS);
+                let end =
+                    records.find(|(_, value)| is_full(value.len() as u64 + ITEM_COST)).map(|(key, _)| key);
+                *cursor = end.map_or(Cursor::Page(ObjectId(0), 0), Cursor::Record);
+                Region::Records { keys: start..end.unwrap_or(END_OF_RECORDS) }
+            }
+            Cursor::Page(from, page) => {
+                let Some((&object, _)) = contents.objects.range(from..).next() else {
+                    *cursor = Cursor::default();
+                    self.scrub.last_pass = std::mem::take(&mut self.scrub.this_pass);
+                    return None;
+                };
+                let start = if object == from { page } else { 0 };
+                let end =
+                    contents.frames(object, start..ALL_PAGES.end).find(|_| is_full(PAGE)).map(|it| it.0);
+                let next_object = object.0.checked_add(1).map(|id| Cursor::Page(ObjectId(id), 0));
+                let next = end.map(|end| Cursor::Page(object, end)).or(next_object);
+                *cursor = next.unwrap_or_default();
+                Region::Pages { object, pages: start..end.unwrap_or(ALL_PAGES.end) }
+            }
+        };
+        Some((region, cost))
+    }
+
+    /// A page of zeros adds nothing, since one replica may keep it and another not.
+    fn checksum(&self, region: &Region) -> u64 {
+        match region {
+            Region::Pages { object, pages } => {
+                let pages = self.contents.frames(*object, pages.clone()).map(|(page, it)| (page, it.bytes()));
+                let sums = pages.filter(|(_, bytes)| **bytes != ZERO_PAGE);
+                sums.map(|(page, bytes)| xxh3_64(bytes).wrapping_mul(2 * page + 1)).fold(0, u64::wrapping_add)
+            }
+            Region::Records { keys } => {
+                self.contents.records.range(keys.clone()).fold(0, |sum, (key, value)| {
+                    let name = [key.kind.0.into(), key.id, key.part].map(u64::to_le_bytes);
+                    xxh3_64_with_seed(value, xxh3_64_with_seed(name.as_flattened(), sum))
+                })
+            }
+        }
+    }
+
+    /// Ships no more than twice what a region is checked with, however large it has grown since.
+    fn ship_region(&mut self, region: Region) {
+        let (contents, outbox) = (&mut self.contents, &mut self.outbox);
+        let most = |cost: u64| (2 * REGION_COST / cost) as usize;
+        match region {
+            Region::Pages { object, pages } if contents.objects.contains_key(&object) => {
+                let end = contents.frames(object, pages.clone()).nth(most(PAGE)).map_or(pages.end, |it| it.0);
+                outbox.push(Op::Zero { object, pages: pages.start..end });
+                for (page, frame) in contents.frames(object, pages.start..end) {
+                    outbox.ship_whole((object, page), frame.bytes());
+                }
+                contents.stamp_pages(object, pages.start..end);
+            }
+            Region::Pages { .. } => {}
+            Region::Records { keys } => {
+                let end =
+                    contents.records.range(keys.clone()).nth(most(ITEM_COST)).map_or(keys.end, |it| it.0);
+                outbox.push(Op::DeleteRecords { keys: keys.start..end });
+                for (key, value) in contents.records.range(keys.start..end) {
+                    outbox.ship_record(key, None, value);
+                }
+                contents.records.stamp(keys.start..end, contents.stamp);
+            }
+        }
+    }
+}
