@@ -8,25 +8,35 @@ use clap::Parser;
 use control::client::{Cluster, Launch};
 use control::fleet::{Scope, SpecDigest};
 use control::home::Home;
+use futures::future::join_all;
 use image::BlobStore;
 use wire::{ProgramSpec, ServiceSpec};
 
+use crate::lifecycle::Grace;
 use crate::operator::{progress_bar, with_cluster};
 use crate::program::{ProgramOptions, scratch_blobs};
 use crate::run::ServiceOptions;
+use crate::update::update;
 
-/// Run every service in a file that is not running yet
+/// Run the services in a file that don't exist yet, and update those whose lines have changed
 #[derive(clap::Args)]
 #[command(after_help = "\
 Each line of the file is what would follow `understudy run`, quoted as for a shell:
 
   # Comments and empty lines are skipped.
   kv    --reserve 1G -- redis-server --protected-mode no
-  depot --copy ./dispatch:/bin/dispatch -- dispatch")]
+  depot --copy ./dispatch:/bin/dispatch -- dispatch
+
+Updates go a few at a time, in the file's order, and stop at the first that fails.")]
 pub struct Arguments {
     /// The file, or - for standard input
     #[arg(long, short)]
     file: PathBuf,
+    /// How many services to update at once
+    #[arg(long, value_name = "COUNT", default_value = "4")]
+    parallel: std::num::NonZeroUsize,
+    #[command(flatten)]
+    grace: Grace,
 }
 
 #[derive(Parser)]
@@ -43,11 +53,12 @@ struct Entry {
     spec: ServiceSpec,
 }
 
-pub fn main(home: &Home, Arguments { file }: Arguments) -> Result<()> {
+pub fn main(home: &Home, Arguments { file, parallel, grace }: Arguments) -> Result<()> {
     let (blobs, _folder) = scratch_blobs()?;
     let entries = read(&file, &blobs)?;
     with_cluster(home, async |cluster| {
-        let launches = still_to_start(cluster, &entries).await?;
+        let (launches, outdated) = sort_out(cluster, &entries).await?;
+        update_all(cluster, &outdated, parallel.get(), grace, &blobs).await?;
         let progress = progress_bar("starting".to_owned(), launches.len() as u64);
         let mut failures = Vec::new();
         let launched = cluster.launch(&launches, &blobs, |(name, outcome)| {
@@ -67,8 +78,11 @@ pub fn main(home: &Home, Arguments { file }: Arguments) -> Result<()> {
         })?;
         progress.finish_and_clear();
 
-        let (started, unchanged) = (launches.len() - failures.len(), entries.len() - launches.len());
-        println!("{started} started, {unchanged} unchanged");
+        let (started, unchanged) =
+            (launches.len() - failures.len(), entries.len() - launches.len() - outdated.len());
+        let updated =
+            if outdated.is_empty() { String::new() } else { format!("{} updated, ", outdated.len()) };
+        println!("{started} started, {updated}{unchanged} unchanged");
         let Some((name, error)) = failures.first() else { return Ok(()) };
         let place = place_of(name.as_str()).unwrap_or_default();
         bail!("{} failed. The first was {place}: {error:#}", failures.len())
@@ -109,27 +123,64 @@ fn parse(line: &str) -> Result<Option<ServiceOptions>> {
     })
 }
 
-async fn still_to_start<'a>(cluster: &Cluster, entries: &'a [Entry]) -> Result<Vec<Launch<'a>>> {
+/// Updates that are under way when one fails are seen through.
+async fn update_all(
+    cluster: &Cluster,
+    entries: &[&Entry],
+    at_once: usize,
+    grace: Grace,
+    blobs: &BlobStore,
+) -> Result<()> {
+    let progress = progress_bar("updating".to_owned(), entries.len() as u64);
+    let update_one = async |Entry { place, options, spec }: &&Entry| {
+        let Launch { name, reserve, .. } = options.to_launch(spec);
+        let survey = cluster.survey(Scope::Service(name)).await?;
+        let updated =
+            update(cluster, &survey.fleet, survey.service(name)?, spec.clone(), reserve, grace, blobs);
+        updated.await.with_context(|| place.clone()).inspect(|()| progress.inc(1))
+    };
+    // The first goes alone: what is wrong with one line is likely to be wrong with all.
+    let (first, rest) = entries.split_at(entries.len().min(1));
+    for batch in [first].into_iter().chain(rest.chunks(at_once)) {
+        if let Some(error) = join_all(batch.iter().map(update_one)).await.into_iter().find_map(Result::err) {
+            let done = progress.position();
+            progress.finish_and_clear();
+            bail!("stopped with {done} of {} updated, and none started. {error:#}", entries.len());
+        }
+    }
+    progress.finish_and_clear();
+    Ok(())
+}
+
+/// What is to be started, and what updated.
+async fn sort_out<'a>(cluster: &Cluster, entries: &'a [Entry]) -> Result<(Vec<Launch<'a>>, Vec<&'a Entry>)> {
     let fleet = cluster.fleet(Scope::All).await?;
     let existing: BTreeMap<_, _> = fleet.services.values().map(|service| (service.name, service)).collect();
-    let (mut launches, mut abandoned) = (Vec::new(), Vec::new());
-    for Entry { place, options, spec } in entries {
-        let (name, reserve) = (options.name, options.reserve.unwrap_or(0));
-        if let Some(service) = existing.get(&name) {
-            ensure!(
-                (&service.spec, service.reserve) == (&SpecDigest::of(spec), reserve),
-                "{place}: {name} is running with other options or files: `understudy rm {name}` first"
-            );
-            if !fleet.awaits_founding(service) {
-                continue;
+    let (mut launches, mut outdated, mut abandoned) = (Vec::new(), Vec::new(), Vec::new());
+    for entry @ Entry { place, options, spec } in entries {
+        let launch @ Launch { name, reserve, address, .. } = options.to_launch(spec);
+        match existing.get(&name) {
+            None => launches.push(launch),
+            Some(service) if fleet.awaits_founding(service) => {
+                abandoned.push(service.id);
+                launches.push(launch);
             }
-            abandoned.push(service.id);
+            Some(service) => {
+                ensure!(
+                    address.is_none_or(|address| address == service.address),
+                    "{place}: {name} is at {}, and can move only by `understudy export` and `import`",
+                    service.address
+                );
+                let is_pending = service.intent.revision > fleet.health(service).revision();
+                if (&service.spec, service.reserve) != (&SpecDigest::of(spec), reserve) || is_pending {
+                    outdated.push(entry);
+                }
+            }
         }
-        launches.push(Launch { name, spec, reserve });
     }
     // These were placed by a command that was cut short, and never ran.
     for service in abandoned {
         cluster.remove(service).await?;
     }
-    Ok(launches)
+    Ok((launches, outdated))
 }

@@ -1,44 +1,116 @@
 //! `understudy cp`
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Seek};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use control::client::Cluster;
 use control::fleet::Scope;
 use control::home::Home;
+use model::{CopiedContent, CopiedFile};
+use operations::{Change, Content, File, Listing, Operation, OperationId};
+use sandbox::base::{Owners, list_files};
 use wire::ServiceName;
 
 use crate::operator::with_cluster;
+use crate::program::scratch_blobs;
 
-/// Copy a file or folder out of a service, also one that has exited
+/// Copy a file or folder into a service or out of it, also one that has exited
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  understudy cp kv:/data/dump.rdb .")]
+#[command(after_help = "\
+A destination that is a folder gets the source inside it; end the source with /. for only its contents.
+A copy into a service appears all at once or not at all. On the way out, - writes a tar archive.
+
+Examples:
+  understudy cp nginx.conf web:/etc/nginx/
+  understudy cp kv:/data/dump.rdb .")]
 pub struct Arguments {
-    #[arg(value_name = "NAME:PATH", value_parser = parse_source)]
-    source: (ServiceName, String),
-    /// A folder to put it in, a new name for it, or - for a tar archive on standard output
-    destination: PathBuf,
+    /// Leave the copies to their owners' numbers
+    #[arg(long, short = 'a', visible_alias = "archive")]
+    keep_owners: bool,
+    #[arg(value_name = "[NAME:]PATH", value_parser = parse_place)]
+    source: Place,
+    #[arg(value_name = "[NAME:]PATH", value_parser = parse_place)]
+    destination: Place,
 }
 
-pub fn main(home: &Home, Arguments { source: (name, path), destination }: Arguments) -> Result<()> {
-    with_cluster(home, async |cluster| {
-        let survey = cluster.survey(Scope::Service(name)).await?;
-        let (fleet, service) = (&survey.fleet, survey.service(name)?);
-        if destination == Path::new("-") {
-            return cluster.read_files(fleet, service, &path, &mut io::stdout().lock()).await;
+#[derive(Clone)]
+enum Place {
+    Here(PathBuf),
+    Inside(ServiceName, String),
+}
+
+pub fn main(home: &Home, Arguments { keep_owners, source, destination }: Arguments) -> Result<()> {
+    with_cluster(home, async |cluster| match (source, destination) {
+        (Place::Inside(name, path), Place::Here(to)) => {
+            copy_out(cluster, name, &path, &to, keep_owners).await
         }
-        let mut archive = tempfile::tempfile()?;
-        cluster.read_files(fleet, service, &path, &mut archive).await?;
-        archive.rewind()?;
-        unpack(archive, &destination).with_context(|| format!("can't write {}", destination.display()))
+        (Place::Here(from), Place::Inside(name, path)) => {
+            copy_in(cluster, &from, name, &path, keep_owners).await
+        }
+        _ => bail!("write one side as NAME:PATH, and the other as a path on this machine"),
     })
+}
+
+async fn copy_in(
+    cluster: &Cluster,
+    source: &Path,
+    name: ServiceName,
+    path: &str,
+    keep_owners: bool,
+) -> Result<()> {
+    let survey = cluster.survey(Scope::Service(name)).await?;
+    let (fleet, service) = (&survey.fleet, survey.service(name)?);
+    let (program, (blobs, _folder)) = (cluster.details(fleet, service).await?.0.program, scratch_blobs()?);
+    let owners = if keep_owners { Owners::Kept } else { Owners::Program };
+    let changes = Vec::from_iter(list_files(owners, &program, source, &blobs)?.into_iter().map(addition));
+    let (hash, size) = blobs.ingest(&postcard::to_stdvec(&changes)?[..], None)?;
+    cluster
+        .stock(fleet, service, &BTreeSet::from_iter(operations::blobs_of(&changes).chain([hash])), &blobs)
+        .await?;
+
+    let wants_contents = source.to_string_lossy().ends_with("/.");
+    let name = source.file_name().filter(|_| !wants_contents).map(|name| name.to_string_lossy().into_owned());
+    let destination =
+        Path::new("/").join(program.workdir.unwrap_or_default()).join(path).display().to_string();
+    let copy = Operation::CopyIn { listing: Listing { hash, size }, name, destination };
+    cluster.primary(fleet, service).operate(OperationId(rand::random()), &copy).await.map(drop)
+}
+
+fn addition(CopiedFile { path, mode, uid, gid, modified, content, .. }: CopiedFile) -> Change {
+    let content = match content {
+        CopiedContent::Directory => Content::Directory,
+        CopiedContent::File { hash, size } => Content::File { hash, size },
+        CopiedContent::Symlink { target } => Content::Symlink { target },
+    };
+    Change { path, existed: false, file: Some(File { mode, uid, gid, modified, content }) }
+}
+
+async fn copy_out(
+    cluster: &Cluster,
+    name: ServiceName,
+    path: &str,
+    to: &Path,
+    keep_owners: bool,
+) -> Result<()> {
+    let survey = cluster.survey(Scope::Service(name)).await?;
+    let (fleet, service) = (&survey.fleet, survey.service(name)?);
+    if to == Path::new("-") {
+        return cluster.read_files(fleet, service, path, &mut io::stdout().lock()).await;
+    }
+    let mut archive = tempfile::tempfile()?;
+    cluster.read_files(fleet, service, path, &mut archive).await?;
+    archive.rewind()?;
+    unpack(archive, to, keep_owners).with_context(|| format!("can't write {}", to.display()))
 }
 
 /// The archive has one thing at its top. The program chose every name in it, and `tar` lets none of
 /// them lead outside the folder that it unpacks into.
-fn unpack(archive: fs::File, destination: &Path) -> io::Result<()> {
+fn unpack(archive: fs::File, destination: &Path, keep_owners: bool) -> io::Result<()> {
     let mut archive = tar::Archive::new(archive);
+    archive.set_preserve_ownerships(keep_owners);
     if destination.is_dir() {
         return archive.unpack(destination);
     }
@@ -51,7 +123,10 @@ fn unpack(archive: fs::File, destination: &Path) -> io::Result<()> {
     }
 }
 
-fn parse_source(text: &str) -> Result<(ServiceName, String), String> {
-    let (name, path) = text.split_once(':').ok_or("write it as NAME:PATH; files go in with `run --copy`")?;
-    Ok((name.parse().map_err(|error: wire::BadName| error.to_string())?, path.to_owned()))
+/// A path on this machine that has a colon in it starts with a slash or a dot.
+fn parse_place(text: &str) -> Result<Place, wire::BadName> {
+    match text.split_once(':').filter(|_| !text.starts_with(['/', '.'])) {
+        Some((name, path)) => Ok(Place::Inside(name.parse()?, path.to_owned())),
+        None => Ok(Place::Here(text.into())),
+    }
 }

@@ -8,11 +8,14 @@ mod doctor;
 mod drain;
 mod etcd;
 mod events;
+mod exec;
 mod forget;
 mod gateway;
 mod init;
 mod issue;
+mod kill;
 mod lab;
+mod lifecycle;
 mod logs;
 mod node;
 mod nodes;
@@ -27,12 +30,14 @@ mod run;
 mod sandbox;
 mod status;
 mod top;
+mod update;
 mod web;
 
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use ::control::daemon::Change;
 use ::control::home::Home;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
@@ -66,6 +71,18 @@ enum Command {
     Web(web::Arguments),
     Logs(logs::Arguments),
     Cp(cp::Arguments),
+    Exec(exec::Arguments),
+    Kill(kill::Arguments),
+    /// End services' programs, with SIGTERM and then SIGKILL; their addresses and files are kept
+    #[command(after_help = "Example:\n  understudy stop --grace 1m db")]
+    Stop(lifecycle::Arguments),
+    /// Start the programs of services that are stopped or have exited, with the files that they left
+    #[command(after_help = "Example:\n  understudy start db")]
+    Start(lifecycle::Arguments),
+    /// Stop services' programs, and start them again
+    #[command(after_help = "Example:\n  understudy restart db")]
+    Restart(lifecycle::Arguments),
+    Update(update::Arguments),
     Rm(rm::Arguments),
     Recover(recover::Arguments),
     Nodes(nodes::Arguments),
@@ -126,6 +143,7 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
     let home = || Home::or_default(home);
     let outcome = match command {
         Command::Sandbox(arguments) => return sandbox::main(arguments),
+        Command::Exec(arguments) => return exec::main(&home()?, arguments),
         Command::Run(arguments) => run::main(&home()?, arguments),
         Command::Apply(arguments) => apply::main(&home()?, arguments),
         Command::Status(arguments) => status::main(&home()?, arguments),
@@ -134,6 +152,11 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Web(arguments) => web::main(&home()?, arguments),
         Command::Logs(arguments) => logs::main(&home()?, arguments),
         Command::Cp(arguments) => cp::main(&home()?, arguments),
+        Command::Kill(arguments) => kill::main(&home()?, arguments),
+        Command::Stop(arguments) => lifecycle::main(&home()?, Change::Stop, arguments),
+        Command::Start(arguments) => lifecycle::main(&home()?, Change::Start, arguments),
+        Command::Restart(arguments) => lifecycle::main(&home()?, Change::Restart, arguments),
+        Command::Update(arguments) => update::main(&home()?, arguments),
         Command::Rm(arguments) => rm::main(&home()?, arguments),
         Command::Recover(arguments) => recover::main(&home()?, arguments),
         Command::Nodes(arguments) => nodes::main(&home()?, arguments),

@@ -1,13 +1,17 @@
-//! The options that say what a program is and what it sees, which `sandbox` and `run` share.
+//! The options that say what a program is and what it sees, which `sandbox`, `run` and `update` share.
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use control::size::parse_size;
 use image::BlobStore;
-use sandbox::base::{self, CopySpec};
+use sandbox::base::{self, CopySpec, OciImage, Owners};
 use tempfile::TempDir;
 use wire::ProgramSpec;
+
+const DEFAULT_MEMORY: u64 = 4 << 30;
+/// No program's stack and first pages fit in less.
+const LEAST_MEMORY: u64 = 1 << 20;
 
 #[derive(clap::Args, Clone, Debug, PartialEq)]
 #[command(next_help_heading = "Program options")]
@@ -18,41 +22,69 @@ pub struct ProgramOptions {
     /// Copy a file or folder in at the start
     #[arg(long, value_name = "HOST_PATH[:GUEST_PATH]")]
     copy: Vec<CopySpec>,
+    /// Leave the copies to their owners' numbers, and not to the program's user
+    #[arg(long, requires = "copy")]
+    keep_owners: bool,
+    /// Who the program starts as [default: root, or the image's user]
+    #[arg(long, short, value_name = "NAME|UID[:GID]")]
+    user: Option<String>,
     /// The folder to start in
     #[arg(long, short, value_name = "DIR")]
     workdir: Option<String>,
     /// Take the files, and by default the command, from an image, and not from this machine
     #[arg(long, value_name = "OCI_LAYOUT_OR_TAR")]
     image: Option<PathBuf>,
-    /// The limit on pages touched, the program's files included
-    #[arg(long, short, value_name = "SIZE", default_value = "4G", value_parser = parse_size)]
-    memory: u64,
+    /// The limit on pages touched, the program's files included [default: 4G]
+    #[arg(long, short, value_name = "SIZE", value_parser = parse_memory)]
+    memory: Option<u64>,
     /// Hide every processor feature but these, named as in /proc/cpuinfo
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     cpu_features: Option<Vec<String>>,
     /// The program and its arguments
-    #[arg(value_name = "COMMAND", trailing_var_arg = true, required_unless_present = "image")]
+    #[arg(value_name = "COMMAND", trailing_var_arg = true)]
     command: Vec<String>,
 }
 
 impl ProgramOptions {
     /// Puts the contents of the image and of the copies in `blobs`.
     pub fn into_spec(self, blobs: &BlobStore) -> Result<ProgramSpec> {
-        let Self { env, copy, workdir, image, memory, cpu_features, command } = self;
-        let mut spec = ProgramSpec { command, env, workdir, memory, cpu_features, ..ProgramSpec::default() };
-        if let Some(path) = image {
-            let advice = || {
-                format!(
-                    "can't use the image {}, which should be an OCI layout or a tar of one",
-                    path.display()
-                )
-            };
-            base::use_image(&mut spec, &path, blobs).with_context(advice)?;
-        }
-        for copy in &copy {
-            base::add_copy(&mut spec, copy, blobs)?;
-        }
+        let mut spec = ProgramSpec { memory: DEFAULT_MEMORY, ..ProgramSpec::default() };
+        let image = self.read_image(blobs)?;
+        self.apply_to(&mut spec, image, blobs)?;
+        ensure!(!spec.command.is_empty(), "there is nothing to run: end with -- COMMAND");
         Ok(spec)
+    }
+
+    pub fn read_image(&self, blobs: &BlobStore) -> Result<Option<OciImage>> {
+        let Some(path) = &self.image else { return Ok(None) };
+        let advice = || {
+            format!("can't use the image {}, which should be an OCI layout or a tar of one", path.display())
+        };
+        OciImage::read(path, blobs).with_context(advice).map(Some)
+    }
+
+    /// Changes what these options name, and nothing else. `image` is from [`Self::read_image`].
+    pub fn apply_to(self, spec: &mut ProgramSpec, image: Option<OciImage>, blobs: &BlobStore) -> Result<()> {
+        let Self { env, copy, keep_owners, user, workdir, image: _, memory, cpu_features, command } = self;
+        image.into_iter().for_each(|image| image.lay_under(spec));
+        if !command.is_empty() {
+            spec.command =
+                spec.image.iter().flat_map(|image| image.entrypoint.clone()).chain(command).collect();
+        }
+        for pair in env {
+            match spec.env.iter_mut().find(|old| old.split('=').next() == pair.split('=').next()) {
+                Some(old) => *old = pair,
+                None => spec.env.push(pair),
+            }
+        }
+        spec.workdir = workdir.or(spec.workdir.take());
+        spec.cpu_features = cpu_features.or(spec.cpu_features.take());
+        spec.memory = memory.unwrap_or(spec.memory);
+        if let Some(name) = user {
+            spec.user = base::find_user(spec, &name, blobs)?;
+        }
+        let owners = if keep_owners { Owners::Kept } else { Owners::Program };
+        Ok(copy.iter().try_for_each(|copy| base::add_copy_as(owners, spec, copy, blobs))?)
     }
 }
 
@@ -64,7 +96,16 @@ pub fn scratch_blobs() -> Result<(BlobStore, TempDir)> {
     Ok((BlobStore::open(folder.path())?, folder))
 }
 
-fn parse_variable(text: &str) -> Result<String, &'static str> {
+fn parse_memory(text: &str) -> Result<u64, String> {
+    match parse_size(text)? {
+        bytes @ LEAST_MEMORY.. => Ok(bytes),
+        bytes => {
+            Err(format!("that is {bytes} bytes, and no program fits in it: give a unit, as in 512M or 4G"))
+        }
+    }
+}
+
+pub fn parse_variable(text: &str) -> Result<String, &'static str> {
     match text.split_once('=') {
         Some((key, _)) if !key.is_empty() => Ok(text.into()),
         _ => Err("write it as KEY=VALUE"),

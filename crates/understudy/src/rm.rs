@@ -14,15 +14,20 @@ use crate::operator::with_cluster;
 /// A node that takes longer deletes its replica when it can.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// End services, and delete all that they kept
+/// End services as `stop` does, and delete all that they kept
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  understudy rm kv jobs")]
 pub struct Arguments {
     #[arg(required = true, value_name = "NAME")]
     names: Vec<ServiceName>,
+    /// Kill their programs at once
+    #[arg(long, short, conflicts_with = "grace")]
+    force: bool,
+    #[command(flatten)]
+    grace: crate::lifecycle::Grace,
 }
 
-pub fn main(home: &Home, Arguments { names }: Arguments) -> Result<()> {
+pub fn main(home: &Home, Arguments { names, force, grace }: Arguments) -> Result<()> {
     with_cluster(home, async |cluster| {
         let fleet =
             cluster.fleet(if let [name] = names[..] { Scope::Service(name) } else { Scope::All }).await?;
@@ -32,9 +37,7 @@ pub fn main(home: &Home, Arguments { names }: Arguments) -> Result<()> {
                 .with_context(|| format!("there is no service named {name}: `understudy status` lists them"))
         });
         let services = services.collect::<Result<Vec<_>>>()?;
-        for service in &services {
-            cluster.remove(service.id).await?;
-        }
+        cluster.retire(&fleet, &services, if force { Duration::ZERO } else { grace.grace }).await?;
         let deadline = Instant::now() + PATIENCE;
         for service in services {
             while Instant::now() < deadline && cluster.is_hosted(&fleet, service).await {

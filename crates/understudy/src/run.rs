@@ -37,17 +37,34 @@ pub struct ServiceOptions {
     /// Where an epoch must be before its output is released: in two machines' `memory`, or on their `disk`
     #[arg(long, default_value_t)]
     durability: Durability,
-    /// What to do when the program ends by itself: never, on-failure or always
-    #[arg(long, value_name = "POLICY", default_value_t)]
-    restart: RestartPolicy,
+    /// The service's address, in the cluster's service network [default: the next that is free]
+    #[arg(long, value_name = "IPV4")]
+    pub address: Option<std::net::Ipv4Addr>,
+    #[command(flatten)]
+    pub policies: Policies,
+    #[command(flatten)]
+    pub program: ProgramOptions,
+}
+
+/// The options that `update` can change while the program runs.
+#[derive(clap::Args)]
+pub struct Policies {
+    /// What to do when the program ends by itself: never, on-failure or always [default: never]
+    #[arg(long, value_name = "POLICY")]
+    restart: Option<RestartPolicy>,
     /// A limit on CPU time, in cores, such as 0.5
     #[arg(long, value_name = "CORES", value_parser = parse_millicores)]
     cpus: Option<u32>,
     /// Set this much memory aside for each replica; without it, placement goes by measured use
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub reserve: Option<u64>,
-    #[command(flatten)]
-    pub program: ProgramOptions,
+}
+
+impl Policies {
+    pub fn apply_to(&self, spec: &mut ServiceSpec) {
+        spec.restart = self.restart.unwrap_or(spec.restart);
+        spec.millicores = self.cpus.or(spec.millicores);
+    }
 }
 
 impl ServiceOptions {
@@ -57,8 +74,14 @@ impl ServiceOptions {
     }
 
     pub fn to_spec(&self, program: ProgramSpec) -> ServiceSpec {
-        let Self { epoch, durability, restart, cpus: millicores, .. } = *self;
-        ServiceSpec { program, epoch, durability, restart, millicores }
+        let mut spec =
+            ServiceSpec { program, epoch: self.epoch, durability: self.durability, ..ServiceSpec::default() };
+        self.policies.apply_to(&mut spec);
+        spec
+    }
+
+    pub fn to_launch<'a>(&self, spec: &'a ServiceSpec) -> Launch<'a> {
+        Launch { name: self.name, spec, reserve: self.policies.reserve.unwrap_or(0), address: self.address }
     }
 }
 
@@ -66,7 +89,7 @@ pub fn main(home: &Home, Arguments { publish, service }: Arguments) -> Result<()
     let listeners = publish.iter().map(Ports::listen).collect::<Result<Vec<_>>>()?;
     let (blobs, _folder) = scratch_blobs()?;
     let spec = service.to_spec(service.program_spec(&blobs)?);
-    let launch = Launch { name: service.name, spec: &spec, reserve: service.reserve.unwrap_or(0) };
+    let launch = service.to_launch(&spec);
     let status = with_cluster(home, async |cluster| {
         let mut outcome = None;
         cluster.launch(&[launch], &blobs, |(_, status)| outcome = Some(status)).await?;

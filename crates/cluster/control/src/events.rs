@@ -15,6 +15,12 @@ use crate::status::{NodeState, NodeStatus, ServiceStatus};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Time(pub u64);
 
+impl Time {
+    pub fn now() -> Self {
+        SystemTime::now().into()
+    }
+}
+
 impl From<SystemTime> for Time {
     fn from(time: SystemTime) -> Self {
         Self(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64)

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use state::StateVersion;
 use wire::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec};
 
+use crate::events::Time;
 use crate::health::{Health, Report};
 use crate::versions::Versions;
 
@@ -201,6 +202,22 @@ pub struct Service {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub no_room: Option<String>,
     pub placement: Placement,
+    #[serde(default)]
+    pub intent: model::Intent,
+    #[serde(default)]
+    pub history: History,
+}
+
+/// What operators have done to a service.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    pub created: Time,
+    /// The spec that `update --undo` goes back to.
+    pub previous_spec: Option<SpecDigest>,
+    /// Chosen by whoever made the latest revision, so that a repeated call is known for what it is.
+    pub last_change: u64,
+    /// It is to be removed once its program has stopped, or at this time.
+    pub remove_by: Option<Time>,
 }
 
 impl Service {
@@ -212,6 +229,10 @@ impl Service {
     /// The node on which the program is to start, while the service is still as it was first placed.
     pub fn founder(&self) -> Option<NodeId> {
         (self.placement.generation == 1).then_some(self.placement.members[0])
+    }
+
+    pub fn specs(&self) -> impl Iterator<Item = &SpecDigest> {
+        self.history.previous_spec.iter().chain([&self.spec])
     }
 
     pub fn is_held_by(&self, node: NodeId) -> bool {

@@ -112,9 +112,17 @@ impl<'a> Health<'a> {
 
     /// As the replica that is furthest on has it.
     pub fn program(&self) -> &'a ProgramState {
+        self.furthest_on().map_or(&ProgramState::Starting, |replica| &replica.program)
+    }
+
+    /// That of the latest intent that [`Health::program`] comes after.
+    pub fn revision(&self) -> u64 {
+        self.furthest_on().map_or(0, |replica| replica.revision)
+    }
+
+    fn furthest_on(&self) -> Option<&'a model::Report> {
         let knowing = self.replicas().map(|(_, it)| it).filter(|it| it.program != ProgramState::Starting);
-        let best = knowing.max_by_key(|it| (it.term, it.role == ReplicaRole::Primary));
-        best.map_or(&ProgramState::Starting, |replica| &replica.program)
+        knowing.max_by_key(|it| (it.term, it.role == ReplicaRole::Primary))
     }
 
     pub fn throttled(&self) -> Option<&'a str> {

@@ -196,6 +196,15 @@ impl Connection {
         read_json(self.send(method, path, body.into()).await?).await
     }
 
+    pub async fn download(
+        &mut self,
+        path: &str,
+        request: &impl Serialize,
+    ) -> Result<axum::body::Bytes, Failure> {
+        let body = serde_json::to_vec(request).map_err(Failure::refused)?;
+        Ok(read_bytes(self.send(Method::POST, path, body.into()).await?).await?)
+    }
+
     pub async fn upload<T: DeserializeOwned>(&mut self, path: &str, contents: Body) -> Result<T, Failure> {
         read_json(self.send(Method::POST, path, contents).await?).await
     }

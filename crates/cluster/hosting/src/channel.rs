@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
 use model::{Counters, GatewayAddress, Logs, NodeAddress, Placement, Report, Surviving};
+use operations::{Operation, OperationId, Outcome};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{
@@ -22,7 +23,7 @@ use crate::Config;
 const MAX_MESSAGE: usize = 64 << 10;
 /// The most hashes, and bytes of log, that one message carries.
 pub const MAX_BLOBS: usize = 1024;
-pub const MAX_LOG: usize = 48 << 10;
+pub const MAX_LOG: usize = 16 << 10;
 /// How much of a program's log is kept, at least.
 pub const LOG_BYTES: usize = 256 << 10;
 
@@ -50,6 +51,8 @@ pub enum Order {
         life: Life,
     },
     Place(Placement),
+    /// The assignment on disk has another spec or intent, or files have come for it.
+    Reload,
     /// Start the service's group, on the nodes of the placement that came before.
     Found,
     Gateways(Vec<GatewayAddress>),
@@ -130,6 +133,9 @@ pub enum Question {
     Files {
         path: String,
     },
+    /// Only a primary answers, once the outcome is committed.
+    Operate(OperationId, Operation),
+    Details,
     Surviving,
     Recover,
 }
@@ -138,6 +144,8 @@ pub enum Question {
 pub enum Answer {
     Done,
     Logs(Logs),
+    Outcome(Outcome),
+    Details(model::Details),
     Surviving(Option<Surviving>),
 }
 

@@ -1,6 +1,7 @@
 //! What a node is told: which replicas to host, and where their peers are.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use state::StateVersion;
@@ -16,6 +17,20 @@ pub struct Assignment {
     pub address: Ipv4Addr,
     pub spec: ServiceSpec,
     pub placement: Placement,
+    #[serde(default)]
+    pub intent: Intent,
+}
+
+/// What the operator wants of the program, besides its spec. The primary brings that about.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Intent {
+    /// Grows with each change of the intent or the spec. An older one is ignored.
+    pub revision: u64,
+    /// Grows each time that the program is to start afresh.
+    pub run: u64,
+    pub stopped: bool,
+    /// How long the program has between `SIGTERM` and `SIGKILL`.
+    pub grace: Duration,
 }
 
 /// Where a service should be. Its primary moves the group towards this, one safe step at a time.

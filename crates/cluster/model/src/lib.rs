@@ -9,8 +9,12 @@ mod report;
 mod spec;
 mod timings;
 
-pub use assignment::{Assignment, GatewayAddress, NodeAddress, Placement};
+pub use assignment::{Assignment, GatewayAddress, Intent, NodeAddress, Placement};
 pub use names::{BadName, GatewayId, Label, NodeId, ServiceId, ServiceName, Term};
-pub use report::{Counters, Exit, Logs, MemberReport, ProgramState, ReplicaRole, Report, Surviving, Usage};
-pub use spec::{CopiedContent, CopiedFile, Durability, ProgramSpec, RestartPolicy, ServiceSpec, User};
+pub use report::{
+    Counters, Details, Exit, Logs, MemberReport, ProgramState, ReplicaRole, Report, Surviving, Usage,
+};
+pub use spec::{
+    CopiedContent, CopiedFile, Durability, ImageDefaults, ProgramSpec, RestartPolicy, ServiceSpec, User,
+};
 pub use timings::Timings;

@@ -21,6 +21,9 @@ pub struct Report {
     pub members: Vec<MemberReport>,
     /// From committed state.
     pub program: ProgramState,
+    /// That of the latest intent that has been carried out, also from committed state.
+    #[serde(default)]
+    pub revision: u64,
     /// Why no output can be released, when this replica knows that none can.
     pub holding: Option<String>,
     /// Why its disk takes no writes. The replica keeps what it has in memory, and can't vote meanwhile.
@@ -85,6 +88,18 @@ pub struct Logs {
     pub bytes: Vec<u8>,
     /// The offset to ask for next.
     pub next: u64,
+    /// When the bytes from each of these offsets on were written, in milliseconds since 1970.
+    #[serde(default)]
+    pub times: Vec<(u64, u64)>,
+}
+
+/// What one replica knows of the program, beyond its report.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Details {
+    /// When it was last started, in seconds since 1970.
+    pub started: Option<u64>,
+    /// The TCP ports at which clients can reach it.
+    pub ports: Vec<u16>,
 }
 
 /// What one copy of a service holds, for choosing the best: the greatest `(term, index)`.

@@ -1,4 +1,4 @@
-//! What a service runs, and how it is protected. A spec is fixed for the service's life.
+//! What a service runs, and how it is protected.
 
 use std::fmt;
 use std::str::FromStr;
@@ -18,6 +18,15 @@ pub struct ServiceSpec {
     pub millicores: Option<u32>,
 }
 
+impl ServiceSpec {
+    /// Whether a running program can go from one to the other with no restart. Anything else is a limit.
+    pub fn same_program(&self, other: &Self) -> bool {
+        let (one, other) = (&self.program, &other.program);
+        (&one.command, &one.env, &one.workdir, one.user, one.listing)
+            == (&other.command, &other.env, &other.workdir, other.user, other.listing)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ProgramSpec {
     pub command: Vec<String>,
@@ -31,11 +40,25 @@ pub struct ProgramSpec {
     pub listing: Option<ContentHash>,
     /// Whether `copies` is the whole file system (an image), and the machine's folders are out of sight.
     pub whole_base: bool,
+    /// What the image itself asks for. It is in the other fields too, unless the operator said otherwise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub image: Option<ImageDefaults>,
     /// The limit on pages touched, in bytes.
     pub memory: u64,
     /// The only processor features that the program may see, so that it can move between unlike
     /// machines. Without a list, it sees all of the machine that launches it.
     pub cpu_features: Option<Vec<String>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ImageDefaults {
+    /// The digest of its configuration, which other tools call its id.
+    pub id: String,
+    pub entrypoint: Vec<String>,
+    pub arguments: Vec<String>,
+    pub env: Vec<String>,
+    pub workdir: Option<String>,
+    pub user: User,
 }
 
 /// Who the program is inside its sandbox: root, unless its image says otherwise.
@@ -66,6 +89,8 @@ pub struct CopiedFile {
     /// Nanoseconds since 1970.
     pub modified: i64,
     pub content: CopiedContent,
+    /// Another image takes the place of these, and leaves the operator's own copies.
+    pub is_from_image: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -95,7 +95,7 @@ impl Process {
         self.sharing.start_afresh()?;
         crate::counter::give_up_counter()?;
         let began = Instant::now();
-        let mut program = Program::promote(began, self.setup()?, &self.assignment.spec, *image, start)?;
+        let mut program = Program::promote(began, self.setup_for(&image)?, &self.assignment, *image, start)?;
         if let Some(sandbox) = program.sandbox() {
             sandbox.prepare_large_files(self.large_files.preparer());
         }

@@ -46,7 +46,8 @@ impl Process {
 
     fn start_archive(&self, FilesRequest { id, path, into, .. }: FilesRequest) -> Result<()> {
         ensure!(self.replica.mark().is_some(), "this replica is being copied to: ask another");
-        let (setup, export, daemon) = (self.setup()?, self.part.image().export(0), self.daemon.clone());
+        let image = self.part.image();
+        let (setup, export, daemon) = (self.setup_for(image)?, image.export(0), self.daemon.clone());
         let work =
             move || daemon.send(&reply(id, archive(&setup, export, &path, into).map(|()| Answer::Done)));
         thread::Builder::new().name("files".into()).spawn(work)?;

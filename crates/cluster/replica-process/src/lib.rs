@@ -20,6 +20,7 @@ mod files;
 mod gateways;
 mod large_files;
 mod links;
+mod operator;
 mod orders;
 mod peers;
 mod ports;
@@ -51,7 +52,7 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
 use model::{Assignment, Counters};
 use replica::{Input, Limits, Position, Replica, ReplicaId};
-use sandbox::{Attention, Setup};
+use sandbox::Attention;
 use state::Moment;
 use wire::{Credentials, NodeId, ServiceId, Term};
 
@@ -102,6 +103,9 @@ struct Process {
     name: NodeId,
     assignment: Assignment,
     clock: Clock,
+    assignment_file: std::path::PathBuf,
+    /// Whether the assignment's spec names files that have yet to come.
+    lacks_files: bool,
     poll: Poll,
     daemon: Arc<Channel>,
     orders_waiting: bool,
@@ -228,6 +232,8 @@ impl Process {
             counters: Counters::default(),
             trace,
             assignment,
+            assignment_file: folder.assignment(service),
+            lacks_files: false,
             poll,
         })
     }
@@ -241,6 +247,7 @@ impl Process {
         self.act()?;
         // What a commit has just released need not wait for the next cut.
         self.gateways.flush();
+        self.serve_operators(now)?;
         self.cut_if_due()?;
         self.take_input()?;
         self.advance_import()?;
@@ -382,11 +389,5 @@ impl Process {
     /// Leases are measured from when a message is handled, so the clock is read after it has arrived.
     fn tell(&mut self, input: Input) {
         self.replica.handle(self.clock.now(), input);
-    }
-
-    fn setup(&self) -> Result<Setup> {
-        let Assignment { name, address, spec, .. } = &self.assignment;
-        let (program, blobs) = (image::listing::unstow(&spec.program, &self.blobs)?, self.blobs.clone());
-        Ok(Setup { program, blobs, hostname: name.to_string(), address: *address, mtu: wire::traffic::MTU })
     }
 }

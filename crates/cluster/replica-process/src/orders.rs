@@ -33,6 +33,7 @@ impl Process {
                 }
             }
             Order::Place(placement) => self.place(now, placement)?,
+            Order::Reload => self.reload_assignment()?,
             Order::Gateways(gateways) => {
                 self.gateways.set(now, &gateways);
                 self.tell(Input::Gateways(gateways.iter().map(|it| it.gateway).collect()));
@@ -116,6 +117,11 @@ impl Process {
                 self.request_files(id, path, file.context("nowhere to write")?.into());
                 return Ok(None);
             }
+            Question::Operate(operation_id, operation) => {
+                self.operate(id, operation_id, operation)?;
+                return Ok(None);
+            }
+            Question::Details => Answer::Details(self.details()?),
             Question::Surviving => {
                 let last = self.replica.last();
                 Answer::Surviving((last.index > 0).then_some(Surviving {

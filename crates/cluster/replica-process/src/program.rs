@@ -1,5 +1,8 @@
 //! The program, on a primary: runs it, cuts its epochs, and restarts it if its policy says so.
 
+mod operator;
+mod updates;
+
 use std::collections::VecDeque;
 use std::os::fd::BorrowedFd;
 use std::time::{Duration, Instant};
@@ -33,6 +36,7 @@ enum Run {
 pub(super) struct Visible {
     pub state: ProgramState,
     pub log_end: u64,
+    pub revision: u64,
 }
 
 struct Uncommitted {
@@ -49,7 +53,12 @@ struct Ledger {
     /// Whether the open epoch must be cut for the ledger's sake.
     changed: bool,
     log: LogTail,
-    policy: RestartPolicy,
+    record: records::Record,
+    spec: ServiceSpec,
+    spec_changed: bool,
+    update: Option<updates::Update>,
+    stopping: Option<updates::Stopping>,
+    requests: operator::Requests,
     started_at: Instant,
     restart_at: Option<Instant>,
     restart_delay: Duration,
@@ -74,18 +83,26 @@ impl Program {
     pub fn promote(
         now: Instant,
         setup: Setup,
-        spec: &ServiceSpec,
+        assignment: &model::Assignment,
         mut image: Image,
         start: Start,
     ) -> Result<Self> {
         image.set_encoding(Encoding::PackedDeltas);
         let (state, log) = (records::program_state(&image), LogTail::load(&image));
-        let committed = Visible { state: state.clone(), log_end: log.end() };
+        let (record, saved_spec) = (records::record(&image), records::spec(&image));
+        let revision = record.revision_for(assignment.service);
+        let committed = Visible { state: state.clone(), log_end: log.end(), revision };
+        let spec = saved_spec.as_ref().unwrap_or(&assignment.spec);
         let mut ledger = Ledger {
             state,
             changed: false,
             log,
-            policy: spec.restart,
+            record,
+            spec: spec.clone(),
+            spec_changed: saved_spec.is_none(),
+            update: None,
+            stopping: None,
+            requests: Default::default(),
             started_at: now,
             restart_at: None,
             restart_delay: FIRST_RESTART_DELAY,
@@ -98,12 +115,13 @@ impl Program {
             }
             Run::Sandbox(Box::new(sandbox))
         } else if ledger.state == ProgramState::Starting {
+            ledger.record.run = assignment.intent.run;
             launch(setup, image, &mut ledger)?
         } else {
             Run::Stillborn(Box::new(image))
         };
         let clock = Clock { zero: now };
-        Ok(Self {
+        let mut program = Self {
             run,
             ledger,
             clock,
@@ -114,7 +132,9 @@ impl Program {
             uncommitted: VecDeque::new(),
             is_warming_up: committed.state == ProgramState::Starting,
             committed,
-        })
+        };
+        program.adopt(assignment);
+        Ok(program)
     }
 
     /// Ends the program, and returns the image as of the last committed epoch.
@@ -167,6 +187,7 @@ impl Program {
     ) -> Result<Option<Attention>> {
         self.stopped_at.take().into_iter().for_each(|at| counters.pause.add(at.elapsed()));
         self.has_input = false;
+        let deadline = deadline.into_iter().chain(self.update_deadline()).min();
         let Run::Sandbox(sandbox) = &mut self.run else { return Ok(None) };
         if self.ledger.restart_at.take_if(|at| *at <= Instant::now()).is_some() {
             match sandbox.restart() {
@@ -267,6 +288,7 @@ impl Program {
                 sandbox.image_mut().scrub(slice);
                 let cut = sandbox.cut_with(index, |image, cut| {
                     cut.console.iter().for_each(|(_, text)| ledger.log.append(image, text));
+                    ledger.note_events(image, index, &cut.events);
                     cut.exit.into_iter().for_each(|status| ledger.exited(image, status));
                     ledger.save(image);
                 })?;
@@ -283,7 +305,11 @@ impl Program {
             }
         };
         self.stopped_at = Some(began);
-        let visible = Visible { state: ledger.state.clone(), log_end: ledger.log.end() };
+        let visible = Visible {
+            state: ledger.state.clone(),
+            log_end: ledger.log.end(),
+            revision: ledger.record.revision,
+        };
         let held_since = (!epoch.output.is_empty()).then_some(began);
         let cut = budget::Cut {
             index,
@@ -326,6 +352,7 @@ fn launch(setup: Setup, mut image: Image, ledger: &mut Ledger) -> Result<Run> {
     match Sandbox::start(setup, image) {
         Ok(sandbox) => {
             ledger.set(ProgramState::Running { restarts: 0 });
+            ledger.note_start();
             Ok(Run::Sandbox(Box::new(sandbox)))
         }
         Err(NotStarted { error: sandbox::Error::Launch(cause), mut image }) => {
@@ -345,6 +372,8 @@ impl Ledger {
     fn save(&mut self, image: &mut Image) {
         if std::mem::take(&mut self.changed) {
             records::set_program_state(image, &self.state);
+            records::set_record(image, &self.record);
+            self.save_spec(image);
         }
     }
 
@@ -370,9 +399,13 @@ impl Ledger {
             ExitStatus::OutOfMemory => "was killed for passing its memory limit (raise --memory)".to_owned(),
         };
         let exit = Exit { status: status.code().into(), reason };
-        if self.policy == RestartPolicy::Never
-            || (self.policy == RestartPolicy::OnFailure && exit.status == 0)
-        {
+        if let Some(stopping) = &mut self.stopping {
+            let remark = format!("the program was asked to stop, and {}", exit.reason);
+            stopping.ended = Some(exit);
+            return self.remark(image, &remark);
+        }
+        let policy = self.spec.restart;
+        if policy == RestartPolicy::Never || (policy == RestartPolicy::OnFailure && exit.status == 0) {
             self.remark(image, &format!("the program {}", exit.reason));
             return self.set(ProgramState::Exited(exit));
         }
@@ -387,7 +420,7 @@ impl Ledger {
     fn restarted(&mut self) {
         let before = if let ProgramState::Running { restarts } = self.state { restarts } else { 0 };
         self.set(ProgramState::Running { restarts: before + 1 });
-        self.started_at = Instant::now();
+        self.note_start();
     }
 }
 
@@ -409,7 +442,10 @@ mod tests {
         let (program, blobs) = (spec.program.clone(), BlobStore::open(here.path())?);
         let setup =
             Setup { program, blobs, hostname: "test".into(), address: Ipv4Addr::new(10, 0, 0, 1), mtu: 1500 };
-        Program::promote(Instant::now(), setup, &spec, Image::new()?, Start::Fresh)
+        let (service, name, address) = (Default::default(), "test".parse()?, setup.address);
+        let (placement, intent) = Default::default();
+        let assignment = model::Assignment { service, name, address, spec, placement, intent };
+        Program::promote(Instant::now(), setup, &assignment, Image::new()?, Start::Fresh)
     }
 
     #[test]

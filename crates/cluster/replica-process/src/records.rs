@@ -1,7 +1,9 @@
-//! The node's own part of a service's replicated state: the program's log, and how it is doing.
+//! The node's own part of a service's replicated state: the program's spec and log, and how it is doing.
 
 use hosting::channel::LOG_BYTES;
 use model::{Logs, ProgramState};
+use model::{ServiceId, ServiceSpec};
+use serde::{Deserialize, Serialize};
 use state::{Kind, RecordKey, RecordSink, RecordSource};
 
 /// A log record holds the bytes from a multiple of this on. Only the last record ever grows.
@@ -10,6 +12,48 @@ const CHUNKS_KEPT: u64 = LOG_BYTES as u64 / CHUNK + 1;
 
 const PROGRAM: RecordKey = RecordKey { kind: Kind(160), id: 0, part: 0 };
 const LOG: Kind = Kind(161);
+const SPEC: RecordKey = RecordKey { kind: Kind(162), id: 0, part: 0 };
+const RECORD: RecordKey = RecordKey { kind: Kind(163), id: 0, part: 0 };
+/// For each record of the log: some offsets in it, and when what follows them was written.
+const TIMES: Kind = Kind(164);
+const MAX_TIMES_IN_A_CHUNK: usize = 128;
+const TIME_GRAIN_MS: u64 = 10;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Record {
+    /// Another than the replica's own in an image that has just been imported.
+    pub service: Option<ServiceId>,
+    /// Of the latest intent that has been carried out.
+    pub revision: u64,
+    pub run: u64,
+    /// In seconds since 1970.
+    pub started: u64,
+    pub ports: Vec<u16>,
+}
+
+impl Record {
+    pub fn revision_for(&self, service: ServiceId) -> u64 {
+        if self.service == Some(service) { self.revision } else { 0 }
+    }
+}
+
+pub(super) fn record(records: &dyn RecordSource) -> Record {
+    let saved = records.records(RECORD.kind).next();
+    saved.and_then(|(_, bytes)| postcard::from_bytes(bytes).ok()).unwrap_or_default()
+}
+
+pub(super) fn set_record(records: &mut dyn RecordSink, record: &Record) {
+    records.put(RECORD, &postcard::to_stdvec(record).expect("plain data serializes"));
+}
+
+/// What the program runs. It is JSON, as everywhere else, so that a spec can gain fields.
+pub(super) fn spec(records: &dyn RecordSource) -> Option<ServiceSpec> {
+    serde_json::from_slice(records.records(SPEC.kind).next()?.1).ok()
+}
+
+pub(super) fn set_spec(records: &mut dyn RecordSink, spec: &ServiceSpec) {
+    records.put(SPEC, &serde_json::to_vec(spec).expect("plain data serializes"));
+}
 
 pub(super) fn program_state(records: &dyn RecordSource) -> ProgramState {
     let saved = records.records(PROGRAM.kind).next();
@@ -24,13 +68,16 @@ pub(super) fn set_program_state(records: &mut dyn RecordSink, state: &ProgramSta
 pub(super) struct LogTail {
     chunk: u64,
     bytes: Vec<u8>,
+    times: Vec<(u64, u64)>,
 }
 
 impl LogTail {
     pub fn load(records: &dyn RecordSource) -> Self {
         let (chunk, bytes) =
             records.records(LOG).last().map(|(key, bytes)| (key.id, bytes.to_vec())).unwrap_or_default();
-        Self { chunk, bytes }
+        let times = records.records(TIMES).last().filter(|(key, _)| key.id == chunk);
+        let times = times.and_then(|(_, bytes)| postcard::from_bytes(bytes).ok()).unwrap_or_default();
+        Self { chunk, bytes, times }
     }
 
     /// The offset of the next byte.
@@ -39,18 +86,30 @@ impl LogTail {
     }
 
     pub fn append(&mut self, records: &mut dyn RecordSink, mut text: &[u8]) {
-        let key = |id| RecordKey { kind: LOG, id, part: 0 };
+        let key = |kind, id| RecordKey { kind, id, part: 0 };
+        let now = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         while !text.is_empty() {
             if self.bytes.len() >= CHUNK as usize {
                 self.chunk += 1;
                 self.bytes.clear();
+                self.times.clear();
                 if let Some(oldest) = self.chunk.checked_sub(CHUNKS_KEPT) {
-                    records.delete(key(oldest));
+                    records.delete(key(LOG, oldest));
+                    records.delete(key(TIMES, oldest));
                 }
+            }
+            if self.times.len() < MAX_TIMES_IN_A_CHUNK
+                && self.times.last().is_none_or(|(_, last)| now.abs_diff(*last) >= TIME_GRAIN_MS)
+            {
+                self.times.push((self.end(), now));
+                records.put(
+                    key(TIMES, self.chunk),
+                    &postcard::to_stdvec(&self.times).expect("it is plain data"),
+                );
             }
             let (piece, rest) = text.split_at(text.len().min(CHUNK as usize - self.bytes.len()));
             self.bytes.extend_from_slice(piece);
-            records.put(key(self.chunk), &self.bytes);
+            records.put(key(LOG, self.chunk), &self.bytes);
             text = rest;
         }
     }
@@ -58,7 +117,7 @@ impl LogTail {
 
 /// At most `limit` bytes of the log that lie in `from..end`, starting later if `from` is no longer kept.
 pub(super) fn read_log(records: &dyn RecordSource, from: u64, end: u64, limit: usize) -> Logs {
-    let mut logs = Logs { bytes: Vec::new(), next: from };
+    let mut logs = Logs { next: from, ..Logs::default() };
     for (key, bytes) in records.records(LOG) {
         let start = key.id * CHUNK;
         let first = from.max(start);
@@ -68,6 +127,10 @@ pub(super) fn read_log(records: &dyn RecordSource, from: u64, end: u64, limit: u
             logs.bytes.extend_from_slice(&bytes[(first - start) as usize..(last - start) as usize]);
             logs.next = last;
         }
+    }
+    let chunks = (logs.next - logs.bytes.len() as u64) / CHUNK..logs.next.div_ceil(CHUNK);
+    for (_, bytes) in records.records(TIMES).filter(|(key, _)| chunks.contains(&key.id)) {
+        logs.times.extend(postcard::from_bytes::<Vec<(u64, u64)>>(bytes).unwrap_or_default());
     }
     logs
 }
@@ -96,7 +159,8 @@ mod tests {
     fn nothing_past_the_committed_end_is_read() {
         let mut records = MemoryRecords::default();
         LogTail::load(&records).append(&mut records, b"committed, not yet");
-        assert_eq!(read_log(&records, 3, 9, 100), Logs { bytes: b"mitted".to_vec(), next: 9 });
-        assert_eq!(read_log(&records, 3, 9, 2), Logs { bytes: b"mi".to_vec(), next: 5 });
+        let read = |limit| read_log(&records, 3, 9, limit);
+        assert_eq!((read(100).bytes, read(100).next), (b"mitted".to_vec(), 9));
+        assert_eq!((read(2).bytes, read(2).next), (b"mi".to_vec(), 5));
     }
 }

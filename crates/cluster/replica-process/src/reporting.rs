@@ -78,6 +78,10 @@ impl Process {
                 Part::Primary(program, _) => program.committed.state.clone(),
                 backup => records::program_state(backup.image()),
             },
+            revision: match &self.part {
+                Part::Primary(program, _) => program.committed.revision,
+                backup => records::record(backup.image()).revision_for(self.assignment.service),
+            },
             unsupported_calls: match &self.part {
                 Part::Primary(program, _) => program.unsupported_calls(),
                 _ => Vec::new(),

@@ -173,3 +173,11 @@ pub enum Content {
     File { hash: ContentHash, size: u64 },
     Symlink { target: String },
 }
+
+/// The blobs that some changes bring.
+pub fn blobs_of(changes: &[Change]) -> impl Iterator<Item = ContentHash> + '_ {
+    changes.iter().filter_map(|change| match change.file.as_ref()?.content {
+        Content::File { hash, .. } => Some(hash),
+        Content::Directory | Content::Symlink { .. } => None,
+    })
+}

@@ -19,19 +19,20 @@ pub fn archive_files(setup: &Setup, image: &Image, path: &str, into: &mut dyn Wr
     let mut kernel =
         Format::of(image).and_then(|format| format.read(image, Kernel::restore)).map_err(io::Error::other)?;
     let mut base = BaseFiles::new(&setup.program, setup.blobs.clone());
+    let wants_contents = path.ends_with("/.");
     let path = Path::new(setup.program.workdir.as_deref().unwrap_or("/")).join(path);
     let files = kernel.export_files(&mut base, path.as_os_str().as_bytes());
     let files = files.map_err(|errno| io::Error::other(format!("{}: {errno}", path.display())))?;
-    let top = Path::new(path.file_name().unwrap_or(".".as_ref()));
+    let top = Path::new(path.file_name().filter(|_| !wants_contents).unwrap_or(".".as_ref()));
 
     let mut archive = tar::Builder::new(into);
-    for ExportedFile { path, permissions, modified, kind } in files {
+    for ExportedFile { path, permissions, uid, gid, modified, kind } in files {
         let name = if path.is_empty() { top.to_owned() } else { top.join(OsStr::from_bytes(&path)) };
         let mut header = Header::new_gnu();
         header.set_mode(permissions);
         header.set_mtime(modified.try_into().unwrap_or(0));
-        header.set_uid(0);
-        header.set_gid(0);
+        header.set_uid(uid.into());
+        header.set_gid(gid.into());
         header.set_size(0);
         match kind {
             ExportedKind::Directory => {

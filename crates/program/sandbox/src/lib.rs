@@ -36,7 +36,7 @@ pub use crate::archive::archive_files;
 pub use crate::cut::Cut;
 pub use crate::error::{Error, NotStarted};
 use crate::host::Host;
-pub use crate::life::Setup;
+pub use crate::life::{Setup, environment};
 use crate::run::Announced;
 pub use crate::run::Attention;
 

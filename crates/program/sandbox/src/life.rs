@@ -27,14 +27,19 @@ pub struct Setup {
     pub mtu: u16,
 }
 
+/// What a program starts with, each as `KEY=VALUE`.
+pub fn environment(program: &ProgramSpec) -> impl Iterator<Item = &str> {
+    let default_path = (!program.env.iter().any(|pair| pair.starts_with("PATH="))).then_some(DEFAULT_PATH);
+    default_path.into_iter().chain(program.env.iter().map(String::as_str))
+}
+
 impl Setup {
     fn launch(&self) -> Launch {
-        let ProgramSpec { command, env, workdir, user, .. } = &self.program;
+        let ProgramSpec { command, workdir, user, .. } = &self.program;
         let bytes = |text: &str| text.as_bytes().to_vec();
-        let default_path = (!env.iter().any(|pair| pair.starts_with("PATH="))).then_some(DEFAULT_PATH);
         Launch {
             command: command.iter().map(|word| bytes(word)).collect(),
-            environment: default_path.into_iter().chain(env.iter().map(String::as_str)).map(bytes).collect(),
+            environment: environment(&self.program).map(bytes).collect(),
             workdir: bytes(workdir.as_deref().unwrap_or("/")),
             hostname: self.hostname.clone(),
             address: self.address,

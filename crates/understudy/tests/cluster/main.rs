@@ -14,6 +14,7 @@ mod fleet;
 mod gateways;
 mod harness;
 mod lagging;
+mod life;
 mod limits;
 mod local_cluster;
 mod moves;

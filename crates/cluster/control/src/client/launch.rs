@@ -4,15 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
-use axum::body::Body;
+use anyhow::{Result, anyhow};
 use axum::http::Method;
 use futures::{StreamExt, stream};
 use image::BlobStore;
 use model::{Exit, ProgramState};
-use state::ContentHash;
 use tokio::time::{Instant, sleep};
-use tokio_util::io::ReaderStream;
 use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
 
 use super::{CALL_TIMEOUT, Cluster, POLL, within};
@@ -27,18 +24,17 @@ const NODES_AT_ONCE: usize = 16;
 /// A node that has just died is still given services, until its lease runs out.
 const ATTEMPTS: usize = 6;
 /// How long a program must have run before it counts as started. One with a bad flag is gone by then.
-const PROBATION: Duration = Duration::from_millis(500);
+pub(super) const PROBATION: Duration = Duration::from_millis(500);
 /// Or this long, if it has not waited for anything yet: a server listens before it first waits.
-const LONGEST_WARM_UP: Duration = Duration::from_secs(3);
+pub(super) const LONGEST_WARM_UP: Duration = Duration::from_secs(3);
 /// How long to wait while no service gets any further.
 const STUCK_AFTER: Duration = Duration::from_secs(120);
-/// The slowest upload that is taken for progress, in bytes a second.
-const SLOWEST_UPLOAD: u64 = 1 << 20;
 
 pub struct Launch<'a> {
     pub name: ServiceName,
     pub spec: &'a ServiceSpec,
     pub reserve: u64,
+    pub address: Option<std::net::Ipv4Addr>,
 }
 
 /// What became of one service. One that failed has been removed again.
@@ -54,7 +50,7 @@ impl Cluster {
         mut done: impl FnMut(Launched),
     ) -> Result<()> {
         let mut admission = Admission::default();
-        for Launch { name, spec, reserve } in launches {
+        for Launch { name, spec, reserve, address } in launches {
             let digest = SpecDigest::of(spec);
             admission.specs.entry(digest.clone()).or_insert_with(|| (*spec).clone());
             admission.services.push(Wanted {
@@ -62,6 +58,7 @@ impl Cluster {
                 name: *name,
                 spec: digest,
                 reserve: *reserve,
+                address: *address,
             });
         }
         let mut founded = Vec::new();
@@ -105,7 +102,7 @@ impl Cluster {
         let supply = async |(node, services): (&NodeId, &Vec<Service>)| {
             let mut agent = self.agent(fleet, *node).await?;
             for digest in BTreeSet::from_iter(services.iter().map(|service| &service.spec)) {
-                upload_missing(&mut agent, &specs[digest], blobs).await?;
+                upload_files(&mut agent, &specs[digest], blobs).await?;
             }
             Ok::<_, Failure>(())
         };
@@ -201,26 +198,12 @@ async fn found(
     spec: &ServiceSpec,
     blobs: &BlobStore,
 ) -> Result<(), Failure> {
-    upload_missing(agent, spec, blobs).await?;
+    upload_files(agent, spec, blobs).await?;
     let founding = Founding { service: service.clone(), spec: spec.clone() };
     within(CALL_TIMEOUT, agent.call(Method::POST, "/v1/replicas", &founding)).await
 }
 
-async fn upload_missing(
-    agent: &mut Connection,
-    spec: &ServiceSpec,
-    blobs: &BlobStore,
-) -> Result<(), Failure> {
+async fn upload_files(agent: &mut Connection, spec: &ServiceSpec, blobs: &BlobStore) -> Result<(), Failure> {
     let program = image::listing::unstow(&spec.program, blobs).map_err(Failure::refused)?;
-    let needed: BTreeSet<_> = program.blobs().collect();
-    let missing: Vec<ContentHash> =
-        within(CALL_TIMEOUT, agent.call(Method::POST, "/v1/blobs/missing", &needed)).await?;
-    for blob in missing {
-        let file = blobs.open_blob(blob).context("can't read a copied file").map_err(Failure::refused)?;
-        let limit =
-            CALL_TIMEOUT + Duration::from_secs(file.metadata().map_or(0, |it| it.len()) / SLOWEST_UPLOAD);
-        let body = Body::from_stream(ReaderStream::with_capacity(tokio::fs::File::from_std(file), 1 << 18));
-        within(limit, agent.upload::<ContentHash>("/v1/blobs", body)).await?;
-    }
-    Ok(())
+    super::blobs::upload_missing(agent, &program.blobs().collect(), blobs).await.map(drop)
 }

@@ -3,9 +3,12 @@
 //! Decisions go to a control daemon. Files, logs and questions about the present go straight to the
 //! nodes, and so work without the control plane.
 
+mod blobs;
 mod launch;
 mod page;
+mod primary;
 mod replicas;
+mod revisions;
 mod survey;
 
 use std::time::Duration;
@@ -14,6 +17,7 @@ use anyhow::{Context, Result, anyhow};
 use axum::http::Method;
 use futures::future::select_ok;
 pub use launch::{Launch, Launched};
+pub use primary::Primary;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use survey::Survey;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use axum::http::Method;
 use futures::TryStreamExt;
-use model::{Logs, Surviving};
+use model::{Details, Logs, ServiceSpec, Surviving};
 use wire::NodeId;
 
 use super::{CALL_TIMEOUT, Cluster, within};
@@ -24,6 +24,14 @@ impl Cluster {
             let mut agent = self.agent(fleet, node).await?;
             let path = format!("/v1/replicas/{}/logs/{from}", service.id);
             within(LOGS_TIMEOUT, agent.get(&path)).await
+        };
+        from_best_replica(fleet, service, read).await
+    }
+
+    pub async fn details(&self, fleet: &Fleet, service: &Service) -> Result<(ServiceSpec, Details)> {
+        let read = async |node| {
+            let mut agent = self.agent(fleet, node).await?;
+            within(LOGS_TIMEOUT, agent.get(&format!("/v1/replicas/{}/details", service.id))).await
         };
         from_best_replica(fleet, service, read).await
     }
@@ -71,7 +79,7 @@ impl Cluster {
 }
 
 /// Tries the primary, then the current backups, then any other replica that is alive.
-async fn from_best_replica<T>(
+pub(super) async fn from_best_replica<T>(
     fleet: &Fleet,
     service: &Service,
     ask: impl AsyncFn(NodeId) -> Result<T, Failure>,

@@ -17,7 +17,8 @@ use wire::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec};
 
 use super::changes::Changes;
 use super::view::{Mirror, View};
-use crate::fleet::{Fleet, Scope, Service, SpecDigest};
+use crate::events::Time;
+use crate::fleet::{Fleet, History, Scope, Service, SpecDigest};
 use crate::home::second_port;
 use crate::https::{self, Failure};
 use crate::placement::Planner;
@@ -39,6 +40,9 @@ pub struct Wanted {
     pub name: ServiceName,
     pub spec: SpecDigest,
     pub reserve: u64,
+    /// Without one, it gets the next that is free.
+    #[serde(default)]
+    pub address: Option<Ipv4Addr>,
 }
 
 #[derive(Clone)]
@@ -62,7 +66,8 @@ pub fn routes(api: Api) -> Router {
         .route("/v1/rejected", get(async || Json(https::rejected())))
         .route("/v1/fleet", get(fleet).post(fleet))
         .route("/v1/services", post(admit))
-        .route("/v1/services/{id}", delete(remove))
+        .route("/v1/services/{id}", delete(remove).patch(super::revisions::revise))
+        .route("/v1/specs", post(super::revisions::spec))
         .route("/v1/drains", post(drain).delete(undrain))
         .route("/v1/nodes", delete(forget_node))
         .route("/v1/gateways", delete(forget_gateway))
@@ -93,9 +98,12 @@ fn place(
 ) -> Result<Vec<Service>, Failure> {
     let mut planner = Planner::new(fleet);
     let mut names: BTreeSet<_> = fleet.services.values().map(|service| service.name).collect();
-    let mut specs: BTreeSet<_> = fleet.services.values().map(|service| &service.spec).collect();
-    let mut addresses = free_addresses(fleet, network, changes.plan.last_address);
-    let mut admit_one = |Wanted { id, name, spec, reserve }: &'_ Wanted| {
+    let mut specs: BTreeSet<_> = fleet.services.values().flat_map(Service::specs).collect();
+    let mut taken: BTreeMap<_, _> = fleet.services.values().map(|it| (it.address, it.name)).collect();
+    let chosen: BTreeSet<_> = admission.services.iter().filter_map(|wanted| wanted.address).collect();
+    let mut addresses =
+        free_addresses(fleet, network, changes.plan.last_address).filter(|it| !chosen.contains(it));
+    let mut admit_one = |Wanted { id, name, spec, reserve, address: choice }: &'_ Wanted| {
         if let Some(earlier) = fleet.services.get(id) {
             return Ok(earlier.clone());
         }
@@ -109,18 +117,40 @@ fn place(
         let placement = planner
             .admit(*id, *reserve, &cpu)
             .map_err(|why| Failure::Refused(format!("{name} doesn't fit: {why}")))?;
-        let address = addresses.next().ok_or_else(|| {
+        let address = choice.or_else(|| addresses.next()).ok_or_else(|| {
             Failure::Refused(format!(
                 "every address in {network} is taken: remove a service, or widen service_network"
             ))
         })?;
+        let refuse = |why: String| Err(Failure::Refused(format!("{name} can't have {address}: {why}")));
+        if let Some(holder) = taken.insert(address, *name) {
+            return refuse(format!("{holder} has it. Choose another address, or remove {holder}"));
+        } else if !network.contains(&address)
+            || network.prefix_len() < 31 && [network.network(), network.broadcast()].contains(&address)
+        {
+            return refuse(format!(
+                "choose one of the hosts of {network}, which clients route to the gateways"
+            ));
+        }
         if specs.insert(digest) {
             changes.put_spec(digest, contents).map_err(Failure::refused)?;
         }
         let (id, name, spec, reserve) = (*id, *name, spec.clone(), *reserve);
-        let service =
-            Service { id, name, address, spec, reserve, cpu, started: false, no_room: None, placement };
-        changes.plan.last_address = Some(address);
+        let (intent, history) = (Default::default(), History { created: Time::now(), ..History::default() });
+        let service = Service {
+            id,
+            name,
+            address,
+            spec,
+            reserve,
+            cpu,
+            started: false,
+            no_room: None,
+            placement,
+            intent,
+            history,
+        };
+        changes.plan.last_address = if choice.is_some() { changes.plan.last_address } else { Some(address) };
         changes.put_service(fleet, &service);
         Ok(service)
     };

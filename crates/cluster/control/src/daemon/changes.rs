@@ -44,10 +44,16 @@ impl Changes {
             store::put(&keys::REMOVED.key(service.id), &service.name),
         ];
         writes.extend(service.holders().map(|node| store::delete(&keys::assignment(node, service.id))));
-        if fleet.services.values().all(|other| other.id == service.id || other.spec != service.spec) {
-            writes.push(store::delete(&keys::spec(&service.spec)));
-        }
         self.step(writes);
+        service.specs().for_each(|spec| self.release_spec(fleet, service, spec));
+    }
+
+    /// Deletes a spec that `service` has given up, unless another has it.
+    pub fn release_spec(&mut self, fleet: &Fleet, service: &Service, spec: &SpecDigest) {
+        let others = fleet.services.values().filter(|other| other.id != service.id);
+        if others.flat_map(Service::specs).all(|other| other != spec) {
+            self.step(vec![store::delete(&keys::spec(spec))]);
+        }
     }
 
     pub fn set_draining(&mut self, node: NodeId, draining: bool) {

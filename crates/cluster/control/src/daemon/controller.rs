@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use tokio::time::{sleep, timeout};
 
+use super::revisions;
 use super::view::{Mirror, View};
 use crate::placement::{Patience, Timers, reconcile};
 use crate::store::{self, keys};
@@ -33,6 +34,14 @@ pub async fn stand(view: &View, name: &str, patience: Patience) -> Result<Infall
         while is_elected(&mirror.borrow_and_update()) {
             let decided = view.change(Some(session.holds(keys::CONTROLLER)), |mirror, changes| {
                 timers.observe(&mirror.fleet, Instant::now());
+                // One at a time: a spec is deleted by whichever of its services goes last.
+                let mut all = mirror.fleet.services.values();
+                if let Some(service) =
+                    all.find(|it| is_elected(mirror) && revisions::may_go(&mirror.fleet, it))
+                {
+                    changes.remove_service(&mirror.fleet, service);
+                    return Ok(Vec::new());
+                }
                 let services =
                     if is_elected(mirror) { reconcile(&mirror.fleet, &timers) } else { Vec::new() };
                 services.iter().for_each(|service| changes.put_service(&mirror.fleet, service));

@@ -10,6 +10,7 @@ mod controller;
 mod history;
 mod holders;
 mod observation;
+mod revisions;
 mod view;
 
 use std::cell::Cell;
@@ -19,6 +20,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::Result;
 pub use api::{Admission, Wanted};
+pub use revisions::{Change, Revision, may_go};
 use wire::Credentials;
 
 use crate::home::ClusterConfig;

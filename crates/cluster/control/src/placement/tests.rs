@@ -73,6 +73,8 @@ impl World {
                     cpu,
                     started: false,
                     no_room: None,
+                    intent: Default::default(),
+                    history: Default::default(),
                     placement,
                 },
             );

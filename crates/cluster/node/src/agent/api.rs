@@ -9,7 +9,8 @@ use control::agent::{Founding, Holdings};
 use control::https::{self, Failure, Routes};
 use control::metrics::{self, Scrape};
 use futures::TryStreamExt;
-use model::{Logs, Surviving, Usage};
+use model::{Details, Logs, ServiceSpec, Surviving, Usage};
+use operations::{Operation, OperationId, Outcome};
 use state::ContentHash;
 use tokio_util::io::{ReaderStream, StreamReader, SyncIoBridge};
 use wire::ServiceId;
@@ -27,9 +28,13 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/holdings", get(holdings))
         .route("/v1/blobs", post(upload))
         .route("/v1/blobs/missing", post(missing))
+        .route("/v1/blobs/contents", post(download))
         .route("/v1/replicas", post(found))
         .route("/v1/replicas/{id}/logs/{from}", get(logs))
         .route("/v1/replicas/{id}/files", post(files))
+        .route("/v1/replicas/{id}/operations", post(operate))
+        .route("/v1/replicas/{id}/details", get(details))
+        .route("/v1/replicas/{id}/blobs", post(stock))
         .route("/v1/replicas/{id}/surviving", get(surviving))
         .route("/v1/replicas/{id}/recover", post(recover))
         .with_state(agent);
@@ -101,7 +106,35 @@ async fn files(
 ) -> Result<Body, Failure> {
     let Json(mut archive) = agent.answer(move |node| node.read_files(id.parse()?, &path)).await?;
     std::io::Seek::rewind(&mut archive).map_err(Failure::refused)?;
-    Ok(Body::from_stream(ReaderStream::with_capacity(tokio::fs::File::from_std(archive), 1 << 18)))
+    Ok(streamed(archive))
+}
+
+async fn operate(
+    State(agent): State<Agent>,
+    Path(service): Path<String>,
+    Json((id, operation)): Json<(OperationId, Operation)>,
+) -> Answer<Outcome> {
+    Ok(Json(agent.ask(move |node| node.operate(service.parse()?, id, operation)).await?))
+}
+
+async fn details(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<(ServiceSpec, Details)> {
+    Ok(Json(agent.ask(move |node| node.details(id.parse()?)).await?))
+}
+
+async fn stock(
+    State(agent): State<Agent>,
+    Path(id): Path<String>,
+    Json(blobs): Json<Vec<ContentHash>>,
+) -> Answer<()> {
+    Ok(Json(agent.ask(move |node| node.stock(id.parse()?, &blobs)).await?))
+}
+
+async fn download(State(agent): State<Agent>, Json(blob): Json<ContentHash>) -> Result<Body, Failure> {
+    Ok(streamed(agent.ask(move |node| Ok(node.blobs().open_blob(blob)?)).await?))
+}
+
+fn streamed(file: std::fs::File) -> Body {
+    Body::from_stream(ReaderStream::with_capacity(tokio::fs::File::from_std(file), 1 << 18))
 }
 
 async fn surviving(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<Option<Surviving>> {

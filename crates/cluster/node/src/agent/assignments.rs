@@ -66,16 +66,19 @@ async fn converge(agent: &Agent, session: &Session, assigned: &BTreeMap<ServiceI
 
 async fn host(agent: &Agent, session: &Session, service: &Service, hosted: Option<Assignment>) -> Result<()> {
     let spec = match hosted {
+        Some(hosted) if hosted.intent.revision < service.intent.revision => spec_of(session, service).await?,
         Some(hosted) if hosted.placement.generation >= service.placement.generation => return Ok(()),
         Some(hosted) => hosted.spec,
         // The operator who asked for the service founds it, once its files are here.
         None if service.founder() == Some(agent.name) => return Ok(()),
-        None => {
-            session.spec(&service.spec).await?.with_context(|| format!("{} has no spec", service.name))?
-        }
+        None => spec_of(session, service).await?,
     };
     let assignment = assignment(service, spec);
     agent.ask(|node| node.assign(assignment)).await
+}
+
+async fn spec_of(session: &Session, service: &Service) -> Result<ServiceSpec> {
+    session.spec(&service.spec).await?.with_context(|| format!("{} has no spec", service.name))
 }
 
 /// Deletes a replica if etcd says outright that it is no longer wanted here.
@@ -105,7 +108,8 @@ pub fn assignment(service: &Service, mut spec: ServiceSpec) -> Assignment {
         preferred_primary: *hand_to,
         state_version: *state_version,
     };
-    Assignment { service: service.id, name: service.name, address: service.address, spec, placement }
+    let Service { id, name, address, intent, .. } = *service;
+    Assignment { service: id, name, address, spec, placement, intent }
 }
 
 /// As much of a service's record as a node remembers: enough for `status`, and not for placement.
@@ -129,6 +133,8 @@ pub fn remembered(assignment: Assignment) -> Option<Service> {
         cpu: Default::default(),
         started: generation > 1,
         no_room: None,
+        intent: assignment.intent,
+        history: Default::default(),
         placement,
     })
 }

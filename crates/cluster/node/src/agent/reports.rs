@@ -48,8 +48,9 @@ pub fn gather(node: &crate::Node) -> Reports {
 
 fn drop_small_changes(reports: &mut Reports, published: &Reports) {
     for (service, report) in reports {
-        // Placement leaves more slack than this.
-        let is_close = |earlier: &u64| earlier.abs_diff(report.memory) < (earlier / 8).max(16 << 20);
+        // Placement leaves more slack than this, and a small service is shown within a factor of two.
+        let is_close =
+            |earlier: &u64| earlier.abs_diff(report.memory) < (earlier / 8).max((16 << 20).min(*earlier));
         report.memory = published.get(service).map(|it| it.memory).filter(is_close).unwrap_or(report.memory);
         for percent in report.replica.members.iter_mut().filter_map(|member| member.copied_percent.as_mut()) {
             *percent -= *percent % PROGRESS_STEP_PERCENT;

@@ -17,7 +17,7 @@ use crate::{Assignment, Counters, Placement, Report};
 
 pub(super) struct Hosted {
     pub service: ServiceId,
-    /// As it first came. The latest placement is in the status.
+    /// As it first came. The latest placement, intent and spec are in the status.
     pub original: Assignment,
     /// The heartbeat thread takes this lock, so nothing slow happens under it.
     status: Mutex<Status>,
@@ -27,6 +27,7 @@ pub(super) struct Hosted {
 
 pub(super) struct Status {
     pub placement: Placement,
+    pub wanted: (model::Intent, Arc<model::ServiceSpec>),
     pub process: Option<Process>,
     pub report: Report,
     pub counters: Counters,
@@ -83,6 +84,7 @@ impl Hosted {
     pub fn new(assignment: Assignment) -> Self {
         let status = Status {
             placement: assignment.placement.clone(),
+            wanted: (assignment.intent, Arc::new(assignment.spec.clone())),
             process: None,
             report: Report { service: assignment.service, ..Report::default() },
             counters: Counters::default(),
@@ -108,8 +110,22 @@ impl Hosted {
     }
 
     pub fn assignment(&self) -> Assignment {
-        let placement = self.status().placement.clone();
-        Assignment { placement, ..self.original.clone() }
+        let status = self.status();
+        let (placement, (intent, spec)) = (status.placement.clone(), status.wanted.clone());
+        drop(status);
+        let Assignment { service, name, address, .. } = self.original;
+        Assignment { service, name, address, spec: Arc::unwrap_or_clone(spec), placement, intent }
+    }
+
+    /// Remembers an assignment's intent and spec, unless later ones are known, and passes them on.
+    pub fn revise(&self, folder: &Folder, Assignment { intent, spec, .. }: &Assignment) -> Result<()> {
+        if intent.revision > self.status().wanted.0.revision {
+            let revised = Assignment { intent: *intent, spec: spec.clone(), ..self.assignment() };
+            folder::save(&folder.assignment(self.service), &revised)?;
+            self.status().wanted = (*intent, Arc::new(revised.spec));
+            self.tell(&Order::Reload);
+        }
+        Ok(())
     }
 
     /// Remembers a placement, unless a later one is known, and passes it on.
@@ -118,7 +134,7 @@ impl Hosted {
         if placement.generation < known.generation || placement == known {
             return Ok(());
         }
-        let assignment = Assignment { placement: placement.clone(), ..self.original.clone() };
+        let assignment = Assignment { placement: placement.clone(), ..self.assignment() };
         folder::save(&folder.assignment(self.service), &assignment)?;
         self.status().placement = assignment.placement;
         self.tell(&Order::Place(placement));
@@ -176,7 +192,9 @@ impl Hosted {
             }
             _ => return Err(anyhow!(unavailable())),
         };
-        receiver.recv_timeout(patience).with_context(unavailable)?.map_err(anyhow::Error::msg)
+        let answer = receiver.recv_timeout(patience);
+        self.status().process.iter_mut().for_each(|process| drop(process.questions.remove(&id)));
+        answer.with_context(unavailable)?.map_err(anyhow::Error::msg)
     }
 
     /// Returns once the process is gone for good.

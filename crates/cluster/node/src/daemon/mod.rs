@@ -11,6 +11,7 @@ mod lateness;
 mod link;
 mod listener;
 mod machine;
+mod operator;
 mod overload;
 mod patience;
 mod rebuilds;
@@ -126,11 +127,14 @@ impl Node {
         self.0.name
     }
 
-    /// Hosts a replica, or updates its placement. A new replica waits for the primary to take it in.
+    /// Hosts a replica, or updates its assignment. A new replica waits for the primary to take it in.
     pub fn assign(&self, assignment: Assignment) -> Result<()> {
         let _changing = self.0.changing.lock();
         match self.0.hosted(assignment.service) {
-            Ok(hosted) => hosted.place(&self.0.folder, assignment.placement),
+            Ok(hosted) => {
+                hosted.revise(&self.0.folder, &assignment)?;
+                hosted.place(&self.0.folder, assignment.placement)
+            }
             Err(_) => {
                 folder::save(&self.0.folder.assignment(assignment.service), &assignment)?;
                 self.0.host(assignment, false)
@@ -208,12 +212,17 @@ impl Node {
 
     /// Committed output from an offset on. Any replica that is current can answer.
     pub fn logs(&self, service: ServiceId, from: u64) -> Result<Logs> {
-        let (hosted, mut all) = (self.0.hosted(service)?, Logs { bytes: Vec::new(), next: from });
+        let (hosted, mut all) = (self.0.hosted(service)?, Logs { next: from, ..Logs::default() });
         loop {
             let Answer::Logs(part) = hosted.ask(Question::Logs { from: all.next }, None)? else {
                 bail!("the replica answered another question");
             };
+            // What was in between has just been dropped. The next call will show the gap.
+            if !all.bytes.is_empty() && part.next != all.next + part.bytes.len() as u64 {
+                return Ok(all);
+            }
             all.bytes.extend(&part.bytes);
+            all.times.extend(part.times);
             all.next = part.next;
             if part.bytes.len() < hosting::channel::MAX_LOG || all.bytes.len() >= hosting::channel::LOG_BYTES
             {

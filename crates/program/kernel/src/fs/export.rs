@@ -14,6 +14,8 @@ pub struct ExportedFile {
     /// Relative to the path that was asked for, which itself has an empty one.
     pub path: Vec<u8>,
     pub permissions: u32,
+    pub uid: u32,
+    pub gid: u32,
     /// Seconds since 1970.
     pub modified: i64,
     pub kind: ExportedKind,
@@ -62,8 +64,8 @@ impl Kernel {
                 Kind::Symlink(target) => ExportedKind::Symlink { target: target.clone() },
                 _ => continue,
             };
-            let Inode { permissions, modified, .. } = tree.inodes[id];
-            files.push(ExportedFile { path, permissions, modified: modified.seconds, kind });
+            let Inode { permissions, uid, gid, modified, .. } = tree.inodes[id];
+            files.push(ExportedFile { path, permissions, uid, gid, modified: modified.seconds, kind });
         }
         Ok(files)
     }

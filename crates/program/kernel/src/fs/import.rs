@@ -100,8 +100,12 @@ pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Vec<String>, Str
     // A folder must be empty before it can go, or make way for a file.
     let (folders, others): (Vec<_>, Vec<_>) = changes.iter().partition(is_folder);
     let mut kept = Vec::new();
+    let whiteouts =
+        BTreeMap::from_iter(cx.kernel.fs.whiteouts.iter().map(|(key, path)| (path.clone(), *key)));
     for change in folders.into_iter().chain(others.into_iter().rev()) {
-        if rebase_one(cx, change).is_err() && kept.len() < MAX_LISTED {
+        let was_deleted = whiteouts.get(&change.path).and_then(|key| cx.kernel.fs.whiteouts.remove(key));
+        if rebase_one(cx, change, change.existed || was_deleted.is_some()).is_err() && kept.len() < MAX_LISTED
+        {
             kept.push(change.path[..change.path.floor_char_boundary(LONGEST_KEPT_NAME)].to_owned());
         }
     }
@@ -109,25 +113,32 @@ pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Vec<String>, Str
 }
 
 /// Fails if what the program did is in the way.
-fn rebase_one(cx: &mut Call, Change { path, existed, file }: &Change) -> Result<(), Errno> {
+fn rebase_one(cx: &mut Call, change: &Change, existed: bool) -> Result<(), Errno> {
+    let Change { path, file, .. } = change;
+    let stay_deleted = |cx: &mut Call| {
+        if file.is_none() {
+            let key = cx.kernel.fresh_id();
+            cx.kernel.fs.whiteouts.insert(key, path.clone());
+        }
+        Ok(())
+    };
     let mut names = path.split('/').filter(|name| is_name(name)).map(str::as_bytes);
     let Some(name) = names.next_back() else { return Ok(()) };
     let mut directory = InodeId::ROOT;
     for name in names {
         directory = match child(cx, directory, name)? {
             Some(id) => id,
-            None if *existed => return Ok(()),
+            None if existed => return stay_deleted(cx),
             None => create(cx, &target(directory, name, None), Kind::EMPTY_DIRECTORY, 0o755)?,
         };
     }
     // The old base may be asked once more, for the last time: the new one would bring its own names.
     cx.kernel.fs.tree.complete(cx.host.base(), directory)?;
     let Some(id) = child(cx, directory, name)? else {
-        // What the program has deleted stays deleted.
-        return file
-            .iter()
-            .filter(|_| !existed)
-            .try_for_each(|file| put(cx, directory, name, file).map(drop));
+        return match file {
+            Some(file) if !existed => put(cx, directory, name, file).map(drop),
+            _ => stay_deleted(cx),
+        };
     };
     let inode = &mut cx.kernel.fs.tree.inodes[id];
     let is_untouched = match &inode.kind {
@@ -137,7 +148,7 @@ fn rebase_one(cx: &mut Call, Change { path, existed, file }: &Change) -> Result<
     };
     match file {
         Some(File { content: Content::Directory, .. }) if inode.is_directory() => Ok(()),
-        _ if !(*existed && is_untouched) => Err(Errno::EEXIST),
+        _ if !(existed && is_untouched) => Err(Errno::EEXIST),
         Some(file) => put(cx, directory, name, file).map(drop),
         None => take_away(cx, directory, name, id),
     }

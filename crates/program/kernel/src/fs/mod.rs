@@ -69,6 +69,8 @@ state::saved! {
         inotify: inotify::Watchers,
         /// What each open directory has asked of `F_NOTIFY`.
         directory_watches: Table<(InodeId, FileId), u32, 45>,
+        /// Paths that the program deleted from an earlier base, and that this one lacks.
+        whiteouts: Table<u64, String, 122>,
     }
 }
 

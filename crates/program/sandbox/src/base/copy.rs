@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, Metadata};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
@@ -38,17 +38,65 @@ pub struct CopyError {
     cause: io::Error,
 }
 
+/// Whom copies belong to.
+#[derive(Clone, Copy)]
+pub enum Owners {
+    /// The program's user. A program that starts as root and sees the machine's accounts is likely to become
+    /// one of them, so what belongs to a system account stays its own.
+    Program,
+    /// Whoever has the same numbers as the originals' owners.
+    Kept,
+}
+
+/// Debian's and most other systems' accounts for servers.
+const SYSTEM_ACCOUNTS: std::ops::Range<u32> = 1..1000;
+
+impl Owners {
+    fn assign(self, program: &ProgramSpec, file: &mut CopiedFile) {
+        let is_a_servers =
+            program.user.uid == 0 && !program.whole_base && SYSTEM_ACCOUNTS.contains(&file.uid);
+        if matches!(self, Self::Program) && !is_a_servers {
+            (file.uid, file.gid) = (program.user.uid, program.user.gid);
+        }
+    }
+}
+
 /// Adds a file or folder to what a program starts with, and puts the contents in `blobs`.
 ///
-/// As with `cp`, a file whose destination is a folder goes inside it. The copies belong to root.
+/// As with `cp`, a file whose destination is a folder goes inside it.
 pub fn add_copy(program: &mut ProgramSpec, copy: &CopySpec, blobs: &BlobStore) -> Result<(), CopyError> {
-    let failed = |cause| CopyError { path: copy.host.clone(), cause };
-    let metadata = fs::metadata(&copy.host).map_err(failed)?;
+    add_copy_as(Owners::Program, program, copy, blobs)
+}
+
+pub fn add_copy_as(
+    owners: Owners,
+    program: &mut ProgramSpec,
+    copy: &CopySpec,
+    blobs: &BlobStore,
+) -> Result<(), CopyError> {
     let mut manifest = Manifest::new(&program.copies);
-    let guest = destination(program, &manifest, copy, metadata.is_dir()).map_err(failed)?;
-    add_tree(&mut manifest, &copy.host, &metadata, guest, blobs)?;
+    let guest = destination(program, &manifest, copy, copy.host.is_dir());
+    let guest = guest.map_err(|cause| CopyError { path: copy.host.clone(), cause })?;
+    for file in list_files(owners, program, &copy.host, blobs)? {
+        let path = if file.path.is_empty() { guest.clone() } else { join(&guest, &file.path) };
+        manifest.insert(CopiedFile { path, ..file });
+    }
     program.copies = manifest.into_files();
     Ok(())
+}
+
+/// A file, or a folder and all that is in it, parents first, with paths relative to it. Contents go in `blobs`.
+pub fn list_files(
+    owners: Owners,
+    program: &ProgramSpec,
+    host: &Path,
+    blobs: &BlobStore,
+) -> Result<Vec<CopiedFile>, CopyError> {
+    let metadata = fs::metadata(host).map_err(|cause| CopyError { path: host.to_owned(), cause })?;
+    let mut files = Vec::new();
+    add_tree(&mut files, host, &metadata, String::new(), blobs)?;
+    files.iter_mut().for_each(|file| owners.assign(program, file));
+    Ok(files)
 }
 
 fn destination(
@@ -84,7 +132,7 @@ fn destination(
 }
 
 fn add_tree(
-    manifest: &mut Manifest,
+    files: &mut Vec<CopiedFile>,
     host: &Path,
     metadata: &Metadata,
     guest: String,
@@ -96,12 +144,17 @@ fn add_tree(
     };
     let modified = super::nanoseconds(metadata.mtime(), metadata.mtime_nsec());
     let mode = metadata.mode() & 0o7777;
-    manifest.insert(CopiedFile { path: guest.clone(), mode, uid: 0, gid: 0, modified, content });
+    let (uid, gid) = (metadata.uid(), metadata.gid());
+    files.push(CopiedFile { path: guest.clone(), mode, uid, gid, modified, content, is_from_image: false });
     if metadata.is_dir() {
         for child in fs::read_dir(host).map_err(failed)? {
             let child = child.map_err(failed)?;
-            let guest = join(&guest, text(child.file_name().as_ref()).map_err(failed)?);
-            add_tree(manifest, &child.path(), &child.metadata().map_err(failed)?, guest, blobs)?;
+            let (name, metadata) = (child.file_name(), child.metadata().map_err(failed)?);
+            let guest = text(&Path::new(&guest).join(name)).map_err(failed)?.to_owned();
+            // What a server that ran here has left behind means nothing anywhere else.
+            if !metadata.file_type().is_socket() {
+                add_tree(files, &child.path(), &metadata, guest, blobs)?;
+            }
         }
     }
     Ok(())

@@ -1,6 +1,8 @@
 //! The read-only tree that a program starts from: the machine's system folders or an image, with
 //! the service's own copies laid over them.
 
+mod accounts;
+mod changes;
 mod copy;
 mod large;
 mod manifest;
@@ -20,11 +22,13 @@ use kernel::fs::{Base, BaseEntry, BaseKind, Blob};
 use model::{CopiedContent, ProgramSpec};
 use state::ContentHash;
 
-pub use self::copy::{CopyError, CopySpec, add_copy};
+pub use self::accounts::{account_files, find_user};
+pub use self::changes::changes;
+pub use self::copy::{CopyError, CopySpec, Owners, add_copy, add_copy_as, list_files};
 pub use self::large::LargeFile;
 use self::large::LargeFiles;
 use self::manifest::Manifest;
-pub use self::oci::{ImageError, use_image};
+pub use self::oci::{ImageError, OciImage};
 use self::system::SystemFolders;
 
 /// Bounds the descriptors that a program can make its supervisor hold.

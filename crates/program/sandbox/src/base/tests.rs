@@ -68,7 +68,7 @@ impl Fixture {
     }
 
     fn use_image(&mut self, name: &str) -> Result<(), ImageError> {
-        use_image(&mut self.program, &self.folder.path().join(name), &self.blobs)
+        OciImage::read(&self.folder.path().join(name), &self.blobs).map(|it| it.lay_under(&mut self.program))
     }
 }
 

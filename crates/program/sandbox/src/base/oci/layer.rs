@@ -76,6 +76,7 @@ fn read(
     };
     let header = member.header();
     Ok(Some(Addition::File(CopiedFile {
+        is_from_image: true,
         path,
         mode: header.mode()? & 0o7777,
         uid: header.uid().unwrap_or(0) as u32,

@@ -22,7 +22,7 @@ pub(super) enum Layout {
 
 #[derive(Deserialize)]
 pub(super) struct Descriptor {
-    digest: String,
+    pub digest: String,
     platform: Option<Platform>,
 }
 

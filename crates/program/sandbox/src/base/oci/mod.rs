@@ -7,14 +7,12 @@ use std::io;
 use std::path::Path;
 
 use image::BlobStore;
-use model::{CopiedContent, ProgramSpec, User};
+use model::{CopiedFile, ImageDefaults, ProgramSpec};
 use serde::Deserialize;
 
 use self::layout::{Layout, Platform};
+use super::find_user;
 use super::manifest::Manifest;
-
-/// The most that is read of `/etc/passwd` or `/etc/group`.
-const MAX_ACCOUNTS_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ImageError {
@@ -30,8 +28,6 @@ pub enum ImageError {
     WrongPlatform,
     #[error("the image has a path that escapes it or can't be followed: {0:?}")]
     BadPath(String),
-    #[error("the image runs as {0:?}, whom it does not define")]
-    UnknownUser(String),
 }
 
 #[derive(Deserialize)]
@@ -51,60 +47,63 @@ struct Defaults {
     user: Option<String>,
 }
 
-/// Makes an image the program's base, and puts its files in `blobs`. Copies are added afterwards.
-///
-/// As with `docker run`, the program's command follows the image's entry point and replaces its
-/// default arguments, and the program's own environment and working directory win.
-pub fn use_image(program: &mut ProgramSpec, path: &Path, blobs: &BlobStore) -> Result<(), ImageError> {
-    let layout = Layout::open(path)?;
-    let image = layout.image()?;
-    let configuration: Configuration = layout.document(&image.config)?;
-    if !configuration.platform.is_ours() {
-        return Err(ImageError::WrongPlatform);
-    }
-    let mut manifest = Manifest::default();
-    for descriptor in &image.layers {
-        layer::apply(&mut manifest, layout.blob(descriptor)?, blobs)?;
-    }
-
-    let defaults = configuration.config.unwrap_or_default();
-    if let Some(name) = defaults.user.filter(|name| !name.is_empty()) {
-        let (users, groups) =
-            (accounts(&manifest, "/etc/passwd", blobs)?, accounts(&manifest, "/etc/group", blobs)?);
-        program.user = find_user(&name, &users, &groups).ok_or(ImageError::UnknownUser(name))?;
-    }
-    if program.command.is_empty() {
-        program.command = defaults.cmd.unwrap_or_default();
-    }
-    program.command.splice(..0, defaults.entrypoint.unwrap_or_default());
-    let mut env = defaults.env.unwrap_or_default();
-    env.retain(|default| !program.env.iter().any(|own| own.split('=').next() == default.split('=').next()));
-    program.env.splice(..0, env);
-    program.workdir = program.workdir.take().or(defaults.working_dir.filter(|path| !path.is_empty()));
-    program.copies = manifest.into_files();
-    program.whole_base = true;
-    Ok(())
+/// An image whose files are in a blob store.
+#[derive(Clone)]
+pub struct OciImage {
+    defaults: ImageDefaults,
+    files: Vec<CopiedFile>,
 }
 
-fn accounts(manifest: &Manifest, path: &str, blobs: &BlobStore) -> io::Result<String> {
-    let Some(&CopiedContent::File { hash, .. }) = manifest.get(path).map(|file| &file.content) else {
-        return Ok(String::new());
-    };
-    io::read_to_string(io::Read::take(blobs.open_blob(hash)?, MAX_ACCOUNTS_BYTES))
-}
-
-/// Understands `USER` and `USER:GROUP`, each a name or a number.
-fn find_user(name: &str, users: &str, groups: &str) -> Option<User> {
-    /// A numeric column of the line that has this name or this id.
-    fn column(table: &str, key: &str, column: usize) -> Option<u32> {
-        let mut rows = table.lines().map(|line| line.split(':').collect::<Vec<_>>());
-        rows.find(|row| row[0] == key || row.get(2) == Some(&key))?.get(column)?.parse().ok()
+impl OciImage {
+    pub fn read(path: &Path, blobs: &BlobStore) -> Result<Self, ImageError> {
+        let layout = Layout::open(path)?;
+        let image = layout.image()?;
+        let configuration: Configuration = layout.document(&image.config)?;
+        if !configuration.platform.is_ours() {
+            return Err(ImageError::WrongPlatform);
+        }
+        let mut manifest = Manifest::default();
+        for descriptor in &image.layers {
+            layer::apply(&mut manifest, layout.blob(descriptor)?, blobs)?;
+        }
+        let bare = ProgramSpec { copies: manifest.into_files(), whole_base: true, ..ProgramSpec::default() };
+        let Defaults { entrypoint, cmd, env, working_dir, user } = configuration.config.unwrap_or_default();
+        let user = user.filter(|name| !name.is_empty()).map(|name| find_user(&bare, &name, blobs));
+        let defaults = ImageDefaults {
+            id: image.config.digest,
+            entrypoint: entrypoint.unwrap_or_default(),
+            arguments: cmd.unwrap_or_default(),
+            env: env.unwrap_or_default(),
+            workdir: working_dir.filter(|path| !path.is_empty()),
+            user: user.transpose()?.unwrap_or_default(),
+        };
+        Ok(Self { defaults, files: bare.copies })
     }
-    let (user, group) = name.split_once(':').map_or((name, None), |(user, group)| (user, Some(group)));
-    let uid = user.parse().ok().or_else(|| column(users, user, 2))?;
-    let gid = match group {
-        Some(group) => group.parse().ok().or_else(|| column(groups, group, 2))?,
-        None => column(users, user, 3).unwrap_or(0),
-    };
-    Some(User { uid, gid })
+
+    /// Makes this the program's base, in the place of any earlier image and of what that one asked for.
+    ///
+    /// As with `docker run`, the program's command follows the image's entry point and replaces its
+    /// default arguments, and the program's own environment, working directory, user and copies win.
+    pub fn lay_under(self, program: &mut ProgramSpec) {
+        let (old, new) = (program.image.take().unwrap_or_default(), self.defaults);
+        let own = program.command.strip_prefix(&old.entrypoint[..]).unwrap_or(&program.command);
+        let arguments = if own.is_empty() || own == old.arguments { &new.arguments } else { own };
+        program.command = [&new.entrypoint[..], arguments].concat();
+
+        program.env.retain(|pair| !old.env.contains(pair));
+        let is_unset =
+            |pair: &&String| program.env.iter().all(|own| own.split('=').next() != pair.split('=').next());
+        let inherited = Vec::from_iter(new.env.iter().filter(is_unset).cloned());
+        program.env.splice(..0, inherited);
+        if program.workdir == old.workdir {
+            program.workdir.clone_from(&new.workdir);
+        }
+        if program.user == old.user {
+            program.user = new.user;
+        }
+
+        let mut manifest = Manifest::new(&self.files);
+        program.copies.drain(..).filter(|file| !file.is_from_image).for_each(|copy| manifest.insert(copy));
+        (program.copies, program.whole_base, program.image) = (manifest.into_files(), true, Some(new));
+    }
 }

@@ -1,0 +1,88 @@
+//! Sending the contents of files to nodes, and fetching them back.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use axum::body::Body;
+use axum::http::Method;
+use futures::future::join_all;
+use image::BlobStore;
+use state::ContentHash;
+use tokio_util::io::ReaderStream;
+use wire::NodeId;
+
+use super::replicas::from_best_replica;
+use super::{CALL_TIMEOUT, Cluster, within};
+use crate::fleet::{COPIES, Fleet, Service};
+use crate::https::{Connection, Failure};
+
+/// The slowest upload that is taken for progress, in bytes a second.
+const SLOWEST_UPLOAD: u64 = 1 << 20;
+/// For one blob to reach a disk.
+const SLOWEST_SYNC: Duration = Duration::from_millis(100);
+
+impl Cluster {
+    /// Gives a service's nodes some blobs ahead of need, so that no client waits while they are passed on.
+    /// Those that the service has already need not be in `blobs`.
+    pub async fn stock(
+        &self,
+        fleet: &Fleet,
+        service: &Service,
+        needed: &BTreeSet<ContentHash>,
+        blobs: &BlobStore,
+    ) -> Result<()> {
+        let stock = async |node: NodeId| {
+            let mut agent = self.agent(fleet, node).await?;
+            let sent = upload_missing(&mut agent, needed, blobs).await?;
+            let path = format!("/v1/replicas/{}/blobs", service.id);
+            let limit = CALL_TIMEOUT + sent + SLOWEST_SYNC * needed.len() as u32;
+            within(limit, agent.call::<()>(Method::POST, &path, needed)).await
+        };
+        let outcomes = join_all(service.holders().filter(|node| fleet.is_alive(*node)).map(stock)).await;
+        let (stocked, failures): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(Result::is_ok);
+        if stocked.len() > COPIES / 2 {
+            return Ok(());
+        }
+        let (name, cause) = (service.name, failures.into_iter().find_map(Result::err));
+        let cause = cause.map_or("too few of its nodes are up".to_owned(), |cause| cause.to_string());
+        bail!("can't send files to {name} ({cause}), and nothing has changed: see `understudy status {name}`")
+    }
+
+    /// Puts one of a service's small blobs in `blobs`.
+    pub async fn fetch_blob(
+        &self,
+        fleet: &Fleet,
+        service: &Service,
+        blob: ContentHash,
+        blobs: &BlobStore,
+    ) -> Result<()> {
+        let fetch = async |node| {
+            let mut agent = self.agent(fleet, node).await?;
+            within(CALL_TIMEOUT, agent.download("/v1/blobs/contents", &blob)).await
+        };
+        if !blobs.contains(blob) {
+            blobs.ingest(&from_best_replica(fleet, service, fetch).await?[..], Some(blob))?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns how long that could have taken.
+pub(super) async fn upload_missing(
+    agent: &mut Connection,
+    needed: &BTreeSet<ContentHash>,
+    blobs: &BlobStore,
+) -> Result<Duration, Failure> {
+    let missing: Vec<ContentHash> =
+        within(CALL_TIMEOUT, agent.call(Method::POST, "/v1/blobs/missing", needed)).await?;
+    let mut total = Duration::ZERO;
+    for blob in missing {
+        let file = blobs.open_blob(blob).context("can't read a copied file").map_err(Failure::refused)?;
+        let allowance = Duration::from_secs(file.metadata().map_or(0, |it| it.len()) / SLOWEST_UPLOAD);
+        let body = Body::from_stream(ReaderStream::with_capacity(tokio::fs::File::from_std(file), 1 << 18));
+        within(CALL_TIMEOUT + allowance, agent.upload::<ContentHash>("/v1/blobs", body)).await?;
+        total += allowance;
+    }
+    Ok(total)
+}

@@ -1,0 +1,140 @@
+//! Stopping, starting, updating and removing services: record the change, and wait for the primary to make it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use axum::http::Method;
+use image::BlobStore;
+use model::{Exit, ProgramState, ServiceSpec};
+use tokio::time::{Instant, sleep};
+
+use super::launch::{LONGEST_WARM_UP, PROBATION};
+use super::{Cluster, POLL};
+use crate::daemon::{Change, Revision, may_go};
+use crate::fleet::{Fleet, Scope, Service, SpecDigest};
+use crate::health::State;
+
+/// How long a primary may take, beyond the program's grace.
+const PATIENCE: Duration = Duration::from_secs(60);
+const LINES_SHOWN: usize = 15;
+
+impl Cluster {
+    pub async fn spec(&self, digest: &SpecDigest) -> Result<ServiceSpec> {
+        self.decide(Method::POST, "/v1/specs", digest).await
+    }
+
+    /// Returns once the change is made, and a program that it has started has not failed at once. From when
+    /// it is recorded, it goes on whatever becomes of the caller. An update's new files are in `blobs`.
+    pub async fn change(
+        &self,
+        fleet: &Fleet,
+        service: &Service,
+        change: Change,
+        grace: Duration,
+        blobs: &BlobStore,
+    ) -> Result<()> {
+        let (name, mut needed) = (service.name, BTreeSet::new());
+        if let Change::Update { spec, .. } = &change {
+            needed.extend(image::listing::unstow(&spec.program, blobs)?.blobs());
+            if self.spec(&service.spec).await?.program.listing == spec.program.listing {
+                needed.clear();
+            }
+        }
+        if !needed.is_empty() {
+            self.stock(fleet, service, &needed, blobs).await?;
+        }
+        let log_end = self.logs(fleet, service, 0).await.map_or(0, |logs| logs.next);
+        let revised = self.record(service, change.clone(), grace).await?;
+        let intent = revised.with_context(|| format!("{name} has been removed"))?.intent;
+        let has_started = intent.run > service.intent.run && !intent.stopped;
+
+        let (began, mut running_since, mut primary) = (Instant::now(), None, fleet.health(service).primary());
+        loop {
+            let survey = self.survey(Scope::Service(name)).await?;
+            let (fleet, service) = (&survey.fleet, survey.service(name)?);
+            let health = fleet.health(service);
+            if health.revision() >= intent.revision {
+                let probation = if health.is_warming_up() { LONGEST_WARM_UP } else { PROBATION };
+                let reason = match health.program() {
+                    _ if !has_started || service.intent.revision > intent.revision => return Ok(()),
+                    ProgramState::Exited(Exit { status: 0, .. }) => return Ok(()),
+                    ProgramState::Exited(exit) => Some(exit.reason.as_str()),
+                    ProgramState::Running { restarts: 1.. } => Some("ended as soon as it had started"),
+                    _ if running_since.get_or_insert_with(Instant::now).elapsed() >= probation => {
+                        return Ok(());
+                    }
+                    _ => None,
+                };
+                if let Some(reason) = reason {
+                    return Err(self.explain_failure(fleet, service, &change, reason, log_end).await);
+                }
+            } else if began.elapsed() > grace.saturating_add(PATIENCE) {
+                bail!(
+                    "the change is recorded, and {name} will make it when it can: see `understudy status {name}`"
+                );
+            } else if !needed.is_empty() && std::mem::replace(&mut primary, health.primary()) != primary {
+                // The new primary's node may have been away when they were sent.
+                let _ = self.stock(fleet, service, &needed, blobs).await;
+            }
+            sleep(POLL / 2).await;
+        }
+    }
+
+    /// Ends programs as `stop` does, so that their clients learn of it, and then removes their services.
+    pub async fn retire(&self, fleet: &Fleet, services: &[&Service], grace: Duration) -> Result<()> {
+        let mut stopping = Vec::new();
+        for service in services {
+            match fleet.health(service).state(service.started) {
+                State::Protected | State::Degraded => {
+                    stopping.extend(self.record(service, Change::Remove, grace).await?)
+                }
+                State::Starting | State::Holding | State::Exited => self.remove(service.id).await?,
+            }
+        }
+        while let Some(first) = stopping.first() {
+            let fleet =
+                self.fleet(if stopping.len() == 1 { Scope::Service(first.name) } else { Scope::All }).await?;
+            for service in
+                stopping.extract_if(.., |it| !fleet.services.contains_key(&it.id) || may_go(&fleet, it))
+            {
+                self.remove(service.id).await?;
+            }
+            sleep(POLL / 4).await;
+        }
+        Ok(())
+    }
+
+    async fn record(&self, service: &Service, change: Change, grace: Duration) -> Result<Option<Service>> {
+        let revision = Revision { token: rand::random(), after: service.intent.revision, change, grace };
+        self.decide(Method::PATCH, &format!("/v1/services/{}", service.id), &revision).await
+    }
+
+    async fn explain_failure(
+        &self,
+        fleet: &Fleet,
+        service: &Service,
+        change: &Change,
+        reason: &str,
+        log_from: u64,
+    ) -> anyhow::Error {
+        let name = service.name;
+        let advice = match change {
+            Change::Update { .. } => {
+                format!("Its own files are as it left them. To go back: `understudy update {name} --undo`.")
+            }
+            _ => format!(
+                "Mend that with `understudy update` or `understudy cp`, and then `understudy start {name}`."
+            ),
+        };
+        let output = self.logs(fleet, service, log_from).await.map(|logs| logs.bytes).unwrap_or_default();
+        let output = String::from_utf8_lossy(&output);
+        // What comes before the node's own line about the start is the old program's farewell.
+        let lines = output.lines().skip_while(|line| !line.ends_with("understudy: the program starts again"));
+        let lines = Vec::from_iter(lines.filter(|line| !line.contains("understudy: ")));
+        match &lines[lines.len().saturating_sub(LINES_SHOWN)..] {
+            [] => anyhow!("{name} {reason}. {advice}"),
+            last => anyhow!("{name} {reason}. {advice} Its output was:\n  {}", last.join("\n  ")),
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Operators' changes to a service that exists. They are only recorded here: its primary carries them out.
+
+use std::time::{Duration, SystemTime};
+
+use axum::Json;
+use axum::extract::{Path, State};
+use model::{ProgramState, ServiceId, ServiceSpec};
+use serde::{Deserialize, Serialize};
+
+use super::api::Api;
+use super::changes::Changes;
+use crate::events::Time;
+use crate::fleet::{Fleet, Service, SpecDigest};
+use crate::https::Failure;
+
+/// Beyond its grace, a program that is being removed has this long to be killed, with a failover on the way.
+const TIME_TO_KILL: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Revision {
+    /// Chosen at random by the caller.
+    pub token: u64,
+    /// The revision that the caller saw. If there has been another since, this one is refused.
+    pub after: u64,
+    pub change: Change,
+    pub grace: Duration,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    Start,
+    Stop,
+    Restart,
+    Remove,
+    Update { spec: Box<ServiceSpec>, reserve: u64 },
+}
+
+pub async fn spec(
+    State(api): State<Api>,
+    Json(digest): Json<SpecDigest>,
+) -> Result<Json<ServiceSpec>, Failure> {
+    let spec = api.view().await?.session.spec(&digest).await?;
+    spec.map(Json).ok_or(Failure::refused("the service has just changed: try again"))
+}
+
+/// Answers with the service as it is afterwards, or with nothing if it is gone.
+pub async fn revise(
+    State(api): State<Api>,
+    Path(id): Path<String>,
+    Json(revision): Json<Revision>,
+) -> Result<Json<Option<Service>>, Failure> {
+    let (id, view): (ServiceId, _) = (id.parse().map_err(Failure::refused)?, api.view().await?);
+    let digest = view.mirror.borrow().fleet.services.get(&id).map(|service| service.spec.clone());
+    let Some(digest) = digest else { return Ok(Json(None)) };
+    let current = view.session.spec(&digest).await?;
+    let revised = view.change(None, |mirror, changes| match mirror.fleet.services.get(&id) {
+        Some(service) if service.history.last_change != revision.token => {
+            let current = current.as_ref().filter(|_| service.spec == digest);
+            apply(&mirror.fleet, service, current, &revision, changes).map(Some)
+        }
+        done => Ok(done.cloned()),
+    });
+    revised.await.map(Json)
+}
+
+fn apply(
+    fleet: &Fleet,
+    before: &Service,
+    current: Option<&ServiceSpec>,
+    revision: &Revision,
+    changes: &mut Changes,
+) -> Result<Service, Failure> {
+    let (name, health, mut service) = (before.name, fleet.health(before), before.clone());
+    let is_removal = matches!(revision.change, Change::Remove);
+    if before.history.remove_by.is_some() && !is_removal {
+        return Err(Failure::Refused(format!("{name} is being removed")));
+    } else if before.intent.revision != revision.after && !is_removal {
+        return Err(Failure::Refused(format!("{name} has just been changed by another command: try again")));
+    }
+    let intent = &mut service.intent;
+    match &revision.change {
+        Change::Start if !intent.stopped && !matches!(health.program(), ProgramState::Exited(_)) => {
+            return Ok(service);
+        }
+        Change::Start | Change::Restart => (intent.stopped, intent.run) = (false, intent.run + 1),
+        Change::Stop => intent.stopped = true,
+        Change::Remove => {
+            let deadline = SystemTime::now().checked_add(revision.grace.saturating_add(TIME_TO_KILL));
+            (intent.stopped, service.history.remove_by) =
+                (true, Some(deadline.map_or(Time(u64::MAX), Time::from)));
+        }
+        Change::Update { spec, reserve } => {
+            let current = current.ok_or(Failure::Refused(format!("{name} has just changed: try again")))?;
+            check_fixed_options(current, spec).map_err(|what| {
+                let advice = "copy its files out with `understudy cp`, and run it anew";
+                Failure::Refused(format!("{name} can't change {what}: {advice}"))
+            })?;
+            intent.run += u64::from(!current.same_program(spec));
+            (service.spec, service.reserve) = (SpecDigest::of(spec), *reserve);
+            if service.spec != before.spec {
+                service.history.previous_spec = Some(before.spec.clone());
+                changes.put_spec(&service.spec, spec).map_err(Failure::refused)?;
+            }
+        }
+    }
+    (service.intent.revision, service.intent.grace) = (before.intent.revision + 1, revision.grace);
+    service.history.last_change = revision.token;
+    changes.put_service(fleet, &service);
+    let given_up = before.specs().filter(|old| service.specs().all(|kept| kept != *old));
+    given_up.for_each(|old| changes.release_spec(fleet, before, old));
+    Ok(service)
+}
+
+/// Names an option that differs, of those that are built into a service's replicas or its saved state.
+fn check_fixed_options(old: &ServiceSpec, new: &ServiceSpec) -> Result<(), &'static str> {
+    let differences = [
+        (old.durability != new.durability, "its --durability"),
+        (old.epoch != new.epoch, "its --epoch"),
+        (old.program.cpu_features != new.program.cpu_features, "its --cpu-features"),
+        (old.program.whole_base != new.program.whole_base, "between an image and the machine's folders"),
+    ];
+    differences.into_iter().find(|(differs, _)| *differs).map_or(Ok(()), |(_, what)| Err(what))
+}
+
+/// Whether a service is being removed, and its clients have been told, or can't be.
+pub fn may_go(fleet: &Fleet, service: &Service) -> bool {
+    service.history.remove_by.is_some_and(|deadline| {
+        fleet.health(service).revision() >= service.intent.revision || Time::now() >= deadline
+    })
+}

@@ -1,0 +1,89 @@
+//! What operators want of the program: changes of its assignment, and requests for its kernel.
+
+use std::io::Read;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use hosting::channel::Answer;
+use hosting::folder;
+use model::{Assignment, Details, ServiceSpec};
+use operations::{Change, Operation, OperationId};
+use sandbox::Setup;
+
+use super::orders::reply;
+use super::{Part, Process, records};
+
+impl Process {
+    /// The daemon has saved a new spec or intent, or has been sent files.
+    pub(super) fn reload_assignment(&mut self) -> Result<()> {
+        let Assignment { spec, intent, .. } = folder::load(&self.assignment_file)?;
+        (self.assignment.spec, self.assignment.intent, self.lacks_files) = (spec, intent, false);
+        Ok(())
+    }
+
+    pub(super) fn serve_operators(&mut self, now: Instant) -> Result<()> {
+        let is_behind =
+            matches!(&self.part, Part::Primary(program, _) if program.is_behind(&self.assignment));
+        let news = (is_behind && !self.lacks_files).then(|| self.complete_setup(&self.assignment.spec));
+        let Part::Primary(program, _) = &mut self.part else { return Ok(()) };
+        match news {
+            Some(Ok(setup)) => program.intend(&self.assignment, setup),
+            // The program goes on as it is, until the operator has sent them.
+            Some(Err(error)) => {
+                tracing::warn!("an update waits for its files: {error:#}");
+                self.lacks_files = true;
+            }
+            None => {}
+        }
+        program.advance_update(now)?;
+        while let Some((question, outcome)) = program.next_answer() {
+            self.daemon.send(&reply(question, Ok(Answer::Outcome(outcome))))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn operate(&mut self, question: u64, id: OperationId, operation: Operation) -> Result<()> {
+        let Part::Primary(program, _) = &mut self.part else {
+            anyhow::bail!("{} is not the primary", self.name)
+        };
+        if let (Operation::CopyIn { listing, .. }, Some(sandbox)) = (&operation, program.sandbox()) {
+            let mut bytes = Vec::new();
+            self.blobs.open_blob(listing.hash)?.read_to_end(&mut bytes)?;
+            let changes: Vec<Change> =
+                postcard::from_bytes(&bytes).context("the list of files is damaged")?;
+            ensure!(
+                operations::blobs_of(&changes).all(|it| self.blobs.contains(it)),
+                "{} lacks a file",
+                self.name
+            );
+            operations::blobs_of(&changes)
+                .chain([listing.hash])
+                .for_each(|it| sandbox.image_mut().need_blob(it));
+        }
+        program.operate(question, id, operation)
+    }
+
+    pub(super) fn details(&self) -> Result<Details> {
+        ensure!(!self.part.image().is_torn(), "this replica is being copied to: ask another");
+        let records::Record { started, ports, .. } = records::record(self.part.image());
+        Ok(Details { started: Some(started).filter(|time| *time > 0), ports })
+    }
+
+    /// For the spec that the image's program runs, which the assignment may be ahead of or behind.
+    pub(super) fn setup_for(&self, image: &image::Image) -> Result<Setup> {
+        self.setup(records::spec(image).as_ref().unwrap_or(&self.assignment.spec))
+    }
+
+    fn complete_setup(&self, spec: &ServiceSpec) -> Result<Setup> {
+        let (setup, running) = (self.setup(spec)?, records::spec(self.part.image()));
+        let is_new = running.is_none_or(|running| running.program.listing != spec.program.listing);
+        ensure!(!is_new || setup.program.blobs().all(|blob| self.blobs.contains(blob)), "one is missing");
+        Ok(setup)
+    }
+
+    fn setup(&self, spec: &ServiceSpec) -> Result<Setup> {
+        let Assignment { name, address, .. } = &self.assignment;
+        let (program, blobs) = (image::listing::unstow(&spec.program, &self.blobs)?, self.blobs.clone());
+        Ok(Setup { program, blobs, hostname: name.to_string(), address: *address, mtu: wire::traffic::MTU })
+    }
+}

@@ -1,0 +1,209 @@
+//! Bringing the program to what its operator intends: stop it, change its files and limits, start it again.
+//!
+//! The image records how far that has come, in the same epochs as the steps themselves. So a new primary
+//! goes on where the last one was, whatever its own node has heard from the control plane.
+
+use std::time::{Instant, SystemTime};
+
+use anyhow::Result;
+use image::Image;
+use image::listing::unstow;
+use model::{Assignment, Exit, Intent, ProgramState, ServiceSpec};
+use operations::{Listing, Operation, OperationId, Outcome};
+use sandbox::{Setup, Signal};
+
+use super::operator::Asker;
+use super::{FIRST_RESTART_DELAY, Ledger, Program, Run};
+use crate::records;
+
+/// A revision whose files are all on this node.
+pub(super) struct Update {
+    intent: Intent,
+    spec: ServiceSpec,
+    setup: Setup,
+}
+
+/// The end of a program that an operator has asked for.
+pub(super) struct Stopping {
+    kill_at: Option<Instant>,
+    pub ended: Option<Exit>,
+}
+
+/// What the replica asks of the kernel on its own, at most once for each revision.
+#[derive(Clone, Copy, serde::Serialize)]
+enum Step {
+    Adopt,
+    Terminate,
+    Kill,
+    Rebase,
+}
+
+impl Program {
+    /// Whether `assignment` is news, for [`Program::intend`].
+    pub fn is_behind(&self, assignment: &Assignment) -> bool {
+        let pending = self.ledger.update.as_ref().map(|update| update.intent.revision);
+        assignment.intent.revision > pending.unwrap_or(self.ledger.record.revision)
+    }
+
+    /// Every blob that `setup` names must be on this node.
+    pub fn intend(&mut self, assignment: &Assignment, setup: Setup) {
+        self.ledger.update = Some(Update { intent: assignment.intent, spec: assignment.spec.clone(), setup });
+    }
+
+    /// Takes the next steps of an update, if there is one.
+    pub fn advance_update(&mut self, now: Instant) -> Result<()> {
+        let Some(update) = &self.ledger.update else { return Ok(()) };
+        let (intent, has_new_files) =
+            (update.intent, update.spec.program.listing != self.ledger.spec.program.listing);
+        let must_end = intent.stopped
+            || intent.run > self.ledger.record.run
+            || self.ledger.stopping.is_some()
+            || !update.spec.same_program(&self.ledger.spec);
+        if self.ledger.requests.is_rebasing() || must_end && !self.end_program(now, intent) {
+            return Ok(());
+        }
+        if has_new_files && self.sandbox().is_some() {
+            return self.rebase(intent);
+        }
+        self.finish_update(must_end)
+    }
+
+    /// When [`Program::advance_update`] next has something to do.
+    pub(super) fn update_deadline(&self) -> Option<Instant> {
+        self.ledger.stopping.as_ref().filter(|stopping| stopping.ended.is_none())?.kill_at
+    }
+
+    /// Makes an image that was imported the service's own.
+    pub(super) fn adopt(&mut self, assignment: &Assignment) {
+        let record = &mut self.ledger.record;
+        if record.service.replace(assignment.service).is_none_or(|own| own == assignment.service) {
+            return;
+        }
+        (record.revision, record.run, self.ledger.changed) = (0, 0, true);
+        self.ledger.set_spec(assignment.spec.clone());
+        let (address, hostname) = (assignment.address, assignment.name.to_string());
+        self.take_step(None, 0, Step::Adopt, Operation::Adopt { address, hostname });
+    }
+
+    /// Says whether the program has ended.
+    fn end_program(&mut self, now: Instant, Intent { revision, grace, .. }: Intent) -> bool {
+        let ledger = &mut self.ledger;
+        let ended = match &ledger.state {
+            ProgramState::Exited(exit) => Some(exit.clone()),
+            _ => ledger.restart_at.take().map(|_| Exit { status: 0, reason: "was about to restart".into() }),
+        };
+        match &mut ledger.stopping {
+            Some(Stopping { ended: Some(_), .. }) => return true,
+            Some(Stopping { kill_at, .. }) => {
+                if kill_at.take_if(|at| *at <= now).is_some() {
+                    self.take_step(None, revision, Step::Kill, Operation::KillAll);
+                }
+            }
+            None if ended.is_some() => {
+                ledger.stopping = Some(Stopping { kill_at: None, ended });
+                return true;
+            }
+            None => {
+                ledger.stopping = Some(Stopping { kill_at: now.checked_add(grace), ended: None });
+                self.take_step(
+                    None,
+                    revision,
+                    Step::Terminate,
+                    Operation::Signal(Signal::SIGTERM.number() as u8),
+                );
+            }
+        }
+        false
+    }
+
+    fn rebase(&mut self, intent: Intent) -> Result<()> {
+        let (Run::Sandbox(sandbox), Some(update)) = (&mut self.run, &self.ledger.update) else {
+            return Ok(());
+        };
+        let blobs = &update.setup.blobs;
+        let old = Setup { program: unstow(&self.ledger.spec.program, blobs)?, ..update.setup.clone() };
+        let changes = sandbox::base::changes(&old.program, &update.setup.program, blobs)?;
+        let (hash, size) = blobs.ingest(&postcard::to_stdvec(&changes)?[..], None)?;
+        let needed = update.setup.program.blobs().chain(operations::blobs_of(&changes)).chain([hash]);
+        needed.for_each(|blob| sandbox.image_mut().need_blob(blob));
+        // A rebase for an earlier revision may have ended with no restart after it.
+        sandbox.reconfigure(old);
+        let asker = Asker::Rebase(Box::new(update.spec.clone()));
+        self.take_step(
+            Some(asker),
+            intent.revision,
+            Step::Rebase,
+            Operation::Rebase { listing: Listing { hash, size } },
+        );
+        Ok(())
+    }
+
+    fn finish_update(&mut self, has_ended: bool) -> Result<()> {
+        let ledger = &mut self.ledger;
+        let Some(Update { intent, spec, setup }) = ledger.update.take() else { return Ok(()) };
+        let ended = ledger.stopping.take().and_then(|stopping| stopping.ended);
+        (ledger.record.revision, ledger.record.run, ledger.changed) = (intent.revision, intent.run, true);
+        let Run::Sandbox(sandbox) = &mut self.run else { return Ok(()) };
+        sandbox.reconfigure(setup);
+        ledger.set_spec(spec);
+        match ended.filter(|_| has_ended) {
+            Some(Exit { status, .. }) if intent.stopped => {
+                ledger.set(ProgramState::Exited(Exit { status, reason: "was stopped".to_owned() }));
+            }
+            Some(_) => {
+                match sandbox.restart() {
+                    Ok(()) => ledger.started_by_operator(sandbox.image_mut()),
+                    Err(sandbox::Error::Launch(cause)) => ledger.could_not_start(sandbox.image_mut(), &cause),
+                    Err(error) => return Err(error.into()),
+                }
+                self.is_warming_up = true;
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn take_step(&mut self, asker: Option<Asker>, revision: u64, step: Step, operation: Operation) {
+        let name =
+            postcard::to_stdvec(&(self.ledger.record.service, revision, step)).expect("it is plain data");
+        self.submit(asker, OperationId(xxhash_rust::xxh3::xxh3_64(&name)), operation);
+    }
+}
+
+impl Ledger {
+    pub(super) fn set_spec(&mut self, spec: ServiceSpec) {
+        (self.spec, self.spec_changed, self.changed) = (spec, true, true);
+    }
+
+    pub(super) fn note_start(&mut self) {
+        self.record.started = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        (self.started_at, self.changed) = (Instant::now(), true);
+    }
+
+    fn started_by_operator(&mut self, image: &mut Image) {
+        self.remark(image, "the program starts again");
+        self.set(ProgramState::Running { restarts: 0 });
+        self.restart_delay = FIRST_RESTART_DELAY;
+        self.note_start();
+    }
+
+    /// The files are those of `spec` from the epoch that is being cut on, unless that was refused.
+    pub(super) fn rebased(&mut self, image: &mut Image, spec: ServiceSpec, outcome: Outcome) {
+        if let Outcome::Kept(paths) = outcome {
+            for path in paths {
+                self.remark(image, &format!("{path:?} is not updated, because the program has changed it"));
+            }
+            return self.set_spec(spec);
+        }
+        let Some(Update { intent, .. }) = self.update.take() else { return };
+        (self.record.revision, self.stopping) = (intent.revision, None);
+        let cause = if let Outcome::Refused(cause) = &outcome { cause } else { "its files were not updated" };
+        self.could_not_start(image, &cause);
+    }
+
+    pub(super) fn save_spec(&mut self, image: &mut Image) {
+        if std::mem::take(&mut self.spec_changed) {
+            records::set_spec(image, &self.spec);
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! `understudy kill`
+
+use anyhow::Result;
+use control::fleet::Scope;
+use control::home::Home;
+use operations::{Operation, OperationId};
+use sandbox::Signal;
+use wire::ServiceName;
+
+use crate::operator::with_cluster;
+
+/// Send a signal to services' programs
+#[derive(clap::Args)]
+#[command(after_help = "\
+A program that ends by it is restarted only if its --restart says so. `understudy stop` is gentler.
+
+Example:
+  understudy kill -s HUP web")]
+pub struct Arguments {
+    /// A name, such as HUP or SIGUSR1, or a number
+    #[arg(long, short, default_value = "KILL", value_parser = parse_signal)]
+    signal: Signal,
+    #[arg(required = true, value_name = "NAME")]
+    names: Vec<ServiceName>,
+}
+
+pub fn main(home: &Home, Arguments { signal, names }: Arguments) -> Result<()> {
+    with_cluster(home, async |cluster| {
+        for name in names {
+            let survey = cluster.survey(Scope::Service(name)).await?;
+            let mut primary = cluster.primary(&survey.fleet, survey.service(name)?);
+            primary.operate(OperationId(rand::random()), &Operation::Signal(signal.number() as u8)).await?;
+            println!("{name} was sent {signal:?}");
+        }
+        Ok(())
+    })
+}
+
+fn parse_signal(text: &str) -> Result<Signal, &'static str> {
+    let name = format!("SIG{}", text.to_uppercase().trim_start_matches("SIG"));
+    let mut signals = (1..=64).filter_map(|number| Signal::new(number).ok());
+    let found = signals.find(|signal| text.parse() == Ok(signal.number()) || format!("{signal:?}") == name);
+    found.ok_or("give a signal's name, such as HUP or TERM, or a number from 1 to 64")
+}

@@ -1,0 +1,58 @@
+//! `understudy stop`, `start` and `restart`
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use control::daemon::Change;
+use control::fleet::Scope;
+use control::home::Home;
+use futures::{StreamExt, stream};
+use wire::ServiceName;
+
+use crate::operator::with_cluster;
+use crate::program::scratch_blobs;
+
+const AT_ONCE: usize = 16;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[arg(required = true, value_name = "NAME")]
+    names: Vec<ServiceName>,
+    #[command(flatten)]
+    grace: Grace,
+}
+
+#[derive(clap::Args, Clone, Copy)]
+pub struct Grace {
+    /// How long a program has between SIGTERM and SIGKILL; a bare number is in seconds
+    #[arg(long, short = 't', alias = "time", alias = "timeout", value_name = "DURATION", default_value = "10s", value_parser = parse_grace)]
+    pub grace: Duration,
+}
+
+pub fn main(home: &Home, change: Change, Arguments { names, grace }: Arguments) -> Result<()> {
+    let (blobs, _folder) = scratch_blobs()?;
+    let verb = match change {
+        Change::Stop => "is stopped",
+        Change::Restart => "is restarted",
+        _ => "is started",
+    };
+    with_cluster(home, async |cluster| {
+        let change_one = async |name| {
+            let survey = cluster.survey(Scope::Service(name)).await?;
+            cluster.change(&survey.fleet, survey.service(name)?, change.clone(), grace.grace, &blobs).await?;
+            println!("{name} {verb}");
+            anyhow::Ok(())
+        };
+        let outcomes: Vec<_> = stream::iter(names).map(change_one).buffered(AT_ONCE).collect().await;
+        let failures = Vec::from_iter(outcomes.into_iter().filter_map(|it| Some(format!("{:#}", it.err()?))));
+        if failures.is_empty() { Ok(()) } else { bail!(failures.join("\n")) }
+    })
+}
+
+fn parse_grace(text: &str) -> Result<Duration, &'static str> {
+    let grace = text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text));
+    grace
+        .ok()
+        .filter(|grace| grace.as_secs() <= 24 * 3600)
+        .ok_or("give a duration of up to a day, such as 30s")
+}

@@ -1,0 +1,115 @@
+//! `understudy update`
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use control::client::Cluster;
+use control::daemon::Change;
+use control::fleet::{Fleet, Scope, Service};
+use control::home::Home;
+use image::{BlobStore, listing};
+use model::{ProgramSpec, ServiceName, ServiceSpec};
+
+use crate::lifecycle::Grace;
+use crate::operator::with_cluster;
+use crate::program::{ProgramOptions, scratch_blobs};
+use crate::run::Policies;
+
+/// Change a service's limits, command, environment, image or copies; it keeps its address and its files
+#[derive(clap::Args)]
+#[command(after_help = "\
+What is not named stays as it is. Limits change at once. Anything else restarts the program, with SIGTERM.
+A new image or copy replaces the files that the old one brought, except those that the program has changed.
+
+Examples:
+  understudy update kv --memory 8G
+  understudy update db -- mariadbd --user=mysql --max-connections=500
+  understudy update db --undo")]
+pub struct Arguments {
+    name: ServiceName,
+    /// Go back to the options that it had before the last update
+    #[arg(long, conflicts_with_all = ["unset", "Policies", "ProgramOptions"])]
+    undo: bool,
+    /// Take a variable out of the environment
+    #[arg(long, value_name = "KEY")]
+    unset: Vec<String>,
+    #[command(flatten)]
+    grace: Grace,
+    #[command(flatten)]
+    policies: Policies,
+    #[command(flatten)]
+    program: ProgramOptions,
+}
+
+pub fn main(home: &Home, Arguments { name, undo, unset, grace, policies, program }: Arguments) -> Result<()> {
+    let (blobs, _folder) = scratch_blobs()?;
+    // Before `with_cluster`, which may leave the registry's network.
+    let image = program.read_image(&blobs)?;
+    with_cluster(home, async |cluster| {
+        let survey = cluster.survey(Scope::Service(name)).await?;
+        let (fleet, service) = (&survey.fleet, survey.service(name)?);
+        let old = cluster.spec(&service.spec).await?;
+        let mut spec = match &service.history.previous_spec {
+            _ if !undo => old.clone(),
+            previous => {
+                cluster
+                    .spec(previous.as_ref().with_context(|| format!("{name} has never been updated"))?)
+                    .await?
+            }
+        };
+        spec.program = with_files(cluster, fleet, service, &spec.program, &blobs).await?;
+        program.apply_to(&mut spec.program, image, &blobs)?;
+        spec.program.env.retain(|pair| unset.iter().all(|key| pair.split('=').next() != Some(key)));
+        spec.program = listing::stow(spec.program, &blobs)?;
+        policies.apply_to(&mut spec);
+        let reserve = policies.reserve.unwrap_or(service.reserve);
+        let outcome = match () {
+            () if (&spec, reserve) == (&old, service.reserve) => "has those options already",
+            () if spec.same_program(&old) => "is updated",
+            () if service.intent.stopped => "is updated, and still stopped",
+            () => "is updated and restarted",
+        };
+        // Even with nothing new, it finishes an update that was waiting for its files.
+        update(cluster, fleet, service, spec, reserve, grace, &blobs).await?;
+        println!("{name} {outcome}");
+        Ok(())
+    })
+}
+
+pub async fn update(
+    cluster: &Cluster,
+    fleet: &Fleet,
+    service: &Service,
+    spec: ServiceSpec,
+    reserve: u64,
+    Grace { grace }: Grace,
+    blobs: &BlobStore,
+) -> Result<()> {
+    let (old, used) = (cluster.spec(&service.spec).await?, fleet.health(service).memory());
+    ensure!(
+        spec.program.memory >= used.min(old.program.memory)
+            || !spec.same_program(&old)
+            || service.intent.stopped,
+        "{} uses {}, and so would be killed: give it more --memory, or stop it first",
+        service.name,
+        ByteSize(used)
+    );
+    cluster.change(fleet, service, Change::Update { spec: Box::new(spec), reserve }, grace, blobs).await
+}
+
+/// One of a service's programs with its list of files, and in `blobs` the files that name its users.
+pub async fn with_files(
+    cluster: &Cluster,
+    fleet: &Fleet,
+    service: &Service,
+    program: &ProgramSpec,
+    blobs: &BlobStore,
+) -> Result<ProgramSpec> {
+    if let Some(listing) = program.listing {
+        cluster.fetch_blob(fleet, service, listing, blobs).await?;
+    }
+    let program = ProgramSpec { listing: None, ..listing::unstow(program, blobs)? };
+    for blob in sandbox::base::account_files(&program) {
+        cluster.fetch_blob(fleet, service, blob, blobs).await?;
+    }
+    Ok(program)
+}

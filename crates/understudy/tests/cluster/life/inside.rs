@@ -1,0 +1,168 @@
+//! `exec`, `kill` and `cp`.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::process::Stdio;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use control::health::State;
+use lab::dev::Machine;
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{three_nodes, through_a_failover, with_a_failover};
+use crate::harness::{PATIENCE, await_value};
+use crate::moves::{Steady, prepare};
+
+fn nginx_configuration(answer: &str) -> String {
+    let temporary =
+        ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|it| format!("{it}_temp_path /tmp/{it};"));
+    format!(
+        "daemon off; pid /tmp/nginx.pid; error_log stderr; events {{}} http {{ {} log_format bare $uri; \
+         access_log /tmp/access.log bare; server {{ listen 80; return 200 '{answer} $uri'; }} }}",
+        temporary.concat()
+    )
+}
+
+#[test]
+fn nginx_is_reconfigured_and_its_log_rotated_through_failovers() {
+    let cluster = three_nodes();
+    fs::write(cluster.scratch("nginx.conf"), nginx_configuration("old")).unwrap();
+    cluster.ok("run web -m 200M --copy nginx.conf:/etc/nginx/nginx.conf -- nginx");
+    let (address, clients) =
+        (cluster.connect("web", 80).peer_addr().unwrap(), cluster.lab.network(Machine::Clients).unwrap());
+    // As on Linux, nginx's old workers close their idle connections, so each request has its own.
+    let fetch = move |path: &str| {
+        let (mut stream, mut answer) =
+            (clients.within(|| Ok(TcpStream::connect(address)?)).unwrap(), String::new());
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        write!(stream, "GET /{path} HTTP/1.0\r\n\r\n")
+            .and_then(|()| stream.read_to_string(&mut answer))
+            .unwrap();
+        answer
+            .split_once("\r\n\r\n")
+            .expect("there is no answer")
+            .1
+            .strip_suffix(&format!(" /{path}"))
+            .unwrap()
+            .to_owned()
+    };
+    let fetch = std::sync::Arc::new(fetch);
+    let client = Steady::start({
+        let fetch = fetch.clone();
+        move |number| assert!(["old", "new"].contains(&fetch(&number.to_string()).as_str()))
+    });
+
+    fs::write(cluster.scratch("nginx.conf"), nginx_configuration("new")).unwrap();
+    through_a_failover(&cluster, "web", "cp nginx.conf web:/etc/nginx/");
+    assert_eq!(fetch("x"), "old");
+    through_a_failover(&cluster, "web", "exec web -- nginx -s reload");
+    await_value(|| fetch("x"), |answer| answer == "new");
+
+    // A second `mv` would fail, and so would the command.
+    through_a_failover(&cluster, "web", "exec web -- mv /tmp/access.log /tmp/access.log.1");
+    through_a_failover(&cluster, "web", "kill -s USR1 web");
+    through_a_failover(&cluster, "web", "update web --memory 1G");
+    assert_eq!(cluster.ok("exec web -- awk '/MemTotal/ { print $2 }' /proc/meminfo"), "1048576\n");
+    client.await_more();
+    client.assert_unharmed();
+
+    let logs =
+        ["/tmp/access.log.1", "/tmp/access.log"].map(|log| cluster.ok(&format!("exec web -- cat {log}")));
+    let mut numbers = Vec::from_iter(
+        logs.iter().flat_map(|log| log.lines()).filter_map(|line| line[1..].parse::<usize>().ok()),
+    );
+    numbers.sort();
+    assert!(
+        !logs[1].is_empty() && numbers.iter().copied().eq(0..numbers.len()),
+        "a request was logged twice, or never"
+    );
+    assert_eq!(cluster.status("web").restarts, 0);
+}
+
+#[test]
+fn sessions_go_on_through_failovers_and_commands_happen_once() {
+    let cluster = three_nodes();
+    cluster.ok("run box -e WHERE=inside -w /tmp -- sleep infinity");
+    let spawn =
+        |arguments| cluster.command(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut shell, mut echo) = (spawn("exec -it box -- bash --norc"), spawn("exec -i box -- cat"));
+    let mut screen = BufReader::new(shell.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let mut type_and_see = |keys: &str, wanted: &str| {
+        shell.stdin.as_ref().unwrap().write_all(keys.as_bytes()).unwrap();
+        assert!(screen.any(|line| line.ends_with(wanted)), "{wanted} was never shown");
+    };
+    type_and_see("kept=$((6 * 7)); echo $WHERE $PWD $(tty)\n", "inside /tmp /dev/pts/0");
+
+    let is_over = &AtomicBool::new(false);
+    let (mut to_echo, mut from_echo) = (echo.stdin.take().unwrap(), echo.stdout.take().unwrap());
+    let line = |number: usize| format!("{number}\n").repeat(1000);
+    let (appended, sent, echoed) = thread::scope(|scope| {
+        let until_over = || (0..).take_while(|_| !is_over.load(Ordering::Relaxed));
+        let cluster = &cluster;
+        let append = move |number| cluster.ok(&format!("exec box -- sh -c 'echo {number} >> ledger'"));
+        let appended = scope.spawn(move || until_over().map(append).count());
+        let sent = scope
+            .spawn(move || until_over().map(|it| to_echo.write_all(line(it).as_bytes()).unwrap()).count());
+        let echoed = scope.spawn(move || std::io::read_to_string(&mut from_echo).unwrap());
+        (0..3).for_each(|_| with_a_failover(cluster, "box", |kill| kill()));
+        is_over.store(true, Ordering::Relaxed);
+        (appended.join().unwrap(), sent.join().unwrap(), echoed.join().unwrap())
+    });
+    assert!(echoed == String::from_iter((0..sent).map(line)), "the stream came back changed");
+    assert!(echo.wait().unwrap().success());
+    let ledger = String::from_iter((0..appended).map(|number| format!("{number}\n")));
+    assert_eq!(cluster.ok("exec box -- cat ledger"), ledger);
+
+    type_and_see("echo is $kept; sh -c 'echo now $0; exec sleep 600' asleep\n", "now asleep");
+    type_and_see("\x03echo still $kept\n", "still 42");
+    shell.stdin.as_ref().unwrap().write_all(b"exit 7\n").unwrap();
+    assert_eq!(shell.wait().unwrap().code(), Some(7));
+}
+
+#[test]
+fn commands_and_copies_do_as_dockers_do() {
+    let cluster = three_nodes();
+    cluster.ok("run box --user daemon -w /srv -- sleep infinity");
+    let output = cluster.command("exec box -- sh -c 'id -un; echo oops >&2; cat; exit 3'").output().unwrap();
+    assert_eq!(
+        (output.status.code(), &output.stdout[..], &output.stderr[..]),
+        (Some(3), &b"daemon\n"[..], &b"oops\n"[..])
+    );
+    assert_eq!(cluster.ok("exec -u root -w /etc -e A=b box -- sh -c 'echo $(id -u) $PWD $A'"), "0 /etc b\n");
+    assert_eq!(cluster.command("exec box -- no-such-command").output().unwrap().status.code(), Some(127));
+    cluster.refused("exec -u nobody-at-all box -- true", "nobody-at-all");
+    let mut sleeper =
+        cluster.command("exec box -- sh -c 'echo; exec sleep 600'").stdout(Stdio::piped()).spawn().unwrap();
+    sleeper.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+    kill_process(Pid::from_child(&sleeper), Signal::INT).unwrap();
+    assert_eq!(sleeper.wait().unwrap().code(), Some(130));
+
+    prepare(
+        &cluster,
+        "mkdir -p site/deep clash/deep/file; echo one > site/deep/file; ln -s deep/file site/link; chown -R 1234:56 site; touch clash/a",
+    );
+    for arguments in ["site box:renamed", "site box:/tmp", "-a site/. box:/var/tmp"] {
+        cluster.ok(&format!("cp {arguments}"));
+    }
+    let owners = cluster.ok("exec box -- stat -L -c %u:%g renamed/link /tmp/site/deep /var/tmp/deep/file");
+    assert_eq!(owners, "1:1\n1:1\n1234:56\n");
+    cluster.ok("exec box -- sh -c 'echo two >> renamed/link'");
+    cluster.refused("cp clash/. box:renamed", "renamed/deep/file: Not a directory");
+    cluster.refused("cp site box:/no/such/folder", "No such file");
+    assert_eq!(BTreeSet::from_iter(cluster.ok("exec box -- ls renamed").lines()), ["deep", "link"].into());
+
+    // A command doesn't keep a service alive, or outlive it.
+    let mut sleeper =
+        cluster.command("exec box -- sh -c 'echo; exec sleep 600'").stdout(Stdio::piped()).spawn().unwrap();
+    sleeper.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+    cluster.ok("kill box");
+    assert_eq!(cluster.await_state("box", State::Exited).exit_status, Some(137));
+    assert_eq!(sleeper.wait().unwrap().code(), Some(137));
+    cluster.refused("exec box -- true", "not running");
+    cluster.ok("cp clash/a box:");
+    cluster.ok("start box");
+    assert_eq!(cluster.ok("exec box -- cat a renamed/deep/file"), "one\ntwo\n");
+}
