@@ -79,6 +79,13 @@ static int make_symlink_with_attribute(long number) {
     return symlink(block, long_name(number)) ?: lsetxattr(long_name(number), "trusted.a", block, 4000, 0);
 }
 
+TEST(record_locks) {
+    struct flock lock = {.l_type = F_WRLCK, .l_len = 1};
+    int file = creat("locked", 0600);
+    while (fcntl(file, F_SETLK, &lock) == 0) lock.l_start += 2;
+    CHECK(errno == ENOLCK && lock.l_start > 2 * 10000);
+}
+
 TEST(sockets) { hoard_descriptors(make_socket, 1000); }
 
 TEST(epoll_interests) { hoard_descriptors(make_interest, 500); }

@@ -1,6 +1,7 @@
 // Modes, owners, times and extended attributes.
 #include "files.h"
 
+#include <sys/statvfs.h>
 #include <sys/time.h>
 #include <sys/xattr.h>
 #include <time.h>
@@ -99,4 +100,37 @@ TEST(extended_attributes_are_kept_by_name) {
     CHECK(memmem(value, flistxattr(fd, value, sizeof value), "user.a", 7));
     CHECK_EQ(removexattr("f", "user.a"), 0);
     CHECK_ERRNO(removexattr("f", "user.a"), ENODATA);
+}
+
+TEST(an_outsider_cannot_make_a_file_that_runs_as_the_directorys_group) {
+    if (geteuid() != 0) return;
+    umask(0);
+    CHECK_EQ(mkdir("d", 0777) | chown("d", 0, 4242) | chmod("d", 02777), 0);
+    CHECK_EQ(stat_of_fd(creat("d/by_root", 02755)).st_mode & 07777, 02755);
+    become_nobody();
+    CHECK_EQ(stat_of_fd(creat("d/program", 02755)).st_mode & 07777, 0755);
+    CHECK_EQ(stat_of_fd(creat("d/data", 02644)).st_mode & 07777, 02644);
+}
+
+TEST(a_store_through_a_mapping_changes_the_time) {
+    int fd = make_file("f", "x");
+    CHECK_EQ(futimens(fd, (struct timespec[]){{1, 0}, {1, 0}}), 0);
+    volatile char *memory = mmap(NULL, 1, PROT_READ, MAP_SHARED, fd, 0);
+    CHECK(*memory == 'x' && stat_of_fd(fd).st_mtime == 1);
+    CHECK_EQ(munmap((void *)memory, 1), 0);
+    memory = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    *memory = 'y';
+    CHECK_EQ(munmap((void *)memory, 1), 0);
+    CHECK(stat_of_fd(fd).st_mtime > 1);
+}
+
+TEST(reading_changes_an_old_access_time) {
+    struct statvfs system;
+    CHECK_EQ(statvfs(".", &system), 0);
+    int fd = make_file("f", "x");
+    CHECK_EQ(futimens(fd, (struct timespec[]){{1, 0}, {2, 0}}), 0);
+    CHECK_EQ(read(open("f", O_RDONLY | O_NOATIME), &(char){0}, 1), 1);
+    CHECK_EQ(stat_of_fd(fd).st_atime, 1);
+    CHECK_EQ(read(fd, &(char){0}, 1), 1);
+    CHECK(stat_of_fd(fd).st_atime > 1 || system.f_flag & ST_NOATIME);
 }

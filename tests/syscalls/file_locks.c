@@ -97,3 +97,20 @@ TEST(one_side_of_a_deadlock_is_refused) {
     int refusals = wait_or_give_way(fd, 0, 1);
     CHECK_EQ(refusals + outcome_of(other), 10);
 }
+
+TEST(both_ends_of_a_pipe_are_one_thing_to_lock) {
+    int ends[2];
+    CHECK_EQ(pipe(ends), 0);
+    CHECK_EQ(flock(ends[0], LOCK_EX), 0);
+    CHECK_ERRNO(flock(ends[1], LOCK_EX | LOCK_NB), EAGAIN);
+    CHECK_EQ(lock(ends[1], F_SETLK, F_WRLCK, 0, 0), 0);
+    await_child(IN_CHILD(CHECK_ERRNO(lock(ends[0], F_SETLK, F_RDLCK, 0, 0), EAGAIN)));
+    close(ends[0]);
+    CHECK_EQ(flock(ends[1], LOCK_EX | LOCK_NB), 0);
+    await_child(IN_CHILD(CHECK_EQ(lock(ends[1], F_SETLK, F_WRLCK, 0, 0), 0)));
+}
+
+TEST(standard_error_can_be_locked) {
+    CHECK_EQ(lock(2, F_SETLK, F_WRLCK, 0, 0), 0);
+    await_child(IN_CHILD(CHECK_ERRNO(lock(2, F_SETLK, F_WRLCK, 0, 0), EAGAIN)));
+}

@@ -4,6 +4,7 @@
 #include <ifaddrs.h>
 #include <net/if.h>
 #include <netdb.h>
+#include <netinet/udp.h>
 #include <pthread.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
@@ -271,4 +272,58 @@ TEST(netlink_and_ioctls_list_the_loopback) {
     CHECK_ERRNO(ioctl(fd, SIOCGIFINDEX, &(struct ifreq){.ifr_name = "missing"}), ENODEV);
     struct addrinfo *resolved;
     CHECK_EQ(getaddrinfo(NULL, "80", &(struct addrinfo){.ai_flags = AI_PASSIVE | AI_ADDRCONFIG}, &resolved), 0);
+}
+
+static int udp_server(int reuses_address) {
+    int fd = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0);
+    address.sin_family = AF_INET, address.sin_addr.s_addr = htonl(INADDR_LOOPBACK);
+    set_option(fd, SOL_SOCKET, SO_REUSEADDR, reuses_address);
+    CHECK_EQ(bind(fd, (void *)&address, sizeof address), 0);
+    CHECK_EQ(getsockname(fd, (void *)&address, &(socklen_t){sizeof address}), 0);
+    return fd;
+}
+
+static int client_of_type(int type) {
+    int fd = socket(AF_INET, type, 0);
+    CHECK_EQ(connect(fd, (void *)&address, sizeof address), 0);
+    return fd;
+}
+
+static void await_text(int fd, const char *text) {
+    await_events(fd, POLLIN);
+    expect(fd, text);
+}
+
+TEST(parts_make_one_datagram) {
+    int server = udp_server(0), client = client_of_type(SOCK_DGRAM);
+    CHECK_EQ(send(client, "head", 4, MSG_MORE), 4);
+    put(client, "body");
+    await_text(server, "headbody");
+
+    set_option(client, IPPROTO_UDP, UDP_CORK, 1);
+    put(client, "one");
+    put(client, "two");
+    CHECK_EQ(events_now(server) & POLLIN, 0);
+    set_option(client, IPPROTO_UDP, UDP_CORK, 0);
+    await_text(server, "onetwo");
+
+    CHECK_EQ(send(client, buffer, 60000, MSG_MORE), 60000);
+    CHECK_ERRNO(send(client, buffer, 60000, 0), EMSGSIZE);
+    put(client, "afresh");
+    await_text(server, "afresh");
+}
+
+TEST(the_newest_socket_at_a_reused_address_gets_the_datagrams) {
+    int old = udp_server(1), new = udp_server(1);
+    for (int i = 0; i < 8; i++) put(client_of_type(SOCK_DGRAM), "x");
+    struct pollfd both[] = {{old, POLLIN, 0}, {new, POLLIN, 0}};
+    CHECK(poll(both, 2, -1) > 0 && both[0].revents == 0);
+}
+
+TEST(after_a_shutdown_only_a_blocking_udp_read_gets_nothing) {
+    udp_server(0);
+    int fd = client_of_type(SOCK_DGRAM);
+    CHECK_EQ(shutdown(fd, SHUT_RD), 0);
+    CHECK_ERRNO(recv(fd, buffer, 9, MSG_DONTWAIT), EAGAIN);
+    CHECK_EQ(recv(fd, buffer, 9, 0), 0);
 }

@@ -174,3 +174,40 @@ TEST(the_highest_free_addresses_are_used_first) {
     char *first = anonymous(1 << 20, MAP_SHARED), *second = anonymous(1 << 20, MAP_SHARED);
     CHECK(second < first && munmap(first, 1 << 20) == 0 && anonymous(1 << 20, MAP_SHARED) == first);
 }
+
+TEST(a_private_store_past_the_end_of_a_file_faults) {
+    int fd = open("short", O_RDWR | O_CREAT, 0600);
+    CHECK_EQ(write(fd, "x", 1), 1);
+    volatile char *memory = mmap(NULL, 2 * PAGE, RW, MAP_PRIVATE, fd, 0);
+    memory[PAGE - 1] = 1;
+    CHECK_EQ(outcome_of(IN_CHILD(memory[PAGE] = 1)), -SIGBUS);
+}
+
+TEST(an_area_that_grows_down_does_so_as_far_as_the_stack_limit) {
+    char *top = anonymous(64 << 20, MAP_PRIVATE) + (64 << 20) - PAGE;
+    CHECK_EQ(munmap(top + PAGE - (64 << 20), 64 << 20), 0);
+    CHECK_EQ(setrlimit(RLIMIT_STACK, &(struct rlimit){1 << 20, 1 << 20}), 0);
+    volatile char *stack = mmap(top, PAGE, RW, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_GROWSDOWN, -1, 0);
+    stack[-1] = 1;
+    stack[-100 * PAGE] = 2;
+    CHECK_EQ(stack[-1] + stack[-50 * PAGE] + stack[-100 * PAGE], 3);
+    CHECK_EQ(outcome_of(IN_CHILD(stack[-(2 << 20)] = 1)), -SIGSEGV);
+}
+
+static void touch_and_free(long size) {
+    char *memory = anonymous(size, MAP_PRIVATE);
+    for (long at = 0; at < size; at += PAGE) memory[at] = 1;
+    CHECK_EQ(munmap(memory, size), 0);
+}
+
+TEST(each_process_has_its_own_peak_of_memory) {
+    struct rusage own, children;
+    CHECK_EQ(getrusage(RUSAGE_SELF, &own), 0);
+    long before = own.ru_maxrss, size = (before << 10) + (24 << 20);
+    CHECK_EQ(outcome_of(IN_CHILD(touch_and_free(size))), 0);
+    CHECK_EQ(getrusage(RUSAGE_SELF, &own) | getrusage(RUSAGE_CHILDREN, &children), 0);
+    CHECK(own.ru_maxrss < before + (8 << 10) && children.ru_maxrss > before + (12 << 10));
+    touch_and_free(size);
+    CHECK_EQ(getrusage(RUSAGE_SELF, &own), 0);
+    CHECK(own.ru_maxrss > before + (12 << 10));
+}

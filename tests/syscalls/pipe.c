@@ -150,3 +150,8 @@ TEST(tee_copies_what_vmsplice_wrote) {
     expect(ends[0], "twice");
     expect(copy[0], "twice");
 }
+
+TEST(splice_refuses_a_bad_target_before_it_waits) {
+    CHECK_EQ(pipe(ends), 0);
+    CHECK_ERRNO(splice(ends[0], NULL, syscall(SYS_eventfd2, 0, 0), NULL, 1, SPLICE_F_NONBLOCK), EINVAL);
+}

@@ -279,3 +279,11 @@ TEST(process_one_and_the_clocks_state_can_be_asked_about) {
     CHECK(getpgid(1) >= 0 && getsid(1) >= 0 && access("/proc/1/stat", R_OK) == 0);
     CHECK(adjtimex(&state) >= 0 && labs(state.time.tv_sec - time(NULL)) < 100 && state.tick > 0);
 }
+
+TEST(a_zombie_is_no_child_to_wait_for_stops_of) {
+    siginfo_t info;
+    pid_t child = IN_CHILD();
+    CHECK_EQ(waitid(P_PID, child, &info, WEXITED | WNOWAIT), 0);
+    CHECK_ERRNO(waitid(P_ALL, 0, &info, WSTOPPED | WNOHANG), ECHILD);
+    CHECK_EQ(outcome_of(child), 0);
+}

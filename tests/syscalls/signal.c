@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <setjmp.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/time.h>
 #include <time.h>
 #include <ucontext.h>
@@ -203,4 +204,45 @@ TEST(alarm_returns_what_was_left) {
     CHECK_EQ(outcome_of(IN_CHILD(CHECK_EQ(alarm(0), 0))), 0);
     unsigned left = alarm(0);
     CHECK(left > 90 && left <= 100);
+}
+
+static int take_all(int number) {
+    sigset_t set = mask(SIG_BLOCK, number);
+    int taken = 0;
+    while (sigtimedwait(&set, NULL, &(struct timespec){0, 0}) == number) taken++;
+    return taken;
+}
+
+static void *queue_to_own_id(void *unused) {
+    CHECK_EQ(sigqueue(gettid(), SIGUSR1, (union sigval){0}), 0);
+    return unused;
+}
+
+TEST(a_threads_id_stands_for_its_process_in_sigqueue) {
+    pthread_t thread;
+    mask(SIG_BLOCK, SIGUSR1);
+    CHECK_EQ(pthread_create(&thread, NULL, queue_to_own_id, NULL), 0);
+    CHECK_EQ(pthread_join(thread, NULL), 0);
+    CHECK_EQ(take_all(SIGUSR1), 1);
+}
+
+TEST(signals_are_queued_up_to_the_limit) {
+    mask(SIG_BLOCK, SIGRTMIN);
+    CHECK_EQ(setrlimit(RLIMIT_SIGPENDING, &(struct rlimit){0, 2000}), 0);
+    CHECK_ERRNO(sigqueue(getpid(), SIGRTMIN, (union sigval){0}), EAGAIN);
+    CHECK_EQ(kill(getpid(), SIGRTMIN), 0);
+    CHECK_EQ(take_all(SIGRTMIN), 1);
+    CHECK_EQ(setrlimit(RLIMIT_SIGPENDING, &(struct rlimit){2000, 2000}), 0);
+    for (int i = 0; i < 1100; i++) CHECK_EQ(sigqueue(getpid(), SIGRTMIN, (union sigval){i}), 0);
+}
+
+TEST(a_timers_signal_is_kept_beside_a_pending_one) {
+    timer_t timer;
+    struct itimerspec left = {{0, 0}, {0, 1000}};
+    mask(SIG_BLOCK, SIGALRM);
+    CHECK_EQ(kill(getpid(), SIGALRM) | timer_create(CLOCK_MONOTONIC, NULL, &timer), 0);
+    CHECK_EQ(timer_settime(timer, 0, &left, NULL), 0);
+    do CHECK_EQ(usleep(20000) | timer_gettime(timer, &left), 0);
+    while (left.it_value.tv_nsec != 0);
+    CHECK_EQ(take_all(SIGALRM), 2);
 }

@@ -5,7 +5,10 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/prctl.h>
+#include <sys/shm.h>
+#include <sys/socket.h>
 #include <sys/sysmacros.h>
+#include <sys/un.h>
 
 static char bytes[4096];
 
@@ -115,4 +118,48 @@ TEST(the_machine_is_described) {
     CHECK_EQ(text_of("/sys/devices/system/cpu/online")[0], '0');
     CHECK_EQ(stat_of("/proc/sys/../..").st_ino, stat_of("/").st_ino);
     CHECK_ERRNO(open("/proc/new", O_CREAT | O_WRONLY, 0644), ENOENT);
+}
+
+static long figure_in(const char *path, const char *name) {
+    char *line = strstr(text_of(path), name);
+    CHECK(line);
+    return strtol(line + strlen(name), NULL, 0);
+}
+
+TEST(status_has_the_usual_sizes) {
+    CHECK(figure_in("/proc/self/status", "VmPeak:") >= figure_in("/proc/self/status", "VmData:"));
+    CHECK(figure_in("/proc/self/status", "VmStk:") > 0 && figure_in("/proc/self/status", "VmLck:") == 0);
+    CHECK_EQ(dup2(0, 300), 300);
+    CHECK_EQ(figure_in("/proc/self/status", "FDSize:"), 512);
+    figure_in("/proc/self/status", "\nvoluntary_ctxt_switches:");
+}
+
+TEST(proc_counts_writes_and_describes_descriptors) {
+    long before = figure_in("/proc/self/io", "wchar:");
+    CHECK_EQ(dup2(open("f", O_WRONLY | O_CREAT | O_APPEND, 0600), 50), 50);
+    CHECK_EQ(write(50, bytes, 123), 123);
+    CHECK_EQ(figure_in("/proc/self/io", "wchar:"), before + 123);
+    CHECK_EQ(figure_in("/proc/self/fdinfo/50", "pos:"), 123);
+    CHECK_EQ(figure_in("/proc/self/fdinfo/50", "flags:") & 07777, O_WRONLY | O_APPEND);
+}
+
+TEST(proc_reaches_memory) {
+    int fd = open("/proc/self/mem", O_RDWR);
+    CHECK_EQ(pwrite(fd, "through", 8, (long)bytes), 8);
+    CHECK_EQ(pread(fd, bytes + 100, 8, (long)bytes), 8);
+    CHECK_TEXT(bytes + 100, "through");
+    CHECK_ERRNO(pread(fd, bytes, 8, 8), EIO);
+}
+
+TEST(proc_lists_namespaces_sockets_and_segments) {
+    sprintf(bytes, "net:[%lu]", stat_of_fd(open("/proc/self/ns/net", O_RDONLY)).st_ino);
+    CHECK_TEXT(target_of("/proc/self/ns/net"), bytes);
+
+    struct sockaddr_un name = {AF_UNIX, ""};
+    sprintf(name.sun_path, "listed-%d", getpid());
+    CHECK_EQ(bind(socket(AF_UNIX, SOCK_STREAM, 0), (void *)&name, sizeof name), 0);
+    int segment = shmget(IPC_PRIVATE, 54321, 0600);
+    sprintf(bytes, "grep -q ' %s$' /proc/net/unix && grep -Eq ' %d +600 +54321 ' /proc/sysvipc/shm", name.sun_path, segment);
+    int status = system(bytes);
+    CHECK_EQ(shmctl(segment, IPC_RMID, NULL) | status, 0);
 }

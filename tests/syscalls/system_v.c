@@ -89,3 +89,16 @@ TEST(waiters_are_counted_for_each_semaphore) {
     CHECK_EQ(semctl(id, 0, IPC_RMID), 0);
     CHECK_EQ(outcome_of(waiter), 0);
 }
+
+TEST(copying_a_message_leaves_it_in_its_queue) {
+    struct {
+        long kind;
+        char text[4];
+    } message = {7, "job"};
+    int queue = msgget(IPC_PRIVATE, 0600);
+    CHECK_EQ(msgsnd(queue, &message, 4, 0), 0);
+    CHECK(msgrcv(queue, &message, 4, 0, MSG_COPY | IPC_NOWAIT) == 4 || errno == ENOSYS);
+    CHECK_EQ(msgrcv(queue, &message, 4, 1, MSG_COPY | IPC_NOWAIT), -1);
+    CHECK_EQ(msgrcv(queue, &message, 4, 0, IPC_NOWAIT), 4);
+    CHECK_EQ(msgctl(queue, IPC_RMID, NULL), 0);
+}

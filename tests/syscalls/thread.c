@@ -168,3 +168,31 @@ TEST(membarrier_orders_the_stores_of_another_thread) {
         CHECK(seen == round || seen_by_other == round);
     }
 }
+
+TEST(a_wait_that_nobody_ends_times_out_though_the_word_has_changed) {
+    volatile int *word = mmap(NULL, 8, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    char path[32], text[256] = "";
+    sprintf(path, "/proc/%d/stat", getpid());
+    pid_t changer = IN_CHILD({
+        for (int fd = open(path, O_RDONLY); !word[1] && !strstr(text, ") S ");) CHECK(pread(fd, text, 255, 0) > 0);
+        word[0] = 1;
+    });
+    CHECK_ERRNO(syscall(SYS_futex, word, FUTEX_WAIT, 0, &(struct timespec){1, 0}), ETIMEDOUT);
+    word[1] = 1;
+    CHECK_EQ(outcome_of(changer), 0);
+}
+
+static void *spin(void *unused) {
+    for (;;) {}
+    return unused;
+}
+
+TEST(a_sleep_on_the_process_clock_lasts_until_others_have_run_so_long) {
+    pthread_t spinner;
+    struct timespec before, after;
+    CHECK_EQ(clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &before), 0);
+    CHECK_EQ(pthread_create(&spinner, NULL, spin, NULL), 0);
+    CHECK_EQ(clock_nanosleep(CLOCK_PROCESS_CPUTIME_ID, 0, &(struct timespec){0, 20000000}, NULL), 0);
+    CHECK_EQ(clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &after), 0);
+    CHECK((after.tv_sec - before.tv_sec) * 1000000000 + after.tv_nsec - before.tv_nsec >= 20000000);
+}

@@ -265,3 +265,21 @@ TEST(bad_arguments_are_refused) {
     control.header.cmsg_len = 500;
     CHECK_ERRNO(sendmsg(ends[0], &(struct msghdr){.msg_control = &control, .msg_controllen = 24}, 0), EINVAL);
 }
+
+TEST(a_mode_that_is_set_before_binding_goes_to_the_file) {
+    struct stat status;
+    int fd = socket(AF_UNIX, SOCK_STREAM, 0);
+    umask(022);
+    CHECK_EQ(fchmod(fd, 0660) | bind(fd, (void *)&path, sizeof path) | stat(path.sun_path, &status), 0);
+    CHECK_EQ(status.st_mode, S_IFSOCK | 0640);
+}
+
+TEST(a_batch_ends_at_the_first_message_after_its_timeout) {
+    struct mmsghdr batch[2] = {0};
+    struct timespec timeout = {0, 1};
+    pair(SOCK_DGRAM);
+    put(ends[0], "x");
+    alarm(60);
+    CHECK_EQ(recvmmsg(ends[1], batch, 2, 0, &timeout), 1);
+    CHECK_EQ(timeout.tv_nsec, 0);
+}

@@ -28,7 +28,7 @@ pub(crate) enum Channel {
     /// Any kernel object, by the id that it got from [`Kernel::fresh_id`].
     Object(u64),
     /// A lock on this file was released.
-    Locks(crate::fs::InodeId),
+    Locks(crate::fs::Lockable),
 
     /// Input arrived for the console.
     Console,

@@ -95,7 +95,8 @@ impl Stack {
         (socket.local, socket.peer) = (socket.requested, None);
     }
 
-    /// The listener or UDP socket for a route: the most specific, and among equals one chosen by the peer.
+    /// The listener or UDP socket for a route: the most specific. Among equals it is the newest, or with
+    /// `SO_REUSEPORT` one chosen by the peer.
     pub(crate) fn receiver(&self, protocol: Protocol, route: Route) -> Option<SocketId> {
         let takes = |socket: &Socket| match protocol {
             Protocol::Tcp => socket.is_listening(),
@@ -109,6 +110,10 @@ impl Stack {
             .filter(|(_, socket)| takes(socket) && socket.covers(route.local.ip()));
         let best = willing.clone().map(|(_, socket)| rank(socket)).max()?;
         let mut equals = willing.filter(|(_, socket)| rank(socket) == best).map(|(id, _)| id);
+        let newest = equals.clone().last()?;
+        if !self.saved.sockets[newest].options.reuse_port {
+            return Some(newest);
+        }
         let count = equals.clone().count();
         equals.nth((FxBuildHasher.hash_one(route.peer) >> 32) as usize % count)
     }

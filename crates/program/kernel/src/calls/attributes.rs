@@ -5,8 +5,10 @@ use linux_raw_sys::general::*;
 
 use super::calls;
 use crate::call::{Call, Outcome, require};
+use crate::file::Body;
 use crate::file::Fd;
 use crate::fs::{self, Access, Identity, Inode, Node, Timestamp};
+use crate::net::Socket;
 use crate::task::Powers;
 
 calls![
@@ -20,6 +22,10 @@ fn chmod(cx: &mut Call, path: GuestAddr, mode: u32) -> Outcome {
 }
 
 fn fchmod(cx: &mut Call, fd: Fd, mode: u32) -> Outcome {
+    if let Body::Socket(Socket::Unix(socket)) = cx.file(fd)?.body {
+        socket.set_permissions(cx.kernel, mode & 0o7777);
+        return Ok(0);
+    }
     change_mode(cx, cx.node(fd)?, mode)
 }
 
@@ -143,7 +149,7 @@ fn find(cx: &mut Call, from: Fd, path: GuestAddr, flags: u32) -> Result<Node, Er
     cx.find(from, path, flags)
 }
 
-/// Pipes and sockets accept a change and forget it, since no path leads to them.
+/// Pipes and most sockets accept a change and forget it, since no path leads to them.
 pub(super) fn change(cx: &mut Call, node: Node, apply: impl FnOnce(&mut Inode)) -> Outcome {
     require(!matches!(node, Node::Proc(_)), Errno::EPERM)?;
     if let Node::Inode(id) = node {

@@ -77,13 +77,17 @@ fn pwritev2(
 pub(super) fn receive(cx: &mut Call, fd: Fd, mut buffer: Buffer, offset: Option<i64>, flags: u32) -> Outcome {
     let (file, how) = prepare(cx, fd, offset, flags)?;
     require(file.flags.readable(), Errno::EBADF)?;
-    file.body.read(cx, &file, &mut buffer, how)
+    file.body
+        .read(cx, &file, &mut buffer, how)
+        .inspect(|&count| cx.kernel.tasks.traffic[cx.pid].read.count(count))
 }
 
 pub(super) fn send(cx: &mut Call, fd: Fd, mut buffer: Buffer, offset: Option<i64>, flags: u32) -> Outcome {
     let (file, how) = prepare(cx, fd, offset, flags)?;
     require(file.flags.writable(), Errno::EBADF)?;
-    file.body.write(cx, &file, &mut buffer, how)
+    file.body
+        .write(cx, &file, &mut buffer, how)
+        .inspect(|&count| cx.kernel.tasks.traffic[cx.pid].written.count(count))
 }
 
 /// The file as this one transfer is to see it.
@@ -178,6 +182,9 @@ fn fcntl(cx: &mut Call, fd: Fd, command: u32, argument: u64) -> Outcome {
         F_SETSIG => {
             let signal = (argument as i32 != 0).then(|| Signal::new(argument as i32)).transpose()?;
             cx.kernel.change_file(file.id, |file| file.owner.signal = signal.map(|signal| (signal, fd)));
+        }
+        F_GETLK | F_SETLK | F_SETLKW | F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW => {
+            return crate::fs::lock_records(cx, &file, command, argument);
         }
         F_NOTIFY => crate::fs::watch_directory(cx, &file, argument as u32)?,
         _ => return file.body.control(cx, &file, command, argument),

@@ -68,8 +68,11 @@ fn wait(cx: &mut Call, word: GuestAddr, expected: u32, bits: u32, deadline: Opti
     }
     require(bits != 0, Errno::EINVAL)?;
     let channel = cx.futex_channel(word)?;
+    let has_time = deadline.is_none_or(|deadline| cx.now() < deadline);
+    // A sleep that nobody ended has timed out, whatever has become of the word.
+    require(has_time || !cx.progress.resumed, Errno::ETIMEDOUT)?;
     require(cx.read(word.cast::<u32>())? == expected, Errno::EAGAIN)?;
-    require(deadline.is_none_or(|deadline| cx.now() < deadline), Errno::ETIMEDOUT)?;
+    require(has_time, Errno::ETIMEDOUT)?;
     let on_signal = if deadline.is_some() { OnSignal::Interrupt } else { OnSignal::Restart };
     Wait { channels: smallvec![(channel, bits)], deadline, on_signal }.block()
 }

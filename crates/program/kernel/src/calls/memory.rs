@@ -12,7 +12,7 @@ use crate::memory::{Area, Backing, OnFork, Placement, SharedMemory, Sharing, Vie
 
 calls![
     brk, munmap, mprotect, pkey_mprotect, msync, mlock, mlock2 = mlock, munlock = mlock, mlockall, munlockall,
-    mmap: "no huge pages; MAP_GROWSDOWN doesn't grow; a private mapping of a file is copied whole once it is writable",
+    mmap: "no huge pages; only the program's own touches grow a MAP_GROWSDOWN area; a file's time changes when it is mapped for writing, and at msync; a private mapping of a file is copied whole once it is writable",
     mremap: "no MREMAP_DONTUNMAP; a writable private mapping of a file grows by at most 256 MiB at a time",
     madvise: "no guard regions",
     mincore: "every mapped page counts as resident",
@@ -33,6 +33,7 @@ fn brk(cx: &mut Call, wanted: GuestAddr) -> Outcome {
         let Ok(added) = cx.place(Placement::Only(old_top), new_top - old_top) else { return Ok(heap.end.0) };
         cx.map(Area::anonymous(added, Protection::READ | Protection::WRITE))?;
     } else {
+        cx.note_peak_before_freeing(old_top - new_top);
         cx.unmap(&(new_top..old_top));
     }
     cx.kernel.memory.spaces[cx.space].heap.end = wanted;
@@ -67,7 +68,9 @@ fn mmap(
         _ if flags & MAP_32BIT != 0 => Placement::Low,
         _ => Placement::Near(addr),
     };
-    let area = Area::anonymous(cx.place(placement, len)?, protection);
+    let grows_down = flags & MAP_GROWSDOWN != 0;
+    require(!grows_down || file.is_none() && !shared, Errno::EINVAL)?;
+    let area = Area { grows_down, ..Area::anonymous(cx.place(placement, len)?, protection) };
 
     let mut view = None;
     if let Some(file) = file {
@@ -80,6 +83,9 @@ fn mmap(
         if contents == Err(Errno::EPERM) && may_write && !writes {
             may_write = false;
             contents = file.body.map(cx, &file, false);
+        }
+        if let Body::Regular(regular) = file.body {
+            crate::fs::note_access(cx, &file, regular.0);
         }
         let sharing = if shared { Sharing::Shared { may_write } } else { Sharing::Private };
         view = Some(View { file: file.id, contents: contents?, offset, sharing });
@@ -94,7 +100,17 @@ fn mmap(
         }
         _ => cx.map(area)?,
     }
+    note_stores(cx, &area);
     Ok(area.start.0)
+}
+
+/// Stores are not seen as they happen. So a file counts as changed when they become possible, and when they are synced.
+fn note_stores(cx: &mut Call, area: &Area) {
+    let written = area.view.filter(|_| area.is_shared() && area.protection.contains(Protection::WRITE));
+    if let Some(Body::Regular(file)) = written.map(|view| cx.kernel.files.open[view.file].body) {
+        let now = cx.wall_time().into();
+        cx.kernel.fs.tree.inodes[file.0].mark_modified(now);
+    }
 }
 
 /// A writable private mapping of a file is first mapped with no rights, and gets them as it is copied.
@@ -136,6 +152,7 @@ fn munmap(cx: &mut Call, addr: GuestAddr, len: u64) -> Outcome {
     if splits {
         cx.check_area_count()?;
     }
+    cx.note_peak_before_freeing(len);
     cx.unmap(&range);
     Ok(0)
 }
@@ -146,7 +163,9 @@ fn mprotect(cx: &mut Call, addr: GuestAddr, len: u64, protection: u32) -> Outcom
     if protection & PROT_GROWSDOWN != 0 {
         range.start = cx.kernel.memory.area_at(cx.space, addr).ok_or(Errno::ENOMEM)?.start;
     }
-    protect(cx, &range, rights.ok_or(Errno::EINVAL)?)
+    protect(cx, &range, rights.ok_or(Errno::EINVAL)?)?;
+    cx.kernel.memory.parts(cx.space, &range).iter().for_each(|part| note_stores(cx, part));
+    Ok(0)
 }
 
 fn pkey_mprotect(cx: &mut Call, addr: GuestAddr, len: u64, protection: u32, key: i32) -> Outcome {
@@ -170,6 +189,7 @@ fn mremap(
     let old = page_range(old, old_len).map_err(|_| Errno::EINVAL)?;
     let new_len = page_range(GuestAddr(0), new_len).map_err(|_| Errno::EINVAL)?.end.0;
     require(new_len > 0, Errno::EINVAL)?;
+    cx.note_peak_before_freeing((old.end - old.start).saturating_sub(new_len));
     let kept = old.start..old.end.min(old.start + new_len);
     let area = *cx.kernel.memory.area_at(cx.space, old.start).ok_or(Errno::EFAULT)?;
 
@@ -219,6 +239,7 @@ fn madvise(cx: &mut Call, addr: GuestAddr, len: u64, advice: u32) -> Outcome {
         _ => return fail(Errno::EINVAL),
     };
     let range = page_range(addr, len)?;
+    cx.note_peak_before_freeing(len);
     let copies =
         |part: &Area| matches!(advice, MADV_DONTNEED | MADV_DONTNEED_LOCKED) && part.is_private_memory();
     cx.in_steps(&range, copies, |cx, step| {
@@ -250,12 +271,7 @@ fn msync(cx: &mut Call, addr: GuestAddr, len: u64, flags: u32) -> Outcome {
     let both = MS_ASYNC | MS_SYNC;
     require(flags & !(both | MS_INVALIDATE) == 0 && flags & both != both, Errno::EINVAL)?;
     for part in cx.kernel.memory.covering(cx.space, &page_range(addr, len)?)? {
-        // Stores are not seen as they happen, so this is when a file counts as changed.
-        let written = part.view.filter(|_| part.is_shared() && part.protection.contains(Protection::WRITE));
-        if let Some(Body::Regular(file)) = written.map(|view| cx.kernel.files.open[view.file].body) {
-            let now = cx.wall_time().into();
-            cx.kernel.fs.tree.inodes[file.0].mark_modified(now);
-        }
+        note_stores(cx, &part);
     }
     if flags & MS_SYNC != 0 {
         cx.host.require_disk();

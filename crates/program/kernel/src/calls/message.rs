@@ -23,6 +23,9 @@ const MAX_PIECES: u32 = 1024;
 /// Like `net.core.optmem_max`.
 const LONGEST_CONTROL: usize = 128 << 10;
 
+/// The clock stands still during an attempt, but on Linux receiving a message takes at least this long.
+const MESSAGE_TIME: std::time::Duration = std::time::Duration::from_nanos(100);
+
 abi::user_struct! {
     /// `struct msghdr`.
     struct Header {
@@ -147,12 +150,14 @@ fn recvmmsg(
     cx.socket(fd)?;
     let timeout = cx.read_timeout(time)?;
     let deadline = timeout.map(|timeout| cx.deadline_after(timeout));
-    each_message(cx, batch, count, |cx, message| {
+    let received = each_message(cx, batch, count, |cx, message| {
         let has_enough = flags.contains(Flags::WAIT_FOR_ONE) && cx.progress.note > 0;
         let length = recvmsg(cx, fd, message, if has_enough { flags | Flags::DONT_WAIT } else { flags })?;
         // recvmmsg(2): the timeout is only looked at after a message.
-        Ok((length, deadline.is_none_or(|deadline| cx.now() < deadline)))
-    })
+        Ok((length, deadline.is_none_or(|deadline| cx.now() + MESSAGE_TIME < deadline)))
+    })?;
+    deadline.map_or(Ok(()), |deadline| cx.write(time, &(deadline - (cx.now() + MESSAGE_TIME)).into()))?;
+    Ok(received)
 }
 
 /// Works through a batch, counting the finished messages in the call's note. `transfer` gives the

@@ -73,10 +73,13 @@ fn msgsnd(cx: &mut Call, id: IpcId, from: UserPtr<i64>, len: usize, flags: u32) 
 fn msgrcv(cx: &mut Call, id: IpcId, to: UserPtr<i64>, room: i64, wanted: i64, flags: u32) -> Outcome {
     const TRUNCATE: u32 = 0o10000;
     const EXCEPT: u32 = 0o20000;
+    const COPY: u32 = 0o40000;
+    require(flags & COPY == 0 || flags & (NO_WAIT | EXCEPT) == NO_WAIT, Errno::EINVAL)?;
     let room = usize::try_from(room).map_err(|_| Errno::EINVAL)?;
     let channel = cx.resource(Family::Messages, id, READ)?.channel;
     let mut waiting = cx.kernel.system_v.messages.waiting.range((id, 0)..=(id, u64::MAX));
     let found = match wanted {
+        _ if flags & COPY != 0 => waiting.nth(wanted as usize),
         0 => waiting.next(),
         1.. => waiting.find(|(_, message)| (message.kind == wanted) == (flags & EXCEPT == 0)),
         _ => waiting
@@ -91,6 +94,9 @@ fn msgrcv(cx: &mut Call, id: IpcId, to: UserPtr<i64>, room: i64, wanted: i64, fl
     cx.write(to, &kind)?;
     cx.write_bytes(to.at(1).addr, &text[..len])?;
 
+    if flags & COPY != 0 {
+        return Ok(len as u64);
+    }
     cx.kernel.system_v.messages.waiting.remove(&key);
     let last_receive = (cx.wall_time().as_secs(), cx.pid);
     let queue = &mut cx.kernel.system_v.messages.queues[id];

@@ -149,5 +149,8 @@ fn list(cx: &mut Call, fd: Fd, to: GuestAddr, size: u32, fill: fn(&mut [u8], &[u
     require(!(is_full && records.is_empty()), Errno::EINVAL)?;
     cx.write_bytes(to, &records)?;
     cx.kernel.files.open[file.id].position = position;
+    if let fs::Node::Inode(id) = directory.0 {
+        fs::note_access(cx, &file, id);
+    }
     Ok(records.len() as u64)
 }

@@ -49,7 +49,7 @@ fn splice(
             Ok(count)
         }
         (Some(pipe), None) => {
-            require(!sink.flags.contains(OpenFlags::APPEND), Errno::EINVAL)?;
+            require(can_splice(&sink) && !sink.flags.contains(OpenFlags::APPEND), Errno::EINVAL)?;
             if pipe.await_bytes(cx, nonblocking || source.is_nonblocking())? == 0 {
                 return Ok(0);
             }
@@ -59,6 +59,7 @@ fn splice(
             Ok(count)
         }
         (None, Some(pipe)) => {
+            require(can_splice(&source), Errno::EINVAL)?;
             let room = pipe.await_room(cx, 1, nonblocking || sink.is_nonblocking())?;
             let mut buffer = Buffer::kernel(vec![0; len.min(room).min(STEP)]);
             let count = transfer(cx, &source, from_offset, Ready::READ, &mut buffer)?;
@@ -67,6 +68,12 @@ fn splice(
         }
         (None, None) => fail(Errno::EINVAL),
     }
+}
+
+/// Checked before any wait for the pipe.
+fn can_splice(file: &OpenFile) -> bool {
+    use Body::{Console, Device, Proc, Regular, Socket, Terminal};
+    matches!(file.body, Regular(_) | Device(_) | Proc(_) | Console(_) | Socket(_) | Terminal(_))
 }
 
 /// Reads or writes the side of a splice that is no pipe. It waits only if nothing could be moved.

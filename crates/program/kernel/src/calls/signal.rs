@@ -46,7 +46,7 @@ fn rt_sigaction(
         let action = SigAction { mask: action.mask.blockable(), flags: action.flags & 0xffff_ffff, ..action };
         cx.kernel.signals.set_action(cx.pid, signal, action);
         if cx.kernel.signals.is_ignored(cx.pid, signal) {
-            cx.kernel.signals.discard(cx.pid, signal.into());
+            cx.kernel.signals.pending.discard(cx.pid, signal.into());
         }
     }
     cx.write_unless_null(old, &before)?;
@@ -124,7 +124,7 @@ fn kill(cx: &mut Call, target: i32, number: i32) -> Outcome {
         processes.clone().filter(move |(_, process)| process.group == group).map(|(pid, _)| *pid)
     };
     let targets: Vec<Pid> = match target {
-        1.. => vec![cx.kernel.tasks.threads.get(&Tid(target)).map_or(Pid(target), |thread| thread.pid)],
+        1.. => vec![process_of(cx, target)],
         0 => in_group(cx.process().group).collect(),
         -1 => processes.map(|(pid, _)| *pid).filter(|&pid| pid != cx.pid).collect(),
         _ => in_group(Pid(target.wrapping_neg())).collect(),
@@ -132,6 +132,11 @@ fn kill(cx: &mut Call, target: i32, number: i32) -> Outcome {
     let info = message(cx, number, SI_USER as i32)?;
     let results = targets.into_iter().map(|pid| send(cx, (pid, ANY_THREAD), info));
     results.fold(fail(Errno::ESRCH), Result::or)
+}
+
+/// A thread's id stands for its process.
+fn process_of(cx: &Call, id: i32) -> Pid {
+    cx.kernel.tasks.threads.get(&Tid(id)).map_or(Pid(id), |thread| thread.pid)
 }
 
 fn tkill(cx: &mut Call, tid: Tid, number: i32) -> Outcome {
@@ -145,7 +150,7 @@ fn tgkill(cx: &mut Call, pid: Pid, tid: Tid, number: i32) -> Outcome {
 }
 
 fn rt_sigqueueinfo(cx: &mut Call, pid: Pid, number: i32, info: UserPtr<SigInfo>) -> Outcome {
-    queue(cx, (pid, ANY_THREAD), number, info)
+    queue(cx, (process_of(cx, pid.0), ANY_THREAD), number, info)
 }
 
 fn rt_tgsigqueueinfo(cx: &mut Call, pid: Pid, tid: Tid, number: i32, info: UserPtr<SigInfo>) -> Outcome {

@@ -168,14 +168,14 @@ fn fstatfs(cx: &mut Call, fd: Fd, to: UserPtr<FileSystemStat>) -> Outcome {
 
 fn describe_file_system(cx: &mut Call, node: Node, to: UserPtr<FileSystemStat>) -> Outcome {
     const FLAGS_ARE_VALID: u64 = 0x20;
-    const NO_ACCESS_TIMES: u64 = 0x400;
+    const RELATIVE_ACCESS_TIMES: u64 = 0x1000;
     let mut status = FileSystemStat {
         magic: if matches!(node, Node::Proc(_)) { PROC_SUPER_MAGIC } else { TMPFS_MAGIC }.into(),
         block_size: PAGE_SIZE,
         id: node.stat(cx.kernel).device,
         longest_name: NAME_MAX as u64,
         fragment_size: PAGE_SIZE,
-        flags: FLAGS_ARE_VALID | NO_ACCESS_TIMES,
+        flags: FLAGS_ARE_VALID | RELATIVE_ACCESS_TIMES,
         ..FileSystemStat::default()
     };
     if let Node::Inode(_) = node {

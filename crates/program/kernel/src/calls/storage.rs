@@ -114,6 +114,5 @@ fn flock(cx: &mut Call, fd: Fd, operation: u32) -> Outcome {
         LOCK_UN => None,
         _ => return fail(Errno::EINVAL),
     };
-    let Node::Inode(inode) = cx.node(fd)? else { return Ok(0) };
-    fs::lock_whole_file(cx, inode, cx.descriptor(fd)?.file, exclusive, operation & LOCK_NB == 0)
+    fs::lock_whole_file(cx, &cx.file(fd)?, exclusive, operation & LOCK_NB == 0)
 }

@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use abi::{Errno, TimeSpec, TimeVal, UserPtr};
 use linux_raw_sys::general::{CLOCK_MONOTONIC, CLOCK_REALTIME, TIMER_ABSTIME};
+use state::Moment;
 
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
+use crate::clock::Clock;
 use crate::wait::{OnSignal, Wait};
 
 calls![
-    clock_gettime, clock_getres, gettimeofday, time, nanosleep,
-    clock_nanosleep: "not on CPU clocks",
+    clock_gettime, clock_getres, gettimeofday, time, nanosleep, clock_nanosleep,
     clock_settime: "never permitted",
     settimeofday: "never permitted",
     adjtimex: "only reads, and says that the clock is not synchronized",
@@ -101,25 +102,27 @@ fn clock_nanosleep(
     time: UserPtr<TimeSpec>,
     remaining: UserPtr<TimeSpec>,
 ) -> Outcome {
-    let is_absolute = flags & TIMER_ABSTIME != 0;
-    let deadline = match cx.progress.deadline {
-        Some(deadline) => deadline,
-        None => {
-            let (clock, time) = (cx.clock(clock)?, cx.read(time)?.to_duration()?);
-            require(!clock.is_cpu(), Errno::EINVAL)?;
-            *cx.progress.deadline.insert(if is_absolute {
-                cx.moment_at(clock, time)
-            } else {
-                cx.now() + time
-            })
-        }
-    };
-    let left = deadline - cx.now();
+    let (clock, is_absolute) = (cx.clock(clock)?, flags & TIMER_ABSTIME != 0);
+    require(clock != Clock::Thread(cx.tid), Errno::EINVAL)?;
+    // The call's note is the reading that it waits for, in nanoseconds.
+    if !cx.progress.resumed {
+        let from = if is_absolute { Duration::ZERO } else { cx.read_clock(clock) };
+        cx.progress.note = (Moment(0) + from + cx.read(time)?.to_duration()?).0;
+    }
+    let left = Duration::from_nanos(cx.progress.note).saturating_sub(cx.read_clock(clock));
     if left.is_zero() {
         return Ok(0);
     }
     if !is_absolute && cx.is_interrupted() {
         cx.write_unless_null(remaining, &left.into())?;
     }
-    Wait::default().until(Some(deadline)).on_signal(OnSignal::Interrupt).block()
+    let owner = match clock {
+        Clock::Process(pid) => Some(pid),
+        Clock::Thread(tid) => Some(cx.kernel.tasks.threads[tid].pid),
+        Clock::Monotonic | Clock::Wall => None,
+    };
+    // A CPU clock goes fastest when every CPU is its owner's.
+    let span =
+        owner.map_or(left, |owner| cx.kernel.await_run_time(owner, left / cx.host.machine().cpus.max(1)));
+    Wait::default().until(Some(cx.now() + span)).on_signal(OnSignal::Interrupt).block()
 }

@@ -14,7 +14,7 @@ use crate::wait::{Channel, Wait};
 
 calls![
     wait4, waitid,
-    getrusage: "all run time is user time, and memory is the whole service's",
+    getrusage: "all run time is user time; of the rest, only the peak of memory is counted",
     times: "all run time is user time",
 ];
 
@@ -107,12 +107,13 @@ fn collect(
     drop(children);
     let info = cx.kernel.child_info(pid, Signal::SIGCHLD, code, status);
     let ran = tasks.process_run_time(pid) + tasks.processes[pid].children_run_time;
+    let peak = cx.kernel.peak_of(cx.host, pid).resident.max(tasks.processes[pid].children_peak);
     match code {
         _ if options & WNOWAIT != 0 => {}
         CLD_STOPPED | CLD_CONTINUED => cx.kernel.tasks.processes[pid].unreported = None,
         _ => cx.kernel.reap(pid),
     }
-    write_usage(cx, usage, ran)?;
+    write_usage(cx, usage, ran, peak)?;
     Ok(Some((pid, info)))
 }
 
@@ -123,7 +124,8 @@ fn is_wanted(pid: Pid, child: &Process, which: Which, options: u32) -> bool {
         Which::Child(wanted) => pid == wanted,
         Which::Group(group) => child.group == group,
     };
-    is_named && (options & __WALL != 0 || is_clone == (options & __WCLONE != 0))
+    let can_have_news = options & WEXITED != 0 || !matches!(child.life, Life::Zombie(_));
+    is_named && can_have_news && (options & __WALL != 0 || is_clone == (options & __WCLONE != 0))
 }
 
 fn news(child: &Process, options: u32) -> Option<(u32, i32)> {
@@ -136,8 +138,8 @@ fn news(child: &Process, options: u32) -> Option<(u32, i32)> {
     (options & option != 0).then_some(news)
 }
 
-fn write_usage(cx: &mut Call, to: UserPtr<Usage>, ran: Duration) -> Result<(), Errno> {
-    let resident_kilobytes = cx.host.memory_used() / 1024;
+fn write_usage(cx: &mut Call, to: UserPtr<Usage>, ran: Duration, peak: u64) -> Result<(), Errno> {
+    let resident_kilobytes = peak / 1024;
     cx.write_unless_null(to, &Usage { user: ran.into(), resident_kilobytes, ..Usage::default() })
 }
 
@@ -149,7 +151,11 @@ fn getrusage(cx: &mut Call, who: i32, to: UserPtr<Usage>) -> Outcome {
         _ => return fail(Errno::EINVAL),
     };
     require(!to.is_null(), Errno::EFAULT)?;
-    write_usage(cx, to, ran)?;
+    let peak = match who {
+        RUSAGE_CHILDREN => cx.process().children_peak,
+        _ => cx.kernel.peak_of(cx.host, cx.pid).resident,
+    };
+    write_usage(cx, to, ran, peak)?;
     Ok(0)
 }
 

@@ -239,6 +239,7 @@ impl Call<'_> {
             self.kernel.files.open.remove(&file);
             self.kernel.epolls.forget_file(file);
             self.kernel.forget_signal_driven(&open);
+            crate::fs::drop_file_locks(self, &open);
             open.body.close(self, &open);
             crate::fs::file_released(self, &open);
         } else {

@@ -112,7 +112,7 @@ pub(crate) trait FileOps {
         fail(Errno::ENOTTY)
     }
 
-    /// The `fcntl` commands that are not about descriptors or flags: locks, seals and pipe sizes.
+    /// The `fcntl` commands that are not about descriptors, flags or locks: seals and pipe sizes.
     fn control(&self, _cx: &mut Call, _file: &OpenFile, _command: u32, _argument: u64) -> Outcome {
         fail(Errno::EINVAL)
     }

@@ -4,7 +4,7 @@ use abi::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::contents::CHUNK;
-use super::{InodeId, Node, locks};
+use super::{InodeId, Node};
 use crate::call::{Call, Outcome, fail};
 use crate::file::{Buffer, Contents, FileOps, OpenFile, Stat, Transfer};
 use crate::{Kernel, terminal};
@@ -88,10 +88,6 @@ impl FileOps for DeviceFile {
 
     fn stat(&self, kernel: &Kernel, _: &OpenFile) -> Stat {
         Node::Inode(self.inode).stat(kernel)
-    }
-
-    fn control(&self, cx: &mut Call, file: &OpenFile, command: u32, argument: u64) -> Outcome {
-        locks::control(cx, self.inode, file, command, argument)
     }
 
     fn map(&self, _: &mut Call, _: &OpenFile, _: bool) -> Result<Contents, Errno> {

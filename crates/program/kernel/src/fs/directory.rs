@@ -4,7 +4,7 @@ use abi::Errno;
 use linux_raw_sys::general::{S_IFMT, SEEK_CUR, SEEK_SET};
 use serde::{Deserialize, Serialize};
 
-use super::{Node, locks};
+use super::Node;
 use crate::Kernel;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Buffer, FileOps, OpenFile, Stat, Transfer};
@@ -85,11 +85,6 @@ impl FileOps for DirectoryFile {
 
     fn stat(&self, kernel: &Kernel, _: &OpenFile) -> Stat {
         self.0.stat(kernel)
-    }
-
-    fn control(&self, cx: &mut Call, file: &OpenFile, command: u32, argument: u64) -> Outcome {
-        let Node::Inode(id) = self.0 else { return fail(Errno::EINVAL) };
-        locks::control(cx, id, file, command, argument)
     }
 }
 

@@ -34,7 +34,7 @@ pub(crate) struct Inode {
     pub links: u32,
     /// Open files and working directories, which keep it alive when it has no links.
     pub holds: u32,
-    /// Reading leaves this alone, as with `noatime`, so that reading adds nothing to an epoch.
+    /// Kept as with `relatime`, so that most reads add nothing to an epoch.
     pub accessed: Timestamp,
     pub modified: Timestamp,
     pub changed: Timestamp,
@@ -84,7 +84,7 @@ pub(crate) enum Data {
     Object(ObjectId),
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Timestamp {
     pub seconds: i64,
     #[serde(with = "fixed_length")]

@@ -1,30 +1,56 @@
 //! Advisory locks: `flock`, and the record locks of `fcntl`. The two kinds don't see each other.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use abi::{Errno, GuestAddr};
 use linux_raw_sys::general::*;
 use serde::{Deserialize, Serialize};
 use state::Table;
 
-use super::InodeId;
+use super::Node;
+use crate::Kernel;
 use crate::call::{Call, Outcome, fail, require};
-use crate::file::{FileId, OpenFile, Ready};
+use crate::file::{FileId, OpenFile, Ready, Stat};
 use crate::task::{Pid, Tid};
 use crate::wait::{Channel, Wait};
 
-/// A file's locks are one record.
-const MAX_LOCKS_PER_FILE: usize = 4096;
-const MAX_LOCKED_FILES: usize = 16384;
+/// A file's locks are looked through one by one, as on Linux.
+const MAX_LOCKS_PER_FILE: usize = 1 << 14;
 const END_OF_ANY_FILE: u64 = 1 << 63;
 const EVERYTHING: Range<u64> = 0..END_OF_ANY_FILE;
+
+state::id! {
+    /// What is locked: an inode, or what is behind a file that has none.
+    pub(crate) struct Lockable(u64);
+}
+
+impl Lockable {
+    /// Both ends of a pipe have the same.
+    fn of(kernel: &Kernel, file: &OpenFile) -> Lockable {
+        let Stat { device, inode, .. } = status_of(kernel, file);
+        Lockable(device << 56 ^ inode)
+    }
+
+    fn rows(self) -> RangeInclusive<(Lockable, u64)> {
+        (self, 0)..=(self, u64::MAX)
+    }
+}
+
+fn status_of(kernel: &Kernel, file: &OpenFile) -> Stat {
+    match Node::of(kernel, file) {
+        // It may have left the table of open files already.
+        Node::Nameless(_) => file.body.stat(kernel, file),
+        node => node.stat(kernel),
+    }
+}
 
 state::saved! {
     #[derive(Default)]
     pub(super) struct Locks {
-        held: Table<InodeId, Vec<Lock>, 39>,
+        /// With a serial number.
+        held: Table<(Lockable, u64), Lock, 39>,
         /// What threads have waited for on their processes' behalf. A row may outlast its wait.
-        wanted: Table<Tid, (InodeId, Lock), 44>,
+        wanted: Table<Tid, (Lockable, Lock), 44>,
     }
 }
 
@@ -69,25 +95,18 @@ impl Lock {
 /// `flock`. As on Linux, changing a lock gives up the old one first.
 pub(crate) fn lock_whole_file(
     cx: &mut Call,
-    inode: InodeId,
-    file: FileId,
+    file: &OpenFile,
     exclusive: Option<bool>,
     wait: bool,
 ) -> Outcome {
-    let owner = Owner::Flock(file);
-    release(cx, inode, owner, EVERYTHING);
+    let (owner, target) = (Owner::Flock(file.id), Lockable::of(cx.kernel, file));
+    release(cx, target, owner, EVERYTHING);
     exclusive
-        .map_or(Ok(0), |exclusive| acquire(cx, inode, Lock { owner, bytes: EVERYTHING, exclusive }, wait))
+        .map_or(Ok(0), |exclusive| acquire(cx, target, Lock { owner, bytes: EVERYTHING, exclusive }, wait))
 }
 
 /// The locking commands of `fcntl`.
-pub(super) fn control(
-    cx: &mut Call,
-    inode: InodeId,
-    file: &OpenFile,
-    command: u32,
-    argument: u64,
-) -> Outcome {
+pub(crate) fn lock_records(cx: &mut Call, file: &OpenFile, command: u32, argument: u64) -> Outcome {
     let owner = match command {
         F_GETLK | F_SETLK | F_SETLKW => Owner::Process(cx.pid),
         F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW => Owner::OpenFile(file.id),
@@ -98,74 +117,105 @@ pub(super) fn control(
     require(request.pid == 0 || matches!(owner, Owner::Process(_)), Errno::EINVAL)?;
     let kind = u32::from(request.kind);
     require(matches!(kind, F_RDLCK | F_WRLCK | F_UNLCK), Errno::EINVAL)?;
-    let size = cx.kernel.fs.tree.inodes[inode].stat(inode).size;
+    let (target, size) = (Lockable::of(cx.kernel, file), status_of(cx.kernel, file).size);
     let lock = Lock { owner, bytes: request.bytes(file.position, size)?, exclusive: kind == F_WRLCK };
 
     if matches!(command, F_GETLK | F_OFD_GETLK) {
         require(kind != F_UNLCK, Errno::EINVAL)?;
-        let answer = first_conflict(cx, inode, &lock)
+        let answer = first_conflict(cx, target, &lock)
             .map_or(Request { kind: F_UNLCK as u16, ..request }, Request::from);
         cx.write(pointer, &answer)?;
         return Ok(0);
     }
     if kind == F_UNLCK {
-        require(held(cx, inode).len() <= MAX_LOCKS_PER_FILE || lock.bytes == EVERYTHING, Errno::ENOLCK)?;
-        release(cx, inode, owner, lock.bytes);
+        let is_split = |(_, held): (_, &Lock)| {
+            held.owner == owner && held.bytes.start < lock.bytes.start && lock.bytes.end < held.bytes.end
+        };
+        if held(cx, target).any(is_split) {
+            require_room(cx, target)?;
+        }
+        release(cx, target, owner, lock.bytes);
         return Ok(0);
     }
     require(if lock.exclusive { file.flags.writable() } else { file.flags.readable() }, Errno::EBADF)?;
-    acquire(cx, inode, lock, matches!(command, F_SETLKW | F_OFD_SETLKW))
+    acquire(cx, target, lock, matches!(command, F_SETLKW | F_OFD_SETLKW))
 }
 
-pub(super) fn drop_process_locks(cx: &mut Call, inode: InodeId) {
-    release(cx, inode, Owner::Process(cx.pid), EVERYTHING);
+/// The caller has closed a descriptor of the file.
+pub(super) fn drop_process_locks(cx: &mut Call, file: FileId) {
+    if !cx.kernel.fs.locks.held.is_empty() {
+        let target = Lockable::of(cx.kernel, &cx.kernel.files.open[file]);
+        release(cx, target, Owner::Process(cx.pid), EVERYTHING);
+    }
 }
 
-pub(super) fn drop_file_locks(cx: &mut Call, inode: InodeId, file: FileId) {
-    release(cx, inode, Owner::OpenFile(file), EVERYTHING);
-    release(cx, inode, Owner::Flock(file), EVERYTHING);
+/// The file's body is about to be closed.
+pub(crate) fn drop_file_locks(cx: &mut Call, file: &OpenFile) {
+    if !cx.kernel.fs.locks.held.is_empty() {
+        let target = Lockable::of(cx.kernel, file);
+        release(cx, target, Owner::OpenFile(file.id), EVERYTHING);
+        release(cx, target, Owner::Flock(file.id), EVERYTHING);
+    }
 }
 
-fn held<'a>(cx: &'a Call, inode: InodeId) -> &'a [Lock] {
-    cx.kernel.fs.locks.held.get(&inode).map_or(&[], Vec::as_slice)
+fn held<'a>(cx: &'a Call, target: Lockable) -> impl Iterator<Item = ((Lockable, u64), &'a Lock)> {
+    cx.kernel.fs.locks.held.range(target.rows()).map(|(key, lock)| (*key, lock))
 }
 
-fn first_conflict<'a>(cx: &'a Call, inode: InodeId, lock: &Lock) -> Option<&'a Lock> {
-    held(cx, inode).iter().filter(|other| other.conflicts_with(lock)).min_by_key(|other| other.bytes.start)
+fn add(cx: &mut Call, target: Lockable, lock: Lock) {
+    let held = &mut cx.kernel.fs.locks.held;
+    let serial = held.range(target.rows()).next_back().map_or(0, |((_, last), _)| last + 1);
+    held.insert((target, serial), lock);
 }
 
-fn acquire(cx: &mut Call, inode: InodeId, mut lock: Lock, wait: bool) -> Outcome {
-    if first_conflict(cx, inode, &lock).is_some() {
+fn take_where(cx: &mut Call, target: Lockable, is_wanted: impl Fn(&Lock) -> bool) -> Vec<Lock> {
+    let keys: Vec<_> = held(cx, target).filter(|(_, lock)| is_wanted(lock)).map(|(key, _)| key).collect();
+    keys.iter().filter_map(|key| cx.kernel.fs.locks.held.remove(key)).collect()
+}
+
+fn require_room(cx: &Call, target: Lockable) -> Result<(), Errno> {
+    let are_few = cx.kernel.fs.locks.held.len() < MAX_LOCKS_PER_FILE;
+    require(are_few || held(cx, target).count() < MAX_LOCKS_PER_FILE, Errno::ENOLCK)?;
+    cx.require_memory(Errno::ENOLCK)
+}
+
+fn first_conflict<'a>(cx: &'a Call, target: Lockable, lock: &Lock) -> Option<&'a Lock> {
+    let others = held(cx, target).map(|(_, other)| other);
+    others.filter(|other| other.conflicts_with(lock)).min_by_key(|other| other.bytes.start)
+}
+
+fn acquire(cx: &mut Call, target: Lockable, mut lock: Lock, wait: bool) -> Outcome {
+    if first_conflict(cx, target, &lock).is_some() {
         require(wait, Errno::EAGAIN)?;
         if let Owner::Process(_) = lock.owner {
             forget_ended_waits(cx);
-            require(!would_deadlock(cx, inode, &lock), Errno::EDEADLK)?;
-            cx.kernel.fs.locks.wanted.insert(cx.tid, (inode, lock));
+            require(!would_deadlock(cx, target, &lock), Errno::EDEADLK)?;
+            cx.kernel.fs.locks.wanted.insert(cx.tid, (target, lock));
         }
-        return Wait::on(Channel::Locks(inode)).block();
+        return Wait::on(Channel::Locks(target)).block();
     }
-    require(cx.kernel.fs.locks.held.len() < MAX_LOCKED_FILES, Errno::ENOLCK)?;
-    require(held(cx, inode).len() < MAX_LOCKS_PER_FILE, Errno::ENOLCK)?;
-    release(cx, inode, lock.owner, lock.bytes.clone());
-    let mut locks = held(cx, inode).to_vec();
-    locks.retain(|other| {
+    require_room(cx, target)?;
+    release(cx, target, lock.owner, lock.bytes.clone());
+    let merges = |other: &Lock| {
         let adjoins = other.bytes.end == lock.bytes.start || other.bytes.start == lock.bytes.end;
-        let merges = adjoins && other.owner == lock.owner && other.exclusive == lock.exclusive;
-        if merges {
-            lock.bytes = lock.bytes.start.min(other.bytes.start)..lock.bytes.end.max(other.bytes.end);
-        }
-        !merges
-    });
-    locks.push(lock);
-    cx.kernel.fs.locks.held.insert(inode, locks);
+        adjoins && other.owner == lock.owner && other.exclusive == lock.exclusive
+    };
+    for other in take_where(cx, target, merges) {
+        lock.bytes = lock.bytes.start.min(other.bytes.start)..lock.bytes.end.max(other.bytes.end);
+    }
+    add(cx, target, lock);
     Ok(0)
 }
 
 fn forget_ended_waits(cx: &mut Call) {
     let (wanted, waits) = (&mut cx.kernel.fs.locks.wanted, &cx.kernel.waits);
-    let still_waits = |tid, inode| waits.waiters(Channel::Locks(inode), u32::MAX).any(|waiter| waiter == tid);
-    let ended: Vec<_> =
-        wanted.iter().filter(|&(&tid, &(inode, _))| !still_waits(tid, inode)).map(|(&tid, _)| tid).collect();
+    let still_waits =
+        |tid, target| waits.waiters(Channel::Locks(target), u32::MAX).any(|waiter| waiter == tid);
+    let ended: Vec<_> = wanted
+        .iter()
+        .filter(|&(&tid, &(target, _))| !still_waits(tid, target))
+        .map(|(&tid, _)| tid)
+        .collect();
     for tid in ended {
         wanted.remove(&tid);
     }
@@ -173,34 +223,28 @@ fn forget_ended_waits(cx: &mut Call) {
 
 /// Whether the holder of a lock waits, perhaps through others, for the process that wants it.
 /// Like Linux, this follows one holder at each step, and not far.
-fn would_deadlock(cx: &Call, inode: InodeId, lock: &Lock) -> bool {
+fn would_deadlock(cx: &Call, target: Lockable, lock: &Lock) -> bool {
     const MAX_STEPS: usize = 10;
-    let holders = std::iter::successors(first_conflict(cx, inode, lock), |held| {
-        let (inode, wanted) =
+    let holders = std::iter::successors(first_conflict(cx, target, lock), |held| {
+        let (target, wanted) =
             cx.kernel.fs.locks.wanted.values().find(|(_, wanted)| wanted.owner == held.owner)?;
-        first_conflict(cx, *inode, wanted)
+        first_conflict(cx, *target, wanted)
     });
     holders.take(MAX_STEPS).any(|held| held.owner == lock.owner)
 }
 
-fn release(cx: &mut Call, inode: InodeId, owner: Owner, bytes: Range<u64>) {
-    if held(cx, inode).iter().all(|lock| lock.owner != owner) {
-        return;
+fn release(cx: &mut Call, target: Lockable, owner: Owner, bytes: Range<u64>) {
+    let overlaps = |lock: &Lock| lock.bytes.start < bytes.end && bytes.start < lock.bytes.end;
+    let released = take_where(cx, target, |lock| lock.owner == owner && overlaps(lock));
+    if !released.is_empty() {
+        cx.kernel.notify(Channel::Locks(target), Ready::WRITE);
     }
-    let mut kept = Vec::new();
-    for lock in cx.kernel.fs.locks.held.remove(&inode).unwrap_or_default() {
-        if lock.owner != owner {
-            kept.push(lock);
-            continue;
-        }
+    for lock in released {
         let Range { start, end } = lock.bytes;
-        let outside = [start..end.min(bytes.start), start.max(bytes.end)..end];
-        kept.extend(outside.into_iter().filter(|part| !part.is_empty()).map(|bytes| Lock { bytes, ..lock }));
+        for bytes in [start..bytes.start, bytes.end..end].into_iter().filter(|part| !part.is_empty()) {
+            add(cx, target, Lock { bytes, ..lock });
+        }
     }
-    if !kept.is_empty() {
-        cx.kernel.fs.locks.held.insert(inode, kept);
-    }
-    cx.kernel.notify(Channel::Locks(inode), Ready::WRITE);
 }
 
 impl Request {

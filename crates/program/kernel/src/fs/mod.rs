@@ -39,9 +39,9 @@ pub use self::export::{ExportedFile, ExportedKind};
 pub(crate) use self::import::{copy_in, rebase};
 pub(crate) use self::inode::{Inode, InodeId, Kind, Regular, Timestamp};
 pub(crate) use self::inotify::{Inotify, report};
-pub(crate) use self::locks::lock_whole_file;
+pub(crate) use self::locks::{Lockable, drop_file_locks, lock_records, lock_whole_file};
 pub(crate) use self::names::{Renaming, create, find_socket, free_inodes, link, make_socket, remove, rename};
-pub(crate) use self::node::Node;
+pub(crate) use self::node::{Node, note_access};
 pub(crate) use self::open::{
     PathFile, is_running, open, open_executable, open_memory_file, wait_for_base_file,
 };
@@ -76,9 +76,7 @@ state::saved! {
 
 /// The caller closed a descriptor of this file, which drops its process's POSIX locks on it.
 pub(crate) fn descriptor_closed(cx: &mut Call, file: FileId) {
-    if let Node::Inode(inode) = Node::of(cx.kernel, &cx.kernel.files.open[file]) {
-        locks::drop_process_locks(cx, inode);
-    }
+    locks::drop_process_locks(cx, file);
 }
 
 /// The last reference to an open file of any kind is gone.
@@ -88,7 +86,6 @@ pub(crate) fn file_released(cx: &mut Call, file: &OpenFile) {
         return;
     }
     if let Node::Inode(inode) = node {
-        locks::drop_file_locks(cx, inode, file.id);
         inotify::report_close(cx, inode, file.flags);
     }
     dnotify::forget(cx, node, file.id);

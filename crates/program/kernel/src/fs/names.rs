@@ -8,6 +8,7 @@ use super::node::free_if_unused;
 use super::{Access, Follow, Identity, Inode, InodeId, Kind, Node, Target, Walk};
 use crate::call::{Call, require};
 use crate::file::Fd;
+use crate::task::Powers;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Renaming {
@@ -33,7 +34,8 @@ pub(super) fn create_nameless(
     permissions: u32,
 ) -> Result<InodeId, Errno> {
     require_room(cx)?;
-    let Identity { uid, gid, .. } = Identity::effective(cx);
+    let identity @ Identity { uid, gid, .. } = Identity::effective(cx);
+    let runs_as_group = permissions & (S_ISGID | S_IXGRP) == S_ISGID | S_IXGRP;
     let permissions =
         if matches!(kind, Kind::Symlink(_)) { 0o777 } else { permissions & 0o7777 & !cx.context().umask };
     let mut inode =
@@ -41,7 +43,11 @@ pub(super) fn create_nameless(
     let parent = &cx.kernel.fs.tree.inodes[directory];
     if parent.permissions & S_ISGID != 0 {
         inode.gid = parent.gid;
-        inode.permissions |= if inode.is_directory() { S_ISGID } else { 0 };
+        if inode.is_directory() {
+            inode.permissions |= S_ISGID;
+        } else if runs_as_group && !identity.is_member(cx, inode.gid) && !identity.has(Powers::FSETID) {
+            inode.permissions &= !S_ISGID;
+        }
     }
     Ok(cx.kernel.fs.tree.add(inode))
 }
@@ -125,9 +131,9 @@ pub(crate) fn rename(cx: &mut Call, from: &Target, to: &Target, how: Renaming) -
 }
 
 /// Makes the file that a unix socket is bound to, and returns its inode number.
-pub(crate) fn make_socket(cx: &mut Call, path: &[u8]) -> Result<u64, Errno> {
+pub(crate) fn make_socket(cx: &mut Call, path: &[u8], permissions: u32) -> Result<u64, Errno> {
     let target = Walk::new(cx, Fd::WORKING_DIRECTORY).target(path, Follow::No)?;
-    create(cx, &target, Kind::Socket, 0o777).map(|id| id.0)
+    create(cx, &target, Kind::Socket, permissions).map(|id| id.0)
 }
 
 /// Finds the file of a unix socket that the caller may connect to.

@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::inode::Data;
 use super::proc::ProcNode;
-use super::{InodeId, Kind, inotify};
+use super::{InodeId, Kind, Timestamp, inotify};
 use crate::Kernel;
 use crate::call::Call;
-use crate::file::{Body, FileId, OpenFile, Stat};
+use crate::file::{Body, FileId, OpenFile, OpenFlags, Stat};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Node {
@@ -142,4 +142,15 @@ pub(super) fn free_if_unused(cx: &mut Call, id: InodeId) {
     }
     inotify::report_end(cx, id);
     cx.kernel.fs.tree.remove(id);
+}
+
+/// A file was read, or a directory listed.
+pub(crate) fn note_access(cx: &mut Call, file: &OpenFile, id: InodeId) {
+    const DAY: i64 = 24 * 60 * 60;
+    let (now, inode) = (Timestamp::from(cx.wall_time()), &cx.kernel.fs.tree.inodes[id]);
+    let is_stale =
+        inode.accessed <= inode.modified.max(inode.changed) || inode.accessed.seconds <= now.seconds - DAY;
+    if is_stale && !file.flags.contains(OpenFlags::NO_ACCESS_TIME) {
+        cx.kernel.fs.tree.inodes[id].accessed = now;
+    }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::claims::Claim;
 use super::contents::{self, CHUNK, LARGEST_FILE, STEP};
 use super::inode::Data;
-use super::{InodeId, Node, locks, report};
+use super::{InodeId, Node, report};
 use crate::Kernel;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Buffer, Contents, FileOps, OpenFile, OpenFlags, Stat, Transfer};
@@ -94,6 +94,7 @@ impl FileOps for RegularFile {
             buffer.put(&mut cx.guest(), chunk)
         })?;
         if moved > 0 {
+            super::note_access(cx, file, self.0);
             report(cx, self.0, IN_ACCESS);
         }
         finish_step(cx, file, how, start, moved, buffer, claim)
@@ -157,7 +158,7 @@ impl FileOps for RegularFile {
         match command {
             F_GET_SEALS => Ok(cx.kernel.fs.tree.inodes[self.0].regular().seals.ok_or(Errno::EINVAL)?.into()),
             F_ADD_SEALS => Ok(self.add_seals(cx, file, argument as u32).map(|()| 0)?),
-            _ => locks::control(cx, self.0, file, command, argument),
+            _ => fail(Errno::EINVAL),
         }
     }
 

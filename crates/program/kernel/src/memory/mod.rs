@@ -7,6 +7,7 @@
 pub(crate) mod aio;
 mod edit;
 mod gaps;
+mod growth;
 mod guest;
 mod remap;
 mod space;
@@ -64,6 +65,8 @@ pub(crate) struct Area {
     /// `None` for anonymous private memory.
     pub view: Option<View>,
     pub on_fork: OnFork,
+    /// A touch below it makes it longer.
+    pub grows_down: bool,
 }
 
 /// The part of a file that an area was mapped from. The area holds a reference to the file.
@@ -122,7 +125,14 @@ impl Backing {
 
 impl Area {
     pub fn anonymous(range: Range<GuestAddr>, protection: Protection) -> Area {
-        Area { start: range.start, end: range.end, protection, view: None, on_fork: OnFork::Keep }
+        Area {
+            start: range.start,
+            end: range.end,
+            protection,
+            view: None,
+            on_fork: OnFork::Keep,
+            grows_down: false,
+        }
     }
 
     pub fn len(&self) -> u64 {
@@ -181,10 +191,10 @@ impl Kernel {
     pub fn mapping_at(&self, space: SpaceId, addr: GuestAddr) -> Option<Mapping> {
         let area = self.memory.area_at(space, addr)?;
         let (backing, offset) = area.locate(space, area.start);
-        let len = match area.view.filter(|view| view.sharing != Sharing::Copied) {
-            Some(view) => {
-                area.len().min(self.file_size(view.file).next_multiple_of(PAGE_SIZE).saturating_sub(offset))
-            }
+        let len = match area.view {
+            Some(view) => area
+                .len()
+                .min(self.file_size(view.file).next_multiple_of(PAGE_SIZE).saturating_sub(view.offset)),
             None => area.len(),
         };
         let range = area.start..area.start + len;

@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use tcp::{Family, Protocol};
 
+use super::transport::Transport;
 use super::{Socket, interfaces};
 use crate::Kernel;
 use crate::file::Body;
@@ -61,4 +62,36 @@ pub(crate) fn routes(kernel: &Kernel) -> String {
     let rows =
         outside.map(|it| format!("{}\t00000000\t00000000\t0001\t0\t0\t0\t00000000\t0\t0\t0\n", it.name));
     [heading.to_owned()].into_iter().chain(rows).collect()
+}
+
+pub(crate) fn unix_sockets(kernel: &Kernel) -> String {
+    let rows = kernel.files.open.values().filter_map(|file| {
+        let Body::Socket(Socket::Unix(socket)) = file.body else { return None };
+        let flags = if socket.is_listening(kernel) { 0x10000 } else { 0 };
+        let state = if socket.peer_name(kernel).is_ok() { 3 } else { 1 };
+        let path = match &socket.local_name(kernel)[2..] {
+            [] => String::new(),
+            [0, name @ ..] => format!(" @{}", String::from_utf8_lossy(name).replace('\0', "@")),
+            [path @ .., _] => format!(" {}", String::from_utf8_lossy(path)),
+        };
+        let kind = socket.kind() as u32;
+        Some(format!(
+            "{:016}: 00000002 00000000 {flags:08X} {kind:04X} {state:02X} {:5}{path}\n",
+            0, file.id.0
+        ))
+    });
+    ["Num       RefCount Protocol Flags    Type St Inode Path\n".to_owned()].into_iter().chain(rows).collect()
+}
+
+/// As in [`devices`], no traffic is counted.
+pub(crate) fn statistics(kernel: &Kernel) -> String {
+    let is_established = |it: &tcp::Info| matches!(it.state, tcp::State::Established | tcp::State::CloseWait);
+    let sockets = kernel.net.stack.sockets();
+    let established = sockets.filter(|(_, it)| it.protocol == Protocol::Tcp && is_established(it)).count();
+    format!(
+        "Ip: Forwarding DefaultTTL InReceives InDelivers OutRequests\nIp: 2 64 0 0 0\n\
+         Tcp: RtoAlgorithm RtoMin RtoMax MaxConn ActiveOpens PassiveOpens AttemptFails EstabResets CurrEstab \
+         InSegs OutSegs RetransSegs InErrs OutRsts\nTcp: 1 200 120000 -1 0 0 0 0 {established} 0 0 0 0 0\n\
+         Udp: InDatagrams NoPorts InErrors OutDatagrams\nUdp: 0 0 0 0\n"
+    )
 }

@@ -4,6 +4,7 @@
 //! [`Transport`]: `inet` on the TCP stack, and `unix` and `netlink` on queues of messages.
 
 pub(crate) mod control;
+mod cork;
 mod garbage;
 mod inbox;
 mod inet;
@@ -37,6 +38,7 @@ state::saved! {
         pub stack: tcp::Stack,
         /// Only for sockets on which something was set.
         settings: Table<FileId, options::Settings, 72>,
+        corked: state::Weighed<FileId, cork::Corked, 84>,
         inboxes: inbox::Inboxes,
         unix: unix::Endpoints,
         /// The netlink sockets that chose their own port.
@@ -56,6 +58,7 @@ impl Network {
         Network {
             stack: tcp::Stack::new(config),
             settings: Table::default(),
+            corked: Default::default(),
             inboxes: inbox::Inboxes::default(),
             unix: unix::Endpoints::default(),
             netlink_ports: Table::default(),

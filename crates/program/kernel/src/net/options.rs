@@ -8,6 +8,7 @@ use linux_raw_sys::net::*;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::cork::{SOL_UDP, UDP_CORK};
 use super::transport::{Kind, OptionName};
 use super::{OpenSocket, Socket};
 use crate::Kernel;
@@ -19,9 +20,9 @@ pub(super) const DEFAULT_BUFFER: u32 = 212_992;
 const SMALLEST_BUFFER: u32 = 4608;
 
 /// Options that are kept as plain numbers, by level and with their defaults. Some ask for reports on
-/// datagrams. The rest are hints about a network card or a route, and change nothing here.
+/// datagrams, and one corks them. The rest are hints about a network card or a route, and change nothing here.
 #[rustfmt::skip]
-const REMEMBERED: [(u32, &[(u32, i32)]); 5] = [
+const REMEMBERED: [(u32, &[(u32, i32)]); 6] = [
     (SOL_SOCKET, &[
         (SO_DEBUG, 0), (SO_REUSEADDR, 0), (SO_REUSEPORT, 0), (SO_DONTROUTE, 0), (SO_BROADCAST, 0),
         (SO_KEEPALIVE, 0), (SO_OOBINLINE, 0), (SO_NO_CHECK, 0), (SO_PRIORITY, 0), (SO_MARK, 0),
@@ -44,6 +45,7 @@ const REMEMBERED: [(u32, &[(u32, i32)]); 5] = [
         (TCP_MAXSEG, 0), (TCP_QUICKACK, 1), (TCP_DEFER_ACCEPT, 0), (TCP_SYNCNT, 6), (TCP_LINGER2, 60),
         (TCP_WINDOW_CLAMP, 0), (TCP_NOTSENT_LOWAT, 0), (TCP_FASTOPEN, 0), (TCP_FASTOPEN_CONNECT, 0),
     ]),
+    (SOL_UDP, &[(UDP_CORK.1, 0)]),
     (SOL_NETLINK, &[(linux_raw_sys::netlink::NETLINK_EXT_ACK, 0), (linux_raw_sys::netlink::NETLINK_CAP_ACK, 0)]),
 ];
 
@@ -87,6 +89,7 @@ fn has_level(socket: Socket, level: u32) -> bool {
             true
         }
         (SOL_TCP, AF_INET | AF_INET6) => socket.kind() == Kind::Stream,
+        (SOL_UDP, AF_INET | AF_INET6) => socket.kind() == Kind::Datagram,
         _ => false,
     }
 }
@@ -153,5 +156,9 @@ pub(crate) fn set(cx: &mut Call, open: OpenSocket, option: OptionName, value: &[
         }
     }
     cx.kernel.net.settings.insert(open.file, settings);
+    if option == UDP_CORK {
+        // udp(7) has no error for this.
+        let _ = open.send_if_complete(cx, super::Flags::empty());
+    }
     Ok(())
 }

@@ -75,6 +75,9 @@ impl OpenSocket {
 
     pub fn send(self, cx: &mut Call, buffer: &mut Buffer, envelope: Envelope, flags: Flags) -> Outcome {
         require(!flags.contains(Flags::FAST_OPEN), Errno::EOPNOTSUPP)?;
+        if self.is_corked(cx, flags) {
+            return self.send_part(cx, buffer, envelope.name, flags);
+        }
         let (mut sent, mut envelope) = (cx.progress.done, envelope);
         buffer.skip(sent as usize);
         let stop = loop {
@@ -128,9 +131,13 @@ impl OpenSocket {
             let last = has_more.then(|| self.socket.receive(cx, buffer, flags).ok()).flatten();
             return Ok(last.unwrap_or_default().after(before));
         }
-        self.socket
-            .receive(cx, buffer, flags)
-            .map_err(|stop| self.with(flags).limit_wait(cx, Ready::READ, stop))
+        let received = self.socket.receive(cx, buffer, flags);
+        let received = received.map_err(|stop| self.with(flags).limit_wait(cx, Ready::READ, stop))?;
+        // UDP has no end. After a shutdown, only a call that would have waited gets nothing.
+        let is_nothing =
+            !is_stream && matches!(self.socket, Socket::Inet(_)) && received.envelope.name.is_empty();
+        require(!(is_nothing && self.with(flags).nonblocking), Errno::EAGAIN)?;
+        Ok(received)
     }
 
     /// Takes a turn's worth of a stream that has more. To stop there would tell an edge-triggered program
@@ -222,8 +229,9 @@ impl FileOps for Socket {
         Some(self.changes())
     }
 
-    fn stat(&self, _: &Kernel, file: &OpenFile) -> Stat {
-        Stat::anonymous(file.id.0, S_IFSOCK | 0o777)
+    fn stat(&self, kernel: &Kernel, file: &OpenFile) -> Stat {
+        let permissions = if let Socket::Unix(unix) = self { unix.permissions(kernel) } else { 0o777 };
+        Stat::anonymous(file.id.0, S_IFSOCK | permissions)
     }
 
     fn ioctl(&self, cx: &mut Call, file: &OpenFile, request: u32, argument: GuestAddr) -> Outcome {
@@ -245,6 +253,7 @@ impl FileOps for Socket {
 
     fn close(&self, cx: &mut Call, file: &OpenFile) {
         cx.kernel.net.settings.remove(&file.id);
+        cx.kernel.net.corked.remove(&file.id);
         self.deref().close(cx);
     }
 }

@@ -40,6 +40,7 @@ bitflags::bitflags! {
         const WAIT_ALL = MSG_WAITALL;
         const ERROR_QUEUE = MSG_ERRQUEUE;
         const NO_SIGNAL = MSG_NOSIGNAL;
+        const MORE = MSG_MORE;
         const WAIT_FOR_ONE = 0x1_0000;
         const FAST_OPEN = 0x2000_0000;
         const CLOSE_ON_EXEC = MSG_CMSG_CLOEXEC;

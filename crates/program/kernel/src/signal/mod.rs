@@ -1,9 +1,8 @@
 //! Signals: sending them, keeping them pending, and their default actions.
 
 mod frame;
+mod pending;
 mod timers;
-
-use std::collections::VecDeque;
 
 use abi::{Errno, GuestAddr, SigAction, SigInfo, SigSet, Signal, UserPtr};
 use linux_raw_sys::general::*;
@@ -19,8 +18,8 @@ use crate::{ExitStatus, Kernel, Pid, Tid};
 pub(crate) const DEFAULT_HANDLER: u64 = 0;
 pub(crate) const IGNORING_HANDLER: u64 = 1;
 
-/// How many real-time signals may wait for one recipient.
-const LONGEST_QUEUE: usize = 1024;
+/// The most signals that may be queued in all, however far `RLIMIT_SIGPENDING` is raised.
+const MOST_QUEUED: u64 = 1 << 16;
 
 const STOPPING: SigSet = SigSet::of(&[Signal::SIGSTOP, Signal::SIGTSTP, Signal::SIGTTIN, Signal::SIGTTOU]);
 const HARMLESS: SigSet = SigSet::of(&[Signal::SIGCHLD, Signal::SIGCONT, Signal::SIGURG, Signal::SIGWINCH]);
@@ -43,8 +42,7 @@ state::saved! {
     pub(crate) struct Signals {
         /// Only those that differ from the default.
         actions: Table<(Pid, i32), SigAction, 19>,
-        /// No queue is empty.
-        pending: Table<Recipient, VecDeque<SigInfo>, 20>,
+        pub pending: pending::Pending,
         pub timers: Table<(Pid, i32), Timer, 21>,
     }
 }
@@ -89,40 +87,9 @@ impl Signals {
         handler == IGNORING_HANDLER || handler == DEFAULT_HANDLER && HARMLESS.contains(signal)
     }
 
-    pub fn pending_for(&self, recipient: Recipient) -> SigSet {
-        self.pending
-            .get(&recipient)
-            .into_iter()
-            .flatten()
-            .fold(SigSet::EMPTY, |set, info| set | info.signal().into())
-    }
-
-    /// Drops these signals from all of a process's queues.
-    pub fn discard(&mut self, pid: Pid, signals: SigSet) {
-        for (recipient, mut queue) in self.pending.remove_range((pid, ANY_THREAD)..=(pid, Tid(i32::MAX))) {
-            queue.retain(|info| !signals.contains(info.signal()));
-            if !queue.is_empty() {
-                self.pending.insert(recipient, queue);
-            }
-        }
-    }
-
-    pub fn forget_thread(&mut self, pid: Pid, tid: Tid) {
-        self.pending.remove(&(pid, tid));
-    }
-
     pub fn forget_process(&mut self, pid: Pid) {
         self.actions.remove_range((pid, 0)..=(pid, i32::MAX));
-        self.discard(pid, !SigSet::EMPTY);
-    }
-
-    fn take(&mut self, recipient: Recipient, signal: Signal) -> Option<SigInfo> {
-        let position = self.pending.get(&recipient)?.iter().position(|info| info.signal() == signal)?;
-        let info = self.pending[recipient].remove(position);
-        if self.pending[recipient].is_empty() {
-            self.pending.remove(&recipient);
-        }
-        info
+        self.pending.discard(pid, !SigSet::EMPTY);
     }
 }
 
@@ -159,23 +126,27 @@ impl Kernel {
         };
 
         if STOPPING.contains(signal) {
-            self.signals.discard(pid, Signal::SIGCONT.into());
+            self.signals.pending.discard(pid, Signal::SIGCONT.into());
         } else if signal == Signal::SIGCONT || signal == Signal::SIGKILL {
-            self.signals.discard(pid, STOPPING);
+            self.signals.pending.discard(pid, STOPPING);
             self.continue_process(pid, signal == Signal::SIGCONT);
         }
 
-        let merges = !signal.is_real_time() && self.signals.pending_for((pid, tid)).contains(signal);
-        if merges || self.signals.is_ignored(pid, signal) && !mask.contains(signal) {
+        // Each timer has room of its own for its signal.
+        let is_queued = signal.is_real_time() || info.code == SI_TIMER;
+        let is_pending = self.signals.pending.of((pid, tid), signal).next().is_some();
+        if is_pending && !is_queued || self.signals.is_ignored(pid, signal) && !mask.contains(signal) {
             return Ok(());
         }
-        match self.signals.pending.get_mut(&(pid, tid)) {
-            Some(queue) if signal.is_real_time() && queue.len() >= LONGEST_QUEUE => {
-                return Err(Errno::EAGAIN);
+        let limit = self.tasks.processes[pid].limits.0[RLIMIT_SIGPENDING as usize].soft.min(MOST_QUEUED);
+        if is_queued && self.signals.pending.len() as u64 >= limit {
+            // `kill` never fails for this, and a timer's signal is not lost.
+            require(info.code == SI_USER as i32 || info.code == SI_TIMER, Errno::EAGAIN)?;
+            if is_pending {
+                return Ok(());
             }
-            Some(queue) => queue.push_back(info),
-            None => drop(self.signals.pending.insert((pid, tid), [info].into())),
         }
+        self.signals.pending.push((pid, tid), info);
         self.notify(Channel::Signals(pid), Ready::READ);
         if tid == ANY_THREAD {
             self.offer_signals(pid, signal.into());
@@ -187,7 +158,7 @@ impl Kernel {
 
     /// Finds a thread for each of these signals that is pending for the whole process.
     pub(crate) fn offer_signals(&mut self, pid: Pid, signals: SigSet) {
-        let mut left = signals & self.signals.pending_for((pid, ANY_THREAD));
+        let mut left = signals & self.signals.pending.signals((pid, ANY_THREAD));
         while let Some(signal) = left.lowest() {
             left = left & !SigSet::from(signal);
             let accepts =
@@ -215,15 +186,18 @@ impl Kernel {
         let Some(&crate::task::Thread { pid, .. }) = self.tasks.threads.get(&tid) else {
             return SigSet::EMPTY;
         };
-        self.signals.pending_for((pid, tid)) | self.signals.pending_for((pid, ANY_THREAD))
+        self.signals.pending.signals((pid, tid)) | self.signals.pending.signals((pid, ANY_THREAD))
     }
 
     /// Dequeues the first of `wanted` that is pending for a thread.
     pub(crate) fn take_signal(&mut self, tid: Tid, wanted: SigSet) -> Option<SigInfo> {
         let signal = first_of(self.pending_signals(tid) & wanted)?;
         let pid = self.tasks.threads[tid].pid;
-        let mut info =
-            self.signals.take((pid, tid), signal).or_else(|| self.signals.take((pid, ANY_THREAD), signal))?;
+        let mut info = self
+            .signals
+            .pending
+            .take((pid, tid), signal)
+            .or_else(|| self.signals.pending.take((pid, ANY_THREAD), signal))?;
         self.collect_overrun(pid, &mut info);
         Some(info)
     }
@@ -262,6 +236,7 @@ impl Call<'_> {
     /// `detail` is the trap number and error code, which travel in the spare words of the `SigInfo`.
     pub fn raise_fault(&mut self, signal: Signal, code: i32, address: GuestAddr, detail: [u64; 2]) {
         let (signal, code) = match (signal, code as u32) {
+            (Signal::SIGSEGV, SEGV_MAPERR | SEGV_ACCERR) if self.grow_stack_to(address) => return,
             (Signal::SIGSEGV, SEGV_MAPERR | SEGV_ACCERR) => {
                 match self.kernel.memory.area_at(self.space, address) {
                     None => (signal, SEGV_MAPERR as i32),

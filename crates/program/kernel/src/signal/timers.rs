@@ -107,12 +107,6 @@ impl Kernel {
         let mut timer = self.signals.timers[(pid, id)];
         let Some(due) = timer.due else { return };
         let reading = self.timer_reading(&timer, now);
-        let mut least_sleep = SHORTEST_SLEEP;
-        if timer.clock.is_cpu() {
-            // Run time is only counted at traps.
-            self.tasks.threads_of(pid).for_each(|tid| self.scheduler.interrupt(tid));
-            least_sleep = CPU_TICK;
-        }
         if let Some(late) = reading.checked_sub(due) {
             let missed = late.as_nanos().checked_div(timer.interval.as_nanos());
             let missed = missed.map(|missed| u32::try_from(missed).unwrap_or(u32::MAX));
@@ -121,11 +115,17 @@ impl Kernel {
             let merged = !self.signal_expiry(pid, id, &timer);
             timer.missed = timer.missed.saturating_add(missed.unwrap_or(0)).saturating_add(merged.into());
         }
-        self.alarms.set(
-            Alarm::Timer(pid, id),
-            timer.due.map(|due| now + due.saturating_sub(reading).max(least_sleep)),
-        );
+        let left = timer.due.map(|due| due.saturating_sub(reading).max(SHORTEST_SLEEP));
+        let span = left.map(|left| if timer.clock.is_cpu() { self.await_run_time(pid, left) } else { left });
+        self.alarms.set(Alarm::Timer(pid, id), span.map(|span| now + span));
         self.signals.timers[(pid, id)] = timer;
+    }
+
+    /// When to look at a CPU clock again, which could reach its mark in `soonest`. Run time is only counted at
+    /// traps, so the process's threads are brought in.
+    pub(crate) fn await_run_time(&mut self, pid: Pid, soonest: Duration) -> Duration {
+        self.tasks.threads_of(pid).for_each(|tid| self.scheduler.interrupt(tid));
+        soonest.max(CPU_TICK)
     }
 
     /// Returns false if the timer's last signal is still pending.
@@ -136,8 +136,8 @@ impl Kernel {
         } else {
             SigInfo::new(signal, SI_TIMER, id as u64, value)
         };
-        let mut pending = self.signals.pending.get(&(pid, thread)).into_iter().flatten();
-        if pending.any(|other| other.code == SI_TIMER && other.fields[0] == id as u64) {
+        let is_own = |other: &SigInfo| other.code == SI_TIMER && other.fields[0] == id as u64;
+        if self.signals.pending.of((pid, thread), signal).any(is_own) {
             return false;
         }
         self.post_signal((pid, thread), info);

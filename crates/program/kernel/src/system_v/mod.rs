@@ -42,12 +42,12 @@ abi::user_struct! {
     /// `ipc64_perm`.
     #[derive(Serialize, Deserialize)]
     pub(crate) struct Permissions {
-        key: i32,
-        uid: u32,
-        gid: u32,
-        creator_uid: u32,
-        creator_gid: u32,
-        mode: u32,
+        pub key: i32,
+        pub uid: u32,
+        pub gid: u32,
+        pub creator_uid: u32,
+        pub creator_gid: u32,
+        pub mode: u32,
         unused: [u64; 3],
     }
 }

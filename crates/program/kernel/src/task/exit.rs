@@ -33,6 +33,9 @@ impl ExitStatus {
 impl Call<'_> {
     /// Ends the calling thread, and its process with `status` if it was the last.
     pub fn end_thread(&mut self, status: ExitStatus) {
+        if self.kernel.tasks.threads_of(self.pid).nth(1).is_none() {
+            self.note_peak_before_freeing(u64::MAX);
+        }
         self.dismantle_thread();
         if self.kernel.tasks.threads_of(self.pid).next().is_some() {
             self.kernel.offer_signals(self.pid, !SigSet::EMPTY);
@@ -74,7 +77,7 @@ impl Call<'_> {
             fs::release_context(self, self.thread().fs);
         }
         self.leave_space(self.space);
-        self.kernel.signals.forget_thread(self.pid, self.tid);
+        self.kernel.signals.pending.forget((self.pid, self.tid));
         self.kernel.remove_thread(self.tid);
     }
 }
@@ -163,8 +166,10 @@ impl Kernel {
     pub(crate) fn reap(&mut self, pid: Pid) {
         let Some(child) = self.tasks.processes.remove(&pid) else { return };
         self.tasks.children.remove(&(child.parent, pid));
+        self.tasks.traffic.remove(&pid);
         if let Some(parent) = self.tasks.processes.get_mut(&child.parent) {
             parent.children_run_time += child.past_run_time + child.children_run_time;
+            parent.children_peak = parent.children_peak.max(child.peak.resident).max(child.children_peak);
         }
     }
 }

@@ -6,6 +6,7 @@ mod exit;
 mod futex;
 mod limits;
 mod spawn;
+mod usage;
 
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
@@ -20,6 +21,7 @@ pub(crate) use self::credentials::{Credentials, Ids};
 pub(crate) use self::futex::{ANY_WAITER, OWNER_DIED, OWNER_MASK, WAITERS};
 pub(crate) use self::limits::{Limit, Limits};
 pub(crate) use self::spawn::Spawn;
+pub(crate) use self::usage::{Size, Traffic};
 use crate::call::Call;
 use crate::file::{FileOps, OpenFile, Ready, TableId};
 use crate::memory::SpaceId;
@@ -98,6 +100,9 @@ pub(crate) struct Process {
     /// The run time of its threads that have ended, and that of the children that it has reaped.
     pub past_run_time: Duration,
     pub children_run_time: Duration,
+    /// The largest that it was when it shrank, and the most that was resident in a child that it has reaped.
+    pub peak: Size,
+    pub children_peak: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,6 +128,7 @@ state::saved! {
         pub registers: Table<Tid, Registers, 10>,
         pub run_time: Table<Tid, Duration, 11>,
         pub processes: Table<Pid, Process, 12>,
+        pub traffic: Table<Pid, Traffic, 60>,
         members: Table<(Pid, Tid), (), 13>,
         children: Table<(Pid, Pid), (), 14>,
         pub system: Single<System, 15>,

@@ -82,6 +82,7 @@ impl Kernel {
     fn add_process(&mut self, pid: Pid, process: Process) {
         self.tasks.children.insert((process.parent, pid), ());
         self.tasks.processes.insert(pid, process);
+        self.tasks.traffic.insert(pid, super::Traffic::default());
     }
 
     pub(super) fn add_thread(&mut self, tid: Tid, thread: Thread, registers: Registers) {

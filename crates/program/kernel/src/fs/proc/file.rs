@@ -1,15 +1,16 @@
 //! An open file of `/proc` or `/sys`.
 
-use abi::Errno;
+use abi::{Errno, GuestAddr, PAGE_SIZE};
 use serde::{Deserialize, Serialize};
 
 use super::system::{ITEMS, Item};
-use super::task::FILES;
+use super::task::{FILES, Task, descriptor_info};
 use super::{Part, ProcNode};
 use crate::Kernel;
 use crate::call::{Call, Outcome, fail, guest, require};
 use crate::file::{Buffer, FileOps, OpenFile, Stat, Transfer};
 use crate::fs::directory::seek_without_end;
+use crate::memory::{Guest, SpaceId};
 
 /// Snapshots live in the host's memory. A file that loses its own is generated again.
 const MAX_SNAPSHOTS: usize = 16;
@@ -30,9 +31,47 @@ impl ProcFile {
                 require(task.exists(cx.kernel), Errno::ESRCH)?;
                 Ok(FILES[file].2(cx, task))
             }
+            ProcNode::Task(task, Part::DescriptorInfo(fd)) => {
+                descriptor_info(cx.kernel, task, fd).ok_or(Errno::ENOENT)
+            }
             _ => Err(Errno::EINVAL),
         }
     }
+}
+
+/// Reads or writes `mem`, a page at a time and as far as the memory's own protection allows.
+fn reach_memory(
+    cx: &mut Call,
+    task: Task,
+    file: &OpenFile,
+    buffer: &mut Buffer,
+    how: Transfer,
+    copy: impl Fn(&mut Call, SpaceId, GuestAddr, &mut Buffer, &mut [u8]) -> Result<usize, Errno>,
+) -> Outcome {
+    super::require_same_user(cx, task)?;
+    let Some(space) = task.speaker(cx.kernel).map(|thread| thread.space) else { return Ok(0) };
+    let start = GuestAddr(how.offset.unwrap_or(file.position));
+    let mut page = [0; PAGE_SIZE as usize];
+    buffer.skip(cx.progress.done as usize);
+    while buffer.remaining() > 0 {
+        let (done, address) = (buffer.done(), start + buffer.done());
+        if cx.is_turn_over() && !buffer.is_the_kernels() {
+            return cx.pause(done);
+        }
+        let piece = &mut page[..buffer.remaining().min((PAGE_SIZE - address.0 % PAGE_SIZE) as usize)];
+        match copy(cx, space, address, buffer, piece) {
+            Ok(count) => {
+                cx.spend(count as u64);
+                cx.progress.done = buffer.done();
+            }
+            Err(_) if done > 0 => break,
+            Err(_) => return fail(Errno::EIO),
+        }
+    }
+    if how.offset.is_none() {
+        cx.kernel.files.open[file.id].position = (start + cx.progress.done).0;
+    }
+    Ok(std::mem::take(&mut cx.progress.done))
 }
 
 impl FileOps for ProcFile {
@@ -41,6 +80,12 @@ impl FileOps for ProcFile {
     }
 
     fn read(&self, cx: &mut Call, file: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {
+        if let ProcNode::Task(task, Part::Memory) = self.0 {
+            return reach_memory(cx, task, file, buffer, how, |cx, space, address, buffer, piece| {
+                Guest { space, ..cx.guest() }.read(address, piece)?;
+                buffer.put(&mut cx.guest(), piece)
+            });
+        }
         let start = how.offset.unwrap_or(file.position);
         if start == 0 || !cx.kernel.fs.snapshots.contains_key(&file.id) {
             let text = self.generate(cx)?;
@@ -58,9 +103,15 @@ impl FileOps for ProcFile {
         Ok(count)
     }
 
-    /// Only `comm` has an effect. The other writable file, `oom_score_adj`, means nothing here.
-    fn write(&self, cx: &mut Call, _: &OpenFile, buffer: &mut Buffer, _: Transfer) -> Outcome {
-        let ProcNode::Task(task, _) = self.0 else { return fail(Errno::EINVAL) };
+    /// Only `comm` and `mem` have an effect. The other writable files mean nothing here.
+    fn write(&self, cx: &mut Call, file: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {
+        let ProcNode::Task(task, part) = self.0 else { return fail(Errno::EINVAL) };
+        if part == Part::Memory {
+            return reach_memory(cx, task, file, buffer, how, |cx, space, address, buffer, piece| {
+                let count = buffer.take(&mut cx.guest(), piece)?;
+                Guest { space, ..cx.guest() }.write(address, &piece[..count]).map(|()| count)
+            });
+        }
         let mut name = vec![0; buffer.remaining().min(LONGEST_THREAD_NAME)];
         buffer.take(&mut cx.guest(), &mut name)?;
         buffer.skip(buffer.remaining());

@@ -2,6 +2,7 @@
 
 mod file;
 mod system;
+mod system_v;
 mod task;
 
 use std::hash::BuildHasher;
@@ -32,6 +33,8 @@ pub(crate) enum ProcNode {
     /// The empty directory that stands for a CPU.
     Cpu(u32),
     Task(Task, Part),
+    /// One of [`NAMESPACES`], which only links lead to.
+    Namespace(usize),
 }
 
 /// What is in the directory of a process or thread.
@@ -47,16 +50,35 @@ pub(crate) enum Part {
     WorkingDirectory,
     Root,
     Network,
+    DescriptorInfos,
+    DescriptorInfo(Fd),
+    Memory,
+    Namespaces,
+    /// The link to one of [`NAMESPACES`].
+    Namespace(usize),
 }
 
-const NAMED_PARTS: [(&str, Part); 6] = [
+/// All processes are in the same ones.
+const NAMESPACES: [&str; 7] = ["cgroup", "ipc", "mnt", "net", "pid", "user", "uts"];
+
+const NAMED_PARTS: [(&str, Part); 9] = [
     ("fd", Part::Descriptors),
     ("task", Part::Threads),
     ("exe", Part::Executable),
     ("cwd", Part::WorkingDirectory),
     ("root", Part::Root),
     ("net", Part::Network),
+    ("fdinfo", Part::DescriptorInfos),
+    ("mem", Part::Memory),
+    ("ns", Part::Namespaces),
 ];
+
+impl Part {
+    /// An entry of one of the two directories of descriptors.
+    fn for_descriptor(self, fd: Fd) -> Part {
+        if self == Part::Descriptors { Part::Descriptor(fd) } else { Part::DescriptorInfo(fd) }
+    }
+}
 
 impl ProcNode {
     pub(super) fn mounted_at(directory: InodeId, name: &[u8]) -> Option<ProcNode> {
@@ -70,6 +92,7 @@ impl ProcNode {
 
     pub(super) fn path(self) -> String {
         match self.parent() {
+            _ if matches!(self, ProcNode::Namespace(_)) => format!("{}:[{}]", self.name(), self.inode()),
             Node::Proc(parent) => format!("{}/{}", parent.path(), self.name()),
             _ => format!("/{}", self.name()),
         }
@@ -80,7 +103,10 @@ impl ProcNode {
             ProcNode::System(item) => split(ITEMS[item].0).1.to_owned(),
             ProcNode::Cpu(cpu) => format!("cpu{cpu}"),
             ProcNode::Task(task, Part::Directory) => task.number().to_string(),
-            ProcNode::Task(_, Part::Descriptor(fd)) => fd.0.to_string(),
+            ProcNode::Task(_, Part::Descriptor(fd) | Part::DescriptorInfo(fd)) => fd.0.to_string(),
+            ProcNode::Task(_, Part::Namespace(kind)) | ProcNode::Namespace(kind) => {
+                NAMESPACES[kind].to_owned()
+            }
             ProcNode::Task(_, Part::File(file)) => FILES[file].0.to_owned(),
             ProcNode::Task(_, part) => {
                 NAMED_PARTS.iter().filter(|named| named.1 == part).map(|named| named.0).collect()
@@ -94,7 +120,8 @@ impl ProcNode {
             ProcNode::System(item) => item,
             ProcNode::Cpu(cpu) => ITEMS.len() + cpu as usize,
             ProcNode::Task(task, Part::Directory) => ITEMS.len() + task.number() as usize,
-            ProcNode::Task(_, Part::Descriptor(fd)) => fd.0 as usize,
+            ProcNode::Task(_, Part::Descriptor(fd) | Part::DescriptorInfo(fd)) => fd.0 as usize,
+            ProcNode::Task(_, Part::Namespace(kind)) | ProcNode::Namespace(kind) => kind,
             ProcNode::Task(_, Part::File(file)) => NAMED_PARTS.len() + file,
             ProcNode::Task(_, part) => NAMED_PARTS.iter().take_while(|named| named.1 != part).count(),
         }) as u64
@@ -109,7 +136,12 @@ impl ProcNode {
                 Some(ProcNode::Task(Task::process(task.pid), Part::Threads))
             }
             ProcNode::Task(task, Part::Descriptor(_)) => Some(ProcNode::Task(task, Part::Descriptors)),
+            ProcNode::Task(task, Part::DescriptorInfo(_)) => {
+                Some(ProcNode::Task(task, Part::DescriptorInfos))
+            }
+            ProcNode::Task(task, Part::Namespace(_)) => Some(ProcNode::Task(task, Part::Namespaces)),
             ProcNode::Task(task, _) => Some(ProcNode::Task(task, Part::Directory)),
+            ProcNode::Namespace(_) => None,
         };
         parent.map_or(Node::Inode(InodeId::ROOT), Node::Proc)
     }
@@ -132,9 +164,9 @@ impl ProcNode {
             (ProcNode::Task(task, Part::Threads), Some(number)) => {
                 (Task::thread(task.pid, Tid(number)), Part::Directory)
             }
-            (ProcNode::Task(task, Part::Descriptors), Some(number)) => {
+            (ProcNode::Task(task, list @ (Part::Descriptors | Part::DescriptorInfos)), Some(number)) => {
                 task.open_file(cx.kernel, Fd(number))?;
-                (task, Part::Descriptor(Fd(number)))
+                (task, list.for_descriptor(Fd(number)))
             }
             _ => return self.children(cx).into_iter().find(|child| child.name() == name),
         };
@@ -167,12 +199,15 @@ impl ProcNode {
             ProcNode::Task(Task { pid, .. }, Part::Threads) => {
                 kernel.tasks.threads_of(pid).map(|tid| directory_of(Task::thread(pid, tid))).collect()
             }
-            ProcNode::Task(task, Part::Descriptors) => {
+            ProcNode::Task(task, Part::Namespaces) => {
+                (0..NAMESPACES.len()).map(|kind| ProcNode::Task(task, Part::Namespace(kind))).collect()
+            }
+            ProcNode::Task(task, list @ (Part::Descriptors | Part::DescriptorInfos)) => {
                 let table = task.speaker(kernel).map(|thread| thread.files);
                 let descriptors = table
                     .into_iter()
                     .flat_map(|table| kernel.files.descriptors.list(table, Descriptors::ALL));
-                descriptors.map(|(fd, _)| ProcNode::Task(task, Part::Descriptor(fd))).collect()
+                descriptors.map(|(fd, _)| ProcNode::Task(task, list.for_descriptor(fd))).collect()
             }
             _ => Vec::new(),
         }
@@ -185,7 +220,7 @@ impl ProcNode {
             ProcNode::System(item) => {
                 return if let Item::Link(target) = ITEMS[item].1 { text(target(cx)) } else { Ok(None) };
             }
-            ProcNode::Cpu(_) => return Ok(None),
+            ProcNode::Cpu(_) | ProcNode::Namespace(_) => return Ok(None),
             ProcNode::Task(task, part) => (task, part),
         };
         let context = || task.speaker(kernel).map(|thread| &kernel.fs.contexts[thread.fs]);
@@ -196,7 +231,8 @@ impl ProcNode {
             Part::WorkingDirectory => context().map(|context| context.working),
             Part::Root => context().map(|context| context.root),
             Part::Network => return text("/proc/net".to_owned()),
-            Part::Directory | Part::File(_) | Part::Descriptors | Part::Threads => return Ok(None),
+            Part::Namespace(kind) => Some(Node::Proc(ProcNode::Namespace(kind))),
+            _ => return Ok(None),
         };
         require_same_user(cx, task)?;
         Ok(Some(Link::Jump(node.ok_or(Errno::ENOENT)?)))
@@ -209,10 +245,19 @@ impl ProcNode {
                 Item::Link(_) => S_IFLNK | 0o777,
                 Item::Text(_) | Item::Computed(_) => S_IFREG | 0o444,
             },
-            ProcNode::Cpu(_) | ProcNode::Task(_, Part::Directory | Part::Descriptors | Part::Threads) => {
-                S_IFDIR | 0o555
-            }
+            ProcNode::Cpu(_)
+            | ProcNode::Task(
+                _,
+                Part::Directory
+                | Part::Descriptors
+                | Part::Threads
+                | Part::DescriptorInfos
+                | Part::Namespaces,
+            ) => S_IFDIR | 0o555,
             ProcNode::Task(_, Part::File(file)) => S_IFREG | FILES[file].1,
+            ProcNode::Task(_, Part::DescriptorInfo(_)) => S_IFREG | 0o400,
+            ProcNode::Task(_, Part::Memory) => S_IFREG | 0o600,
+            ProcNode::Namespace(_) => S_IFREG | 0o444,
             ProcNode::Task(..) => S_IFLNK | 0o777,
         };
         let (owner, links) = match self {
@@ -225,8 +270,11 @@ impl ProcNode {
         };
         let (uid, gid) = owner
             .map_or((0, 0), |thread| (thread.credentials.user.effective, thread.credentials.group.effective));
-        let inode = rustc_hash::FxBuildHasher.hash_one(self) >> 12 | 1;
-        Stat { device: PROC_DEVICE, links: links as u64, uid, gid, ..Stat::anonymous(inode, mode) }
+        Stat { device: PROC_DEVICE, links: links as u64, uid, gid, ..Stat::anonymous(self.inode(), mode) }
+    }
+
+    fn inode(self) -> u64 {
+        rustc_hash::FxBuildHasher.hash_one(self) >> 12 | 1
     }
 }
 

@@ -7,6 +7,7 @@ use state::Moment;
 use tcp::{Family, Protocol};
 
 use self::Item::{Computed, Directory, Link, Text};
+use super::system_v;
 use crate::RELEASE;
 use crate::call::Call;
 use crate::net::listing;
@@ -22,7 +23,7 @@ pub(super) enum Item {
 }
 
 pub(super) const MOUNT_TABLE: &str = "\
-understudy / tmpfs rw,noatime 0 0
+understudy / tmpfs rw,relatime 0 0
 proc /proc proc rw,nosuid,nodev,noexec 0 0
 sysfs /sys sysfs ro,nosuid,nodev,noexec 0 0
 ";
@@ -107,6 +108,21 @@ pub(super) const ITEMS: &[(&str, Item)] = &[
     ("/proc/sys/kernel/random/boot_id", Computed(|cx| uuid(cx.kernel.tasks.system.boot_id))),
     ("/proc/sys/net/core/rmem_max", Computed(|_| format!("{}\n", tcp::MAX_BUFFER / 2))),
     ("/proc/sys/net/core/wmem_max", Computed(|_| format!("{}\n", tcp::MAX_BUFFER / 2))),
+    ("/proc/diskstats", Text("")),
+    ("/proc/vmstat", Computed(vmstat)),
+    ("/proc/net/snmp", Computed(|cx| listing::statistics(cx.kernel))),
+    ("/proc/net/unix", Computed(|cx| listing::unix_sockets(cx.kernel))),
+    ("/proc/sys/fs/file-nr", Computed(|cx| format!("{}\t0\t1048576\n", cx.kernel.files.open.len()))),
+    ("/proc/sys/fs/inotify", Directory),
+    ("/proc/sys/fs/inotify/max_queued_events", Text("16384\n")),
+    ("/proc/sys/fs/inotify/max_user_instances", Text("128\n")),
+    ("/proc/sys/fs/inotify/max_user_watches", Text("65536\n")),
+    ("/proc/sys/kernel/domainname", Computed(domain_name)),
+    ("/proc/sys/kernel/version", Text("#1 SMP Understudy\n")),
+    ("/proc/sysvipc", Directory),
+    ("/proc/sysvipc/msg", Computed(system_v::queues)),
+    ("/proc/sysvipc/sem", Computed(system_v::semaphores)),
+    ("/proc/sysvipc/shm", Computed(system_v::segments)),
 ];
 
 /// A time in the unit of `USER_HZ`.
@@ -167,6 +183,19 @@ fn meminfo(cx: &mut Call) -> String {
         ("Hugepagesize:", 2 << 20),
     ];
     rows.map(|(name, bytes)| format!("{name:<15} {:>8} kB\n", bytes >> 10)).concat()
+}
+
+fn domain_name(cx: &mut Call) -> String {
+    format!("{}\n", cx.kernel.tasks.system.domain_name.as_deref().unwrap_or(b"(none)").escape_ascii())
+}
+
+/// Nothing is ever paged in or out, as far as the program is concerned.
+fn vmstat(cx: &mut Call) -> String {
+    let used = cx.memory_used() / PAGE_SIZE;
+    let free = (cx.host.machine().memory_limit / PAGE_SIZE).saturating_sub(used);
+    format!(
+        "nr_free_pages {free}\nnr_anon_pages {used}\npgpgin 0\npgpgout 0\npswpin 0\npswpout 0\npgfault 0\npgmajfault 0\n"
+    )
 }
 
 fn stat(cx: &mut Call) -> String {

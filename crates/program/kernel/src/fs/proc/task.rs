@@ -10,9 +10,9 @@ use zerocopy::IntoBytes;
 use super::system::{MOUNT_TABLE, cpu_list, ticks};
 use crate::Kernel;
 use crate::call::Call;
-use crate::file::{Fd, FileId};
+use crate::file::{Descriptors, Fd, FileId, OpenFlags};
 use crate::memory::{Area, Guest, Space};
-use crate::task::{Ids, Life, Limit, Pid, Process, Thread, Tid};
+use crate::task::{Ids, Life, Limit, Pid, Process, Size, Thread, Tid, Traffic};
 
 /// A process, or one of its threads. It may have ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -45,10 +45,14 @@ pub(super) const FILES: &[(&str, u32, Generator)] = &[
     ("stat", 0o444, stat),
     ("statm", 0o444, statm),
     ("status", 0o444, status),
+    ("coredump_filter", 0o644, |_, _| "00000033\n".into()),
+    ("io", 0o400, io),
+    ("oom_score", 0o444, |_, _| "0\n".into()),
+    ("wchan", 0o444, |_, _| "0".into()),
 ];
 
 const MOUNT_INFO: &str = "\
-1 1 0:1 / / rw,noatime - tmpfs understudy rw
+1 1 0:1 / / rw,relatime - tmpfs understudy rw
 2 1 0:4 / /proc rw,nosuid,nodev,noexec - proc proc rw
 3 1 0:4 / /sys ro,nosuid,nodev,noexec - sysfs sysfs ro
 ";
@@ -137,12 +141,6 @@ impl Task {
             (Life::Running, _) => "R (running)",
         }
     }
-
-    /// The bytes that are mapped, and those of private memory that have been written.
-    fn memory(self, cx: &Call) -> (u64, u64) {
-        let Some(Thread { space, .. }) = self.speaker(cx.kernel) else { return (0, 0) };
-        (cx.kernel.memory.spaces[*space].mapped_bytes, cx.host.object_bytes(space.object()))
-    }
 }
 
 fn read_memory(cx: &mut Call, task: Task, part: fn(&Space) -> Range<GuestAddr>) -> Vec<u8> {
@@ -151,6 +149,27 @@ fn read_memory(cx: &mut Call, task: Task, part: fn(&Space) -> Range<GuestAddr>) 
     let mut bytes = vec![0; (end - start) as usize];
     let outcome = Guest { memory: &cx.kernel.memory, host: cx.host, space }.read(start, &mut bytes);
     outcome.map_or(Vec::new(), |()| bytes)
+}
+
+/// Nothing reaches a disk by the process's own doing.
+fn io(cx: &mut Call, task: Task) -> Vec<u8> {
+    let Traffic { read, written } = cx.kernel.tasks.traffic.get(&task.pid).copied().unwrap_or_default();
+    let counted = format!(
+        "rchar: {}\nwchar: {}\nsyscr: {}\nsyscw: {}\n",
+        read.bytes, written.bytes, read.calls, written.calls
+    );
+    (counted + "read_bytes: 0\nwrite_bytes: 0\ncancelled_write_bytes: 0\n").into_bytes()
+}
+
+pub(super) fn descriptor_info(kernel: &Kernel, task: Task, fd: Fd) -> Option<Vec<u8>> {
+    let descriptor = kernel.files.descriptors.entries.get(&(task.speaker(kernel)?.files, fd))?;
+    let mut file = kernel.files.open[descriptor.file];
+    file.flags.set(OpenFlags::CLOSE_ON_EXEC, descriptor.close_on_exec);
+    let inode = crate::fs::Node::of(kernel, &file).stat(kernel).inode;
+    Some(
+        format!("pos:\t{}\nflags:\t0{:o}\nmnt_id:\t1\nino:\t{inode}\n", file.position, file.flags.bits())
+            .into_bytes(),
+    )
 }
 
 fn limits(cx: &mut Call, task: Task) -> Vec<u8> {
@@ -220,7 +239,7 @@ fn stat(cx: &mut Call, task: Task) -> Vec<u8> {
     let run_time =
         task.thread.map_or_else(|| kernel.tasks.process_run_time(task.pid), |tid| kernel.tasks.run_time[tid]);
     let nice = task.speaker(kernel).map_or(0, |thread| thread.nice);
-    let (mapped, resident) = task.memory(cx);
+    let Size { mapped, resident } = cx.kernel.size_of(cx.host, task.pid);
     let stack_start = stack.start.max((arguments.start - 1).page_floor()).min(stack.end);
     let fields = [
         format!(
@@ -243,7 +262,7 @@ fn stat(cx: &mut Call, task: Task) -> Vec<u8> {
 }
 
 fn statm(cx: &mut Call, task: Task) -> Vec<u8> {
-    let (mapped, resident) = task.memory(cx);
+    let Size { mapped, resident } = cx.kernel.size_of(cx.host, task.pid);
     format!("{0} {1} 0 0 0 {0} 0\n", mapped / PAGE_SIZE, resident / PAGE_SIZE).into_bytes()
 }
 
@@ -260,7 +279,7 @@ fn status(cx: &mut Call, task: Task) -> Vec<u8> {
         ("PPid", process.parent.0.to_string()),
         ("TracerPid", "0".to_owned()),
     ];
-    if let Some(Thread { credentials, fs, mask, .. }) = task.persona(kernel) {
+    if let Some(Thread { credentials, fs, mask, files, space, .. }) = task.persona(kernel) {
         let tid = task.speaking_thread(kernel).unwrap_or(Tid(task.number()));
         let ids = |ids: Ids| format!("{}\t{}\t{}\t{}", ids.real, ids.effective, ids.saved, ids.file_system);
         let signals_with = |wanted: fn(u64) -> bool| {
@@ -270,17 +289,29 @@ fn status(cx: &mut Call, task: Task) -> Vec<u8> {
             format!("{:016x}", SigSet::of(&signals).bits)
         };
         let kilobytes = |bytes: u64| format!("{:>8} kB", bytes >> 10);
-        let (mapped, resident) = task.memory(cx);
+        let Size { mapped, resident } = cx.kernel.size_of(cx.host, task.pid);
+        let peak = kernel.peak_of(cx.host, task.pid);
+        let highest = kernel.files.descriptors.list(*files, Descriptors::ALL).last();
+        let areas = kernel.memory.areas_from(*space, GuestAddr(0));
+        let data: u64 = areas
+            .filter(|area| !area.is_shared() && area.protection.contains(Protection::WRITE))
+            .map(Area::len)
+            .sum();
+        let stack = task.space(kernel).map_or(0, |space| space.stack.end - space.stack.start);
         rows.extend([
             ("Umask", format!("{:04o}", kernel.fs.contexts.get(fs).map_or(0, |context| context.umask))),
             ("Uid", ids(credentials.user)),
             ("Gid", ids(credentials.group)),
             ("Groups", credentials.groups.iter().map(|gid| format!("{gid} ")).collect()),
-            ("VmPeak", kilobytes(mapped)),
+            ("FDSize", highest.map_or(0, |(fd, _)| fd.0 as u32 + 1).max(64).next_power_of_two().to_string()),
+            ("VmPeak", kilobytes(peak.mapped)),
             ("VmSize", kilobytes(mapped)),
-            ("VmHWM", kilobytes(resident)),
+            ("VmLck", kilobytes(0)),
+            ("VmHWM", kilobytes(peak.resident)),
             ("VmRSS", kilobytes(resident)),
             ("RssAnon", kilobytes(resident)),
+            ("VmData", kilobytes(data.saturating_sub(stack))),
+            ("VmStk", kilobytes(stack)),
             ("VmSwap", kilobytes(0)),
             ("Threads", kernel.tasks.threads_of(task.pid).count().max(1).to_string()),
             ("SigPnd", format!("{:016x}", kernel.pending_signals(tid).bits)),
@@ -294,6 +325,8 @@ fn status(cx: &mut Call, task: Task) -> Vec<u8> {
             ("CapAmb", format!("{:016x}", credentials.capabilities.ambient)),
             ("NoNewPrivs", u8::from(process.no_new_privileges).to_string()),
             ("Cpus_allowed_list", cpus.trim_end().to_owned()),
+            ("voluntary_ctxt_switches", "0".to_owned()),
+            ("nonvoluntary_ctxt_switches", "0".to_owned()),
         ]);
     }
     rows.into_iter().flat_map(|(name, value)| format!("{name}:\t{value}\n").into_bytes()).collect()

@@ -47,6 +47,8 @@ struct Endpoint {
     error: Option<Errno>,
     send_buffer: u32,
     wants_credentials: bool,
+    /// What its file will get, less the umask.
+    permissions: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,6 +100,7 @@ impl Unix {
             error: None,
             send_buffer: DEFAULT_BUFFER,
             wants_credentials: false,
+            permissions: 0o777,
         };
         kernel.net.unix.all.insert(inbox, endpoint);
         Unix { inbox, kind }
@@ -106,6 +109,18 @@ impl Unix {
     /// Its own inbox, and those of the connections that it has yet to accept.
     pub(super) fn inboxes(self, kernel: &Kernel) -> impl Iterator<Item = Inbox> {
         paired_with(&kernel.net.unix.unaccepted, self.inbox).chain([self.inbox])
+    }
+
+    pub(super) fn is_listening(self, kernel: &Kernel) -> bool {
+        self.endpoint(kernel).listening.is_some()
+    }
+
+    pub fn permissions(self, kernel: &Kernel) -> u32 {
+        self.endpoint(kernel).permissions
+    }
+
+    pub fn set_permissions(self, kernel: &mut Kernel, permissions: u32) {
+        self.endpoint_mut(kernel).permissions = permissions;
     }
 
     fn endpoint(self, kernel: &Kernel) -> &Endpoint {

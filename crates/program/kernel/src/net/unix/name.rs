@@ -42,7 +42,7 @@ pub(super) fn claim(cx: &mut Call, socket: Unix, name: &[u8]) -> Result<(Binding
             |number: u64| [&FAMILY, format!("\0{:05x}", number & 0xfffff).as_bytes()].concat().into();
         (socket.inbox.0..).take(1 << 20).map(made_up).find(is_free).ok_or(Errno::ENOSPC)?
     } else if let Some(path) = path_of(name)? {
-        let inode = fs::make_socket(cx, path)
+        let inode = fs::make_socket(cx, path, socket.permissions(cx.kernel))
             .map_err(|errno| if errno == Errno::EEXIST { Errno::EADDRINUSE } else { errno })?;
         return Ok((Binding::Inode(inode), [&FAMILY, path, &[0]].concat().into()));
     } else {

@@ -1,0 +1,79 @@
+//! The signals that have been sent and not yet taken, each a record of its own.
+
+use std::ops::RangeInclusive;
+
+use abi::{SigInfo, SigSet, Signal};
+use state::Table;
+
+use super::Recipient;
+use crate::{Pid, Tid};
+
+/// A place in line has the signal's number above a serial number.
+const SERIAL_BITS: u32 = 56;
+
+/// A process above a thread, and a place in their line.
+type Key = (u64, u64);
+
+state::saved! {
+    #[derive(Default)]
+    pub(crate) struct Pending {
+        rows: Table<Key, SigInfo, 20>,
+    }
+}
+
+fn line((pid, tid): Recipient) -> u64 {
+    (pid.0 as u64) << 32 | u64::from(tid.0 as u32)
+}
+
+fn keys_of(recipient: Recipient, signal: Signal) -> RangeInclusive<Key> {
+    let first = (signal.number() as u64) << SERIAL_BITS;
+    (line(recipient), first)..=(line(recipient), first + (1 << SERIAL_BITS) - 1)
+}
+
+impl Pending {
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// The oldest first.
+    pub fn of(&self, recipient: Recipient, signal: Signal) -> impl Iterator<Item = &SigInfo> {
+        self.rows.range(keys_of(recipient, signal)).map(|(_, info)| info)
+    }
+
+    /// It costs by how many kinds of signal wait, and not how many of each.
+    pub fn signals(&self, recipient: Recipient) -> SigSet {
+        let (mut signals, mut from) = (SigSet::EMPTY, (line(recipient), 0));
+        while let Some((_, info)) = self.rows.range(from..=(from.0, u64::MAX)).next() {
+            signals = signals | info.signal().into();
+            from.1 = keys_of(recipient, info.signal()).end().1 + 1;
+        }
+        signals
+    }
+
+    pub fn push(&mut self, recipient: Recipient, info: SigInfo) {
+        let keys = keys_of(recipient, info.signal());
+        let last = self.rows.range(keys.clone()).next_back();
+        self.rows.insert(last.map_or(*keys.start(), |(&(line, place), _)| (line, place + 1)), info);
+    }
+
+    pub fn take(&mut self, recipient: Recipient, signal: Signal) -> Option<SigInfo> {
+        let (&key, _) = self.rows.range(keys_of(recipient, signal)).next()?;
+        self.rows.remove(&key)
+    }
+
+    /// Drops these signals from all of a process's lines.
+    pub fn discard(&mut self, pid: Pid, signals: SigSet) {
+        let rows = self.rows.range((line((pid, Tid(0))), 0)..=(line((pid, Tid(i32::MAX))), u64::MAX));
+        let keys: Vec<_> =
+            rows.filter(|(_, info)| signals.contains(info.signal())).map(|(key, _)| *key).collect();
+        keys.iter().for_each(|key| _ = self.rows.remove(key));
+    }
+
+    pub fn forget(&mut self, recipient: Recipient) {
+        self.rows.remove_range((line(recipient), 0)..=(line(recipient), u64::MAX));
+    }
+}

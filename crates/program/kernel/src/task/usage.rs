@@ -1,0 +1,64 @@
+//! What a process has used, besides time.
+
+use serde::{Deserialize, Serialize};
+
+use super::Pid;
+use crate::call::Call;
+use crate::{Host, Kernel};
+
+/// Asking the host how large a process is costs more than freeing less than this does.
+const LEAST_NOTED_FREE: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Size {
+    pub mapped: u64,
+    /// The private pages that have been written.
+    pub resident: u64,
+}
+
+/// The calls of the `read` family, or of the `write` family, that have succeeded.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Transfers {
+    pub calls: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Traffic {
+    pub read: Transfers,
+    pub written: Transfers,
+}
+
+impl Transfers {
+    pub fn count(&mut self, bytes: u64) {
+        (self.calls, self.bytes) = (self.calls + 1, self.bytes.wrapping_add(bytes));
+    }
+}
+
+impl Kernel {
+    pub(crate) fn size_of(&self, host: &dyn Host, pid: Pid) -> Size {
+        let space = self.tasks.leader(pid).map(|thread| thread.space);
+        space.map_or(Size::default(), |space| Size {
+            mapped: self.memory.spaces[space].mapped_bytes,
+            resident: host.object_bytes(space.object()),
+        })
+    }
+
+    pub(crate) fn peak_of(&self, host: &dyn Host, pid: Pid) -> Size {
+        let (now, noted) =
+            (self.size_of(host, pid), self.tasks.processes.get(&pid).map(|process| process.peak));
+        let noted = noted.unwrap_or_default();
+        Size { mapped: now.mapped.max(noted.mapped), resident: now.resident.max(noted.resident) }
+    }
+}
+
+impl Call<'_> {
+    pub fn note_peak_before_freeing(&mut self, bytes: u64) {
+        if bytes >= LEAST_NOTED_FREE {
+            let peak = self.kernel.peak_of(self.host, self.pid);
+            if peak != self.process().peak {
+                self.process_mut().peak = peak;
+            }
+        }
+    }
+}
