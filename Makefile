@@ -59,7 +59,7 @@ bench-stock: packages build
 
 bench-targets: packages build
 	$(FOR_EACH) $(UNDERSTUDY) bench targets --program $$program $(RUNS_OF) --plot target/latency-$$program.svg; done
-	scripts/as-root cargo bench --locked -p sandbox
+	scripts/as-root cargo bench --locked -p sandbox -p kernel
 
 # With whole pages, loading 1 GB into Redis takes many minutes.
 bench-baseline: packages build

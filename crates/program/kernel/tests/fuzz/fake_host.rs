@@ -1,6 +1,6 @@
 //! A host that runs nothing, and panics if the kernel breaks the rules of [`Host`].
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
@@ -22,8 +22,8 @@ pub struct FakeHost {
     pub running: Vec<Tid>,
     /// The bytes that have been read from and written to objects.
     pub copied: usize,
-    objects: HashMap<ObjectId, Pages>,
-    machine: Machine,
+    objects: BTreeMap<ObjectId, Pages>,
+    pub machine: Machine,
 }
 
 impl FakeHost {
@@ -36,7 +36,14 @@ impl FakeHost {
             float_state_size: 832,
             vdso,
         };
-        FakeHost { now: Moment(1), program, running: Vec::new(), copied: 0, objects: HashMap::new(), machine }
+        FakeHost {
+            now: Moment(1),
+            program,
+            running: Vec::new(),
+            copied: 0,
+            objects: BTreeMap::new(),
+            machine,
+        }
     }
 
     pub fn has_object(&self, object: ObjectId) -> bool {
@@ -82,7 +89,7 @@ impl Objects for FakeHost {
 
     fn write_object(&mut self, object: ObjectId, offset: u64, bytes: &[u8]) -> Result<(), OutOfMemory> {
         assert!(offset + bytes.len() as u64 <= 1 << 47, "no object is that large");
-        if self.memory_used() + bytes.len() as u64 > MEMORY_LIMIT {
+        if self.memory_used() + bytes.len() as u64 > self.machine.memory_limit {
             return Err(OutOfMemory);
         }
         self.copied += bytes.len();
