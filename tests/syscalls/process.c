@@ -287,3 +287,23 @@ TEST(a_zombie_is_no_child_to_wait_for_stops_of) {
     CHECK_ERRNO(waitid(P_ALL, 0, &info, WSTOPPED | WNOHANG), ECHILD);
     CHECK_EQ(outcome_of(child), 0);
 }
+
+TEST(parent_and_child_change_their_descriptors_apart) {
+    int ends[2], told[2];
+    CHECK_EQ(pipe2(ends, O_NONBLOCK) | pipe(told), 0);
+    for (int fd = 100; fd < 170; fd += 3) CHECK_EQ(dup2(ends[1], fd), fd);
+    close(ends[1]);
+    pid_t child = IN_CHILD({
+        CHECK_EQ(read(told[0], &(char){0}, 1), 1);
+        CHECK(fcntl(100, F_GETFD) == 0 && fcntl(169, F_GETFD) == 0 && fcntl(101, F_GETFD) == -1);
+        CHECK_ERRNO(read(ends[0], &(char){0}, 1), EAGAIN);
+        CHECK_EQ(fcntl(0, F_DUPFD, 100), 101);
+    });
+    CHECK_EQ(outcome_of(IN_CHILD(CHECK_EQ(close_range(100, ~0u, 0), 0))), 0);
+    CHECK_EQ(fcntl(100, F_SETFD, FD_CLOEXEC), 0);
+    CHECK_EQ(fcntl(0, F_DUPFD, 100), 101);
+    CHECK_EQ(close_range(100, 169, 0), 0);
+    CHECK_EQ(write(told[1], "x", 1), 1);
+    CHECK_EQ(outcome_of(child), 0);
+    CHECK_EQ(read(ends[0], &(char){0}, 1), 0);
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use state::{Key, Moment, Table};
+use state::{Key, Map, Moment};
 
 use crate::Kernel;
 use crate::file::Ready;
@@ -40,7 +40,7 @@ impl Key for Alarm {
 state::saved! {
     #[derive(Default)]
     pub(crate) struct Alarms {
-        deadlines: Table<Alarm, Moment, 3>,
+        deadlines: Map<Alarm, Moment, 3>,
     }
     derived {
         in_order: BTreeSet<(Moment, Alarm)>,

@@ -5,6 +5,7 @@
 //! every level-triggered interest is a candidate once. Only edges that are still untold are saved.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
 
@@ -13,7 +14,7 @@ use linux_raw_sys::general::{EPOLLET, EPOLLEXCLUSIVE, EPOLLONESHOT};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use state::Table;
+use state::Map;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::Kernel;
@@ -68,30 +69,48 @@ impl Interest {
 state::saved! {
     #[derive(Default)]
     pub(crate) struct Epolls {
-        interests: Table<InterestId, Interest, 69>,
+        interests: Map<InterestId, Interest, 69>,
         /// The candidates that are edge-triggered.
-        edges: Table<InterestId, (), 70>,
+        edges: Map<InterestId, (), 70>,
         /// Where the next wait starts, if one had to leave candidates out. So none of them starves.
-        turns: Table<Epoll, u64, 71>,
+        turns: Map<Epoll, u64, 71>,
     }
     derived {
         // Each with its place in the order of their news. Linux reports in that order, and programs notice.
         candidates: BTreeMap<InterestId, u64>,
         last_place: u64,
         by_channel: FxHashMap<Channel, SmallVec<[InterestId; 1]>>,
-        by_file: BTreeMap<(FileId, Epoll, Fd), InterestId>,
+        by_file: FxHashMap<FileId, SmallVec<[(Fd, InterestId); 1]>>,
+        in_order: BTreeSet<InterestId>,
+    }
+}
+
+fn remove_from<K: Eq + std::hash::Hash, V: PartialEq>(
+    index: &mut FxHashMap<K, SmallVec<[V; 1]>>,
+    key: K,
+    value: V,
+) {
+    if let Some(values) = index.get_mut(&key) {
+        values.retain(|other| *other != value);
+        if values.is_empty() {
+            index.remove(&key);
+        }
     }
 }
 
 impl Epolls {
     pub fn rebuild_index(&mut self) {
-        for (&id, interest) in self.interests.iter() {
+        self.in_order = self.interests.keys().copied().collect();
+        let mut candidates = Vec::new();
+        for &id in &self.in_order {
+            let interest = &self.interests[id];
             self.by_channel.entry(interest.channel).or_default().push(id);
-            self.by_file.insert((interest.file, id.0, interest.fd), id);
+            self.by_file.entry(interest.file).or_default().push((interest.fd, id));
             if !interest.is_edge_triggered() || self.edges.contains_key(&id) {
-                self.candidates.insert(id, 0);
+                candidates.push((id, 0));
             }
         }
+        self.candidates = candidates.into_iter().collect();
     }
 
     /// Makes candidates of the interests in these events, and returns their epolls.
@@ -115,8 +134,7 @@ impl Epolls {
 
     /// The file's last reference is gone.
     pub fn forget_file(&mut self, file: FileId) {
-        let interests = (file, Epoll(0), Fd(0))..=(file, Epoll(u64::MAX), Fd(i32::MAX));
-        while let Some((_, &id)) = self.by_file.range(interests.clone()).next() {
+        for (_, id) in self.by_file.remove(&file).unwrap_or_default() {
             self.remove(id);
         }
     }
@@ -124,12 +142,9 @@ impl Epolls {
     fn remove(&mut self, id: InterestId) {
         let Some(interest) = self.interests.remove(&id) else { return };
         self.dismiss(id);
-        self.by_file.remove(&(interest.file, id.0, interest.fd));
-        let on_channel = self.by_channel.entry(interest.channel).or_default();
-        on_channel.retain(|other| *other != id);
-        if on_channel.is_empty() {
-            self.by_channel.remove(&interest.channel);
-        }
+        self.in_order.remove(&id);
+        remove_from(&mut self.by_file, interest.file, (interest.fd, id));
+        remove_from(&mut self.by_channel, interest.channel, id);
     }
 
     fn dismiss(&mut self, id: InterestId) {
@@ -159,12 +174,14 @@ impl Epoll {
     }
 
     fn find(self, kernel: &Kernel, file: &OpenFile, fd: Fd) -> Result<InterestId, Errno> {
-        kernel.epolls.by_file.get(&(file.id, self, fd)).copied().ok_or(Errno::ENOENT)
+        let mut interests = kernel.epolls.by_file.get(&file.id).into_iter().flatten();
+        interests.find(|(other, id)| (*other, id.0) == (fd, self)).map(|(_, id)| *id).ok_or(Errno::ENOENT)
     }
 
     fn chain_below(self, kernel: &Kernel) -> usize {
-        let bodies =
-            kernel.epolls.interests.range(self.interests()).map(|(_, it)| kernel.files.open[it.file].body);
+        let interests =
+            kernel.epolls.in_order.range(self.interests()).map(|&id| &kernel.epolls.interests[id]);
+        let bodies = interests.map(|interest| kernel.files.open[interest.file].body);
         let chains =
             bodies.map(|body| if let Body::Epoll(inner) = body { inner.chain_below(kernel) } else { 0 });
         1 + chains.max().unwrap_or(0)
@@ -187,13 +204,14 @@ impl Epoll {
         require(self.find(cx.kernel, file, fd).is_err(), Errno::EEXIST)?;
         require(epolls.interests.len() < MAX_INTERESTS, Errno::ENOSPC)?;
         cx.require_memory(Errno::ENOMEM)?;
-        let newest = epolls.interests.range(self.interests()).next_back();
-        let id = (self, newest.map_or(0, |((_, age), _)| age + 1));
+        let newest = epolls.in_order.range(self.interests()).next_back();
+        let id = (self, newest.map_or(0, |(_, age)| age + 1));
 
         let epolls = &mut cx.kernel.epolls;
         epolls.interests.insert(id, Interest { file: file.id, fd, channel, events: 0, data: 0 });
         epolls.by_channel.entry(channel).or_default().push(id);
-        epolls.by_file.insert((file.id, self, fd), id);
+        epolls.by_file.entry(file.id).or_default().push((fd, id));
+        epolls.in_order.insert(id);
         self.modify(cx, file, fd, event)
     }
 
@@ -283,7 +301,7 @@ impl FileOps for Epoll {
 
     fn close(&self, cx: &mut Call, _: &OpenFile) {
         let epolls = &mut cx.kernel.epolls;
-        while let Some((&id, _)) = epolls.interests.range(self.interests()).next() {
+        while let Some(&id) = epolls.in_order.range(self.interests()).next() {
             epolls.remove(id);
         }
         epolls.turns.remove(self);

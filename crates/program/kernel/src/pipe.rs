@@ -4,7 +4,7 @@ use abi::{Errno, GuestAddr, PAGE_SIZE, Signal};
 use linux_raw_sys::general::{F_GETPIPE_SZ, F_SETPIPE_SZ, S_IFIFO};
 use linux_raw_sys::ioctl::FIONREAD;
 use serde::{Deserialize, Serialize};
-use state::{Queues, Table};
+use state::{Map, Queues};
 
 use crate::Kernel;
 use crate::call::{Call, Outcome, fail, guest, require};
@@ -34,7 +34,7 @@ struct Shared {
 state::saved! {
     #[derive(Default)]
     pub(crate) struct Pipes {
-        shared: Table<PipeId, Shared, 64>,
+        shared: Map<PipeId, Shared, 64>,
         bytes: Queues<PipeId, 65>,
     }
 }

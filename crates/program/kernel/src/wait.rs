@@ -2,11 +2,11 @@
 //!
 //! Waking a thread only makes its call run again, so a needless wake-up is harmless.
 
-use std::collections::BTreeMap;
+mod lines;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use state::{Moment, ObjectId, Table};
+use state::{Map, Moment, ObjectId};
 
 use crate::Kernel;
 use crate::alarm::Alarm;
@@ -76,8 +76,12 @@ impl Wait {
 
     /// Also ends on these events. Errors and hang-ups always count.
     pub fn or(mut self, channel: Channel, events: Ready) -> Wait {
-        self.channels.push((channel, (events | Ready::ERROR | Ready::HANG_UP).bits()));
+        self.add(channel, events);
         self
+    }
+
+    pub fn add(&mut self, channel: Channel, events: Ready) {
+        self.channels.push((channel, (events | Ready::ERROR | Ready::HANG_UP).bits()));
     }
 
     pub fn until(self, deadline: Option<Moment>) -> Wait {
@@ -116,10 +120,10 @@ impl Serialize for Unfinished {
 state::saved! {
     #[derive(Default)]
     pub(crate) struct Waits {
-        calls: Table<Tid, Unfinished, 2>,
+        calls: Map<Tid, Unfinished, 2>,
     }
     derived {
-        lines: BTreeMap<(Channel, u64), (Tid, u32)>,
+        lines: lines::Lines,
         last_ticket: u64,
         /// The threads that [watch everything](Waits::watch_everything), and have had no news since.
         watchful: Vec<Tid>,
@@ -128,10 +132,12 @@ state::saved! {
 
 impl Waits {
     pub fn rebuild_index(&mut self) {
-        for (&tid, call) in self.calls.iter() {
-            let Some(ticket) = call.ticket else { continue };
-            self.last_ticket = self.last_ticket.max(ticket);
-            join_lines(&mut self.lines, tid, ticket, &call.channels);
+        let mut sleepers =
+            Vec::from_iter(self.calls.iter().filter_map(|(&tid, call)| Some((call.ticket?, tid))));
+        sleepers.sort_unstable();
+        for (ticket, tid) in sleepers {
+            self.last_ticket = ticket;
+            self.lines.join(tid, ticket, &self.calls[tid].channels);
         }
         self.watchful = self.waiters(Channel::Everything, u32::MAX).collect();
     }
@@ -164,8 +170,7 @@ impl Waits {
 
     /// Who waits on a channel for any of these events, longest first.
     pub fn waiters(&self, channel: Channel, events: u32) -> impl Iterator<Item = Tid> + '_ {
-        let line = self.lines.range((channel, 0)..=(channel, u64::MAX));
-        line.filter(move |(_, (_, mask))| mask & events != 0).map(|(_, (tid, _))| *tid)
+        self.lines.waiters(channel, events)
     }
 
     /// Moves a sleeper to the back of another channel's line.
@@ -178,7 +183,7 @@ impl Waits {
 
     fn enter(&mut self, tid: Tid, progress: Progress, channels: SmallVec<[(Channel, u32); 2]>) {
         self.last_ticket += 1;
-        join_lines(&mut self.lines, tid, self.last_ticket, &channels);
+        self.lines.join(tid, self.last_ticket, &channels);
         self.calls.insert(tid, Unfinished { progress, ticket: Some(self.last_ticket), channels });
     }
 
@@ -186,20 +191,9 @@ impl Waits {
         let call = self.calls.get_mut(&tid)?;
         let ticket = call.ticket.take()?;
         for &(channel, _) in &call.channels {
-            self.lines.remove(&(channel, ticket));
+            self.lines.leave(channel, ticket);
         }
         Some(call)
-    }
-}
-
-fn join_lines(
-    lines: &mut BTreeMap<(Channel, u64), (Tid, u32)>,
-    tid: Tid,
-    ticket: u64,
-    channels: &[(Channel, u32)],
-) {
-    for &(channel, mask) in channels {
-        lines.entry((channel, ticket)).or_insert((tid, 0)).1 |= mask;
     }
 }
 

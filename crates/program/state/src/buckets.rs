@@ -7,13 +7,12 @@ use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 
-use rustc_hash::FxHashSet;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Sampler;
 use crate::record::{self, Fetch, Key, Kind, LoadError, RecordKey, RecordSink, RecordSource, Saved};
-use crate::table::drain_changed;
+use crate::table::Changed;
 
 /// More rows make fewer records for a restore to list, and more bytes for a change to encode and ship.
 const MOST_ROWS: usize = 32;
@@ -22,13 +21,13 @@ const MOST_ROWS: usize = 32;
 pub struct Buckets<K, V, const KIND: u8> {
     buckets: BTreeMap<K, OnceCell<Vec<(K, V)>>>,
     stored: Option<Box<dyn Fetch>>,
-    changed: FxHashSet<K>,
+    changed: Changed<K>,
     buffer: Vec<u8>,
 }
 
 impl<K, V, const KIND: u8> Default for Buckets<K, V, KIND> {
     fn default() -> Self {
-        Self { buckets: BTreeMap::new(), stored: None, changed: FxHashSet::default(), buffer: Vec::new() }
+        Self { buckets: BTreeMap::new(), stored: None, changed: Changed::default(), buffer: Vec::new() }
     }
 }
 
@@ -164,7 +163,7 @@ impl<K: Key, V: DeserializeOwned, const KIND: u8> IndexMut<K> for Buckets<K, V, 
 
 impl<K: Key, V: Serialize + DeserializeOwned, const KIND: u8> Saved for Buckets<K, V, KIND> {
     fn save_changes(&mut self, sink: &mut dyn RecordSink) {
-        for first in drain_changed(&mut self.changed) {
+        for first in self.changed.drain() {
             let Some(rows) = self.buckets.get(&first).and_then(OnceCell::get) else {
                 sink.delete(RecordKey::of(KIND, first));
                 continue;

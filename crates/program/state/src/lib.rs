@@ -10,6 +10,7 @@ mod format;
 mod names;
 mod queues;
 mod record;
+mod rows;
 mod sample;
 mod table;
 mod time;
@@ -26,6 +27,6 @@ pub use record::{
     is_deferred,
 };
 pub use sample::{Sample, Sampler};
-pub use table::{Single, Table};
+pub use table::{Map, Single, Table};
 pub use time::Moment;
-pub use weighed::{Weighed, Weight};
+pub use weighed::{Weighed, WeighedMap, Weight};

@@ -6,11 +6,11 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::Sampler;
 use crate::record::{Key, Kind, LoadError, RecordKey, RecordSink, RecordSource, Saved};
-use crate::table::drain_changed;
+use crate::table::Changed;
 
 const CHUNK: u64 = 2048;
 
@@ -102,7 +102,7 @@ fn chunks(bytes: &Range<u64>) -> Range<u64> {
 #[derive(Debug)]
 pub struct Queues<K, const KIND: u8> {
     queues: FxHashMap<K, ByteQueue>,
-    changed: FxHashSet<K>,
+    changed: Changed<K>,
     buffer: Vec<u8>,
     /// The queue that was last handed out for changing, and the bytes in all the others.
     lent: Option<K>,
@@ -113,7 +113,7 @@ impl<K, const KIND: u8> Default for Queues<K, KIND> {
     fn default() -> Self {
         Self {
             queues: FxHashMap::default(),
-            changed: FxHashSet::default(),
+            changed: Changed::default(),
             buffer: Vec::new(),
             lent: None,
             others: 0,
@@ -148,7 +148,7 @@ impl<K: Key, const KIND: u8> Queues<K, KIND> {
 
 impl<K: Key, const KIND: u8> Saved for Queues<K, KIND> {
     fn save_changes(&mut self, sink: &mut dyn RecordSink) {
-        for key in drain_changed(&mut self.changed) {
+        for key in self.changed.drain() {
             let Some(queue) = self.queues.get_mut(&key) else { continue };
             queue.save(|part| RecordKey { kind: Kind(KIND), id: key.pack().0, part }, sink, &mut self.buffer);
             if queue.is_empty() {

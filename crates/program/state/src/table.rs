@@ -1,89 +1,136 @@
 //! Containers that note each mutable access, so that no change can miss an epoch.
 
 use std::collections::BTreeMap;
+use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut, Index, IndexMut, RangeBounds};
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Sampler;
 use crate::record::{self, Key, Kind, LoadError, RecordKey, RecordSink, RecordSource, Saved};
+use crate::rows::Rows;
 
 /// What an image spends on keeping a small record.
 const RECORD_OVERHEAD: usize = 160;
 
 /// An ordered map with one record for each row. Keep rows small: a changed row is saved whole.
 #[derive(Debug)]
-pub struct Table<K, V, const KIND: u8> {
-    rows: BTreeMap<K, V>,
-    changed: FxHashSet<K>,
+pub struct Table<K, V, const KIND: u8, R = BTreeMap<K, V>> {
+    rows: R,
+    changed: Changed<K>,
     buffer: Vec<u8>,
+    row: PhantomData<V>,
 }
 
-impl<K, V, const KIND: u8> Default for Table<K, V, KIND> {
+/// A table in no order, which finds a row several times as fast. Its keys must not be ones that a client chooses.
+pub type Map<K, V, const KIND: u8> = Table<K, V, KIND, FxHashMap<K, V>>;
+
+/// The keys of the rows that have changed since the last save.
+#[derive(Debug)]
+pub(crate) struct Changed<K> {
+    keys: FxHashSet<K>,
+    /// Most changes are to the row that changed last.
+    last: Option<K>,
+}
+
+impl<K> Default for Changed<K> {
     fn default() -> Self {
-        Self { rows: BTreeMap::new(), changed: FxHashSet::default(), buffer: Vec::new() }
+        Self { keys: FxHashSet::default(), last: None }
+    }
+}
+
+impl<K: Key> Changed<K> {
+    pub fn insert(&mut self, key: K) {
+        if self.last != Some(key) {
+            self.last = Some(key);
+            self.keys.insert(key);
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.keys.len()
+    }
+
+    /// Draining costs by capacity, so one burst must not tax every later epoch.
+    pub fn drain(&mut self) -> impl Iterator<Item = K> + '_ {
+        if self.keys.capacity() > 64.max(self.keys.len() * 8) {
+            self.keys.shrink_to_fit();
+        }
+        self.last.take().map(|_| self.keys.drain()).into_iter().flatten()
+    }
+}
+
+impl<K, V, const KIND: u8, R: Default> Default for Table<K, V, KIND, R> {
+    fn default() -> Self {
+        Self { rows: R::default(), changed: Changed::default(), buffer: Vec::new(), row: PhantomData }
     }
 }
 
 /// Reading goes straight to the map.
-impl<K, V, const KIND: u8> Deref for Table<K, V, KIND> {
-    type Target = BTreeMap<K, V>;
+impl<K, V, const KIND: u8, R> Deref for Table<K, V, KIND, R> {
+    type Target = R;
 
-    fn deref(&self) -> &Self::Target {
+    fn deref(&self) -> &R {
         &self.rows
     }
 }
 
-impl<K: Key, V, const KIND: u8> Table<K, V, KIND> {
+impl<K: Key, V, const KIND: u8, R: Rows<K, V>> Table<K, V, KIND, R> {
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        let row = self.rows.get_mut(key)?;
+        let row = self.rows.row_mut(key)?;
         self.changed.insert(*key);
         Some(row)
     }
 
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
         self.changed.insert(key);
-        self.rows.insert(key, value)
+        self.rows.put(key, value)
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let row = self.rows.remove(key)?;
+        let row = self.rows.take(key)?;
         self.changed.insert(*key);
         Some(row)
     }
+}
 
+impl<K: Key, V, const KIND: u8> Table<K, V, KIND> {
     /// Removes the rows in a range, and returns them in order.
     pub fn remove_range(&mut self, range: impl RangeBounds<K>) -> Vec<(K, V)> {
         let removed: Vec<_> = self.rows.extract_if(range, |_, _| true).collect();
-        self.changed.extend(removed.iter().map(|(key, _)| *key));
+        removed.iter().for_each(|(key, _)| self.changed.insert(*key));
         removed
     }
 }
 
 /// For keys that the owner's invariants guarantee; a key from outside goes through `get`.
-impl<K: Key, V, const KIND: u8> Index<K> for Table<K, V, KIND> {
+impl<K: Key, V, const KIND: u8, R: Rows<K, V>> Index<K> for Table<K, V, KIND, R> {
     type Output = V;
 
     #[track_caller]
     fn index(&self, key: K) -> &V {
-        record::expect_row(self.rows.get(&key), KIND, key)
+        record::expect_row(self.rows.row(&key), KIND, key)
     }
 }
 
-impl<K: Key, V, const KIND: u8> IndexMut<K> for Table<K, V, KIND> {
+impl<K: Key, V, const KIND: u8, R: Rows<K, V>> IndexMut<K> for Table<K, V, KIND, R> {
     #[track_caller]
     fn index_mut(&mut self, key: K) -> &mut V {
         record::expect_row(self.get_mut(&key), KIND, key)
     }
 }
 
-impl<K: Key, V: Serialize + DeserializeOwned, const KIND: u8> Saved for Table<K, V, KIND> {
+impl<K: Key, V: Serialize + DeserializeOwned, const KIND: u8, R: Rows<K, V>> Saved for Table<K, V, KIND, R> {
     fn save_changes(&mut self, sink: &mut dyn RecordSink) {
-        for key in drain_changed(&mut self.changed) {
+        if self.changed.len() == 0 {
+            return;
+        }
+        self.rows.tidy();
+        for key in self.changed.drain() {
             let name = RecordKey::of(KIND, key);
-            match self.rows.get(&key) {
+            match self.rows.row(&key) {
                 Some(row) => record::put(sink, name, row, &mut self.buffer),
                 None => sink.delete(name),
             }
@@ -92,8 +139,8 @@ impl<K: Key, V: Serialize + DeserializeOwned, const KIND: u8> Saved for Table<K,
 
     fn sample(&self, sampler: &mut Sampler) {
         sampler.offer(Kind(KIND), |from| {
-            let rows = self.rows.range(K::unpack(from.id, from.part)..);
-            rows.map(|(key, row)| (RecordKey::of(KIND, *key), record::encode(row)))
+            let rows = self.rows.in_order_from(K::unpack(from.id, from.part));
+            rows.map(|(key, row)| (RecordKey::of(KIND, key), record::encode(row)))
         });
     }
 
@@ -101,26 +148,18 @@ impl<K: Key, V: Serialize + DeserializeOwned, const KIND: u8> Saved for Table<K,
         let rows = source
             .records(Kind(KIND))
             .map(|(key, bytes)| Ok((K::unpack(key.id, key.part), record::decode(key, bytes)?)))
-            .collect::<Result<_, LoadError>>()?;
-        Ok(Self { rows, ..Self::default() })
+            .collect::<Result<Vec<_>, LoadError>>()?;
+        Ok(Self { rows: rows.into_iter().collect(), ..Self::default() })
     }
 
-    /// A tree's nodes are about half full.
+    /// Either map is about half full.
     fn footprint(&self) -> u64 {
-        (self.rows.len() * (2 * size_of::<(K, V)>() + RECORD_OVERHEAD)) as u64
+        (self.rows.count() * (2 * size_of::<(K, V)>() + RECORD_OVERHEAD)) as u64
     }
 
     fn unsaved_bytes(&self) -> u64 {
         (self.changed.len() * size_of::<(RecordKey, V)>()) as u64
     }
-}
-
-/// Empties a set of changed keys. Draining costs by capacity, so one burst must not tax every later epoch.
-pub(crate) fn drain_changed<K: Key>(changed: &mut FxHashSet<K>) -> impl Iterator<Item = K> + '_ {
-    if changed.capacity() > 64.max(changed.len() * 8) {
-        changed.shrink_to_fit();
-    }
-    changed.drain()
 }
 
 /// One value with a record of its own.

@@ -1,10 +1,13 @@
 //! A table whose rows own memory of their own, which counts in its footprint.
 
+use std::collections::BTreeMap;
 use std::ops::{Deref, Index, IndexMut, RangeBounds};
 
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::rows::Rows;
 use crate::{Key, LoadError, RecordSink, RecordSource, Sampler, Saved, Table};
 
 pub trait Weight {
@@ -18,29 +21,32 @@ impl<T> Weight for Vec<T> {
     }
 }
 
+/// Its keys are not negative.
 #[derive(Debug)]
-pub struct Weighed<K, V, const KIND: u8> {
-    table: Table<K, V, KIND>,
+pub struct Weighed<K, V, const KIND: u8, R = BTreeMap<K, V>> {
+    table: Table<K, V, KIND, R>,
     /// The row that was last handed out for changing, and the weight of all the others.
     lent: Option<K>,
     others: usize,
 }
 
-impl<K, V, const KIND: u8> Default for Weighed<K, V, KIND> {
+pub type WeighedMap<K, V, const KIND: u8> = Weighed<K, V, KIND, FxHashMap<K, V>>;
+
+impl<K, V, const KIND: u8, R: Default> Default for Weighed<K, V, KIND, R> {
     fn default() -> Self {
         Self { table: Table::default(), lent: None, others: 0 }
     }
 }
 
-impl<K, V, const KIND: u8> Deref for Weighed<K, V, KIND> {
-    type Target = Table<K, V, KIND>;
+impl<K, V, const KIND: u8, R> Deref for Weighed<K, V, KIND, R> {
+    type Target = Table<K, V, KIND, R>;
 
     fn deref(&self) -> &Self::Target {
         &self.table
     }
 }
 
-impl<K: Key, V: Weight, const KIND: u8> Weighed<K, V, KIND> {
+impl<K: Key, V: Weight, const KIND: u8, R: Rows<K, V>> Weighed<K, V, KIND, R> {
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         self.take_back();
         let row = self.table.get_mut(key)?;
@@ -59,14 +65,8 @@ impl<K: Key, V: Weight, const KIND: u8> Weighed<K, V, KIND> {
         self.table.remove(key).inspect(|old| self.others -= old.weight())
     }
 
-    pub fn remove_range(&mut self, range: impl RangeBounds<K>) -> Vec<(K, V)> {
-        self.take_back();
-        let removed = self.table.remove_range(range);
-        self.others -= removed.iter().map(|(_, row)| row.weight()).sum::<usize>();
-        removed
-    }
-
-    fn weight(&self) -> usize {
+    /// Of all rows together.
+    pub fn weight(&self) -> usize {
         self.others + self.lent.map_or(0, |key| self.table[key].weight())
     }
 
@@ -75,7 +75,16 @@ impl<K: Key, V: Weight, const KIND: u8> Weighed<K, V, KIND> {
     }
 }
 
-impl<K: Key, V, const KIND: u8> Index<K> for Weighed<K, V, KIND> {
+impl<K: Key, V: Weight, const KIND: u8> Weighed<K, V, KIND> {
+    pub fn remove_range(&mut self, range: impl RangeBounds<K>) -> Vec<(K, V)> {
+        self.take_back();
+        let removed = self.table.remove_range(range);
+        self.others -= removed.iter().map(|(_, row)| row.weight()).sum::<usize>();
+        removed
+    }
+}
+
+impl<K: Key, V, const KIND: u8, R: Rows<K, V>> Index<K> for Weighed<K, V, KIND, R> {
     type Output = V;
 
     #[track_caller]
@@ -84,14 +93,16 @@ impl<K: Key, V, const KIND: u8> Index<K> for Weighed<K, V, KIND> {
     }
 }
 
-impl<K: Key, V: Weight, const KIND: u8> IndexMut<K> for Weighed<K, V, KIND> {
+impl<K: Key, V: Weight, const KIND: u8, R: Rows<K, V>> IndexMut<K> for Weighed<K, V, KIND, R> {
     #[track_caller]
     fn index_mut(&mut self, key: K) -> &mut V {
         crate::record::expect_row(self.get_mut(&key), KIND, key)
     }
 }
 
-impl<K: Key, V: Weight + Serialize + DeserializeOwned, const KIND: u8> Saved for Weighed<K, V, KIND> {
+impl<K: Key, V: Weight + Serialize + DeserializeOwned, const KIND: u8, R: Rows<K, V>> Saved
+    for Weighed<K, V, KIND, R>
+{
     fn save_changes(&mut self, sink: &mut dyn RecordSink) {
         self.take_back();
         self.table.save_changes(sink);
@@ -102,8 +113,9 @@ impl<K: Key, V: Weight + Serialize + DeserializeOwned, const KIND: u8> Saved for
     }
 
     fn load(source: &dyn RecordSource) -> Result<Self, LoadError> {
-        let table = Table::<K, V, KIND>::load(source)?;
-        Ok(Self { others: table.values().map(V::weight).sum(), table, lent: None })
+        let table = Table::<K, V, KIND, R>::load(source)?;
+        let others = table.in_order_from(K::unpack(0, 0)).map(|(_, row)| row.weight()).sum();
+        Ok(Self { others, table, lent: None })
     }
 
     /// The bytes are in the row and in its record.

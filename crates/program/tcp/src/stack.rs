@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use state::{LoadError, Moment, RecordSink, RecordSource, Saved, Single, Table};
+use state::{LoadError, Map, Moment, RecordSink, RecordSource, Saved, Single};
 
 use crate::buffers::Buffers;
 use crate::connection::{Connection, Ending, Stream, Unsaved};
@@ -39,9 +39,9 @@ state::saved! {
     pub(crate) struct Tables {
         pub config: Single<Config, 96>,
         last_id: Single<SocketId, 97>,
-        pub sockets: Table<SocketId, Socket, 98>,
+        pub sockets: Map<SocketId, Socket, 98>,
         /// Apart from their sockets, since they change with every packet.
-        pub connections: Table<SocketId, Connection, 99>,
+        pub connections: Map<SocketId, Connection, 99>,
         pub buffers: Buffers,
         pub time_wait: TimeWait,
         pub cookies: Cookies,
@@ -106,8 +106,8 @@ impl Stack {
         Self::around(Tables {
             config: Single::new(Config { mtu: config.mtu.max(LEAST_MTU), ..config }),
             last_id: Single::default(),
-            sockets: Table::default(),
-            connections: Table::default(),
+            sockets: Map::default(),
+            connections: Map::default(),
             buffers: Buffers::default(),
             time_wait: TimeWait::default(),
             cookies: Cookies::default(),

@@ -124,8 +124,14 @@ fn close_range(cx: &mut Call, first: u32, last: u32, flags: u32) -> Outcome {
         cx.unshare_table();
     }
     let [first, last] = [first, last].map(|fd| Fd(fd.try_into().unwrap_or(i32::MAX)));
-    cx.each_descriptor_in_turns(first..=last, |cx, fd| {
-        if flags & ONLY_ON_EXEC != 0 { cx.set_close_on_exec(fd, true) } else { cx.close(fd) }
+    if flags & ONLY_ON_EXEC == 0 {
+        return cx.in_turns(first..=last, |cx, fds| cx.close_range(fds, false));
+    }
+    cx.in_turns(first..=last, |cx, fds| {
+        for (fd, _) in cx.descriptors(fds) {
+            cx.spend(crate::turn::cost::POLL);
+            let _ = cx.set_close_on_exec(fd, true);
+        }
     })
 }
 

@@ -42,19 +42,30 @@ abi::user_struct! {
 struct Survey {
     wait: Wait,
     deadline: Option<Moment>,
+    /// Not once time is up, or something is ready.
+    may_wait: bool,
 }
 
 impl Survey {
     fn new(cx: &mut Call, timeout: Option<Duration>) -> Survey {
-        Survey { wait: Wait::default(), deadline: timeout.map(|timeout| cx.deadline_after(timeout)) }
+        let deadline = timeout.map(|timeout| cx.deadline_after(timeout));
+        Survey {
+            wait: Wait::default(),
+            deadline,
+            may_wait: deadline.is_none_or(|deadline| cx.now() < deadline),
+        }
     }
 
     fn ask(&mut self, cx: &Call, fd: Fd, wanted: Ready) -> Result<Ready, Errno> {
         let file = cx.file(fd)?;
-        if let Some(channel) = file.body.channel(cx.kernel, cx.tid) {
-            self.wait = std::mem::take(&mut self.wait).or(channel, wanted);
+        let ready = file.body.readiness(cx.kernel, &file, cx.tid);
+        self.may_wait &= !ready.intersects(wanted);
+        if self.may_wait
+            && let Some(channel) = file.body.channel(cx.kernel, cx.tid)
+        {
+            self.wait.add(channel, wanted);
         }
-        Ok(file.body.readiness(cx.kernel, &file, cx.tid))
+        Ok(ready)
     }
 
     /// Returns `count`, unless it is zero and there is time left to wait.
@@ -114,6 +125,7 @@ fn poll_list(cx: &mut Call, list: UserPtr<Polled>, count: u32, timeout: Option<D
     if start == 0 {
         cx.kernel.waits.watch_everything(cx.tid);
     }
+    survey.may_wait = false;
     let end = count.min(start + POLLS_IN_A_TURN);
     cx.progress.note += poll_piece(cx, &mut survey, list.at(start), end - start)? as u64;
     if end < count {

@@ -202,7 +202,7 @@ fn exit_group(cx: &mut Call, code: i32) -> Outcome {
     if cx.owns_table() && cx.highest_descriptor().is_some_and(|fd| u64::from(fd) * cost::CLOSE > TURN) {
         // What it closes may send it a signal, which must not change how it ends.
         cx.set_mask(!abi::SigSet::EMPTY);
-        cx.each_descriptor_in_turns(Descriptors::ALL, Call::close)?;
+        cx.in_turns(Descriptors::ALL, |cx, fds| cx.close_range(fds, false))?;
     }
     cx.end_process(ExitStatus::Exited(code as u8));
     Err(Stop::Diverted)

@@ -9,7 +9,7 @@ use linux_raw_sys::general::{AT_FDCWD, S_ISGID, S_ISUID, S_IXGRP};
 
 pub(crate) use self::stack::grow_stack;
 use crate::call::{Call, require};
-use crate::file::{Contents, Descriptors, Fd, FileId, Ready};
+use crate::file::{Contents, Descriptors, FileId, Ready};
 use crate::fs;
 use crate::memory::Backing;
 use crate::task::Credentials;
@@ -121,13 +121,7 @@ impl Call<'_> {
             (true, is_borrowed, Some(Signal::SIGCHLD));
 
         self.unshare_table();
-        let doomed: Vec<Fd> = self
-            .descriptors(Descriptors::ALL)
-            .iter()
-            .filter(|(_, entry)| entry.close_on_exec)
-            .map(|(fd, _)| *fd)
-            .collect();
-        doomed.into_iter().try_for_each(|fd| self.close(fd))?;
+        self.close_range(Descriptors::ALL, true);
         self.kernel.signals.reset_handlers(self.pid);
         self.kernel.delete_timers(self.pid, 0..=i32::MAX);
         self.kernel.notify(Channel::Departure(self.pid), Ready::READ);

@@ -1,20 +1,16 @@
-//! Descriptor tables. Each descriptor is a record of its own.
+//! The caller's descriptors.
 
 use std::ops::RangeInclusive;
 
 use abi::Errno;
 use linux_raw_sys::general::RLIMIT_NOFILE;
-use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
-use state::Table;
 
-use super::{Body, FileId, OpenFile, OpenFlags};
+use super::{Body, Descriptors, FileId, OpenFile, OpenFlags, TableId};
 use crate::call::{Call, Outcome, require};
-use crate::turn::{TURN, cost};
+use crate::turn::cost;
 
 state::id! {
     pub(crate) struct Fd(i32);
-    pub(crate) struct TableId(u64);
 }
 
 impl From<Fd> for u64 {
@@ -23,51 +19,14 @@ impl From<Fd> for u64 {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Descriptor {
     pub file: FileId,
     pub close_on_exec: bool,
 }
 
-state::saved! {
-    #[derive(Default)]
-    pub(crate) struct Descriptors {
-        pub entries: Table<(TableId, Fd), Descriptor, 5>,
-        /// How many threads use each table.
-        users: Table<TableId, u32, 6>,
-    }
-    derived {
-        /// No descriptor below this one is free.
-        search_from: FxHashMap<TableId, Fd>,
-    }
-}
-
-impl Descriptors {
-    pub const ALL: RangeInclusive<Fd> = Fd(0)..=Fd(i32::MAX);
-
-    pub fn list(
-        &self,
-        table: TableId,
-        fds: RangeInclusive<Fd>,
-    ) -> impl Iterator<Item = (Fd, Descriptor)> + '_ {
-        self.entries.range((table, *fds.start())..=(table, *fds.end())).map(|(&(_, fd), &entry)| (fd, entry))
-    }
-
-    fn lowest_free(&mut self, table: TableId, least: Fd) -> Fd {
-        let hint = self.search_from.get(&table).copied().unwrap_or_default();
-        let start = least.max(hint);
-        let taken =
-            self.list(table, start..=Fd(i32::MAX)).zip(start.0..).take_while(|((fd, _), next)| fd.0 == *next);
-        let free = Fd(start.0 + taken.count() as i32);
-        if least <= hint {
-            self.search_from.insert(table, free);
-        }
-        free
-    }
-}
-
-/// Bounds the descriptors of all processes together, since each fork copies a table.
-pub(crate) const MAX_DESCRIPTORS: usize = 1 << 22;
+/// Bounds the descriptors of all processes together, since any fork may come to copy a table.
+pub(crate) const MAX_DESCRIPTORS: usize = 1 << 23;
 
 impl Call<'_> {
     /// The file behind a descriptor, unless it was opened with `O_PATH`.
@@ -83,12 +42,12 @@ impl Call<'_> {
     }
 
     pub fn descriptor(&self, fd: Fd) -> Result<Descriptor, Errno> {
-        self.kernel.files.descriptors.entries.get(&(self.thread().files, fd)).copied().ok_or(Errno::EBADF)
+        self.kernel.files.descriptors.get(self.thread().files, fd).ok_or(Errno::EBADF)
     }
 
     /// The descriptor that the next file would get, for calls that must fail before they have an effect.
     pub fn free_descriptor(&mut self, least: Fd) -> Result<Fd, Errno> {
-        require(self.kernel.files.descriptors.entries.len() < MAX_DESCRIPTORS, Errno::ENFILE)?;
+        require(self.kernel.files.descriptors.capacity() < MAX_DESCRIPTORS, Errno::ENFILE)?;
         let table = self.thread().files;
         let fd = self.kernel.files.descriptors.lowest_free(table, least);
         require(u64::from(fd) < self.limit(RLIMIT_NOFILE), Errno::EMFILE)?;
@@ -106,71 +65,95 @@ impl Call<'_> {
     /// Adds a reference to a file under `fd`, closing what was there.
     pub fn set_descriptor(&mut self, fd: Fd, descriptor: Descriptor) {
         self.retain_file(descriptor.file);
-        let table = self.thread().files;
-        if let Some(old) = self.kernel.files.descriptors.entries.insert((table, fd), descriptor) {
+        if let Some(old) = self.replace_descriptor(fd, Some(descriptor)) {
             self.discard(old);
         }
     }
 
     pub fn set_close_on_exec(&mut self, fd: Fd, close_on_exec: bool) -> Result<(), Errno> {
-        let key = (self.thread().files, fd);
-        self.kernel.files.descriptors.entries.get_mut(&key).ok_or(Errno::EBADF)?.close_on_exec =
-            close_on_exec;
+        let old = self.descriptor(fd)?;
+        if old.close_on_exec != close_on_exec {
+            self.replace_descriptor(fd, Some(Descriptor { close_on_exec, ..old }));
+        }
         Ok(())
     }
 
     pub fn close(&mut self, fd: Fd) -> Result<(), Errno> {
-        let table = self.thread().files;
-        let descriptors = &mut self.kernel.files.descriptors;
-        let old = descriptors.entries.remove(&(table, fd)).ok_or(Errno::EBADF)?;
-        descriptors.search_from.entry(table).and_modify(|hint| *hint = fd.min(*hint));
+        let old = self.descriptor(fd)?;
+        self.replace_descriptor(fd, None);
         self.discard(old);
         Ok(())
+    }
+
+    /// Closes all of these, or only those that are marked for closing by `execve`.
+    pub fn close_range(&mut self, fds: RangeInclusive<Fd>, only_on_exec: bool) {
+        let (table, kernel) = (self.thread().files, &*self.kernel);
+        let is_noticed = crate::fs::has_locks(kernel) || !kernel.posix_queues.all.is_empty();
+        let is_closed = |(_, descriptor): &(Fd, Descriptor)| descriptor.close_on_exec || !only_on_exec;
+        for part in self.kernel.files.descriptors.parts(table, fds) {
+            let listed = if is_noticed { self.descriptors(part.clone()) } else { Vec::new() };
+            if self.kernel.files.descriptors.leave_shared(table, &part, only_on_exec) {
+                self.spend(cost::POLL * (1 + listed.len() as u64));
+                listed.into_iter().for_each(|(_, descriptor)| self.note_closing(descriptor.file));
+                continue;
+            }
+            for (fd, _) in self.descriptors(part).into_iter().filter(is_closed) {
+                self.spend(cost::CLOSE);
+                let _ = self.close(fd);
+            }
+        }
     }
 
     pub fn descriptors(&self, fds: RangeInclusive<Fd>) -> Vec<(Fd, Descriptor)> {
         self.kernel.files.descriptors.list(self.thread().files, fds).collect()
     }
 
-    /// The call's count of what is done is the descriptor to go on from.
-    pub fn each_descriptor_in_turns(
+    /// Has `act` work on a few descriptors at a time. The call's count of what is done is the one to go on from.
+    pub fn in_turns(
         &mut self,
         fds: RangeInclusive<Fd>,
-        act: impl Fn(&mut Self, Fd) -> Result<(), Errno>,
+        act: impl Fn(&mut Self, RangeInclusive<Fd>),
     ) -> Outcome {
         let rest = Fd(self.progress.done as i32).max(*fds.start())..=*fds.end();
-        let listed = self.kernel.files.descriptors.list(self.thread().files, rest).map(|(fd, _)| fd);
-        for fd in listed.take((TURN / cost::CLOSE) as usize + 1).collect::<Vec<_>>() {
+        for part in self.kernel.files.descriptors.parts(self.thread().files, rest) {
             if self.is_turn_over() {
-                return self.pause(fd.into());
+                return self.pause((*part.start()).into());
             }
-            self.spend(cost::CLOSE);
-            act(self, fd)?;
+            act(self, part);
         }
         Ok(0)
     }
 
     /// Whether no other thread uses the caller's table.
     pub fn owns_table(&self) -> bool {
-        self.kernel.files.descriptors.users[self.thread().files] == 1
+        self.kernel.files.descriptors.users(self.thread().files) == 1
     }
 
     pub fn highest_descriptor(&self) -> Option<Fd> {
-        let (table, entries) = (self.thread().files, &self.kernel.files.descriptors.entries);
-        entries.range((table, Fd(0))..=(table, Fd(i32::MAX))).next_back().map(|(&(_, fd), _)| fd)
+        self.kernel.files.descriptors.highest(self.thread().files)
+    }
+
+    fn replace_descriptor(&mut self, fd: Fd, new: Option<Descriptor>) -> Option<Descriptor> {
+        let (table, files) = (self.thread().files, &mut self.kernel.files);
+        files.descriptors.replace(&mut files.open, table, fd, new)
     }
 
     fn discard(&mut self, descriptor: Descriptor) {
-        crate::fs::descriptor_closed(self, descriptor.file);
-        if let Body::PosixQueue(queue) = self.kernel.files.open[descriptor.file].body {
+        self.note_closing(descriptor.file);
+        self.release_file(descriptor.file);
+    }
+
+    /// What closing any descriptor of a file does, though others remain.
+    fn note_closing(&mut self, file: FileId) {
+        crate::fs::drop_process_locks(self, file);
+        if let Body::PosixQueue(queue) = self.kernel.files.open[file].body {
             queue.stop_listening(self);
         }
-        self.release_file(descriptor.file);
     }
 
     pub fn create_table(&mut self) -> TableId {
         let table = TableId(self.kernel.fresh_id());
-        self.kernel.files.descriptors.users.insert(table, 1);
+        self.kernel.files.descriptors.create(table, None);
         table
     }
 
@@ -178,14 +161,11 @@ impl Call<'_> {
     pub fn inherit_table(&mut self, share: bool) -> TableId {
         let own = self.thread().files;
         if share {
-            self.kernel.files.descriptors.users[own] += 1;
+            self.kernel.files.descriptors.join(own);
             return own;
         }
-        let copy = self.create_table();
-        for (fd, descriptor) in self.descriptors(Descriptors::ALL) {
-            self.retain_file(descriptor.file);
-            self.kernel.files.descriptors.entries.insert((copy, fd), descriptor);
-        }
+        let copy = TableId(self.kernel.fresh_id());
+        self.kernel.files.descriptors.create(copy, Some(own));
         copy
     }
 
@@ -200,14 +180,10 @@ impl Call<'_> {
 
     /// The last thread to leave a table closes its descriptors.
     pub fn leave_table(&mut self) {
-        let table = self.thread().files;
-        self.kernel.files.descriptors.users[table] -= 1;
-        if self.kernel.files.descriptors.users[table] == 0 {
-            for (fd, _) in self.descriptors(Descriptors::ALL) {
-                let _ = self.close(fd);
-            }
-            self.kernel.files.descriptors.users.remove(&table);
-            self.kernel.files.descriptors.search_from.remove(&table);
+        if self.owns_table() {
+            self.close_range(Descriptors::ALL, false);
         }
+        let table = self.thread().files;
+        self.kernel.files.descriptors.leave(table);
     }
 }

@@ -4,6 +4,7 @@
 
 mod buffer;
 mod console;
+mod descriptor_table;
 mod descriptors;
 mod kept;
 mod operations;
@@ -13,11 +14,12 @@ use std::collections::BTreeSet;
 
 use abi::{Errno, UserPtr};
 use serde::{Deserialize, Serialize};
-use state::Table;
+use state::Map;
 
 pub(crate) use self::buffer::Buffer;
 pub(crate) use self::console::Console;
-pub(crate) use self::descriptors::{Descriptor, Descriptors, Fd, MAX_DESCRIPTORS, TableId};
+pub(crate) use self::descriptor_table::{Descriptors, TableId};
+pub(crate) use self::descriptors::{Descriptor, Fd, MAX_DESCRIPTORS};
 pub(crate) use self::operations::{Contents, FileOps, Ready, Stat, Transfer};
 pub(crate) use self::signal_driven::{Owner, Target};
 use crate::call::{Call, Outcome, require};
@@ -125,7 +127,7 @@ pub(crate) struct OpenFile {
     /// For bodies that can seek, which keep it up to date themselves.
     pub position: u64,
     pub owner: Owner,
-    /// Descriptors, mappings and messages in flight.
+    /// Descriptors in blocks, mappings and messages in flight.
     pub references: u32,
 }
 
@@ -144,10 +146,10 @@ impl OpenFile {
 state::saved! {
     #[derive(Default)]
     pub(crate) struct Files {
-        pub open: Table<FileId, OpenFile, 4>,
+        pub open: Map<FileId, OpenFile, 4>,
         pub descriptors: Descriptors,
         console_input: console::Input,
-        kept: Table<Tid, kept::Kept, 80>,
+        kept: Map<Tid, kept::Kept, 80>,
     }
     derived {
         /// References that [`Call::release_files`] is about to give up. Empty between calls.

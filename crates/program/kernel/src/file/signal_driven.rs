@@ -89,6 +89,9 @@ impl Kernel {
     }
 
     pub(crate) fn signal_owners(&mut self, channel: Channel, events: Ready) {
+        if self.files.signal_driven.is_empty() {
+            return;
+        }
         for file in self.owned_files(channel).iter().filter(|file| file.flags.contains(OpenFlags::ASYNC)) {
             let news = events & news_for(file);
             if let Some(&(band, code)) = NEWS.iter().find(|(band, _)| news.intersects(*band)) {

@@ -141,9 +141,13 @@ pub(crate) fn lock_records(cx: &mut Call, file: &OpenFile, command: u32, argumen
     acquire(cx, target, lock, matches!(command, F_SETLKW | F_OFD_SETLKW))
 }
 
+pub(crate) fn has_locks(kernel: &Kernel) -> bool {
+    !kernel.fs.locks.held.is_empty()
+}
+
 /// The caller has closed a descriptor of the file.
-pub(super) fn drop_process_locks(cx: &mut Call, file: FileId) {
-    if !cx.kernel.fs.locks.held.is_empty() {
+pub(crate) fn drop_process_locks(cx: &mut Call, file: FileId) {
+    if has_locks(cx.kernel) {
         let target = Lockable::of(cx.kernel, &cx.kernel.files.open[file]);
         release(cx, target, Owner::Process(cx.pid), EVERYTHING);
     }
@@ -151,7 +155,7 @@ pub(super) fn drop_process_locks(cx: &mut Call, file: FileId) {
 
 /// The file's body is about to be closed.
 pub(crate) fn drop_file_locks(cx: &mut Call, file: &OpenFile) {
-    if !cx.kernel.fs.locks.held.is_empty() {
+    if has_locks(cx.kernel) {
         let target = Lockable::of(cx.kernel, file);
         release(cx, target, Owner::OpenFile(file.id), EVERYTHING);
         release(cx, target, Owner::Flock(file.id), EVERYTHING);

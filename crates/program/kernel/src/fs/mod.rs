@@ -39,7 +39,9 @@ pub use self::export::{ExportedFile, ExportedKind};
 pub(crate) use self::import::{copy_in, rebase};
 pub(crate) use self::inode::{Inode, InodeId, Kind, Regular, Timestamp};
 pub(crate) use self::inotify::{Inotify, report};
-pub(crate) use self::locks::{Lockable, drop_file_locks, lock_records, lock_whole_file};
+pub(crate) use self::locks::{
+    Lockable, drop_file_locks, drop_process_locks, has_locks, lock_records, lock_whole_file,
+};
 pub(crate) use self::names::{Renaming, create, find_socket, free_inodes, link, make_socket, remove, rename};
 pub(crate) use self::node::{Node, note_access};
 pub(crate) use self::open::{
@@ -72,11 +74,6 @@ state::saved! {
         /// Paths that the program deleted from an earlier base, and that this one lacks.
         whiteouts: Table<u64, String, 122>,
     }
-}
-
-/// The caller closed a descriptor of this file, which drops its process's POSIX locks on it.
-pub(crate) fn descriptor_closed(cx: &mut Call, file: FileId) {
-    locks::drop_process_locks(cx, file);
 }
 
 /// The last reference to an open file of any kind is gone.

@@ -140,10 +140,10 @@ impl Tree {
         directory: InodeId,
         name: &[u8],
     ) -> Result<Option<InodeId>, Errno> {
-        let known = self.known_child(directory, name);
-        let (None, Kind::Directory { origin: Some(origin) }) = (known, &self.inodes[directory].kind) else {
+        if let known @ Some(_) = self.known_child(directory, name) {
             return Ok(known);
-        };
+        }
+        let Kind::Directory { origin: Some(origin) } = &self.inodes[directory].kind else { return Ok(None) };
         let path = join(origin, name);
         let entry = base.entry(&path).map_err(base_failure)?;
         Ok(entry.map(|entry| self.add_named(directory, name, Inode::from_base(path, entry))))

@@ -21,7 +21,7 @@ mod unix;
 
 use std::net::Ipv4Addr;
 
-use state::{Moment, Table};
+use state::{Map, Moment, Table};
 use tcp::Mark;
 
 pub(crate) use self::inet::{Inet, close_and_linger};
@@ -37,7 +37,7 @@ state::saved! {
     pub(crate) struct Network {
         pub stack: tcp::Stack,
         /// Only for sockets on which something was set.
-        settings: Table<FileId, options::Settings, 72>,
+        settings: Map<FileId, options::Settings, 72>,
         corked: state::Weighed<FileId, cork::Corked, 84>,
         inboxes: inbox::Inboxes,
         unix: unix::Endpoints,
@@ -57,7 +57,7 @@ impl Network {
     fn new(config: tcp::Config) -> Network {
         Network {
             stack: tcp::Stack::new(config),
-            settings: Table::default(),
+            settings: Map::default(),
             corked: Default::default(),
             inboxes: inbox::Inboxes::default(),
             unix: unix::Endpoints::default(),

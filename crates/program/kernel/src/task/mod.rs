@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use abi::{Errno, GuestAddr, Registers, SigSet, SigStack, Signal};
 use serde::{Deserialize, Serialize};
-use state::{Moment, Single, Table, Weighed, Weight};
+use state::{Map, Moment, Single, Table, WeighedMap, Weight};
 
 pub(crate) use self::capabilities::{Capabilities, Powers};
 pub(crate) use self::credentials::{Credentials, Ids};
@@ -124,11 +124,11 @@ pub enum ExitStatus {
 state::saved! {
     #[derive(Default)]
     pub(crate) struct Tasks {
-        pub threads: Weighed<Tid, Thread, 9>,
-        pub registers: Table<Tid, Registers, 10>,
-        pub run_time: Table<Tid, Duration, 11>,
+        pub threads: WeighedMap<Tid, Thread, 9>,
+        pub registers: Map<Tid, Registers, 10>,
+        pub run_time: Map<Tid, Duration, 11>,
         pub processes: Table<Pid, Process, 12>,
-        pub traffic: Table<Pid, Traffic, 60>,
+        pub traffic: Map<Pid, Traffic, 60>,
         members: Table<(Pid, Tid), (), 13>,
         children: Table<(Pid, Pid), (), 14>,
         pub system: Single<System, 15>,

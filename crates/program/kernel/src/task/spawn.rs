@@ -162,7 +162,7 @@ impl Call<'_> {
             require((tasks.processes.len() as u64) < most, Errno::EAGAIN)?;
         }
         require(
-            how.has(CLONE_FILES) || self.kernel.files.descriptors.entries.len() < MAX_DESCRIPTORS / 2,
+            how.has(CLONE_FILES) || self.kernel.files.descriptors.capacity() < MAX_DESCRIPTORS / 2,
             Errno::ENOMEM,
         )?;
         require(how.has(CLONE_VM) || self.kernel.memory.has_room_to_fork(), Errno::ENOMEM)

@@ -10,7 +10,7 @@ use zerocopy::IntoBytes;
 use super::system::{MOUNT_TABLE, cpu_list, ticks};
 use crate::Kernel;
 use crate::call::Call;
-use crate::file::{Descriptors, Fd, FileId, OpenFlags};
+use crate::file::{Fd, FileId, OpenFlags};
 use crate::memory::{Area, Guest, Space};
 use crate::task::{Ids, Life, Limit, Pid, Process, Size, Thread, Tid, Traffic};
 
@@ -116,7 +116,7 @@ impl Task {
     }
 
     pub(super) fn open_file(self, kernel: &Kernel, fd: Fd) -> Option<FileId> {
-        Some(kernel.files.descriptors.entries.get(&(self.speaker(kernel)?.files, fd))?.file)
+        Some(kernel.files.descriptors.get(self.speaker(kernel)?.files, fd)?.file)
     }
 
     fn record(self, kernel: &Kernel) -> &Process {
@@ -162,7 +162,7 @@ fn io(cx: &mut Call, task: Task) -> Vec<u8> {
 }
 
 pub(super) fn descriptor_info(kernel: &Kernel, task: Task, fd: Fd) -> Option<Vec<u8>> {
-    let descriptor = kernel.files.descriptors.entries.get(&(task.speaker(kernel)?.files, fd))?;
+    let descriptor = kernel.files.descriptors.get(task.speaker(kernel)?.files, fd)?;
     let mut file = kernel.files.open[descriptor.file];
     file.flags.set(OpenFlags::CLOSE_ON_EXEC, descriptor.close_on_exec);
     let inode = crate::fs::Node::of(kernel, &file).stat(kernel).inode;
@@ -291,7 +291,7 @@ fn status(cx: &mut Call, task: Task) -> Vec<u8> {
         let kilobytes = |bytes: u64| format!("{:>8} kB", bytes >> 10);
         let Size { mapped, resident } = cx.kernel.size_of(cx.host, task.pid);
         let peak = kernel.peak_of(cx.host, task.pid);
-        let highest = kernel.files.descriptors.list(*files, Descriptors::ALL).last();
+        let highest = kernel.files.descriptors.highest(*files);
         let areas = kernel.memory.areas_from(*space, GuestAddr(0));
         let data: u64 = areas
             .filter(|area| !area.is_shared() && area.protection.contains(Protection::WRITE))
@@ -303,7 +303,7 @@ fn status(cx: &mut Call, task: Task) -> Vec<u8> {
             ("Uid", ids(credentials.user)),
             ("Gid", ids(credentials.group)),
             ("Groups", credentials.groups.iter().map(|gid| format!("{gid} ")).collect()),
-            ("FDSize", highest.map_or(0, |(fd, _)| fd.0 as u32 + 1).max(64).next_power_of_two().to_string()),
+            ("FDSize", highest.map_or(0, |fd| fd.0 as u32 + 1).max(64).next_power_of_two().to_string()),
             ("VmPeak", kilobytes(peak.mapped)),
             ("VmSize", kilobytes(mapped)),
             ("VmLck", kilobytes(0)),

@@ -11,7 +11,7 @@ use abi::Errno;
 use linux_raw_sys::net::*;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use state::{Single, Table};
+use state::{Map, Single, Table};
 use zerocopy::IntoBytes;
 
 use self::name::Binding;
@@ -61,7 +61,7 @@ struct Peer {
 state::saved! {
     #[derive(Default)]
     pub(super) struct Endpoints {
-        all: Table<Inbox, Endpoint, 77>,
+        all: Map<Inbox, Endpoint, 77>,
         /// Each socket with those whose peer it is.
         senders: Table<(Inbox, Inbox), (), 78>,
         /// Each listener with its connections that are not yet accepted, which ids put in order of age.
