@@ -327,3 +327,36 @@ TEST(after_a_shutdown_only_a_blocking_udp_read_gets_nothing) {
     CHECK_ERRNO(recv(fd, buffer, 9, MSG_DONTWAIT), EAGAIN);
     CHECK_EQ(recv(fd, buffer, 9, 0), 0);
 }
+
+static int tcp_server_with(int option, int value) {
+    int fd = socket(AF_INET, SOCK_STREAM, 0);
+    address = (struct sockaddr_in){AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    set_option(fd, IPPROTO_TCP, option, value);
+    CHECK_EQ(bind(fd, (void *)&address, sizeof address) | listen(fd, 9), 0);
+    CHECK_EQ(getsockname(fd, (void *)&address, &(socklen_t){sizeof address}), 0);
+    return fd;
+}
+
+TEST(a_deferring_listener_waits_for_data_or_the_end) {
+    int server = tcp_server_with(TCP_DEFER_ACCEPT, 100);
+    int silent = client_of_type(SOCK_STREAM), talking = client_of_type(SOCK_STREAM);
+    CHECK_EQ(poll(&(struct pollfd){server, POLLIN, 0}, 1, 100), 0);
+    put(talking, "first");
+    expect(accept(server, NULL, NULL), "first");
+    CHECK_EQ(events_now(server), 0);
+    close(silent);
+    expect(accept(server, NULL, NULL), "");
+}
+
+TEST(a_deferring_listener_gives_up_waiting) {
+    int server = tcp_server_with(TCP_DEFER_ACCEPT, 1), client = client_of_type(SOCK_STREAM);
+    put(accept(server, NULL, NULL), "greeting");
+    expect(client, "greeting");
+}
+
+TEST(a_largest_segment_binds_both_ends) {
+    int server = tcp_server_with(TCP_MAXSEG, 600), client = client_of_type(SOCK_STREAM);
+    CHECK(get_option(client, IPPROTO_TCP, TCP_MAXSEG) <= 600);
+    CHECK(get_option(accept(server, NULL, NULL), IPPROTO_TCP, TCP_MAXSEG) <= 600);
+    CHECK_ERRNO(setsockopt(server, IPPROTO_TCP, TCP_MAXSEG, &(int){10}, sizeof(int)), EINVAL);
+}

@@ -29,7 +29,7 @@ state::saved! {
 impl Kernel {
     /// About how much memory all of the kernel's objects take, with their records.
     pub fn object_bytes(&self) -> u64 {
-        self.footprint() + self.fs.tree.full_footprint()
+        self.counted_object_bytes() - self.net.open_sockets_footprint() + self.net.stack.bytes_held() as u64
     }
 
     /// How far the host may let [`Objects::memory_used`](crate::Objects::memory_used) grow.
@@ -52,7 +52,7 @@ impl Kernel {
     }
 
     fn counted_object_bytes(&self) -> u64 {
-        self.object_bytes() - self.net.stack.footprint() + self.net.open_sockets_footprint()
+        self.footprint() + self.fs.tree.full_footprint() + self.net.open_sockets_footprint()
     }
 }
 

@@ -254,8 +254,10 @@ impl Stack {
                 _ => self.unread_len(id),
             },
             unacknowledged: buffers.outgoing(id).len(),
-            segment_size: connection
-                .map_or(self.saved.config.mtu - HEADERS, |connection| connection.segment_size),
+            segment_size: connection.map_or(
+                socket.options.max_segment.unwrap_or(self.saved.config.mtu - HEADERS),
+                |connection| connection.segment_size,
+            ),
             round_trip: self.unsaved.get(&id).map_or(Duration::ZERO, |unsaved| unsaved.round_trip()),
         }
     }

@@ -37,6 +37,11 @@ impl Backlog {
         self.ready.remove(&id);
     }
 
+    /// Connections that are kept waiting for data count as half open, and must not pile up beyond that bound.
+    pub fn may_defer(&self) -> bool {
+        self.half_open.len() <= MAX_HALF_OPEN
+    }
+
     pub fn has_ready(&self) -> bool {
         !self.ready.is_empty()
     }
@@ -133,7 +138,8 @@ impl Stack {
         cookie: u32,
         syn: &Segment,
     ) -> Connection {
-        let mut connection = Connection::connecting(route, cookie, self.saved.config.mtu - HEADERS, now);
+        let mut connection =
+            Connection::connecting(route, cookie, self.largest_segment(listener, route), now);
         connection.synchronize(syn);
         connection
             .note_syn_sent(self.saved.buffers.limit(self.saved.sockets[listener].options.receive_buffer));
@@ -212,9 +218,12 @@ impl Stack {
         let random = self.unguessable(id, now);
         // Ahead of an earlier connection on this route, so that none of its ACKs can pass for new.
         let isn = earlier.map_or(random, |earlier| earlier.next_seq.wrapping_add(random >> 2));
-        let segment_size =
-            if route.is_internal() { INTERNAL_SEGMENT } else { self.saved.config.mtu - HEADERS };
-        Connection::connecting(route, isn, segment_size, now)
+        Connection::connecting(route, isn, self.largest_segment(id, route), now)
+    }
+
+    fn largest_segment(&self, id: SocketId, route: Route) -> u16 {
+        let fits = if route.is_internal() { INTERNAL_SEGMENT } else { self.saved.config.mtu - HEADERS };
+        fits.min(self.saved.sockets[id].options.max_segment.unwrap_or(fits))
     }
 
     fn add_connection(&mut self, id: SocketId, now: Moment, connection: Connection) {

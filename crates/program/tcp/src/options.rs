@@ -31,6 +31,11 @@ pub struct Options {
     pub receive_buffer: u32,
     /// How many bytes make a connection readable (`SO_RCVLOWAT`).
     pub receive_low_water: u32,
+    /// The most that new connections put in a segment, or ask for (`TCP_MAXSEG`).
+    pub max_segment: Option<u16>,
+    /// How long a listener keeps a connection from `accept` while it brings no data (`TCP_DEFER_ACCEPT`).
+    /// A connection has this until it can be accepted.
+    pub defer_accept_seconds: u16,
 }
 
 impl Default for Options {
@@ -53,6 +58,8 @@ impl Default for Options {
             send_buffer: 4 << 20,
             receive_buffer: 4 << 20,
             receive_low_water: 1,
+            max_segment: None,
+            defer_accept_seconds: 0,
         }
     }
 }

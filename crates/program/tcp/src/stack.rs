@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::Ipv4Addr;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -75,6 +76,7 @@ pub struct Stack {
     pub(crate) counters: Counters,
 }
 
+/// It has no footprint, since peers decide much of its size: see [`Stack::bytes_held`].
 impl Saved for Stack {
     fn save_changes(&mut self, sink: &mut dyn RecordSink) {
         self.saved.save_changes(sink);
@@ -96,8 +98,8 @@ impl Saved for Stack {
         Ok(stack)
     }
 
-    fn footprint(&self) -> u64 {
-        self.saved.footprint()
+    fn unsaved_bytes(&self) -> u64 {
+        self.saved.unsaved_bytes()
     }
 }
 
@@ -176,7 +178,8 @@ impl Stack {
         match socket.owner {
             Owner::Program => {}
             Owner::Listener(listener) => {
-                let half_open = self.state(id) == State::SynReceived;
+                let half_open =
+                    self.state(id) == State::SynReceived || socket.options.defer_accept_seconds > 0;
                 self.backlogs.entry(listener).or_default().insert(id, half_open);
             }
             Owner::Nobody => self.orphans += 1,
@@ -229,7 +232,7 @@ impl Stack {
     ) -> Option<T> {
         let before = *self.saved.connections.get(&id)?;
         let socket = &self.saved.sockets[id];
-        let owner = socket.owner;
+        let (owner, deferral) = (socket.owner, socket.options.defer_accept_seconds);
         let mut stream = Stream {
             id,
             now,
@@ -249,7 +252,16 @@ impl Stack {
         }
 
         let (after, news, ending) = (stream.connection, stream.news, stream.ending);
+        let deferred_until = match owner {
+            Owner::Listener(listener) if deferral > 0 && ending.is_none() && after.is_silent() => {
+                let until = after.last_active + Duration::from_secs(deferral.into());
+                Some(until)
+                    .filter(|_| now < until && self.backlogs.get(&listener).is_some_and(Backlog::may_defer))
+            }
+            _ => None,
+        };
         let deadline = if ending.is_none() { stream.next_deadline() } else { None };
+        let deadline = deadline.into_iter().chain(deferred_until).min();
         let due = if after.route.is_internal() { &mut self.due_internally } else { &mut self.due };
         if ending.is_none() && stream.has_output() {
             due.insert(id);
@@ -266,7 +278,11 @@ impl Stack {
         }
 
         match owner {
-            Owner::Listener(listener) if before.state.is_opening() && !after.state.is_opening() => {
+            Owner::Listener(_) if after.state.is_opening() || deferred_until.is_some() => {}
+            Owner::Listener(listener) if before.state.is_opening() || deferral > 0 => {
+                if deferral > 0 {
+                    self.saved.sockets[id].options.defer_accept_seconds = 0;
+                }
                 self.backlogs.entry(listener).or_default().insert(id, false);
                 self.notify(listener, Ready::READ);
             }

@@ -86,6 +86,7 @@ pub(super) fn get(stack: &mut Stack, socket: &Inet, option: OptionName) -> Optio
         (SOL_TCP, TCP_KEEPCNT) => options.keep_count.into(),
         (SOL_TCP, TCP_USER_TIMEOUT) => options.user_timeout.unwrap_or_default().as_millis() as u32,
         (SOL_TCP, TCP_MAXSEG) => stack.info(socket.id).segment_size.into(),
+        (SOL_TCP, TCP_DEFER_ACCEPT) => options.defer_accept_seconds.into(),
         (SOL_TCP, TCP_INFO) => return Some(TcpInfo::from(stack.info(socket.id)).as_bytes().to_vec()),
         (SOL_TCP, TCP_CONGESTION) => return Some(CONGESTION_CONTROL.to_vec()),
         _ => (*switch(&mut options, option)?).into(),
@@ -122,6 +123,9 @@ pub(super) fn changed(
             let millis = within(0..=i32::MAX)?;
             options.user_timeout = (millis > 0).then(|| Duration::from_millis(millis.into()));
         }
+        (SOL_TCP, TCP_MAXSEG) if integer(value)? == 0 => options.max_segment = None,
+        (SOL_TCP, TCP_MAXSEG) => options.max_segment = Some(within(88..=32767)? as u16),
+        (SOL_TCP, TCP_DEFER_ACCEPT) => options.defer_accept_seconds = integer(value)?.clamp(0, 32767) as u16,
         // There is one algorithm, whichever is asked for.
         (SOL_TCP, TCP_CONGESTION) => {}
         (SOL_IPV6, IPV6_V6ONLY) if stack.local_address(socket.id).port() != 0 => return Err(Errno::EINVAL),

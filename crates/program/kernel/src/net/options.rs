@@ -42,7 +42,7 @@ const REMEMBERED: [(u32, &[(u32, i32)]); 6] = [
         (IPV6_MULTICAST_IF, 0),
     ]),
     (SOL_TCP, &[
-        (TCP_MAXSEG, 0), (TCP_QUICKACK, 1), (TCP_DEFER_ACCEPT, 0), (TCP_SYNCNT, 6), (TCP_LINGER2, 60),
+        (TCP_QUICKACK, 1), (TCP_SYNCNT, 6), (TCP_LINGER2, 60),
         (TCP_WINDOW_CLAMP, 0), (TCP_NOTSENT_LOWAT, 0), (TCP_FASTOPEN, 0), (TCP_FASTOPEN_CONNECT, 0),
     ]),
     (SOL_UDP, &[(UDP_CORK.1, 0)]),

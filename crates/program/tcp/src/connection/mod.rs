@@ -115,6 +115,11 @@ impl Connection {
         }
     }
 
+    /// Whether the handshake is done, and the peer has sent nothing since.
+    pub fn is_silent(&self) -> bool {
+        self.state == State::Established && self.received == 1
+    }
+
     /// The sequence number of our next new byte.
     pub fn next_seq(&self) -> u32 {
         self.seq(self.sent)
