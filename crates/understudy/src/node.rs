@@ -22,6 +22,9 @@ pub struct Arguments {
     /// Machines that can fail together share a rack
     #[arg(long)]
     rack: Option<String>,
+    /// A folder on a tmpfs, for what lets a restarted replica keep its vote [default: in /run]
+    #[arg(long, value_name = "FOLDER")]
+    markers: Option<PathBuf>,
     /// The memory to offer to replicas [default: seven eighths of the machine's]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
@@ -52,6 +55,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     node.link_mbit = arguments.link_mbit.or(machine.link_mbit).unwrap_or(node.link_mbit);
     node.rebuild_rate = arguments.rebuild_rate.or(machine.rebuild_rate).unwrap_or(node.rebuild_rate);
     node.blob_grace = arguments.blob_grace.unwrap_or(node.blob_grace);
+    node.markers = arguments.markers;
     node.disk_faults = arguments.disk_faults;
     node.commit_traces = arguments.commit_traces.map(|folder| home.path().join(folder));
     let memory = arguments.memory.or(machine.memory);

@@ -1,16 +1,18 @@
 //! `understudy recover`
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use control::client::POLL;
 use control::fleet::Scope;
 use control::health::State;
 use control::home::Home;
 use futures::future::join_all;
 use tokio::time::{Duration, Instant, sleep};
-use wire::ServiceName;
+use wire::{NodeId, ServiceName};
 
 use crate::operator::{print_table, with_cluster};
 
+const ROLLBACK_WARNING: &str =
+    "If either disk was rolled back, as from a snapshot or a backup, answered updates are lost.";
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Show what each copy of a holding service has, and go on from the best if told to
@@ -18,15 +20,20 @@ const PATIENCE: Duration = Duration::from_secs(120);
 #[command(after_help = "\
 Example:
   understudy recover kv                  # changes nothing
+  understudy recover kv --trust-disks    # keeps connections
   understudy recover kv --accept-loss")]
 pub struct Arguments {
     name: ServiceName,
     /// Go on from the best copy. Answers given after it are forgotten, and all connections are reset
     #[arg(long)]
     accept_loss: bool,
+    /// Go on from two copies without the third, and keep all connections. If either disk was rolled back, as
+    /// from a snapshot, answered updates are lost and no client is told
+    #[arg(long, conflicts_with = "accept_loss")]
+    trust_disks: bool,
 }
 
-pub fn main(home: &Home, Arguments { name, accept_loss }: Arguments) -> Result<()> {
+pub fn main(home: &Home, Arguments { name, accept_loss, trust_disks }: Arguments) -> Result<()> {
     with_cluster(home, async |cluster| {
         let survey = cluster.survey(Scope::Service(name)).await?;
         let (fleet, service) = (&survey.fleet, survey.service(name)?);
@@ -50,28 +57,45 @@ pub fn main(home: &Home, Arguments { name, accept_loss }: Arguments) -> Result<(
 
         let usable = copies.iter().filter_map(|(node, copy)| Some(((*copy.as_ref().ok()?)?, *node)));
         let (_, best) = usable
+            .clone()
             .max()
             .with_context(|| format!("no usable copy of {name} answers: bring its nodes back"))?;
-        if !accept_loss {
+        let sound = Vec::from_iter(usable.filter(|(copy, _)| !copy.was_set_aside).map(|(_, node)| node));
+        if trust_disks {
+            println!("\nWarning: going on from the disks that answer. {ROLLBACK_WARNING}");
+            let ask = async |node: &NodeId| cluster.trust_disks(fleet, service, *node).await;
+            let answers = join_all(sound.iter().map(ask)).await.into_iter();
+            let answer = answers.reduce(Result::or).unwrap_or_else(|| Err(anyhow!("no sound copy answers")));
+            answer.with_context(|| format!("{name} can't go on so: see `understudy recover {name}`"))?;
+        } else if accept_loss {
+            cluster.recover(fleet, service, best).await?;
+        } else {
+            println!("\nThe best copy is on {best}. Nothing has been changed.");
+            if sound.len() > 1 && copies.iter().any(|(_, copy)| copy.is_err()) {
+                println!(
+                    "`understudy recover {name} --trust-disks` goes on from the copies that answer, with all connections.\n\
+                     {ROLLBACK_WARNING}"
+                );
+            }
             println!(
-                "\nThe best copy is on {best}. Nothing has been changed. If no better one will come back, run\n\
-                 `understudy recover {name} --accept-loss`: later answers are forgotten, and connections are reset."
+                "If no better copy will come back, `understudy recover {name} --accept-loss` goes on from this one:\n\
+                 later answers are forgotten, and connections are reset."
             );
             return Ok(());
         }
 
-        cluster.recover(fleet, service, best).await?;
+        let source = if trust_disks { "its disks".to_owned() } else { format!("the copy on {best}") };
         let deadline = Instant::now() + PATIENCE;
         loop {
             let survey = cluster.survey(Scope::Service(name)).await?;
             let state = survey.fleet.health(survey.service(name)?).state(true);
             if state != State::Holding {
-                println!("\n{name} goes on from the copy on {best}, and is {state}");
+                println!("\n{name} goes on from {source}, and is {state}");
                 return Ok(());
             }
             ensure!(
                 Instant::now() < deadline,
-                "{name} goes on from {best} once it has a backup: see `understudy status {name}`"
+                "{name} goes on from {source} once it has a backup: see `understudy status {name}`"
             );
             sleep(POLL).await;
         }

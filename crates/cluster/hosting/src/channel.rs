@@ -50,6 +50,8 @@ pub enum Order {
         service: ServiceId,
         life: Life,
     },
+    /// The second, which comes with the replica's [marker](crate::marker).
+    Marker,
     Place(Placement),
     /// The assignment on disk has another spec or intent, or files have come for it.
     Reload,
@@ -138,6 +140,7 @@ pub enum Question {
     Details,
     Surviving,
     Recover,
+    TrustDisks,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -13,6 +13,8 @@ pub struct Config {
     pub credentials: PathBuf,
     /// The folder for assignments, blobs and replicas.
     pub data: PathBuf,
+    /// The folder for [markers](crate::marker), on a tmpfs, if not the usual one.
+    pub markers: Option<PathBuf>,
     /// The daemon's TCP and UDP port.
     pub listen: SocketAddr,
     /// Each replica takes a UDP port from these, for its tunnel to the gateways.
@@ -34,6 +36,7 @@ impl Config {
         Self {
             credentials,
             data,
+            markers: None,
             listen,
             replica_ports: 12_000..16_000,
             link_mbit: 10_000,

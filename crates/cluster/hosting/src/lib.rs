@@ -8,6 +8,7 @@ mod config;
 pub mod damage;
 pub mod folder;
 mod logging;
+pub mod marker;
 pub mod slate;
 pub mod trace;
 pub mod uplink;

@@ -5,7 +5,8 @@ use std::time::Instant;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use hosting::trace::{Event, packet_hash};
-use replica::{Action, Start, SyncId};
+use replica::{Action, Input, Start, SyncId};
+use sandbox::NotStarted;
 use wire::traffic::{Outbound, OutboundBody};
 use wire::{GatewayId, Term};
 
@@ -46,6 +47,7 @@ impl Process {
 
                 (Action::Append(entry), _) => self.disk.append(entry)?,
                 (Action::SetMeta(meta), _) => self.disk.set_meta(&meta),
+                (Action::SetMarker(marker), _) => self.disk.marker.set(marker),
                 (Action::Install { mark, basis }, part) => self.disk.install(mark, basis, part.image()),
                 (Action::Sync(id), _) => self.sync(now, id)?,
                 (Action::Retire, _) => self.retired = true,
@@ -89,13 +91,24 @@ impl Process {
     fn promote(&mut self, term: Term, start: Start) -> Result<()> {
         // The gateways and peers can start on the new term while the program is restored.
         self.flush();
+        let setup = match self.setup_for(self.part.image()) {
+            Ok(setup) => setup,
+            Err(error) => return self.give_up_program(&error),
+        };
         let Part::Backup(image) = std::mem::replace(&mut self.part, Part::Changing) else {
             bail!("a primary was promoted");
         };
         self.sharing.start_afresh()?;
         crate::counter::give_up_counter()?;
         let began = Instant::now();
-        let mut program = Program::promote(began, self.setup_for(&image)?, &self.assignment, *image, start)?;
+        let mut program = match Program::promote(began, setup, &self.assignment, *image, start) {
+            Ok(program) => program,
+            Err(NotStarted { error, mut image }) => {
+                image.roll_back();
+                self.part = Part::Backup(image);
+                return self.give_up_program(&error.into());
+            }
+        };
         if let Some(sandbox) = program.sandbox() {
             sandbox.prepare_large_files(self.large_files.preparer());
         }
@@ -105,6 +118,24 @@ impl Process {
         self.counters.failovers += u64::from(!handed_over && start != Start::Fresh);
         tracing::info!(%term, ?start, handed_over, took = ?began.elapsed(), "promoted");
         self.part = Part::Primary(Box::new(program), term);
+        Ok(())
+    }
+
+    /// A failed sandbox has committed nothing of its failure, and this copy of the image is as good as any.
+    pub(super) fn outlive_sandbox(&mut self, error: anyhow::Error) -> Result<()> {
+        if !error.is::<sandbox::Error>() || !matches!(self.part, Part::Primary(..)) {
+            return Err(error);
+        }
+        self.give_up_program(&error)?;
+        self.act()
+    }
+
+    fn give_up_program(&mut self, error: &anyhow::Error) -> Result<()> {
+        let error = format!("{error:#}");
+        tracing::warn!("stepping down: {error}");
+        self.trace.write(|| Event::Failed { error: error.clone() })?;
+        self.reporting.program_error = error;
+        self.tell(Input::ProgramFailed);
         Ok(())
     }
 
@@ -124,10 +155,20 @@ impl Process {
 /// Whether the clock need not be read again after an action. On a primary each reading is a system call.
 fn is_brief(action: &Action) -> bool {
     use Action::*;
-    matches!(action, Deliver(_) | Send { .. } | ToGateway { .. } | Append(_) | Apply { .. } | Settle(_))
+    matches!(
+        action,
+        Deliver(_) | SetMarker(_) | Send { .. } | ToGateway { .. } | Append(_) | Apply { .. } | Settle(_)
+    )
 }
 
 /// Whether an action neither reads the image nor changes whose it is.
 fn may_pass_unapplied(action: &Action) -> bool {
-    matches!(action, Action::Apply { .. } | Action::Send { .. } | Action::Append(_) | Action::Sync(_))
+    matches!(
+        action,
+        Action::Apply { .. }
+            | Action::Send { .. }
+            | Action::Append(_)
+            | Action::Sync(_)
+            | Action::SetMarker(_)
+    )
 }

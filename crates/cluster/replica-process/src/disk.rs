@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use hosting::damage::{self, check_blobs, epoch_in, set_aside};
+use hosting::marker::MarkerFile;
 use image::store::{self, Recovered, Store, StoreError, Ticket};
 use image::{BlobStore, Image};
 use mio::Waker;
@@ -15,6 +16,7 @@ use wire::Term;
 pub(super) struct Disk {
     folder: PathBuf,
     store: Store,
+    pub marker: MarkerFile,
     /// The last entry that was handed to the store.
     written: Position,
     syncs: VecDeque<(Ticket, SyncId, Position)>,
@@ -25,6 +27,7 @@ impl Disk {
     /// empty, and is repaired from the other replicas.
     pub fn open(
         folder: &Path,
+        marker: MarkerFile,
         options: store::Options,
         blobs: &BlobStore,
         waker: Arc<Waker>,
@@ -37,9 +40,16 @@ impl Disk {
             };
         check_blobs(blobs, &image, &entries).map_err(|damage| set_aside(folder, damage))?;
         let mark = Mark { index: mark.index, term: Term(mark.term), note: mark.note };
-        let saved = Saved { meta, mark, entries: entries.into_iter().map(entry).collect() };
+        let saved =
+            Saved { meta, mark, entries: entries.into_iter().map(entry).collect(), marker: marker.get() };
         Ok((
-            Self { folder: folder.to_owned(), store, written: Position::default(), syncs: VecDeque::new() },
+            Self {
+                folder: folder.to_owned(),
+                store,
+                marker,
+                written: Position::default(),
+                syncs: VecDeque::new(),
+            },
             image,
             saved,
         ))

@@ -4,7 +4,7 @@
 //! delivered to the [`Program`]. The answer waits for the next cut. The replica sends that epoch over
 //! the [`Links`], and once it is committed, asks for the answer to go to a gateway.
 //!
-//! Any error ends the process, and nothing is committed or released on the way out. The daemon starts another.
+//! If the sandbox fails, the replica goes on as a backup. Any other error ends the process, and nothing is committed or released on the way out. The daemon starts another.
 
 #![deny(unsafe_code)]
 
@@ -43,6 +43,7 @@ use hosting::Config;
 use hosting::channel::{Channel, Life, Notice, Order};
 use hosting::damage::set_aside;
 use hosting::folder::{self, Folder};
+use hosting::marker::MarkerFile;
 use hosting::slate::Slate;
 use hosting::trace::{Event, Trace, packet_hash};
 use hosting::uplink::Uplink;
@@ -153,12 +154,16 @@ fn live(daemon: Arc<Channel>) -> Result<()> {
     let Some((Order::Start { config, service, life }, Some(slate))) = first else {
         bail!("no order to start")
     };
-    let mut process = Process::new(daemon, &config, service, life, Slate::open(slate.as_fd())?)?;
+    daemon.wait(Duration::MAX);
+    let Some((Order::Marker, Some(marker))) = daemon.try_receive()? else { bail!("no marker") };
+    let (slate, marker) = (Slate::open(slate.as_fd())?, MarkerFile::map(marker.into())?);
+    let mut process = Process::new(daemon, &config, service, life, slate, marker)?;
     let _span = tracing::info_span!("replica", service = %process.assignment.name).entered();
     process.obey_daemon(Instant::now())?;
     let mut events = Events::with_capacity(64);
     loop {
-        if let Err(error) = process.turn().and_then(|()| process.wait(&mut events)) {
+        let outcome = process.turn().and_then(|()| process.wait(&mut events));
+        if let Err(error) = outcome.or_else(|error| process.outlive_sandbox(error)) {
             process.trace.write(|| Event::Failed { error: format!("{error:#}") })?;
             // Peers take over when this process is gone, and tidying up would wait for the disk.
             std::mem::forget(process);
@@ -174,7 +179,10 @@ impl Process {
         service: ServiceId,
         life: Life,
         slate: Slate,
+        marker: MarkerFile,
     ) -> Result<Self> {
+        // The last process has let go of the marker, so its leases run out while the image is loaded.
+        let origin = Instant::now();
         let (folder, credentials) = (Folder(config.data.clone()), Credentials::load(&config.credentials)?);
         let name = credentials.identity().node().context("these are not a node's credentials")?;
         let assignment: Assignment = folder::load(&folder.assignment(service))?;
@@ -194,14 +202,15 @@ impl Process {
             next_turn: Some(sharing.disk_turns()),
             fault_file: config.disk_faults.clone(),
         };
-        let (disk, image, saved) = Disk::open(&folder.store(service), options, &blobs, waker.clone())?;
+        let (disk, image, saved) =
+            Disk::open(&folder.store(service), marker, options, &blobs, waker.clone())?;
         let replica_config =
             replica::Config { service, node: name, id, durability, limits: Limits::default() };
         let replica = Replica::new(Moment(0), replica_config, saved)
             .map_err(|damage| set_aside(&folder.store(service), damage.into()))?;
         Ok(Self {
             name,
-            clock: Clock { zero: Instant::now() },
+            clock: Clock { zero: origin },
             daemon,
             orders_waiting: true,
             replica,

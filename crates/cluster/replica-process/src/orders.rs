@@ -26,7 +26,7 @@ impl Process {
 
     fn obey(&mut self, now: Instant, order: Order, file: Option<OwnedFd>) -> Result<()> {
         match order {
-            Order::Start { .. } => bail!("told to start twice"),
+            Order::Start { .. } | Order::Marker => bail!("told to start twice"),
             Order::Found => {
                 if let Err(refusal) = self.replica.create(self.clock.moment(now)) {
                     tracing::warn!("not founding a group: {refusal}");
@@ -129,6 +129,10 @@ impl Process {
                     index: last.index,
                     was_set_aside: false,
                 }))
+            }
+            Question::TrustDisks => {
+                self.replica.trust_disks(self.clock.moment(Instant::now()))?;
+                Answer::Done
             }
             Question::Recover => {
                 self.replica.recover(self.clock.now(), SystemTime::UNIX_EPOCH.elapsed()?.as_secs())?;

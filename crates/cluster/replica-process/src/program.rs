@@ -86,7 +86,7 @@ impl Program {
         assignment: &model::Assignment,
         mut image: Image,
         start: Start,
-    ) -> Result<Self> {
+    ) -> Result<Self, NotStarted> {
         image.set_encoding(Encoding::PackedDeltas);
         let (state, log) = (records::program_state(&image), LogTail::load(&image));
         let (record, saved_spec) = (records::record(&image), records::spec(&image));
@@ -108,7 +108,7 @@ impl Program {
             restart_delay: FIRST_RESTART_DELAY,
         };
         let run = if Sandbox::can_restore(&image) {
-            let mut sandbox = Sandbox::restore(setup, image).map_err(|failed| failed.error)?;
+            let mut sandbox = Sandbox::restore(setup, image)?;
             if start == Start::Recovered {
                 sandbox.reset_connections();
                 ledger.remark(sandbox.image_mut(), "recovered from a copy that may lack the last answers");
@@ -346,7 +346,7 @@ impl Program {
 }
 
 /// Fails if this machine is at fault, so that another gets its turn.
-fn launch(setup: Setup, mut image: Image, ledger: &mut Ledger) -> Result<Run> {
+fn launch(setup: Setup, mut image: Image, ledger: &mut Ledger) -> Result<Run, NotStarted> {
     // Every replica needs the copied files, also those that the program has yet to open.
     setup.program.blobs().for_each(|blob| image.need_blob(blob));
     match Sandbox::start(setup, image) {
@@ -360,7 +360,7 @@ fn launch(setup: Setup, mut image: Image, ledger: &mut Ledger) -> Result<Run> {
             ledger.could_not_start(&mut image, &cause);
             Ok(Run::Stillborn(image))
         }
-        Err(NotStarted { error, .. }) => Err(error.into()),
+        Err(failed) => Err(failed),
     }
 }
 
@@ -446,6 +446,7 @@ mod tests {
         let (placement, intent) = Default::default();
         let assignment = model::Assignment { service, name, address, spec, placement, intent };
         Program::promote(Instant::now(), setup, &assignment, Image::new()?, Start::Fresh)
+            .map_err(|failed| failed.error.into())
     }
 
     #[test]

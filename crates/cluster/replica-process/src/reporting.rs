@@ -16,6 +16,8 @@ const PROGRESS_STEP: u8 = 5;
 #[derive(Default)]
 pub(super) struct Reporting {
     last: Option<Report>,
+    /// Why the sandbox last failed here.
+    pub program_error: String,
     copying: Copying,
     /// On a primary: how far each copy has come.
     copied: BTreeMap<NodeId, u8>,
@@ -89,7 +91,10 @@ impl Process {
             warming_up: matches!(&self.part, Part::Primary(program, _) if program.is_warming_up),
             handed_over: status.handed_over,
             differences: reporting.differences,
-            holding: status.holding.map(|why| why.to_string()),
+            holding: status.holding.map(|why| match why {
+                Holding::ProgramFails(_) => format!("on {}, {why}: {}", self.name, reporting.program_error),
+                _ => why.to_string(),
+            }),
             disk_error: self.disk.trouble().map(|error| error.to_string()),
             throttled,
         };
@@ -105,7 +110,7 @@ impl Process {
                 matches!(it.role, ReplicaRole::Backup | ReplicaRole::Primary) && it.disk_error.is_none()
             };
             if votes(&report) && !reporting.last.as_ref().is_some_and(votes) {
-                tracing::info!(term = %report.term, "has its vote");
+                tracing::info!(term = %report.term, resumed = self.replica.is_resumed(), "has its vote");
                 self.disk.repaired();
             }
             self.daemon.send(&Notice::Report(report.clone()))?;

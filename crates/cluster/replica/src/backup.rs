@@ -152,8 +152,8 @@ impl Replica {
             return Ok(());
         }
         if let Some(first_new) = local.consensus.append(previous, entries)? {
-            local.disk.note_dropped_after(first_new - 1);
-            let log = local.consensus.log();
+            let (log, index) = (local.consensus.log(), first_new - 1);
+            local.disk.note_dropped_after(Position { term: log.term(index).expect("it was matched"), index });
             (first_new..).map_while(|index| log.get(index)).for_each(|entry| local.disk.note_entry(entry));
         }
         Ok(())
@@ -191,6 +191,7 @@ impl Replica {
                 committed: following.matched.min(local.consensus.committed()),
                 gap: following.gap.take(),
                 image: local.image_state(),
+                backs_off: now < self.backoff.until(),
             };
             (following.ack_due, following.acknowledged) = (false, stored);
             local.send(following.leader, Body::Ack(ack));

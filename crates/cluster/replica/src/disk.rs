@@ -11,7 +11,7 @@ use wire::{Durability, Term};
 
 use crate::entry::{Summary, encode};
 use crate::log::Log;
-use crate::{Action, Config, Entry, ReplicaId, SyncId};
+use crate::{Action, Config, Entry, Marker, Position, ReplicaId, SyncId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ballot {
@@ -25,6 +25,8 @@ struct PendingSync {
     id: SyncId,
     asked: Moment,
     through: u64,
+    /// The last entry on the disk after it, unless the disk is waiting for an image.
+    last: Option<Position>,
     bytes: u64,
     ballot: Ballot,
 }
@@ -36,6 +38,7 @@ pub(crate) struct Disk {
     durable: u64,
     written_ballot: Ballot,
     durable_ballot: Ballot,
+    marker: Marker,
     /// The first and last entry that wait for the disk although the service's durability is `memory`.
     demanded: Option<(u64, u64)>,
     /// Set while the disk needs the image. Up to this index, it has that image's past.
@@ -50,8 +53,10 @@ pub(crate) struct Disk {
 
 impl Disk {
     /// What was read at start may have come from the page cache, so it counts only after a sync.
-    pub fn new(config: &Config, ballot: Ballot, last: u64) -> Self {
+    pub fn new(config: &Config, ballot: Ballot, last: u64, marker: Option<Marker>) -> Self {
+        let blank = Marker { id: config.id, term: Term::default(), vote: None, stored: Position::default() };
         Self {
+            marker: marker.unwrap_or(blank),
             durability: config.durability,
             backlog_limit: config.limits.disk_backlog,
             written: last,
@@ -77,6 +82,10 @@ impl Disk {
         }
     }
 
+    pub fn marker(&self) -> Option<Marker> {
+        (self.durability == Durability::Disk).then_some(self.marker)
+    }
+
     pub fn holds_vote(&self, term: Term, vote: Option<ReplicaId>) -> bool {
         (self.durable_ballot.term, self.durable_ballot.vote) == (term, vote)
     }
@@ -96,7 +105,17 @@ impl Disk {
         }
     }
 
-    pub fn note_dropped_after(&mut self, index: u64) {
+    /// Entries after `kept` that a later primary replaces can never commit, so the marker may let them go.
+    pub fn note_dropped_after(&mut self, kept: Position) {
+        let pending = self.syncs.iter_mut().filter_map(|sync| sync.last.as_mut());
+        pending
+            .chain([&mut self.marker.stored])
+            .filter(|last| last.index > kept.index)
+            .for_each(|last| *last = kept);
+        self.forget_after(kept.index);
+    }
+
+    fn forget_after(&mut self, index: u64) {
         self.written = self.written.min(index);
         self.durable = self.durable.min(index);
         self.syncs
@@ -111,7 +130,7 @@ impl Disk {
     /// The log was replaced by an image at `index`, which grew from the log's entries up to `kept`.
     pub fn note_replaced(&mut self, index: u64, kept: u64) {
         self.basis = Some(self.basis.unwrap_or(self.written).min(kept));
-        self.note_dropped_after(0);
+        self.forget_after(0);
         self.demanded = (index > 0).then_some((1, index));
     }
 
@@ -120,6 +139,8 @@ impl Disk {
             self.durable = self.durable.max(sync.through);
             self.durable_ballot = sync.ballot;
             self.backlog -= sync.bytes;
+            (self.marker.term, self.marker.vote) = (sync.ballot.term, sync.ballot.vote);
+            self.marker.stored = sync.last.unwrap_or(self.marker.stored);
         }
         self.demanded.take_if(|(_, last)| *last <= self.durable);
     }
@@ -158,7 +179,8 @@ impl Disk {
         if std::mem::take(&mut self.needs_sync) {
             self.last_sync.0 += 1;
             let (id, bytes) = (self.last_sync, std::mem::take(&mut self.loose_bytes));
-            self.syncs.push_back(PendingSync { id, asked: now, through: self.written, bytes, ballot });
+            let last = self.written().and_then(|index| Some(Position { term: log.term(index)?, index }));
+            self.syncs.push_back(PendingSync { id, asked: now, through: self.written, last, bytes, ballot });
             actions.push_back(Action::Sync(id));
         }
     }

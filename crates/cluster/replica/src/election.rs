@@ -64,7 +64,8 @@ impl Election {
 
 impl Replica {
     pub(crate) fn advance_election(&mut self, now: Moment) {
-        if self.primary.is_some() || self.trusted(now).is_some() || !self.may_campaign() {
+        let has_waited = self.local.is_due(now, self.backoff.until());
+        if self.primary.is_some() || self.trusted(now).is_some() || !has_waited || !self.may_campaign() {
             return self.election.start_over(None);
         }
         let next_try = self.election.next_try.unwrap_or_else(|| now + RANK_GAP * self.rank(self.local.me()));
@@ -203,6 +204,16 @@ impl Replica {
         self.local.consensus.step_down(term);
         self.shed_old_roles();
         self.following = Some(Following::awaiting(successor, term, now + SUCCESSION));
+    }
+
+    /// Its log and its vote are as good as before, so it goes on as a backup.
+    pub(crate) fn abdicate(&mut self, now: Moment) {
+        if self.primary.is_some() {
+            self.backoff.note_failure(now);
+            self.local.consensus.step_down(self.local.term());
+            self.shed_old_roles();
+            self.peers().into_iter().for_each(|node| self.local.greet(node, true));
+        }
     }
 
     pub(crate) fn on_handover(&mut self, now: Moment, from: Member, handover: Handover) {

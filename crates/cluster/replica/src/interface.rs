@@ -5,13 +5,13 @@ use serde::{Deserialize, Serialize};
 use wire::traffic::{Inbound, Outbound};
 use wire::{Durability, GatewayId, NodeId, ServiceId, Term};
 
-use crate::{Entry, Mark, Message, ReplicaId};
+use crate::{Entry, Mark, Marker, Message, ReplicaId};
 
 #[derive(Clone, Debug)]
 pub struct Config {
     pub service: ServiceId,
     pub node: NodeId,
-    /// Fresh for every start, whatever is on disk.
+    /// Fresh for every start. It is used unless [`Saved::marker`] lets the replica keep its last.
     pub id: ReplicaId,
     pub durability: Durability,
     pub limits: Limits,
@@ -52,6 +52,8 @@ pub struct Saved {
     pub mark: Mark,
     /// The entries after the mark.
     pub entries: Vec<Entry>,
+    /// The last [`Action::SetMarker`], if the machine's memory still has it. It must come from no disk.
+    pub marker: Option<Marker>,
 }
 
 /// Where the service should be. Replicas pass the latest on to each other.
@@ -99,6 +101,8 @@ pub enum Input {
     Desired(Desired),
     /// This machine is about to stop. From now on a primary hands over as soon as a backup is fit.
     Resign,
+    /// The program could not be restored, or its sandbox has failed. A primary steps down, and keeps its vote.
+    ProgramFailed,
     /// Whether this machine is so short of processor time that a slow primary is no reason to take over.
     Overloaded(bool),
     /// Every gateway of the cluster.
@@ -162,6 +166,8 @@ pub enum Action {
     },
     /// Make everything so far durable, and then report [`Input::Synced`].
     Sync(SyncId),
+    /// Keep this where it outlives the process, and nothing can bring back an earlier one.
+    SetMarker(Option<Marker>),
 
     /// The service has all its copies elsewhere. This replica and its disk may go.
     Retire,
@@ -190,6 +196,10 @@ pub enum Refusal {
     BetterCopy(NodeId),
     #[error("this copy is not whole")]
     NotWhole,
+    #[error("fewer than two copies that have voted answer")]
+    NoMajority,
+    #[error("the last answers were only in memory that is lost")]
+    MemoryLost,
 }
 
 /// Bytes from a disk or a peer that make no sense.

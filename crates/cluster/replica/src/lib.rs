@@ -7,12 +7,14 @@
 //! |---|---|
 //! | an epoch is replicated and committed | `primary`, `primary/feed`, `backup`, `disk` |
 //! | output is held, fenced and routed | `output` |
-//! | a lost primary is replaced | `election` |
+//! | a lost primary is replaced | `election`, `backoff` |
 //! | replicas are added, copied and removed | `primary/membership`, `copy` |
+//! | a replica keeps its vote through a restart | `marker` |
 //! | a group starts, survives a power cut, or is recovered | `regroup`, `founding` |
 
 #![forbid(unsafe_code)]
 
+mod backoff;
 mod backup;
 mod consensus;
 mod copy;
@@ -24,6 +26,7 @@ mod gone;
 mod interface;
 mod local;
 mod log;
+mod marker;
 mod message;
 mod output;
 mod primary;
@@ -36,6 +39,7 @@ pub use entry::{Entry, Mark, Position};
 pub use interface::{
     Action, Config, Desired, Epoch, Input, Limits, Malformed, Refusal, Saved, Start, SyncId,
 };
+pub use marker::Marker;
 pub use message::{Message, Urgency};
 pub use replica::Replica;
 pub use roster::ReplicaId;

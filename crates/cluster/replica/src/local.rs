@@ -5,16 +5,16 @@ use std::time::Duration;
 
 use state::Moment;
 use wire::traffic::LONGEST_LEASE;
-use wire::{GatewayId, NodeId, Term};
+use wire::{Durability, GatewayId, NodeId, Term};
 
-use crate::consensus::Consensus;
+use crate::consensus::{Consensus, RaftRole};
 use crate::copy::Copying;
 use crate::disk::{Ballot, Disk};
 use crate::entry::{Kind, Lineage, Summary};
 use crate::log::Log;
 use crate::message::{Body, Hello, ImageState, Testimony};
 use crate::roster::{Member, Roster};
-use crate::{Action, Config, Desired, Entry, Malformed, Message, ReplicaId, Saved};
+use crate::{Action, Config, Desired, Entry, Malformed, Message, ReplicaId, Saved, SyncId};
 
 /// Messages that wait for the disk. Their senders repeat them, so the oldest can go.
 const MAX_WAITING: usize = 32;
@@ -31,6 +31,8 @@ pub(crate) struct Local {
     /// An import left the image in a state that the log can't vouch for.
     pub spoiled: bool,
     pub witness: bool,
+    /// Whether it has the id of the process before it.
+    pub is_resumed: bool,
     /// The last term that this replica led.
     pub authored: Option<Term>,
     /// Whether its predecessor chose to give it that term.
@@ -52,7 +54,7 @@ pub(crate) struct Local {
 }
 
 impl Local {
-    pub fn new(config: Config, saved: Saved) -> Result<Self, Malformed> {
+    pub fn new(mut config: Config, saved: Saved) -> Result<Self, Malformed> {
         let read = |meta: Vec<u8>| postcard::from_bytes(&meta).map_err(|_| Malformed("ballot"));
         let ballot: Ballot = saved.meta.map(read).transpose()?.unwrap_or_default();
         let settled = Summary::read(&saved.mark)?;
@@ -61,11 +63,22 @@ impl Local {
         let mut log = Log::after(&settled);
         saved.entries.into_iter().for_each(|entry| log.push(entry));
         let last = log.last();
-        let vote = ballot.vote.filter(|_| ballot.term >= last.term);
-        let mut consensus = Consensus::new(config.id, log, ballot.term.max(last.term), vote);
+        // With durability `memory`, acknowledgements never waited for the disk.
+        let marker = saved.marker.filter(|it| config.durability == Durability::Disk && it.vouches_for(&log));
+        config.id = marker.map_or(config.id, |marker| marker.id);
+        let votes =
+            [Some((ballot.term, ballot.vote)), marker.map(|it| (it.term, it.vote)), Some((last.term, None))];
+        // Of two votes in one term, the marker's is the one that others may have heard.
+        let latest = votes.into_iter().flatten().max_by_key(|(term, vote)| (*term, vote.is_some()));
+        let (term, vote) = latest.unwrap_or_default();
+        let mut consensus = Consensus::new(config.id, log, term, vote);
         consensus.commit_to(committed);
+        let disk = Disk::new(&config, ballot, last.index, marker);
         Ok(Self {
-            disk: Disk::new(&config, ballot, last.index),
+            // No earlier id may come back once this replica has spoken.
+            actions: [Action::SetMarker(disk.marker())].into(),
+            disk,
+            is_resumed: marker.is_some(),
             config,
             consensus,
             settled,
@@ -82,7 +95,6 @@ impl Local {
             overloaded: false,
             suspected: Vec::new(),
             gateways: Vec::new(),
-            actions: VecDeque::new(),
             waiting_for_disk: VecDeque::new(),
             deadline: None,
         })
@@ -176,6 +188,7 @@ impl Local {
             whole: self.is_whole(),
             author: self.authored == Some(last.term),
             electable: self.electable,
+            leads: self.consensus.role() == RaftRole::Leader,
         }
     }
 
@@ -225,6 +238,12 @@ impl Local {
         if self.is_vote_saved() {
             self.actions.append(&mut self.waiting_for_disk);
         }
+    }
+
+    /// The marker goes ahead of every message that rests on this sync.
+    pub fn note_synced(&mut self, id: SyncId) {
+        self.disk.note_synced(id);
+        self.actions.extend(self.disk.marker().map(|marker| Action::SetMarker(Some(marker))));
     }
 
     /// Nothing that rests on this replica's term or vote leaves before this holds.

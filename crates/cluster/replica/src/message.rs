@@ -110,6 +110,8 @@ pub(crate) struct Ack {
     /// An append of this attempt didn't fit.
     pub gap: Option<u32>,
     pub image: ImageState,
+    /// The program has lately failed on this replica, which should not be handed it again yet.
+    pub backs_off: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,6 +158,7 @@ pub(crate) struct Testimony {
     pub author: bool,
     /// Whether it could win an ordinary election, for all it knows.
     pub electable: bool,
+    pub leads: bool,
 }
 
 /// How a message should travel. All but the first kind may overtake what waits for the link, or for blobs.

@@ -2,6 +2,7 @@
 //!
 //! A replica with no place says hello to the nodes that it knows. If there is a primary, that takes it in.
 //! If there can be none, and every voter's node has answered, the best log rallies them all into a new term.
+//! All must answer, since one disk may be an old copy. A majority will do if an operator says that none is.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use crate::election::CANDIDACY;
 use crate::entry::Lineage;
 use crate::message::{Body, Hello, Testimony};
 use crate::roster::{Member, Roster};
-use crate::{Holding, Position, Replica, ReplicaId};
+use crate::{Holding, Position, Refusal, Replica, ReplicaId};
 
 const HELLO_INTERVAL: Duration = Duration::from_millis(250);
 /// Of a stream of messages for this replica's predecessor, one in this long is answered.
@@ -32,12 +33,15 @@ pub(crate) struct Regroup {
     pub next_hello: Option<Moment>,
     leaderless_since: Option<Moment>,
     rally: Option<Rally>,
+    /// Whether an operator has vouched for the disks, since the service last had a primary.
+    trusts_disks: bool,
 }
 
 struct Rally {
     term: Term,
-    /// The replicas that were asked, all of which must answer.
     roster: Roster,
+    /// The nodes that need not answer.
+    absent: Vec<NodeId>,
     /// Whether each that has answered is a witness.
     answers: BTreeMap<NodeId, bool>,
     next_try: Moment,
@@ -53,6 +57,7 @@ impl Regroup {
             next_hello: Some(now),
             leaderless_since: None,
             rally: None,
+            trusts_disks: false,
         }
     }
 
@@ -87,9 +92,14 @@ impl Replica {
         if let Some(desired) = hello.desired {
             self.local.learn_desired(desired);
         }
+        // Only its leader has an entry of a term before anyone follows it, so this is no late word of a candidate's.
+        let Testimony { last, leads, .. } = hello.testimony;
+        let has_left = |following: &Following| {
+            following.leader.id != from.id || (following.confirmed && !leads && last.term == following.term)
+        };
         if let Some(primary) = &mut self.primary {
             primary.meet(now, &self.local, from);
-        } else if self.following.as_ref().is_some_and(|following| following.leader.id != from.id) {
+        } else if self.following.as_ref().is_some_and(has_left) {
             self.note_gone(now, from.node);
         }
         if hello.wants_answer {
@@ -103,15 +113,24 @@ impl Replica {
 
     pub(crate) fn advance_regroup(&mut self, now: Moment) {
         let term = self.local.term();
-        self.regroup.rally.take_if(|rally| rally.term != term || now >= rally.ends);
+        // A primary goes on cutting epochs while it is stranded, so what it said may have been overtaken.
+        let is_outdone = |rally: &Rally| {
+            let testimonies = rally.roster.members().filter_map(|member| self.testimony_of(now, member.node));
+            testimonies.map(|(_, it)| it.last).any(|last| last > self.last())
+        };
+        if self.regroup.rally.as_ref().is_some_and(|it| it.term != term || now >= it.ends || is_outdone(it)) {
+            self.regroup.rally = None;
+        }
         self.regroup.leaderless_since =
             self.is_leaderless(now).then(|| self.regroup.leaderless_since.unwrap_or(now));
+        self.regroup.trusts_disks &= self.trusted(now).is_none_or(|following| !following.confirmed)
+            && self.primary.as_ref().is_none_or(|primary| primary.is_stranded());
         self.local.electable = self.is_electable(now);
         self.say_hello(now);
         if self.regroup.rally.is_none()
             && self.is_leaderless(now)
             && self.local.is_vote_saved()
-            && self.rightful_leader(now) == Ok(Some(self.local.config.node))
+            && self.rightful_leader(now, self.regroup.trusts_disks) == Ok(Some(self.local.config.node))
         {
             self.start_rally(now);
         }
@@ -156,20 +175,24 @@ impl Replica {
     }
 
     /// Which node may rally the others. `None` if an ordinary election may yet succeed.
-    fn rightful_leader(&self, now: Moment) -> Result<Option<NodeId>, Holding> {
+    fn rightful_leader(&self, now: Moment, trusts_disks: bool) -> Result<Option<NodeId>, Holding> {
         let roster = self.local.roster();
         if roster.voters.is_empty() {
             return Err(Holding::NoGroup);
         }
-        let may_be_alive =
-            |member: &Member| self.testimony_of(now, member.node).is_none_or(|(id, _)| id == member.id);
         let absent = self.absent_voters(now);
-        if !absent.is_empty() {
-            return if roster.is_quorum(may_be_alive) {
-                Ok(None)
-            } else {
-                Err(Holding::AwaitingReturn(absent))
+        let is_witness =
+            |member: &Member| self.testimony_of(now, member.node).is_some_and(|(_, it)| it.witness);
+        let are_enough = absent.is_empty() || (trusts_disks && roster.is_quorum(is_witness));
+        if !are_enough {
+            let is_stranger =
+                |member: &Member| self.testimony_of(now, member.node).is_some_and(|(id, _)| id != member.id);
+            let may_vote = |member: &Member| {
+                let is_lost = absent.contains(&member.node) && self.local.suspects(member.node);
+                !is_stranger(member) && !is_lost
             };
+            let is_hopeless = roster.members().any(is_stranger) && !roster.is_quorum(may_vote);
+            return if is_hopeless { Err(Holding::AwaitingReturn(absent)) } else { Ok(None) };
         }
 
         let testimonies: BTreeMap<_, _> = roster
@@ -180,7 +203,7 @@ impl Replica {
         if testimonies.values().any(|testimony| testimony.electable) {
             return Ok(None);
         }
-        check_witnesses(roster, |node| testimonies[&node].witness)?;
+        check_witnesses(roster, |node| testimonies.get(&node).is_some_and(|it| it.witness))?;
         let best = testimonies.values().map(|testimony| testimony.last).max().unwrap_or_default();
         let latest = testimonies.values().map(|testimony| testimony.term).max().unwrap_or_default();
         // Epochs that were acknowledged from memory may be on no disk. Their author alone has them for sure.
@@ -206,7 +229,7 @@ impl Replica {
     pub(crate) fn obstacle(&self, now: Moment) -> Option<Holding> {
         match &self.founding {
             Some(founding) if founding.is_recovery() => Some(Holding::Recovering),
-            _ => self.rightful_leader(now).err(),
+            _ => self.rightful_leader(now, self.regroup.trusts_disks).err(),
         }
     }
 
@@ -224,17 +247,33 @@ impl Replica {
         }
     }
 
+    /// Takes an operator's word that no disk that answers is an old copy, so that a majority may rally.
+    /// Each of them should be told, since which has the best log may yet change.
+    pub fn trust_disks(&mut self, now: Moment) -> Result<(), Refusal> {
+        match self.rightful_leader(now, true) {
+            _ if !self.is_leaderless(now) => Err(Refusal::NotHolding),
+            Ok(Some(_)) => {
+                (self.regroup.trusts_disks, self.stirred) = (true, true);
+                Ok(())
+            }
+            Err(Holding::MemoryLost) => Err(Refusal::MemoryLost),
+            Ok(None) | Err(_) => Err(Refusal::NoMajority),
+        }
+    }
+
     fn start_rally(&mut self, now: Moment) {
-        let testimony = |node| self.testimony_of(now, node).expect("every voter's node has testified");
-        let roster = self.local.roster().renamed(|node| testimony(node).0);
-        let latest = roster.members().map(|member| testimony(member.node).1.term).max().unwrap_or_default();
+        let testimony = |member: &Member| self.testimony_of(now, member.node);
+        let roster = self.local.roster().renamed(|member| testimony(member).map_or(member.id, |(id, _)| id));
+        let latest = roster.members().filter_map(testimony).map(|(_, it)| it.term).max().unwrap_or_default();
+        let absent = self.absent_voters(now);
         if !roster.is_valid() || !roster.has(self.local.config.id) {
             return;
         }
         let term = Term(latest.0 + 1);
         self.pledge(now, term, self.local.me());
         let answers = BTreeMap::from([(self.local.config.node, self.local.witness)]);
-        self.regroup.rally = Some(Rally { term, roster, answers, next_try: now, ends: now + 2 * CANDIDACY });
+        self.regroup.rally =
+            Some(Rally { term, roster, absent, answers, next_try: now, ends: now + 2 * CANDIDACY });
     }
 
     pub(crate) fn pledge(&mut self, now: Moment, term: Term, candidate: Member) {
@@ -272,8 +311,14 @@ impl Replica {
             self.local.note_leases(now, leases);
         }
         let is_won = |rally: &mut Rally| {
-            rally.roster.members().all(|member| rally.answers.contains_key(&member.node))
-                && check_witnesses(&rally.roster, |node| rally.answers[&node]).is_ok()
+            let is_witness = |node| rally.answers.get(&node) == Some(&true);
+            rally
+                .roster
+                .nodes()
+                .iter()
+                .all(|node| rally.answers.contains_key(node) || rally.absent.contains(node))
+                && check_witnesses(&rally.roster, is_witness).is_ok()
+                && (rally.absent.is_empty() || rally.roster.is_quorum(|member| is_witness(member.node)))
         };
         if let Some(rally) = self.regroup.rally.take_if(is_won) {
             self.local.consensus.seize();

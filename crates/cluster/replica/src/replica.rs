@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use state::Moment;
-use wire::traffic::{Inbound, Outbound};
+use wire::traffic::{Inbound, LONGEST_LEASE, Outbound};
 use wire::{Durability, GatewayId, NodeId, Term};
 
+use crate::backoff::Backoff;
 use crate::backup::Following;
 use crate::consensus::RaftRole;
 use crate::election::Election;
@@ -24,6 +25,7 @@ pub struct Replica {
     pub(crate) primary: Option<Primary>,
     pub(crate) following: Option<Following>,
     pub(crate) election: Election,
+    pub(crate) backoff: Backoff,
     pub(crate) regroup: Regroup,
     pub(crate) founding: Option<Founding>,
     /// Copies alternate between sources after a failure.
@@ -35,12 +37,19 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// A replica with no vote. It gets one from a primary, or by comparing logs with all the others.
+    /// Unless its marker vouches for its disk, it has no vote. It gets one from a primary, or by comparing
+    /// logs with all the others. By `now`, the replica before it on this node must have ended.
     pub fn new(now: Moment, config: Config, saved: Saved) -> Result<Self, Malformed> {
+        let mut local = Local::new(config, saved)?;
+        if local.is_resumed {
+            // It may have backed a lease just before it ended.
+            local.note_leases(now, LONGEST_LEASE);
+        }
         Ok(Self {
-            election: Election::new(config.id),
-            local: Local::new(config, saved)?,
+            election: Election::new(local.config.id),
+            local,
             primary: None,
+            backoff: Backoff::default(),
             following: None,
             regroup: Regroup::new(now),
             founding: None,
@@ -79,9 +88,10 @@ impl Replica {
                 }
             }
             Input::Overloaded(overloaded) => self.local.overloaded = overloaded,
+            Input::ProgramFailed => self.abdicate(now),
             Input::Resign => self.local.resigning = true,
             Input::Gateways(gateways) => self.local.gateways = gateways,
-            Input::Synced(id) => self.local.disk.note_synced(id),
+            Input::Synced(id) => self.local.note_synced(id),
             Input::Copied(mark) => self.on_copied(&mark),
             Input::CopyFailed => self.on_copy_failed(),
         }
@@ -125,6 +135,7 @@ impl Replica {
     /// Takes the epoch that was cut as `next_epoch`, with no other call between the two.
     pub fn propose(&mut self, epoch: Epoch) {
         self.stirred = true;
+        self.backoff.note_running(self.latest);
         self.primary.as_mut().expect("`next_epoch` gave an index").propose(&mut self.local, epoch);
     }
 
@@ -136,6 +147,11 @@ impl Replica {
     /// The same for a checkpoint. Also `None` while the disk's log is behind the image.
     pub fn checkpoint_mark(&self) -> Option<Mark> {
         self.mark().filter(|mark| self.local.disk.written() >= Some(mark.index))
+    }
+
+    /// Whether it is the same voter as the process before it.
+    pub fn is_resumed(&self) -> bool {
+        self.local.is_resumed
     }
 
     /// How far this copy's log goes.
@@ -179,7 +195,9 @@ impl Replica {
             (Some(primary), _) => primary.holding(local),
             (None, Some(_)) => None,
             (None, None) => {
-                Some(self.obstacle(self.latest).unwrap_or_else(|| self.why_no_primary(self.latest)))
+                let backoff = || self.backoff.failures(self.latest).map(Holding::ProgramFails);
+                let obstacle = self.obstacle(self.latest).or_else(backoff);
+                Some(obstacle.unwrap_or_else(|| self.why_no_primary(self.latest)))
             }
         };
         Status {
@@ -287,6 +305,7 @@ impl Replica {
         let leases = handed_over.unwrap_or(Leases { known: Vec::new(), unknown: local.leases_until - now });
         self.primary = Some(Primary::new(now, local, leases));
         self.following = None;
+        self.backoff.note_promoted();
     }
 
     /// Everything that a replica does of its own accord follows from its state here.

@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use serde::{Deserialize, Serialize};
 use wire::NodeId;
 
-/// One run of a replica. A replica that restarts has forgotten things, so it comes back as a stranger.
+/// A voter. A replica that restarts, and may have forgotten something, comes back with another id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReplicaId(NonZeroU64);
 
@@ -17,6 +17,10 @@ impl ReplicaId {
     /// Holds a seat for a node that hasn't been heard from. No replica has such an id.
     pub(crate) fn vacant(seat: usize) -> Self {
         Self(NonZeroU64::MIN.saturating_add(seat as u64))
+    }
+
+    pub(crate) fn from_number(number: u64) -> Option<Self> {
+        NonZeroU64::new(number).map(Self)
     }
 
     pub(crate) fn number(self) -> u64 {
@@ -88,9 +92,9 @@ impl Roster {
     }
 
     /// The same nodes, with the replicas that run on them now.
-    pub fn renamed(&self, id_on: impl Fn(NodeId) -> ReplicaId) -> Self {
+    pub fn renamed(&self, id_now: impl Fn(&Member) -> ReplicaId) -> Self {
         let rename = |set: &[Member]| -> Vec<Member> {
-            set.iter().map(|member| Member { node: member.node, id: id_on(member.node) }).collect()
+            set.iter().map(|member| Member { node: member.node, id: id_now(member) }).collect()
         };
         let (voters, outgoing) = (rename(&self.voters), rename(&self.outgoing));
         let outgoing = if outgoing == voters { Vec::new() } else { outgoing };

@@ -55,7 +55,9 @@ pub enum Holding {
     CatchingUp,
     #[error("a primary is being elected")]
     Electing,
-    #[error("most replicas have restarted, and need {} back to compare logs", list(.0))]
+    #[error("{0} tries in a row to run the program have failed")]
+    ProgramFails(u32),
+    #[error("restarted replicas need {} back to compare logs: or see `understudy recover`", list(.0))]
     AwaitingReturn(Vec<NodeId>),
     #[error(
         "most replicas lost their memory, so the last answers may be forgotten: see `understudy recover`"

@@ -21,6 +21,8 @@ pub enum Bug {
     SkipRecord,
     PromoteStale,
     PromoteHalfCopied,
+    /// A replica whose process restarts keeps its vote, though its disk was rolled back.
+    KeepVoteOnOldDisk,
     ClockGoesBack,
 }
 

@@ -38,6 +38,8 @@ pub struct Disk {
     pub is_syncing: bool,
     /// Added to each sync.
     pub slowness: Duration,
+    /// No sync begins.
+    pub is_full: bool,
 }
 
 impl Disk {
@@ -67,7 +69,7 @@ impl Disk {
                     oracle.require(basis == 0 || fits, "an increment was saved on the wrong basis");
                     oracle.note_on_disk(image, machine);
                     *contents = Contents {
-                        saved: Saved { meta: contents.saved.meta.take(), mark, entries: Vec::new() },
+                        saved: Saved { meta: contents.saved.meta.take(), mark, ..Saved::default() },
                         image,
                     };
                 }

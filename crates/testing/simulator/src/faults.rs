@@ -20,11 +20,16 @@ pub enum Fault {
     /// A power cut after which the disk is an old copy of itself.
     RollBack(usize),
     KillProcess(usize),
+    /// The process is killed, and the next finds an old copy of the disk, on a machine that stayed on.
+    RollBackUnderProcess(usize),
+    /// The sandbox fails, and its replica lives.
+    KillProgram(usize),
     /// Any host. Its clock jumps when it wakes.
     Pause(usize),
     /// The replica's process is paused, and its machine is not.
     Stick(usize),
     SlowDisk(usize, Duration),
+    FullDisk(usize),
     /// One way each.
     Cut(Vec<(usize, usize)>),
     Weather(Weather),
@@ -46,6 +51,7 @@ pub enum Damage {
     Down(usize),
     Paused(usize),
     SlowDisk(usize),
+    FullDisk(usize),
     Cut(Vec<(usize, usize)>),
     Weather,
     GatewayDown(usize),
@@ -62,15 +68,17 @@ impl World {
         self.trace(format_args!("FAULT {fault:?}"));
         match fault {
             Fault::PowerCut(index) => Some(self.cut_power(index)),
-            Fault::Wipe(index) => self.ruin_disk(index, true),
-            Fault::RollBack(index) => self.ruin_disk(index, false),
-            Fault::KillProcess(index) => {
-                self.lost_memory = true;
-                self.end_process(index, self.machines[index].disk.pending.len());
-                if self.machines[index].is_on {
-                    self.tell_others(index, Input::Gone);
-                }
-                Some(Damage::Down(index))
+            Fault::Wipe(index) => self.ruin_disk(index, true, Self::cut_power),
+            Fault::RollBack(index) => self.ruin_disk(index, false, Self::cut_power),
+            Fault::RollBackUnderProcess(index) => self.ruin_disk(index, false, Self::kill_process),
+            Fault::KillProcess(index) => Some(self.kill_process(index)),
+            Fault::KillProgram(index) => {
+                self.happen_after(Duration::ZERO, index, Happening::Input(Input::ProgramFailed));
+                None
+            }
+            Fault::FullDisk(index) => {
+                self.machines[index].disk.is_full = true;
+                Some(Damage::FullDisk(index))
             }
             Fault::Pause(host) => Some(self.pause(host, false)),
             Fault::Stick(index) => Some(self.pause(index, true)),
@@ -123,6 +131,10 @@ impl World {
             Damage::Down(index) => self.boot(index),
             Damage::Paused(host) => self.resume(host),
             Damage::SlowDisk(index) => self.machines[index].disk.slowness = Duration::ZERO,
+            Damage::FullDisk(index) => {
+                self.machines[index].disk.is_full = false;
+                self.happen_after(Duration::ZERO, index, Happening::Wake);
+            }
             Damage::Cut(links) => links.iter().for_each(|(from, to)| self.network.cut[*from][*to] = false),
             Damage::Weather => self.network.weather = Weather::default(),
             Damage::GatewayDown(index) if self.edges[index].gateway.is_none() => {
@@ -144,7 +156,7 @@ impl World {
         let victim =
             *[self.primary().unwrap_or(member), member, any].choose(&mut self.random).expect("three choices");
         let gateway = self.random.random_range(0..GATEWAYS);
-        let fault = match self.random.random_range(0..24) {
+        let fault = match self.random.random_range(0..29) {
             0 | 1 => Fault::PowerCut(victim),
             2 => {
                 return (0..MACHINES).filter(|_| self.random.random_bool(0.8)).map(Fault::PowerCut).collect();
@@ -174,6 +186,22 @@ impl World {
             19 => Fault::Pause(MACHINES + gateway),
             20 => Fault::EtcdOutage,
             21 | 22 => Fault::Drain(victim),
+            23 => Fault::RollBackUnderProcess(victim),
+            24 => Fault::KillProgram(victim),
+            25 => {
+                return (0..MACHINES).filter(|_| self.random.random_bool(0.6)).map(Fault::FullDisk).collect();
+            }
+            26 => {
+                return (0..MACHINES)
+                    .filter(|_| self.random.random_bool(0.7))
+                    .map(Fault::KillProcess)
+                    .collect();
+            }
+            // With the only other copy of the last epochs out of reach, this disk's word is all there is.
+            27 => {
+                let other = self.members().into_iter().find(|other| *other != victim).unwrap_or(any);
+                return vec![Fault::RollBackUnderProcess(other), isolation(victim, true, true)];
+            }
             _ => Fault::Prefer(member),
         };
         vec![fault]
@@ -240,22 +268,39 @@ impl World {
         self.place(members, preferred);
     }
 
+    fn kill_process(&mut self, index: usize) -> Damage {
+        if self.machines[index].is_on {
+            self.tell_others(index, Input::Gone);
+        }
+        self.lose_memory(index)
+    }
+
     fn cut_power(&mut self, index: usize) -> Damage {
+        (self.machines[index].is_on, self.machines[index].marker) = (false, None);
+        self.lose_memory(index)
+    }
+
+    fn lose_memory(&mut self, index: usize) -> Damage {
         let kept = self.random.random_range(0..=self.machines[index].disk.pending.len());
         self.end_process(index, kept);
-        (self.machines[index].is_on, self.lost_memory) = (false, true);
+        self.lost_memory = true;
         Damage::Down(index)
     }
 
     /// One ruined disk must be survived, and any number of empty ones noticed. Nothing can notice an old
     /// copy if the other disk that had the data is gone too, so that is not tried.
-    fn ruin_disk(&mut self, index: usize, wipe: bool) -> Option<Damage> {
+    fn ruin_disk(
+        &mut self,
+        index: usize,
+        wipe: bool,
+        stop: fn(&mut Self, usize) -> Damage,
+    ) -> Option<Damage> {
         let others_are_wiped = self.ruined_disks.iter().all(|other| self.machines[*other].was_wiped);
         let is_fair = self.ruined_disks.is_empty() || (wipe && others_are_wiped);
         if !is_fair {
             return None;
         }
-        let damage = self.cut_power(index);
+        let damage = stop(self, index);
         self.ruined_disks.push(index);
         self.oracle.saved_data_may_be_lost |= self.ruined_disks.len() > 1;
         let machine = &mut self.machines[index];

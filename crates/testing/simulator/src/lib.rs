@@ -8,6 +8,7 @@
 mod client;
 mod disk;
 mod edge;
+mod endings;
 mod faults;
 mod machine;
 mod network;
@@ -37,6 +38,8 @@ pub struct Summary {
     pub promotions: u64,
     pub copies: u64,
     pub recoveries: u64,
+    /// Processes that kept the vote of the one before them.
+    pub resumptions: u64,
     /// The longest stall under each fault that came alone, by the fault's name.
     pub stalls: Vec<(&'static str, Duration)>,
 }

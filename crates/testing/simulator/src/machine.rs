@@ -6,7 +6,9 @@ use std::time::Duration;
 use budget::{Budget, Cut, Group, Open, Plan};
 use bytes::Bytes;
 use rand::Rng;
-use replica::{Action, Config, Desired, Epoch, Input, Mark, Message, Replica, ReplicaId, Start, Status};
+use replica::{
+    Action, Config, Desired, Epoch, Input, Mark, Marker, Message, Replica, ReplicaId, Saved, Start, Status,
+};
 use state::Moment;
 use wire::traffic::{Inbound, OutboundBody};
 use wire::{NodeId, Term};
@@ -27,6 +29,8 @@ pub struct Machine {
     pub node: NodeId,
     pub is_on: bool,
     pub disk: Disk,
+    /// Lost with the power.
+    pub marker: Option<Marker>,
     pub process: Option<Process>,
     /// What etcd last told it.
     pub desired: Option<Desired>,
@@ -76,6 +80,7 @@ impl Machine {
             node: format!("n{index}").parse().expect("a valid name"),
             is_on: true,
             disk: Disk::default(),
+            marker: None,
             process: None,
             desired: None,
             is_assigned: false,
@@ -130,9 +135,11 @@ impl World {
         let id = ReplicaId::new(self.random.random());
         let config = Config { service: SERVICE_ID, node: machine.node, id, durability, limits };
         let (now, contents) = (machine.clock.read(self.now), machine.disk.contents.clone());
-        let Ok(mut replica) = Replica::new(now, config, contents.saved) else {
+        let Ok(mut replica) = Replica::new(now, config, Saved { marker: machine.marker, ..contents.saved })
+        else {
             return self.oracle.fail("a replica can't read what it wrote");
         };
+        self.summary.resumptions += u64::from(replica.is_resumed());
         let mut inputs = vec![Input::Gateways(self.edges.iter().map(|edge| edge.id).collect())];
         inputs.extend(machine.desired.clone().map(Input::Desired));
         machine.is_assigned = true;
@@ -332,6 +339,7 @@ impl World {
             Action::Append(entry) => pending.push_back(Write::Append(entry)),
             Action::SetMeta(meta) => pending.push_back(Write::Meta(meta)),
             Action::Sync(id) => pending.push_back(Write::Sync(id)),
+            Action::SetMarker(marker) => self.machines[index].marker = marker,
             Action::Install { mark, basis } => match process.whole_image() {
                 Some(image) => pending.push_back(Write::Install { mark, image, basis }),
                 None => self.oracle.fail("a half-copied replica was saved as whole"),
@@ -356,6 +364,7 @@ impl World {
                     self.transmit(index, MACHINES + edge, bytes);
                 }
             }
+            Action::Deliver(_) if self.is_poisoned => process.replica.handle(now, Input::ProgramFailed),
             Action::Deliver(packet) => match (&mut process.running, Segment::decode(&packet)) {
                 (Some(running), Some(segment)) => {
                     if segment.message.is_some() {
@@ -425,7 +434,7 @@ impl World {
 
     fn start_sync(&mut self, index: usize) {
         let disk = &mut self.machines[index].disk;
-        if !disk.is_syncing && disk.due() > 0 {
+        if !disk.is_syncing && !disk.is_full && disk.due() > 0 {
             disk.is_syncing = true;
             let (count, slowness) = (disk.due(), disk.slowness);
             let duration = slowness + self.up_to(self.setup.sync_time);

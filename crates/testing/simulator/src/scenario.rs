@@ -1,5 +1,6 @@
 //! One run: a fault that comes alone, which must cost less than 3 s, and then storms of them, each of which
-//! must leave a service that serves again, is protected again, and in the end falls silent.
+//! must leave a service that serves again, is protected again, and in the end falls silent. Some runs
+//! first meet one of the `endings`.
 
 use std::time::Duration;
 
@@ -15,9 +16,9 @@ use crate::network::Weather;
 use crate::world::{Event, World};
 use crate::{Failure, Options, Summary};
 
-const STALL_LIMIT: Duration = Duration::from_secs(3);
+pub const STALL_LIMIT: Duration = Duration::from_secs(3);
 const PROTECTION_LIMIT: Duration = Duration::from_secs(15);
-const LOOK: Duration = Duration::from_millis(100);
+pub const LOOK: Duration = Duration::from_millis(100);
 const STORMS: usize = 2;
 
 pub fn play(seed: u64, options: Options) -> Result<Summary, Failure> {
@@ -33,6 +34,7 @@ impl World {
         for _ in 0..STORMS {
             self.storm()?;
         }
+        self.ending()?;
         self.fall_silent()
     }
 
@@ -81,6 +83,8 @@ impl World {
         let mut choices = vec![
             ("primary loses power", Fault::PowerCut(primary)),
             ("primary killed", Fault::KillProcess(primary)),
+            ("program killed", Fault::KillProgram(primary)),
+            ("primary's disk full", Fault::FullDisk(primary)),
             ("primary wiped", Fault::Wipe(primary)),
             ("primary paused", Fault::Pause(primary)),
             ("primary stuck", Fault::Stick(primary)),
@@ -94,6 +98,7 @@ impl World {
             ("backup paused", Fault::Pause(backup)),
             ("backup rolled back", Fault::RollBack(backup)),
             ("backup's disk slow", Fault::SlowDisk(backup, slowness)),
+            ("backup's disk full", Fault::FullDisk(backup)),
             ("backup drained", Fault::Drain(backup)),
             ("lossy network", Fault::Weather(Weather { loss: 0.1, ..Weather::default() })),
             (
@@ -194,7 +199,7 @@ impl World {
         self.run_for(Duration::from_secs(2))
     }
 
-    fn check_stalls(&self, cause: &str) -> Result<Duration, Failure> {
+    pub fn check_stalls(&self, cause: &str) -> Result<Duration, Failure> {
         let (stall, client) =
             self.clients.iter().map(|client| client.stall(self.now)).zip(0..).max().expect("clients");
         if stall > STALL_LIMIT {
@@ -203,7 +208,7 @@ impl World {
         Ok(stall)
     }
 
-    fn await_protection(&mut self) -> Result<(), Failure> {
+    pub fn await_protection(&mut self) -> Result<(), Failure> {
         let limit = self.now + PROTECTION_LIMIT;
         while !self.is_protected() {
             if self.now >= limit {

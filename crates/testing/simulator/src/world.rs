@@ -144,6 +144,8 @@ pub struct World {
     /// Paused machines on which only the replica's process is.
     pub stuck: [bool; MACHINES],
     pub is_loaded: bool,
+    /// Every packet makes the sandbox fail.
+    pub is_poisoned: bool,
 
     pub desired: Desired,
     pub etcd_is_down: bool,
@@ -174,6 +176,7 @@ impl World {
             backlogs: Default::default(),
             stuck: Default::default(),
             is_loaded: false,
+            is_poisoned: false,
             desired: Desired { generation: 0, members: Vec::new(), preferred_primary: None },
             etcd_is_down: false,
             ruined_disks: Vec::new(),

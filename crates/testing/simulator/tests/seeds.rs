@@ -16,7 +16,9 @@ fn every_promise_holds_under_faults() {
     let runs = passing(0..800, Options::default());
     let total = |count: fn(&Summary) -> u64| runs.iter().map(count).sum::<u64>();
     assert!(total(|run| run.promotions) > 2 * runs.len() as u64, "too few failovers to prove anything");
-    assert!(total(|run| run.copies) > 0 && total(|run| run.recoveries) > 0);
+    assert!(
+        total(|run| run.copies) > 0 && total(|run| run.recoveries) > 0 && total(|run| run.resumptions) > 0
+    );
 }
 
 #[test]
@@ -66,4 +68,9 @@ fn a_half_copied_replica_that_counts_as_whole_is_caught() {
 #[test]
 fn a_bare_ack_let_through_is_caught() {
     assert_caught(Bug::EarlyAck, "released before two machines had it");
+}
+
+#[test]
+fn a_replica_that_keeps_its_vote_on_a_rolled_back_disk_is_caught() {
+    assert_caught(Bug::KeepVoteOnOldDisk, "a stale replica was promoted");
 }

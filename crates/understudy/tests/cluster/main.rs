@@ -25,6 +25,7 @@ mod power;
 mod programs;
 mod replica_process;
 mod reprotection;
+mod restarts;
 mod scale;
 mod scrub;
 mod security;

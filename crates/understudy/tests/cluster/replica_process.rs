@@ -99,14 +99,12 @@ fn a_replica_that_fails_does_not_wait_for_its_disk() {
     let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
     let before = cluster.await_state("kv", State::Protected);
     let primary = machine(before.primary.unwrap());
-    let supervisor = || cluster.lab.supervisor(primary, before.name);
-    let failing = supervisor();
     cluster.lab.set_disk_fault(primary, Some(DiskFault::Slow(600_000))).unwrap();
     load.wait_for_answers(50).unwrap();
 
     let killed = Instant::now();
     kill_process(cluster.lab.program_processes(primary, before.name)[0], Signal::KILL).unwrap();
-    await_value(supervisor, |now| *now != failing);
+    await_value(|| cluster.status("kv"), |now| now.term > before.term && now.primary.is_some());
     assert!(killed.elapsed() < PROMISED_STALL);
     assert_unharmed(load);
 }

@@ -70,6 +70,13 @@ impl Cluster {
         Ok(within(SLOW_TIMEOUT, agent.get(&format!("/v1/replicas/{}/surviving", service.id))).await?)
     }
 
+    /// Tells `node` that the operator vouches for the disks of the replicas that it hears.
+    pub async fn trust_disks(&self, fleet: &Fleet, service: &Service, node: NodeId) -> Result<()> {
+        let mut agent = self.agent(fleet, node).await?;
+        let path = format!("/v1/replicas/{}/trust-disks", service.id);
+        Ok(within(CALL_TIMEOUT, agent.call(Method::POST, &path, &())).await?)
+    }
+
     /// Goes on from the copy on `node`, and gives up whatever came after it.
     pub async fn recover(&self, fleet: &Fleet, service: &Service, node: NodeId) -> Result<()> {
         let mut agent = self.agent(fleet, node).await?;

@@ -37,6 +37,7 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/replicas/{id}/blobs", post(stock))
         .route("/v1/replicas/{id}/surviving", get(surviving))
         .route("/v1/replicas/{id}/recover", post(recover))
+        .route("/v1/replicas/{id}/trust-disks", post(trust_disks))
         .with_state(agent);
     Routes { for_operators, for_onlookers, for_members: None }
 }
@@ -139,6 +140,10 @@ fn streamed(file: std::fs::File) -> Body {
 
 async fn surviving(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<Option<Surviving>> {
     agent.answer(move |node| node.surviving(id.parse()?)).await
+}
+
+async fn trust_disks(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<()> {
+    agent.answer(move |node| node.trust_disks(id.parse::<ServiceId>()?)).await
 }
 
 async fn recover(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<()> {

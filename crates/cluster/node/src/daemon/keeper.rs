@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use hosting::channel::{Channel, Copying, Life, Notice, Order};
 use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions};
 
@@ -152,6 +152,7 @@ impl Keeper {
     /// Tells a new process all that the daemon knows. Returns `false` if it is no longer wanted.
     fn introduce(&self, line: &Arc<Line>, found_group: bool) -> Result<bool> {
         let life = Life(rand::random());
+        let marker = self.daemon.markers.lend(self.hosted.service).context("can't open its marker")?;
         let (gateways, mut status) = (self.daemon.gateways.lock(), self.hosted.status());
         if status.ended {
             return Ok(false);
@@ -159,6 +160,7 @@ impl Keeper {
         let config = self.daemon.config.clone();
         let start = Order::Start { config, service: self.hosted.service, life };
         line.channel.try_send(&start, Some(self.daemon.slate.as_fd()))?;
+        line.channel.try_send(&Order::Marker, Some(marker.as_fd()))?;
         line.tell(&Order::Gateways(gateways.clone()));
         line.tell(&Order::Place(status.placement.clone()));
         status.peers.iter().for_each(|(&node, &verdict)| line.tell(&Order::Peer { node, verdict }));

@@ -29,6 +29,7 @@ use std::thread;
 use anyhow::{Context, Result, bail, ensure};
 use hosting::channel::{Answer, Order, Question};
 use hosting::folder::{self, Folder};
+use hosting::marker::Markers;
 use hosting::slate::Slate;
 use hosting::uplink::Uplink;
 use image::BlobStore;
@@ -50,6 +51,7 @@ struct Daemon {
     credentials: Credentials,
     folder: Folder,
     _claim: File,
+    markers: Markers,
     /// The replicas'. Not its path: after an upgrade in place, that would be another version.
     executable: File,
     blobs: blobs::Blobs,
@@ -93,6 +95,7 @@ impl Node {
             name,
             credentials,
             _claim: claim,
+            markers: Markers::open(config.markers.as_deref(), name)?,
             executable: replica_executable()?,
             blobs: blobs::Blobs::new(blob_store, uplink),
             rebuilds: rebuilds::Rebuilds::new(config.rebuild_rate),
@@ -164,6 +167,7 @@ impl Node {
     pub fn remove(&self, service: ServiceId) -> Result<()> {
         let _changing = self.0.changing.lock();
         self.0.unhost(service);
+        self.0.markers.remove(service);
         let folder = self.0.folder.replica(service);
         if folder.exists() {
             // The assignment goes first, so that a crash here can't bring back half a replica.

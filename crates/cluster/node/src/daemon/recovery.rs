@@ -41,6 +41,12 @@ impl Node {
         }
     }
 
+    /// Lets a majority of the service's replicas go on, with its connections, on an operator's word that none
+    /// of their disks is an old copy. Each of their nodes must be told.
+    pub fn trust_disks(&self, service: ServiceId) -> Result<()> {
+        self.0.hosted(service)?.ask(Question::TrustDisks, None).map(drop)
+    }
+
     fn copy_in_use(&self, service: ServiceId) -> Result<Option<Surviving>> {
         match self.0.hosted(service)?.ask(Question::Surviving, None)? {
             Answer::Surviving(copy) => Ok(copy),

@@ -48,6 +48,7 @@ pub(super) struct Feed {
     pub stored: u64,
     pub committed: u64,
     pub round: u64,
+    pub backs_off: bool,
     image: ImageState,
     copies_in_vain: u32,
 
@@ -81,6 +82,7 @@ impl Feed {
             stored: 0,
             committed: 0,
             round: 0,
+            backs_off: false,
             image: ImageState::Whole,
             copies_in_vain: 0,
             heard: None,
@@ -156,6 +158,11 @@ impl Feed {
         self.round = self.round.max(ack.round);
 
         let has_gap = ack.gap == Some(self.attempt);
+        if has_gap {
+            // A replica that has restarted has only what it had stored.
+            self.received = ack.received;
+            self.committed = self.committed.min(ack.received);
+        }
         let goes_back = has_gap && self.next > self.received + 1;
         if has_gap || (ack.image == ImageState::Whole && self.image != ImageState::Whole) {
             (self.next, self.start) = (self.received + 1, self.received);
@@ -163,7 +170,7 @@ impl Feed {
         }
         // After a failed copy, the next order waits for the timer.
         self.check_due |= goes_back || (ack.image == ImageState::Foreign && self.image == ImageState::Whole);
-        self.image = ack.image;
+        (self.image, self.backs_off) = (ack.image, ack.backs_off);
         self.next = self.next.max(self.received + 1);
     }
 
@@ -203,6 +210,7 @@ impl Feed {
             && self.owed_since.is_none()
             && !local.suspects(self.node)
             && !self.gone.is_believed()
+            && !self.backs_off
             && !pulse.stranded;
         if is_settled && self.committed == pulse.committed {
             (self.next_check, self.check_interval) = (None, FIRST_CHECK);

@@ -103,8 +103,8 @@ impl Primary {
     fn choose_successor(&self, local: &Local) -> Option<(Member, Moment)> {
         let roster = local.roster();
         let is_preferred = |member: &Member| Some(member.node) == local.preferred_primary();
-        let mut fit =
-            roster.voters.iter().filter_map(|voter| Some((*voter, self.feed(voter.id)?.current_since?)));
+        let fit_since = |voter: &Member| self.feed(voter.id).filter(|feed| !feed.backs_off)?.current_since;
+        let mut fit = roster.voters.iter().filter_map(|voter| Some((*voter, fit_since(voter)?)));
         if !must_leave(local) {
             let (preferred, since) = fit.find(|(voter, _)| is_preferred(voter) && !roster.is_joint())?;
             return Some((preferred, since + STEADY));

@@ -99,7 +99,7 @@ impl Lab {
             self.give_movable_clock(machine, &mut daemon)?;
         }
         if matches!(machine, Machine::Node(_)) {
-            daemon.args(&self.layout().node_flags);
+            daemon.arg("--markers").arg(self.markers(machine)).args(&self.layout().node_flags);
         }
         if matches!(machine, Machine::Etcd(_)) && self.rejoin_marker(machine).exists() {
             daemon.arg("--rejoin");

@@ -103,6 +103,15 @@ impl Lab {
         cgroup.set_frozen(was_paused).and(copied)
     }
 
+    /// Ends a node's daemon and its replicas, and starts it again, on a machine that keeps its memory.
+    /// `meanwhile` may change its disk.
+    pub fn restart_daemon(&self, machine: Machine, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
+        let _lock = self.lock()?;
+        self.stop_processes(&[machine])?;
+        meanwhile()?;
+        self.power_on(&[machine])
+    }
+
     pub fn restart_from_old_disk(&self, machine: Machine) -> Result<()> {
         let _lock = self.lock()?;
         self.cut_power(&[machine])?;
@@ -142,6 +151,13 @@ impl Lab {
     }
 
     fn cut_power(&self, machines: &[Machine]) -> Result<()> {
+        self.stop_processes(machines)?;
+        Ok(machines
+            .iter()
+            .try_for_each(|machine| allow_missing(fs::remove_dir_all(self.markers(*machine))))?)
+    }
+
+    fn stop_processes(&self, machines: &[Machine]) -> Result<()> {
         // Frozen first, so that all stop at once; unplugged next, so that the resets of their dying
         // sockets go nowhere.
         self.set_frozen(machines, true)?;

@@ -115,6 +115,7 @@ impl Lab {
     /// namespaces go with the processes.
     pub fn down(home: &Home) -> Result<()> {
         cgroup_of(home)?.destroy()?;
+        allow_missing(fs::remove_dir_all(memory_of(home)))?;
         if Self::is_in(home) {
             home.disband()?;
             allow_missing(fs::remove_file(home.network_namespace()))?;
@@ -187,6 +188,11 @@ impl Lab {
         self.folder(machine).join("data")
     }
 
+    /// A node's markers, which a power cut erases.
+    fn markers(&self, machine: Machine) -> PathBuf {
+        memory_of(&self.home).join(machine.to_string())
+    }
+
     pub fn log(&self, machine: Machine) -> PathBuf {
         self.folder(machine).join("log")
     }
@@ -216,11 +222,19 @@ fn settings_file(home: &Home) -> PathBuf {
     home.path().join(FOLDER).join(SETTINGS_FILE)
 }
 
-/// Named after the home, so that it can be found even if the folder has been deleted.
 pub(crate) fn cgroup_of(home: &Home) -> Result<Cgroup> {
+    Cgroup::top_level(&name_of(home))
+}
+
+/// What its machines keep in memory that outlives their processes.
+fn memory_of(home: &Home) -> PathBuf {
+    Path::new("/dev/shm").join(name_of(home))
+}
+
+/// After the home, so that what bears it can be found even if the folder has been deleted.
+fn name_of(home: &Home) -> String {
     let path = fs::canonicalize(home.path()).unwrap_or_else(|_| home.path().components().collect());
-    let hash = xxhash_rust::xxh3::xxh3_64(path.as_os_str().as_encoded_bytes());
-    Cgroup::top_level(&format!("understudy-{hash:016x}"))
+    format!("understudy-{:016x}", xxhash_rust::xxh3::xxh3_64(path.as_os_str().as_encoded_bytes()))
 }
 
 /// That of the group's oldest process, since a daemon may give those that it starts other namespaces.

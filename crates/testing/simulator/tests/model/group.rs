@@ -1,7 +1,7 @@
 //! Commit and changes of membership, with replicas that restart, and one disk that is wiped or rolled back.
 //!
 //! A ballot is one step, and so is bringing one log level with the primary's. An acknowledgement still counts
-//! after its sender has died, as one on the network would.
+//! after its sender has died, as one on the network would. A machine that never returns takes no more steps.
 
 use stateright::{Model, Property};
 use wire::Durability;
@@ -11,13 +11,17 @@ const LAST_TERM: u8 = 2;
 const MAX_RESTARTS: u8 = 2;
 const LONGEST_LOG: usize = 4;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
     ReleaseAlone,
     RestartKeepsTheVote,
     NoJointRoster,
     RallyOfAMajority,
     AnyoneRalliesFromMemory,
+    /// A process keeps its vote though its disk lacks what its marker names.
+    KeepVoteOnOldDisk,
+    MarkerAfterAcknowledgement,
+    MarkerWithoutTerm,
 }
 
 struct Group(Durability, Option<Flaw>);
@@ -44,6 +48,8 @@ struct Node {
     life: u8,
     term: u8,
     log: Vec<Entry>,
+    /// How many entries its marker says are on its disk. The marker has its life and term too.
+    marked: usize,
     is_author: bool,
     /// On a primary: how many entries it has committed.
     committed: usize,
@@ -58,6 +64,7 @@ struct State {
     released: (Vec<Entry>, u8),
     restarts: u8,
     has_ruined_a_disk: bool,
+    has_resumed: bool,
     is_broken: bool,
 }
 
@@ -83,7 +90,13 @@ enum Step {
         candidate: usize,
         voters: u8,
     },
+    /// With its machine, so that the marker is lost.
     Restart(usize),
+    /// Only the process, which finds this many entries on its disk: for lack of a sync, or by a rollback.
+    Resume {
+        node: usize,
+        entries: usize,
+    },
     /// Keeps this many entries, and the term of the last.
     RollBack {
         node: usize,
@@ -132,7 +145,13 @@ impl Node {
         let is_committed = |length: &usize| {
             self.log[length - 1].term == self.term && roster.is_quorum(|node, life| has(*length, node, life))
         };
-        self.committed = (1..=self.log.len()).rev().find(is_committed).unwrap_or(self.committed);
+        let before = self.committed;
+        self.committed = (1..=self.log.len()).rev().find(is_committed).unwrap_or(before);
+        // It counts its own disk only where it must.
+        let by_others = |node, life| node != me && has(self.committed, node, life);
+        if self.committed > before && !roster.is_quorum(by_others) {
+            self.marked = self.marked.max(self.committed);
+        }
         self.acks = Some(acks.map(|ack| if usize::from(ack.1) > self.committed { ack } else { (0, 0) }));
     }
 
@@ -149,7 +168,11 @@ impl State {
         (term <= LAST_TERM
             && voters.clone().all(|node| self.nodes[node].last() <= self.nodes[candidate].last()))
         .then_some(())?;
-        voters.for_each(|node| self.nodes[node].enter(term));
+        for voter in voters {
+            let voter = &mut self.nodes[voter];
+            voter.enter(term);
+            voter.marked = voter.log.len();
+        }
         let (released, released_in) = &self.released;
         let winner = &mut self.nodes[candidate];
         self.is_broken |= term >= *released_in && !winner.log.starts_with(released);
@@ -177,6 +200,20 @@ impl Group {
         node.life += u8::from(!self.has(Flaw::RestartKeepsTheVote));
         (node.acks, node.committed, node.is_author) = (None, 0, false);
         node.log.truncate(entries);
+        node.marked = node.log.len();
+    }
+
+    /// With less than its marker names, it is a stranger: that is [`Step::RollBack`].
+    fn resume(&self, state: &mut State, index: usize, entries: usize) -> Option<()> {
+        (entries >= state.nodes[index].marked || self.has(Flaw::KeepVoteOnOldDisk)).then_some(())?;
+        let life = state.nodes[index].life;
+        self.restart(state, index, entries);
+        let node = &mut state.nodes[index];
+        (node.life, state.has_resumed) = (life, true);
+        if self.has(Flaw::MarkerWithoutTerm) {
+            node.term = node.last().0;
+        }
+        Some(())
     }
 
     /// The primary's roster, if that is committed.
@@ -188,7 +225,8 @@ impl Group {
     fn rally(&self, state: &mut State, candidate: usize, voters: u8) -> Option<()> {
         let (_, old) = state.nodes[candidate].roster().filter(|(_, roster)| roster.has_node(candidate))?;
         let is_present = |node: usize| voters >> node & 1 == 1;
-        let is_enough = if self.has(Flaw::RallyOfAMajority) {
+        // An operator may vouch for the disks, and is right unless one was ruined.
+        let is_enough = if !state.has_ruined_a_disk || self.has(Flaw::RallyOfAMajority) {
             old.is_quorum(|node, _| is_present(node))
         } else {
             (0..NODES).all(|node| old.has_node(node) == is_present(node))
@@ -198,7 +236,8 @@ impl Group {
             || self.has(Flaw::AnyoneRalliesFromMemory);
         // With no restart, a rally is only an election that everyone votes in.
         (is_enough && is_complete && state.restarts > 0).then_some(())?;
-        let rename = |set: Voters| std::array::from_fn(|node| set[node].map(|_| state.nodes[node].life));
+        let life = |node: usize, old| if is_present(node) { state.nodes[node].life } else { old };
+        let rename = |set: Voters| std::array::from_fn(|node| set[node].map(|old| life(node, old)));
         state.ballot(candidate, voters, Roster { voters: rename(old.voters), outgoing: rename(old.outgoing) })
     }
 }
@@ -211,7 +250,7 @@ impl Model for Group {
         let voters = [Some(0), Some(0), Some(0), None];
         let log = vec![Entry { term: 1, roster: Some(Roster { voters, outgoing: voters }) }];
         let mut state = State { released: (log.clone(), 1), ..State::default() };
-        state.nodes[..3].fill(Node { term: 1, log, ..Node::default() });
+        state.nodes[..3].fill(Node { term: 1, log, marked: 1, ..Node::default() });
         let primary = &mut state.nodes[0];
         (primary.acks, primary.committed, primary.is_author) = (Some(Default::default()), 1, true);
         vec![state]
@@ -223,6 +262,8 @@ impl Model for Group {
                 steps.push(Step::Restart(one));
                 let roll_backs = (0..node.log.len()).map(|entries| Step::RollBack { node: one, entries });
                 steps.extend(roll_backs.filter(|_| !state.has_ruined_a_disk));
+                let resumes = (0..=node.log.len()).map(|entries| Step::Resume { node: one, entries });
+                steps.extend(resumes.filter(|_| self.0 == Durability::Disk));
             }
             let seated = node.roster().map_or(0, |(_, roster)| {
                 (0..NODES).map(|node| u8::from(roster.has_node(node)) << node).sum()
@@ -265,6 +306,8 @@ impl Model for Group {
                 let (leader, follower) = (&state.nodes[primary], &mut next.nodes[node]);
                 (follower.term <= leader.term).then(|| follower.enter(leader.term))?;
                 follower.is_author &= follower.last().0 == leader.last().0;
+                let is_late = self.has(Flaw::MarkerAfterAcknowledgement);
+                follower.marked = leader.log.len().min(if is_late { follower.log.len() } else { usize::MAX });
                 follower.log.clone_from(&leader.log);
                 next.nodes[primary].acks.as_mut()?[node] = (state.nodes[node].life, leader.log.len() as u8);
                 next.nodes[primary].commit(primary);
@@ -306,11 +349,15 @@ impl Model for Group {
                 };
                 self.restart(&mut next, node, on_disk);
             }
+            Step::Resume { node, entries } => self.resume(&mut next, node, entries)?,
             Step::RollBack { node, entries } => {
                 next.has_ruined_a_disk = true;
                 self.restart(&mut next, node, entries);
                 next.nodes[node].term = next.nodes[node].last().0;
             }
+        }
+        if self.0 == Durability::Memory {
+            next.nodes.iter_mut().for_each(|node| node.marked = 0);
         }
         Some(next)
     }
@@ -324,6 +371,12 @@ impl Model for Group {
                     .0
                     .iter()
                     .any(|entry| entry.roster.is_some_and(|roster| roster.outgoing[3].is_some()))
+            }),
+            Property::sometimes("two go on alone after a process restarts", |group: &Self, state: &State| {
+                let is_gone = state.nodes[2].log.len() == 1 && state.nodes[2].term == 1;
+                let has_no_stranger = state.nodes.iter().all(|node| node.life == 0);
+                group.0 == Durability::Memory
+                    || (is_gone && has_no_stranger && state.has_resumed && state.released.1 == 2)
             }),
             Property::sometimes("it goes on after most have restarted", |_, state: &State| {
                 let restarted =
@@ -347,7 +400,11 @@ fn released_output_is_never_forgotten_in_memory_mode() {
 #[test]
 fn each_rule_of_the_group_is_needed() {
     use Flaw::*;
-    for flaw in [ReleaseAlone, RestartKeepsTheVote, NoJointRoster, RallyOfAMajority] {
+    let of_the_marker = [KeepVoteOnOldDisk, MarkerAfterAcknowledgement, MarkerWithoutTerm];
+    for flaw in
+        [ReleaseAlone, RestartKeepsTheVote, NoJointRoster, RallyOfAMajority].into_iter().chain(of_the_marker)
+    {
+        println!("{flaw:?}");
         crate::assert_unsafe(Group(Durability::Disk, Some(flaw)));
     }
     crate::assert_unsafe(Group(Durability::Memory, Some(AnyoneRalliesFromMemory)));

@@ -1,0 +1,102 @@
+//! Faults that are never repaired, or not for long: a machine that is lost for good, and an input that makes
+//! every primary's sandbox fail.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use replica::Holding;
+use wire::Durability;
+
+use crate::Failure;
+use crate::faults::Fault;
+use crate::scenario::{LOOK, STALL_LIMIT};
+use crate::world::World;
+
+/// As long as a daemon takes to start another process.
+const RESTART: Duration = Duration::from_millis(200);
+const POISONED_FOR: Duration = Duration::from_secs(10);
+/// Each of three replicas tries after 0.25, 0.5, 1, 2 and 4 s.
+const MOST_TRIES: u64 = 3 * 6;
+
+impl World {
+    pub fn ending(&mut self) -> Result<(), Failure> {
+        match self.random.random_range(0..8) {
+            0 => self.poison(),
+            1..4 => self.lose_a_machine(),
+            _ => Ok(()),
+        }
+    }
+
+    /// Before its replica is replaced, the other two restart.
+    fn lose_a_machine(&mut self) -> Result<(), Failure> {
+        let mut members = self.members();
+        members.shuffle(&mut self.random);
+        self.inflict(Fault::PowerCut(members[0]));
+        self.expect_service("a machine was lost")?;
+        if self.setup.durability == Durability::Disk {
+            let victims = &members[1..self.random.random_range(2..=3)];
+            let downs = Vec::from_iter(victims.iter().filter_map(|it| self.inflict(Fault::KillProcess(*it))));
+            self.clients.iter_mut().for_each(|client| client.restart_timing(self.now));
+            self.run_for(RESTART)?;
+            downs.into_iter().for_each(|down| self.repair(down));
+            self.run_for(STALL_LIMIT)?;
+            self.check_stalls("a process restarted beside a lost machine")?;
+        }
+        let must_remember = self.primary().filter(|_| self.setup.durability == Durability::Memory);
+        let victim = if must_remember == Some(members[1]) { members[2] } else { members[1] };
+        self.reboot_and_trust(victim)?;
+        self.inflict(Fault::Drain(members[0]));
+        self.await_protection()
+    }
+
+    /// Nothing shows that its disk is not an old one, so the service must wait for an operator's word.
+    fn reboot_and_trust(&mut self, victim: usize) -> Result<(), Failure> {
+        let down = self.inflict(Fault::PowerCut(victim)).expect("a power cut needs repair");
+        self.repair(down);
+        self.run_for(Duration::from_secs(3))?;
+        let mut statuses = self.machines.iter().filter_map(|machine| machine.status());
+        if !statuses.all(|status| matches!(status.holding, Some(Holding::AwaitingReturn(_)))) {
+            return Err(self.failure("a rebooted replica did not wait for the lost machine"));
+        }
+        let mut accepted = false;
+        for index in self.members() {
+            let now = self.machines[index].clock.read(self.now);
+            if let Some(process) = &mut self.machines[index].process {
+                accepted |= process.replica.trust_disks(now).is_ok();
+                self.drive(index);
+            }
+        }
+        self.oracle.require(accepted, "no replica took the operator's word");
+        self.expect_service("an operator vouched for the disks")
+    }
+
+    fn expect_service(&mut self, cause: &str) -> Result<(), Failure> {
+        self.clients.iter_mut().for_each(|client| client.restart_timing(self.now));
+        self.run_for(STALL_LIMIT + LOOK)?;
+        self.check_stalls(cause).map(drop)
+    }
+
+    fn poison(&mut self) -> Result<(), Failure> {
+        let (before, end) = (self.summary.promotions, self.now + POISONED_FOR);
+        let says_why = |world: &Self| {
+            let mut statuses = world.machines.iter().filter_map(|machine| machine.status());
+            statuses.all(|status| matches!(status.holding, Some(Holding::ProgramFails(_))))
+        };
+        self.trace(format_args!("POISON"));
+        self.is_poisoned = true;
+        let mut has_said_why = false;
+        while self.now < end {
+            self.run_for(LOOK)?;
+            has_said_why |= says_why(self);
+        }
+        self.is_poisoned = false;
+        if self.summary.promotions - before > MOST_TRIES || !has_said_why {
+            return Err(self.failure("failovers that brought no progress did not back off"));
+        }
+        // The longest wait that a replica can have come to, after earlier failures.
+        self.run_for(Duration::from_secs(32))?;
+        self.expect_service("the poison was gone")?;
+        self.await_protection()
+    }
+}

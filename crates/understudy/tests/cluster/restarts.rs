@@ -1,0 +1,93 @@
+//! Restarts beside a machine that is lost for good, and failovers that bring no progress.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use control::health::State;
+use control::status::ServiceStatus;
+use lab::dev::{Action, Machine};
+use lab::load::{Load, Plan};
+use rustix::process::{Signal, kill_process};
+
+use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
+use crate::power::{patient_load, three_nodes};
+
+/// Returns the primary and the backup that are left.
+fn lose_a_machine(plan: Plan) -> (TestCluster, Load, [Machine; 2]) {
+    let cluster = three_nodes();
+    let load = cluster.load(&[cluster.run_dispatch("jobs", "--durability disk", "--heap 16M")], plan);
+    let status = cluster.await_state("jobs", State::Protected);
+    cluster.lab.fault(Action::Kill, &[machine(status.backups[1]).into()]).unwrap();
+    load.wait_for_answers(200).unwrap();
+    (cluster, load, [status.primary.unwrap(), status.backups[0]].map(machine))
+}
+
+fn says(status: &ServiceStatus, words: &str) -> bool {
+    status.state == State::Holding && status.reason.as_ref().is_some_and(|reason| reason.contains(words))
+}
+
+#[test]
+fn beside_a_dead_machine_the_other_replicas_and_their_daemons_may_restart() {
+    let (cluster, load, [primary, backup]) = lose_a_machine(light_load());
+    for victim in [backup, primary] {
+        kill_process(cluster.lab.supervisor(victim, "jobs".parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+        load.wait_for_answers(200).unwrap();
+    }
+    for victim in [backup, primary] {
+        cluster.lab.restart_daemon(victim, || Ok(())).unwrap();
+        load.wait_for_answers(200).unwrap();
+    }
+    assert_unharmed(load);
+}
+
+#[test]
+fn a_replica_whose_disk_was_rolled_back_under_it_loses_its_vote() {
+    let (cluster, load, [_, backup]) = lose_a_machine(patient_load());
+    cluster.lab.save_disk(backup).unwrap();
+    load.wait_for_answers(500).unwrap();
+    cluster.lab.restart_daemon(backup, || cluster.lab.roll_back_disk(backup)).unwrap();
+    await_value(|| cluster.status("jobs"), |status| says(status, "back to compare logs"));
+    let lost = [1, 2, 3].map(Machine::Node).into_iter().find(|node| !cluster.lab.is_running(*node)).unwrap();
+    cluster.lab.fault(Action::Restart, &[lost.into()]).unwrap();
+    assert_unharmed(load);
+}
+
+#[test]
+fn after_a_reboot_beside_a_dead_machine_an_operators_word_keeps_the_connections() {
+    let (cluster, load, [primary, _]) = lose_a_machine(patient_load());
+    cluster.lab.fault(Action::Restart, &[primary.into()]).unwrap();
+    await_value(|| cluster.status("jobs"), |status| says(status, "back to compare logs"));
+    let answers = load.answers();
+    let offer = cluster.ok("recover jobs");
+    assert!(offer.contains("--trust-disks") && offer.contains("answered updates are lost"), "{offer}");
+    assert_eq!(load.answers(), answers);
+    assert!(cluster.ok("recover jobs --trust-disks").contains("answered updates are lost"));
+    assert_unharmed(load);
+}
+
+/// In `memory` mode, where two replicas that ended with their sandboxes would have been the end.
+#[test]
+fn a_service_whose_sandbox_fails_on_every_machine_holds_says_why_and_keeps_its_state() {
+    let cluster = three_nodes();
+    let jobs = cluster.run_dispatch("jobs", "--durability memory", "--heap 16M");
+    let load = cluster.load(&[jobs], patient_load());
+    let (before, is_cured) = (cluster.await_state("jobs", State::Protected), AtomicBool::new(false));
+    let kill_programs = || {
+        while !is_cured.load(Ordering::Relaxed) {
+            let programs =
+                (1..=3).flat_map(|it| cluster.lab.program_processes(Machine::Node(it), before.name));
+            programs.for_each(|pid| _ = kill_process(pid, Signal::KILL));
+            thread::sleep(Duration::from_millis(10));
+        }
+    };
+    let is_held = |status: &_| says(status, "4 tries in a row to run the program have failed: ");
+    let held = thread::scope(|scope| {
+        scope.spawn(kill_programs);
+        let held = scope.spawn(|| await_value(|| cluster.status("jobs"), is_held)).join();
+        is_cured.store(true, Ordering::Relaxed);
+        held.unwrap()
+    });
+    assert!(held.term.0 <= before.term.0 + 20, "{held:?}");
+    assert_unharmed(load);
+}
