@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::num::NonZeroU8;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -14,6 +15,7 @@ use wire::Role;
 use crate::daemon::{DaemonOptions, Setup};
 
 const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(2);
+const MAX_THREADS: u8 = 32;
 
 /// Run a gateway, which carries clients' packets to the services and back
 #[derive(clap::Args)]
@@ -32,18 +34,28 @@ pub struct Arguments {
     /// The name of the TUN device to make
     #[arg(long, default_value = "understudy0")]
     device: String,
+    /// How many threads forward. Each has some of the services [default: one with --local, else one for two cores]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..=MAX_THREADS.into()))]
+    threads: Option<u8>,
+    /// Move every packet by itself, so that a capture shows each just as the service made it
+    #[arg(long)]
+    no_offloads: bool,
 }
 
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let Setup { cluster, credentials, machine, data } = arguments.daemon.set_up(home, Role::Gateway)?;
     await_predecessor(machine.listen);
     let clients = arguments.local.then(Vec::new).or(arguments.clients).or(machine.clients);
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let usual = if arguments.local { 1 } else { (cores / 2).min(MAX_THREADS.into()) as u8 };
     let (forwarder, handle) = gateway::Daemon::start(gateway::Config {
         credentials: home.credentials_folder(),
         listen: machine.listen,
         device: arguments.device,
         services: cluster.service_network,
         clients: clients.unwrap_or_else(|| vec![Ipv4Net::default()]),
+        threads: NonZeroU8::new(arguments.threads.unwrap_or(usual)).unwrap_or(NonZeroU8::MIN),
+        offloads: !arguments.no_offloads,
     })?;
     let Err(error) = control::block_on(async {
         let forwarding = tokio::task::spawn_blocking(|| forwarder.run());

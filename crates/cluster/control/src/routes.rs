@@ -6,8 +6,6 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -42,7 +40,7 @@ pub struct Config {
 }
 
 /// Keeps a gateway's table up to date, and answers `GET /health` for routers: with its counters once
-/// there is a table, and while the forwarding thread answers. `GET /metrics` gives the same to Prometheus.
+/// it is ready, and while the forwarding threads answer. `GET /metrics` gives the same to Prometheus.
 pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
     let health = https::bind(second_port(config.listen)).await?;
     let file = config.data.join("routes.json");
@@ -52,12 +50,10 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
         table.send_replace(saved);
     }
 
-    let ready = Arc::new(AtomicBool::new(false));
     let keep_installed = async {
         loop {
             to_install.changed().await?;
             gateway.update(Update::Replace(to_install.borrow_and_update().values().map(route).collect()));
-            ready.store(true, Ordering::Relaxed);
             tokio::time::sleep(BETWEEN_UPDATES).await;
         }
     };
@@ -76,7 +72,7 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
         dismissal = follow => Err(dismissal),
         outcome = keep_installed => outcome,
         outcome = keep_saved(to_save, file) => outcome,
-        never = serve_counters(health, &config.credentials, gateway.clone(), ready.clone()) => Ok(never),
+        never = serve_counters(health, &config.credentials, gateway.clone()) => Ok(never),
     }
 }
 
@@ -138,16 +134,12 @@ fn route(service: &Service) -> gateway::Service {
     gateway::Service { id: service.id, address: service.address, nodes }
 }
 
-async fn serve_counters(
-    listener: TcpListener,
-    credentials: &Credentials,
-    gateway: Handle,
-    ready: Arc<AtomicBool>,
-) -> Infallible {
+async fn serve_counters(listener: TcpListener, credentials: &Credentials, gateway: Handle) -> Infallible {
     let count = move || async move {
+        let is_ready = gateway.is_ready();
         let answer = tokio::task::spawn_blocking(move || gateway.counters(HEALTH_TIMEOUT)).await;
         match answer {
-            Ok(Some(counters)) if ready.load(Ordering::Relaxed) => {
+            Ok(Some(counters)) if is_ready => {
                 Ok(Counters { rejected: counters.rejected + https::rejected(), ..counters })
             }
             _ => Err(StatusCode::SERVICE_UNAVAILABLE),

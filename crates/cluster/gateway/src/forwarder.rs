@@ -183,6 +183,10 @@ impl Forwarder {
         !self.held.is_empty()
     }
 
+    pub fn next_output(&self) -> Option<&Bytes> {
+        self.held.front().map(|held| &held.packet)
+    }
+
     /// The next packet that may go to a client at `now`, and to which. Without a lease, one is asked for.
     pub fn admit(&mut self, now: Moment, shared: &mut Shared) -> Option<(Ipv4Addr, Bytes)> {
         self.held.front()?;

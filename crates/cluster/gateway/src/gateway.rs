@@ -15,7 +15,7 @@ use crate::clients::Clients;
 use crate::forwarder::Forwarder;
 use crate::refusal::{self, Reason};
 
-/// For all services together.
+/// For all of one thread's services together.
 const MAX_REPLAY_BYTES: usize = 512 << 20;
 
 /// A line of the gateway's table.
@@ -64,6 +64,18 @@ pub struct Counters {
     pub asks: u64,
     /// Times that all of a service's nodes were asked.
     pub searches: u64,
+}
+
+impl std::ops::Add for Counters {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        macro_rules! sum {
+            ($($field:ident)*) => { Self { $($field: self.$field + other.$field),* } };
+        }
+        sum!(packets_in packets_out fenced unleased wrong_source wrong_node unknown_service rejected collisions
+            replayed new_terms asks searches)
+    }
 }
 
 pub(crate) struct Shared {
@@ -202,6 +214,19 @@ impl Gateway {
             }
             self.handle_client(now, packet);
         }
+    }
+
+    /// The same service's next packet, if it passes the fence and can go in the same write as the last.
+    pub fn admit_if(&mut self, now: impl Fn() -> Moment, joins: impl Fn(&[u8]) -> bool) -> Option<Bytes> {
+        let id = *self.ready.front()?;
+        self.forwarders.get(&id)?.next_output().filter(|next| joins(next))?;
+        let (_, packet) = self.with(id, |forwarder, shared| forwarder.admit(now(), shared))??;
+        self.shared.counters.packets_out += 1;
+        Some(packet)
+    }
+
+    pub fn has_service(&self, id: ServiceId) -> bool {
+        self.forwarders.contains_key(&id)
     }
 
     pub fn poll_tunnel(&mut self) -> Option<(SocketAddr, Inbound)> {

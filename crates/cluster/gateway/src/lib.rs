@@ -3,11 +3,10 @@
 //! [`Gateway`] is the logic, with no I/O. [`Daemon`] joins it to a TUN device and the tunnel.
 //! A gateway holds nothing that can't be lost. `docs/replication.md` explains the fence.
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod clients;
 mod daemon;
-mod device;
 mod fence;
 mod forwarder;
 mod gateway;

@@ -16,6 +16,7 @@ use rustix::net::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use state::ContentHash;
+use wire::tunnel::ticket::{MasterId, Ticket};
 use wire::{GatewayId, NodeId, ServiceId};
 
 use crate::Config;
@@ -58,6 +59,8 @@ pub enum Order {
     /// Start the service's group, on the nodes of the placement that came before.
     Found,
     Gateways(Vec<GatewayAddress>),
+    /// Keys for the tunnel to those gateways.
+    Tickets(Vec<(GatewayAddress, Ticket)>),
     Peer {
         node: NodeId,
         verdict: Verdict,
@@ -109,6 +112,8 @@ pub enum Notice {
         blobs: Vec<ContentHash>,
     },
     Copying(Copying),
+    /// A gateway doesn't know the master of a ticket.
+    Stale(MasterId),
     /// The process is ending, and this is why.
     Failed(String),
     Answer {

@@ -27,7 +27,7 @@ impl Process {
             let is_brief = is_brief(&action);
             match (action, &mut self.part) {
                 (Action::Send { to, message }, _) => self.links.send_message(now, to, &message),
-                (Action::ToGateway { to, message }, _) => self.send_to_gateway(now, to, message)?,
+                (Action::ToGateway { to, message }, _) => self.send_to_gateway(to, message)?,
                 (Action::Deliver(packet), Part::Primary(program, _)) => {
                     self.counters.packets_in += 1;
                     program.deliver(now, &packet);
@@ -79,12 +79,12 @@ impl Process {
         Ok(())
     }
 
-    fn send_to_gateway(&mut self, now: Instant, to: GatewayId, message: Outbound) -> Result<()> {
+    fn send_to_gateway(&mut self, to: GatewayId, message: Outbound) -> Result<()> {
         if let OutboundBody::Packet { packet, .. } = &message.body {
             self.counters.packets_out += 1;
             self.trace.write(|| Event::Released { term: message.term, packet: packet_hash(packet) })?;
         }
-        self.gateways.send(now, to, &message);
+        self.gateways.send(to, &message);
         Ok(())
     }
 

@@ -1,8 +1,8 @@
-//! A replica's own tunnel to the gateways.
+//! A replica's end of the tunnel to the gateways. Its keys are tickets from the daemon, so it makes no handshakes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Instant;
 
@@ -12,45 +12,81 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use model::GatewayAddress;
 use wire::traffic::{Inbound, Outbound};
-use wire::{Credentials, GatewayId, Role, tunnel};
+use wire::tunnel::ticket::{self, MasterId, Session, Ticket};
+use wire::tunnel::{KEY_LIFETIME, Port, SESSIONS_PER_PEER};
+use wire::{GatewayId, Role};
 
 /// Datagrams read before the program and the links get their turn.
 const BURST: usize = 256;
 
+struct Key {
+    gateway: GatewayAddress,
+    ticket: Ticket,
+    came: Instant,
+    /// Made at first use: a backup never speaks to most gateways.
+    session: Option<Box<Session>>,
+    is_stale: bool,
+}
+
+impl Key {
+    fn session(&mut self) -> &mut Session {
+        self.session.get_or_insert_with(|| Box::new(Session::new(&self.ticket, Role::Node)))
+    }
+}
+
 pub(super) struct Gateways {
-    socket: tunnel::Socket,
-    addresses: BTreeMap<GatewayId, SocketAddr>,
+    port: Port,
+    keys: BTreeMap<MasterId, Key>,
+    /// Each gateway's, of which the last is for sending.
+    masters: BTreeMap<GatewayId, VecDeque<MasterId>>,
+    queued: Vec<MasterId>,
+    /// Masters that their gateways don't know, for the daemon to be told of.
+    pub stale: Vec<MasterId>,
     token: Token,
     wakes: bool,
     pub readable: bool,
-    garbled: u64,
+    rejected: u64,
     buffer: Vec<u8>,
 }
 
 impl Gateways {
-    pub fn bind(
-        config: &Config,
-        credentials: &Credentials,
-        registry: &Registry,
-        token: Token,
-    ) -> Result<Self> {
-        let mut socket = super::ports::bind(config, credentials, &[Role::Gateway])?;
-        socket.register(registry, token)?;
+    pub fn bind(config: &Config, registry: &Registry, token: Token) -> Result<Self> {
+        let port =
+            super::ports::bind(config, Role::Gateway, |at: SocketAddr| Port::new(UdpSocket::bind(at)?))?;
+        registry.register(&mut SourceFd(&port.as_fd().as_raw_fd()), token, Interest::READABLE)?;
+        let (keys, masters, queued, stale, buffer) = Default::default();
         Ok(Self {
-            socket,
-            addresses: BTreeMap::new(),
+            port,
+            keys,
+            masters,
+            queued,
+            stale,
             token,
             wakes: true,
             readable: true,
-            garbled: 0,
-            buffer: Vec::new(),
+            rejected: 0,
+            buffer,
         })
     }
 
-    /// Also makes sessions with them, so that a takeover has no handshakes to wait for.
-    pub fn set(&mut self, now: Instant, gateways: &[GatewayAddress]) {
-        self.addresses = gateways.iter().map(|it| (it.gateway, it.address)).collect();
-        self.addresses.values().for_each(|address| self.socket.prepare(now, *address));
+    /// The daemon gives each ticket only once.
+    pub fn take_tickets(&mut self, now: Instant, tickets: Vec<(GatewayAddress, Ticket)>) {
+        self.flush();
+        for (gateway, ticket) in tickets {
+            self.masters.entry(gateway.gateway).or_default().push_back(ticket.master);
+            let key = Key { gateway, ticket, came: now, session: None, is_stale: false };
+            self.keys.entry(key.ticket.master).or_insert(key);
+        }
+        self.masters.retain(|_, masters| {
+            while let Some(oldest) = masters.front()
+                && (masters.len() > SESSIONS_PER_PEER
+                    || self.keys.get(oldest).is_none_or(|key| now > key.came + KEY_LIFETIME))
+            {
+                self.keys.remove(oldest);
+                masters.pop_front();
+            }
+            !masters.is_empty()
+        });
     }
 
     /// While not `wanted`, datagrams gather in the socket, and their senders have nobody to wake.
@@ -60,33 +96,53 @@ impl Gateways {
             return Ok(());
         }
         let interest = if wanted { Interest::READABLE } else { Interest::PRIORITY };
-        registry.reregister(&mut SourceFd(&self.socket.as_fd().as_raw_fd()), self.token, interest)
+        registry.reregister(&mut SourceFd(&self.port.as_fd().as_raw_fd()), self.token, interest)
     }
 
     pub fn rejected(&self) -> u64 {
-        self.socket.rejected() + self.garbled
+        self.rejected
     }
 
-    pub fn send(&mut self, now: Instant, to: GatewayId, message: &Outbound) {
-        if let Some(&address) = self.addresses.get(&to) {
-            message.encode(&mut self.buffer);
-            self.socket.send(now, address, &self.buffer);
-        }
+    /// Without a ticket the message is lost, as it would be on the way to a gateway that is down.
+    pub fn send(&mut self, to: GatewayId, message: &Outbound) {
+        let Some(master) = self.masters.get(&to).and_then(VecDeque::back) else { return };
+        let Some(session) = self.keys.get_mut(master).map(Key::session) else { return };
+        self.queued.extend((!session.has_queued()).then_some(*master));
+        message.encode(&mut self.buffer);
+        session.queue(&self.buffer);
     }
 
     pub fn flush(&mut self) {
-        self.socket.flush();
+        for master in self.queued.drain(..) {
+            if let Some(key) = self.keys.get_mut(&master) {
+                self.port.send(key.gateway.address, &key.session().seal());
+            }
+        }
     }
 
-    pub fn receive(&mut self, now: Instant) -> Vec<(GatewayId, Inbound)> {
-        let mut messages = Vec::new();
-        let mut decode =
-            |sender: &tunnel::Sender, bytes: &[u8]| match (sender.identity.gateway(), Inbound::decode(bytes))
-            {
-                (Some(gateway), Some(message)) => messages.push((gateway, message)),
-                _ => self.garbled += 1,
-            };
-        self.readable = self.readable && (0..BURST).all(|_| self.socket.receive(now, &mut decode));
+    pub fn receive(&mut self) -> Vec<(GatewayId, Inbound)> {
+        let (mut messages, mut count) = (Vec::new(), 0);
+        while self.readable && count < BURST {
+            let train = self.port.receive();
+            self.readable = train.is_some();
+            for datagram in train.into_iter().flat_map(|(_, datagrams)| datagrams) {
+                count += 1;
+                if let Some(key) = ticket::read_unknown(datagram).and_then(|id| self.keys.get_mut(&id)) {
+                    self.stale
+                        .extend((!std::mem::replace(&mut key.is_stale, true)).then_some(key.ticket.master));
+                    continue;
+                }
+                let opened = ticket::named_by(datagram).and_then(|(master, _)| {
+                    let key = self.keys.get_mut(&master)?;
+                    let gateway = key.gateway.gateway;
+                    key.session().open(datagram, |bytes| match Inbound::decode(bytes) {
+                        Some(message) => messages.push((gateway, message)),
+                        None => self.rejected += 1,
+                    })
+                });
+                self.rejected += u64::from(opened.is_none());
+            }
+        }
         messages
     }
 }

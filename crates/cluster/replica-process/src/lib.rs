@@ -225,7 +225,7 @@ impl Process {
                 poll.registry().try_clone()?,
                 Shortcut::bind(config, &credentials, service, poll.registry(), SHORTCUT)?,
             ),
-            gateways: Gateways::bind(config, &credentials, poll.registry(), TUNNEL)?,
+            gateways: Gateways::bind(config, poll.registry(), TUNNEL)?,
             disk,
             checkpoint_turns: CheckpointTurns::default(),
             large_files: LargeFiles::new(blobs.clone(), waker.clone()),
@@ -306,7 +306,11 @@ impl Process {
         if self.plan().is_some_and(|plan| !plan.takes_input) {
             return Ok(());
         }
-        let messages = self.gateways.receive(Instant::now());
+        let messages = self.gateways.receive();
+        for master in self.gateways.stale.drain(..) {
+            // If the daemon is gone, this process is about to be.
+            let _ = self.daemon.send(&Notice::Stale(master));
+        }
         let arrived = Instant::now();
         for (from, message) in messages {
             self.replica.handle(self.clock.moment(arrived), Input::Gateway { from, message });

@@ -35,9 +35,9 @@ impl Process {
             Order::Place(placement) => self.place(now, placement)?,
             Order::Reload => self.reload_assignment()?,
             Order::Gateways(gateways) => {
-                self.gateways.set(now, &gateways);
                 self.tell(Input::Gateways(gateways.iter().map(|it| it.gateway).collect()));
             }
+            Order::Tickets(tickets) => self.gateways.take_tickets(now, tickets),
             Order::Peer { node, verdict } => self.judge_peer(now, node, verdict),
             Order::FromGateway(from, bytes) => {
                 Inbound::decode(&bytes)

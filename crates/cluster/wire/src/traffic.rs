@@ -155,7 +155,7 @@ encodings!(Inbound, Outbound);
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::tunnel::MAX_MESSAGE;
+    use crate::tunnel::ticket::MAX_MESSAGE;
 
     #[test]
     fn the_largest_messages_fit_the_tunnel() {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use rand::{Rng, RngCore, SeedableRng};
 use wire::tls::{Connection, Error, Route};
-use wire::tunnel::{MAX_DATAGRAM, MAX_MESSAGE, Tunnel};
+use wire::tunnel::{KEY_LIFETIME, MAX_DATAGRAM, MAX_MESSAGE, Tunnel, ticket};
 use wire::{Authority, Credentials, CredentialsError, Identity, Role};
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -262,6 +262,73 @@ fn the_tunnel_turns_away_the_wrong_cluster_or_role() {
         pair.send(0, b"let me in");
         assert_eq!((pair.settle(), pair.ends[1].rejected()), (vec![], 1));
     }
+}
+
+#[test]
+fn replayed_openings_cause_few_handshakes_and_keep_nobody_out() {
+    let authority = Authority::generate().unwrap();
+    let mut pair = Pair::new(&authority);
+    pair.send(0, b"first");
+    pair.settle();
+    let opening = pair.recorded[0].1.clone();
+    let flood = |pair: &mut Pair, opening: &[u8]| {
+        (0..5000).for_each(|_| pair.inject(1, opening));
+        let answers = std::iter::from_fn(|| pair.ends[1].poll_transmit());
+        answers.filter(|(_, answer)| answer.len() > opening.len() / 4).count()
+    };
+    assert!(flood(&mut pair, &opening) < 100);
+
+    pair.ends[0] = tunnel(&authority, Role::Node, "n0");
+    pair.recorded.clear();
+    pair.ends[0].send(pair.now, address(1), b"second");
+    assert_eq!(pair.settle(), [(node("n0"), b"second".to_vec())]);
+    let with_cookie = pair.recorded[2].1.clone();
+    assert_eq!(flood(&mut pair, &with_cookie), 0);
+}
+
+#[test]
+fn keys_are_replaced_with_age_and_old_ones_refused() {
+    let mut pair = Pair::new(&Authority::generate().unwrap());
+    pair.send(0, b"first");
+    pair.settle();
+    pair.send(0, b"held back");
+    let held_back = pair.ends[0].poll_transmit().unwrap().1;
+    for _ in 0..10 {
+        pair.now += KEY_LIFETIME / 8;
+        pair.send(0, b"steady");
+        assert_eq!(pair.settle().len(), 1);
+    }
+    pair.inject(1, &held_back);
+    assert_eq!(pair.settle(), []);
+}
+
+#[test]
+fn a_ticket_carries_trains_once_and_for_its_holder_only() {
+    let authority = Authority::generate().unwrap();
+    let mut pair = Pair::new(&authority);
+    pair.ends[0] = Tunnel::new(issue(&authority, Role::Node, "n0"), &[Role::Gateway]).unwrap();
+    pair.ends[1] = tunnel(&authority, Role::Gateway, "g1");
+    pair.ends[0].prepare(pair.now, address(1));
+    pair.settle();
+    let [at_node, at_gateway] = pair.ends.each_mut().map(|end| end.poll_master().unwrap());
+    let holder = ticket::Holder { service: wire::ServiceId(7), lane: 5, number: 1 };
+    let mut replica = ticket::Session::new(&at_node.ticket(holder), Role::Node);
+    let mut gateway = ticket::Session::new(&at_gateway.ticket(holder), Role::Gateway);
+
+    let messages = Vec::from_iter((1..=ticket::MAX_MESSAGE).map(|length| vec![length as u8; length]));
+    messages.iter().for_each(|message| replica.queue(message));
+    let (train, mut heard) = (replica.seal(), Vec::new());
+    for datagram in train.chunks(MAX_DATAGRAM).chain(train.chunks(MAX_DATAGRAM)) {
+        assert_eq!(ticket::named_by(datagram), Some((at_gateway.id, holder)));
+        gateway.open(&mut datagram.to_vec(), |message| heard.push(message.to_vec()));
+        assert_eq!(replica.open(&mut datagram.to_vec(), |_| {}), None, "it was reflected");
+    }
+    assert_eq!(heard, messages);
+
+    let mut forged = train[..MAX_DATAGRAM].to_vec();
+    forged[9] += 1;
+    let other = at_gateway.ticket(ticket::named_by(&forged).unwrap().1);
+    assert_eq!(ticket::Session::new(&other, Role::Gateway).open(&mut forged, |_| {}), None);
 }
 
 #[test]

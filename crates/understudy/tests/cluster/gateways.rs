@@ -45,7 +45,7 @@ fn kill_own_gateway(cluster: &TestCluster, machine: Machine) {
 
 #[test]
 fn either_gateway_of_a_pair_may_be_killed_or_paused() {
-    let cluster = TestCluster::start();
+    let cluster = TestCluster::with(Layout { gateway_threads: 2, ..Layout::default() });
     let load = cluster.load(&run_both(&cluster), reference_load());
     for (fault, cure) in [("kill", "restart"), ("pause", "resume")] {
         for (victim, survivor) in [(1, 2), (2, 1)] {

@@ -6,7 +6,7 @@ use std::process::Command;
 use std::sync::mpsc::{self, Receiver};
 use std::{fs, thread};
 
-use lab::dev::Machine;
+use lab::dev::{Layout, Machine};
 
 use crate::harness::{TestCluster, await_value};
 use crate::moves::{crash_and_drain, four_nodes, source};
@@ -80,7 +80,8 @@ fn an_outside_database_sees_each_write_once_through_a_crash_and_a_drain() {
 
 #[test]
 fn a_call_from_one_service_to_another_outlasts_the_moves_of_both() {
-    let cluster = TestCluster::with(four_nodes());
+    // Each service has its own thread of a gateway.
+    let cluster = TestCluster::with(Layout { gateway_threads: 2, ..four_nodes() });
     let database = cluster.run_redis("kv", "").address.ip().to_string();
     each_write_arrives_once(&cluster, &database, &database, &["caller", "kv"]);
 }

@@ -195,6 +195,7 @@ impl Heart {
         };
         // A flood of datagrams must not keep this node from sending its own.
         while self.socket.receive_timed(now, &mut handle) && now.elapsed() < TICK {}
+        self.daemon.tickets.tend(now, &mut self.socket, &self.daemon.gateways);
         self.socket.flush();
         self.daemon.count_rejections(self.socket.rejected() - rejected);
         self.pass_verdicts();

@@ -162,6 +162,7 @@ impl Keeper {
         line.channel.try_send(&start, Some(self.daemon.slate.as_fd()))?;
         line.channel.try_send(&Order::Marker, Some(marker.as_fd()))?;
         line.tell(&Order::Gateways(gateways.clone()));
+        self.daemon.tickets.enrol(&self.hosted.original, line);
         line.tell(&Order::Place(status.placement.clone()));
         status.peers.iter().for_each(|(&node, &verdict)| line.tell(&Order::Peer { node, verdict }));
         if found_group {
@@ -199,6 +200,7 @@ impl Keeper {
     fn handle(&self, notice: Notice) -> Result<()> {
         self.set_condition(Condition::Answering);
         match notice {
+            Notice::Stale(master) => self.daemon.tickets.note_stale(master),
             Notice::Report(report) => self.publish(report),
             Notice::Pong(counters) => self.note_counters(counters),
             Notice::Copying(copying) => self.daemon.rebuilds.update(&self.hosted, copying),

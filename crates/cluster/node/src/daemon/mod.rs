@@ -17,6 +17,7 @@ mod patience;
 mod rebuilds;
 mod reception;
 mod recovery;
+mod tickets;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -67,6 +68,7 @@ struct Daemon {
     /// The heartbeat thread takes this lock, so nothing slow happens under it.
     replicas: Mutex<BTreeMap<ServiceId, Arc<Hosted>>>,
     gateways: Mutex<Vec<GatewayAddress>>,
+    tickets: tickets::Tickets,
     /// Held while assignments and gateways change, on disk and in memory.
     changing: Mutex<()>,
     on_report: Mutex<ReportHandler>,
@@ -107,6 +109,7 @@ impl Node {
             _keeps_fault_logs_ready: platform::FaultLog::of_this_thread().ok(),
             replicas: Mutex::default(),
             gateways: Mutex::new(folder::load(&folder.gateways()).unwrap_or_default()),
+            tickets: tickets::Tickets::default(),
             changing: Mutex::default(),
             on_report: Mutex::new(Box::new(on_report)),
             rejected: AtomicU64::new(0),

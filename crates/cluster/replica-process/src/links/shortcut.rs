@@ -38,7 +38,9 @@ impl Shortcut {
         registry: &Registry,
         token: Token,
     ) -> Result<Self> {
-        let mut socket = crate::ports::bind(config, credentials, &[Role::Node])?;
+        let mut socket = crate::ports::bind(config, Role::Node, |at| {
+            tunnel::Socket::bind(at, credentials.clone(), &[Role::Node])
+        })?;
         socket.register(registry, token)?;
         let port = socket.port()?;
         Ok(Self {

@@ -29,7 +29,7 @@ impl Released {
 /// Packets in order, each with the index of its epoch.
 #[derive(Default)]
 pub(super) struct Held {
-    packets: VecDeque<(u64, Bytes)>,
+    packets: VecDeque<(u64, Bytes, Headers)>,
     bytes: u64,
 }
 
@@ -38,23 +38,21 @@ impl Held {
         self.bytes
     }
 
+    /// A sandbox may give anything. What no gateway could carry is dropped, as a link would drop it.
     pub fn hold(&mut self, index: u64, packet: Bytes) {
+        let Some(headers) = Headers::of(&packet).filter(|_| packet.len() <= MTU.into()) else { return };
         self.bytes += packet.len() as u64;
-        if sabotage::is(Bug::EarlyAck) && Headers::of(&packet).is_some_and(|headers| !headers.matters()) {
-            return self.packets.push_front((0, packet));
+        if sabotage::is(Bug::EarlyAck) && !headers.matters() {
+            return self.packets.push_front((0, packet, headers));
         }
-        self.packets.push_back((index, packet));
+        self.packets.push_back((index, packet, headers));
     }
 
-    /// The next committed packet. What no gateway could carry is dropped, as a link would drop it.
+    /// The next committed packet.
     pub fn release(&mut self, consensus: &Consensus) -> Option<Released> {
         let committed = if sabotage::is(Bug::ReleaseBeforeCommit) { u64::MAX } else { consensus.committed() };
-        loop {
-            let (_, bytes) = self.packets.pop_front_if(|(index, _)| *index <= committed)?;
-            self.bytes -= bytes.len() as u64;
-            if let Some(headers) = Headers::of(&bytes).filter(|_| bytes.len() <= MTU.into()) {
-                return Some(Released { bytes, headers });
-            }
-        }
+        let (_, bytes, headers) = self.packets.pop_front_if(|(index, ..)| *index <= committed)?;
+        self.bytes -= bytes.len() as u64;
+        Some(Released { bytes, headers })
     }
 }

@@ -5,13 +5,19 @@
 //!
 //! | datagram | after its kind byte |
 //! |---|---|
-//! | open | handshake message |
-//! | reply | the opener's session id, handshake message |
+//! | open | the opener's session id, a cookie or zeros, handshake message |
+//! | challenge | that id, and the cookie with which to open again |
+//! | reply | that id, handshake message |
 //! | data | the receiver's session id, counter, sealed messages (each a length and bytes) |
 //! | unknown | the session id of a datagram that the sender could not place, because it has restarted |
+//!
+//! Clients' packets take another kind of session, which [`ticket`] derives from these.
 
+mod admission;
 mod handshake;
+mod port;
 mod socket;
+pub mod ticket;
 mod window;
 
 use std::collections::{HashMap, VecDeque};
@@ -21,8 +27,11 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use snow::{HandshakeState, StatelessTransportState};
 
+use self::admission::{Admission, Cookie, Verdict};
 use self::handshake::{Handshaker, Introduced, SessionId};
+pub use self::port::Port;
 pub use self::socket::Socket;
+use self::ticket::Master;
 use self::window::ReplayWindow;
 use crate::{Credentials, CredentialsError, Identity, Protocol, Role, Topic};
 
@@ -37,6 +46,7 @@ const OPEN: u8 = 1;
 const REPLY: u8 = 2;
 const DATA: u8 = 3;
 const UNKNOWN: u8 = 4;
+const CHALLENGE: u8 = 5;
 
 /// The least time between two handshakes with one peer. It doubles with each that is unanswered: a gateway that
 /// starts has thousands to make, and repeats of those that only wait their turn would keep it from finishing any.
@@ -47,13 +57,15 @@ const MAX_OPENINGS: usize = 16;
 /// Replies that no data has confirmed yet, for all peers. Anyone can replay an opening.
 const MAX_UNCONFIRMED: usize = 4096;
 /// Both ends may open at once, and datagrams of an older session may be on their way.
-const SESSIONS_PER_PEER: usize = 4;
+pub const SESSIONS_PER_PEER: usize = 4;
 /// Datagrams that wait for a session with one peer. The oldest give way.
 const MAX_WAITING: usize = 256;
 /// Datagrams under one key, well within what AES-GCM allows.
 const REKEY_AFTER: u64 = 1 << 28;
-/// A peer that is silent, and not written to, for this long is forgotten.
-const IDLE: Duration = Duration::from_secs(600);
+/// A session is replaced at half this age, and refused beyond it. So a stolen key, or a revoked holder's, is of no use for long.
+pub const KEY_LIFETIME: Duration = Duration::from_secs(30 * 60);
+/// How often those are looked for, along with peers that are no longer written to.
+const SWEEP_EVERY: Duration = Duration::from_secs(60);
 
 /// Who sent a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,19 +83,55 @@ struct Session {
     window: ReplayWindow,
     /// Whether the other end has shown that it holds the keys.
     confirmed: bool,
+    /// Whether data has come, which shows that the other end has confirmed it too.
+    heard: bool,
+    made: Instant,
+    /// Between a node and a gateway, until it is handed out.
+    master: Option<Master>,
+}
+
+struct Opening {
+    to: SocketAddr,
+    state: HandshakeState,
+    /// Until it has been sent again with a cookie.
+    message: Option<Vec<u8>>,
 }
 
 impl Session {
-    fn new(address: SocketAddr, other: Introduced, state: HandshakeState) -> Option<Self> {
+    fn new(
+        now: Instant,
+        (own_id, own_role): (SessionId, Role),
+        address: SocketAddr,
+        other: Introduced,
+        mut state: HandshakeState,
+    ) -> Option<Self> {
+        let peer = Sender { address, identity: other.identity };
+        let master_id = match (own_role, peer.identity.role()) {
+            (Role::Gateway, Role::Node) => Some(own_id),
+            (Role::Node, Role::Gateway) => Some(other.session),
+            _ => None,
+        };
+        let master = master_id.map(|id| {
+            let keys = <[_; 2]>::from(state.dangerously_get_raw_split());
+            let secret = blake3::derive_key("understudy tunnel tickets", keys.as_flattened());
+            Master { id, peer, made: now, version: other.protocol.version, secret }
+        });
         Some(Self {
-            peer: Sender { address, identity: other.identity },
+            peer,
             remote_id: other.session,
             protocol: other.protocol,
             keys: state.into_stateless_transport_mode().ok()?,
             sent: 0,
             window: ReplayWindow::default(),
             confirmed: false,
+            heard: false,
+            made: now,
+            master,
         })
+    }
+
+    fn is_worn(&self, now: Instant) -> bool {
+        self.sent > REKEY_AFTER || now > self.made + KEY_LIFETIME / 2
     }
 
     fn seal(&mut self, batch: &[u8]) -> Vec<u8> {
@@ -117,7 +165,9 @@ pub struct Tunnel {
     handshaker: Handshaker,
     peers: HashMap<SocketAddr, Peer>,
     sessions: FxHashMap<SessionId, Session>,
-    openings: FxHashMap<SessionId, (SocketAddr, HandshakeState)>,
+    openings: FxHashMap<SessionId, Opening>,
+    admission: Admission,
+    masters: VecDeque<Master>,
     unconfirmed: VecDeque<SessionId>,
     /// Peers that may have batches to seal.
     ready: Vec<SocketAddr>,
@@ -134,6 +184,8 @@ impl Tunnel {
             peers: HashMap::new(),
             sessions: FxHashMap::default(),
             openings: FxHashMap::default(),
+            admission: Admission::new(),
+            masters: VecDeque::new(),
             unconfirmed: VecDeque::new(),
             ready: Vec::new(),
             datagrams: VecDeque::new(),
@@ -147,11 +199,29 @@ impl Tunnel {
         self.rejected
     }
 
-    /// Makes a session ahead of need, so that the first message doesn't wait a round trip.
+    /// Makes a session ahead of need, so that the first message doesn't wait a round trip. Called again and again,
+    /// it keeps one that both ends know.
     pub fn prepare(&mut self, now: Instant, to: SocketAddr) {
-        if self.peers.get(&to).is_none_or(|peer| peer.sessions.is_empty()) {
-            self.open(now, to);
+        self.sweep(now);
+        let is_good =
+            |session: &Session| !session.is_worn(now) && (session.heard || now < session.made + LAST_RETRY);
+        if !self.sessions_with(to).any(is_good) {
+            self.renew(now, to);
         }
+    }
+
+    /// Whether both ends are known to have a session.
+    pub fn is_open(&self, to: SocketAddr) -> bool {
+        self.sessions_with(to).any(|session| session.heard)
+    }
+
+    fn sessions_with(&self, to: SocketAddr) -> impl Iterator<Item = &Session> {
+        self.peers.get(&to).into_iter().flat_map(|peer| &peer.sessions).map(|id| &self.sessions[id])
+    }
+
+    /// The secret of the next new session between a node and a gateway. The gateway gets it first.
+    pub fn poll_master(&mut self) -> Option<Master> {
+        self.masters.pop_front()
     }
 
     /// Queues a message. One longer than [`MAX_MESSAGE`] is dropped, as a link would drop it.
@@ -161,6 +231,7 @@ impl Tunnel {
         if message.len() > MAX_MESSAGE {
             return;
         }
+        self.sweep(now);
         let peer = self.peers.entry(to).or_insert_with(|| Peer::new(now));
         peer.last_used = now;
         if peer.batches.is_empty() {
@@ -170,8 +241,8 @@ impl Tunnel {
         if peer.sessions.is_empty() && peer.batches.len() > MAX_WAITING {
             peer.batches.pop_front();
         }
-        if peer.sessions.back().is_none_or(|id| self.sessions[id].sent > REKEY_AFTER) {
-            self.open(now, to);
+        if peer.sessions.back().is_none_or(|id| self.sessions[id].is_worn(now)) {
+            self.renew(now, to);
         }
     }
 
@@ -204,10 +275,12 @@ impl Tunnel {
         datagram: &[u8],
         deliver: impl FnMut(&Sender, &[u8]),
     ) {
+        self.sweep(now);
         let accepted = match datagram.split_first() {
             _ if datagram.len() > MAX_DATAGRAM => None,
             Some((&DATA, rest)) => self.handle_data(now, from, rest, deliver),
-            Some((&OPEN, rest)) => self.handle_open(from, rest),
+            Some((&OPEN, rest)) => self.handle_open(now, from, rest),
+            Some((&CHALLENGE, rest)) => self.handle_challenge(rest),
             Some((&REPLY, rest)) => self.handle_reply(now, rest),
             Some((&UNKNOWN, rest)) => self.handle_unknown(now, from, rest),
             _ => None,
@@ -232,7 +305,11 @@ impl Tunnel {
         let length = session.keys.read_message(counter, sealed, &mut batch).ok()?;
         session.window.admit(counter).then_some(())?;
         let (sender, translation) = (session.peer, session.protocol.translation);
+        session.heard = true;
+        self.masters.extend(session.master.take());
         if !session.confirmed {
+            // Now the opener learns that this end has it too.
+            self.datagrams.push_back((sender.address, session.seal(&[])));
             self.confirm(now, id);
         }
         self.peers.get_mut(&sender.address)?.last_used = now;
@@ -249,28 +326,47 @@ impl Tunnel {
         Some(())
     }
 
-    fn open(&mut self, now: Instant, to: SocketAddr) {
+    /// Begins a handshake, unless one has only just begun.
+    pub fn renew(&mut self, now: Instant, to: SocketAddr) {
         let peer = self.peers.entry(to).or_insert_with(|| Peer::new(now));
         let pause = (FIRST_RETRY * (1 << peer.openings.len().saturating_sub(1))).min(LAST_RETRY);
         if peer.last_opened.is_some_and(|last| now < last + pause) {
             return;
         }
-        peer.last_opened = Some(now);
+        (peer.last_opened, peer.last_used) = (Some(now), now);
         let (id, mut state) = (rand::random(), self.handshaker.initiator());
         let Some(message) = self.handshaker.write(&mut state, id) else { return };
-        self.datagrams.push_back((to, [&[OPEN][..], &message].concat()));
-        self.openings.insert(id, (to, state));
+        self.datagrams.push_back((to, opening(id, &Cookie::default(), &message)));
+        self.openings.insert(id, Opening { to, state, message: Some(message) });
         if let Some(oldest) = push_bounded(&mut peer.openings, id, MAX_OPENINGS) {
             self.openings.remove(&oldest);
         }
     }
 
-    fn handle_open(&mut self, from: SocketAddr, message: &[u8]) -> Option<()> {
+    fn handle_challenge(&mut self, bytes: &[u8]) -> Option<()> {
+        let (id, cookie) = split_number(bytes)?;
+        let (cookie, Opening { to, message, .. }) = (cookie.try_into().ok()?, self.openings.get_mut(&id)?);
+        self.datagrams.push_back((*to, opening(id, cookie, &message.take()?)));
+        Some(())
+    }
+
+    fn handle_open(&mut self, now: Instant, from: SocketAddr, bytes: &[u8]) -> Option<()> {
+        let (opener_id, bytes) = split_number(bytes)?;
+        let (cookie, message) = bytes.split_first_chunk()?;
+        match self.admission.judge(now, from, opener_id, cookie) {
+            Verdict::Admit => {}
+            Verdict::Drop => return None,
+            Verdict::Challenge(cookie) => {
+                self.datagrams
+                    .push_back((from, [&[CHALLENGE][..], &opener_id.to_le_bytes(), &cookie].concat()));
+                return None;
+            }
+        }
         let (id, mut state) = (rand::random(), self.handshaker.responder());
         let opener = self.handshaker.read(&mut state, message)?;
         let reply = self.handshaker.write(&mut state, id)?;
         self.datagrams.push_back((from, [&[REPLY][..], &opener.session.to_le_bytes(), &reply].concat()));
-        self.sessions.insert(id, Session::new(from, opener, state)?);
+        self.sessions.insert(id, Session::new(now, (id, self.handshaker.role()), from, opener, state)?);
         if let Some(oldest) = push_bounded(&mut self.unconfirmed, id, MAX_UNCONFIRMED)
             && self.sessions.get(&oldest).is_some_and(|session| !session.confirmed)
         {
@@ -281,9 +377,10 @@ impl Tunnel {
 
     fn handle_reply(&mut self, now: Instant, bytes: &[u8]) -> Option<()> {
         let (id, message) = split_number(bytes)?;
-        let (address, mut state) = self.openings.remove(&id)?;
+        let Opening { to: address, mut state, .. } = self.openings.remove(&id)?;
         let responder = self.handshaker.read(&mut state, message)?;
-        let mut session = Session::new(address, responder, state)?;
+        let mut session = Session::new(now, (id, self.handshaker.role()), address, responder, state)?;
+        self.masters.extend(session.master.take_if(|_| self.handshaker.role() == Role::Gateway));
         // The responder trusts the session only once data arrives under it.
         self.datagrams.push_back((address, session.seal(&[])));
         self.sessions.insert(id, session);
@@ -295,7 +392,7 @@ impl Tunnel {
     fn handle_unknown(&mut self, now: Instant, from: SocketAddr, bytes: &[u8]) -> Option<()> {
         let (remote_id, _) = split_number(bytes)?;
         let current = self.sessions.get(self.peers.get(&from)?.sessions.back()?)?;
-        (current.remote_id == remote_id).then(|| self.open(now, from))
+        (current.remote_id == remote_id).then(|| self.renew(now, from))
     }
 
     /// Makes a session the one that its peer is sent to under.
@@ -310,20 +407,28 @@ impl Tunnel {
         if let Some(oldest) = push_bounded(&mut peer.sessions, id, SESSIONS_PER_PEER) {
             self.sessions.remove(&oldest);
         }
-        if self.last_swept.is_none_or(|last| now > last + IDLE) {
-            self.forget_idle_peers(now);
-        }
     }
 
-    fn forget_idle_peers(&mut self, now: Instant) {
-        self.last_swept = Some(now);
-        for (_, peer) in self.peers.extract_if(|_, peer| now > peer.last_used + IDLE) {
-            for id in peer.sessions.iter().chain(&peer.openings) {
-                self.sessions.remove(id);
-                self.openings.remove(id);
-            }
+    fn sweep(&mut self, now: Instant) {
+        if self.last_swept.is_some_and(|last| now < last + SWEEP_EVERY) {
+            return;
         }
+        self.last_swept = Some(now);
+        self.sessions.retain(|_, session| now < session.made + KEY_LIFETIME);
+        self.masters.retain(|master| now < master.made + KEY_LIFETIME);
+        self.peers.retain(|_, peer| {
+            peer.sessions.retain(|id| self.sessions.contains_key(id));
+            let is_wanted = !peer.sessions.is_empty() || now < peer.last_used + KEY_LIFETIME;
+            if !is_wanted {
+                peer.openings.iter().for_each(|id| drop(self.openings.remove(id)));
+            }
+            is_wanted
+        });
     }
+}
+
+fn opening(id: SessionId, cookie: &Cookie, message: &[u8]) -> Vec<u8> {
+    [&[OPEN][..], &id.to_le_bytes(), cookie, message].concat()
 }
 
 /// Adds a message of at most [`MAX_MESSAGE`] bytes to the last batch, or to a new one.

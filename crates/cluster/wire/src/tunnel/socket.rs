@@ -12,6 +12,7 @@ use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, 
 use nix::sys::time::TimeSpec;
 use rustix::net::sockopt;
 
+use super::ticket::Master;
 use super::{MAX_DATAGRAM, Sender, Tunnel};
 use crate::{Credentials, Role};
 
@@ -25,12 +26,17 @@ pub struct Socket {
 
 impl Socket {
     pub fn bind(address: SocketAddr, credentials: Credentials, roles: &'static [Role]) -> io::Result<Self> {
-        let socket = UdpSocket::bind(address)?;
-        // Forcing takes privilege. Without it, the machine's own limit has to do.
-        sockopt::set_socket_recv_buffer_size_force(&socket, SOCKET_BUFFER)
-            .or_else(|_| sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER))?;
-        sockopt::set_socket_send_buffer_size_force(&socket, SOCKET_BUFFER)
-            .or_else(|_| sockopt::set_socket_send_buffer_size(&socket, SOCKET_BUFFER))?;
+        Self::new(std::net::UdpSocket::bind(address)?, credentials, roles)
+    }
+
+    pub fn new(
+        socket: std::net::UdpSocket,
+        credentials: Credentials,
+        roles: &'static [Role],
+    ) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        enlarge_buffers(&socket)?;
+        let socket = UdpSocket::from_std(socket);
         Ok(Self { socket, tunnel: Tunnel::new(credentials, roles).map_err(io::Error::other)? })
     }
 
@@ -50,6 +56,21 @@ impl Socket {
     /// See [`Tunnel::prepare`].
     pub fn prepare(&mut self, now: Instant, to: SocketAddr) {
         self.tunnel.prepare(now, to);
+    }
+
+    /// See [`Tunnel::renew`].
+    pub fn renew(&mut self, now: Instant, to: SocketAddr) {
+        self.tunnel.renew(now, to);
+    }
+
+    /// See [`Tunnel::is_open`].
+    pub fn is_open(&self, to: SocketAddr) -> bool {
+        self.tunnel.is_open(to)
+    }
+
+    /// See [`Tunnel::poll_master`].
+    pub fn poll_master(&mut self) -> Option<Master> {
+        self.tunnel.poll_master()
     }
 
     /// Queues a message for the next [`flush`](Self::flush).
@@ -105,7 +126,15 @@ impl Socket {
     }
 }
 
-fn internet_address(address: &SockaddrStorage) -> Option<SocketAddr> {
+/// Forcing takes privilege. Without it, the machine's own limit has to do.
+pub(super) fn enlarge_buffers(socket: &impl AsFd) -> io::Result<()> {
+    sockopt::set_socket_recv_buffer_size_force(socket, SOCKET_BUFFER)
+        .or_else(|_| sockopt::set_socket_recv_buffer_size(socket, SOCKET_BUFFER))?;
+    Ok(sockopt::set_socket_send_buffer_size_force(socket, SOCKET_BUFFER)
+        .or_else(|_| sockopt::set_socket_send_buffer_size(socket, SOCKET_BUFFER))?)
+}
+
+pub(super) fn internet_address(address: &SockaddrStorage) -> Option<SocketAddr> {
     let v6 = || address.as_sockaddr_in6().map(|&v6| v6.into());
     address.as_sockaddr_in().map(|&v4| v4.into()).or_else(v6)
 }

@@ -85,6 +85,9 @@ impl Lab {
                 // A packet must leave when it is admitted, and not wait for ARP, or captures would mislead.
                 let (clients, hardware) = (Machine::Clients.address(), Machine::Clients.hardware_address());
                 network.run(Tool::Ip, &format!("neighbour replace {clients} lladdr {hardware} dev eth0"))?;
+                daemon.args(["--threads", &self.layout().gateway_threads.to_string()]);
+                // The campaign finds each captured packet in an epoch by its hash.
+                daemon.args(self.layout().instrumented.then_some("--no-offloads"));
             }
             Machine::Node(_) if self.layout().volatile_disks => {
                 daemon.arg("--disk-faults").arg(self.disk_fault_file(machine));

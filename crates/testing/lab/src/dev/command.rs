@@ -35,6 +35,9 @@ enum Command {
         racks: u16,
         #[arg(long, default_value_t = Layout::default().gateways)]
         gateways: u16,
+        /// How many threads of each gateway forward
+        #[arg(long, default_value_t = Layout::default().gateway_threads, value_name = "COUNT")]
+        gateway_threads: u8,
         /// Cap the link of each node and gateway
         #[arg(long, value_name = "N")]
         link_mbit: Option<u32>,
@@ -69,11 +72,12 @@ enum Command {
 
 pub fn command(home: &Home, arguments: Arguments) -> Result<()> {
     match arguments.command {
-        Command::Up { nodes, racks, gateways, link_mbit, node_memory, plain_disks } => {
+        Command::Up { nodes, racks, gateways, gateway_threads, link_mbit, node_memory, plain_disks } => {
             let layout = Layout {
                 nodes,
                 racks,
                 gateways,
+                gateway_threads,
                 link_mbit,
                 node_memory,
                 volatile_disks: !plain_disks,

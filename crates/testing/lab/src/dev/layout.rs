@@ -22,6 +22,8 @@ pub struct Layout {
     pub nodes: u16,
     pub racks: u16,
     pub gateways: u16,
+    /// How many threads of each gateway forward.
+    pub gateway_threads: u8,
     /// Caps the link of each node and gateway, in each direction.
     pub link_mbit: Option<u32>,
     /// The memory that each node offers, in bytes. By default each offers the whole machine's.
@@ -46,6 +48,7 @@ impl Default for Layout {
             nodes: 6,
             racks: 3,
             gateways: 2,
+            gateway_threads: 1,
             link_mbit: None,
             node_memory: None,
             volatile_disks: true,

@@ -3,11 +3,12 @@
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
+use control::fleet::Service;
 use control::health::State;
 use lab::dev::{Layout, Machine};
 use wire::tls::Route;
 use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody, Stamp};
-use wire::{Credentials, Role, ServiceId, Term};
+use wire::{Credentials, Role, Term};
 
 use super::doors::{Door, Kind, credentials_of, gateway_counters};
 use super::visitor::{Tunneller, frame, issue, visit};
@@ -43,13 +44,13 @@ fn message(body: &[u8]) -> Vec<u8> {
 fn tell_gateway(
     gateway: Machine,
     credentials: &Credentials,
-    service: ServiceId,
+    service: &Service,
     term: Term,
     body: OutboundBody,
 ) {
     let mut bytes = Vec::new();
-    Outbound { service, term, relayed: false, grant: None, body }.encode(&mut bytes);
-    Tunneller::open((gateway.address(), 7410).into(), credentials).send(&bytes);
+    Outbound { service: service.id, term, relayed: false, grant: None, body }.encode(&mut bytes);
+    Tunneller::with_ticket((gateway.address(), 7410).into(), credentials, service).send(&bytes);
 }
 
 /// An IPv4 packet with an empty UDP datagram.
@@ -71,6 +72,7 @@ fn a_node_without_a_replica_can_neither_forge_a_term_nor_join_nor_copy() {
     let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
     let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
     let (before, service) = (cluster.status("kv"), *cluster.fleet().services.keys().next().unwrap());
+    let record = &cluster.fleet().services[&service];
     let outsider =
         (1..=4).map(Machine::Node).find(|node| !before.members.map(machine).contains(node)).unwrap();
     let credentials = credentials_of(&cluster, outsider);
@@ -84,7 +86,7 @@ fn a_node_without_a_replica_can_neither_forge_a_term_nor_join_nor_copy() {
 
     cluster.among_clients(|| {
         for gateway in GATEWAYS {
-            tell_gateway(gateway, &credentials, service, forged, OutboundBody::Probe);
+            tell_gateway(gateway, &credentials, record, forged, OutboundBody::Probe);
             await_value(|| gateway_counters(gateway), |counters| counters.wrong_node == 1);
         }
         for door in Door::all(&cluster).iter().filter(|door| door.kind == Kind::Node(Route::Replica(service)))
@@ -107,7 +109,7 @@ fn bad_frames_and_terms_from_a_member_or_a_gateway_change_nothing() {
     let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
     let (before, service) = (cluster.status("kv"), *cluster.fleet().services.keys().next().unwrap());
     let backup = credentials_of(&cluster, machine(before.backups[0]));
-    let doors = Door::all(&cluster);
+    let (doors, record) = (Door::all(&cluster), &cluster.fleet().services[&service]);
     let primarys = |kind| {
         doors.iter().find(|it| it.machine == machine(before.primary.unwrap()) && it.kind == kind).unwrap()
     };
@@ -128,8 +130,13 @@ fn bad_frames_and_terms_from_a_member_or_a_gateway_change_nothing() {
         let term = Term(before.term.0 + 100);
         Inbound { service, term, stamp, admitted: Default::default(), body: InboundBody::Ask }
             .encode(&mut bytes);
-        for door in doors.iter().filter(|door| matches!(door.kind, Kind::ReplicaTunnel | Kind::Heartbeats)) {
-            Tunneller::open(door.address, &issue(&cluster, Role::Gateway)).send(&bytes);
+        let gateway = issue(&cluster, Role::Gateway);
+        for door in &doors {
+            match door.kind {
+                Kind::Heartbeats => Tunneller::open(door.address, &gateway).send(&bytes),
+                Kind::ReplicaTunnel => Tunneller::with_ticket(door.address, &gateway, record).send(&bytes),
+                _ => {}
+            }
         }
     });
     load.wait_for_answers(200).unwrap();
@@ -141,12 +148,12 @@ fn bad_frames_and_terms_from_a_member_or_a_gateway_change_nothing() {
 fn a_gateway_lets_out_only_a_services_own_address_in_its_current_term() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
-    let (status, service) = (cluster.status("kv"), *cluster.fleet().services.keys().next().unwrap());
+    let (status, service) = (cluster.status("kv"), cluster.fleet().services.pop_first().unwrap().1);
     let primary = credentials_of(&cluster, machine(status.primary.unwrap()));
     cluster.among_clients(|| {
         let client = UdpSocket::bind((Machine::Clients.address(), 0)).unwrap();
         let (to, own, gateway) = (client.local_addr().unwrap(), status.address, GATEWAYS[0]);
-        let send = |term, from| tell_gateway(gateway, &primary, service, term, datagram(from, to));
+        let send = |term, from| tell_gateway(gateway, &primary, &service, term, datagram(from, to));
         client.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
 
         send(status.term, own);
@@ -155,6 +162,14 @@ fn a_gateway_lets_out_only_a_services_own_address_in_its_current_term() {
         send(status.term, Ipv4Addr::new(10, 200, 0, 2));
         send(Term(status.term.0 - 1), own);
         await_value(|| gateway_counters(gateway), |now| now.wrong_source == 1 && now.fenced > counted.fenced);
+
+        // A replica of another service on the same node.
+        let (body, mut bytes) = (datagram(own, to), Vec::new());
+        Outbound { service: service.id, term: status.term, relayed: false, grant: None, body }
+            .encode(&mut bytes);
+        let neighbour = Service { id: wire::ServiceId(service.id.0 ^ 1), ..service.clone() };
+        Tunneller::with_ticket((gateway.address(), 7410).into(), &primary, &neighbour).send(&bytes);
+        await_value(|| gateway_counters(gateway), |now| now.wrong_node > counted.wrong_node);
         client.set_nonblocking(true).unwrap();
         assert!(client.recv(&mut []).is_err());
     });

@@ -99,8 +99,16 @@ impl Siege<'_> {
     fn on_tunnel(&mut self, door: &Door) -> (u64, Vec<Tunneller>) {
         let knocks: Vec<_> =
             self.unwelcome(door).iter().map(|it| Tunneller::knock(door.address, it)).collect();
-        let mut rightful = Tunneller::open(door.address, &self.rightful(door));
-        let [opening, sealed] = rightful.sent.clone().try_into().unwrap();
+        let (credentials, services) = (self.rightful(door), self.cluster.fleet().services);
+        let mut rightful = if matches!(door.kind, Kind::ReplicaTunnel | Kind::GatewayTunnel) {
+            let mut rightful =
+                Tunneller::with_ticket(door.address, &credentials, services.values().next().unwrap());
+            rightful.send(&[0xff]);
+            rightful
+        } else {
+            Tunneller::open(door.address, &credentials)
+        };
+        let (opening, sealed) = (rightful.sent[0].clone(), rightful.sent.last().unwrap().clone());
         for round in 0..ROUNDS {
             let garbage = [vec![round as u8 % 6], self.garbage(1400)].concat();
             let oversized = [sealed.clone(), vec![0; 8000]].concat();

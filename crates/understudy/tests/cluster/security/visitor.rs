@@ -9,7 +9,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, ClientConnection, RootCertStore};
 use wire::tls::Route;
-use wire::tunnel::Tunnel;
+use wire::tunnel::{Tunnel, ticket};
 use wire::{Authority, Credentials, Identity, Role};
 
 use super::doors::{Door, Kind};
@@ -121,6 +121,7 @@ pub struct Tunneller {
     pub socket: UdpSocket,
     pub sent: Vec<Vec<u8>>,
     tunnel: Tunnel,
+    session: Option<ticket::Session>,
     to: SocketAddr,
 }
 
@@ -132,21 +133,38 @@ impl Tunneller {
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         let mut tunnel = Tunnel::new(credentials.clone(), &Role::ALL).unwrap();
         tunnel.prepare(Instant::now(), to);
-        let mut tunneller = Self { socket, sent: Vec::new(), tunnel, to };
+        let mut tunneller = Self { socket, sent: Vec::new(), tunnel, session: None, to };
         tunneller.flush();
         tunneller
     }
 
     pub fn open(to: SocketAddr, credentials: &Credentials) -> Self {
         let (mut tunneller, mut reply) = (Self::knock(to, credentials), [0; 2000]);
-        let length = tunneller.socket.recv(&mut reply).unwrap();
-        tunneller.tunnel.handle(Instant::now(), to, &reply[..length], |_, _| {});
-        tunneller.flush();
+        while !tunneller.tunnel.is_open(to) {
+            let length = tunneller.socket.recv(&mut reply).unwrap();
+            tunneller.tunnel.handle(Instant::now(), to, &reply[..length], |_, _| {});
+            tunneller.flush();
+        }
+        tunneller
+    }
+
+    /// Speaks to a gateway as a replica of a service, or to a node's first replica as a gateway.
+    pub fn with_ticket(to: SocketAddr, credentials: &Credentials, service: &control::fleet::Service) -> Self {
+        let role = credentials.identity().role();
+        let daemon = if role == Role::Gateway { SocketAddr::new(to.ip(), 7400) } else { to };
+        let mut tunneller = Self::open(daemon, credentials);
+        let holder = ticket::Holder { service: service.id, lane: ticket::lane(service.address), number: 1 };
+        let ticket = tunneller.tunnel.poll_master().unwrap().ticket(holder);
+        tunneller.session = Some(ticket::Session::new(&ticket, role));
+        tunneller.socket.connect(to).unwrap();
         tunneller
     }
 
     pub fn send(&mut self, message: &[u8]) {
-        self.tunnel.send(Instant::now(), self.to, message);
+        match &mut self.session {
+            Some(session) => session.queue(message),
+            None => self.tunnel.send(Instant::now(), self.to, message),
+        }
         self.flush();
     }
 
@@ -156,7 +174,8 @@ impl Tunneller {
     }
 
     fn flush(&mut self) {
-        while let Some((_, datagram)) = self.tunnel.poll_transmit() {
+        let under_ticket = self.session.as_mut().map(ticket::Session::seal);
+        for datagram in std::iter::from_fn(|| Some(self.tunnel.poll_transmit()?.1)).chain(under_ticket) {
             self.socket.send(&datagram).unwrap();
             self.sent.push(datagram);
         }

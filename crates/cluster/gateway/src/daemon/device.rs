@@ -1,0 +1,95 @@
+//! The TUN device that clients' packets are routed to.
+
+use std::io::{self, IoSlice};
+use std::os::fd::{AsRawFd, RawFd};
+use std::process::Command;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use tun_rs::{DeviceBuilder, SyncDevice};
+use wire::traffic::MTU;
+
+use super::offload::{self, Train};
+use super::{Config, steering};
+
+/// Room for the packets that arrive while the gateway is off its core.
+const QUEUE_LENGTH: u32 = 16_384;
+
+/// One of the device's queues.
+pub(super) struct Queue {
+    device: SyncDevice,
+    pub offloads: bool,
+    buffer: Vec<u8>,
+}
+
+/// The device and its route outlive the process. While the gateway restarts, clients' packets are then
+/// dropped, and neither refused nor sent along the default route.
+pub(super) fn open(
+    &Config { device: ref name, services, threads, offloads, .. }: &Config,
+) -> anyhow::Result<Vec<Queue>> {
+    let builder = DeviceBuilder::new().name(name).mtu(MTU).tx_queue_len(QUEUE_LENGTH);
+    let device = builder.multi_queue(true).offload(offloads).build_sync().with_context(|| {
+        format!("can't make the device {name}: a gateway needs CAP_NET_ADMIN and /dev/net/tun")
+    })?;
+    device.persist()?;
+    let others = (1..threads.get()).map(|_| device.try_clone()).collect::<io::Result<Vec<_>>>()?;
+    if !others.is_empty()
+        && let Err(error) = steering::steer_device(&device)
+    {
+        tracing::warn!("threads will hand packets to each other, which is slower: allow CAP_BPF ({error})");
+    }
+    let routed = Command::new("ip")
+        .args(["route", "replace", &services.trunc().to_string(), "dev", name])
+        .output()
+        .context("can't run `ip`: install iproute2")?;
+    ensure!(
+        routed.status.success(),
+        "can't route {services} to {name}: {}",
+        String::from_utf8_lossy(&routed.stderr).trim()
+    );
+    let queue = |device: SyncDevice| {
+        device.set_nonblocking(true)?;
+        Ok(Queue { device, offloads, buffer: vec![0; offload::NOTE + (1 << 16)] })
+    };
+    [device].into_iter().chain(others).map(queue).collect()
+}
+
+impl Queue {
+    /// Reads once. Returns how many packets that gave, which is none for what no client may send.
+    pub fn read(&mut self, mut deliver: impl FnMut(Bytes)) -> io::Result<usize> {
+        let length = self.device.recv(&mut self.buffer)?;
+        let (read, mut count) = (&self.buffer[..length.min(self.buffer.len())], 0);
+        let mut deliver = |packet: Bytes| {
+            // The host's own IPv6 chatter is no client's mistake.
+            if packet.first().is_some_and(|first| first >> 4 != 6) {
+                count += 1;
+                deliver(packet);
+            }
+        };
+        if self.offloads {
+            offload::split(read, deliver);
+        } else {
+            deliver(Bytes::copy_from_slice(read));
+        }
+        Ok(count)
+    }
+
+    /// What the host refuses is lost, as on any link.
+    pub fn write(&self, train: &Train) {
+        let _ = match train.packets() {
+            [packet] if !self.offloads => self.device.send(packet),
+            [packet] => self.device.send_vectored(&[IoSlice::new(&[0; offload::NOTE]), IoSlice::new(packet)]),
+            packets => {
+                let head = train.head();
+                let payloads = packets.iter().map(|packet| IoSlice::new(&packet[offload::HEADERS..]));
+                self.device.send_vectored(&Vec::from_iter([IoSlice::new(&head)].into_iter().chain(payloads)))
+            }
+        };
+    }
+}
+
+impl AsRawFd for Queue {
+    fn as_raw_fd(&self) -> RawFd {
+        self.device.as_raw_fd()
+    }
+}

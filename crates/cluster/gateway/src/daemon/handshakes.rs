@@ -1,0 +1,140 @@
+//! The gateway's sessions with the nodes' daemons: one for each node, on a thread that forwards nothing.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, PoisonError, RwLock};
+use std::time::{Duration, Instant};
+
+use mio::{Events, Token};
+use rustc_hash::FxHashMap;
+use wire::Identity;
+use wire::tunnel::ticket::{Master, MasterId};
+use wire::tunnel::{self, KEY_LIFETIME, SESSIONS_PER_PEER};
+
+use super::{Common, Inbox, Request};
+use crate::Update;
+
+const TUNNEL: Token = Token(1);
+/// Datagrams read before the questions for the nodes get their turn.
+const BURST: usize = 64;
+/// How often nodes that it has no session with are tried: while it starts, and later.
+const FIRST_ROUNDS: Duration = Duration::from_millis(50);
+const LATER_ROUNDS: Duration = Duration::from_secs(1);
+/// When no more nodes have answered for this long, the rest are taken to be down.
+const STRAGGLERS: Duration = Duration::from_millis(500);
+
+/// A master is forgotten for good when it is dropped here, and only then may a session under it be.
+#[derive(Default)]
+pub(super) struct Masters(RwLock<Known>);
+
+#[derive(Default)]
+struct Known {
+    by_id: FxHashMap<MasterId, Arc<Master>>,
+    /// Oldest first.
+    by_node: FxHashMap<Identity, VecDeque<MasterId>>,
+}
+
+impl Masters {
+    pub fn get(&self, id: MasterId) -> Option<Arc<Master>> {
+        self.0.read().unwrap_or_else(PoisonError::into_inner).by_id.get(&id).cloned()
+    }
+
+    pub fn latest(&self, node: Identity) -> Option<Arc<Master>> {
+        let known = self.0.read().unwrap_or_else(PoisonError::into_inner);
+        known.by_id.get(known.by_node.get(&node)?.back()?).cloned()
+    }
+
+    fn insert(&self, master: Master) {
+        let Known { by_id, by_node } = &mut *self.0.write().unwrap_or_else(PoisonError::into_inner);
+        let ids = by_node.entry(master.peer.identity).or_default();
+        if ids.len() == SESSIONS_PER_PEER {
+            ids.pop_front().map(|oldest| by_id.remove(&oldest));
+        }
+        ids.push_back(master.id);
+        by_id.insert(master.id, Arc::new(master));
+    }
+
+    fn expire(&self, now: Instant) {
+        let Known { by_id, by_node } = &mut *self.0.write().unwrap_or_else(PoisonError::into_inner);
+        by_id.retain(|_, master| now < master.made + KEY_LIFETIME);
+        by_node.retain(|_, ids| ids.back().is_some_and(|latest| by_id.contains_key(latest)));
+    }
+}
+
+pub(super) struct Handshakes {
+    tunnel: tunnel::Socket,
+    inbox: Inbox<(SocketAddr, Vec<u8>)>,
+    common: Arc<Common>,
+    /// The daemons in the table, once there is one.
+    nodes: Option<BTreeSet<SocketAddr>>,
+    last_progress: Instant,
+    next_round: Instant,
+    garbled: u64,
+}
+
+impl Handshakes {
+    pub fn new(
+        mut tunnel: tunnel::Socket,
+        inbox: Inbox<(SocketAddr, Vec<u8>)>,
+        common: Arc<Common>,
+    ) -> io::Result<Self> {
+        tunnel.register(inbox.poll.registry(), TUNNEL)?;
+        let now = Instant::now();
+        Ok(Self { tunnel, inbox, common, nodes: None, last_progress: now, next_round: now, garbled: 0 })
+    }
+
+    pub fn run(mut self) -> anyhow::Result<Infallible> {
+        let mut events = Events::with_capacity(4);
+        loop {
+            let now = Instant::now();
+            self.follow_table(now);
+            // Daemons have nothing to say to a gateway.
+            let has_more = (0..BURST).all(|_| self.tunnel.receive(now, |_, _| self.garbled += 1));
+            // Before the node hears that the session is made, and its replicas begin to use it.
+            while let Some(master) = self.tunnel.poll_master() {
+                self.common.masters.insert(master);
+                self.last_progress = Instant::now();
+            }
+            self.common.rejected_handshakes.store(self.tunnel.rejected() + self.garbled, Ordering::Relaxed);
+            for (to, message) in self.inbox.packets.try_iter() {
+                self.tunnel.send(now, to, &message);
+            }
+            if now >= self.next_round {
+                self.greet_nodes(now);
+            }
+            self.tunnel.flush();
+            let timeout =
+                if has_more { Duration::ZERO } else { self.next_round.saturating_duration_since(now) };
+            match self.inbox.poll.poll(&mut events, Some(timeout)) {
+                Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
+                _ => {}
+            }
+        }
+    }
+
+    fn follow_table(&mut self, now: Instant) {
+        for request in self.inbox.requests.try_iter() {
+            let Request::Update(Update::Replace(services)) = request else { continue };
+            let nodes = BTreeSet::from_iter(services.iter().flat_map(|it| it.nodes.values().copied()));
+            if self.nodes.as_ref().is_none_or(|known| !nodes.is_subset(known)) {
+                (self.last_progress, self.next_round) = (now, now);
+            }
+            self.nodes = Some(nodes);
+        }
+    }
+
+    fn greet_nodes(&mut self, now: Instant) {
+        self.common.masters.expire(now);
+        if let Some(nodes) = &self.nodes {
+            nodes.iter().for_each(|node| self.tunnel.prepare(now, *node));
+            if nodes.iter().all(|node| self.tunnel.is_open(*node)) || now > self.last_progress + STRAGGLERS {
+                self.common.has_met_nodes.store(true, Ordering::Relaxed);
+            }
+        }
+        let has_started = self.common.has_met_nodes.load(Ordering::Relaxed);
+        self.next_round = now + if has_started { LATER_ROUNDS } else { FIRST_ROUNDS };
+    }
+}

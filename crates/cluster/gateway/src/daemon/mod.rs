@@ -1,0 +1,204 @@
+//! The gateway on real devices.
+//!
+//! Services are shared among the forwarding threads by their addresses' lanes. Each [`Shard`] has its own queue of
+//! the TUN device and its own UDP socket, and Linux steers packets to those. Handshakes have another thread.
+
+mod device;
+mod handshakes;
+mod offload;
+mod replicas;
+mod shard;
+mod steering;
+
+use std::convert::Infallible;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::num::NonZeroU8;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use anyhow::Context;
+use bytes::Bytes;
+use ipnet::Ipv4Net;
+use mio::{Poll, Token, Waker};
+use serde::{Deserialize, Serialize};
+use wire::tunnel::{self, Port, ticket};
+use wire::{Credentials, Role};
+
+use self::handshakes::{Handshakes, Masters};
+use self::shard::Shard;
+use crate::{Counters, Gateway, Update};
+
+const MAIL: Token = Token(0);
+/// Packets that wait to pass from one thread to another. More are lost.
+const MAX_PASSING: usize = 16_384;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Config {
+    /// The folder with this gateway's credentials, which also give it its name.
+    pub credentials: PathBuf,
+    /// The tunnel's UDP address.
+    pub listen: SocketAddr,
+    /// The name of the TUN device to make.
+    pub device: String,
+    /// The range of service addresses, which is routed to the device.
+    pub services: Ipv4Net,
+    /// Clients on other machines that this gateway can deliver to. It always serves its own machine.
+    pub clients: Vec<Ipv4Net>,
+    /// How many threads forward.
+    pub threads: NonZeroU8,
+    /// Whether a connection's segments may pass the device as one large one.
+    pub offloads: bool,
+}
+
+enum Request {
+    Update(Update),
+    Counters(mpsc::Sender<Counters>),
+}
+
+/// A thread's address. Sending fails only once the daemon has ended, which `run` reports, or when packets are lost.
+struct Mailbox<Packet> {
+    requests: mpsc::Sender<Request>,
+    packets: mpsc::SyncSender<Packet>,
+    waker: Waker,
+}
+
+struct Inbox<Packet> {
+    poll: Poll,
+    requests: mpsc::Receiver<Request>,
+    packets: mpsc::Receiver<Packet>,
+}
+
+impl<Packet> Mailbox<Packet> {
+    fn new() -> io::Result<(Self, Inbox<Packet>)> {
+        let (poll, requests, packets) = (Poll::new()?, mpsc::channel(), mpsc::sync_channel(MAX_PASSING));
+        let waker = Waker::new(poll.registry(), MAIL)?;
+        let inbox = Inbox { poll, requests: requests.1, packets: packets.1 };
+        Ok((Self { requests: requests.0, packets: packets.0, waker }, inbox))
+    }
+
+    fn request(&self, request: Request) {
+        let _ = self.requests.send(request);
+        let _ = self.waker.wake();
+    }
+
+    fn pass(&self, packet: Packet) {
+        let _ = self.packets.try_send(packet);
+        let _ = self.waker.wake();
+    }
+}
+
+/// What the threads share.
+struct Common {
+    services: Ipv4Net,
+    /// These take clients' packets.
+    shards: Vec<Mailbox<Bytes>>,
+    /// This takes messages for nodes' daemons.
+    handshakes: Mailbox<(SocketAddr, Vec<u8>)>,
+    masters: Masters,
+    has_met_nodes: AtomicBool,
+    rejected_handshakes: AtomicU64,
+}
+
+impl Common {
+    fn shard_of(&self, service: Ipv4Addr) -> usize {
+        usize::from(ticket::lane(service)) % self.shards.len()
+    }
+}
+
+#[derive(Clone)]
+pub struct Handle(Arc<Common>);
+
+impl Handle {
+    pub fn update(&self, update: Update) {
+        for (index, shard) in self.0.shards.iter().enumerate() {
+            let is_own = |service: &crate::Service| self.0.shard_of(service.address) == index;
+            shard.request(Request::Update(match &update {
+                Update::Replace(all) => {
+                    Update::Replace(all.iter().filter(|it| is_own(it)).cloned().collect())
+                }
+                Update::Put(service) if !is_own(service) => Update::Remove(service.id),
+                other => other.clone(),
+            }));
+        }
+        self.0.handshakes.request(Request::Update(update));
+    }
+
+    /// Whether it has a table, and the keys for every node in it that answers. Until then it would stall clients.
+    pub fn is_ready(&self) -> bool {
+        self.0.has_met_nodes.load(Ordering::Relaxed)
+    }
+
+    /// Asks the forwarding threads, so an answer also shows that they are well.
+    pub fn counters(&self, patience: Duration) -> Option<Counters> {
+        let (deadline, (reply, answers)) = (Instant::now() + patience, mpsc::channel());
+        self.0.shards.iter().for_each(|shard| shard.request(Request::Counters(reply.clone())));
+        let first =
+            Counters { rejected: self.0.rejected_handshakes.load(Ordering::Relaxed), ..Counters::default() };
+        self.0.shards.iter().try_fold(first, |sum, _| {
+            Some(sum + answers.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()?)
+        })
+    }
+}
+
+pub struct Daemon {
+    shards: Vec<Shard>,
+    handshakes: Handshakes,
+}
+
+impl Daemon {
+    /// Makes the device and its route, and binds the tunnel. The table starts empty.
+    pub fn start(config: Config) -> anyhow::Result<(Daemon, Handle)> {
+        let credentials = Credentials::load(&config.credentials)?;
+        let (sockets, for_handshakes) = steering::bind(config.listen, config.threads)
+            .with_context(|| format!("can't listen on {}", config.listen))?;
+        let tunnel = tunnel::Socket::new(for_handshakes, credentials, &[Role::Node])?;
+        let queues = device::open(&config)?;
+
+        let mail = queues.iter().map(|_| Mailbox::new()).collect::<io::Result<Vec<_>>>()?;
+        let ((shards, inboxes), (handshakes, inbox)): ((_, Vec<_>), _) =
+            (mail.into_iter().unzip(), Mailbox::new()?);
+        let (masters, has_met_nodes, rejected_handshakes) = Default::default();
+        let services = config.services;
+        let common =
+            Arc::new(Common { services, shards, handshakes, masters, has_met_nodes, rejected_handshakes });
+
+        let mut shards = Vec::new();
+        for (index, ((queue, socket), inbox)) in queues.into_iter().zip(sockets).zip(inboxes).enumerate() {
+            let ranges = [&config.clients[..], &[services]].concat();
+            let is_own_client =
+                move |client| ranges.iter().any(|range| range.contains(&client)) || is_local(client);
+            let gateway = Gateway::new(rand::random(), is_own_client);
+            shards.push(Shard::new(index, gateway, queue, Port::new(socket)?, inbox, common.clone())?);
+        }
+        let handshakes = Handshakes::new(tunnel, inbox, common.clone())?;
+        Ok((Self { shards, handshakes }, Handle(common)))
+    }
+
+    /// Returns when one of its threads fails.
+    pub fn run(self) -> anyhow::Result<Infallible> {
+        let (report, failures) = mpsc::channel();
+        let spawn = |name: String, work: Box<dyn FnOnce() -> anyhow::Result<Infallible> + Send>| {
+            let report = report.clone();
+            let guarded = move || std::panic::catch_unwind(std::panic::AssertUnwindSafe(work));
+            thread::Builder::new().name(name).spawn(move || drop(report.send(guarded().ok())))
+        };
+        for (index, shard) in self.shards.into_iter().enumerate() {
+            spawn(format!("forward-{index}"), Box::new(|| shard.run()))?;
+        }
+        spawn("handshakes".into(), Box::new(|| self.handshakes.run()))?;
+        failures.recv()?.context("a thread panicked")?
+    }
+}
+
+/// A socket that is connected to one of this machine's own addresses has that address at both ends.
+fn is_local(address: Ipv4Addr) -> bool {
+    let own_end = || {
+        let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
+        socket.connect((address, 1))?;
+        socket.local_addr()
+    };
+    !address.is_loopback() && own_end().is_ok_and(|end| end.ip() == address)
+}

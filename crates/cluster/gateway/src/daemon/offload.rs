@@ -1,0 +1,206 @@
+//! Large segments at the TUN device, so that Linux routes and delivers up to 64 kB at the price of one packet.
+//!
+//! Each read and write starts with a note (`struct virtio_net_hdr`) that says how to cut up what follows.
+//! Everywhere else packets fit the MTU, so a lost datagram in the tunnel loses one segment.
+
+use bytes::Bytes;
+use smoltcp::wire::{IpProtocol, Ipv4Packet, TcpPacket, TcpSeqNumber, UdpPacket};
+
+pub(super) const NOTE: usize = 10;
+/// IP and TCP without options, as our TCP sends data.
+pub(super) const HEADERS: usize = 40;
+const IP_HEADER: usize = 20;
+const UDP_HEADER: usize = 8;
+const TCP_CHECKSUM_AT: u16 = 16;
+const TCP_FLAGS_AT: usize = IP_HEADER + 13;
+const ACK: u8 = 0x10;
+const PUSH: u8 = 0x08;
+
+const NEEDS_CHECKSUM: u8 = 1;
+const WHOLE: u8 = 0;
+const TCP_SEGMENTS: u8 = 1;
+const UDP_DATAGRAMS: u8 = 5;
+const ECN: u8 = 0x80;
+/// Smaller segments aren't worth joining, and 64 kB of them would be more pieces than one write takes.
+const LEAST_SEGMENT: usize = 256;
+
+/// Hands over the packets that one read stands for, with their checksums.
+pub(super) fn split(read: &[u8], mut deliver: impl FnMut(Bytes)) -> Option<()> {
+    let ([flags, kind, _, _, size_low, size_high, ..], whole) = read.split_first_chunk::<NOTE>()?;
+    if *kind == WHOLE {
+        let mut packet = whole.to_vec();
+        if flags & NEEDS_CHECKSUM != 0 {
+            fill_checksum(&mut packet);
+        }
+        deliver(packet.into());
+        return Some(());
+    }
+    let ip = Ipv4Packet::new_checked(whole).ok().filter(|ip| ip.version() == 4)?;
+    let transport = match (kind & !ECN, ip.next_header()) {
+        (TCP_SEGMENTS, IpProtocol::Tcp) => TcpPacket::new_checked(ip.payload()).ok()?.header_len().into(),
+        (UDP_DATAGRAMS, IpProtocol::Udp) => UDP_HEADER,
+        _ => return None,
+    };
+    let (headers, payload) = whole.split_at_checked(usize::from(ip.header_len()) + transport)?;
+    let size = usize::from(u16::from_le_bytes([*size_low, *size_high])).max(1);
+    for (index, piece) in payload.chunks(size).enumerate() {
+        let mut packet = Ipv4Packet::new_unchecked([headers, piece].concat());
+        packet.set_total_len(u16::try_from(headers.len() + piece.len()).ok()?);
+        packet.set_ident(ip.ident().wrapping_add(index as u16));
+        packet.fill_checksum();
+        if ip.next_header() == IpProtocol::Udp {
+            UdpPacket::new_unchecked(packet.payload_mut()).set_len((UDP_HEADER + piece.len()) as u16);
+        } else {
+            let (mut tcp, offset) = (TcpPacket::new_unchecked(packet.payload_mut()), index * size);
+            let is_last = offset + piece.len() == payload.len();
+            tcp.set_seq_number(tcp.seq_number() + offset);
+            tcp.set_fin(tcp.fin() && is_last);
+            tcp.set_psh(tcp.psh() && is_last);
+            let urgent = usize::from(tcp.urgent_at()).saturating_sub(offset);
+            tcp.set_urg(tcp.urg() && urgent > 0);
+            tcp.set_urgent_at(urgent as u16);
+        }
+        let mut packet = packet.into_inner();
+        fill_checksum(&mut packet);
+        deliver(packet.into());
+    }
+    Some(())
+}
+
+fn fill_checksum(packet: &mut [u8]) -> Option<()> {
+    let mut ip = Ipv4Packet::new_checked(packet).ok().filter(|ip| ip.version() == 4)?;
+    let (from, to) = (ip.src_addr().into(), ip.dst_addr().into());
+    match ip.next_header() {
+        IpProtocol::Tcp => TcpPacket::new_checked(ip.payload_mut()).ok()?.fill_checksum(&from, &to),
+        IpProtocol::Udp => UdpPacket::new_checked(ip.payload_mut()).ok()?.fill_checksum(&from, &to),
+        _ => {}
+    }
+    Some(())
+}
+
+/// One packet, or segments that follow each other in one connection and can be written as one.
+#[derive(Default)]
+pub(super) struct Train {
+    packets: Vec<Bytes>,
+    payload: usize,
+}
+
+/// The sequence number of a segment that has only data, and no header of unusual length.
+fn plain_sequence(packet: &[u8]) -> Option<TcpSeqNumber> {
+    let ip = Ipv4Packet::new_checked(packet).ok().filter(|ip| ip.next_header() == IpProtocol::Tcp)?;
+    let tcp = TcpPacket::new_checked(ip.payload()).ok()?;
+    let is_whole = !ip.more_frags() && ip.frag_offset() == 0 && usize::from(ip.total_len()) == packet.len();
+    let is_usual = usize::from(ip.header_len()) == IP_HEADER && tcp.payload().len() + HEADERS == packet.len();
+    let has_only_data = is_usual && packet[TCP_FLAGS_AT] & !PUSH == ACK && packet.len() > HEADERS;
+    (is_whole && has_only_data).then(|| tcp.seq_number())
+}
+
+impl Train {
+    pub fn start(&mut self, packet: Bytes) {
+        self.packets.clear();
+        self.payload = 0;
+        self.push(packet);
+    }
+
+    pub fn push(&mut self, packet: Bytes) {
+        self.payload += packet.len().saturating_sub(HEADERS);
+        self.packets.push(packet);
+    }
+
+    pub fn packets(&self) -> &[Bytes] {
+        &self.packets
+    }
+
+    /// Whether cutting the longer train up again would give this packet back.
+    pub fn takes(&self, next: &[u8]) -> bool {
+        let (Some(first), Some(last)) = (self.packets.first(), self.packets.last()) else { return false };
+        let fits = (HEADERS + LEAST_SEGMENT..=last.len()).contains(&first.len())
+            && next.len() <= first.len()
+            && self.payload + next.len() <= u16::MAX.into();
+        // The addresses and ports, the acknowledgement, and the window.
+        let is_alike =
+            || [12..24, 28..32, 34..36].into_iter().all(|field| first[field.clone()] == next[field]);
+        fits && last[TCP_FLAGS_AT] == ACK
+            && plain_sequence(first).is_some_and(|start| plain_sequence(next) == Some(start + self.payload))
+            && is_alike()
+    }
+
+    /// The note and the headers that go before the payloads of two packets or more.
+    pub fn head(&self) -> Vec<u8> {
+        let (first, last) = (&self.packets[0], &self.packets[self.packets.len() - 1]);
+        let mut ip = Ipv4Packet::new_unchecked(first[..HEADERS].to_vec());
+        ip.set_total_len((HEADERS + self.payload) as u16);
+        ip.fill_checksum();
+        let mut headers = ip.into_inner();
+        headers[TCP_FLAGS_AT] = last[TCP_FLAGS_AT];
+        // Linux completes the checksum from the sum of the pseudo-header.
+        let addresses =
+            headers[12..IP_HEADER].chunks(2).map(|pair| usize::from(pair[0]) << 8 | usize::from(pair[1]));
+        let sum = addresses.sum::<usize>() + usize::from(u8::from(IpProtocol::Tcp)) + HEADERS - IP_HEADER
+            + self.payload;
+        TcpPacket::new_unchecked(&mut headers[IP_HEADER..]).set_checksum(((sum - 1) % 0xffff + 1) as u16);
+        let fields = [HEADERS as u16, (first.len() - HEADERS) as u16, IP_HEADER as u16, TCP_CHECKSUM_AT];
+        [&[NEEDS_CHECKSUM, TCP_SEGMENTS], fields.map(u16::to_le_bytes).as_flattened(), &headers].concat()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    fn segment(index: u16, flags: u8, size: usize) -> Bytes {
+        let (length, sequence) = ((HEADERS + size) as u16, (u32::from(index) * 1000).wrapping_sub(1500));
+        let ip =
+            [&[0x45, 0][..], &length.to_be_bytes(), &index.to_be_bytes(), &[0x40, 0, 64, 6, 0, 0], &[10; 8]];
+        let tcp = [&[0, 80, 0, 81][..], &sequence.to_be_bytes(), &[7; 4], &[0x50, flags, 9, 9, 0, 0, 0, 0]];
+        let mut packet = [ip.concat(), tcp.concat(), vec![index as u8; size]].concat();
+        Ipv4Packet::new_unchecked(&mut packet).fill_checksum();
+        fill_checksum(&mut packet);
+        packet.into()
+    }
+
+    fn written(train: &Train) -> Vec<u8> {
+        train.packets().iter().fold(train.head(), |all, packet| [&all, &packet[HEADERS..]].concat())
+    }
+
+    #[test]
+    fn a_train_is_cut_into_the_packets_that_it_was_made_of() {
+        let mut train = Train::default();
+        train.start(segment(0, ACK, 1000));
+        for next in
+            [segment(2, ACK, 1000), segment(1, ACK | 1, 1000), segment(1, ACK, 1001), segment(1, ACK, 0)]
+        {
+            assert!(!train.takes(&next));
+        }
+        for next in [segment(1, ACK, 1000), segment(2, ACK | PUSH, 300)] {
+            assert!(train.takes(&next));
+            train.push(next);
+        }
+        let mut cut = Vec::new();
+        split(&written(&train), |packet| cut.push(packet));
+        assert_eq!(cut, train.packets());
+    }
+
+    #[test]
+    fn damaged_packets_cause_no_panic_in_either_direction() {
+        let (mut random, mut train) = (StdRng::seed_from_u64(1), Train::default());
+        let mut damage = |bytes: &[u8]| {
+            let mut bytes = bytes.to_vec();
+            (0..2).for_each(|_| bytes[random.random_range(0..NOTE + HEADERS)] = random.random());
+            bytes.truncate(if random.random_ratio(1, 8) { random.random_range(0..60) } else { usize::MAX });
+            Bytes::from(bytes)
+        };
+        let [first, second] = [0, 1].map(|index| segment(index, ACK, 1000));
+        for _ in 0..50_000 {
+            for (one, other) in [(damage(&first), second.clone()), (first.clone(), damage(&second))] {
+                train.start(one);
+                if train.takes(&other) {
+                    train.push(other);
+                    split(&damage(&written(&train)), drop);
+                }
+            }
+        }
+    }
+}
