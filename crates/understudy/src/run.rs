@@ -55,6 +55,10 @@ pub struct Policies {
     /// A limit on CPU time, in cores, such as 0.5
     #[arg(long, value_name = "CORES", value_parser = parse_millicores)]
     cpus: Option<u32>,
+    /// Let it connect only to these, such as 192.0.2.7:5432, 10.1.0.0/16, any:443 or none; repeatable
+    /// [default: anywhere but to the cluster's own daemons]
+    #[arg(long, value_name = "NETWORK[:PORT]", value_delimiter = ',')]
+    connect_to: Vec<wire::Destination>,
     /// Set this much memory aside for each replica; without it, placement goes by measured use
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub reserve: Option<u64>,
@@ -64,6 +68,9 @@ impl Policies {
     pub fn apply_to(&self, spec: &mut ServiceSpec) {
         spec.restart = self.restart.unwrap_or(spec.restart);
         spec.millicores = self.cpus.or(spec.millicores);
+        if !self.connect_to.is_empty() {
+            spec.connect_to.clone_from(&self.connect_to);
+        }
     }
 }
 

@@ -194,6 +194,9 @@ pub struct Service {
     pub spec: SpecDigest,
     /// The least memory to set aside for each replica, in bytes.
     pub reserve: u64,
+    /// As in its spec, which gateways may not read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub connect_to: Vec<wire::Destination>,
     /// All that the program is shown, wherever it runs.
     pub cpu: CpuFeatures,
     /// Whether it has ever served.

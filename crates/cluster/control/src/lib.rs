@@ -14,6 +14,7 @@
 pub mod agent;
 pub mod client;
 pub mod daemon;
+mod daemons;
 pub mod events;
 pub mod fleet;
 pub mod health;

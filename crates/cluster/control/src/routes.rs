@@ -20,7 +20,7 @@ use wire::{Credentials, ServiceId, ServiceName};
 use crate::fleet::Service;
 use crate::home::{ClusterConfig, replace_file, second_port};
 use crate::store::{Session, keys};
-use crate::{https, membership, metrics};
+use crate::{daemons, https, membership, metrics};
 
 /// Bounds the work that a stream of changes makes, since each hands over and saves the whole table.
 const BETWEEN_UPDATES: Duration = Duration::from_millis(20);
@@ -53,7 +53,14 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
     let keep_installed = async {
         loop {
             to_install.changed().await?;
-            gateway.update(Update::Replace(to_install.borrow_and_update().values().map(route).collect()));
+            let services = Vec::from_iter(to_install.borrow_and_update().values().map(route));
+            let nodes = services.iter().flat_map(|service| service.nodes.values().copied()).collect();
+            gateway.update(Update::Daemons(daemons::known_to_gateway(
+                &config.cluster,
+                config.listen,
+                &nodes,
+            )));
+            gateway.update(Update::Replace(services));
             tokio::time::sleep(BETWEEN_UPDATES).await;
         }
     };
@@ -131,7 +138,12 @@ async fn keep_saved(mut table: watch::Receiver<Table>, file: PathBuf) -> Result<
 
 fn route(service: &Service) -> gateway::Service {
     let nodes = service.placement.addresses.clone();
-    gateway::Service { id: service.id, address: service.address, nodes }
+    gateway::Service {
+        id: service.id,
+        address: service.address,
+        nodes,
+        connect_to: service.connect_to.clone(),
+    }
 }
 
 async fn serve_counters(listener: TcpListener, credentials: &Credentials, gateway: Handle) -> Infallible {

@@ -15,6 +15,8 @@ pub(crate) struct Clients {
     /// Where each client's latest segment said that its connection stood.
     flows: Recent<(ServiceId, Flow), Position, FLOWS>,
     hosts: Recent<Ipv4Addr, (), HOSTS>,
+    /// Who has sent a service anything but TCP.
+    writers: Recent<(ServiceId, Ipv4Addr), (), HOSTS>,
     /// SYNs between the ports of a connection that another gateway carries.
     taken: Recent<(ServiceId, Flow), TcpSeqNumber, TAKEN>,
     is_own: Box<dyn Fn(Ipv4Addr) -> bool + Send>,
@@ -22,15 +24,21 @@ pub(crate) struct Clients {
 
 impl Clients {
     pub fn new(is_own: Box<dyn Fn(Ipv4Addr) -> bool + Send>) -> Self {
-        let (flows, hosts, taken) = Default::default();
-        Self { flows, hosts, taken, is_own }
+        let (flows, hosts, writers, taken) = Default::default();
+        Self { flows, hosts, writers, taken, is_own }
     }
 
     pub fn hear(&mut self, service: ServiceId, headers: &Headers) {
         self.hosts.entry(*headers.source.ip(), || ());
         if let Some(position) = Position::of_inbound(headers) {
             *self.flows.entry((service, headers.inbound_flow()), || position) = position;
+        } else if headers.tcp.is_none() {
+            self.writers.entry((service, *headers.source.ip()), || ());
         }
+    }
+
+    pub fn has_written(&self, service: ServiceId, client: Ipv4Addr) -> bool {
+        self.writers.get(&(service, client)).is_some()
     }
 
     /// The position tells a connection from an earlier one between the same ports, whose end may not have been seen.

@@ -11,9 +11,11 @@ use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Sought};
 
 use crate::Service;
+use crate::egress::{self, Verdict};
 use crate::fence::Fence;
 use crate::gateway::Shared;
 use crate::late::LateAcks;
+use crate::refusal::{self, Reason};
 use crate::replay::{KEPT_FOR, Replay};
 
 /// With no grant for this long, the primary is asked for one. After as long again, all replicas are.
@@ -48,6 +50,8 @@ pub(crate) struct Forwarder {
     early_datagrams: VecDeque<Bytes>,
     pub replay: Replay,
     wait: Option<Wait>,
+    /// How many of its packets were for where it may not connect.
+    forbidden: u64,
     /// When the gateway will next call `advance`.
     pub timer: Option<Moment>,
 }
@@ -102,6 +106,7 @@ impl Forwarder {
             early_datagrams: VecDeque::new(),
             replay: Replay::default(),
             wait: None,
+            forbidden: 0,
             timer: None,
         }
     }
@@ -333,22 +338,38 @@ impl Forwarder {
     }
 
     fn hold(&mut self, now: Moment, shared: &mut Shared, serial: u64, packet: Bytes) {
-        match Headers::of(&packet) {
-            Some(headers) if *headers.source.ip() == self.service.address => {
-                let held = Held { since: now, serial, headers, packet };
-                let overdue = self.replay.take_repeated(now, held.flow());
-                self.late_acks.pass(held, overdue, &mut self.held);
-            }
-            _ => {
-                // Or the primary would keep sending it.
-                self.admitted.insert(serial);
-                shared.counters.wrong_source += 1;
-            }
-        }
+        let Some(headers) = Headers::of(&packet).filter(|it| self.may_send(now, shared, it, &packet)) else {
+            // Or the primary would keep sending it.
+            return self.admitted.insert(serial);
+        };
+        let held = Held { since: now, serial, headers, packet };
+        let overdue = self.replay.take_repeated(now, held.flow());
+        self.late_acks.pass(held, overdue, &mut self.held);
         while self.held.len() > MAX_HELD {
             self.held.pop_front();
             shared.counters.unleased += 1;
         }
+    }
+
+    fn may_send(&mut self, now: Moment, shared: &mut Shared, headers: &Headers, packet: &[u8]) -> bool {
+        let (from, to) = (self.service.address, headers.destination);
+        let has_written = || shared.clients.has_written(self.service.id, *to.ip());
+        match egress::judge(&self.service, &shared.daemons, (headers, packet), has_written) {
+            Verdict::Pass => return true,
+            Verdict::Forged => shared.counters.wrong_source += 1,
+            Verdict::Forbidden => {
+                (shared.counters.forbidden, self.forbidden) =
+                    (shared.counters.forbidden + 1, self.forbidden + 1);
+                if self.forbidden.is_power_of_two() {
+                    tracing::warn!("{from} may not connect to {to}: allow that with --connect-to");
+                }
+                if let Some(hop) = self.hop {
+                    let refusal = refusal::of(headers, packet, Reason::CommProhibited);
+                    self.send(now, shared, hop.address, InboundBody::Packet(refusal));
+                }
+            }
+        }
+        false
     }
 
     /// Goes back the way that the question came.

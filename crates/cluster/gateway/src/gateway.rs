@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 use state::Moment;
 use wire::packet::Headers;
 use wire::traffic::{Inbound, MTU, Outbound, Sought};
-use wire::{NodeId, ServiceId};
+use wire::{Destination, NodeId, ServiceId};
 
 use crate::clients::Clients;
+use crate::egress::Daemons;
 use crate::forwarder::Forwarder;
 use crate::refusal::{self, Reason};
 
@@ -26,6 +27,8 @@ pub struct Service {
     /// The daemons of the nodes that may have a replica, leaving ones included.
     /// While the table is current, no other node may speak for the service.
     pub nodes: BTreeMap<NodeId, SocketAddr>,
+    /// Where it may connect to. With none named, anywhere but to the cluster's own daemons.
+    pub connect_to: Vec<Destination>,
 }
 
 #[derive(Clone, Debug)]
@@ -34,6 +37,7 @@ pub enum Update {
     Replace(Vec<Service>),
     Put(Service),
     Remove(ServiceId),
+    Daemons(Daemons),
     /// Whether the table is being kept up to date. While it is not, services may move without this gateway
     /// being told, so any node of the cluster is believed.
     Current(bool),
@@ -47,8 +51,11 @@ pub struct Counters {
     pub fenced: u64,
     /// Packets dropped because no lease came.
     pub unleased: u64,
-    /// Packets from a service with a source address that isn't its own.
+    /// Packets from a service with a source address that isn't its own, or that could hide one.
     pub wrong_source: u64,
+    /// Packets from a service to where it may not connect.
+    #[serde(default)]
+    pub forbidden: u64,
     /// Messages from a node that has no replica of their service.
     pub wrong_node: u64,
     /// Packets and messages for no service in the table.
@@ -73,7 +80,7 @@ impl std::ops::Add for Counters {
         macro_rules! sum {
             ($($field:ident)*) => { Self { $($field: self.$field + other.$field),* } };
         }
-        sum!(packets_in packets_out fenced unleased wrong_source wrong_node unknown_service rejected collisions
+        sum!(packets_in packets_out fenced unleased wrong_source forbidden wrong_node unknown_service rejected collisions
             replayed new_terms asks searches)
     }
 }
@@ -82,6 +89,7 @@ pub(crate) struct Shared {
     pub outbox: VecDeque<(SocketAddr, Inbound)>,
     pub counters: Counters,
     pub clients: Clients,
+    pub daemons: Daemons,
     /// What the services other than the one at hand keep for replay.
     replay_bytes: usize,
     /// How many other services are [late](Forwarder::is_late).
@@ -122,6 +130,7 @@ impl Gateway {
             outbox: VecDeque::new(),
             counters: Counters::default(),
             clients: Clients::new(Box::new(is_own_client)),
+            daemons: Daemons::default(),
             replay_bytes: 0,
             late_services: 0,
             addresses: FxHashMap::default(),
@@ -134,6 +143,7 @@ impl Gateway {
         match update {
             Update::Put(service) => self.put(service),
             Update::Remove(id) => self.remove(id),
+            Update::Daemons(daemons) => self.shared.daemons = daemons,
             Update::Current(is_current) => self.table_is_current = is_current,
             Update::Replace(services) => {
                 let mut stale: FxHashSet<_> = self.forwarders.keys().copied().collect();

@@ -7,6 +7,7 @@
 
 mod clients;
 mod daemon;
+mod egress;
 mod fence;
 mod forwarder;
 mod gateway;
@@ -15,5 +16,6 @@ mod refusal;
 mod replay;
 
 pub use daemon::{Config, Daemon, Handle};
+pub use egress::Daemons;
 pub use gateway::{Counters, Gateway, Service, Update};
 pub use ipnet::Ipv4Net;

@@ -4,7 +4,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
-use gateway::{Gateway, Service, Update};
+use gateway::{Daemons, Gateway, Service, Update};
+use rand::prelude::*;
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody, SHORTEST_LEASE, Stamp};
 use wire::{ServiceId, Term};
@@ -40,6 +41,7 @@ impl Bench {
             id: ServiceId(1),
             address: SERVICE.into(),
             nodes: [(node(), replica(0))].into(),
+            connect_to: Vec::new(),
         }));
         Self { gateway, now: Moment::default() }
     }
@@ -111,6 +113,68 @@ fn a_service_can_send_only_from_its_own_address() {
     bench.primary_says(1, stamp, OutboundBody::Packet { serial: 1, packet });
     assert_eq!(bench.gateway.admit(bench.now), None);
     assert_eq!(bench.gateway.counters().wrong_source, 1);
+}
+
+#[test]
+fn a_service_opens_connections_only_to_where_it_may() {
+    let opens = |connect_to: &[&str], to: [u8; 4]| {
+        let mut bench = Bench::new(1);
+        let (nodes, connect_to) =
+            ([(node(), replica(0))].into(), connect_to.iter().map(|it| it.parse().unwrap()).collect());
+        bench.gateway.update(Update::Put(Service {
+            id: ServiceId(1),
+            address: SERVICE.into(),
+            nodes,
+            connect_to,
+        }));
+        let listeners = vec!["10.9.0.1:80".parse().unwrap()];
+        bench.gateway.update(Update::Daemons(Daemons { listeners, services: None }));
+        let (stamp, packet) = (bench.stamp(1), segment(SERVICE, to, SYN, 0, 0, b""));
+        bench.primary_says(1, stamp, OutboundBody::Packet { serial: 1, packet });
+        let is_admitted = bench.gateway.admit(bench.now).is_some();
+        assert_eq!(
+            bench.sent_packets(replica(1)).is_empty(),
+            is_admitted,
+            "the service is told of a refusal"
+        );
+        assert!(bench.output(1, stamp, 0), "its clients are always answered");
+        is_admitted
+    };
+    const DAEMON: [u8; 4] = [10, 9, 0, 1];
+    assert!(
+        opens(&[], CLIENT) && opens(&["none", "10.1.0.0/16:70-80"], CLIENT) && opens(&["10.9.0.1"], DAEMON)
+    );
+    assert!(!opens(&[], DAEMON) && !opens(&["any", "10.9.0.0/24:80"], DAEMON));
+    assert!(!opens(&["none"], CLIENT) && !opens(&["10.1.0.1:81", "10.2.0.0/16"], CLIENT));
+}
+
+#[test]
+fn whatever_a_sandbox_makes_of_a_packet_it_leaves_with_the_services_address_or_not_at_all() {
+    let (mut bench, mut random) = (Bench::new(1), StdRng::seed_from_u64(1));
+    let (stamp, mut admitted) = (bench.stamp(1), 0);
+    for serial in 0..300_000 {
+        let mut packet = segment(SERVICE, CLIENT, random.random(), random.random(), 0, b"payload").to_vec();
+        (0..2).for_each(|_| {
+            packet[random.random_range(0..40)] = random.random::<u8>() >> random.random_range(0..8)
+        });
+        packet.truncate(random.random_range(0..400));
+        bench.gateway.handle_client(
+            bench.now,
+            [&packet[..12.min(packet.len())], &CLIENT, &SERVICE, packet.get(20..).unwrap_or_default()]
+                .concat()
+                .into(),
+        );
+        bench.primary_says(1, stamp, OutboundBody::Packet { serial, packet: packet.into() });
+        while let Some(packet) = bench.gateway.admit(bench.now) {
+            assert!(
+                packet[0] == 0x45 && packet[12..16] == SERVICE && [1, 6, 17].contains(&packet[9]),
+                "{packet:?}"
+            );
+            admitted += 1;
+        }
+        bench.sent();
+    }
+    assert!(admitted > 10_000);
 }
 
 #[test]
@@ -191,7 +255,7 @@ fn the_more_services_are_late_the_more_seldom_each_is_asked() {
         for number in 1..=services {
             let address = Ipv4Addr::from_bits(Ipv4Addr::from(SERVICE).to_bits() + u32::from(number));
             let (id, nodes) = (ServiceId(number.into()), [(node(), replica(0))].into());
-            gateway.update(Update::Put(Service { id, address, nodes }));
+            gateway.update(Update::Put(Service { id, address, nodes, connect_to: Vec::new() }));
             gateway.handle_client(now, segment(CLIENT, address.octets(), SYN, 0, 0, b""));
         }
         for _ in 0..200 {

@@ -4,12 +4,14 @@
 #![forbid(unsafe_code)]
 
 mod assignment;
+mod destination;
 mod names;
 mod report;
 mod spec;
 mod timings;
 
 pub use assignment::{Assignment, GatewayAddress, Intent, NodeAddress, Placement};
+pub use destination::Destination;
 pub use names::{BadName, GatewayId, Label, NodeId, ServiceId, ServiceName, Term};
 pub use report::{
     Counters, Details, Exit, Logs, MemberReport, ProgramState, ReplicaRole, Report, Surviving, Usage,

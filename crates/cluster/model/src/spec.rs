@@ -16,6 +16,9 @@ pub struct ServiceSpec {
     pub restart: RestartPolicy,
     /// The most CPU time that the program may use, in thousandths of a core.
     pub millicores: Option<u32>,
+    /// Where it may connect to. With none named, anywhere but to the cluster's own daemons.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub connect_to: Vec<crate::Destination>,
 }
 
 impl ServiceSpec {

@@ -17,8 +17,8 @@ pub use authority::Authority;
 pub use credentials::{Credentials, CredentialsError};
 pub use identity::{Identity, Role};
 pub use model::{
-    BadName, CopiedContent, CopiedFile, Durability, GatewayId, NodeId, ProgramSpec, RestartPolicy, ServiceId,
-    ServiceName, ServiceSpec, Term, User,
+    BadName, CopiedContent, CopiedFile, Destination, Durability, GatewayId, NodeId, ProgramSpec,
+    RestartPolicy, ServiceId, ServiceName, ServiceSpec, Term, User,
 };
 pub use protocol::{Protocol, Topic};
 pub use recent::Recent;

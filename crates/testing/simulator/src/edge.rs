@@ -76,7 +76,12 @@ impl World {
             machines.iter().map(|&machine| (self.machines[machine].node, address(machine, 1))).collect();
         self.edges[index].table = machines;
         if let Some(gateway) = &mut self.edges[index].gateway {
-            gateway.update(Update::Put(Service { id: SERVICE_ID, address: *SERVICE.ip(), nodes }));
+            gateway.update(Update::Put(Service {
+                id: SERVICE_ID,
+                address: *SERVICE.ip(),
+                nodes,
+                connect_to: Vec::new(),
+            }));
         }
     }
 

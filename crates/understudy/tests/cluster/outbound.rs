@@ -1,7 +1,7 @@
 //! Services as clients: of a database, a name server and one another.
 
 use std::collections::BTreeSet;
-use std::net::UdpSocket;
+use std::net::{TcpListener, UdpSocket};
 use std::process::Command;
 use std::sync::mpsc::{self, Receiver};
 use std::{fs, thread};
@@ -84,4 +84,30 @@ fn a_call_from_one_service_to_another_outlasts_the_moves_of_both() {
     let cluster = TestCluster::with(Layout { gateway_threads: 2, ..four_nodes() });
     let database = cluster.run_redis("kv", "").address.ip().to_string();
     each_write_arrives_once(&cluster, &database, &database, &["caller", "kv"]);
+}
+
+#[test]
+fn a_service_connects_only_to_where_it_may_and_by_default_to_no_daemon() {
+    const TRIES: &str = "import socket, sys
+for place in sys.argv[1:]:
+    host, port = place.split(':')
+    print(socket.socket().connect_ex((host, int(port))) == 0, end=' ')
+print('done')";
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let listen = || TcpListener::bind((Machine::Clients.address(), 0)).unwrap();
+    let listeners = cluster.among_clients(|| [listen(), listen()]);
+    let [first, second] = listeners.each_ref().map(|it| it.local_addr().unwrap());
+    let health = format!("{}:7411", Machine::Gateway(1).address());
+    fs::write(cluster.scratch("tries.py"), TRIES).unwrap();
+    let cases = [
+        ("usual", String::new(), "True True False"),
+        ("picky", format!("--connect-to {second} --connect-to {health}"), "False True True"),
+        ("mute", "--connect-to none".into(), "False False False"),
+    ];
+    for (name, options, expected) in cases {
+        let command = format!("python3 /tries.py {first} {second} {health}");
+        cluster.ok(&format!("run {name} {options} --copy tries.py:/tries.py -- {command}"));
+        let said = await_value(|| cluster.ok(&format!("logs {name}")), |said| said.contains("done"));
+        assert_eq!(said.lines().next().unwrap(), format!("{expected} done"), "{name}");
+    }
 }

@@ -143,6 +143,7 @@ fn place(
             address,
             spec,
             reserve,
+            connect_to: contents.connect_to.clone(),
             cpu,
             started: false,
             no_room: None,

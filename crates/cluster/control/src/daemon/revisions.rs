@@ -97,6 +97,7 @@ fn apply(
             })?;
             intent.run += u64::from(!current.same_program(spec));
             (service.spec, service.reserve) = (SpecDigest::of(spec), *reserve);
+            service.connect_to.clone_from(&spec.connect_to);
             if service.spec != before.spec {
                 service.history.previous_spec = Some(before.spec.clone());
                 changes.put_spec(&service.spec, spec).map_err(Failure::refused)?;

@@ -71,6 +71,7 @@ pub fn of_gateway(credentials: &Credentials, counters: &gateway::Counters) -> Sc
         ("wrong_source", counters.wrong_source),
         ("wrong_node", counters.wrong_node),
         ("unknown_service", counters.unknown_service),
+        ("forbidden", counters.forbidden),
         ("collision", counters.collisions),
     ];
     scrape.add("gateway_drops", "Packets and messages dropped.", dropped.map(by("reason")));

@@ -70,6 +70,7 @@ impl World {
                     address,
                     spec: SpecDigest::default(),
                     reserve,
+                    connect_to: Vec::new(),
                     cpu,
                     started: false,
                     no_room: None,

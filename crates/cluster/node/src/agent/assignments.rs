@@ -130,6 +130,7 @@ pub fn remembered(assignment: Assignment) -> Option<Service> {
         address: assignment.address,
         spec: Default::default(),
         reserve: 0,
+        connect_to: assignment.spec.connect_to,
         cpu: Default::default(),
         started: generation > 1,
         no_room: None,
