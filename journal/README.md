@@ -13,6 +13,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 | Epochs | [the baseline](baseline.md), [when to cut](epochs.md), [how often](pacing.md), [the shared mapping](shared-mapping.md), [finding writes](drafts.md), [copy-on-write frames](image-shared-frames.md), [the disk log](disk-log.md), [the commit path](commit-path.md), [the bytes](epoch-bytes.md), [the default durability](default-durability.md) |
 | Failover | [replication](replication.md), [the fence](fence.md), [noticing failures](failure-detection.md), [the stall](failover-stall.md), [clients' timers](client-timers.md), [reordering](reordering.md), [transport](transport.md) |
 | Sharing machines | [fair shares](fair-shares.md), [density](density.md), [rebuilds](rebuild-bandwidth.md), [300 nodes](scale.md), [overload](overload.md) |
+| Gateways | [floods](floods.md), [clients with one address](one-address.md), [tickets](tickets.md), [trains of packets](trains.md), [where a service may connect](egress.md) |
 | Operating | [the control plane](control-plane.md), [observation](observation.md), [upgrades](upgrades.md), [rights and revocation](rights.md), [a first use](first-use.md) |
 | Testing | [the load generator](load-generator.md), [the local cluster](local-cluster.md), [the campaign](campaign.md), [drains](testing-drains.md), [zombies](zombie-tests.md), [two cores](two-cores.md), [separate machines](separate-machines.md) |
 

@@ -29,7 +29,7 @@ A bare ACK of a small request waits 5 ms for an answer to ride on.
 cookies (a replayed ACK would open the connection again), a second SYN never replaces a half-open
 connection, *both* ends of a close are remembered for 60 s (renewed at takeover), and a new connection
 on the same ports starts ahead of the old one's numbers. The price: 8,192 half-open connections on a
-listener keep new clients out until they expire.
+listener kept new clients out until they expired, which [single-use cookies](floods.md) have since mended.
 
 **Measured** on a busy 32-core machine, one run each:
 

@@ -61,6 +61,8 @@ impl Door {
                 }
             }
         }
+        // A gateway has a socket for each thread, all at one address.
+        doors.dedup_by_key(|door| (door.address, door.kind));
         doors
     }
 
