@@ -50,7 +50,7 @@ So the heap that it saves shrinks as well. The weakness itself stays, and is amo
   Those now don't count. `a_file_that_many_services_share_…` failed in 2 runs of 2 before, and in none of 5 after.
 - **Eleven nodes of twelve were taken for down** when etcd's leader woke and revoked leases. Reports linger for that reason, but the control daemon had lost its
   own lease, and loaded a new view without them. It now waits as long first. Test: `etcds_leader_wakes_from_a_pause_…`, which meets this only now and then.
-- **A drain that needs every last place may be refused** though it could be done, since placement takes one replica at a time. That stays so.
+- **A drain that needs every last place may be refused** though it could be done, since placement takes one replica at a time. [Since mended](strict-tests.md), and the loads above restored.
   `services_that_find_no_room_…` began with such a drain, and now has 33 replicas for 40 places.
 
 **Not mended.** Beside six busy loops of equal priority on two cores, a primary and its program got 6% of a core, and each loop 30%.

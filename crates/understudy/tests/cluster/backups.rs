@@ -8,7 +8,9 @@ use lab::dev::{Layout, Machine};
 use lab::load::{Plan, Target};
 
 use crate::capture::{Capture, endpoint, furthest, sent_by, sent_to};
-use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed, await_flow, reference_load};
+use crate::harness::{
+    PROMISED_STALL, TestCluster, assert_unharmed, at_full_load, await_flow, reference_load,
+};
 
 /// With three nodes, nothing can take a lost backup's place.
 fn three_nodes() -> TestCluster {
@@ -65,24 +67,32 @@ fn is_silent_without_both_backups(cluster: &TestCluster, target: Target) {
 
 #[test]
 fn redis_goes_on_with_either_backup_killed_or_paused() {
-    let cluster = three_nodes();
-    goes_on_without_either_backup(&cluster, cluster.run_redis("service", ""));
+    at_full_load(|| {
+        let cluster = three_nodes();
+        goes_on_without_either_backup(&cluster, cluster.run_redis("service", ""));
+    });
 }
 
 #[test]
 fn dispatch_goes_on_with_either_backup_killed_or_paused() {
-    let cluster = three_nodes();
-    goes_on_without_either_backup(&cluster, cluster.run_dispatch("service", "", ""));
+    at_full_load(|| {
+        let cluster = three_nodes();
+        goes_on_without_either_backup(&cluster, cluster.run_dispatch("service", "", ""));
+    });
 }
 
 #[test]
 fn redis_sends_not_even_an_ack_while_both_backups_are_paused() {
-    let cluster = three_nodes();
-    is_silent_without_both_backups(&cluster, cluster.run_redis("service", ""));
+    at_full_load(|| {
+        let cluster = three_nodes();
+        is_silent_without_both_backups(&cluster, cluster.run_redis("service", ""));
+    });
 }
 
 #[test]
 fn dispatch_sends_not_even_an_ack_while_both_backups_are_paused() {
-    let cluster = three_nodes();
-    is_silent_without_both_backups(&cluster, cluster.run_dispatch("service", "", ""));
+    at_full_load(|| {
+        let cluster = three_nodes();
+        is_silent_without_both_backups(&cluster, cluster.run_dispatch("service", "", ""));
+    });
 }

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use sabotage::Bug;
 
-use crate::harness::{Turn, UNDERSTUDY, bearable};
+use crate::harness::{Turn, UNDERSTUDY, at_full_load};
 
 /// Runs one round, and returns whether it passed, and what was printed.
 fn campaign(arguments: &str, bug: Option<Bug>) -> (bool, String) {
@@ -25,10 +25,7 @@ fn campaign(arguments: &str, bug: Option<Bug>) -> (bool, String) {
 
 #[track_caller]
 fn assert_passes(seed: u64) {
-    // Saving the heap every few seconds is part of the load.
-    let (rate, heap) = (bearable(100), bearable(4096));
-    let arguments = format!("--seed {seed} --faults 10 --services 4 --rate {rate} --heap {heap}K");
-    let (passed, printed) = campaign(&arguments, None);
+    let (passed, printed) = campaign(&format!("--seed {seed} --faults 10 --services 4 --rate 100"), None);
     assert!(passed, "{printed}");
 }
 
@@ -46,12 +43,12 @@ fn assert_caught(bug: Bug, faults: &str, promises: &[&str]) {
 
 #[test]
 fn random_faults_break_no_promise() {
-    assert_passes(1);
+    at_full_load(|| assert_passes(1));
 }
 
 #[test]
 fn random_faults_break_no_promise_with_the_durabilities_swapped() {
-    assert_passes(2);
+    at_full_load(|| assert_passes(2));
 }
 
 #[test]

@@ -12,7 +12,7 @@ use lab::load::Plan;
 use wire::NodeId;
 
 use crate::census;
-use crate::harness::{TestCluster, assert_unharmed, await_value, bearable, light_load, machine};
+use crate::harness::{TestCluster, assert_unharmed, at_full_load, await_value, light_load, machine};
 
 fn start_drain(cluster: &TestCluster, node: NodeId) -> Child {
     cluster.command(&format!("drain {node}")).stdout(Stdio::null()).spawn().unwrap()
@@ -29,36 +29,38 @@ fn replicas_on_disk(cluster: &TestCluster, node: NodeId) -> usize {
 
 #[test]
 fn every_node_of_a_full_cluster_is_drained_in_turn_with_never_fewer_than_three_copies() {
-    let nodes = if thread::available_parallelism().unwrap().get() >= 16 { 6 } else { 4 };
-    let cluster =
-        TestCluster::with(Layout { nodes, instrumented: true, impatient: true, ..Layout::default() });
-    let targets = cluster.run_many(usize::from(nodes) * 8, "--heap 2M");
-    let names: Vec<NodeId> = (1..=nodes).map(|number| format!("n{number}").parse().unwrap()).collect();
-    await_value(
-        || Vec::from_iter(names.iter().map(|node| cluster.node(*node).primaries)),
-        |all| all.iter().all(|it| *it == 8),
-    );
-    assert!(cluster.services().iter().all(|service| service.racks == 3));
-    let load = cluster.load(&targets, Plan { rate: bearable(20), connections: 2, ..light_load() });
+    at_full_load(|| {
+        let nodes = if thread::available_parallelism().unwrap().get() >= 16 { 6 } else { 4 };
+        let cluster =
+            TestCluster::with(Layout { nodes, instrumented: true, impatient: true, ..Layout::default() });
+        let targets = cluster.run_many(usize::from(nodes) * 8, "--heap 2M");
+        let names: Vec<NodeId> = (1..=nodes).map(|number| format!("n{number}").parse().unwrap()).collect();
+        await_value(
+            || Vec::from_iter(names.iter().map(|node| cluster.node(*node).primaries)),
+            |all| all.iter().all(|it| *it == 8),
+        );
+        assert!(cluster.services().iter().all(|service| service.racks == 3));
+        let load = cluster.load(&targets, Plan { rate: 20, connections: 2, ..light_load() });
 
-    let began = census::now();
-    for &node in &names {
-        cluster.ok(&format!("drain {node}"));
-        assert_eq!((cluster.node(node).state, replicas_on_disk(&cluster, node)), (NodeState::Drained, 0));
-        cluster.ok(&format!("undrain {node}"));
-    }
-    let ended = census::now();
-    load.wait_for_answers(20).unwrap();
-    let epochs = census::epochs_by_copies(&cluster.lab, began..ended);
-    println!("epochs by number of copies, in {} s: {epochs:?}", (ended - began) / 1_000_000);
-    assert_eq!(epochs.keys().next(), Some(&3), "{epochs:?}");
+        let began = census::now();
+        for &node in &names {
+            cluster.ok(&format!("drain {node}"));
+            assert_eq!((cluster.node(node).state, replicas_on_disk(&cluster, node)), (NodeState::Drained, 0));
+            cluster.ok(&format!("undrain {node}"));
+        }
+        let ended = census::now();
+        load.wait_for_answers(20).unwrap();
+        let epochs = census::epochs_by_copies(&cluster.lab, began..ended);
+        println!("epochs by number of copies, in {} s: {epochs:?}", (ended - began) / 1_000_000);
+        assert_eq!(epochs.keys().next(), Some(&3), "{epochs:?}");
 
-    // The census does see a dip.
-    cluster.ok("dev fault kill n1");
-    load.wait_for_answers(20).unwrap();
-    let killed = census::now();
-    assert_unharmed(load);
-    assert!(census::epochs_by_copies(&cluster.lab, ended..killed).contains_key(&2));
+        // The census does see a dip.
+        cluster.ok("dev fault kill n1");
+        load.wait_for_answers(20).unwrap();
+        let killed = census::now();
+        assert_unharmed(load);
+        assert!(census::epochs_by_copies(&cluster.lab, ended..killed).contains_key(&2));
+    });
 }
 
 #[test]

@@ -8,7 +8,9 @@ use control::health::State;
 use lab::dev::Layout;
 use lab::load::{Plan, Protocol};
 
-use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed, await_flow, await_value, reference_load};
+use crate::harness::{
+    PROMISED_STALL, TestCluster, assert_unharmed, at_full_load, await_flow, await_value, reference_load,
+};
 
 const LONG_PAUSE: Duration = Duration::from_secs(10);
 
@@ -46,22 +48,22 @@ fn survives_each_fault(protocol: Protocol, heap: u64) {
 
 #[test]
 fn redis_with_200_mb_survives_a_kill_a_pause_and_isolation() {
-    survives_each_fault(Protocol::Redis, 200 << 20);
+    at_full_load(|| survives_each_fault(Protocol::Redis, 200 << 20));
 }
 
 #[test]
 fn dispatch_with_200_mb_survives_a_kill_a_pause_and_isolation() {
-    survives_each_fault(Protocol::Dispatch, 200 << 20);
+    at_full_load(|| survives_each_fault(Protocol::Dispatch, 200 << 20));
 }
 
 #[test]
 fn redis_with_2_gb_survives_a_kill_a_pause_and_isolation() {
-    survives_each_fault(Protocol::Redis, 2 << 30);
+    at_full_load(|| survives_each_fault(Protocol::Redis, 2 << 30));
 }
 
 #[test]
 fn dispatch_with_2_gb_survives_a_kill_a_pause_and_isolation() {
-    survives_each_fault(Protocol::Dispatch, 2 << 30);
+    at_full_load(|| survives_each_fault(Protocol::Dispatch, 2 << 30));
 }
 
 /// The client sends nothing, so neither it nor its gateway goes looking for the new primary.

@@ -16,7 +16,8 @@ use socket2::{Domain, Socket, Type};
 use wire::Role;
 
 use crate::harness::{
-    PATIENCE, PROMISED_STALL, TestCluster, assert_unharmed, await_flow, await_value, reference_load,
+    PATIENCE, PROMISED_STALL, TestCluster, assert_unharmed, at_full_load, await_flow, await_value,
+    reference_load,
 };
 use crate::moves::four_nodes;
 
@@ -45,43 +46,47 @@ fn kill_own_gateway(cluster: &TestCluster, machine: Machine) {
 
 #[test]
 fn either_gateway_of_a_pair_may_be_killed_or_paused() {
-    let cluster = TestCluster::with(Layout { gateway_threads: 2, ..Layout::default() });
-    let load = cluster.load(&run_both(&cluster), reference_load());
-    for (fault, cure) in [("kill", "restart"), ("pause", "resume")] {
-        for (victim, survivor) in [(1, 2), (2, 1)] {
-            cluster.await_route_via(&[1, 2]);
-            await_flow(&load, 1);
-            cluster.ok(&format!("dev fault {fault} g{victim}"));
-            cluster.await_route_via(&[survivor]);
-            await_flow(&load, 3);
-            cluster.ok(&format!("dev fault {cure} g{victim}"));
+    at_full_load(|| {
+        let cluster = TestCluster::with(Layout { gateway_threads: 2, ..Layout::default() });
+        let load = cluster.load(&run_both(&cluster), reference_load());
+        for (fault, cure) in [("kill", "restart"), ("pause", "resume")] {
+            for (victim, survivor) in [(1, 2), (2, 1)] {
+                cluster.await_route_via(&[1, 2]);
+                await_flow(&load, 1);
+                cluster.ok(&format!("dev fault {fault} g{victim}"));
+                cluster.await_route_via(&[survivor]);
+                await_flow(&load, 3);
+                cluster.ok(&format!("dev fault {cure} g{victim}"));
+            }
         }
-    }
-    assert_unharmed(load);
+        assert_unharmed(load);
+    });
 }
 
 #[test]
 fn a_gateway_on_the_clients_own_machine_outlasts_a_failover_and_its_own_crash() {
-    // This machine has no route to the shared gateways.
-    const CLIENT: Machine = Machine::Control(3);
-    let cluster = TestCluster::start();
-    let targets = run_both(&cluster);
-    let network = cluster.lab.network(CLIENT).unwrap();
-    start_own_gateway(&cluster, CLIENT);
-    let load = network.within(|| Load::start(&targets, &reference_load())).unwrap();
+    at_full_load(|| {
+        // This machine has no route to the shared gateways.
+        const CLIENT: Machine = Machine::Control(3);
+        let cluster = TestCluster::start();
+        let targets = run_both(&cluster);
+        let network = cluster.lab.network(CLIENT).unwrap();
+        start_own_gateway(&cluster, CLIENT);
+        let load = network.within(|| Load::start(&targets, &reference_load())).unwrap();
 
-    for name in ["kv", "depot"] {
-        await_flow(&load, 1);
-        let primary = cluster.await_state(name, State::Protected).primary.unwrap();
-        cluster.ok(&format!("dev fault kill {primary}"));
+        for name in ["kv", "depot"] {
+            await_flow(&load, 1);
+            let primary = cluster.await_state(name, State::Protected).primary.unwrap();
+            cluster.ok(&format!("dev fault kill {primary}"));
+            await_flow(&load, 2);
+            cluster.ok(&format!("dev fault restart {primary}"));
+            await_value(|| cluster.services(), |all| all.iter().all(|it| it.state == State::Protected));
+        }
+        kill_own_gateway(&cluster, CLIENT);
+        start_own_gateway(&cluster, CLIENT);
         await_flow(&load, 2);
-        cluster.ok(&format!("dev fault restart {primary}"));
-        await_value(|| cluster.services(), |all| all.iter().all(|it| it.state == State::Protected));
-    }
-    kill_own_gateway(&cluster, CLIENT);
-    start_own_gateway(&cluster, CLIENT);
-    await_flow(&load, 2);
-    assert_unharmed(load);
+        assert_unharmed(load);
+    });
 }
 
 #[test]

@@ -10,7 +10,8 @@ use lab::dev::{DiskFault, Lag, Layout, Machine};
 use lab::load::{Load, Plan};
 
 use crate::harness::{
-    PROMISED_STALL, TestCluster, assert_unharmed, await_flow, await_value, light_load, reference_load,
+    PROMISED_STALL, TestCluster, assert_unharmed, at_full_load, await_flow, await_value, light_load,
+    reference_load,
 };
 
 /// Three nodes, so that nothing can take a backup's place.
@@ -43,42 +44,48 @@ impl Scene {
 /// Its disk is so slow that saving the whole image would take 5 s.
 #[test]
 fn a_backup_that_must_copy_saves_only_what_it_missed() {
-    let scene = Scene::new(400 << 20);
-    let late = scene.backups[0];
-    scene.strike("pause", late);
-    scene.cluster.await_state("service", State::Degraded);
-    await_flow(&scene.load, 10);
-    scene.cluster.lab.set_disk_fault(late, Some(DiskFault::Slow(50))).unwrap();
-    scene.strike("kill", scene.primary);
-    scene.strike("resume", late);
-    await_flow(&scene.load, 2);
-    assert_unharmed(scene.load);
-    assert!(fs::read_to_string(scene.cluster.lab.log(late)).unwrap().contains("copied"));
+    at_full_load(|| {
+        let scene = Scene::new(400 << 20);
+        let late = scene.backups[0];
+        scene.strike("pause", late);
+        scene.cluster.await_state("service", State::Degraded);
+        await_flow(&scene.load, 10);
+        scene.cluster.lab.set_disk_fault(late, Some(DiskFault::Slow(50))).unwrap();
+        scene.strike("kill", scene.primary);
+        scene.strike("resume", late);
+        await_flow(&scene.load, 2);
+        assert_unharmed(scene.load);
+        assert!(fs::read_to_string(scene.cluster.lab.log(late)).unwrap().contains("copied"));
+    });
 }
 
 #[test]
 fn a_backup_whose_packets_turn_200_ms_late_stays_fit_for_a_failover() {
-    let scene = Scene::new(16 << 20);
-    let [slow, other] = scene.backups;
-    let lag = Lag { delay_ms: 200, jitter_ms: 0, duplicate_percent: 0 };
-    let _lagging = scene.cluster.lab.lag(slow, &[scene.primary, other], lag).unwrap();
-    await_flow(&scene.load, 2);
-    scene.cluster.await_state("service", State::Protected);
-    scene.strike("kill", scene.primary);
-    await_flow(&scene.load, 3);
-    assert_unharmed(scene.load);
+    at_full_load(|| {
+        let scene = Scene::new(16 << 20);
+        let [slow, other] = scene.backups;
+        let lag = Lag { delay_ms: 200, jitter_ms: 0, duplicate_percent: 0 };
+        let _lagging = scene.cluster.lab.lag(slow, &[scene.primary, other], lag).unwrap();
+        await_flow(&scene.load, 2);
+        scene.cluster.await_state("service", State::Protected);
+        scene.strike("kill", scene.primary);
+        await_flow(&scene.load, 3);
+        assert_unharmed(scene.load);
+    });
 }
 
 /// Heartbeats and new connections pass, as they do when an old connection has backed off after loss.
 #[test]
 fn a_connection_between_the_backups_that_carries_nothing_delays_no_failover() {
-    let scene = Scene::new(16 << 20);
-    let [one, other] = scene.backups;
-    deafen_connections(&scene.cluster, one, other);
-    deafen_connections(&scene.cluster, other, one);
-    scene.strike("kill", scene.primary);
-    await_flow(&scene.load, 2);
-    assert_unharmed(scene.load);
+    at_full_load(|| {
+        let scene = Scene::new(16 << 20);
+        let [one, other] = scene.backups;
+        deafen_connections(&scene.cluster, one, other);
+        deafen_connections(&scene.cluster, other, one);
+        scene.strike("kill", scene.primary);
+        await_flow(&scene.load, 2);
+        assert_unharmed(scene.load);
+    });
 }
 
 /// Has `machine` drop all that comes from `peer` on the connections that they have now.
@@ -102,18 +109,20 @@ fn deafen_connections(cluster: &TestCluster, machine: Machine, peer: Machine) {
 /// With one backup gone, a failover is no way out.
 #[test]
 fn a_primary_whose_packets_overtake_each_other_goes_on_serving_transfers() {
-    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
-    let target = cluster.run_dispatch("service", "", "");
-    let load = cluster.load(&[target], Plan { rate: 1000, ..reference_load() });
-    let status = cluster.await_state("service", State::Protected);
-    let [primary, backup] =
-        [status.primary.unwrap(), status.backups[0]].map(|node| Machine::of(node).unwrap());
-    cluster.ok(&format!("dev fault kill {}", status.backups[1]));
-    await_flow(&load, 1);
-    let lag = Lag { delay_ms: 0, jitter_ms: 30, duplicate_percent: 30 };
-    let _lagging = cluster.lab.lag(primary, &[backup], lag).unwrap();
-    await_flow(&load, 2);
-    assert_unharmed(load);
+    at_full_load(|| {
+        let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+        let target = cluster.run_dispatch("service", "", "");
+        let load = cluster.load(&[target], Plan { rate: 1000, ..reference_load() });
+        let status = cluster.await_state("service", State::Protected);
+        let [primary, backup] =
+            [status.primary.unwrap(), status.backups[0]].map(|node| Machine::of(node).unwrap());
+        cluster.ok(&format!("dev fault kill {}", status.backups[1]));
+        await_flow(&load, 1);
+        let lag = Lag { delay_ms: 0, jitter_ms: 30, duplicate_percent: 30 };
+        let _lagging = cluster.lab.lag(primary, &[backup], lag).unwrap();
+        await_flow(&load, 2);
+        assert_unharmed(load);
+    });
 }
 
 /// The end that dials hears the other all along, so no heartbeat tells it that the way is open again.

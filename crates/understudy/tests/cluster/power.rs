@@ -7,7 +7,6 @@ use std::thread;
 use std::time::Duration;
 
 use control::health::State;
-use control::status::ServiceStatus;
 use lab::dev::{Action, DiskFault, Layout, Machine, Target};
 use lab::load::{Plan, Protocol};
 use rand::prelude::*;
@@ -42,21 +41,12 @@ fn cut_power(cluster: &TestCluster, targets: &[Target]) {
     cluster.lab.fault(Action::Restart, targets).unwrap();
 }
 
-/// Until etcd and the control daemons are back from a cut, `status` may have nobody to ask.
-#[track_caller]
-fn await_status(
-    cluster: &TestCluster,
-    name: &str,
-    is_wanted: impl Fn(&ServiceStatus) -> bool,
-) -> ServiceStatus {
-    let ask = || cluster.command(&format!("status {name} --json")).output().unwrap().stdout;
-    await_value(|| serde_json::from_slice(&ask()).ok(), |seen| seen.as_ref().is_some_and(&is_wanted)).unwrap()
-}
-
+/// Waits for a report from after a restart, which is the only kind that can give this reason.
 #[track_caller]
 fn await_holding(cluster: &TestCluster, name: &str, why: &str) {
-    let says_why = |status: &ServiceStatus| status.reason.as_ref().is_some_and(|reason| reason.contains(why));
-    assert_eq!(await_status(cluster, name, says_why).state, State::Holding);
+    let look = || cluster.command(&format!("status {name}")).output().unwrap().stdout;
+    await_value(|| String::from_utf8(look()).unwrap(), |status| status.contains(why));
+    assert_eq!(cluster.status(name).state, State::Holding);
 }
 
 #[test]
@@ -76,7 +66,7 @@ fn in_disk_mode_a_power_cut_of_the_whole_site_is_only_a_stall() {
     }
     assert_unharmed(load);
     for name in ["jobs", "kv"] {
-        await_status(&cluster, name, |status| status.state == State::Protected);
+        cluster.await_state(name, State::Protected);
     }
 }
 
@@ -130,7 +120,7 @@ fn in_memory_mode_a_power_cut_leaves_the_service_holding_and_recovery_keeps_what
         let shown = cluster.ok(&format!("recover {name}"));
         assert_eq!(shown.matches(", epoch ").count(), 3, "{shown}");
         assert!(shown.contains("Nothing has been changed"), "{shown}");
-        assert_eq!(await_status(&cluster, name, |_| true).state, State::Holding);
+        assert_eq!(cluster.status(name).state, State::Holding);
     }
     assert_silent(&mut old_client);
     let answers = load.answers();
@@ -227,7 +217,7 @@ fn an_exited_service_keeps_its_status_its_log_and_its_files_through_a_power_cut(
     let _client = cluster.connect("job", 9);
     let term = cluster.await_state("job", State::Exited).term;
     cut_power(&cluster, &SITE);
-    let status = await_status(&cluster, "job", |status| status.term > term);
+    let status = await_value(|| cluster.status("job"), |status| status.term > term);
     assert_eq!((status.state, status.exit_status), (State::Exited, Some(4)));
     assert!(cluster.ok("logs job").starts_with("done\n"));
     cluster.ok("cp job:/tmp/out out");

@@ -68,11 +68,11 @@ fn a_rack_that_flaps_causes_no_copies() {
 
 #[test]
 fn services_that_find_no_room_stay_degraded_say_why_and_fill_no_node() {
-    // Each node has room for ten. Room is kept for the loss of one rack, and not for a drain on top of that.
+    // Each node has room for three. Room is kept for the loss of one rack, and not for a drain on top of that.
     let layout =
-        Layout { nodes: 5, racks: 5, node_memory: Some(1030 << 20), impatient: true, ..Layout::default() };
+        Layout { nodes: 5, racks: 5, node_memory: Some(350 << 20), impatient: true, ..Layout::default() };
     let cluster = TestCluster::with(layout);
-    let lines = (0..11).map(|number| format!("s{number} --reserve 100M -- sleep 600\n"));
+    let lines = (0..4).map(|number| format!("s{number} --reserve 100M -- sleep 600\n"));
     fs::write(cluster.scratch("fleet"), String::from_iter(lines)).unwrap();
     cluster.ok("apply -f fleet");
     cluster.ok("drain n5");
@@ -89,7 +89,7 @@ fn services_that_find_no_room_stay_degraded_say_why_and_fill_no_node() {
     let mut reasons = short.iter().filter(|it| lacks_room(it)).flat_map(|it| &it.reason);
     assert!(reasons.any(|reason| reason.contains("short of memory")));
     let nodes = cluster.lab.nodes().unwrap();
-    assert!(nodes.iter().all(|node| node.state == NodeState::Down || node.replicas <= 10), "{nodes:?}");
+    assert!(nodes.iter().all(|node| node.state == NodeState::Down || node.replicas <= 3), "{nodes:?}");
 
     cluster.ok("undrain n5");
     await_all(&cluster, |status| is_protected(status) && status.reason.is_none());

@@ -21,6 +21,8 @@ pub struct Load<'a> {
     pub alive: bool,
     pub draining: bool,
     pub memory: u64,
+    /// The part of that which replicas on their way out will give back.
+    pub leaving_memory: u64,
     pub replicas: i32,
     pub primaries: i32,
     /// How many services it shares with each other node.
@@ -30,7 +32,17 @@ pub struct Load<'a> {
 impl<'a> Load<'a> {
     pub fn new(fleet: &Fleet, id: NodeId, node: &'a Node) -> Self {
         let (alive, draining) = (fleet.is_alive(id), fleet.draining.contains(&id));
-        Self { id, node, alive, draining, memory: 0, replicas: 0, primaries: 0, partners: BTreeMap::new() }
+        Self {
+            id,
+            node,
+            alive,
+            draining,
+            memory: 0,
+            leaving_memory: 0,
+            replicas: 0,
+            primaries: 0,
+            partners: BTreeMap::new(),
+        }
     }
 
     pub fn is_open(&self) -> bool {
@@ -39,6 +51,15 @@ impl<'a> Load<'a> {
 
     pub fn is_overfull(&self) -> bool {
         self.memory > self.node.memory
+    }
+
+    pub fn room(&self) -> u64 {
+        self.node.memory.saturating_sub(self.memory)
+    }
+
+    /// Whether the replica could come here, if this much memory were given back.
+    pub fn fits_without(&self, freed: u64, need: Need) -> bool {
+        self.obstacle(Need { memory: need.memory.saturating_sub(freed), ..need }).is_none()
     }
 
     pub fn obstacle(&self, need: Need) -> Option<Obstacle> {

@@ -4,6 +4,7 @@
 
 mod load;
 mod reconcile;
+mod room;
 #[cfg(test)]
 mod tests;
 mod timers;
@@ -139,23 +140,48 @@ impl<'a> Planner<'a> {
     /// Tries every move that draining `nodes` needs, together with those of the drains under way.
     pub fn check_drain(mut self, nodes: &[NodeId]) -> Result<(), Refusal> {
         self.loads.values_mut().for_each(|load| load.draining |= nodes.contains(&load.id));
+        let mut moved = self.fleet.services.clone();
+        moved.values_mut().for_each(|service| self.finish_moves(service));
         for service in self.fleet.services.values() {
-            let mut moved = service.clone();
+            let is_asked_for = service.placement.members.iter().any(|node| nodes.contains(node));
             for member in service.placement.members {
-                if self.loads.get(&member).is_some_and(|load| load.draining) {
-                    let beside = others(&moved.placement, member);
-                    let need = self.need(service, &beside, member);
-                    match self.choose(need, |_| true) {
-                        Some(target) => self.replace(&mut moved, member, target),
-                        None if service.placement.members.iter().any(|node| nodes.contains(node)) => {
-                            return Err(Refusal::NowhereToGo(service.name, self.obstacles(need)));
-                        }
-                        None => {}
+                if self.loads.get(&member).is_none_or(|load| !load.draining) {
+                    continue;
+                }
+                let beside = others(&moved[&service.id].placement, member);
+                let need = self.need(service, &beside, member);
+                let mut target = self.choose(need, |_| true);
+                if target.is_none()
+                    && let Some(way) = self.make_room(need, moved.values())
+                {
+                    moved.entry(way.service).and_modify(|other| self.move_at_once(other, way.from, way.to));
+                    target = Some(way.from);
+                }
+                match target {
+                    Some(to) => {
+                        _ = moved.entry(service.id).and_modify(|it| self.move_at_once(it, member, to))
                     }
+                    None if is_asked_for => {
+                        return Err(Refusal::NowhereToGo(service.name, self.obstacles(need)));
+                    }
+                    None => {}
                 }
             }
         }
         Ok(())
+    }
+
+    fn move_at_once(&mut self, service: &mut Service, old: NodeId, new: NodeId) {
+        self.replace(service, old, new);
+        self.finish_moves(service);
+    }
+
+    /// Takes a service's leaving replicas for gone.
+    fn finish_moves(&mut self, service: &mut Service) {
+        let memory = demand(service.reserve, self.fleet.health(service).memory());
+        for left in std::mem::take(&mut service.placement.leaving) {
+            self.loads.entry(left).and_modify(|load| load.count_memory(memory, -1));
+        }
     }
 
     /// The best node for a replica: in a rack of its own, then lightly loaded and sharing few services

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wire::NodeId;
 
-use super::load::Load;
+use super::load::{Load, demand};
 use super::{Planner, Timers, others};
 use crate::fleet::{COPIES, Fleet, Service};
 use crate::health::Health;
@@ -39,14 +39,22 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
         }
     }
     stuck.iter_mut().for_each(|(service, health)| pass.relieve_silent_primary(service, health));
-    let mut urgent_moves_wait = false;
-    for (service, health) in &mut cases {
+    let (mut urgent_moves_wait, mut homeless) = (false, Vec::new());
+    for (index, (service, health)) in cases.iter_mut().enumerate() {
         service.no_room = None;
         let Some(member) = pass.member_to_replace(service, health) else { continue };
         match pass.try_move(service, member, COPIES_AT_ONCE, |_| true) {
             Outcome::Moved => {}
             Outcome::Busy => urgent_moves_wait = true,
-            Outcome::Nowhere => service.no_room = Some(pass.why_nowhere(service, member)),
+            Outcome::Nowhere => homeless.push((index, member)),
+        }
+    }
+    cases.iter().for_each(|(service, health)| pass.expect_room(service, health));
+    for (index, member) in homeless {
+        if pass.await_room(&mut cases, index, member) {
+            urgent_moves_wait = true;
+        } else {
+            cases[index].0.no_room = Some(pass.why_nowhere(&cases[index].0, member));
         }
     }
     if !urgent_moves_wait && let Some(fair_share) = pass.fair_share() {
@@ -226,6 +234,40 @@ impl Pass<'_> {
             }
             _ => Outcome::Busy,
         }
+    }
+
+    /// Counts on the room that a service's leaving replicas will give back.
+    fn expect_room(&mut self, service: &Service, health: &Health) {
+        let memory = demand(service.reserve, health.memory());
+        // The planner still counts those that have only just left.
+        let leaving =
+            &service.placement.leaving | &self.planner.fleet.services[&service.id].placement.leaving;
+        for leaving in &leaving {
+            self.planner.loads.entry(*leaving).and_modify(|load| load.leaving_memory += memory);
+        }
+    }
+
+    /// Whether there will be a place for a member's successor. If need be, it starts a move to make one.
+    fn await_room(&mut self, cases: &mut [(Service, Health)], index: usize, member: NodeId) -> bool {
+        let beside = others(&cases[index].0.placement, member);
+        let need = self.planner.need(&cases[index].0, &beside, member);
+        if self.planner.loads.values().any(|load| load.fits_without(load.leaving_memory, need)) {
+            return true;
+        }
+        let soon_at_rest =
+            cases.iter().filter(|(it, health)| is_at_rest(it, health) || !it.placement.leaving.is_empty());
+        let Some(way) = self.planner.make_room(need, soon_at_rest.map(|(service, _)| service)) else {
+            return false;
+        };
+        let (other, health) =
+            cases.iter_mut().find(|(it, _)| it.id == way.service).expect("it was among them");
+        if is_at_rest(other, health)
+            && self.try_move(other, way.from, COPIES_AT_ONCE, |load| load.id == way.to) == Outcome::Moved
+        {
+            let memory = demand(other.reserve, health.memory());
+            self.planner.loads.entry(way.from).and_modify(|load| load.leaving_memory += memory);
+        }
+        true
     }
 
     fn why_nowhere(&self, service: &Service, member: NodeId) -> String {

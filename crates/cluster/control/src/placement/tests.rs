@@ -309,3 +309,38 @@ fn a_node_that_cannot_hide_features_gets_only_services_that_may_use_them_all() {
     world.run(6, GIB).unwrap();
     assert!(world.fleet.services.values().flat_map(Service::holders).all(|holder| holder > node(4)));
 }
+
+#[test]
+fn a_drain_that_needs_every_last_place_is_done_however_the_replicas_lie() {
+    let pairs = || (1..=5).flat_map(|one| (1..one).map(move |other| [one, other]));
+    let spreads =
+        Vec::from_iter(pairs().map(|lacking| (1..=5).filter(move |it| !lacking.contains(it)).map(node)));
+    for choice in 0..spreads.len().pow(4) {
+        let mut world = World::new(5, 5).with_services(4);
+        world.fleet.nodes.values_mut().for_each(|node| node.memory = 3 * GIB + GIB / 2);
+        for (digit, service) in (0..).zip(world.fleet.services.values_mut()) {
+            let spread = spreads[choice / spreads.len().pow(digit) % spreads.len()].clone();
+            service.placement.members = Vec::from_iter(spread).try_into().unwrap();
+            service.placement.hand_to = None;
+        }
+        world.obey();
+        let most = |world: &World| world.range(|load| (load.memory / GIB) as i32).1;
+        if most(&world) > 3 {
+            continue;
+        }
+        assert_eq!(Planner::new(&world.fleet).check_drain(&[node(5)]), Ok(()), "{choice}");
+        world.fleet.draining.insert(node(5));
+        for _ in 0..15 {
+            world.pass(1);
+            assert!(
+                most(&world) <= 3 && world.fleet.services.values().all(|it| it.no_room.is_none()),
+                "{choice}"
+            );
+        }
+        assert!(
+            world.fleet.services.values().all(|it| it.holders().all(|holder| holder != node(5))),
+            "{choice}"
+        );
+        assert!(world.all_are_protected_in(3) && world.copies_made <= 6, "{choice}: {}", world.copies_made);
+    }
+}

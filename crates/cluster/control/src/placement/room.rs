@@ -1,0 +1,41 @@
+//! Making room for a replica that has nowhere to go.
+//!
+//! Replicas are placed one at a time, so a fleet's last free places may all be on nodes that already hold the
+//! service which needs one. Another service's replica can go there, and leave a place that will do.
+
+use wire::{NodeId, ServiceId};
+
+use super::load::Load;
+use super::{Need, Planner, others};
+use crate::fleet::Service;
+
+/// A move that is only for the sake of another.
+pub struct WayOut {
+    pub service: ServiceId,
+    pub from: NodeId,
+    pub to: NodeId,
+}
+
+impl Planner<'_> {
+    /// Finds one of the `movable` services that can leave enough room behind, and lose no rack by it.
+    pub(super) fn make_room<'s>(
+        &self,
+        need: Need,
+        movable: impl Iterator<Item = &'s Service>,
+    ) -> Option<WayOut> {
+        // In a fleet that is simply full, this spares the search.
+        let most_room = self.loads.values().filter(|load| load.is_open()).map(Load::room).max()?;
+        let way_out = |other: &Service, from: NodeId| {
+            let beside = others(&other.placement, from);
+            let moving = self.need(other, &beside, from);
+            if moving.memory > most_room || !self.loads.get(&from)?.fits_without(moving.memory, need) {
+                return None;
+            }
+            let racks_with = |node| self.fleet.racks_among(beside.iter().copied().chain([node]));
+            let to = self.choose(moving, |load| racks_with(load.id) >= racks_with(from))?;
+            Some(WayOut { service: other.id, from, to })
+        };
+        let mut movable = movable.filter(|other| other.id != need.service);
+        movable.find_map(|other| other.placement.members.into_iter().find_map(|from| way_out(other, from)))
+    }
+}
