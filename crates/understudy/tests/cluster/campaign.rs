@@ -6,6 +6,10 @@ use sabotage::Bug;
 
 use crate::harness::{Turn, UNDERSTUDY, at_full_load};
 
+/// Named, so that a seed goes on drawing the same faults when kinds are added.
+const FAULTS: &str = "kill,empty-disk,old-disk,pause,isolate,one-way,partial,loss,delay,duplicate,slow-disk,bad-disk,\
+                      clock,supervisor,program,gateway,control-plane,rack,drain,zombie,straggler";
+
 /// Runs one round, and returns whether it passed, and what was printed.
 fn campaign(arguments: &str, bug: Option<Bug>) -> (bool, String) {
     let (_turn, records) = (Turn::wait(), tempfile::tempdir().unwrap());
@@ -25,7 +29,8 @@ fn campaign(arguments: &str, bug: Option<Bug>) -> (bool, String) {
 
 #[track_caller]
 fn assert_passes(seed: u64) {
-    let (passed, printed) = campaign(&format!("--seed {seed} --faults 10 --services 4 --rate 100"), None);
+    let (passed, printed) =
+        campaign(&format!("--seed {seed} --faults 10 --services 4 --rate 100 --only {FAULTS}"), None);
     assert!(passed, "{printed}");
 }
 

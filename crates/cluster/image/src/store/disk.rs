@@ -126,12 +126,12 @@ impl Disk {
         })
     }
 
-    /// Holds a lock on the file of faults meanwhile, so that a test can tell when the disk is really well again.
-    fn dawdle(&self, delay: Duration) -> io::Result<()> {
-        let faults = self.fault_file.as_ref().map(File::open).transpose()?;
-        faults.iter().try_for_each(File::lock_shared)?;
-        std::thread::sleep(delay);
-        Ok(())
+    /// A disk that is mended lets go of the sync.
+    fn dawdle(&self, delay: Duration) {
+        let end = Instant::now() + delay;
+        while let (Some(left), Fault::Slow(_)) = (end.checked_duration_since(Instant::now()), self.fault()) {
+            std::thread::sleep(left.min(LONGEST_REST));
+        }
     }
 
     fn fault(&self) -> Fault {
@@ -244,7 +244,7 @@ impl DiskFile {
     pub fn sync(&mut self) -> io::Result<()> {
         match self.disk.fault() {
             Fault::Failing => return self.tear().and(Err(Errno::IO.into())),
-            Fault::Slow(delay) => self.disk.dawdle(delay)?,
+            Fault::Slow(delay) => self.disk.dawdle(delay),
             Fault::None | Fault::Full => {}
         }
         for (offset, bytes) in std::mem::take(&mut self.unsynced) {

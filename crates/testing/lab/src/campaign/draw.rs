@@ -6,11 +6,15 @@ use std::time::Duration;
 use control::status::ServiceStatus;
 use rand::prelude::*;
 
+use super::clients::Harassment;
 use super::{Comeback, Fault};
 use crate::dev::{DiskFault, Lag, Layout, Machine, Target};
 
 /// Long enough for a failover to begin and end.
 const SETTLING: Duration = Duration::from_millis(1500);
+
+/// Several times what any service has been seen to answer while it is traced.
+const OVERLOAD_RATE: u32 = 100_000;
 
 /// What a fault, or a set piece of several, is drawn from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -38,6 +42,17 @@ pub enum Kind {
     Zombie,
     /// A backup is left behind, and is back just as the primary dies
     Straggler,
+    /// A machine never returns. A round has at most one
+    Gone,
+    /// Of all three of a service's machines
+    PowerCut,
+    DamagedDisk,
+    HostilePackets,
+    /// Of SYNs, or of whole connections
+    Flood,
+    Overload,
+    /// An operator's `exec`, `cp`, `export` or `update`
+    Command,
 }
 
 /// A fault that begins some time into an episode.
@@ -50,10 +65,16 @@ pub struct Step {
 
 /// The faults that strike together before the cluster is left to mend. Half of all episodes have a second
 /// fault, aimed at the same service: during the failover or drain, or during the resync.
-pub fn episode(seed: u64, kinds: &[Kind], layout: &Layout, services: &[ServiceStatus]) -> Vec<Step> {
+pub fn episode(
+    seed: u64,
+    kinds: &[Kind],
+    layout: &Layout,
+    services: &[ServiceStatus],
+    gone: Option<Machine>,
+) -> Vec<Step> {
     let mut random = StdRng::seed_from_u64(seed);
     let service = services.choose(&mut random).expect("a campaign has services");
-    let mut draw = Draw { random, layout, service };
+    let mut draw = Draw { random, layout, service, gone };
     let first = draw.one_of(kinds);
     let mut steps = draw.steps(first);
     if steps.len() == 1 && draw.random.random() {
@@ -68,7 +89,10 @@ pub fn episode(seed: u64, kinds: &[Kind], layout: &Layout, services: &[ServiceSt
 }
 
 fn clash(first: &Step, second: &Step) -> bool {
-    let is_rollback = |step: &Step| matches!(step.fault, Fault::Kill { comeback: Comeback::OldDisk, .. });
+    let is_rollback = |step: &Step| {
+        matches!(step.fault, Fault::Kill { comeback: Comeback::OldDisk | Comeback::DamagedDisk, .. })
+    };
+    let is_for_good = |step: &Step| matches!(step.fault, Fault::Kill { comeback: Comeback::Never, .. });
     let share_a_machine = first.fault.machines().iter().any(|it| second.fault.machines().contains(it));
     let are_alike = std::mem::discriminant(&first.fault) == std::mem::discriminant(&second.fault);
     // A machine that is going down or coming up has no network to delay.
@@ -76,13 +100,16 @@ fn clash(first: &Step, second: &Step) -> bool {
     let overlap = second.after < first.lasts;
     // If both copies of an epoch are rolled back, nothing is left that could tell.
     (is_rollback(first) && is_rollback(second))
-        || (share_a_machine && (lags_the_dead || (overlap && are_alike)))
+        || (share_a_machine
+            && (lags_the_dead || is_for_good(first) || is_for_good(second) || (overlap && are_alike)))
 }
 
 struct Draw<'a> {
     random: StdRng,
     layout: &'a Layout,
     service: &'a ServiceStatus,
+    /// The machine that will never return.
+    gone: Option<Machine>,
 }
 
 impl Draw<'_> {
@@ -128,7 +155,10 @@ impl Draw<'_> {
                 at_once(Fault::Lag { machine: linked, to: self.all_but(&[linked]), lag })
             }
             Kind::SlowDisk => {
-                at_once(Fault::Disk { machine, fault: DiskFault::Slow(self.one_of(&[50, 400, 4000])) })
+                // Long enough for at least one sync to take its whole time.
+                let millis = self.one_of(&[50, 400, 4000]);
+                let lasts = lasts + Duration::from_millis(millis.into());
+                vec![step(Fault::Disk { machine, fault: DiskFault::Slow(millis) }, Duration::ZERO, lasts)]
             }
             Kind::BadDisk => {
                 at_once(Fault::Disk { machine, fault: self.one_of(&[DiskFault::Full, DiskFault::Failing]) })
@@ -172,6 +202,35 @@ impl Draw<'_> {
                 step(cut(vec![primary], vec![backup], true, 100), Duration::ZERO, SETTLING),
                 step(kill(vec![primary], Comeback::OwnDisk), SETTLING / 2, lasts.min(SETTLING)),
             ],
+            Kind::Gone if self.gone.is_some() => at_once(kill(vec![machine], Comeback::EmptyDisk)),
+            Kind::Gone => {
+                self.gone = Some(machine);
+                at_once(kill(vec![machine], Comeback::Never))
+            }
+            Kind::PowerCut => {
+                at_once(kill((0..3).map(|rank| self.replica(rank)).collect(), Comeback::OwnDisk))
+            }
+            Kind::DamagedDisk => at_once(kill(vec![machine], Comeback::DamagedDisk)),
+            Kind::HostilePackets => at_once(Fault::Harass { service, with: Harassment::Garbage }),
+            Kind::Flood => at_once(Fault::Harass {
+                service,
+                with: self.one_of(&[Harassment::Syns, Harassment::Connections]),
+            }),
+            Kind::Overload => vec![step(
+                Fault::Overload { service, rate: OVERLOAD_RATE },
+                Duration::ZERO,
+                self.millis(100..400),
+            )],
+            Kind::Command => {
+                let words = [
+                    format!("cp {service}:/tmp -"),
+                    format!("cp /usr/bin/bash {service}:/tmp/copied"),
+                    format!("exec {service} -- sha256sum /usr/bin/bash"),
+                    format!("export {service} exported"),
+                    format!("update {service} --memory {}G", self.random.random_range(4..8)),
+                ];
+                instant(Fault::Command { words: self.one_of(&words) })
+            }
         }
     }
 
@@ -205,7 +264,8 @@ impl Draw<'_> {
     }
 
     fn resolve(&self, target: Target) -> Vec<Machine> {
-        self.layout.resolve(target).expect("every cluster has these")
+        let machines = self.layout.resolve(target).expect("every cluster has these");
+        machines.into_iter().filter(|machine| Some(*machine) != self.gone).collect()
     }
 
     fn one_of<T: Clone>(&mut self, choices: &[T]) -> T {

@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use wire::ServiceName;
 
+use super::clients::Harassment;
 use super::record::Micros;
 use crate::dev::{DiskFault, Lag, Machine};
 
@@ -59,6 +60,19 @@ pub enum Fault {
     Drain {
         machine: Machine,
     },
+    Harass {
+        service: ServiceName,
+        with: Harassment,
+    },
+    /// Its own clients send this many requests a second.
+    Overload {
+        service: ServiceName,
+        rate: u32,
+    },
+    /// An operator's command that should disturb no client: what follows `understudy`.
+    Command {
+        words: String,
+    },
 }
 
 /// The disk with which a machine starts again.
@@ -68,6 +82,10 @@ pub enum Comeback {
     OwnDisk,
     OldDisk,
     EmptyDisk,
+    /// Bits have flipped in some of its files.
+    DamagedDisk,
+    /// It stays off after the fault's recorded end, for good.
+    Never,
 }
 
 /// A fault, from just before it began until just after it was undone.
@@ -78,6 +96,20 @@ pub struct Strike {
     pub micros: Range<Micros>,
 }
 
+impl Comeback {
+    /// Whether what the machine had saved may be gone.
+    pub fn loses_data(self) -> bool {
+        self != Self::OwnDisk
+    }
+}
+
+impl Strike {
+    pub fn is_in_force(&self, at: Micros) -> bool {
+        let is_for_good = matches!(self.fault, Fault::Kill { comeback: Comeback::Never, .. });
+        self.micros.contains(&at) || (is_for_good && at >= self.micros.start)
+    }
+}
+
 impl Fault {
     /// For counting. Faults of one kind share it.
     pub fn kind(&self) -> &'static str {
@@ -85,6 +117,8 @@ impl Fault {
             Self::Kill { comeback: Comeback::OwnDisk, .. } => "kill",
             Self::Kill { comeback: Comeback::OldDisk, .. } => "old disk",
             Self::Kill { comeback: Comeback::EmptyDisk, .. } => "empty disk",
+            Self::Kill { comeback: Comeback::DamagedDisk, .. } => "damaged disk",
+            Self::Kill { comeback: Comeback::Never, .. } => "kill for good",
             Self::Pause { .. } => "pause",
             Self::Cut { percent: ..100, .. } => "loss",
             Self::Cut { both_ways: true, .. } => "partition",
@@ -99,6 +133,11 @@ impl Fault {
             Self::StopSupervisor { .. } => "stopped supervisor",
             Self::KillProgram { .. } => "killed program",
             Self::Drain { .. } => "drain",
+            Self::Harass { with: Harassment::Garbage, .. } => "hostile packets",
+            Self::Harass { with: Harassment::Syns, .. } => "SYN flood",
+            Self::Harass { with: Harassment::Connections, .. } => "connection flood",
+            Self::Overload { .. } => "overload",
+            Self::Command { .. } => "command",
         }
     }
 
@@ -114,6 +153,7 @@ impl Fault {
             | Self::StopSupervisor { machine, .. }
             | Self::KillProgram { machine, .. }
             | Self::Drain { machine } => std::slice::from_ref(machine),
+            Self::Harass { .. } | Self::Overload { .. } | Self::Command { .. } => &[],
         }
     }
 }
@@ -140,6 +180,10 @@ impl fmt::Display for Fault {
             Self::KillSupervisor { service, .. }
             | Self::StopSupervisor { service, .. }
             | Self::KillProgram { service, .. } => write!(out, "{kind} of {service} on {machines}"),
+            Self::Harass { service, .. } | Self::Overload { service, .. } => {
+                write!(out, "{kind} of {service}")
+            }
+            Self::Command { words } => write!(out, "`{words}`"),
             _ => write!(out, "{kind} {machines}"),
         }
     }

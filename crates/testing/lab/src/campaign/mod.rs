@@ -7,6 +7,7 @@
 
 mod cast;
 mod check;
+mod clients;
 mod command;
 mod draw;
 mod fault;

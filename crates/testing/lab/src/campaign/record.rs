@@ -58,6 +58,8 @@ impl Record {
     /// What the gateways let out, as pcap files.
     pub const CAPTURES: &str = "captures";
     pub const LOGS: &str = "logs";
+    /// A capture of what clients sent. Without it, no stall is put down to a client's timer.
+    pub const SURROUNDINGS: &str = "surroundings.pcap";
     const RUN: &str = "run.json";
 
     pub fn create(folder: &Path) -> Result<Self> {

@@ -1,6 +1,7 @@
 //! One round: a fresh cluster, its services and their load, some episodes of faults, and the record.
 
 use std::fs;
+use std::net::SocketAddrV4;
 use std::path::Path;
 use std::thread;
 use std::time::Duration;
@@ -8,18 +9,21 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::ValueEnum;
 use rand::prelude::*;
+use wire::ServiceName;
 
 use super::cast::Program;
 use super::draw::{Kind, episode};
 use super::host::Watch;
-use super::stage::{Stage, is_past_mending};
+use super::stage::{Loads, Stage, is_past_mending};
 use super::{Record, Run};
 use crate::dev::{Layout, Machine, Target, TemporaryLab};
-use crate::load::{Load, Plan};
+use crate::load::{Load, Plan, preload};
 use crate::parallel::at_once;
 
 /// Between episodes, so that each failover has fresh state to carry.
 const CALM: Duration = Duration::from_millis(300);
+/// Enough for a large heap on a slow machine.
+const FILLING: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Settings {
@@ -37,6 +41,12 @@ pub struct Settings {
     /// Requests a second, for each service
     #[arg(long, default_value_t = 300)]
     rate: u32,
+    /// Send them as the benchmarks do, at random and in bursts
+    #[arg(long)]
+    bursty: bool,
+    /// The busy connections to each service
+    #[arg(long, default_value_t = 8)]
+    connections: usize,
     /// The data in each service
     #[arg(long, default_value = "4M", value_parser = dispatch::parse_size)]
     heap: u64,
@@ -72,11 +82,12 @@ impl Round<'_> {
 
     fn play_on(&self, lab: &TemporaryLab) -> Result<()> {
         let output = lab.capture_output(&self.record.path(Record::CAPTURES, "gateways.pcap"))?;
-        let surroundings = lab.capture_surroundings(&self.record.0.join("surroundings.pcap"))?;
+        let surroundings = lab.capture_surroundings(&self.record.0.join(Record::SURROUNDINGS))?;
         let loads =
             at_once(0..usize::from(self.settings.services), |number| self.start_service(lab, number))?;
+        let loads = Loads::from_iter(loads);
 
-        let mut stage = Stage::new(lab, self.settings.mending.into())?;
+        let mut stage = Stage::new(lab, &loads, self.settings.mending.into())?;
         let mut random = StdRng::seed_from_u64(self.seed);
         let (mut services, mut mended) = stage.await_mending()?;
         let watch = Watch::start(lab.scratch())?;
@@ -86,28 +97,39 @@ impl Round<'_> {
                 break;
             }
             thread::sleep(CALM);
-            stage.play(&episode(random.random(), or_all(&self.settings.only), lab.layout(), &services))?;
+            stage.play(&episode(
+                random.random(),
+                or_all(&self.settings.only),
+                lab.layout(),
+                &services,
+                stage.gone(),
+            ))?;
             (services, mended) = stage.await_mending()?;
         }
         let services = if mended { stage.await_mending()?.0 } else { services };
 
-        at_once(loads, |(name, load)| {
+        let Stage { strikes, stuck_drains, .. } = stage;
+        at_once(loads, |(name, (_, load))| {
             let report = serde_json::to_vec(&load.finish()?)?;
             Ok(fs::write(self.record.path(Record::LOADS, &format!("{name}.json")), report)?)
         })?;
         surroundings.finish()?;
         self.record.save_run(&Run {
             gateways: lab.layout().resolve(Target::Gateways)?,
-            strikes: stage.strikes,
+            strikes,
             services,
-            stuck_drains: stage.stuck_drains,
+            stuck_drains,
             clock_error_micros: 0,
             missed_packets: output.finish()?,
             host: watch.finish()?,
         })
     }
 
-    fn start_service(&self, lab: &TemporaryLab, number: usize) -> Result<(String, Load)> {
+    fn start_service(
+        &self,
+        lab: &TemporaryLab,
+        number: usize,
+    ) -> Result<(ServiceName, (SocketAddrV4, Load))> {
         let (settings, programs) = (self.settings, or_all(&self.settings.programs));
         let program = programs[number % programs.len()];
         let turn = (number % programs.len() + number / programs.len()) as u64;
@@ -121,12 +143,13 @@ impl Round<'_> {
         run.extend(program.arguments(self.understudy, &scratch, settings.heap)?);
         lab.order(&run)?;
 
-        let target = program.protocol().at(lab.status_of(&name)?.address);
+        let address = SocketAddrV4::new(lab.status_of(&name)?.address, program.protocol().port());
         // Bulk transfers would fill the disk with captures if every service had them.
         let bulk = usize::from(self.seed % u64::from(settings.services) == number as u64);
         let plan = Plan {
             rate: settings.rate,
-            connections: 8,
+            bursty: settings.bursty,
+            connections: settings.connections,
             saves: 0.01,
             heap: Some(settings.heap),
             idle: 2,
@@ -138,7 +161,9 @@ impl Round<'_> {
             seed: self.seed,
             ..Plan::default()
         };
-        Ok((name, Load::start(&[target], &plan)?))
+        let target = program.protocol().at(*address.ip());
+        preload(target, settings.heap, FILLING)?;
+        Ok((name.parse()?, (address, Load::start(&[target], &plan)?)))
     }
 }
 

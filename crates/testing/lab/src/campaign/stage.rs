@@ -1,5 +1,7 @@
 //! Plays faults on a local cluster, and watches it mend.
 
+use std::collections::BTreeMap;
+use std::net::SocketAddrV4;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,12 +13,13 @@ use control::status::ServiceStatus;
 use rand::seq::IndexedRandom;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::runtime::Runtime;
-use wire::NodeId;
+use wire::{NodeId, ServiceName};
 
 use super::draw::Step;
 use super::record::now;
 use super::{Comeback, Fault, Strike};
-use crate::dev::{Action, DiskFault, Lab, Lagging, Machine, Target};
+use crate::dev::{Action, Lagging, Machine, Target, TemporaryLab};
+use crate::load::Load;
 use crate::parallel::at_once;
 
 /// Each look opens a connection to every node.
@@ -24,9 +27,13 @@ const POLL: Duration = Duration::from_millis(250);
 /// How much an old disk misses, at least.
 const AGEING: Duration = Duration::from_secs(1);
 
+/// Each service's address, and the load on it.
+pub type Loads = BTreeMap<ServiceName, (SocketAddrV4, Load)>;
+
 /// Must be made and used in the clients' network.
 pub struct Stage<'a> {
-    lab: &'a Lab,
+    lab: &'a TemporaryLab,
+    loads: &'a Loads,
     cluster: Cluster,
     runtime: Runtime,
     /// How long a cluster with no fault in it may take to protect every service, or to finish a drain.
@@ -43,10 +50,10 @@ enum Grip {
 }
 
 impl<'a> Stage<'a> {
-    pub fn new(lab: &'a Lab, patience: Duration) -> Result<Self> {
+    pub fn new(lab: &'a TemporaryLab, loads: &'a Loads, patience: Duration) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let (strikes, stuck_drains) = Default::default();
-        Ok(Self { lab, cluster: Cluster::open(lab.home())?, runtime, patience, strikes, stuck_drains })
+        Ok(Self { lab, loads, cluster: Cluster::open(lab.home())?, runtime, patience, strikes, stuck_drains })
     }
 
     /// Returns when every fault has been undone. Steps that find nothing to strike are left out.
@@ -69,6 +76,13 @@ impl<'a> Stage<'a> {
             self.strikes.push(strike);
         }
         Ok(())
+    }
+
+    pub fn gone(&self) -> Option<Machine> {
+        self.strikes.iter().find_map(|strike| match &strike.fault {
+            Fault::Kill { machines, comeback: Comeback::Never } => machines.first().copied(),
+            _ => None,
+        })
     }
 
     /// Waits until each service is protected or past mending, and says whether that came about.
@@ -97,7 +111,10 @@ impl<'a> Stage<'a> {
         thread::sleep(*after);
         let began = now();
         let Some(grip) = self.inflict(fault)? else { return Ok(None) };
-        thread::sleep(*lasts);
+        match fault {
+            Fault::Harass { service, with } => with.inflict(self.loads[service].0, *lasts)?,
+            _ => thread::sleep(*lasts),
+        }
         let is_stuck = matches!(fault, Fault::Drain { machine } if !self.await_drain(*machine));
         self.undo(fault, grip)?;
         Ok(Some((Strike { fault: fault.clone(), micros: began..now() }, is_stuck)))
@@ -130,6 +147,14 @@ impl<'a> Stage<'a> {
                 let victim = lab.program_processes(machine, service).choose(&mut rand::rng()).copied();
                 return Ok(signal(victim, Signal::KILL).map(|_| Grip::None));
             }
+            Fault::Harass { .. } => {}
+            Fault::Overload { service, rate } => self.loads[&service].1.set_rate(rate),
+            // Other faults may make it fail, and what it had done by then must do no harm either.
+            Fault::Command { ref words } => {
+                if let Err(error) = lab.order(&Vec::from_iter(words.split(' '))) {
+                    println!("  (only a remark) {error:#}");
+                }
+            }
             // It may be refused, while other faults leave no room or no control plane.
             Fault::Drain { machine } => {
                 if self.runtime.block_on(self.cluster.drain(&[node_on(machine)])).is_err() {
@@ -152,6 +177,11 @@ impl<'a> Stage<'a> {
             Fault::Kill { ref machines, comeback } => match comeback {
                 Comeback::OwnDisk => lab.fault(Action::Restart, &targets(machines)),
                 Comeback::EmptyDisk => lab.fault(Action::Wipe, &targets(machines)),
+                Comeback::DamagedDisk => {
+                    machines.iter().try_for_each(|machine| lab.damage_disk(*machine))?;
+                    lab.fault(Action::Restart, &targets(machines))
+                }
+                Comeback::Never => Ok(()),
                 Comeback::OldDisk => {
                     machines.iter().try_for_each(|machine| lab.restart_from_old_disk(*machine))
                 }
@@ -160,30 +190,23 @@ impl<'a> Stage<'a> {
             Fault::Cut { ref from, ref to, both_ways, .. } => {
                 ways(from, to, both_ways).try_for_each(|(from, to)| lab.stop_dropping_packets(&from, &to))
             }
-            Fault::Disk { machine, fault } => self.mend_disk(machine, fault),
+            Fault::Disk { machine, .. } => lab.set_disk_fault(machine, None),
             Fault::Clock { machine, .. } => lab.set_clock_error(machine, 0),
             Fault::Drain { machine } => {
                 let undrain = || self.runtime.block_on(self.cluster.undrain(&[node_on(machine)]));
                 undrain().or_else(|_| undrain())
             }
+            Fault::Overload { service, .. } => {
+                self.loads[&service].1.set_rate(0);
+                Ok(())
+            }
             Fault::Lag { .. }
+            | Fault::Harass { .. }
+            | Fault::Command { .. }
             | Fault::KillSupervisor { .. }
             | Fault::StopSupervisor { .. }
             | Fault::KillProgram { .. } => Ok(()),
         }
-    }
-
-    /// A slow disk's fault lasts until the last sync that it held up is done.
-    fn mend_disk(&self, machine: Machine, fault: DiskFault) -> Result<()> {
-        self.lab.set_disk_fault(machine, None)?;
-        if let DiskFault::Slow(millis) = fault {
-            // A process that has been stopped keeps its lock for longer.
-            let latest = Instant::now() + Duration::from_millis(millis.into());
-            while self.lab.has_slow_sync(machine) && Instant::now() < latest {
-                thread::sleep(Duration::from_millis(5));
-            }
-        }
-        Ok(())
     }
 
     /// A service that has lost its state can't be moved, and keeps its copies for `recover`.

@@ -41,7 +41,7 @@ impl Summary {
             "{round}: {} faults, {} failovers, longest stall while servable {:.2} s, host load {:.1} a core",
             verdict.run.strikes.len(),
             verdict.counts.failovers,
-            seconds(verdict.stalls.iter().map(|stall| stall.while_servable).max().unwrap_or(0)),
+            seconds(verdict.stalls.iter().map(Stall::while_servable).max().unwrap_or(0)),
             verdict.run.host.load,
         );
         for finding in &verdict.findings {
@@ -100,7 +100,7 @@ impl fmt::Display for Summary {
         writeln!(out, "host load         at most {:.1} a core", self.host_load)?;
         write!(out, "stalls, seconds    0.1-0.25     -0.5       -1       -2       -3     more   longest")?;
         self.write_stalls(out, "  in all", |stall| stall.micros.end - stall.micros.start)?;
-        self.write_stalls(out, "  while servable", |stall| stall.while_servable)?;
+        self.write_stalls(out, "  while servable", Stall::while_servable)?;
         if self.has_passed() {
             return write!(out, "\nEvery promise was kept.");
         }

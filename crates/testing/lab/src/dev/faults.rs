@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -124,6 +125,11 @@ impl Lab {
         copy_folder(&self.old_disk(machine), &self.disk(machine))
     }
 
+    /// Flips a few bits in about half of the files of a machine that is off.
+    pub fn damage_disk(&self, machine: Machine) -> Result<()> {
+        damage(&self.disk(machine))
+    }
+
     /// Breaks a node's disk, or with `None` mends it.
     pub fn set_disk_fault(&self, machine: Machine, fault: Option<DiskFault>) -> Result<()> {
         let text = match fault {
@@ -133,11 +139,6 @@ impl Lab {
             Some(DiskFault::Failing) => "failing".into(),
         };
         Ok(fs::write(self.disk_fault_file(machine), text)?)
-    }
-
-    /// Whether a sync that a slow disk has held up is still under way. Mending the disk doesn't hurry it.
-    pub fn has_slow_sync(&self, machine: Machine) -> bool {
-        fs::File::open(self.disk_fault_file(machine)).is_ok_and(|faults| faults.try_lock().is_err())
     }
 
     /// The file that switches the faults of a node's disk: see `image::store`.
@@ -216,6 +217,22 @@ impl Lab {
     fn old_disk(&self, machine: Machine) -> PathBuf {
         self.folder(machine).join("old-data")
     }
+}
+
+fn damage(path: &Path) -> Result<()> {
+    const FLIPS: usize = 8;
+    let about = fs::symlink_metadata(path)?;
+    if about.is_dir() {
+        return fs::read_dir(path)?.try_for_each(|entry| damage(&entry?.path()));
+    }
+    if about.is_file() && about.len() > 0 && rand::random() {
+        let (file, mut byte) = (fs::File::options().read(true).write(true).open(path)?, [0]);
+        for offset in (0..FLIPS).map(|_| rand::random_range(0..about.len())) {
+            file.read_exact_at(&mut byte, offset)?;
+            file.write_all_at(&[byte[0] ^ 1 << rand::random_range(0..8)], offset)?;
+        }
+    }
+    Ok(())
 }
 
 fn copy_folder(from: &Path, to: &Path) -> Result<()> {

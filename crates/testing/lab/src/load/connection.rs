@@ -18,6 +18,8 @@ pub(super) struct Asked {
     /// When it should have been sent.
     pub intended: Instant,
     pub digest: u64,
+    /// Our end's.
+    pub port: u16,
 }
 
 /// Why a read stopped.
@@ -34,6 +36,7 @@ pub(super) struct Connection {
     /// Whether each write is followed by Redis's `WAIT 1`.
     redis_wait: bool,
     stream: TcpStream,
+    port: u16,
     output: VecDeque<u8>,
     input: Vec<u8>,
     pub unanswered: VecDeque<Asked>,
@@ -68,6 +71,7 @@ impl Connection {
         Ok(Self {
             protocol: target.protocol,
             redis_wait: redis_wait && target.protocol == Protocol::Redis,
+            port: stream.local_addr()?.port(),
             stream,
             output: VecDeque::new(),
             input: Vec::new(),
@@ -90,7 +94,7 @@ impl Connection {
             write_redis_command(&[b"WAIT", b"1", b"0"], &mut bytes);
         }
         self.output.extend(&bytes);
-        self.unanswered.push_back(Asked { request, intended, digest });
+        self.unanswered.push_back(Asked { request, intended, digest, port: self.port });
         self.waiting_since.get_or_insert(intended);
     }
 

@@ -27,6 +27,9 @@ const KEYS_IN_FLIGHT: usize = 1000;
 pub struct Entry {
     pub target: Target,
     pub connection: usize,
+    /// The client's.
+    #[serde(default)]
+    pub port: u16,
     #[serde(flatten)]
     pub request: Request,
     pub intended_us: u64,
@@ -68,6 +71,7 @@ impl Recorder {
         self.batch.push(Entry {
             target: self.target,
             connection,
+            port: asked.port,
             request: asked.request,
             intended_us: unix_time(asked.intended).as_micros() as u64,
             answered_us: unix_time(now).as_micros() as u64,

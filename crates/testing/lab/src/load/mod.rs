@@ -118,7 +118,7 @@ impl Load {
         self.counts.iter().map(|counts| counts.requests.load(Ordering::Relaxed)).collect()
     }
 
-    /// From now on every target gets this many requests a second.
+    /// From now on every target gets this many requests a second, or with zero its own rate again.
     pub fn set_rate(&self, rate: u32) {
         self.progress.rate.store(rate, Ordering::Relaxed);
     }

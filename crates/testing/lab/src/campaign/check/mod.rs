@@ -9,6 +9,7 @@ mod streams;
 mod testimony;
 #[cfg(test)]
 mod tests;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -20,8 +21,10 @@ use control::status::ServiceStatus;
 use serde::Serialize;
 use wire::ServiceName;
 
+use self::packets::Sendings;
 use self::servable::Circumstances;
 use self::testimony::Testimony;
+pub use self::waits::Stall;
 use super::record::{Micros, SECOND, seconds};
 use super::{Record, Run};
 use crate::load::{ServiceReport, ViolationKind};
@@ -42,10 +45,14 @@ pub enum Promise {
     OneReleaser,
     ClocksGoForward,
     Stall,
+    /// A stall that would have been short enough, had the client not been slow to send again.
+    ClientsTimer,
     Drain,
     ReProtection,
     NoCrash,
     NoNeedlessFailover,
+    /// Not the system's promise but the campaign's: what it didn't record, it can't pass.
+    WholeRecord,
 }
 
 impl fmt::Display for Promise {
@@ -79,13 +86,6 @@ impl Findings {
             self.list.push(Finding { promise, subject: self.subject.clone(), micros, detail });
         }
     }
-}
-
-#[derive(Clone, Debug)]
-pub struct Stall {
-    pub micros: Range<Micros>,
-    /// The longest part of it in which the service could have answered.
-    pub while_servable: Micros,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -136,7 +136,7 @@ pub fn check(record: &Record) -> Result<Verdict> {
     let (run, loads) = (record.run()?, record.loads()?);
     ensure!(!run.services.is_empty(), "the record names no services");
     let (mut testimonies, mut histories) = (testimony::read_all(record)?, answers::read_all(record)?);
-    let mut captures = packets::read_all(record)?;
+    let (mut captures, mut sendings) = (packets::read_all(record)?, Sendings::read_all(record)?);
     let seconds = || loads.iter().flat_map(|load| &load.timeline).map(|second| second.unix_second * SECOND);
     let span = seconds().min().zip(seconds().max()).context("no client got an answer")?;
     let mut verdict = Verdict { run: run.clone(), span: span.0..span.1 + SECOND, ..Verdict::default() };
@@ -157,7 +157,9 @@ pub fn check(record: &Record) -> Result<Verdict> {
         verdict.counts.fenced_packets +=
             output::check(&packets, &testimony, run.clock_error_micros, &mut findings);
         streams::check(&packets, &testimony, &mut findings);
-        let circumstances = Circumstances { run: &run, service: name, testimony: &testimony };
+        let circumstances = Circumstances::new(&run, name, &testimony);
+        let sendings = sendings.remove(&address).unwrap_or_default();
+        verdict.stalls.extend(waits::check(&history, load, &sendings, &circumstances, &mut findings));
         verdict.check_clients(load, &circumstances, &mut findings);
         verdict.check_changes(&testimony, &circumstances, &mut findings);
         verdict.check_end(service, &circumstances, &mut findings);
@@ -202,17 +204,6 @@ impl Verdict {
     ) {
         let micros = |millis: f64| (millis * 1000.0) as Micros;
         let outages = circumstances.outages();
-        for stall in &load.stalls {
-            let span = micros(stall.start_unix_ms)..micros(stall.start_unix_ms + stall.length_ms);
-            let part = servable::longest_part_outside(&span, &outages);
-            let while_servable = part.end - part.start;
-            if while_servable > PROMISED_STALL {
-                let (whole, part_length) = (stall.length_ms / 1000.0, seconds(while_servable));
-                let detail = format!("a client waited {whole:.2} s, {part_length:.2} s of it while servable");
-                findings.add(Promise::Stall, part.start, detail);
-            }
-            self.stalls.push(Stall { micros: span, while_servable });
-        }
         self.outages.extend(outages.into_iter().map(|outage| (circumstances.service, outage)));
 
         for violation in &load.violations {
@@ -250,17 +241,17 @@ impl Verdict {
             }
         }
         self.remarks.extend(remarks.list);
-        for (machine, micros, error) in &testimony.failures {
-            if !circumstances.explains_failure(*machine, *micros) {
-                findings.add(Promise::NoCrash, *micros, format!("its replica on {machine} failed: {error}"));
-            }
+        for (machine, micros, error) in circumstances.unexplained_failures() {
+            findings.add(Promise::NoCrash, *micros, format!("its replica on {machine} failed: {error}"));
         }
     }
 
     fn check_end(&mut self, service: &ServiceStatus, circumstances: &Circumstances, findings: &mut Findings) {
         match (service.state, &service.reason) {
             (State::Protected, _) if service.leaving.is_empty() => self.counts.protected += 1,
-            (State::Holding, Some(_)) if circumstances.lost_its_majority() => self.counts.holding += 1,
+            (State::Holding, Some(reason)) if circumstances.may_hold() && reason.contains("recover") => {
+                self.counts.holding += 1
+            }
             (state, reason) => {
                 let (leaving, reason) = (&service.leaving, reason.as_deref().unwrap_or("no reason given"));
                 let detail = format!("it ended {state}, with {leaving:?} leaving: {reason}");
@@ -271,6 +262,10 @@ impl Verdict {
 
     fn check_machines(&mut self, record: &Record) -> Result<()> {
         let mut findings = Findings::about("the cluster");
+        if self.run.missed_packets > 0 {
+            let detail = format!("the capture missed {} packets", self.run.missed_packets);
+            findings.add(Promise::WholeRecord, self.span.end, detail);
+        }
         for machine in &self.run.stuck_drains {
             findings.add(Promise::Drain, self.span.end, format!("the drain of {machine} never ended"));
         }

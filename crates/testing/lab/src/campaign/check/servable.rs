@@ -1,155 +1,204 @@
 //! When a service had to answer, worked out from the faults.
 //!
-//! The replicas are believed only about who had a vote. Whether a voter was current is not asked: one that
-//! was merely paused or cut off counts again from the moment that the fault ends.
+//! The replicas are believed only about where the service's copies are, and about when one that had forgotten
+//! has a vote again. Only a fault takes a vote away: a replica that ends itself, or that its primary stops
+//! listing, still counts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use control::fleet::COPIES;
 use wire::{Durability, ServiceName};
 
 use super::testimony::Testimony;
 use crate::campaign::record::{Micros, SECOND};
-use crate::campaign::{Comeback, Fault, Run, Strike};
+use crate::campaign::{Fault, Run, Strike};
 use crate::dev::{DiskFault, Machine};
 
-/// Links and disks that are no worse than this count as working.
-const SOUND_LOSS_PERCENT: u8 = 1;
-const SOUND_DELAY_MS: u32 = 50;
-const SOUND_SYNC_MS: u32 = 50;
+/// Links and disks that are no worse than this count as working. Two such links and such a disk keep the
+/// round trips of a request within the 1.2 s that `docs/promises.md` allows.
+const SOUND_LOSS_PERCENT: u8 = 5;
+const SOUND_DELAY_MS: u32 = 250;
+const SOUND_SYNC_MS: u32 = 400;
 /// How long after its end a fault can still be the cause of something.
 const AFTERMATH: Micros = 2 * SECOND;
 
 pub struct Circumstances<'a> {
     pub run: &'a Run,
     pub service: ServiceName,
-    pub testimony: &'a Testimony,
+    testimony: &'a Testimony,
+    /// Whenever they changed, the machines that the service's copies were on.
+    seats: BTreeMap<Micros, BTreeSet<Machine>>,
+    outages: Vec<Range<Micros>>,
 }
 
-impl Circumstances<'_> {
-    /// The times when the service was not servable, in order.
-    pub fn outages(&self) -> Vec<Range<Micros>> {
-        let mut outages: Vec<Range<Micros>> = Vec::new();
-        for span in self.steady_spans().into_iter().filter(|span| !self.is_servable(span.start)) {
-            match outages.last_mut() {
-                Some(last) if last.end == span.start => last.end = span.end,
-                _ => outages.push(span),
-            }
+impl<'a> Circumstances<'a> {
+    pub fn new(run: &'a Run, service: ServiceName, testimony: &'a Testimony) -> Self {
+        let (mut seats, mut last) = (BTreeMap::new(), BTreeSet::new());
+        for (at, voters) in testimony.reigns.values().flat_map(|reign| &reign.voters) {
+            // A seat is given up only when there are three without it.
+            last = if voters.len() >= COPIES { voters.clone() } else { &last | voters };
+            seats.insert(*at, last.clone());
         }
-        outages
+        let mut new = Self { run, service, testimony, seats, outages: Vec::new() };
+        new.outages = new.times_when(|at| !new.is_servable(at));
+        new
     }
 
-    /// Whether it was left with too few voters that still had their memory, and if its durability is
-    /// `disk`, also lost a disk that might have had the last epoch.
-    pub fn lost_its_majority(&self) -> bool {
-        let has_majority = |at| {
-            let voters = self.voters(at);
-            is_majority(voters.iter().filter(|voter| self.has_vote(**voter, at)).count(), &voters)
-        };
-        let spans = self.steady_spans();
-        let Some(lost) = spans.iter().rev().take_while(|span| !has_majority(span.start)).last() else {
-            return false;
-        };
-        let lost_a_disk = |strike: &Strike| {
-            let destroys = matches!(
-                strike.fault,
-                Fault::Kill { comeback: Comeback::EmptyDisk | Comeback::OldDisk, .. }
-                    | Fault::Disk { fault: DiskFault::Failing, .. }
-            );
-            let voters = self.voters(strike.micros.start);
-            let strikes_a_voter = strike.fault.machines().iter().any(|machine| voters.contains(machine));
-            destroys && strikes_a_voter && strike.micros.end + AFTERMATH > lost.start
-        };
-        self.testimony.durability == Durability::Memory || self.run.strikes.iter().any(lost_a_disk)
+    /// The times when the service was not servable, in order.
+    pub fn outages(&self) -> Vec<Range<Micros>> {
+        self.outages.clone()
+    }
+
+    /// When what some clients sent could reach no gateway, in order.
+    pub fn times_with_no_gateway(&self) -> Vec<Range<Micros>> {
+        self.times_when(|at| self.routed_gateways(at).is_empty())
+    }
+
+    /// Whether the faults left it unable to go on, even when all that could be undone had been.
+    pub fn may_hold(&self) -> bool {
+        self.outages.last().is_some_and(|outage| outage.end == Micros::MAX)
     }
 
     /// Whether a fault gave cause to replace `primary` at a moment.
     pub fn explains(&self, primary: Machine, at: Micros) -> bool {
-        let voters = self.voters(at);
-        self.recent_faults(at).any(|fault| match fault {
-            Fault::Clock { .. } | Fault::Drain { .. } => false,
-            Fault::Cut { from, to, .. } => from.contains(&primary) || to.contains(&primary),
-            _ if !self.concerns_service(fault) => false,
-            // A primary that has lost both its backups may have to stand again.
-            _ => fault.machines().iter().any(|machine| *machine == primary || voters.contains(machine)),
-        })
-    }
-
-    /// Whether a fault gave the replica on a machine cause to end itself.
-    pub fn explains_failure(&self, on: Machine, at: Micros) -> bool {
-        let mut faults =
-            self.recent_faults(at).filter(|it| it.machines() == [on] && self.concerns_service(it));
-        let has_recent_cause = faults.any(|fault| {
-            matches!(
-                fault,
-                Fault::KillProgram { .. } | Fault::Disk { fault: DiskFault::Full | DiskFault::Failing, .. }
-            )
-        });
-        has_recent_cause || self.woke_to_a_killed_program(on, at)
-    }
-
-    /// Whether the replica has just been let go on, and its program was killed while it was stopped.
-    fn woke_to_a_killed_program(&self, on: Machine, at: Micros) -> bool {
-        let strikes = || self.run.strikes.iter().filter(|strike| self.strikes(&strike.fault, on));
-        let kills = || strikes().filter(|strike| matches!(strike.fault, Fault::KillProgram { .. }));
-        strikes()
-            .filter(|stop| matches!(stop.fault, Fault::Pause { .. } | Fault::StopSupervisor { .. }))
-            .filter(|stop| (stop.micros.start..stop.micros.end + AFTERMATH).contains(&at))
-            .any(|stop| {
-                kills().any(|kill| stop.micros.contains(&kill.micros.start) && kill.micros.start <= at)
+        let partners = Vec::from_iter(self.seats(at).into_iter().chain(self.run.gateways.iter().copied()));
+        let parts = |from: &[Machine], to: &[Machine]| {
+            partners.iter().any(|partner| *partner != primary && separates(from, to, primary, *partner))
+        };
+        // A primary that has lost its majority may have to stand again.
+        self.outages.iter().any(|outage| (outage.start..outage.end.saturating_add(AFTERMATH)).contains(&at))
+            || self.recent_faults(at).any(|fault| match fault {
+                Fault::Clock { .. } | Fault::Drain { .. } => false,
+                Fault::Cut { from, to, .. } => parts(from, to),
+                _ => self.strikes(fault, primary),
             })
     }
 
-    /// All time from the first primary on, in spans during which nothing changed.
-    fn steady_spans(&self) -> Vec<Range<Micros>> {
-        let Testimony { reigns, witnesses, .. } = self.testimony;
+    /// The replicas that ended themselves with no cause. A killed program is the cause of one end, of the
+    /// process that ran it, as soon as that could notice.
+    pub fn unexplained_failures(&self) -> impl Iterator<Item = &(Machine, Micros, String)> {
+        self.testimony.failures.iter().filter(|(on, at, _)| {
+            let strikes = || self.run.strikes.iter().filter(|strike| self.strikes(&strike.fault, *on));
+            let noticed = |killed: Micros| {
+                let stops = strikes()
+                    .filter(|it| matches!(it.fault, Fault::Pause { .. } | Fault::StopSupervisor { .. }));
+                stops
+                    .filter(|stop| stop.micros.contains(&killed))
+                    .map(|stop| stop.micros.end)
+                    .fold(killed, Micros::max)
+            };
+            !strikes().any(|Strike { fault, micros }| match fault {
+                Fault::KillProgram { .. } => {
+                    self.started(*on, *at) < micros.end
+                        && (micros.start..noticed(micros.start) + AFTERMATH).contains(at)
+                }
+                Fault::Disk { fault: DiskFault::Full | DiskFault::Failing, .. } => {
+                    (micros.start..micros.end + AFTERMATH).contains(at)
+                }
+                _ => false,
+            })
+        })
+    }
+
+    /// From the first primary on.
+    fn times_when(&self, holds: impl Fn(Micros) -> bool) -> Vec<Range<Micros>> {
         let faults = self.run.strikes.iter().flat_map(|strike| [strike.micros.start, strike.micros.end]);
-        let rosters = reigns.values().flat_map(|reign| &reign.voters).map(|(at, _)| *at);
-        let votes = witnesses.values().flat_map(|witness| &witness.votes).map(|(at, _)| *at);
-        let changes: BTreeSet<_> = faults.chain(rosters).chain(votes).chain([Micros::MAX]).collect();
-        let first = reigns.values().next().map_or(0, |reign| reign.began);
-        changes.range(first..).zip(changes.range(first..).skip(1)).map(|(start, end)| *start..*end).collect()
+        let votes = self.testimony.witnesses.values().flat_map(|witness| &witness.votes);
+        let changes: BTreeSet<_> =
+            faults.chain(self.seats.keys().chain(votes).copied()).chain([Micros::MAX]).collect();
+        let first = self.seats.keys().next().copied().unwrap_or(0);
+        let mut spans: Vec<Range<Micros>> = Vec::new();
+        for (&start, &end) in
+            changes.range(first..).zip(changes.range(first..).skip(1)).filter(|(at, _)| holds(**at))
+        {
+            match spans.last_mut() {
+                Some(last) if last.end == start => last.end = end,
+                _ => spans.push(start..end),
+            }
+        }
+        spans
+    }
+
+    /// The clients' route uses every gateway that answers them at all.
+    fn routed_gateways(&self, at: Micros) -> Vec<Machine> {
+        let is_routed = |gateway: &Machine| self.is_running(*gateway, at) && !self.is_severed(*gateway, at);
+        self.run.gateways.iter().copied().filter(is_routed).collect()
     }
 
     fn is_servable(&self, at: Micros) -> bool {
-        // The clients' route uses every gateway that answers them at all.
-        let is_routed = |gateway: &Machine| self.is_running(*gateway, at) && !self.is_severed(*gateway, at);
-        let gateways: Vec<_> = self.run.gateways.iter().copied().filter(is_routed).collect();
+        let gateways = self.routed_gateways(at);
         if gateways.is_empty()
             || gateways.iter().any(|gateway| !self.are_linked(*gateway, Machine::Clients, at))
         {
             return false;
         }
-        let voters = self.voters(at);
-        let is_fit = |voter: &Machine| {
-            self.has_vote(*voter, at)
-                && self.is_running(*voter, at)
-                && self.has_working_disk(*voter, at)
-                && gateways.iter().all(|gateway| self.are_linked(*voter, *gateway, at))
+        let seats = self.seats(at);
+        let is_fit = |seat: &Machine| {
+            self.is_running(*seat, at)
+                && self.has_working_disk(*seat, at)
+                && gateways.iter().all(|gateway| self.are_linked(*seat, *gateway, at))
         };
-        let fit: Vec<_> = voters.iter().copied().filter(is_fit).collect();
-        let following = |primary: Machine| {
-            fit.iter().filter(|it| **it == primary || self.are_linked(primary, **it, at)).count()
+        let fit = Vec::from_iter(seats.iter().copied().filter(is_fit));
+        let reach = |one: Machine, others: &[Machine]| {
+            others.iter().filter(|it| **it == one || self.are_linked(one, **it, at)).count()
         };
-        fit.iter().any(|primary| is_majority(following(*primary), &voters))
+        let voters =
+            Vec::from_iter(fit.iter().copied().filter(|seat| self.losses(*seat, at).next().is_none()));
+        if voters.iter().any(|voter| reach(*voter, &voters) > (seats.len() / 2).max(1)) {
+            return true;
+        }
+        fit.iter().all(|seat| reach(*seat, &fit) == seats.len())
+            && !fit.is_empty()
+            && self.can_regroup(&seats, at)
     }
 
-    /// As the latest primary had them.
-    fn voters(&self, at: Micros) -> BTreeSet<Machine> {
-        let rosters = self.testimony.reigns.values().flat_map(|reign| &reign.voters);
-        rosters.rev().find(|(since, _)| *since <= at).map(|(_, voters)| voters.clone()).unwrap_or_default()
+    /// Whether copies that have mostly forgotten can prove, once all are together, what was committed.
+    fn can_regroup(&self, seats: &BTreeSet<Machine>, at: Micros) -> bool {
+        let lost_its_disk = |seat: &&Machine| {
+            self.losses(**seat, at)
+                .any(|fault| matches!(fault, Fault::Kill { comeback, .. } if comeback.loses_data()))
+        };
+        let last_primary = self.testimony.reigns.values().rfind(|reign| reign.began <= at);
+        let remembers = last_primary.is_some_and(|reign| self.losses(reign.machine, at).next().is_none());
+        seats.iter().filter(lost_its_disk).count() < 2
+            && (self.testimony.durability == Durability::Disk || remembers)
     }
 
-    /// By its own word, unless it has been killed since its process started.
-    fn has_vote(&self, machine: Machine, at: Micros) -> bool {
-        let Some(witness) = self.testimony.witnesses.get(&machine) else { return false };
-        let started = witness.starts.iter().copied().rfind(|start| *start <= at).unwrap_or(0);
-        let was_killed = self.run.strikes.iter().any(|Strike { fault, micros }| {
-            matches!(fault, Fault::Kill { .. } | Fault::KillSupervisor { .. })
+    fn seats(&self, at: Micros) -> BTreeSet<Machine> {
+        self.seats.range(..=at).next_back().map(|(_, seats)| seats.clone()).unwrap_or_default()
+    }
+
+    /// The faults that have made a copy forget, since it last earned a vote.
+    fn losses(&self, machine: Machine, at: Micros) -> impl Iterator<Item = &Fault> {
+        let forgets = |fault: &Fault| {
+            matches!(fault, Fault::Kill { .. } | Fault::KillSupervisor { .. } | Fault::KillProgram { .. })
+        };
+        let losses = self.run.strikes.iter().filter(move |Strike { fault, micros }| {
+            forgets(fault)
                 && self.strikes(fault, machine)
-                && (started..=at).contains(&micros.start)
+                && micros.start <= at
+                && !self.has_voted_anew(machine, micros.start..at)
         });
-        !was_killed && witness.votes.iter().rfind(|(since, _)| *since <= at).is_some_and(|(_, vote)| *vote)
+        losses.map(|strike| &strike.fault)
+    }
+
+    /// Whether a process that started in this span said in it that it had a vote, and a primary then agreed.
+    fn has_voted_anew(&self, machine: Machine, span: Range<Micros>) -> bool {
+        let Some(witness) = self.testimony.witnesses.get(&machine) else { return false };
+        let Some(started) = witness.starts.iter().copied().find(|start| span.contains(start)) else {
+            return false;
+        };
+        let since = started..=span.end;
+        let mut rosters = self.testimony.reigns.values().flat_map(|reign| &reign.voters);
+        witness.votes.iter().any(|vote| since.contains(vote))
+            && rosters.any(|(at, voters)| since.contains(at) && voters.contains(&machine))
+    }
+
+    /// When the process that a machine had at a moment started.
+    fn started(&self, machine: Machine, at: Micros) -> Micros {
+        let starts = self.testimony.witnesses.get(&machine).into_iter().flat_map(|witness| &witness.starts);
+        starts.copied().rfind(|start| *start <= at).unwrap_or(0)
     }
 
     fn is_running(&self, machine: Machine, at: Micros) -> bool {
@@ -184,7 +233,7 @@ impl Circumstances<'_> {
     }
 
     fn faults(&self, at: Micros) -> impl Iterator<Item = &Fault> {
-        self.run.strikes.iter().filter(move |strike| strike.micros.contains(&at)).map(|strike| &strike.fault)
+        self.run.strikes.iter().filter(move |strike| strike.is_in_force(at)).map(|strike| &strike.fault)
     }
 
     fn recent_faults(&self, at: Micros) -> impl Iterator<Item = &Fault> {
@@ -205,11 +254,6 @@ impl Circumstances<'_> {
             _ => true,
         }
     }
-}
-
-/// A primary stops listing a voter that has restarted, but one alone is never a majority.
-fn is_majority(count: usize, voters: &BTreeSet<Machine>) -> bool {
-    count >= 2 && 2 * count > voters.len()
 }
 
 fn separates(from: &[Machine], to: &[Machine], one: Machine, other: Machine) -> bool {

@@ -11,6 +11,7 @@ use smoltcp::wire::{IpProtocol, Ipv4Packet, TcpOption, TcpPacket, TcpSeqNumber};
 use super::packets::Packet;
 use super::testimony::{EpochId, Testimony};
 use super::{Findings, Promise};
+use crate::campaign::clients::FORGED_PORTS;
 
 /// No window is as large, so a byte that far ahead is from another connection.
 const FURTHEST_JUMP: usize = 64 << 20;
@@ -42,7 +43,7 @@ pub fn check(packets: &[Packet], testimony: &Testimony, findings: &mut Findings)
         let ip = Ipv4Packet::new_unchecked(&packet.bytes[..]);
         let segment =
             TcpPacket::new_checked(ip.payload()).ok().filter(|_| ip.next_header() == IpProtocol::Tcp);
-        let Some(segment) = segment else { continue };
+        let Some(segment) = segment.filter(|it| !FORGED_PORTS.contains(&it.dst_port())) else { continue };
         let client = SocketAddrV4::new(ip.dst_addr(), segment.dst_port());
         let streams = connections.entry((segment.src_port(), client)).or_default();
         let epoch = match testimony.origins.get(&packet_hash(&packet.bytes)).map(Vec::as_slice) {

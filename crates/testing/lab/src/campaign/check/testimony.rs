@@ -46,8 +46,8 @@ pub struct Reign {
 pub struct Witness {
     /// When each of its processes started.
     pub starts: Vec<Micros>,
-    /// Whenever it may have changed, whether it had a vote.
-    pub votes: Vec<(Micros, bool)>,
+    /// When it said that it had a vote.
+    pub votes: Vec<Micros>,
     received: HashMap<EpochId, Micros>,
     copied: Progress,
     saved: Progress,
@@ -131,16 +131,12 @@ impl Testimony {
             Event::Started { durability, .. } => {
                 self.durability = durability;
                 witness.starts.push(micros);
-                witness.votes.push((micros, false));
             }
-            Event::Failed { error } => {
-                witness.votes.push((micros, false));
-                self.failures.push((machine, micros, error));
-            }
+            Event::Failed { error } => self.failures.push((machine, micros, error)),
             Event::Reported(report) => {
-                witness
-                    .votes
-                    .push((micros, matches!(report.role, ReplicaRole::Backup | ReplicaRole::Primary)));
+                witness.votes.extend(
+                    matches!(report.role, ReplicaRole::Backup | ReplicaRole::Primary).then_some(micros),
+                );
                 if report.role == ReplicaRole::Primary {
                     let reign = Reign { machine, began: micros, abdicated: false, voters: Vec::new() };
                     let voters = report.members.iter().filter(|member| member.voter);

@@ -9,6 +9,7 @@ use super::packets::Packet;
 use super::*;
 use crate::campaign::{Comeback, Fault, Strike};
 use crate::dev::Machine::{self, Gateway, Node};
+use crate::load::{Entry, Request};
 
 fn service() -> ServiceName {
     "kv".parse().unwrap()
@@ -78,7 +79,7 @@ impl Story {
     }
 
     fn circumstances(&self) -> Circumstances<'_> {
-        Circumstances { run: &self.run, service: service(), testimony: &self.testimony }
+        Circumstances::new(&self.run, service(), &self.testimony)
     }
 
     fn outages(&self) -> Vec<(Micros, Micros)> {
@@ -188,16 +189,19 @@ fn one_lost_machine_excuses_nothing_and_a_second_only_while_it_lasts() {
     story.strike(20..30, Fault::Pause { machines: vec![Node(2)] });
     story.strike(60..70, cut_between(Node(2), &[Node(3)]));
     assert_eq!(story.outages(), [(20, 30), (60, 70)]);
-    assert!(!story.circumstances().lost_its_majority());
+    assert!(!story.circumstances().may_hold());
 }
 
 #[test]
-fn a_primary_that_lists_only_itself_as_a_voter_is_no_majority() {
+fn replicas_that_end_themselves_and_are_no_longer_listed_excuse_nothing() {
     let mut story = Story::new(Durability::Memory);
+    for number in [2, 3] {
+        story.say(5, number, Event::Failed { error: "the disk is full".into() });
+    }
     let members = vec![MemberReport { node: node(1), voter: true, current: true, copied_percent: None }];
     let report = Report { role: ReplicaRole::Primary, term: Term(1), members, ..Report::default() };
     story.say(10, 1, Event::Reported(report));
-    assert_eq!(story.outages(), [(10, Micros::MAX)]);
+    assert_eq!(story.outages(), []);
 }
 
 #[test]
@@ -210,16 +214,77 @@ fn a_gateway_that_clients_still_use_must_reach_two_voters() {
 }
 
 #[test]
-fn on_disk_a_majority_is_lost_only_with_a_disk() {
-    for (durability, comeback, lost) in [
-        (Durability::Memory, Comeback::OwnDisk, true),
-        (Durability::Disk, Comeback::OwnDisk, false),
-        (Durability::Disk, Comeback::EmptyDisk, true),
+fn a_service_must_go_on_as_soon_as_its_machines_are_back_unless_too_much_was_lost() {
+    use Comeback::*;
+    use Durability::*;
+    for (durability, kills, may_hold) in [
+        (Memory, &[(2, OwnDisk), (3, OwnDisk)][..], false),
+        (Memory, &[(1, OwnDisk), (2, OwnDisk)], true),
+        (Disk, &[(1, OwnDisk), (2, OwnDisk), (3, OwnDisk)], false),
+        (Disk, &[(1, EmptyDisk), (2, OwnDisk)], false),
+        (Disk, &[(1, EmptyDisk), (2, DamagedDisk)], true),
+        (Disk, &[(1, Never), (2, OwnDisk)], true),
     ] {
         let mut story = Story::new(durability);
-        story.strike(10..20, Fault::Kill { machines: vec![Node(1), Node(2)], comeback });
-        assert_eq!(story.circumstances().lost_its_majority(), lost, "{durability} {comeback:?}");
+        for &(number, comeback) in kills {
+            story.strike(10..20, Fault::Kill { machines: vec![Node(number)], comeback });
+        }
+        assert_eq!(
+            story.outages(),
+            [(10, if may_hold { Micros::MAX } else { 20 })],
+            "{durability} {kills:?}"
+        );
+        assert_eq!(story.circumstances().may_hold(), may_hold);
     }
+}
+
+/// What is broken by requests that waited for these spans of seconds, on a connection that was never silent.
+fn broken_by_waits(story: &Story, waits: &[Range<Micros>], resent: Option<Micros>) -> Vec<Promise> {
+    let entry = |wait: &Range<Micros>| Entry {
+        intended_us: wait.start * SECOND,
+        answered_us: wait.end * SECOND,
+        ..entry(Request::Get { key: 1 }, 0)
+    };
+    let history = Vec::from_iter(waits.iter().map(entry));
+    let (figures, stalls, violations, timeline, waits) = Default::default();
+    let load = ServiceReport { target: history[0].target, figures, stalls, violations, timeline, waits };
+    let sendings = Sendings(resent.iter().map(|at| (history[0].port, at * SECOND)).collect());
+    let mut findings = Findings::about(service());
+    waits::check(&history, &load, &sendings, &story.circumstances(), &mut findings);
+    findings.list.iter().map(|finding| finding.promise).collect()
+}
+
+#[test]
+fn steady_answers_that_are_seconds_late_pass_only_in_an_overloads_backlog() {
+    let mut story = Story::new(Durability::Disk);
+    assert_eq!(broken_by_waits(&story, &[1..4, 2..5], None), []);
+    assert_eq!(broken_by_waits(&story, &[1..5, 2..6], None), [Promise::Stall]);
+    story.strike(SECOND..2 * SECOND, Fault::Overload { service: service(), rate: 1 });
+    assert_eq!(broken_by_waits(&story, &[1..5, 2..6], None), [Promise::Stall]);
+    story.strike(SECOND..2 * SECOND, Fault::Overload { service: service(), rate: 2 });
+    assert_eq!(broken_by_waits(&story, &[1..5, 2..6], None), []);
+    assert_eq!(broken_by_waits(&story, &[1..5, 6..10], None), [Promise::Stall]);
+}
+
+#[test]
+fn after_a_time_with_no_gateway_a_stall_is_also_counted_from_the_clients_resending() {
+    let mut story = Story::new(Durability::Disk);
+    assert_eq!(broken_by_waits(&story, &[1..2, 2..10], Some(9)), [Promise::Stall]);
+    story.strike(SECOND..5 * SECOND, Fault::Pause { machines: vec![Gateway(1), Gateway(2)] });
+    assert_eq!(broken_by_waits(&story, &[1..2, 2..8], Some(7)), []);
+    assert_eq!(broken_by_waits(&story, &[1..2, 2..10], Some(9)), [Promise::ClientsTimer]);
+    assert_eq!(broken_by_waits(&story, &[1..2, 2..10], Some(6)), [Promise::Stall]);
+    assert_eq!(broken_by_waits(&story, &[1..2, 2..10], None), [Promise::Stall]);
+}
+
+#[test]
+fn a_fault_on_one_backup_is_no_cause_for_a_failover() {
+    let mut story = Story::new(Durability::Disk);
+    story.strike(10..30, Fault::Pause { machines: vec![Node(2)] });
+    story.strike(10..30, cut_between(Node(1), &[Machine::Etcd(1)]));
+    assert!(!story.circumstances().explains(Node(1), 20));
+    story.strike(10..30, Fault::Pause { machines: vec![Node(3)] });
+    assert!(story.circumstances().explains(Node(1), 20));
 }
 
 #[test]
@@ -229,23 +294,28 @@ fn a_stall_counts_for_its_longest_servable_part() {
     assert!(servable::longest_part_outside(&(10..100), &[0..50, 50..200]).is_empty());
 }
 
+fn entry(request: Request, found: u64) -> Entry {
+    Entry {
+        target: "redis://10.200.0.1:6379".parse().unwrap(),
+        connection: 0,
+        port: 40_000,
+        request,
+        intended_us: 0,
+        answered_us: 0,
+        found: Some(found),
+        link: None,
+    }
+}
+
 #[test]
 fn a_history_shows_lost_and_repeated_writes() {
-    let broken = |answers: &[(crate::load::Request, u64)]| {
-        let entry = |&(request, found)| crate::load::Entry {
-            target: "redis://10.200.0.1:6379".parse().unwrap(),
-            connection: 0,
-            request,
-            intended_us: 0,
-            answered_us: 0,
-            found: Some(found),
-            link: None,
-        };
+    let broken = |answers: &[(Request, u64)]| {
+        let entry = |&(request, found)| entry(request, found);
         let mut findings = Findings::about(service());
         answers::check(&answers.iter().map(entry).collect::<Vec<_>>(), true, &mut findings);
         findings.list.first().map(|finding| finding.promise)
     };
-    let (set, get) = (crate::load::Request::Set { key: 1, stamp: 5 }, crate::load::Request::Get { key: 1 });
+    let (set, get) = (Request::Set { key: 1, stamp: 5 }, Request::Get { key: 1 });
     assert_eq!(broken(&[(set, 0), (get, 5)]), None);
     assert_eq!(broken(&[(set, 0), (get, 0)]), Some(Promise::NoForgottenAnswer));
     assert_eq!(broken(&[(set, 5)]), Some(Promise::NoDuplicateEffect));
@@ -254,9 +324,17 @@ fn a_history_shows_lost_and_repeated_writes() {
 #[test]
 fn a_program_killed_beside_a_stopped_replica_explains_its_failure_on_waking_and_no_later() {
     let (machine, service, mut story) = (Node(1), service(), Story::new(Durability::Disk));
+    let unexplained = |story: &Story| story.circumstances().unexplained_failures().count();
+    let failed = || Event::Failed { error: String::new() };
     story.strike(SECOND..10 * SECOND, Fault::StopSupervisor { machine, service });
-    assert!(!story.circumstances().explains_failure(machine, 10 * SECOND));
+    story.say(10 * SECOND, 1, failed());
+    assert_eq!(unexplained(&story), 1);
     story.strike(2 * SECOND..2 * SECOND, Fault::KillProgram { machine, service });
-    assert!(story.circumstances().explains_failure(machine, 10 * SECOND));
-    assert!(!story.circumstances().explains_failure(machine, 13 * SECOND));
+    assert_eq!(unexplained(&story), 0);
+    story.say(13 * SECOND, 1, failed());
+    assert_eq!(unexplained(&story), 1);
+    // Nor that of the next process, however soon.
+    story.say(10 * SECOND + 1, 1, Event::Started { service, node: node(1), durability: Durability::Disk });
+    story.say(11 * SECOND, 1, failed());
+    assert_eq!(unexplained(&story), 2);
 }
