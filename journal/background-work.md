@@ -1,5 +1,9 @@
 # Redis's save, Java's collector, and a thousand threads
 
+- **Problem.** Redis's background save never finished under load, and Java and a thousand threads were slow.
+- **Choice.** Give a saving child a counted share of the supervisor, and another core.
+- **Result.** The save finishes. Java and a thousand threads still missed their targets for p99.
+
 Three kinds of ordinary server have benchmarks of their own (`make bench-programs`). All figures are from 8-core AMD virtual
 machines in `disk` mode, where the reference load alone takes nine tenths of the core that a service's traps share. Such machines
 differ much among themselves, so we compare only within one. Figures are of single runs unless it says otherwise.

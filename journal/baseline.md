@@ -1,5 +1,9 @@
 # The baseline
 
+- **Problem.** Later work needs a yardstick.
+- **Choice.** Mark the first version that worked, which is Remus as published: whole pages, every 25 ms.
+- **Result.** At 3070a44, `dispatch` with 1 GB has p99 of 29 ms on Intel.
+
 The commit whose subject starts with "Baseline:" is the first version that works end to end, and the one
 that later ones are measured against. It is Remus's design as published: an epoch every 25 ms, each changed
 page shipped whole, and output held until two machines have the epoch on disk.

@@ -1,6 +1,10 @@
 # The fault campaign
 
-**Problem.** A checker that asks the system how it is doing passes whatever the system believes. And real daemons don't replay.
+- **Problem.** A checker that asks the system how it is doing passes whatever the system believes.
+- **Choice.** Record faults, packets and each replica's own trace first, and judge the record afterwards.
+- **Result.** It finds each deliberate bug, and found real stalls, which the entry lists with each run.
+
+A checker that asks the system how it is doing passes whatever the system believes. And real daemons don't replay.
 
 - **Record first, judge later.** A round only writes files and the checker only reads them, so the same checker takes a record
   from separate machines, and a failure can be studied without making it happen again.

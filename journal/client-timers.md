@@ -1,6 +1,10 @@
 # A client's own timer
 
-**Problem.** What dies with a gateway only the client can send again, when its own timer says. The campaign saw that take up to
+- **Problem.** What dies with a gateway only the client can send again, and it may wait many seconds to do so.
+- **Choice.** After an outage, send first the ACK that covers everything. Don't hurry a client by ICMP, which can show it an error.
+- **Result.** A client's timeout after a hold of 2 s fell from 3.9-5.3 s to 0.2-1.7 s. A time with no gateway still costs as long again.
+
+What dies with a gateway only the client can send again, when its own timer says. The campaign saw that take up to
 13.5 s, on a connection that had stalled just before.
 
 **A timeout that an outage inflated.** Linux times a segment until its acknowledgement, unless it has sent it twice. After an outage

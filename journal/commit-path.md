@@ -1,6 +1,10 @@
 # From the cut to the client
 
-**Problem.** A trace of every system call, for `dispatch` at the reference load on Intel, gave this way for one epoch.
+- **Problem.** An epoch's way to the client was mostly wake-ups, on a thread that was already busy.
+- **Choice.** Send each epoch at once to one backup and in batches to the other, and let backups flush without a second thread.
+- **Result.** Each of the two saved about 0.07 ms at p50, and a quarter of the backups' CPU or more.
+
+A trace of every system call, for `dispatch` at the reference load on Intel, gave this way for one epoch.
 
 | µs | |
 |---|---|

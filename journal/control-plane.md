@@ -1,6 +1,10 @@
 # The control plane: one guard, one key a node, and nothing deleted on absence
 
-**Problem.** Three control daemons take requests, one of them also moves replicas, and any may die or stall
+- **Problem.** Three control daemons may each die or stall between reading the fleet and changing it.
+- **Choice.** Guard every change with one key in etcd, let the controller only state wishes, and never delete because a record is missing.
+- **Result.** With 300 nodes and 2,400 idle services, a lost rack was made good in 23 s.
+
+Three control daemons take requests, one of them also moves replicas, and any may die or stall
 between reading the fleet and writing to it. Two decisions made from the same picture could give out the same
 address or the same last gigabyte.
 

@@ -1,6 +1,10 @@
 # The default durability
 
-**Problem.** `disk` rides out a power cut of the whole site with its connections, and `memory` doesn't. But `disk` puts a flush on
+- **Problem.** `disk` survives a power cut of the whole site, but puts a flush into every answer.
+- **Choice.** Keep `disk` as the default.
+- **Result.** It costs about 0.3 ms at p50, and 0.3 of a core.
+
+`disk` rides out a power cut of the whole site with its connections, and `memory` doesn't. But `disk` puts a flush on
 two machines into every answer. It was to stay the default only if it kept p99 within 4.5 ms and p50 within 2 ms at 1 GB.
 
 | p99 of three runs of 8 s, ms (median p50) | `disk` | `memory` |

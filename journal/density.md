@@ -1,5 +1,9 @@
 # Twenty-four busy services on three nodes
 
+- **Problem.** Eight primaries and sixteen backups on each node should keep p99 within twice that of one service.
+- **Choice.** Try longer epochs, pinning and short time slices, and keep none of them.
+- **Result.** The target was missed by far: with 24 services the worst p99 was 0.9-2.6 s.
+
 **Target.** With eight primaries and sixteen backups on each node, the worst p99 is within twice that of one service alone. **It is missed by far.**
 
 `bench density` puts all three nodes, their gateways and the clients on one machine, so the 24 services share 32 cores and one disk, and not three

@@ -1,6 +1,10 @@
 # The disk log: flushes that change no metadata
 
-**Problem.** In `disk` mode every answer waits for a flush on two machines, so the flush is in the client's p99.
+- **Problem.** Every answer waits for a flush on two machines.
+- **Choice.** Write past the page cache, into segments that were filled beforehand and are reused.
+- **Result.** A flush takes 0.12-0.16 ms at p50, against 0.30-0.36 for an append.
+
+In `disk` mode every answer waits for a flush on two machines, so the flush is in the client's p99.
 
 **Options,** 1,500 writes of 4 KiB each, interleaved, two runs, ext4 on a shared virtual disk:
 

@@ -1,6 +1,10 @@
 # Finding writes: traps, scans, or a log of faults
 
-**Problem.** At the reference load the primary's one core was 95% busy, so every hiccup became a queue. Redis took 3.5 write
+- **Problem.** Trapping the first write to each page kept the primary's one core busy.
+- **Choice.** Let the host mark written pages in a private mapping, and scan only around the addresses in a log of faults.
+- **Result.** Redis's p99 fell from 8-12 ms to 6-7. `dispatch` gained nothing on some machines.
+
+At the reference load the primary's one core was 95% busy, so every hiccup became a queue. Redis took 3.5 write
 traps a request beside 2.8 calls. A Java server and Redis's preload, which write far more pages, were hopeless on a
 machine with slow traps. [The first design](shared-mapping.md) had never been measured against scanning.
 

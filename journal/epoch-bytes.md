@@ -1,6 +1,10 @@
 # The bytes in an epoch
 
-**Problem.** Deltas of words still came to 8.6 MB/s for `dispatch` and 5.4 for Redis, against targets of 1.8 and 4.6.
+- **Problem.** Epochs took 5.4 MB/s for Redis and 8.6 for `dispatch`, mostly the same values several times over.
+- **Choice.** Compress each epoch alone, with LZ4.
+- **Result.** 3.3 and 4.6 MB/s. That meets Redis's target, and misses the other.
+
+Deltas of words still came to 8.6 MB/s for `dispatch` and 5.4 for Redis, against targets of 1.8 and 4.6.
 We recorded 3,000 epochs of each at the reference load.
 
 | bytes in an epoch | `dispatch` | Redis |

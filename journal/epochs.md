@@ -1,6 +1,10 @@
 # When to cut an epoch, and who gets the supervisor
 
-**Problem.** With 25 ms epochs every answer waits 12 ms on average before it is even shipped. The obvious cure is
+- **Problem.** With an epoch every 25 ms, an answer waits 12 ms on average before it is even shipped.
+- **Choice.** Cut as soon as output waits, and remove what then saturated the supervisor.
+- **Result.** Latency first rose to seconds, and fell to milliseconds once four causes were mended.
+
+With 25 ms epochs every answer waits 12 ms on average before it is even shipped. The obvious cure is
 to cut as soon as output waits. We did, with 8-byte deltas in place of whole pages, and latency got *worse*: p50 of
 0.9-1.6 s for Redis at 4,000 requests/s on a busy Intel machine, and 2.5-4.7 s on a quiet AMD one. One thread, the
 supervisor, serves traps, packets and cuts, and the program runs only in between. It was saturated, for four

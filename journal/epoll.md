@@ -1,6 +1,10 @@
 # epoll: what is saved, and what is worked out again
 
-**Problem.** Every request passes through `epoll_wait`. Linux keeps a ready list, which changes twice for each
+- **Problem.** A saved ready list would change twice for each request, and with none, every wait would ask every connection.
+- **Choice.** Keep an unsaved set of candidates, and save only edges that are not yet reported.
+- **Result.** A request takes 18 µs, or 20 µs beside 10,000 idle connections.
+
+Every request passes through `epoll_wait`. Linux keeps a ready list, which changes twice for each
 request. Saved as it stands, it would add records to every epoch; not kept at all, each wait would have to ask
 every connection, and 10,000 idle ones would set the cost of a request.
 

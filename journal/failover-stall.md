@@ -1,5 +1,9 @@
 # How long a failover stalls
 
+- **Problem.** A crash should stall clients for at most 500 ms, and a drain for 50 ms.
+- **Choice.** Measure each fault at each size of heap, and delete a drained replica's files in small steps.
+- **Result.** A crash costs 0.3-0.5 s, whatever the heap. A drain at 2 GB fell from 146 ms to 20.
+
 `bench failover`, `dispatch`, the longest stall of any connection, new ones included. One run each. The targets are 500 ms, and 50 ms in a drain.
 
 | Machine and load | Kill | Pause | Drain |

@@ -1,6 +1,10 @@
 # Noticing that a replica has failed
 
-**Problem.** The stall at failover starts with detection, but a false alarm under load causes a failover of its own.
+- **Problem.** A failover starts with noticing, but a false alarm causes one too.
+- **Choice.** Send heartbeats between daemons that share a service, fast only for primaries, and count silence in the observer's own ticks.
+- **Result.** A dead primary is suspected in 160-200 ms, and a bad link within about a second.
+
+The stall at failover starts with detection, but a false alarm under load causes a failover of its own.
 And an idle node's work must follow its own replicas, not the fleet.
 
 - **Heartbeats go between daemons that share a service,** from a real-time thread with its own UDP socket. One datagram has a

@@ -1,5 +1,9 @@
 # Failures that the campaign found
 
+- **Problem.** Random faults under load showed resets and long stalls that no other test had.
+- **Choice.** Trace each to its cause, in the system or in the checker.
+- **Result.** Most are mended, each with a test. The entry lists those that were not.
+
 **A reset, or an endless stall, after a gateway died.** One connection of eleven stalled for 8.2 s, until an isolated gateway came
 back. Its client had closed its window, and the update that reopened it was lost with the gateway. The service probed, but a probe
 is a bare ACK, and the primary followed up only packets with data: so it kept sending them to the dead gateway. Keep-alive probes

@@ -1,5 +1,9 @@
 # Failures found in the control plane
 
+- **Problem.** Services that never started, false reports of holding, and a gateway that could not restart.
+- **Choice.** Found a group only after its placement is known, look twice before reporting, and wait for ports.
+- **Result.** All three are mended. The first has no small test.
+
 **Two of 2,400 services never started** (`apply` on 300 nodes). Their founders logged "a group needs this node and
 at least one other". The wish to found a group came with a replica process's first order, and the placement two
 orders later; a process that was quick enough tried to found before it had read the placement. Founding is now an

@@ -1,5 +1,9 @@
 # What the tests of power cuts and disks found
 
+- **Problem.** The tests of power cuts and bad disks passed at once, which proves little.
+- **Choice.** Put in bugs by hand to see them fail, and read the code beside them.
+- **Result.** They catch all three bugs, one only after the faulty disk was made harsher. Reading found more, which are mended.
+
 The tests are `power.rs` and `disks.rs` in `crates/understudy/tests/cluster`. They passed at their first run, so we
 checked that they can fail, with a bug put in by hand for each:
 

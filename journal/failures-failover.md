@@ -1,5 +1,9 @@
 # Failures found by the failover tests
 
+- **Problem.** The failover tests showed stalls of over 3 s.
+- **Choice.** Copy large system files on another thread, before the call that opens them returns.
+- **Result.** That stall fell from 4 s to 36 ms. Others, on crowded machines, stayed open.
+
 **The first `open` of a large system file stalled every client.** A program under load opened a 2 GB file in the machine's
 system folders, and its connections stalled for 4.0 s with no machine at fault. The file was hashed and copied inside the call, on the
 replica's only thread, and the backups then had to fetch and sync it before they could acknowledge that epoch. Now a file of 8 MB or more is

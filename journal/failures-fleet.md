@@ -1,5 +1,9 @@
 # Failures in drains and at the ports
 
+- **Problem.** Drains stuck behind a slow disk or a primary without etcd, and a rack's return moved replicas twice.
+- **Choice.** Try successors in turn, let backups pass on the controller's wishes, and move replicas only to the emptiest nodes.
+- **Result.** Each is mended. The entry names the tests.
+
 **A slow disk on the successor stopped a drain for good** (found by a test). With `slow 250` on the chosen successor, a
 drain was not done after 90 s; in an earlier run it got through by luck after about 20 s. A primary refuses epochs for
 at most 200 ms while its successor stores the last one, and it always chose the same successor, so clients also

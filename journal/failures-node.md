@@ -1,5 +1,9 @@
 # Failures found in the node
 
+- **Problem.** Slow cuts starved the program, `cp` missed recent writes, and a node with a primary could not be paused.
+- **Choice.** Bound the share of time in cuts, commit before copying, and count waiting threads as still.
+- **Result.** All three are mended, each with a test.
+
 **Slow cuts starved the program.** Redis with 200 MB at 4,000 requests/s, on a machine busy with other work, reached a median
 latency of 1.8 s, with its replica process using a whole core, most of all in comparing pages. Epochs ended on a fixed grid, so
 nothing kept a long cut from being followed at once by the next. The program now runs for at least as long as the last cut stopped it; the next runs

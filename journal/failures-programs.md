@@ -1,5 +1,9 @@
 # What real programs found
 
+- **Problem.** Real programs need things that no test in C had asked for.
+- **Choice.** Run Go, Redis's own suite and Debian's servers, and mend what they meet.
+- **Result.** The entry lists each failure and its cause.
+
 **Every Go program died of SIGSEGV before its first instruction of `main`.** Our vDSO had symbols and no versions.
 glibc accepts that; Go's runtime walks the version definitions without checking that there are any. The vDSO now
 defines `LINUX_2.6`. No C test could have shown it. Test: `programs::go_survives_a_crash_and_a_drain`.

@@ -1,5 +1,9 @@
 # Failures that the simulator found
 
+- **Problem.** Rare orders of events can stall or split a group.
+- **Choice.** Search for them with many seeds of the simulator.
+- **Result.** One of the bugs broke safety, and the rest cost time. Each has its fix here.
+
 Only the last broke safety. The regression test for each is the simulator's own check, in `cargo test -p simulator` and `make simulate`; the rare ones need the latter.
 Seed numbers aren't given, because any change to the code changes what a seed does.
 

@@ -1,5 +1,9 @@
 # Failures found by reading
 
+- **Problem.** The simulator doesn't reach the kernel, the image or the disk.
+- **Choice.** Read them for state that is missing from an epoch, and for a machine's faults that pass for the program's.
+- **Result.** The entry lists what was found, and each fix.
+
 A review of the parts that the simulator doesn't reach, for state that is missing from an epoch and for a machine's
 faults that are taken for the program's.
 

@@ -1,5 +1,9 @@
 # Failures found in TCP
 
+- **Problem.** Our TCP sent a second FIN, resent too early, and reset a connection that had closed in order.
+- **Choice.** Find such bugs with scripts of segments, and with two stacks under loss.
+- **Result.** All three are mended, each with a test, and 60,000 seeds pass.
+
 **A second FIN.** After a takeover in `CLOSING` or `LAST-ACK`, and without one too, the stack's last ACK
 had a sequence number one too high. Once our FIN was acknowledged the state still said "finishing", so
 the final flush took the FIN for unsent and sent another. The connection now leaves that state first.

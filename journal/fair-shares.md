@@ -1,6 +1,10 @@
 # Neighbours that dirty more than the machine can carry
 
-**Problem.** A primary could have 16 MiB uncommitted, in epochs of up to 32 MiB. With twenty offenders behind 1 Gb/s, each connection
+- **Problem.** Twenty programs that dirty more than the link carries made a neighbour's p99 35-52 times its quiet one.
+- **Choice.** Bound what is in flight by time, take turns on the link, and make heavy services give way on cores and disk.
+- **Result.** Offenders are throttled, and `status` says so. Memory bandwidth, and what several nodes send to one, are not shared out.
+
+A primary could have 16 MiB uncommitted, in epochs of up to 32 MiB. With twenty offenders behind 1 Gb/s, each connection
 gets 2.5 MB/s, so that is six seconds of held output. Meanwhile TCP keeps the link's queue full, and everyone waits in it.
 Once the link was shared out, the neighbour's p99 was still 35-52 times its quiet one in three of the four cases.
 Sparse offenders ship almost nothing, and disks in memory changed little: it was waiting for cores.

@@ -1,6 +1,10 @@
 # The fence, and gateways that can't reach the primary
 
-**Problem.** A new primary must outwait the old one's leases. There may be hundreds of gateways, some dead, and it doesn't know which held one.
+- **Problem.** A new primary must outwait the old one's leases, without knowing which gateways hold any.
+- **Choice.** Let each append and vote say how long leases may still run, and let backups relay for a gateway that can't reach the primary.
+- **Result.** The wait overlaps with detection: in the simulator a crash costs 262 ms at p50.
+
+A new primary must outwait the old one's leases. There may be hundreds of gateways, some dead, and it doesn't know which held one.
 
 **Options, by reasoning.** Waiting a whole lease after each election adds it to the time of detection: 180 + 300 ms, too close to the 500 ms
 target. Asking every gateway waits for the dead ones just as long. Instead each append says how long the leases may still run, and each vote repeats

@@ -1,6 +1,10 @@
 # The file system
 
-**Problem.** A program's files must be part of every epoch, yet it starts from a machine's whole `/usr`
+- **Problem.** A program's files belong in every epoch, yet it starts from a machine's whole `/usr`.
+- **Choice.** Keep one tree, and copy each name into it from the base when it is first used.
+- **Result.** Python with `asyncio` needs 660 inodes. A name that was never opened may differ on another machine.
+
+A program's files must be part of every epoch, yet it starts from a machine's whole `/usr`
 (125,000 names under `/usr/share` and `/usr/lib` alone), and after a failover that machine is another one.
 
 ## One tree, filled in from the base on demand

@@ -1,5 +1,9 @@
 # Trying it as a newcomer
 
+- **Problem.** Nobody had followed the README and the operator's guide on fresh machines.
+- **Choice.** Do so, word for word.
+- **Result.** Six things tripped us, and are mended. The longest stall in those trials was 317 ms.
+
 The README was followed in a fresh Debian root, as root and as a user with `sudo`, and the operator's guide on four
 virtual machines, each running a minimal Debian under systemd. What went wrong:
 

@@ -1,6 +1,10 @@
 # The image: one copy-on-write mechanism for fork, undo and copying
 
-**Problem.** Four things need a page's old bytes after the program has moved on: a forked child, a demoted
+- **Problem.** Forks, undo, copies and checkpoints all need a page's old bytes after the program has moved on.
+- **Choice.** Use one mechanism for all four: pages with reference counts, in tables that are shared too.
+- **Result.** Freezing a view of 2 GB takes 0.3 ms, and a fork's copy 1.8 ms.
+
+Four things need a page's old bytes after the program has moved on: a forked child, a demoted
 primary that must take back uncommitted epochs, a new replica being copied, and a disk checkpoint.
 
 **First plan, dropped on paper.** A mechanism for each: the parent pushes an old page down to every child,

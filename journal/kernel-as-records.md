@@ -1,6 +1,10 @@
 # The kernel as records
 
-**Problem.** An epoch has to carry the kernel's state up to two thousand times a second, and must cost
+- **Problem.** Each epoch must carry the kernel's changes, at a cost that doesn't grow with what exists, and miss none.
+- **Choice.** Keep state in tables that note each mutable borrow, and make a blocked call again from its start.
+- **Result.** The borrow checker does the dirty tracking. The price is that rows must be small.
+
+An epoch has to carry the kernel's state up to two thousand times a second, and must cost
 the same with 10,000 idle connections as with one. A field that is left out is a lost update that shows
 only after a failover.
 

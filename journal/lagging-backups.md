@@ -1,5 +1,9 @@
 # Backups that lag, and links that crawl
 
+- **Problem.** A primary goes at its faster backup's pace, which hides the slower one until the primary dies.
+- **Choice.** Save a copy as an increment, get a late link going again, and have replicas write checkpoints in turn.
+- **Result.** A crash beside a backup that is 200 ms away stalls for 2 s, where it had been 19-23 s.
+
 The primary goes at the pace of its faster backup. That hides the slower one until the primary dies, and then the service needs it.
 Each of these had broken the 3 s promise, or left a service with two copies.
 

@@ -1,6 +1,10 @@
 # Checking every answer
 
-**Problem.** With 64 connections on the same hot keys, many answers are legal, a lost write is hidden by
+- **Problem.** With many connections on the same keys, a lost or repeated write leaves no trace.
+- **Choice.** Use each key on one connection, and have each write return the value that it replaces.
+- **Result.** Every request has exactly one right answer, which is checked as it comes.
+
+With 64 connections on the same hot keys, many answers are legal, a lost write is hidden by
 the next one, and a repeated `SET` leaves no trace.
 
 **Choice.** Each key belongs to one connection, and a write returns the value that it replaces

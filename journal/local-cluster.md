@@ -1,6 +1,10 @@
 # The local cluster: control groups are its only record
 
-**Problem.** `kill` must be a power cut, `pause` must stop a whole tree of processes at once, and `dev down` must
+- **Problem.** On one machine, `kill` must be a power cut and `dev down` must leave nothing, even after a crash.
+- **Choice.** Give each machine a control group and a nameless network namespace, and keep no other record.
+- **Result.** No process supervises a cluster, so none can crash and strand it.
+
+`kill` must be a power cut, `pause` must stop a whole tree of processes at once, and `dev down` must
 leave nothing, even after a crash, with many clusters side by side.
 
 **Options,** weighed and not measured. Pid files and process groups go stale, and miss a child that leaves its

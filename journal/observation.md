@@ -1,6 +1,10 @@
 # Watching a fleet without writing to etcd
 
-**Problem.** Reports in etcd change with events and never with load, which is what keeps a steady fleet from writing
+- **Problem.** Latency and throughput change all the time, and etcd should not.
+- **Choice.** Keep counters on the nodes, ask for them only while someone looks, and find events by comparing two looks.
+- **Result.** A steady fleet writes nothing. Two changes within 200 ms are seen as one.
+
+Reports in etcd change with events and never with load, which is what keeps a steady fleet from writing
 anything. Latency and throughput change all the time.
 
 **Counters stay on the nodes.** Prometheus scrapes them there. For `top` and the page, a control daemon asks every node,

@@ -1,5 +1,9 @@
 # Running programs as their packages expect
 
+- **Problem.** A user will type `nginx`, and expect Debian's own settings to work.
+- **Choice.** Show the folders of `/var` and `/run` without their files, and add capabilities and a locked shadow file.
+- **Result.** Fourteen of fifteen more Debian servers ran, most from their own init scripts.
+
 The servers already ran in the sandbox with hand-written settings under `/tmp`. A user will type `nginx`. So the cluster
 tests start each one with Debian's own settings, which raised three questions.
 

@@ -1,6 +1,10 @@
 # A fleet that is only busy
 
-**Problem.** With 300 nodes on 32 cores, a lost rack set off 3,150 failovers where the faults explain some 600, and each one added load.
+- **Problem.** In a fleet short of CPU, slowness passed for death, and each failover added load.
+- **Choice.** Run heartbeats in real time, and lengthen every patience under overload.
+- **Result.** A busy fleet stays calm, up to a point: at twice the full run's load for each core it still collapsed, with no wrong answer.
+
+With 300 nodes on 32 cores, a lost rack set off 3,150 failovers where the faults explain some 600, and each one added load.
 A fifth of that fleet on six cores showed it in small: over one run, 3,188 suspicions and 188 failovers, where 56 primaries were killed.
 
 Five things fed themselves. Each now grows calmer under overload, and a dead machine is still suspected within 1.5 s.

@@ -1,6 +1,10 @@
 # How often to cut
 
-**Problem.** Once an idle program had no respite after a cut, cuts took all the time that requests left. The primary's thread was
+- **Problem.** Cuts took all the time that requests left, and more of them did not lower p99.
+- **Choice.** Keep epochs 800 µs apart, if output came while one was in flight.
+- **Result.** Fewer epochs at the same p99, and a lone client is not slowed.
+
+Once an idle program had no respite after a cut, cuts took all the time that requests left. The primary's thread was
 never idle, and each epoch costs it, a backup and two disks the same however little it holds. We expected more cuts to buy p99.
 
 **Whole runs** at the reference load with 32 MB, on AMD, two of 5 s each:

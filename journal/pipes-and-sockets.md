@@ -1,5 +1,9 @@
 # Pipes and sockets in a kernel that can't sleep
 
+- **Problem.** A blocked call is only a record, and some of Linux's behaviour did not fit that.
+- **Choice.** Let a sleeping call keep its file, decide about blocking in one place, and collect descriptors in flight by trial deletion.
+- **Result.** CPython's tests of `select` and `asyncio` pass, also with restores. The entry lists what was left out.
+
 A blocked call is only a wait record, and is made again from the start. Some things did not fit that at first.
 
 **The descriptor can change under a blocked call.** Our first version looked it up again on waking. If another

@@ -1,6 +1,10 @@
 # Replica links that reorder or lose packets
 
-**Problem.** With 5 ms of jitter on the primary's packets, too little to have it replaced, clients stalled for 3.7 s. With 30 ms and
+- **Problem.** Linux takes an overtaken packet for lost, so a little jitter between replicas stalled clients for seconds.
+- **Choice.** Also send epochs as datagrams while a link is late and reorders.
+- **Result.** Stalls fell from 8.9 s to 0.3-0.8 s. A long path that also loses packets still stalls a busy service.
+
+With 5 ms of jitter on the primary's packets, too little to have it replaced, clients stalled for 3.7 s. With 30 ms and
 the other backup cut off it was 8.9 s. Epochs were trickling through, a few in a second.
 
 Linux allows for reordering only a fraction of the shortest round trip that it has seen, which in a rack is nothing. So it takes each

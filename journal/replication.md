@@ -1,6 +1,10 @@
 # Replication: what Raft decides, and what a restart means
 
-**Problem.** Raft assumes that a member remembers its votes and its log. Ours acknowledge from memory in one mode, and in
+- **Problem.** Raft assumes that a member remembers its votes and its log, and ours may come back with an old disk.
+- **Choice.** Treat each restarted replica as a stranger with no vote, and change members through joint rosters.
+- **Result.** Ordinary elections never depend on a disk. The model finds a lost answer if they do.
+
+Raft assumes that a member remembers its votes and its log. Ours acknowledge from memory in one mode, and in
 either mode can come back with an old disk and not know it. The `raft` crate also wants ticks, which an idle service must not have.
 
 **A restart makes a stranger.** Each start has a fresh id and no vote, so ordinary elections and commits never depend on a disk.

@@ -1,6 +1,10 @@
 # Rights for each holder, and revocation by name
 
-**Problem.** etcd knew a certificate only by its role, so any node could overwrite another's address and reports. And
+- **Problem.** Any node could overwrite another's records in etcd, and no certificate could be taken back.
+- **Choice.** Make each node and gateway a user of its own in etcd, and revoke by name.
+- **Result.** A stolen key no longer costs the cluster. A first start needs a control daemon.
+
+etcd knew a certificate only by its role, so any node could overwrite another's address and reports. And
 nothing took a certificate back: one stolen disk meant a new cluster.
 
 | considered | why not |

@@ -1,6 +1,10 @@
 # 300 nodes and 2,400 services
 
-**Problem.** The control plane had been run at this size with idle `sleep` services only. `understudy bench scale` adds real heaps, a checked
+- **Problem.** The first run of 300 nodes and 2,400 real services collapsed.
+- **Choice.** Cut what an idle replica costs in memory, disk and wake-ups.
+- **Result.** The fleet runs on one machine: [the figures](../docs/capacity.md).
+
+The control plane had been run at this size with idle `sleep` services only. `understudy bench scale` adds real heaps, a checked
 connection to every service, and faults. The results are in `docs/capacity.md`; this is what stood in the way.
 
 **Room.** A replica of a 4 MB service took 4.3 MB for its image, 4-11 MB of heap and 10.6 MB of disk. For 7,200 that is about 150 GB on a machine

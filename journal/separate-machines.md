@@ -1,5 +1,9 @@
 # On separate virtual machines
 
+- **Problem.** One machine hides real networks, clocks and power cuts.
+- **Choice.** Run the faults on three servers and a client, under the reference load.
+- **Result.** No reset and no wrong answer. Some stalls passed 3 s, and the entry has each.
+
 Three servers with 6 cores each (AMD EPYC), each with a node, an etcd member and a control daemon, and a client with
 4 cores and its own gateway, set up as in `docs/operations.md`. The network between them is a software tunnel that uses
 their cores, and their speed varies, so the latencies say little about real machines. `dispatch` and Redis ran side by

@@ -1,5 +1,9 @@
 # The program maps the image, and faults tell us what it writes
 
+- **Problem.** The supervisor must reach the program's memory, and learn which pages it writes.
+- **Choice.** Map the image shared and write-protected, and trap each first write.
+- **Result.** A restore takes 2-5 ms whatever the size, but a fault costs 10 µs. Private memory later moved to another way.
+
 Private memory has since moved to [drafts](drafts.md). This is still how shared memory works.
 
 The first design had the program map the image privately, and scanned for dirty pages. But a scan costs by

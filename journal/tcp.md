@@ -1,6 +1,10 @@
 # A TCP for held output
 
-**Problem.** A connection must go on from any committed epoch on another machine, and its packets wait
+- **Problem.** A connection must go on from any committed epoch, and its packets may be held for minutes.
+- **Choice.** Write our own TCP, which makes segments only at the cut, saves only what it has promised, and starts timers at release.
+- **Result.** A request costs 1.4 µs and 363 bytes of records, and about the same beside 10,000 idle connections.
+
+A connection must go on from any committed epoch on another machine, and its packets wait
 for a commit that takes from a millisecond to minutes. The choices below were reasoned from that, and
 then measured as a whole; the alternatives were not built.
 

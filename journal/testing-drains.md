@@ -1,5 +1,9 @@
 # Seeing three copies, and stopping a drain at each step
 
+- **Problem.** A handover is too short for `status` to show whether there were always three copies.
+- **Choice.** Count copies from the replicas' own traces, and stop a drain at each step with ordinary faults.
+- **Result.** Of 21,557 epochs in a round of drains, none had fewer than three.
+
 **Counting copies.** Polling `status` shows what the primary believes, about ten times a second, and a handover is shorter
 than that. The test reads the replicas' own traces instead, and counts for every epoch the processes that had a whole
 image when it was cut and then got that epoch. In one run of 48 services on six nodes, each drained in turn, 21,450

@@ -1,6 +1,10 @@
 # Transport: TLS between replicas, Noise to the gateways
 
-**Problem.** Everything between machines must be authenticated and encrypted, and a packet recorded
+- **Problem.** All traffic must be authenticated and encrypted, and never accepted twice, even after a restart.
+- **Choice.** Use mutual TLS between replicas, and Noise over UDP to gateways and for heartbeats.
+- **Result.** One set of certificates serves both. They were not benchmarked against the alternatives.
+
+Everything between machines must be authenticated and encrypted, and a packet recorded
 earlier must never be accepted again, even after either end has restarted. A node has one TCP port, and
 each replica is its own process. These choices were made by reasoning; none was benchmarked against its alternative.
 

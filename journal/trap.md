@@ -1,5 +1,9 @@
 # The trap, and what it costs
 
+- **Problem.** Every system call must reach the supervisor, by code that the program can jump into.
+- **Choice.** Raise a signal with seccomp, and wait for the supervisor in a seccomp notification.
+- **Result.** A null call costs 5-6 µs against 0.1 natively, which misses the aim of 4.
+
 Every call of the program has to reach the supervisor, and the program can jump into whatever code takes
 it there. All figures are from a shared 32-core virtual machine that was busy, unless it says otherwise.
 

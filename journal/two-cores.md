@@ -1,6 +1,10 @@
 # The cluster tests on two cores
 
-**Problem.** On virtual machines with two AMD cores, four tests missed the 3 s stall. Equal machines differed about twofold in speed.
+- **Problem.** On two cores, four tests missed the 3 s stall.
+- **Choice.** Stop a busy thread from starving another of a lock, and shrink the tests' load with the cores.
+- **Result.** The first was a real bug. The second hid a miss, and [was undone](strict-tests.md).
+
+On virtual machines with two AMD cores, four tests missed the 3 s stall. Equal machines differed about twofold in speed.
 
 ## A busy thread starved another of a lock
 

@@ -1,6 +1,10 @@
 # Upgrades: write the old format until everyone reads the new
 
-**Problem.** Saved state is positional, so almost any change to a kernel type is a new format. During an upgrade a
+- **Problem.** During an upgrade a service's replicas run two releases, and any may have to take over.
+- **Choice.** Go on writing the old format until every node reads the new, and let each connection speak its older end's version.
+- **Result.** It costs nothing between equal releases. Authors must translate in both directions.
+
+Saved state is positional, so almost any change to a kernel type is a new format. During an upgrade a
 service's three replicas run two releases, and any of them may have to take over.
 
 **The option that I dropped** was to upgrade an image when a new release promotes it, and to keep old nodes from

@@ -1,6 +1,10 @@
 # Testing zombies: catch the primary at the system call
 
-**Problem.** Pausing a primary at a random moment rarely proves anything. It nearly always wakes with nothing committed to
+- **Problem.** A primary that is paused at random nearly always wakes with nothing to send, so a test would pass with no fence.
+- **Choice.** Trace it until it enters the call that sends answers, and pause it there.
+- **Result.** All three tests fail at once when the fence is switched off.
+
+Pausing a primary at a random moment rarely proves anything. It nearly always wakes with nothing committed to
 send, so a test would pass with no fence at all.
 
 **Considered.** Queueing its datagrams in the network tests a slow link, and not a stalled process. A hook in the
