@@ -11,6 +11,7 @@ mod checker;
 mod codec;
 mod command;
 mod connection;
+mod dump;
 mod history;
 mod plan;
 mod prepare;
@@ -28,6 +29,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::codec::Request;
 pub use self::command::{Arguments, command};
+pub use self::dump::write_redis_dump;
 pub use self::history::{Entry, Link, check_saved, read_history};
 pub use self::plan::{Plan, Protocol, Target};
 pub use self::prepare::{dirtied_bytes, preload};

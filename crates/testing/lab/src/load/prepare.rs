@@ -19,7 +19,7 @@ const DEFAULT_HEAP: u64 = 16 << 20;
 /// What a key with a 256-byte value adds to the memory of Redis 7.
 const REDIS_BYTES_PER_KEY: u64 = 400;
 /// Holds the number of keys, once all are loaded.
-const KEY_COUNT: &[u8] = b"load:keys";
+pub(super) const KEY_COUNT: &[u8] = b"load:keys";
 const KEYS_PER_COMMAND: usize = 500;
 const COMMANDS_IN_FLIGHT: usize = 64;
 
@@ -127,13 +127,16 @@ fn prepare(target: Target, plan: &Plan) -> Result<Prepared> {
     })
 }
 
+pub(super) fn redis_keys_in(heap: u64) -> u64 {
+    (heap / REDIS_BYTES_PER_KEY).max(1)
+}
+
 fn prepare_redis(client: &mut Client, heap: Option<u64>) -> Result<u64> {
     client.await_redis()?;
     client.tell_redis(&[b"GET", KEY_COUNT])?;
     let loaded =
         client.reply()?.payload.ok().and_then(|count| String::from_utf8(count).ok()?.parse::<u64>().ok());
-    let keys_in = |heap: u64| (heap / REDIS_BYTES_PER_KEY).max(1);
-    let keys = heap.map(keys_in).or(loaded).unwrap_or(keys_in(DEFAULT_HEAP));
+    let keys = heap.map(redis_keys_in).or(loaded).unwrap_or(redis_keys_in(DEFAULT_HEAP));
 
     let mut in_flight = 0;
     for first in (loaded.unwrap_or(0)..keys).step_by(KEYS_PER_COMMAND) {

@@ -5,6 +5,7 @@ mod faults;
 mod highest;
 mod steady;
 
+use std::fs;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ use serde::Serialize;
 
 use super::program::Program;
 use super::rig::{self, PATIENCE, Rig, Setup, Status};
-use crate::load::{Latency, Load, Plan, Target, Wait, preload};
+use crate::load::{Latency, Load, Plan, Target, Wait, preload, write_redis_dump};
 use crate::parallel::at_once;
 
 /// What `--garbage` goes by.
@@ -143,6 +144,13 @@ impl<'a> Machine<'a> {
             let mut line = program.command_line(heap(number), rig.scratch())?;
             if program.is_java() {
                 line = line.and([(arguments.garbage / REFERENCE_RATE).to_string()]);
+            } else if program == Program::Redis {
+                let folder = rig.scratch().join(format!("redis-{}", heap(number)));
+                if fs::create_dir(&folder).is_ok() {
+                    write_redis_dump(&folder.join("dump.rdb"), heap(number))?;
+                }
+                line = line.and(["--dir".into(), folder.display().to_string()]);
+                line.file = Some(folder);
             } else if setup == Setup::Native
                 && matches!(program, Program::Threaded | Program::Forks | Program::Select)
             {
@@ -206,9 +214,10 @@ impl<'a> Machine<'a> {
     }
 }
 
-/// Of the requests that were due in this span.
+/// Of the requests that were due in this span. With none, nothing shows that the service was well.
 fn p99_ms(waits: &[Wait], span: impl std::ops::RangeBounds<Instant>) -> f64 {
-    Latency::of(waits.iter().filter(|wait| span.contains(&wait.due))).p99_ms
+    let mut within = waits.iter().filter(|wait| span.contains(&wait.due)).peekable();
+    if within.peek().is_some() { Latency::of(within).p99_ms } else { f64::INFINITY }
 }
 
 /// How long after `event` a service's p99 was again at most twice `usual_ms`, over two seconds: one burst
