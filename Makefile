@@ -94,6 +94,14 @@ bench-programs: packages build
 SEED = 1
 FAULTS = 1000
 
+.PHONY: campaign-full
+
+# At the size and load of a real service, one round at a time.
+campaign-full: packages build
+	rm -rf target/campaign
+	$(UNDERSTUDY) campaign --seed $(SEED) --faults $(FAULTS) --out target/campaign --faults-per-round 10 --parallel 1 \
+		--heap 200M --rate 4000 --bursty --connections 64
+
 campaign: packages build
 	rm -rf target/campaign
 	$(UNDERSTUDY) campaign --seed $(SEED) --faults $(FAULTS) --out target/campaign

@@ -75,8 +75,8 @@ impl<'a> Circumstances<'a> {
             })
     }
 
-    /// The replicas that ended themselves with no cause. A killed program is the cause of one end, of the
-    /// process that ran it, as soon as that could notice.
+    /// The replicas that failed with no cause. A killed program is a cause only for the process that ran
+    /// it, and only as soon as that could notice.
     pub fn unexplained_failures(&self) -> impl Iterator<Item = &(Machine, Micros, String)> {
         self.testimony.failures.iter().filter(|(on, at, _)| {
             let strikes = || self.run.strikes.iter().filter(|strike| self.strikes(&strike.fault, *on));
@@ -171,8 +171,11 @@ impl<'a> Circumstances<'a> {
 
     /// The faults that have made a copy forget, since it last earned a vote.
     fn losses(&self, machine: Machine, at: Micros) -> impl Iterator<Item = &Fault> {
-        let forgets = |fault: &Fault| {
-            matches!(fault, Fault::Kill { .. } | Fault::KillSupervisor { .. } | Fault::KillProgram { .. })
+        // On disk, a process's vote outlives it for as long as its machine stays on.
+        let is_in_memory = self.testimony.durability == Durability::Memory;
+        let forgets = move |fault: &Fault| {
+            matches!(fault, Fault::Kill { .. })
+                || (is_in_memory && matches!(fault, Fault::KillSupervisor { .. }))
         };
         let losses = self.run.strikes.iter().filter(move |Strike { fault, micros }| {
             forgets(fault)

@@ -238,6 +238,17 @@ fn a_service_must_go_on_as_soon_as_its_machines_are_back_unless_too_much_was_los
     }
 }
 
+#[test]
+fn beside_a_dead_machine_a_restarted_process_excuses_a_hold_only_in_memory_mode() {
+    for durability in [Durability::Disk, Durability::Memory] {
+        let mut story = Story::new(durability);
+        story.strike(10..20, Fault::Kill { machines: vec![Node(3)], comeback: Comeback::Never });
+        story.strike(25..25, Fault::KillProgram { machine: Node(1), service: service() });
+        story.strike(30..30, Fault::KillSupervisor { machine: Node(2), service: service() });
+        assert_eq!(story.outages().first(), (durability == Durability::Memory).then_some(&(30, Micros::MAX)));
+    }
+}
+
 /// What is broken by requests that waited for these spans of seconds, on a connection that was never silent.
 fn broken_by_waits(story: &Story, waits: &[Range<Micros>], resent: Option<Micros>) -> Vec<Promise> {
     let entry = |wait: &Range<Micros>| Entry {
