@@ -17,6 +17,15 @@ test: lint
 	cargo build --locked --workspace
 	scripts/as-root cargo test --locked --workspace --no-fail-fast
 
+.PHONY: check doc
+
+# The quick part of `make test`, which needs no root.
+check: lint doc
+	cargo test --locked --workspace --lib
+
+doc: packages
+	RUSTDOCFLAGS='-D warnings' cargo doc --locked --workspace --no-deps --document-private-items
+
 lint: packages
 	@cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
 	@cargo clippy --version >/dev/null 2>&1 || rustup component add clippy

@@ -23,3 +23,4 @@ jobs:
     steps:
       - uses: actions/checkout@v4
       - run: make test
+      - run: make doc

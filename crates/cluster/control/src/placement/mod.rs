@@ -1,6 +1,6 @@
 //! Which nodes should hold each service. Pure functions of a [`Fleet`]: no I/O, and no clock.
 //!
-//! [`Planner`] places new services and vets drains; [`reconcile`] decides what should move.
+//! [`Planner`] places new services and vets drains; [`reconcile()`] decides what should move.
 
 mod load;
 mod reconcile;

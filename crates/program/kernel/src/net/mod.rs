@@ -1,7 +1,7 @@
 //! Sockets, and the kernel's side of the network.
 //!
 //! [`Socket`] holds what all families share: blocking, timeouts and flags. Beneath it, each family is a
-//! [`Transport`]: `inet` on the TCP stack, and `unix` and `netlink` on queues of messages.
+//! `Transport`: `inet` on the TCP stack, and `unix` and `netlink` on queues of messages.
 
 pub(crate) mod control;
 mod cork;
