@@ -49,13 +49,23 @@ const CHECKS: &[Check] = &[
         remedy: "use Linux 6.7 or later on x86-64, as root; a container must allow seccomp, userfaultfd and namespaces",
     },
     Check {
+        name: "jail",
+        attempt: |_| node::try_jail().map(|_| "a sandbox starts in it".into()),
+        is_vital: true,
+        remedy: "run as root, with the memory controller of cgroups (under version 2, in a group of its own: \
+            `systemd-run --scope -p Delegate=yes understudy ...`), and let users make user namespaces \
+            (sysctl user.max_user_namespaces, kernel.unprivileged_userns_clone, \
+            kernel.apparmor_restrict_unprivileged_userns)",
+    },
+    Check {
         name: "write tracking",
-        attempt: |_| match sandbox::can_draft()? {
+        attempt: |_| match node::try_jail().or_else(|_| sandbox::can_draft())? {
             true => Ok("needs no traps".into()),
             false => anyhow::bail!("every first write to a page traps, which is slower"),
         },
         is_vital: false,
-        remedy: "use Linux 6.7 or later, as root; a container must allow perf_event_open and process_vm_readv",
+        remedy: "use Linux 6.7 or later, with sysctl kernel.perf_event_paranoid=2 and kernel.yama.ptrace_scope=1 \
+            or lower; a container must allow perf_event_open and process_vm_readv",
     },
     Check {
         name: "processor",

@@ -5,6 +5,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
+use jail::Jail;
 use model::{Counters, GatewayAddress, Logs, NodeAddress, Placement, Report, Surviving};
 use operations::{Operation, OperationId, Outcome};
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -17,7 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use state::ContentHash;
 use wire::tunnel::ticket::{MasterId, Ticket};
-use wire::{GatewayId, NodeId, ServiceId};
+use wire::{Delegation, GatewayId, NodeId, ServiceId};
 
 use crate::Config;
 
@@ -50,9 +51,13 @@ pub enum Order {
         config: Config,
         service: ServiceId,
         life: Life,
+        jail: Jail,
+        credentials: Delegation,
     },
     /// The second, which comes with the replica's [marker](crate::marker).
     Marker,
+    /// Instead of `Start`: enter it, start a sandbox, and end.
+    TryJail(Jail),
     Place(Placement),
     /// The assignment on disk has another spec or intent, or files have come for it.
     Reload,
@@ -95,7 +100,7 @@ pub enum Order {
     },
 }
 
-/// From a replica process.
+/// From a replica process, which may have been taken over: nothing here may reach beyond its own service.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Notice {
     Report(Report),
@@ -110,6 +115,12 @@ pub enum Notice {
     NeedBlobs {
         from: NodeAddress,
         blobs: Vec<ContentHash>,
+    },
+    /// Comes with a socket: see [`crate::blob_requests`].
+    BlobRequest,
+    /// Answers [`Order::TryJail`].
+    JailWorks {
+        tracks_without_traps: bool,
     },
     Copying(Copying),
     /// A gateway doesn't know the master of a ticket.
@@ -157,6 +168,7 @@ pub enum Answer {
     Surviving(Option<Surviving>),
 }
 
+#[derive(Debug)]
 pub struct Channel(OwnedFd);
 
 impl Channel {
@@ -173,6 +185,10 @@ impl Channel {
     /// Waits while the other end's queue is full.
     pub fn send(&self, message: &impl Serialize) -> io::Result<()> {
         self.send_with(message, None, SendFlags::empty())
+    }
+
+    pub fn send_file(&self, message: &impl Serialize, file: BorrowedFd) -> io::Result<()> {
+        self.send_with(message, Some(file), SendFlags::empty())
     }
 
     /// Fails if the other end's queue is full.
@@ -205,6 +221,7 @@ impl Channel {
         let peek = RecvFlags::DONTWAIT | RecvFlags::PEEK | RecvFlags::TRUNC;
         let mut bytes = match rustix::net::recv(&self.0, &mut [0u8; 0], peek) {
             Ok((_, 0)) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok((_, length)) if length > MAX_MESSAGE => return Err(Errno::MSGSIZE.into()),
             Ok((_, length)) => vec![0; length],
             Err(Errno::AGAIN) => return Ok(None),
             Err(error) => return Err(error.into()),
@@ -215,7 +232,7 @@ impl Channel {
             &self.0,
             &mut [IoSliceMut::new(&mut bytes)],
             &mut control,
-            RecvFlags::CMSG_CLOEXEC,
+            RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT,
         )?;
         let file = control.drain().find_map(|message| match message {
             RecvAncillaryMessage::ScmRights(mut files) => files.next(),
@@ -237,6 +254,12 @@ impl Channel {
     fn poll(&self, flags: PollFlags, timeout: Duration) -> bool {
         let timeout = Timespec::try_from(timeout).ok();
         retry_on_intr(|| rustix::event::poll(&mut [PollFd::new(&self.0, flags)], timeout.as_ref())) == Ok(1)
+    }
+}
+
+impl From<OwnedFd> for Channel {
+    fn from(socket: OwnedFd) -> Self {
+        Self(socket)
     }
 }
 

@@ -23,6 +23,16 @@ use wire::ServiceId;
 pub struct Folder(pub PathBuf);
 
 impl Folder {
+    /// As a replica sees it: with only its own folder in `replicas`, and only its own base files in `blobs`.
+    pub fn in_jail() -> Self {
+        Self("/data".into())
+    }
+
+    /// Where a jail has the switch of a faulty disk.
+    pub fn disk_faults(&self) -> PathBuf {
+        self.0.join("disk-faults")
+    }
+
     /// Makes the folder private, and this process's own for as long as the returned file is open.
     pub fn claim(&self) -> Result<File> {
         let context = || format!("can't use the folder {}", self.0.display());
@@ -113,6 +123,8 @@ pub fn save(path: &Path, value: &impl Serialize) -> Result<()> {
         create_private(folder)?;
         let mut draft = tempfile::NamedTempFile::new_in(folder)?;
         draft.write_all(format!("{}\n{json}", checksum(&json)).as_bytes())?;
+        // A jailed replica reads its assignment. The node's folder keeps all others out.
+        draft.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;
         Ok(File::open(folder)?.sync_all()?)

@@ -3,6 +3,7 @@
 
 #![deny(unsafe_code)]
 
+pub mod blob_requests;
 pub mod channel;
 mod config;
 pub mod damage;

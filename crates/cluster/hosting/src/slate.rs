@@ -7,7 +7,7 @@ use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use rustix::fs::MemfdFlags;
+use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 use rustix::time::ClockId;
 
@@ -35,8 +35,10 @@ pub struct SharedInstant {
 
 impl Slate {
     pub fn create() -> io::Result<OwnedFd> {
-        let file = rustix::fs::memfd_create("slate", MemfdFlags::CLOEXEC)?;
+        let file = rustix::fs::memfd_create("slate", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         rustix::fs::ftruncate(&file, size_of::<Times>() as u64)?;
+        // Or one replica could take the memory from under all the others.
+        rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
         Ok(file)
     }
 

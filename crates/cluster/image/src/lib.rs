@@ -33,7 +33,7 @@ pub mod snapshot;
 pub mod store;
 mod undo;
 
-pub use blobs::BlobStore;
+pub use blobs::{BlobStore, BlobWriter, Pool, Portion};
 pub use contents::Revocation;
 pub use epoch::{Encoding, blobs_needed};
 pub use error::Error;

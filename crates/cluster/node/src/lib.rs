@@ -8,7 +8,7 @@
 pub mod agent;
 mod daemon;
 
-pub use daemon::{Beat, Node, can_hide_cpu_features, cpu_features};
+pub use daemon::{Beat, Node, can_hide_cpu_features, cpu_features, try_jail};
 pub use hosting::{Config, REPLICA_EXECUTABLE, trace};
 pub use model::{
     Assignment, Counters, Exit, GatewayAddress, Logs, MemberReport, NodeAddress, Placement, ProgramState,

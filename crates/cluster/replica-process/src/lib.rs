@@ -40,6 +40,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use budget::{Group, Path, Plan};
 use hosting::Config;
+use hosting::blob_requests::ThroughDaemon;
 use hosting::channel::{Channel, Life, Notice, Order};
 use hosting::damage::set_aside;
 use hosting::folder::{self, Folder};
@@ -49,13 +50,14 @@ use hosting::trace::{Event, Trace, packet_hash};
 use hosting::uplink::Uplink;
 use image::store::{self, Need};
 use image::{BlobStore, Image};
+use jail::Jail;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
 use model::{Assignment, Counters};
 use replica::{Input, Limits, Position, Replica, ReplicaId};
 use sandbox::Attention;
 use state::Moment;
-use wire::{Credentials, NodeId, ServiceId, Term};
+use wire::{Credentials, NodeId, Revoked, ServiceId, Term};
 
 use self::blobs::BlobGate;
 use self::checkpoint_turns::CheckpointTurns;
@@ -138,8 +140,6 @@ struct Process {
 
 /// The body of a replica process. The daemon tells it everything through its standard input.
 pub fn run_replica() -> Result<()> {
-    // A daemon that died before this is noticed by its closed channel.
-    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     rustix::thread::set_name(c"replica")?;
     let daemon = Arc::new(Channel::from_standard_input()?);
     live(daemon.clone()).inspect_err(|error| {
@@ -151,13 +151,21 @@ pub fn run_replica() -> Result<()> {
 fn live(daemon: Arc<Channel>) -> Result<()> {
     daemon.wait(Duration::MAX);
     let first = daemon.try_receive().context("only a node starts replicas: run `understudy node`")?;
-    let Some((Order::Start { config, service, life }, Some(slate))) = first else {
-        bail!("no order to start")
+    let mut process = match first {
+        Some((Order::Start { config, service, life, jail, credentials }, Some(slate))) => {
+            let credentials =
+                credentials.into_credentials(Revoked::in_folder(&config.credentials).opened()?)?;
+            daemon.wait(Duration::MAX);
+            let Some((Order::Marker, Some(marker))) = daemon.try_receive()? else { bail!("no marker") };
+            let (slate, marker) = (Slate::open(slate.as_fd())?, MarkerFile::map(marker.into())?);
+            Process::new(daemon, &config, service, life, slate, marker, (&jail, credentials))?
+        }
+        Some((Order::TryJail(jail), _)) => {
+            jail.enter()?;
+            return Ok(daemon.send(&Notice::JailWorks { tracks_without_traps: sandbox::can_draft()? })?);
+        }
+        _ => bail!("no order to start"),
     };
-    daemon.wait(Duration::MAX);
-    let Some((Order::Marker, Some(marker))) = daemon.try_receive()? else { bail!("no marker") };
-    let (slate, marker) = (Slate::open(slate.as_fd())?, MarkerFile::map(marker.into())?);
-    let mut process = Process::new(daemon, &config, service, life, slate, marker)?;
     let _span = tracing::info_span!("replica", service = %process.assignment.name).entered();
     process.obey_daemon(Instant::now())?;
     let mut events = Events::with_capacity(64);
@@ -180,12 +188,12 @@ impl Process {
         life: Life,
         slate: Slate,
         marker: MarkerFile,
+        (jail, credentials): (&Jail, Credentials),
     ) -> Result<Self> {
         // The last process has let go of the marker, so its leases run out while the image is loaded.
         let origin = Instant::now();
-        let (folder, credentials) = (Folder(config.data.clone()), Credentials::load(&config.credentials)?);
         let name = credentials.identity().node().context("these are not a node's credentials")?;
-        let assignment: Assignment = folder::load(&folder.assignment(service))?;
+        let assignment: Assignment = folder::load(&Folder(config.data.clone()).assignment(service))?;
         let (id, durability) = (ReplicaId::new(rand::random()), assignment.spec.durability);
         let mut trace =
             Trace::open(config.commit_traces.as_deref(), assignment.name, name, sandbox::host_wall_clock)?;
@@ -194,13 +202,19 @@ impl Process {
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         poll.registry().register(&mut SourceFd(&daemon.as_fd().as_raw_fd()), DAEMON, Interest::READABLE)?;
+        // Large socket buffers take privilege.
+        let shortcut = Shortcut::bind(config, &credentials, service, poll.registry(), SHORTCUT)?;
+        let gateways = Gateways::bind(config, poll.registry(), TUNNEL)?;
 
-        let blobs = BlobStore::open(&folder.blobs())?.used_by(&service.to_string());
+        // So far only the daemon has been heard.
+        jail.enter().context("can't enter the jail")?;
+        let folder = Folder::in_jail();
+        let blobs = BlobStore::written_by(&folder.blobs(), Arc::new(ThroughDaemon(daemon.clone())))?;
         let sharing = Sharing::new(slate);
         let options = store::Options {
             blobs: Some(blobs.clone()),
             next_turn: Some(sharing.disk_turns()),
-            fault_file: config.disk_faults.clone(),
+            fault_file: config.disk_faults.is_some().then(|| folder.disk_faults()),
         };
         let (disk, image, saved) =
             Disk::open(&folder.store(service), marker, options, &blobs, waker.clone())?;
@@ -223,9 +237,9 @@ impl Process {
                 credentials.clone(),
                 uplink,
                 poll.registry().try_clone()?,
-                Shortcut::bind(config, &credentials, service, poll.registry(), SHORTCUT)?,
+                shortcut,
             ),
-            gateways: Gateways::bind(config, poll.registry(), TUNNEL)?,
+            gateways,
             disk,
             checkpoint_turns: CheckpointTurns::default(),
             large_files: LargeFiles::new(blobs.clone(), waker.clone()),

@@ -26,7 +26,7 @@ impl Process {
 
     fn obey(&mut self, now: Instant, order: Order, file: Option<OwnedFd>) -> Result<()> {
         match order {
-            Order::Start { .. } | Order::Marker => bail!("told to start twice"),
+            Order::Start { .. } | Order::Marker | Order::TryJail(_) => bail!("told to start twice"),
             Order::Found => {
                 if let Err(refusal) = self.replica.create(self.clock.moment(now)) {
                     tracing::warn!("not founding a group: {refusal}");

@@ -64,14 +64,9 @@ impl Authority {
         addresses: &[IpAddr],
         expiry: SystemTime,
     ) -> Result<Credentials, CredentialsError> {
-        let mut params = params(&holder.common_name(), expiry);
-        for name in [holder.dns_name(), holder.role().dns_name()] {
-            params.subject_alt_names.push(SanType::DnsName(name.try_into()?));
-        }
+        let names = [holder.dns_name(), holder.role().dns_name()];
+        let mut params = holder_params(&holder.common_name(), names, expiry)?;
         params.subject_alt_names.extend(addresses.iter().copied().map(SanType::IpAddress));
-        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        params.extended_key_usages =
-            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         let certificate = params.signed_by(&key, &self.issuer)?;
         Credentials::from_pem(self.certificate.clone(), certificate.pem(), key.serialize_pem())
@@ -85,7 +80,22 @@ fn authority_params() -> CertificateParams {
     params
 }
 
-fn params(common_name: &str, expiry: SystemTime) -> CertificateParams {
+pub(crate) fn holder_params(
+    common_name: &str,
+    dns_names: [String; 2],
+    expiry: SystemTime,
+) -> Result<CertificateParams, CredentialsError> {
+    let mut params = params(common_name, expiry);
+    for name in dns_names {
+        params.subject_alt_names.push(SanType::DnsName(name.try_into()?));
+    }
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    Ok(params)
+}
+
+pub(crate) fn params(common_name: &str, expiry: SystemTime) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, common_name);

@@ -9,14 +9,15 @@ use std::time::{Duration, SystemTime};
 
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, TrustAnchor, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::sign::Signer;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, SignatureScheme};
 use webpki::ring::ECDSA_P256_SHA256;
 use webpki::{EndEntityCert, KeyUsage};
 
-use crate::{Identity, Revoked};
+use crate::delegation::{ReplicaVerifier, verify_chain};
+use crate::{Identity, Revoked, ServiceId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum CredentialsError {
@@ -38,7 +39,7 @@ pub enum CredentialsError {
     Issue(#[from] rcgen::Error),
 }
 
-fn damaged(cause: impl ToString) -> CredentialsError {
+pub(crate) fn damaged(cause: impl ToString) -> CredentialsError {
     CredentialsError::Damaged(cause.to_string())
 }
 
@@ -48,11 +49,13 @@ pub struct Credentials(Arc<Parts>, Revoked);
 
 struct Parts {
     identity: Identity,
+    /// Only a replica's credentials have one.
+    service: Option<ServiceId>,
     expiry: SystemTime,
     authority_pem: String,
     certificate_pem: String,
     key_pem: String,
-    certificate: CertificateDer<'static>,
+    chain: Vec<CertificateDer<'static>>,
     roots: Arc<RootCertStore>,
     signer: Box<dyn Signer>,
     client: Arc<ClientConfig>,
@@ -70,12 +73,16 @@ impl Credentials {
             return Err(CredentialsError::Exposed(key));
         }
         let authority = read(&folder.join(Self::AUTHORITY_FILE))?;
-        let Self(parts, _) =
+        let credentials =
             Self::from_pem(authority, read(&folder.join(Self::CERTIFICATE_FILE))?, read(&key)?)?;
         // A list that can't be read would turn every peer away, and not say why.
         let revoked = Revoked::in_folder(folder);
         revoked.holders()?;
-        Ok(Self(parts, revoked))
+        Ok(credentials.following(revoked))
+    }
+
+    pub(crate) fn following(self, revoked: Revoked) -> Self {
+        Self(self.0, revoked)
     }
 
     pub fn save(&self, folder: &Path) -> Result<(), CredentialsError> {
@@ -89,11 +96,12 @@ impl Credentials {
         certificate_pem: String,
         key_pem: String,
     ) -> Result<Self, CredentialsError> {
-        let certificate = CertificateDer::from_pem_slice(certificate_pem.as_bytes()).map_err(damaged)?;
+        let chain = CertificateDer::pem_slice_iter(certificate_pem.as_bytes());
+        let chain = chain.collect::<Result<Vec<_>, _>>().map_err(damaged)?;
         let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes()).map_err(damaged)?;
         let roots = Arc::new(roots_of(&authority_pem)?);
-        let identity = verify_certificate(&roots, &certificate, UnixTime::now())?;
-        let expiry = SystemTime::UNIX_EPOCH + Duration::from_secs(expiry_of(&certificate)?.as_secs());
+        let (identity, service) = verify_chain(&roots, &chain, UnixTime::now())?;
+        let expiry = SystemTime::UNIX_EPOCH + Duration::from_secs(expiry_of(&chain[0])?.as_secs());
 
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without CMake")]
         let provider = Arc::new(CryptoProvider {
@@ -103,14 +111,15 @@ impl Credentials {
         let signer = (provider.key_provider.load_private_key(key.clone_key()).map_err(damaged)?)
             .choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256])
             .ok_or_else(|| damaged("the key is not an ECDSA P-256 key"))?;
-        let (client, server) = tls_configs(provider, &roots, &certificate, key).map_err(damaged)?;
+        let (client, server) = tls_configs(provider, &roots, service, &chain, key).map_err(damaged)?;
         let parts = Parts {
             identity,
+            service,
             expiry,
             authority_pem,
             certificate_pem,
             key_pem,
-            certificate,
+            chain,
             roots,
             signer,
             client: Arc::new(client),
@@ -152,19 +161,22 @@ impl Credentials {
         self.0.server.clone()
     }
 
-    pub(crate) fn certificate(&self) -> &[u8] {
-        &self.0.certificate
+    pub(crate) fn chain(&self) -> Vec<&[u8]> {
+        self.0.chain.iter().map(AsRef::as_ref).collect()
     }
 
     pub(crate) fn sign(&self, message: &[u8]) -> Result<Vec<u8>, CredentialsError> {
         self.0.signer.sign(message).map_err(damaged)
     }
 
-    /// Who signed `message`, if it was a member of this cluster.
-    pub(crate) fn signer_of(&self, message: &[u8], certificate: &[u8], signature: &[u8]) -> Option<Identity> {
-        let certificate = CertificateDer::from(certificate);
-        let identity = verify_certificate(&self.0.roots, &certificate, UnixTime::now()).ok()?;
-        let signer = EndEntityCert::try_from(&certificate).ok()?;
+    /// Who signed `message`, if it was a member of this cluster, or a replica of this holder's own service.
+    pub(crate) fn signer_of(&self, message: &[u8], chain: &[&[u8]], signature: &[u8]) -> Option<Identity> {
+        let chain = Vec::from_iter(chain.iter().copied().map(CertificateDer::from));
+        let (identity, service) = verify_chain(&self.0.roots, &chain, UnixTime::now()).ok()?;
+        if service.is_some() && service != self.0.service {
+            return None;
+        }
+        let signer = EndEntityCert::try_from(&chain[0]).ok()?;
         signer.verify_signature(ECDSA_P256_SHA256, message, signature).ok()?;
         (!self.revoked().may_contain(identity)).then_some(identity)
     }
@@ -173,19 +185,28 @@ impl Credentials {
 fn tls_configs(
     provider: Arc<CryptoProvider>,
     roots: &Arc<RootCertStore>,
-    certificate: &CertificateDer<'static>,
+    service: Option<ServiceId>,
+    chain: &[CertificateDer<'static>],
     key: PrivateKeyDer<'static>,
 ) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
     let mut client = ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_root_certificates(roots.clone())
-        .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+        .with_client_auth_cert(chain.to_vec(), key.clone_key())?;
     client.resumption = rustls::client::Resumption::disabled();
-    let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+    let verifier = match service {
+        None => WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?,
+        Some(service) => {
+            let algorithms = provider.signature_verification_algorithms;
+            let verifier = Arc::new(ReplicaVerifier { roots: roots.clone(), service, algorithms });
+            client.dangerous().set_certificate_verifier(verifier.clone());
+            verifier
+        }
+    };
     let mut server = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier)
-        .with_single_cert(vec![certificate.clone()], key)?;
+        .with_single_cert(chain.to_vec(), key)?;
     server.send_tls13_tickets = 0;
     Ok((client, server))
 }
@@ -199,7 +220,11 @@ fn roots_of(authority_pem: &str) -> Result<RootCertStore, CredentialsError> {
 /// Whom the authority issued a certificate to, even if it has expired.
 pub(crate) fn holder_of(authority_pem: &str, certificate_pem: &str) -> Result<Identity, CredentialsError> {
     let certificate = CertificateDer::from_pem_slice(certificate_pem.as_bytes()).map_err(damaged)?;
-    verify_certificate(&roots_of(authority_pem)?, &certificate, expiry_of(&certificate)?.min(UnixTime::now()))
+    verify_certificate(
+        &roots_of(authority_pem)?.roots,
+        &certificate,
+        expiry_of(&certificate)?.min(UnixTime::now()),
+    )
 }
 
 /// webpki tells a certificate's last moment only when it is asked about a later one.
@@ -212,14 +237,14 @@ fn expiry_of(der: &CertificateDer) -> Result<UnixTime, CredentialsError> {
     }
 }
 
-fn verify_certificate(
-    roots: &RootCertStore,
+pub(crate) fn verify_certificate(
+    roots: &[TrustAnchor],
     der: &CertificateDer,
     at: UnixTime,
 ) -> Result<Identity, CredentialsError> {
     let certificate = EndEntityCert::try_from(der).map_err(damaged)?;
     let usage = KeyUsage::client_auth();
-    match certificate.verify_for_usage(&[ECDSA_P256_SHA256], &roots.roots, &[], at, usage, None, None) {
+    match certificate.verify_for_usage(&[ECDSA_P256_SHA256], roots, &[], at, usage, None, None) {
         Ok(_) => Identity::of(der).ok_or_else(|| damaged("the certificate names no role")),
         Err(webpki::Error::CertExpired { time, not_after }) => {
             Err(CredentialsError::Expired { days: (time.as_secs() - not_after.as_secs()) / (24 * 60 * 60) })

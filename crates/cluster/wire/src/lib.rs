@@ -4,6 +4,7 @@
 
 mod authority;
 mod credentials;
+mod delegation;
 mod identity;
 pub mod packet;
 mod protocol;
@@ -15,6 +16,7 @@ pub mod tunnel;
 
 pub use authority::Authority;
 pub use credentials::{Credentials, CredentialsError};
+pub use delegation::Delegation;
 pub use identity::{Identity, Role};
 pub use model::{
     BadName, CopiedContent, CopiedFile, Destination, Durability, GatewayId, NodeId, ProgramSpec,

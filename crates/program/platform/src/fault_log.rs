@@ -58,6 +58,8 @@ impl FaultLog {
             sample_type: PERF_SAMPLE_ADDR.into(),
             ..perf_event_attr::default()
         };
+        // No privilege is needed without the host's own faults. The stub writes to a page before it has the host do so.
+        event.set_exclude_kernel(1);
         event.__bindgen_anon_1.sample_period = 1;
         let (on_any_core, in_no_group) = (-1, -1);
         // SAFETY: `event` is a whole `perf_event_attr`, and the descriptor that comes back is ours.

@@ -2,8 +2,8 @@
 
 use crate::{frame, layout};
 
-/// The number of the call with which a thread waits for the supervisor. Linux has no such call.
-pub(crate) const WAIT: i64 = 0x5555;
+/// The number of the call with which a thread waits for the supervisor. It is never made, but a jail must allow it.
+pub(crate) const WAIT: i64 = libc::SYS_gettid;
 
 std::arch::global_asm!(
     include_str!("stub.s"),

@@ -19,7 +19,7 @@ use crate::layout::{BOARD, BOOT, BOOT_SCRIPT, HOST_TOP, PAGE, STUB};
 use crate::listener::Listener;
 use crate::shared::SharedMemory;
 use crate::stub::{self, LABELS};
-use crate::{cpu, filter, frame, network};
+use crate::{cpu, filter, frame};
 
 /// The template's own descriptor for the listener, which the supervisor must have it close.
 pub(crate) const LISTENER: i32 = 0;
@@ -139,20 +139,22 @@ impl Script {
     fn give_up_privileges(&mut self) {
         const CAPABILITIES_VERSION_3: u32 = 0x2008_0522;
         let is_root = is_real_root();
-        if let Some(path) = network::lent().filter(|_| is_root) {
-            // It is opened as descriptor 0, the lowest that is free.
-            let path = self.constant(path.as_bytes_with_nul());
-            self.call("close the board", libc::SYS_close, &[0]);
-            self.call("open the empty network", libc::SYS_open, &[path, libc::O_RDONLY as u64]);
-            self.call("enter the empty network", libc::SYS_setns, &[0, libc::CLONE_NEWNET as u64]);
-        } else {
-            let namespaces = libc::CLONE_NEWNET | if is_root { 0 } else { libc::CLONE_NEWUSER };
-            self.call("make empty namespaces (try as root)", libc::SYS_unshare, &[namespaces as u64]);
-        }
+        // A new network namespace takes locks that the whole host shares, for which a takeover must not wait. In
+        // a replica's jail there is no privilege to join a ready one, so there the filter alone keeps sockets away.
+        let is_jailed = !is_root && rustix::process::getpid().is_init();
+        let network = if is_jailed { 0 } else { libc::CLONE_NEWNET };
+        let namespaces = network | if is_root { 0 } else { libc::CLONE_NEWUSER };
+        self.call(
+            "make empty namespaces (are user namespaces allowed?)",
+            libc::SYS_unshare,
+            &[namespaces as u64],
+        );
         let here = self.constant(b".\0");
         self.call("enter an empty root", libc::SYS_chroot, &[here]);
         let zeros = self.constant(&[0u64; 3]);
-        self.call("forbid core dumps", libc::SYS_setrlimit, &[libc::RLIMIT_CORE.into(), zeros]);
+        if !is_jailed {
+            self.call("forbid core dumps", libc::SYS_setrlimit, &[libc::RLIMIT_CORE.into(), zeros]);
+        }
         if is_root {
             let user = FIRST_USER + u64::from(std::process::id());
             self.call("drop groups", libc::SYS_setgroups, &[0, 0]);
@@ -164,7 +166,10 @@ impl Script {
         let header = self.constant(&[CAPABILITIES_VERSION_3, 0]);
         self.call("drop capabilities", libc::SYS_capset, &[header, zeros]);
         self.call("forbid new privileges", libc::SYS_prctl, &[libc::PR_SET_NO_NEW_PRIVS as u64, 1]);
-        self.call("forbid tracing", libc::SYS_prctl, &[libc::PR_SET_DUMPABLE as u64, 0]);
+        // An unprivileged supervisor needs the right to trace it.
+        if is_root {
+            self.call("forbid tracing", libc::SYS_prctl, &[libc::PR_SET_DUMPABLE as u64, 0]);
+        }
         let with_supervisor = [libc::PR_SET_PDEATHSIG as u64, libc::SIGKILL as u64];
         self.call("tie the stub to its supervisor", libc::SYS_prctl, &with_supervisor);
     }

@@ -26,9 +26,7 @@ pub use abi::Signal;
 use image::Image;
 use kernel::Kernel;
 pub use kernel::{ExitStatus, LaunchError, Stream};
-pub use platform::{
-    CpuFeatures, EmptyNetwork, FaultLog, host_wall_clock, release_free_memory, run_in_real_time,
-};
+pub use platform::{CpuFeatures, FaultLog, host_wall_clock, release_free_memory, run_in_real_time};
 use state::Format;
 pub use tcp::Mark;
 

@@ -3,10 +3,11 @@
 use std::collections::HashSet;
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::time::Duration;
 
-use image::BlobStore;
+use image::{BlobStore, Pool};
+use rustix::fs::OFlags;
 use state::ContentHash;
 
 fn hash(bytes: &[u8]) -> ContentHash {
@@ -71,39 +72,76 @@ fn a_blob_cut_short_counts_as_missing_and_can_be_replaced() {
 }
 
 #[test]
-fn garbage_is_what_no_user_claims_and_nobody_has_lately_asked_for() {
+fn a_user_has_only_what_it_brought_or_was_granted() {
     let folder = tempfile::tempdir().unwrap();
-    let store = BlobStore::open(folder.path()).unwrap();
-    let [user, removed] = ["user", "removed"].map(|name| store.clone().used_by(name));
+    let pool = Pool::open(folder.path()).unwrap();
+    let [owner, other] = ["owner", "other"].map(|name| pool.portion(name).unwrap());
+    let (secret, _) = owner.store().ingest(&b"secret"[..], None).unwrap();
+    assert!(
+        !other.store().contains(secret) && !other.store().verify(secret).unwrap() && !pool.is_public(secret)
+    );
+    assert!(other.grant(secret) && other.store().contains(secret));
+
+    let (shell, _) = owner.store().ingest_file(&File::open("/bin/sh").unwrap()).unwrap();
+    let only_named =
+        File::options().read(true).custom_flags(OFlags::PATH.bits() as i32).open("/bin/sh").unwrap();
+    assert!(other.store().ingest_file(&only_named).is_err() && !other.store().contains(shell));
+    assert!(pool.is_public(shell));
+}
+
+#[test]
+fn damage_that_one_user_finds_is_found_by_all_and_mended_by_any() {
+    let folder = tempfile::tempdir().unwrap();
+    let pool = Pool::open(folder.path()).unwrap();
+    let [one, other] = ["one", "other"].map(|name| pool.portion(name).unwrap());
+    let (blob, _) = one.store().ingest(&b"whole"[..], None).unwrap();
+    assert!(other.grant(blob));
+    // As a disk would do it, without a change of times.
+    let path = one.folder().join(blob.to_string());
+    let modified = fs::metadata(&path).unwrap().modified().unwrap();
+    fs::set_permissions(&path, Permissions::from_mode(0o600)).unwrap();
+    fs::write(&path, "whale").and_then(|()| File::open(&path)?.set_modified(modified)).unwrap();
+
+    assert!(!one.store().verify(blob).unwrap() && !other.store().contains(blob) && !other.grant(blob));
+    one.store().ingest(&b"whole"[..], None).unwrap();
+    assert!(other.grant(blob) && other.store().verify(blob).unwrap());
+}
+
+#[test]
+fn garbage_is_what_no_user_has_and_nobody_has_lately_asked_for() {
+    let folder = tempfile::tempdir().unwrap();
+    let pool = Pool::open(folder.path()).unwrap();
+    let [user, removed] = ["user", "removed"].map(|name| pool.portion(name).unwrap());
     let [shared, garbage] =
-        ["shared", "garbage"].map(|text| removed.ingest(text.as_bytes(), None).unwrap().0);
-    assert!(user.contains(shared));
-    let users = HashSet::from(["user".to_owned()]);
-    assert_eq!(store.collect_garbage(&users, Duration::from_secs(3600)).unwrap(), 0);
-    assert_eq!(store.collect_garbage(&users, Duration::ZERO).unwrap(), 7);
-    assert!(store.contains(shared) && !store.contains(garbage));
+        ["shared", "garbage"].map(|text| removed.store().ingest(text.as_bytes(), None).unwrap().0);
+    assert!(user.grant(shared));
+    pool.keep_only(&HashSet::from(["user".to_owned()])).unwrap();
+    assert_eq!(pool.collect_garbage(Duration::from_secs(3600)).unwrap(), 0);
+    assert_eq!(pool.collect_garbage(Duration::ZERO).unwrap(), 7);
+    assert!(pool.hold(shared) && !pool.hold(garbage));
 }
 
 #[test]
 fn a_blob_that_a_user_has_found_is_never_collected_from_under_it() {
     let folder = tempfile::tempdir().unwrap();
-    let store = BlobStore::open(folder.path()).unwrap();
-    let (user, users) = (store.clone().used_by("user"), HashSet::from(["user".to_owned()]));
+    let pool = Pool::open(folder.path()).unwrap();
+    let (store, user) = (pool.whole().store(), pool.portion("user").unwrap());
     let ingest = |number: u32| store.ingest(&number.to_le_bytes()[..], None).unwrap().0;
     let blobs: Vec<_> = (0..500).map(ingest).collect();
     let found: Vec<_> = std::thread::scope(|threads| {
-        threads.spawn(|| store.collect_garbage(&users, Duration::ZERO).unwrap());
-        blobs.into_iter().filter(|blob| user.contains(*blob)).collect()
+        threads.spawn(|| pool.collect_garbage(Duration::ZERO).unwrap());
+        blobs.into_iter().filter(|blob| user.grant(*blob)).collect()
     });
-    assert!(found.into_iter().all(|blob| store.contains(blob)));
+    assert!(found.into_iter().all(|blob| user.store().contains(blob)));
 }
 
 #[test]
 fn the_faulty_disk_loses_the_blobs_that_were_not_made_durable() {
     let folder = tempfile::tempdir().unwrap();
-    let store = BlobStore::open(folder.path()).unwrap();
+    let pool = Pool::open(folder.path()).unwrap();
+    let store = pool.portion("user").unwrap().store();
     let [durable, loose] = ["durable", "loose"].map(|text| store.ingest(text.as_bytes(), None).unwrap().0);
     store.make_durable(durable).unwrap();
-    store.lose_unsynced().unwrap();
+    pool.lose_unsynced().unwrap();
     assert!(store.contains(durable) && !store.contains(loose));
 }

@@ -72,7 +72,7 @@ async fn missing(
     State(agent): State<Agent>,
     Json(blobs): Json<Vec<ContentHash>>,
 ) -> Answer<Vec<ContentHash>> {
-    agent.answer(|node| Ok(blobs.into_iter().filter(|blob| !node.blobs().contains(*blob)).collect())).await
+    agent.answer(|node| Ok(blobs.into_iter().filter(|blob| !node.holds_blob(*blob)).collect())).await
 }
 
 async fn upload(State(agent): State<Agent>, body: Body) -> Answer<ContentHash> {

@@ -1,6 +1,7 @@
 //! Base files on their way between nodes. Replicas that need the same blob share one fetch.
 //!
-//! The fetcher sends one frame of hashes. Each blob comes back as frames of bytes, then an empty frame.
+//! The fetcher sends one frame with a service and hashes. Each blob comes back as a frame that says whether it is
+//! public, frames of bytes, and an empty frame. Only a node of that service is answered, and only with its blobs.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, Read};
@@ -9,16 +10,17 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes};
 use hosting::uplink::{Turns, Uplink};
-use image::BlobStore;
+use image::{BlobStore, BlobWriter, Pool, Portion};
 use parking_lot::{Condvar, Mutex};
 use state::ContentHash;
-use wire::tls::{self, Connection, Route};
-use wire::{Credentials, NodeId, Role};
+use wire::tls::{Connection, Route};
+use wire::{Credentials, NodeId, ProgramSpec, Role, ServiceId};
 
 use super::Daemon;
+use super::hosted::Hosted;
 use crate::NodeAddress;
 
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -29,6 +31,7 @@ const PIECE: u64 = 256 << 10;
 const MAX_UNPROVEN: usize = 128;
 
 pub(super) struct Blobs {
+    pub pool: Pool,
     store: BlobStore,
     uplink: Uplink,
     fetching: Mutex<Vec<Arc<Fetch>>>,
@@ -52,9 +55,10 @@ impl Fetch {
 }
 
 impl Blobs {
-    pub fn new(store: BlobStore, uplink: Uplink) -> Self {
+    pub fn new(pool: Pool, uplink: Uplink) -> Self {
         Self {
-            store,
+            store: pool.whole().store(),
+            pool,
             uplink,
             fetching: Mutex::default(),
             fetched: Condvar::new(),
@@ -66,13 +70,46 @@ impl Blobs {
         &self.store
     }
 
-    pub fn fetch(&self, credentials: &Credentials, from: NodeAddress, blobs: &[ContentHash]) -> Result<()> {
-        let mut needed = BTreeSet::from_iter(blobs.iter().copied());
+    pub fn portion(&self, service: ServiceId) -> io::Result<Portion> {
+        self.pool.portion(&service.to_string())
+    }
+
+    /// Gives a service the blobs that its spec names, as far as they are here.
+    pub fn grant_spec(&self, hosted: &Hosted) -> io::Result<Portion> {
+        let portion = self.portion(hosted.service)?;
+        self.named_by(&hosted.assignment().spec.program).into_iter().for_each(|blob| _ = portion.grant(blob));
+        Ok(portion)
+    }
+
+    fn named_by(&self, program: &ProgramSpec) -> BTreeSet<ContentHash> {
+        image::listing::unstow(program, &self.store).as_ref().unwrap_or(program).blobs().collect()
+    }
+
+    /// Gives a service those that it has a right to and are here, and returns the rest. A replica or its peer
+    /// could name any hash, so what may be another service's secret has to be sent again.
+    fn still_needed(&self, hosted: &Hosted, blobs: &[ContentHash]) -> io::Result<BTreeSet<ContentHash>> {
+        let (portion, named) =
+            (self.portion(hosted.service)?, self.named_by(&hosted.assignment().spec.program));
+        let store = portion.store();
+        let is_granted = |blob| (named.contains(&blob) || self.pool.is_public(blob)) && portion.grant(blob);
+        Ok(blobs.iter().copied().filter(|blob| !store.contains(*blob) && !is_granted(*blob)).collect())
+    }
+
+    pub fn fetch(
+        &self,
+        credentials: &Credentials,
+        hosted: &Hosted,
+        from: NodeAddress,
+        blobs: &[ContentHash],
+    ) -> Result<()> {
+        let mut needed = self.still_needed(hosted, blobs)?;
         let mut fetching = self.fetching.lock();
         while fetching.iter().any(|other| other.is_worth_awaiting(from.node, &needed, &self.store)) {
             self.fetched.wait_for(&mut fetching, STALLED_AFTER / 4);
         }
-        needed.retain(|blob| !self.store.contains(*blob));
+        if needed.iter().any(|blob| self.store.contains(*blob)) {
+            needed = self.still_needed(hosted, blobs)?;
+        }
         if needed.is_empty() {
             return Ok(());
         }
@@ -81,26 +118,39 @@ impl Blobs {
         fetching.push(fetch.clone());
         drop(fetching);
 
-        let outcome = self.download(credentials, from, &fetch);
+        let outcome = self.download(credentials, hosted.service, from, &fetch);
         self.fetching.lock().retain(|other| !Arc::ptr_eq(other, &fetch));
         self.fetched.notify_all();
         outcome.with_context(|| format!("can't fetch base files from {}", from.node))
     }
 
-    fn download(&self, credentials: &Credentials, from: NodeAddress, fetch: &Fetch) -> Result<()> {
+    fn download(
+        &self,
+        credentials: &Credentials,
+        service: ServiceId,
+        from: NodeAddress,
+        fetch: &Fetch,
+    ) -> Result<()> {
         let mut connection = Connection::connect(credentials, from.address, from.node.into(), Route::Daemon)?;
-        connection.send(postcard::to_stdvec(&Vec::from_iter(&fetch.blobs))?.into());
+        connection.send(postcard::to_stdvec(&(service, &fetch.blobs))?.into());
+        let portion = self.portion(service)?;
         for blob in &fetch.blobs {
-            let incoming = Incoming { connection: &mut connection, fetch, piece: Bytes::new(), ended: false };
-            self.store.ingest(incoming, Some(*blob))?;
+            let is_public: bool = postcard::from_bytes(&connection.receive_blocking(PATIENCE)?)?;
+            let mut incoming =
+                Incoming { connection: &mut connection, fetch, piece: Bytes::new(), ended: false };
+            portion.ingest(&mut incoming, Some(*blob))?;
+            if is_public {
+                self.pool.publish(*blob)?;
+            }
         }
         Ok(())
     }
 
-    fn upload(&self, connection: &mut Connection, request: &[u8]) -> Result<()> {
-        let mut turns = Turns::new(self.uplink);
-        for blob in postcard::from_bytes::<Vec<ContentHash>>(request)? {
-            let file = self.store.open_blob(blob).with_context(|| format!("blob {blob}"))?;
+    fn upload(&self, connection: &mut Connection, service: ServiceId, blobs: Vec<ContentHash>) -> Result<()> {
+        let (mut turns, store) = (Turns::new(self.uplink), self.portion(service)?.store());
+        for blob in blobs {
+            let file = store.open_blob(blob).with_context(|| format!("blob {blob}"))?;
+            connection.send(postcard::to_stdvec(&self.pool.is_public(blob))?.into());
             loop {
                 let mut piece = Vec::with_capacity(PIECE as usize);
                 let length = (&file).take(PIECE).read_to_end(&mut piece)?;
@@ -119,8 +169,10 @@ impl Blobs {
 pub(super) fn start_collecting(daemon: Arc<Daemon>) -> io::Result<()> {
     let grace = daemon.config.blob_grace;
     let collect = move || {
-        let users = daemon.folder.services()?.iter().map(ToString::to_string).collect();
-        daemon.blobs.store.collect_garbage(&users, grace)
+        let changing = daemon.changing.lock();
+        daemon.blobs.pool.keep_only(&daemon.folder.services()?.iter().map(ToString::to_string).collect())?;
+        drop(changing);
+        daemon.blobs.pool.collect_garbage(grace)
     };
     let keep_collecting = move || {
         loop {
@@ -146,11 +198,11 @@ pub(super) fn serve(daemon: Arc<Daemon>, socket: TcpStream) {
     drop(unproven);
 
     let serve = move || {
-        let request = read_request(&daemon.credentials, socket);
+        let request = read_request(&daemon, socket);
         daemon.blobs.unproven.lock().retain(|other| !Arc::ptr_eq(other, &handle));
         match request {
-            Ok((mut connection, request)) => {
-                if let Err(error) = daemon.blobs.upload(&mut connection, &request) {
+            Ok((mut connection, service, blobs)) => {
+                if let Err(error) = daemon.blobs.upload(&mut connection, service, blobs) {
                     tracing::warn!(peer = ?connection.peer(), "can't send base files: {error:#}");
                 }
             }
@@ -164,10 +216,13 @@ pub(super) fn serve(daemon: Arc<Daemon>, socket: TcpStream) {
     let _ = thread::Builder::new().name("blobs".into()).spawn(serve);
 }
 
-fn read_request(credentials: &Credentials, socket: TcpStream) -> Result<(Connection, Bytes), tls::Error> {
-    let mut connection = Connection::accept(credentials, socket, Route::Daemon, &[Role::Node])?;
-    let request = connection.receive_blocking(PATIENCE)?;
-    Ok((connection, request))
+fn read_request(daemon: &Daemon, socket: TcpStream) -> Result<(Connection, ServiceId, Vec<ContentHash>)> {
+    let mut connection = Connection::accept(&daemon.credentials, socket, Route::Daemon, &[Role::Node])?;
+    let (service, blobs) = postcard::from_bytes(&connection.receive_blocking(PATIENCE)?)?;
+    let asker = connection.peer().and_then(|peer| peer.node());
+    let is_placed = daemon.hosted(service)?.status().placement.nodes().any(|it| Some(it.node) == asker);
+    ensure!(is_placed, "{asker:?} is no node of the service {service}");
+    Ok((connection, service, blobs))
 }
 
 /// One blob, as it arrives.

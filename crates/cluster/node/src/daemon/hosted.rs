@@ -15,6 +15,8 @@ use wire::{GatewayId, NodeId, ServiceId};
 
 use crate::{Assignment, Counters, Placement, Report};
 
+use super::blobs::Blobs;
+
 pub(super) struct Hosted {
     pub service: ServiceId,
     /// As it first came. The latest placement, intent and spec are in the status.
@@ -38,6 +40,8 @@ pub(super) struct Status {
     /// The life of the latest process that has ended.
     pub last_life: Option<Life>,
     pub ended: bool,
+    /// From before a process's jail is prepared until it has been cleared away.
+    in_use: bool,
 }
 
 pub(super) struct Process {
@@ -92,6 +96,7 @@ impl Hosted {
             peers: BTreeMap::new(),
             last_life: None,
             ended: false,
+            in_use: false,
         };
         Self {
             service: assignment.service,
@@ -118,11 +123,17 @@ impl Hosted {
     }
 
     /// Remembers an assignment's intent and spec, unless later ones are known, and passes them on.
-    pub fn revise(&self, folder: &Folder, Assignment { intent, spec, .. }: &Assignment) -> Result<()> {
+    pub fn revise(
+        &self,
+        folder: &Folder,
+        Assignment { intent, spec, .. }: &Assignment,
+        blobs: &Blobs,
+    ) -> Result<()> {
         if intent.revision > self.status().wanted.0.revision {
             let revised = Assignment { intent: *intent, spec: spec.clone(), ..self.assignment() };
             folder::save(&folder.assignment(self.service), &revised)?;
             self.status().wanted = (*intent, Arc::new(revised.spec));
+            blobs.grant_spec(self)?;
             self.tell(&Order::Reload);
         }
         Ok(())
@@ -197,13 +208,22 @@ impl Hosted {
         answer.with_context(unavailable)?.map_err(anyhow::Error::msg)
     }
 
+    /// Does what [`end`](Self::end) must wait for, so that no successor finds the replica's folder in use.
+    pub fn unless_ended<T>(&self, run_process: impl FnOnce() -> T) -> Option<T> {
+        Some(self.status()).filter(|status| !status.ended)?.in_use = true;
+        let outcome = run_process();
+        self.status().in_use = false;
+        self.changed.notify_all();
+        Some(outcome)
+    }
+
     /// Returns once the process is gone for good.
     pub fn end(&self) {
         let mut status = self.status();
         status.ended = true;
         self.changed.notify_all();
-        while let Some(process) = &status.process {
-            process.line.kill();
+        while status.in_use {
+            status.process.iter().for_each(|process| process.line.kill());
             self.changed.wait(&mut status);
         }
     }

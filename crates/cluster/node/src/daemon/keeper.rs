@@ -5,21 +5,23 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd};
-use std::os::unix::process::CommandExt;
-use std::process::{Child, Command};
+use std::os::fd::{AsFd, OwnedFd};
+use std::process::Child;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use hosting::blob_requests;
 use hosting::channel::{Channel, Copying, Life, Notice, Order};
+use image::BlobWriter;
+use jail::Jail;
 use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions};
 
 use super::Daemon;
-use super::cpu_limit::CpuLimit;
 use super::hosted::{Condition, Hosted, Line, Process};
-use crate::{Counters, REPLICA_EXECUTABLE, ReplicaRole, Report};
+use super::jailer::Cell;
+use crate::{Counters, ReplicaRole, Report};
 
 /// Only a primary's failure holds up clients, so only busy primaries are asked often.
 const PING_PRIMARY: Duration = Duration::from_millis(250);
@@ -38,16 +40,20 @@ const STEPS_UNTIL_KILLED: u32 = 300;
 /// So it gets this many times as long. Backups on other machines can still depose it sooner.
 const OVERLOAD_FACTOR: u32 = 4;
 
+const MOST_ERRANDS: usize = 1024;
+
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(10);
 
 struct Keeper {
     daemon: Arc<Daemon>,
     hosted: Arc<Hosted>,
+    /// Each thread that works for the replica holds a clone.
+    errands: Arc<()>,
 }
 
 pub(super) fn start(daemon: Arc<Daemon>, hosted: Arc<Hosted>, found_group: bool) -> io::Result<()> {
-    let keeper = Keeper { daemon, hosted };
+    let keeper = Keeper { daemon, hosted, errands: Arc::default() };
     thread::Builder::new().name("keeper".into()).spawn(move || keeper.keep(found_group)).map(drop)
 }
 
@@ -56,7 +62,12 @@ impl Keeper {
         let (name, mut backoff) = (self.hosted.original.name, FIRST_BACKOFF);
         loop {
             let started = Instant::now();
-            let Err(cause) = self.run_process(std::mem::take(&mut found_group)) else { return };
+            let Some(outcome) =
+                self.hosted.unless_ended(|| self.run_process(std::mem::take(&mut found_group)))
+            else {
+                return;
+            };
+            let Err(cause) = outcome else { return };
             tracing::warn!(service = %name, "restarting the replica: {cause:#}");
             let holding = Some(format!("the replica on {} is restarting: {cause:#}", self.daemon.name));
             self.publish(Report { service: self.hosted.service, holding, ..Report::default() });
@@ -72,73 +83,62 @@ impl Keeper {
 
     /// Runs one process to its end, which is a failure unless the replica was ended on purpose.
     fn run_process(&self, found_group: bool) -> Result<()> {
-        if self.hosted.status().ended {
-            return Ok(());
-        }
+        let (daemon, assignment) = (&self.daemon, self.hosted.assignment());
+        let mut cell =
+            daemon.jailer.cell(&daemon.config, &assignment, &daemon.blobs.grant_spec(&self.hosted)?)?;
         let (channel, theirs) = Channel::pair()?;
-        let mut command = Command::new(format!("/proc/self/fd/{}", self.daemon.executable.as_raw_fd()));
-        self.daemon.empty_network.iter().for_each(|network| network.lend_to(&mut command));
-        let mut child = command
-            .arg0(REPLICA_EXECUTABLE)
-            .arg(self.hosted.original.name.as_str())
-            // Only the first arena can give back all that is free in it.
-            .env("MALLOC_ARENA_MAX", "1")
-            .stdin(theirs)
-            .spawn()?;
-        // It holds the child's end of the channel.
-        drop(command);
-        let limit = self.limit_cpu(&child);
-        let outcome = self.attend(&child, channel, found_group);
+        let mut child = daemon.jailer.spawn(assignment.name.as_str(), theirs)?;
+        let outcome = self.attend(&child, channel, &mut cell, found_group);
         let _ = child.kill();
         // Freeing a large image takes a while, and the peers need not wait for that.
         self.set_condition(Condition::Stuck);
         self.daemon.pacemaker.beat_now();
         let exit = child.wait();
-        drop(limit);
+        let ran_out_of_memory = cell.cgroup.ran_out_of_memory();
+        drop(cell);
         self.daemon.rebuilds.update(&self.hosted, Copying::default());
 
         let mut status = self.hosted.status();
         status.last_life = status.process.take().map(|process| process.life);
         status.counters = Counters::default();
-        self.hosted.changed.notify_all();
         if status.ended {
             return Ok(());
         }
+        ensure!(!ran_out_of_memory, "it ran out of memory, its control group's or the machine's");
         outcome?;
         bail!("its process ended ({})", exit?)
     }
 
-    fn limit_cpu(&self, child: &Child) -> Option<CpuLimit> {
-        let (name, millicores) = (self.hosted.original.name, self.hosted.original.spec.millicores?);
-        CpuLimit::impose(child.id(), millicores)
-            .inspect_err(|error| tracing::warn!(service = %name, "its CPU limit is not enforced: {error:#}"))
-            .ok()
-    }
-
     /// Returns when the process has closed its channel.
-    fn attend(&self, child: &Child, channel: Channel, found_group: bool) -> Result<()> {
+    fn attend(&self, child: &Child, channel: Channel, cell: &mut Cell, found_group: bool) -> Result<()> {
         let pidfd = rustix::process::pidfd_open(Pid::from_child(child), PidfdFlags::empty())?;
         let line = Arc::new(Line { channel, pidfd });
-        if !self.introduce(&line, found_group)? {
+        if !self.introduce(&line, &cell.jail, found_group)? {
             return Ok(());
         }
         let channel = &line.channel;
         // Loading a large image from disk takes as long as it takes, so pings start after the first report.
-        channel.wait(Duration::MAX);
+        while self.hosted.status().process.as_ref().is_some_and(|it| it.condition == Condition::Starting) {
+            channel.wait(Duration::MAX);
+            let Ok(Some((notice, file))) = channel.try_receive() else { return Ok(()) };
+            self.handle(notice, file)?;
+        }
         let (mut due, mut late_steps) = (Instant::now(), None);
         loop {
             while channel.wait(due.saturating_duration_since(Instant::now())) {
-                let Ok(Some((notice, _))) = channel.try_receive() else { return Ok(()) };
+                let Ok(Some((notice, file))) = channel.try_receive() else { return Ok(()) };
                 if matches!(notice, Notice::Pong(_)) {
                     late_steps = None;
                 }
-                self.handle(notice)?;
+                self.handle(notice, file)?;
                 if late_steps.is_none() {
                     let status = self.hosted.status();
                     let is_busy = status.report.role == ReplicaRole::Primary && !status.is_quiet;
                     due = next_multiple(if is_busy { PING_PRIMARY } else { PING_OTHERS });
                 }
             }
+            let spec = self.hosted.status().wanted.1.clone();
+            self.daemon.jailer.follow_spec(cell, &spec)?;
             match late_steps {
                 None => {
                     self.hosted.tell(&Order::Ping { overloaded: self.daemon.overload.holds(Instant::now()) })
@@ -150,15 +150,17 @@ impl Keeper {
     }
 
     /// Tells a new process all that the daemon knows. Returns `false` if it is no longer wanted.
-    fn introduce(&self, line: &Arc<Line>, found_group: bool) -> Result<bool> {
-        let life = Life(rand::random());
+    fn introduce(&self, line: &Arc<Line>, jail: &Jail, found_group: bool) -> Result<bool> {
+        let (life, credentials) =
+            (Life(rand::random()), self.daemon.credentials.delegate(self.hosted.service)?);
         let marker = self.daemon.markers.lend(self.hosted.service).context("can't open its marker")?;
         let (gateways, mut status) = (self.daemon.gateways.lock(), self.hosted.status());
         if status.ended {
             return Ok(false);
         }
         let config = self.daemon.config.clone();
-        let start = Order::Start { config, service: self.hosted.service, life };
+        let start =
+            Order::Start { config, service: self.hosted.service, life, jail: jail.clone(), credentials };
         line.channel.try_send(&start, Some(self.daemon.slate.as_fd()))?;
         line.channel.try_send(&Order::Marker, Some(marker.as_fd()))?;
         line.tell(&Order::Gateways(gateways.clone()));
@@ -197,11 +199,23 @@ impl Keeper {
         }
     }
 
-    fn handle(&self, notice: Notice) -> Result<()> {
-        self.set_condition(Condition::Answering);
+    fn handle(&self, notice: Notice, file: Option<OwnedFd>) -> Result<()> {
+        ensure!(
+            Arc::strong_count(&self.errands) <= MOST_ERRANDS,
+            "its process floods the daemon with requests"
+        );
+        // Any of its threads may ask for a blob, even while it starts.
+        if !matches!(notice, Notice::BlobRequest) {
+            self.set_condition(Condition::Answering);
+        }
         match notice {
             Notice::Stale(master) => self.daemon.tickets.note_stale(master),
-            Notice::Report(report) => self.publish(report),
+            Notice::Report(report) => self.publish(Report { service: self.hosted.service, ..report }),
+            Notice::BlobRequest => self.aside(move |daemon, hosted| {
+                let socket = file.context("a request came without its socket")?;
+                Ok(blob_requests::serve(socket, &daemon.blobs.portion(hosted.service)?)?)
+            }),
+            Notice::JailWorks { .. } => bail!("its process answered another order"),
             Notice::Pong(counters) => self.note_counters(counters),
             Notice::Copying(copying) => self.daemon.rebuilds.update(&self.hosted, copying),
             Notice::Learned(placement) => self.aside(move |daemon, hosted| {
@@ -210,13 +224,14 @@ impl Keeper {
                 if ended { Ok(()) } else { hosted.place(&daemon.folder, placement) }
             }),
             Notice::NeedBlobs { from, blobs } => self.aside(move |daemon, hosted| {
-                let fetched = daemon.blobs.fetch(&daemon.credentials, from, &blobs);
+                let fetched = daemon.blobs.fetch(&daemon.credentials, hosted, from, &blobs);
                 hosted.tell(&Order::BlobsFetched { from: from.node });
                 fetched
             }),
             Notice::Stock { from, blob } => self.aside(move |daemon, hosted| {
-                let fetched = daemon.blobs.fetch(&daemon.credentials, from, &[blob]);
-                let stocked = fetched.and_then(|()| Ok(daemon.blobs.store().make_durable(blob)?));
+                let fetched = daemon.blobs.fetch(&daemon.credentials, hosted, from, &[blob]);
+                let stocked =
+                    fetched.and_then(|()| Ok(daemon.blobs.portion(hosted.service)?.make_durable(blob)?));
                 hosted.tell(&Order::Stocked { from: from.node, blob });
                 stocked
             }),
@@ -243,7 +258,9 @@ impl Keeper {
     /// Does slow work on another thread, so that the process stays watched.
     fn aside(&self, work: impl FnOnce(&Daemon, &Hosted) -> Result<()> + Send + 'static) {
         let (daemon, hosted) = (self.daemon.clone(), self.hosted.clone());
+        let errand = self.errands.clone();
         thread::spawn(move || {
+            let _errand = errand;
             if let Err(error) = work(&daemon, &hosted) {
                 tracing::warn!(service = %hosted.original.name, "{error:#}");
             }

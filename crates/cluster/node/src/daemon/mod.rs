@@ -2,10 +2,10 @@
 //! are alive. No request passes through it.
 
 mod blobs;
-mod cpu_limit;
 mod detector;
 mod heartbeat;
 mod hosted;
+mod jailer;
 mod keeper;
 mod lateness;
 mod link;
@@ -33,12 +33,15 @@ use hosting::folder::{self, Folder};
 use hosting::marker::Markers;
 use hosting::slate::Slate;
 use hosting::uplink::Uplink;
-use image::BlobStore;
+use image::{BlobStore, Pool};
 use parking_lot::Mutex;
+use state::ContentHash;
 use wire::{Credentials, NodeId, ServiceId};
 
 pub use self::heartbeat::Beat;
 use self::hosted::Hosted;
+use self::jailer::Jailer;
+pub use self::jailer::try_jail;
 pub use self::machine::{can_hide_cpu_features, cpu_features};
 use crate::{Assignment, Config, GatewayAddress, Logs, ReplicaRole, Report, Usage};
 
@@ -53,8 +56,7 @@ struct Daemon {
     folder: Folder,
     _claim: File,
     markers: Markers,
-    /// The replicas'. Not its path: after an upgrade in place, that would be another version.
-    executable: File,
+    jailer: Jailer,
     blobs: blobs::Blobs,
     rebuilds: rebuilds::Rebuilds,
     uplink: Uplink,
@@ -62,8 +64,6 @@ struct Daemon {
     slate: OwnedFd,
     pacemaker: heartbeat::Pacemaker,
     overload: overload::Overload,
-    /// For the sandboxes. Without the privilege to make it, each makes its own.
-    empty_network: Option<platform::EmptyNetwork>,
     _keeps_fault_logs_ready: Option<platform::FaultLog>,
     /// The heartbeat thread takes this lock, so nothing slow happens under it.
     replicas: Mutex<BTreeMap<ServiceId, Arc<Hosted>>>,
@@ -87,9 +87,16 @@ impl Node {
             .node()
             .with_context(|| format!("these are the credentials of {identity}, not of a node"))?;
         let folder = Folder(config.data.clone());
-        let (claim, blob_store) = (folder.claim()?, BlobStore::open(&folder.blobs())?.used_by("daemon"));
+        let (claim, pool) = (folder.claim()?, Pool::open(&folder.blobs())?);
         if config.disk_faults.is_some() {
-            blob_store.lose_unsynced()?;
+            pool.lose_unsynced()?;
+        }
+        let _keeps_fault_logs_ready = platform::FaultLog::of_this_thread().ok();
+        let tried = Jailer::new().and_then(|jailer| Ok((jailer.try_out()?, jailer)));
+        let (tracks_without_traps, jailer) =
+            tried.context("can't jail replicas, and won't run them otherwise: see `understudy doctor`")?;
+        if !tracks_without_traps {
+            tracing::warn!("every first write to a page will trap, which is slower: see `understudy doctor`");
         }
         let slate = Slate::create()?;
         let uplink = Uplink::new(Slate::open(slate.as_fd())?, config.link_mbit);
@@ -98,15 +105,14 @@ impl Node {
             credentials,
             _claim: claim,
             markers: Markers::open(config.markers.as_deref(), name)?,
-            executable: replica_executable()?,
-            blobs: blobs::Blobs::new(blob_store, uplink),
+            jailer,
+            blobs: blobs::Blobs::new(pool, uplink),
             rebuilds: rebuilds::Rebuilds::new(config.rebuild_rate),
             uplink,
             slate,
             pacemaker: heartbeat::Pacemaker::new()?,
             overload: overload::Overload::default(),
-            empty_network: platform::EmptyNetwork::create().ok(),
-            _keeps_fault_logs_ready: platform::FaultLog::of_this_thread().ok(),
+            _keeps_fault_logs_ready,
             replicas: Mutex::default(),
             gateways: Mutex::new(folder::load(&folder.gateways()).unwrap_or_default()),
             tickets: tickets::Tickets::default(),
@@ -138,7 +144,7 @@ impl Node {
         let _changing = self.0.changing.lock();
         match self.0.hosted(assignment.service) {
             Ok(hosted) => {
-                hosted.revise(&self.0.folder, &assignment)?;
+                hosted.revise(&self.0.folder, &assignment, &self.0.blobs)?;
                 hosted.place(&self.0.folder, assignment.placement)
             }
             Err(_) => {
@@ -213,8 +219,14 @@ impl Node {
         }
     }
 
+    /// Those of all services, and those that operators have uploaded.
     pub fn blobs(&self) -> &BlobStore {
         self.0.blobs.store()
+    }
+
+    /// Whether an operator need not upload this blob. If so, it is kept for a while.
+    pub fn holds_blob(&self, blob: ContentHash) -> bool {
+        self.0.blobs.pool.hold(blob)
     }
 
     /// Committed output from an offset on. Any replica that is current can answer.
@@ -275,10 +287,4 @@ impl Daemon {
     fn count_rejections(&self, count: u64) {
         self.rejected.fetch_add(count, Ordering::Relaxed);
     }
-}
-
-fn replica_executable() -> Result<File> {
-    let path = std::env::current_exe()?.with_file_name(crate::REPLICA_EXECUTABLE);
-    File::open(&path)
-        .with_context(|| format!("can't open {}: install it beside `understudy`", path.display()))
 }

@@ -1,6 +1,6 @@
 //! What operators ask of a running program, on its way to the replica.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use hosting::channel::{Answer, Order, Question};
 use model::{Details, ServiceId, ServiceSpec};
 use operations::{Operation, OperationId, Outcome};
@@ -27,8 +27,11 @@ impl Node {
 
     /// Gives a replica blobs that have been uploaded, on disk, so that the epoch that needs them waits for nothing.
     pub fn stock(&self, service: ServiceId, blobs: &[ContentHash]) -> Result<()> {
-        let (hosted, store) = (self.0.hosted(service)?, self.blobs().clone().used_by(&service.to_string()));
-        blobs.iter().try_for_each(|blob| store.make_durable(*blob))?;
+        let (hosted, portion) = (self.0.hosted(service)?, self.0.blobs.portion(service)?);
+        for &blob in blobs {
+            ensure!(portion.grant(blob), "base file {blob} is missing or damaged");
+            portion.store().make_durable(blob)?;
+        }
         hosted.tell(&Order::Reload);
         Ok(())
     }

@@ -55,7 +55,8 @@ impl Node {
     }
 
     fn better_than(&self, in_use: Option<Surviving>, service: ServiceId) -> Option<Salvage> {
-        let salvage = Salvage::beside(&self.0.folder.store(service), self.blobs())?;
+        let salvage =
+            Salvage::beside(&self.0.folder.store(service), &self.0.blobs.portion(service).ok()?.store())?;
         let Surviving { term, index, .. } = salvage.surviving();
         in_use.is_none_or(|it| (it.term, it.index) < (term, index)).then_some(salvage)
     }

@@ -20,7 +20,8 @@ pub(super) type SessionId = u64;
 struct Introduction<'a> {
     version: u32,
     session: SessionId,
-    certificate: &'a [u8],
+    #[serde(borrow)]
+    chain: Vec<&'a [u8]>,
     signature: &'a [u8],
 }
 
@@ -67,11 +68,10 @@ impl Handshaker {
 
     /// This end's handshake message.
     pub fn write(&self, state: &mut HandshakeState, session: SessionId) -> Option<Vec<u8>> {
-        let certificate = self.credentials.certificate();
         let introduction = Introduction {
             version: Protocol::newest().version,
             session,
-            certificate,
+            chain: self.credentials.chain(),
             signature: &self.signature,
         };
         let mut message = vec![0; MAX_DATAGRAM];
@@ -84,10 +84,10 @@ impl Handshaker {
     pub fn read(&self, state: &mut HandshakeState, message: &[u8]) -> Option<Introduced> {
         let mut payload = [0; MAX_DATAGRAM];
         let length = state.read_message(message, &mut payload).ok()?;
-        let Introduction { version, session, certificate, signature } =
+        let Introduction { version, session, chain, signature } =
             postcard::from_bytes(&payload[..length]).ok()?;
         let vouched = [CONTEXT, state.get_remote_static()?].concat();
-        let identity = self.credentials.signer_of(&vouched, certificate, signature)?;
+        let identity = self.credentials.signer_of(&vouched, &chain, signature)?;
         let protocol = Protocol::agreed_with(version)?;
         self.roles.contains(&identity.role()).then_some(Introduced { identity, session, protocol })
     }

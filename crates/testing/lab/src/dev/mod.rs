@@ -116,6 +116,7 @@ impl Lab {
     pub fn down(home: &Home) -> Result<()> {
         cgroup_of(home)?.destroy()?;
         allow_missing(fs::remove_dir_all(memory_of(home)))?;
+        jail::remove_abandoned_cgroups();
         if Self::is_in(home) {
             home.disband()?;
             allow_missing(fs::remove_file(home.network_namespace()))?;

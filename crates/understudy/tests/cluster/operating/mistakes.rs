@@ -89,7 +89,10 @@ fn missing_privileges_are_explained() {
         command
     };
     assert_explains(as_nobody("dev up", public.path().join("home")), "network namespaces", "sudo");
-    assert_explains(as_nobody("sandbox -- true", public.path().join("home")), "not permitted", "as root");
+    assert!(as_nobody("sandbox -- true", public.path().join("home")).status().unwrap().success());
+    let findings = as_nobody("doctor", public.path().join("home")).output().unwrap();
+    let said = String::from_utf8_lossy(&findings.stdout);
+    assert!(!findings.status.success() && said.contains("FAILED jail             only root can"), "{said}");
     assert_explains(as_nobody("status", papers.path("")), "Permission denied", "as its owner");
 }
 

@@ -123,12 +123,17 @@ impl Siege<'_> {
         (knocks.len() as u64 + 5 * ROUNDS, knocks)
     }
 
+    fn service(&self) -> wire::ServiceId {
+        *self.cluster.fleet().services.keys().next().unwrap()
+    }
+
     fn rightful(&self, door: &Door) -> Credentials {
         match door.kind {
-            Kind::Node(Route::Replica(_)) => {
+            Kind::Node(_) => {
                 let members = self.cluster.status("depot").members.map(machine);
                 credentials_of(self.cluster, members.into_iter().find(|it| *it != door.machine).unwrap())
             }
+            Kind::ReplicaShortcut => visitor::as_replica(&issue(self.cluster, Role::Node), self.service()),
             _ => issue(self.cluster, door.admits()[0]),
         }
     }
@@ -151,7 +156,8 @@ impl Siege<'_> {
             Kind::Node(Route::Daemon) => {
                 let program = File::open(Path::new(UNDERSTUDY).with_file_name("dispatch")).unwrap();
                 let blobs = BlobStore::open(&self.cluster.scratch("blobs")).unwrap();
-                frame(&postcard::to_stdvec(&vec![blobs.ingest_file(&program).unwrap().0]).unwrap())
+                let wanted = vec![blobs.ingest_file(&program).unwrap().0];
+                frame(&postcard::to_stdvec(&(self.service(), wanted)).unwrap())
             }
             Kind::Agent => get("/v1/holdings"),
             Kind::Control => get("/v1/fleet"),

@@ -5,12 +5,10 @@ use std::net::{Shutdown, SocketAddr, TcpStream, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, ClientConnection, RootCertStore};
 use wire::tls::Route;
 use wire::tunnel::{Tunnel, ticket};
-use wire::{Authority, Credentials, Identity, Role};
+use wire::{Authority, Credentials, Identity, Revoked, Role, ServiceId};
 
 use super::doors::{Door, Kind};
 use crate::harness::TestCluster;
@@ -24,6 +22,11 @@ pub fn issue(cluster: &TestCluster, role: Role) -> Credentials {
     let authority = Authority::open(&cluster.lab.home().path().join("authority")).unwrap();
     let address = lab::dev::Machine::Clients.address().into();
     authority.issue(Identity::new(role, "visitor").unwrap(), &[address]).unwrap()
+}
+
+/// What a node gives to its replica of a service.
+pub fn as_replica(node: &Credentials, service: ServiceId) -> Credentials {
+    node.delegate(service).unwrap().into_credentials(Revoked::default()).unwrap()
 }
 
 pub fn frame(body: &[u8]) -> Vec<u8> {
@@ -81,21 +84,18 @@ impl Write for Recorder {
 /// Says `request` through TLS, and waits for an answer or the end. It trusts the cluster whoever issued
 /// `credentials`, so only the server can refuse.
 pub fn visit(cluster: &TestCluster, door: &Door, credentials: Option<&Credentials>, request: &[u8]) -> Visit {
-    let certificate = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
-    let mut roots = RootCertStore::empty();
-    roots.add(certificate(cluster.lab.home().credentials(Role::Admin).unwrap().authority_pem())).unwrap();
-    #[allow(deprecated, reason = "it is the provider that the daemons use")]
-    let config = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()));
-    let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
-    let config = match credentials {
-        Some(own) => {
-            let key = PrivateKeyDer::from_pem_slice(own.key_pem().as_bytes()).unwrap();
-            config.with_client_auth_cert(vec![certificate(own.certificate_pem())], key).unwrap()
-        }
-        None => config.with_no_client_auth(),
+    let judge = match door.kind {
+        Kind::Node(Route::Replica(service)) => as_replica(&issue(cluster, Role::Node), service),
+        _ => issue(cluster, Role::Admin),
     };
-    let mut tls =
-        ClientConnection::new(Arc::new(config), door.role().dns_name().try_into().unwrap()).unwrap();
+    let mut config = ClientConfig::clone(&judge.client_config());
+    let anonymous = ClientConfig::builder_with_provider(config.crypto_provider().clone());
+    let anonymous = anonymous.with_safe_default_protocol_versions().unwrap();
+    let anonymous = Arc::new(anonymous.with_root_certificates(RootCertStore::empty()).with_no_client_auth());
+    config.client_auth_cert_resolver =
+        credentials.map_or(anonymous, Credentials::client_config).client_auth_cert_resolver.clone();
+    let server = Identity::new(door.role(), &door.machine.to_string()).unwrap();
+    let mut tls = ClientConnection::new(Arc::new(config), server.server_name()).unwrap();
 
     let (mut socket, preamble) = (Recorder(connect(door), Vec::new()), preamble(door));
     socket.write_all(&preamble).unwrap();
