@@ -7,7 +7,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 
 | Decisions | |
 |---|---|
-| Running a program | [the trap](trap.md), [the kernel as records](kernel-as-records.md), [files](file-system.md), [pipes and sockets](pipes-and-sockets.md), [epoll](epoll.md), [TCP](tcp.md), [ordinary programs](ordinary-programs.md), [saves, collectors and threads](background-work.md) |
+| Running a program | [the trap](trap.md), [the kernel as records](kernel-as-records.md), [files](file-system.md), [files on disk](files-on-disk.md), [pipes and sockets](pipes-and-sockets.md), [epoll](epoll.md), [TCP](tcp.md), [ordinary programs](ordinary-programs.md), [saves, collectors and threads](background-work.md) |
 | Epochs | [the baseline](baseline.md), [when to cut](epochs.md), [how often](pacing.md), [the shared mapping](shared-mapping.md), [finding writes](drafts.md), [copy-on-write frames](image-shared-frames.md), [the disk log](disk-log.md), [the commit path](commit-path.md), [the bytes](epoch-bytes.md), [the scrub](scrub.md), [the default durability](default-durability.md) |
 | Running a program | [the trap](trap.md), [the kernel as records](kernel-as-records.md), [files](file-system.md), [pipes and sockets](pipes-and-sockets.md), [epoll](epoll.md), [TCP](tcp.md), [ordinary programs](ordinary-programs.md), [saves, collectors and threads](background-work.md), [long calls](long-calls.md), [the memory limit](limits-after-a-restore.md) |
 | Epochs | [the baseline](baseline.md), [when to cut](epochs.md), [how often](pacing.md), [the shared mapping](shared-mapping.md), [finding writes](drafts.md), [copy-on-write frames](image-shared-frames.md), [the disk log](disk-log.md), [the commit path](commit-path.md), [the bytes](epoch-bytes.md), [the default durability](default-durability.md) |

@@ -43,6 +43,13 @@ groups:
         annotations:
           summary: "{{ $labels.service }} keeps failing over"
           next_step: "`understudy events {{ $labels.service }}` shows between which nodes."
+      - alert: ServiceDiskLow
+        expr: max by (service) (understudy_replica_file_bytes / understudy_replica_file_limit_bytes) > 0.8
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The files of {{ $labels.service }} take {{ $value | humanizePercentage }} of its `--disk`"
+          next_step: Remove some, or raise the limit.
       - alert: CopiesDiffered
         expr: sum by (service) (increase(understudy_scrub_differences_total[1h])) > 0
         labels: {severity: ticket}

@@ -88,6 +88,22 @@ TEST(holes_take_no_space) {
     CHECK_ERRNO(lseek(fd, far + 4, SEEK_DATA), ENXIO);
 }
 
+TEST(seeking_finds_holes_and_data) {
+    const off_t block = 1 << 21;
+    int fd = open("file", O_RDWR | O_CREAT, 0600);
+    static char ones[1 << 21];
+    memset(ones, 1, sizeof ones);
+    for (int at = 1; at < 4; at++) CHECK_EQ(pwrite(fd, ones, block, at * block), block);
+    CHECK_EQ(ftruncate(fd, 6 * block), 0);
+    CHECK_EQ(lseek(fd, 7, SEEK_HOLE), 7);
+    CHECK_EQ(lseek(fd, 7, SEEK_DATA), block);
+    CHECK_EQ(lseek(fd, block + 7, SEEK_HOLE), 4 * block);
+    CHECK_ERRNO(lseek(fd, 4 * block, SEEK_DATA), ENXIO);
+    CHECK_EQ(fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 2 * block, block), 0);
+    CHECK_EQ(lseek(fd, block, SEEK_HOLE), 2 * block);
+    CHECK_EQ(lseek(fd, 2 * block, SEEK_DATA), 3 * block);
+}
+
 TEST(fallocate_grows_a_file_and_punches_holes) {
     int fd = make_file("f", "abcdef");
     CHECK_EQ(fallocate(fd, FALLOC_FL_KEEP_SIZE, 0, 8192), 0);

@@ -34,9 +34,12 @@ pub struct ProgramOptions {
     /// Take the files, and by default the command, from an image, and not from this machine
     #[arg(long, value_name = "OCI_LAYOUT_OR_TAR")]
     image: Option<PathBuf>,
-    /// The limit on pages touched, the program's files included [default: 4G]
+    /// The limit on pages touched and on the kernel's objects [default: 4G]
     #[arg(long, short, value_name = "SIZE", value_parser = parse_memory)]
     memory: Option<u64>,
+    /// The limit on what the program writes to files [default: 16G]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    disk: Option<u64>,
     /// Hide every processor feature but these, named as in /proc/cpuinfo
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     cpu_features: Option<Vec<String>>,
@@ -65,7 +68,8 @@ impl ProgramOptions {
 
     /// Changes what these options name, and nothing else. `image` is from [`Self::read_image`].
     pub fn apply_to(self, spec: &mut ProgramSpec, image: Option<OciImage>, blobs: &BlobStore) -> Result<()> {
-        let Self { env, copy, keep_owners, user, workdir, image: _, memory, cpu_features, command } = self;
+        let Self { env, copy, keep_owners, user, workdir, image: _, memory, disk, cpu_features, command } =
+            self;
         image.into_iter().for_each(|image| image.lay_under(spec));
         if !command.is_empty() {
             spec.command =
@@ -79,6 +83,7 @@ impl ProgramOptions {
         }
         spec.workdir = workdir.or(spec.workdir.take());
         spec.cpu_features = cpu_features.or(spec.cpu_features.take());
+        spec.disk = disk.or(spec.disk);
         spec.memory = memory.unwrap_or(spec.memory);
         if let Some(name) = user {
             spec.user = base::find_user(spec, &name, blobs)?;

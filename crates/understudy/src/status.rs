@@ -40,13 +40,14 @@ pub fn main(home: &Home, Arguments { name, json }: Arguments) -> Result<()> {
         (true, None) => print_json(&services),
         (false, _) => {
             warn_if_partial(&survey);
-            let heading = ["NAME", "ADDRESS", "STATE", "PRIMARY", "BACKUPS", "TERM", "MEMORY", "NOTES"];
+            let heading =
+                ["NAME", "ADDRESS", "STATE", "PRIMARY", "BACKUPS", "TERM", "MEMORY", "DISK", "NOTES"];
             print_table(heading, services.into_iter().map(row))
         }
     }
 }
 
-fn row(service: ServiceStatus) -> [String; 8] {
+fn row(service: ServiceStatus) -> [String; 9] {
     let restarts = (service.restarts > 0).then(|| format!("restarts: {}", service.restarts));
     let throttled = service.throttled.map(|why| format!("throttled: {why}"));
     let calls = service.unsupported_calls;
@@ -63,6 +64,7 @@ fn row(service: ServiceStatus) -> [String; 8] {
         cell(service.backups),
         service.term.to_string(),
         ByteSize(service.memory).to_string(),
+        ByteSize(service.disk).to_string(),
         notes.join("; "),
     ]
 }

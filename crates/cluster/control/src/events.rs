@@ -54,6 +54,9 @@ pub enum Kind {
     Throttled,
     /// The scrub found copies that differed.
     Repaired,
+    /// Its files are near their limit.
+    #[serde(rename = "low-disk")]
+    LowDisk,
     Forgotten,
     #[serde(untagged)]
     Service(State),
@@ -80,6 +83,8 @@ struct Seen {
     /// A state is announced at the second look that finds it: a handover passes through others for a moment.
     announced: State,
     last_primary: Option<(NodeId, Term)>,
+    /// Only a primary knows the count, so it dips at a failover.
+    disk_warnings: u32,
 }
 
 impl Chronicle {
@@ -125,7 +130,7 @@ impl Chronicle {
             let mut tell = |kind, detail| tell(service.name.as_str(), kind, detail);
             let seen = self.services.entry(*id).or_insert_with(|| {
                 tell(Kind::Created, format!("at {}, on {}", status.address, list(&status.members)));
-                Seen { announced: status.state, last_primary: None, status: status.clone() }
+                Seen { announced: status.state, last_primary: None, disk_warnings: 0, status: status.clone() }
             });
             seen.compare(status, fleet.health(service).was_handed_over(), tell);
         }
@@ -168,6 +173,13 @@ impl Seen {
             now.differences.iter().filter(|(node, it)| before.differences.get(node) < Some(it))
         {
             tell(Kind::Repaired, format!("the copy on {node} was wrong (differences found so far: {count})"));
+        }
+        if now.disk_warnings > self.disk_warnings {
+            self.disk_warnings = now.disk_warnings;
+            tell(
+                Kind::LowDisk,
+                "its files have passed 80% of --disk, and at 100% writes fail with ENOSPC".into(),
+            );
         }
         if let (None, Some(why)) = (before.throttled, &now.throttled) {
             tell(Kind::Throttled, why.clone());

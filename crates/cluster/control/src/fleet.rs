@@ -148,6 +148,9 @@ pub struct Node {
     pub agent: SocketAddr,
     /// The bytes that replicas may use.
     pub memory: u64,
+    /// The same of its disk, if it could tell.
+    #[serde(default)]
+    pub disk: Option<u64>,
     pub cpu: CpuFeatures,
     /// Whether it can show a program fewer features than it has.
     pub hides_cpu: bool,

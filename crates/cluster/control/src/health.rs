@@ -15,6 +15,9 @@ pub struct Report {
     pub replica: model::Report,
     /// The image's size in bytes, roughly.
     pub memory: u64,
+    /// The same of its files.
+    #[serde(default)]
+    pub disk: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,6 +149,14 @@ impl<'a> Health<'a> {
         self.replicas().map(|(node, it)| (node, it.differences)).filter(|(_, count)| *count > 0).collect()
     }
 
+    pub fn disk(&self) -> u64 {
+        self.reports.iter().map(|(_, report)| report.disk).max().unwrap_or(0)
+    }
+
+    pub fn disk_warnings(&self) -> u32 {
+        self.primarys_report().map_or(0, |(_, primary)| primary.disk_warnings)
+    }
+
     pub fn memory(&self) -> u64 {
         self.reports.iter().map(|(_, report)| report.memory).max().unwrap_or(0)
     }
@@ -228,7 +239,7 @@ pub(crate) mod tests {
             program: ProgramState::Running { restarts: 0 },
             ..model::Report::default()
         };
-        Report { replica, memory: 0 }
+        Report { replica, memory: 0, disk: 0 }
     }
 
     /// Judges the reports of n1, n2 and so on, each given as a term, its primary, and who is current.

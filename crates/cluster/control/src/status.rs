@@ -30,6 +30,11 @@ pub struct ServiceStatus {
     pub racks: usize,
     /// In bytes.
     pub memory: u64,
+    /// What its files take of `--disk`, and how often that has passed four fifths.
+    #[serde(default)]
+    pub disk: u64,
+    #[serde(default)]
+    pub disk_warnings: u32,
     pub restarts: u32,
     pub exit_status: Option<i32>,
     /// Whatever is amiss, in words.
@@ -78,6 +83,8 @@ impl ServiceStatus {
             leaving: service.placement.leaving.iter().copied().collect(),
             racks,
             memory: health.memory(),
+            disk: health.disk(),
+            disk_warnings: health.disk_warnings(),
             restarts,
             exit_status,
             reason: (!reasons.is_empty()).then(|| reasons.join("; ")),

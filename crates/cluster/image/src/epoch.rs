@@ -7,6 +7,7 @@ use state::{ContentHash, ObjectId, RecordKey};
 
 use crate::diff::Runs;
 use crate::envelope::{self, Envelope};
+use crate::files::Base;
 use crate::{ALL_PAGES, Error, Pages, Region, records};
 
 /// The header is the index before the epoch, and its own.
@@ -80,6 +81,25 @@ pub enum Op<'a> {
     },
     DeleteRecords {
         keys: Range<RecordKey>,
+    },
+    /// `Drop`, `Zero` and `Patch` apply to files too.
+    CreateFile {
+        file: ObjectId,
+        base: Option<Base>,
+    },
+    PutFilePage {
+        file: ObjectId,
+        page: u64,
+        #[serde(with = "serde_bytes")]
+        trimmed: &'a [u8],
+    },
+    /// Unlike `Zero`, this lets the file's base show.
+    ForgetFilePages {
+        file: ObjectId,
+        pages: Pages,
+    },
+    BringIntoMemory {
+        file: ObjectId,
     },
 }
 

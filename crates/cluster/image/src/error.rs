@@ -17,6 +17,9 @@ pub enum Error {
     Full,
     #[error("the data is damaged: {0}")]
     Damaged(&'static str),
+    /// The node's fault, and never the program's.
+    #[error("the disk under the service's files has failed: {0}")]
+    Disk(String),
     #[error("the data has format version {0}, which this build can't read")]
     Version(u8),
     #[error("the data leads from epoch {from} to {to}, but the image is at {at}")]

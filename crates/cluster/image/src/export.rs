@@ -13,8 +13,9 @@ use state::{ContentHash, ObjectId, RecordKey};
 use crate::arena::Frame;
 use crate::contents::Contents;
 use crate::envelope::{self, Envelope};
+use crate::files::{FileItem, Files, FilesExport, PageFile};
 use crate::granule::{Granule, Table};
-use crate::{ALL_PAGES, GRANULE_PAGES, PAGE, Page, Pages, ZERO_PAGE};
+use crate::{ALL_PAGES, Error, GRANULE_PAGES, Image, PAGE, Page, Pages, ZERO_PAGE};
 
 /// The header is `since`, the index reached, the checksum of the chunk before (0 for the first), and flags.
 pub const CHUNK: Envelope<4> = Envelope(b'X');
@@ -54,14 +55,18 @@ pub enum Item<'a> {
     UnchangedRecord {
         key: RecordKey,
     },
+    OfFile(#[serde(borrow)] FileItem<'a>),
 }
 
 /// An iterator of chunks of about 256 KiB, which any thread may drain while the image goes on.
 ///
 /// Until the export has passed a page, a write to that page costs the image a copy of it.
+/// If a file can't be read, it ends without a last chunk, and [`Export::finish`] says why.
 pub struct Export {
     /// What is left to send.
     view: Contents,
+    files: FilesExport,
+    failure: Option<Error>,
     since: u64,
     index: u64,
     blobs: Vec<ContentHash>,
@@ -73,11 +78,13 @@ pub struct Export {
 }
 
 impl Export {
-    pub(crate) fn new(view: Contents, since: u64, index: u64) -> Self {
+    pub(crate) fn new(view: Contents, files: Files, since: u64, index: u64) -> Self {
         Self {
             blobs: view.records.blobs().collect(),
             relatives: Relatives::new(&view),
             view,
+            files: FilesExport::new(files),
+            failure: None,
             since,
             index,
             position: None,
@@ -96,6 +103,27 @@ impl Export {
         self.blobs.clone()
     }
 
+    /// Call it after the last chunk.
+    pub fn finish(self) -> Result<(), Error> {
+        self.failure.map_or(Ok(()), Err)
+    }
+
+    /// A private image of a whole export's state, for reading. Its files are shared, and not copied.
+    pub fn into_image(mut self) -> Result<Image, Error> {
+        let (mut image, files) = (Image::new()?, std::mem::take(&mut self.files.files));
+        self.try_for_each(|chunk| image.import(&chunk).map(drop))?;
+        image.adopt_files(files);
+        Ok(image)
+    }
+
+    /// Makes this a checkpoint's, which names the places of blocks in `here`. Those must all be written before
+    /// a chunk is taken. Returns the files, which keep the places theirs.
+    pub(crate) fn refer_to(&mut self, here: &Arc<PageFile>) -> Result<Files, Error> {
+        self.files.files = self.files.files.moved_to(here)?;
+        self.files.stored_in = Some(Arc::clone(here));
+        Ok(self.files.files.clone())
+    }
+
     pub(crate) fn since(&self) -> u64 {
         self.since
     }
@@ -108,7 +136,10 @@ impl Export {
             changed +=
                 granule.table().frames().filter(|(page, _)| granule.changed(*page) > self.since).count();
         }
-        self.since == 0 || changed > pages / 2
+        // A checkpoint has 1/256 of a page for each page of a file, and an increment all of each that changed.
+        let files = &self.files.files;
+        self.since == 0
+            || changed as u64 + files.changed_since(self.since) > (pages as u64 + files.blocks() / 256) / 2
     }
 
     /// The same state, with what has not changed too. No chunk may have been taken.
@@ -133,7 +164,8 @@ impl Export {
                 Item::UnchangedRecord { key }
             });
         } else {
-            return false;
+            let stepped = self.files.step(self.since, |item| chunk.push(Item::OfFile(item)));
+            return stepped.map_err(|error| self.failure = Some(error)).unwrap_or(false);
         }
         true
     }
@@ -174,6 +206,9 @@ impl Iterator for Export {
             }
         }
         chunk.end_run();
+        if self.failure.is_some() {
+            return None;
+        }
 
         let flags = if self.finished { LAST } else { 0 };
         let mut bytes = CHUNK.seal(chunk.bytes, [self.since, self.index, self.previous_checksum, flags]);

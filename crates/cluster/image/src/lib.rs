@@ -1,6 +1,6 @@
 //! A replica's copy of a service: pages, records, epochs and their place on disk.
 //!
-//! An [`Image`] holds *objects*, which are sparse arrays of pages in one memfd, and *records*. The
+//! An [`Image`] holds *objects*, which are sparse arrays of pages in memory or on disk, and *records*. The
 //! primary changes its image and cuts the changes into *epochs*, which backups apply. A replica that
 //! is too far behind for epochs imports an [`Export`] instead; snapshot files and the checkpoints of
 //! the disk [`store`] are exports too.
@@ -11,6 +11,7 @@
 //! - `granule`, `contents`, `copies`: which frame each page has. Frames are shared copy-on-write, and that one
 //!   mechanism serves `fork`, `mremap`, undo and exports.
 //! - `open`, `diff`, `epoch`, `packing`, `undo`: what changed, how it travels, and how it is taken back.
+//! - `files`: the second kind of object, whose pages live on disk.
 //! - `image`: the operations of a primary, a backup and an importer, and the scrub that compares them.
 
 mod arena;
@@ -23,6 +24,7 @@ mod envelope;
 mod epoch;
 mod error;
 mod export;
+mod files;
 mod granule;
 mod image;
 pub mod listing;

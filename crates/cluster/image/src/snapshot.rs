@@ -13,7 +13,7 @@ pub fn write(path: &Path, mut export: Export) -> Result<(), Error> {
         file.write_all(MAGIC)?;
         export.try_for_each(|chunk| write_sized(&mut file, &chunk))
     });
-    written.map_err(|cause| in_file(path, cause.into()))
+    written.map_err(Error::from).and(export.finish()).map_err(|cause| in_file(path, cause))
 }
 
 /// Loads a full snapshot, and then each increment.
@@ -51,6 +51,7 @@ pub(crate) fn read_chunks(from: &mut impl Read, image: &mut Image) -> Result<(),
         if image.import(&chunk)?.is_some() {
             return Ok(());
         }
+        image.await_disk()?;
     }
 }
 

@@ -37,6 +37,9 @@ pub struct Report {
     pub warming_up: bool,
     /// On a primary: whether it came by a handover, and not by a failover.
     pub handed_over: bool,
+    /// On a primary: how often the program's files have come near their limit.
+    #[serde(default)]
+    pub disk_warnings: u32,
     /// [`Counters::differences`], as of the last second.
     #[serde(default)]
     pub differences: u64,
@@ -117,6 +120,11 @@ pub struct Counters {
     /// How long the process had been counting.
     pub age: Duration,
     pub memory_bytes: u64,
+    /// What the program has written to files, and how much it may.
+    #[serde(default)]
+    pub file_bytes: u64,
+    #[serde(default)]
+    pub file_limit: u64,
     pub epochs: u64,
     pub epoch_bytes: u64,
     /// How long the program was stopped for each epoch.

@@ -48,6 +48,9 @@ pub struct ProgramSpec {
     pub image: Option<ImageDefaults>,
     /// The limit on pages touched, in bytes.
     pub memory: u64,
+    /// The limit on what its files take, in bytes, if it is not the usual one.
+    #[serde(default)]
+    pub disk: Option<u64>,
     /// The only processor features that the program may see, so that it can move between unlike
     /// machines. Without a list, it sees all of the machine that launches it.
     pub cpu_features: Option<Vec<String>>,
@@ -72,6 +75,10 @@ pub struct User {
 }
 
 impl ProgramSpec {
+    pub fn disk_limit(&self) -> u64 {
+        self.disk.unwrap_or(16 << 30)
+    }
+
     /// The blobs that a node must hold before it can start the program.
     pub fn blobs(&self) -> impl Iterator<Item = ContentHash> + '_ {
         self.listing.into_iter().chain(self.copies.iter().filter_map(|file| match file.content {

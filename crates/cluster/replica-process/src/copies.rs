@@ -80,6 +80,9 @@ impl Import {
             return Ok(Progress::Waiting);
         };
         offer.blobs.clear();
+        if image.is_backlogged() {
+            return Ok(Progress::Waiting);
+        }
         let Some(Piece::Chunk(chunk)) = self.pieces.try_recv().ok().transpose()? else {
             return Ok(Progress::Waiting);
         };
@@ -152,17 +155,17 @@ impl Copies {
         mark: Mark,
     ) -> Result<()> {
         ensure!(request.since <= image.settled_index(), "the receiver's image is ahead of this one");
-        let export = image.export(request.since);
-        let offer = Offer { mark, blobs: export.blobs(), bytes: image.touched_bytes() };
+        let mut export = image.export(request.since);
+        let offer = Offer { mark, blobs: export.blobs(), bytes: image.touched_bytes() + image.file_bytes() };
         connection.send(postcard::to_stdvec(&offer)?.into());
         let (mut throttle, mut turns) = (Throttle::new(self.sending.clone()), Turns::new(self.uplink));
         self.in_background(move || {
-            for chunk in export {
+            for chunk in &mut export {
                 throttle.spend(chunk.len());
                 connection.send(chunk.into());
                 turns.flush_blocking(&mut connection, PATIENCE)?;
             }
-            Ok(())
+            Ok(export.finish()?)
         })
     }
 

@@ -100,6 +100,14 @@ impl Disk {
         wanted && self.syncs.front().is_some_and(is_done)
     }
 
+    /// For a process that is ending. If a file could not be read back, the next process must not meet it again.
+    pub fn set_aside_if_damaged(&self, error: anyhow::Error) -> anyhow::Error {
+        match self.store.durable() {
+            Err(StoreError::Corrupt(_)) => set_aside(&self.folder, error),
+            _ => error,
+        }
+    }
+
     /// Why the disk takes no writes just now. To the replica it is only slow.
     pub fn trouble(&self) -> Option<StoreError> {
         self.store.trouble()

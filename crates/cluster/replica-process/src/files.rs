@@ -6,7 +6,7 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use hosting::channel::Answer;
-use image::{Export, Image};
+use image::Export;
 use sandbox::Setup;
 
 use super::orders::reply;
@@ -57,10 +57,7 @@ impl Process {
 
 /// Reads from a private copy of the image, so that the service goes on meanwhile.
 fn archive(setup: &Setup, export: Export, path: &str, into: File) -> Result<()> {
-    let mut image = Image::new()?;
-    for chunk in export {
-        image.import(&chunk)?;
-    }
+    let image = export.into_image()?;
     let mut into = BufWriter::new(into);
     sandbox::archive_files(setup, &image, path, &mut into).context("can't copy")?;
     Ok(into.flush()?)

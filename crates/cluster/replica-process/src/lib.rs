@@ -121,6 +121,8 @@ struct Process {
     links: Links,
     gateways: Gateways,
     disk: Disk,
+    /// Whether files wait for a disk that takes no writes.
+    is_hampered: bool,
     checkpoint_turns: CheckpointTurns,
     blobs: BlobStore,
     blob_gate: BlobGate,
@@ -172,6 +174,7 @@ fn live(daemon: Arc<Channel>) -> Result<()> {
     loop {
         let outcome = process.turn().and_then(|()| process.wait(&mut events));
         if let Err(error) = outcome.or_else(|error| process.outlive_sandbox(error)) {
+            let error = process.disk.set_aside_if_damaged(error);
             process.trace.write(|| Event::Failed { error: format!("{error:#}") })?;
             // Peers take over when this process is gone, and tidying up would wait for the disk.
             std::mem::forget(process);
@@ -241,6 +244,7 @@ impl Process {
             ),
             gateways,
             disk,
+            is_hampered: false,
             checkpoint_turns: CheckpointTurns::default(),
             large_files: LargeFiles::new(blobs.clone(), waker.clone()),
             blob_gate: BlobGate::new(blobs.clone()),
@@ -290,6 +294,10 @@ impl Process {
     }
 
     fn hear_disk(&mut self) -> Result<()> {
+        let is_hampered = self.part.image().is_backlogged() && self.disk.trouble().is_some();
+        if std::mem::replace(&mut self.is_hampered, is_hampered) != is_hampered {
+            self.tell(Input::Hampered(is_hampered));
+        }
         if let Some((sync, Position { term, index })) = self.disk.synced()? {
             self.trace.write(|| Event::Saved { term, index })?;
             self.tell(Input::Synced(sync));

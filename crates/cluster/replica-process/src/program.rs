@@ -13,7 +13,7 @@ use bytes::Bytes;
 use image::{Encoding, Image};
 use model::{Counters, Exit, ProgramState};
 use replica::{Epoch, Start};
-use sandbox::{Attention, ExitStatus, NotStarted, Sandbox, Setup};
+use sandbox::{Attention, DiskUse, ExitStatus, NotStarted, Sandbox, Setup};
 use state::StateVersion;
 use wire::packet::Headers;
 use wire::{RestartPolicy, ServiceSpec};
@@ -37,6 +37,8 @@ pub(super) struct Visible {
     pub state: ProgramState,
     pub log_end: u64,
     pub revision: u64,
+    /// Unknown to a new primary until its first cut.
+    pub disk: DiskUse,
 }
 
 struct Uncommitted {
@@ -91,7 +93,8 @@ impl Program {
         let (state, log) = (records::program_state(&image), LogTail::load(&image));
         let (record, saved_spec) = (records::record(&image), records::spec(&image));
         let revision = record.revision_for(assignment.service);
-        let committed = Visible { state: state.clone(), log_end: log.end(), revision };
+        let committed =
+            Visible { state: state.clone(), log_end: log.end(), revision, disk: DiskUse::default() };
         let spec = saved_spec.as_ref().unwrap_or(&assignment.spec);
         let mut ledger = Ledger {
             state,
@@ -200,7 +203,7 @@ impl Program {
             return Ok(Some(Attention::Output));
         }
         sandbox.set_dirty_mark(plan.dirty_mark);
-        sandbox.set_paused(plan.pauses);
+        sandbox.set_paused(plan.pauses || sandbox.image().is_backlogged());
         let deadline = deadline.into_iter().chain(self.ledger.restart_at).min();
         let attention = sandbox.run(deadline, interrupt)?;
         self.is_warming_up = self.is_warming_up && !sandbox.is_asleep();
@@ -280,6 +283,7 @@ impl Program {
     pub fn cut(&mut self, index: u64, counters: &mut Counters) -> Result<Epoch> {
         let (open, is_strict) = (self.open(), self.budget.standing().needs_small_epochs);
         let (began, ledger) = (Instant::now(), &mut self.ledger);
+        let mut disk = DiskUse::default();
         let (epoch, mark) = match &mut self.run {
             Run::Sandbox(sandbox) => {
                 sandbox.set_strict(is_strict);
@@ -292,6 +296,7 @@ impl Program {
                     cut.exit.into_iter().for_each(|status| ledger.exited(image, status));
                     ledger.save(image);
                 })?;
+                disk = cut.disk;
                 if cut.differences > 0 {
                     tracing::error!(cut.differences, "the scrub found and repaired unnoticed changes");
                     counters.differences += cut.differences;
@@ -309,6 +314,7 @@ impl Program {
             state: ledger.state.clone(),
             log_end: ledger.log.end(),
             revision: ledger.record.revision,
+            disk,
         };
         let held_since = (!epoch.output.is_empty()).then_some(began);
         let cut = budget::Cut {

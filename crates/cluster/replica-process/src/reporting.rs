@@ -90,6 +90,10 @@ impl Process {
             },
             warming_up: matches!(&self.part, Part::Primary(program, _) if program.is_warming_up),
             handed_over: status.handed_over,
+            disk_warnings: match &self.part {
+                Part::Primary(program, _) => program.committed.disk.warnings,
+                _ => 0,
+            },
             differences: reporting.differences,
             holding: status.holding.map(|why| match why {
                 Holding::ProgramFails(_) => format!("on {}, {why}: {}", self.name, reporting.program_error),
@@ -120,12 +124,17 @@ impl Process {
     }
 
     pub(super) fn count(&self) -> Counters {
+        let image = self.part.image();
+        // The kernel also counts what is allocated and not yet written.
+        let (memory, allocated) = match &self.part {
+            Part::Primary(program, _) => (program.memory_bytes(), program.committed.disk.bytes),
+            _ => (image.touched_bytes(), 0),
+        };
         Counters {
             age: self.clock.zero.elapsed(),
-            memory_bytes: match &self.part {
-                crate::Part::Primary(program, _) => program.memory_bytes(),
-                backup => backup.image().touched_bytes(),
-            },
+            memory_bytes: memory + image.file_overhead(),
+            file_bytes: image.file_bytes().max(allocated),
+            file_limit: self.assignment.spec.program.disk_limit(),
             uncommitted_bytes: self.replica.uncommitted_bytes(),
             lag: self.replica.lag(),
             rejected: self.links.rejected() + self.gateways.rejected(),

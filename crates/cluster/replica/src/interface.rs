@@ -101,6 +101,8 @@ pub enum Input {
     Desired(Desired),
     /// This machine is about to stop. From now on a primary hands over as soon as a backup is fit.
     Resign,
+    /// Whether this machine's disk keeps the program from running. Meanwhile a primary acts as after `Resign`.
+    Hampered(bool),
     /// The program could not be restored, or its sandbox has failed. A primary steps down, and keeps its vote.
     ProgramFailed,
     /// Whether this machine is so short of processor time that a slow primary is no reason to take over.

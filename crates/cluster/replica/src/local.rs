@@ -44,6 +44,7 @@ pub(crate) struct Local {
 
     pub desired: Option<Desired>,
     pub resigning: bool,
+    pub hampered: bool,
     pub overloaded: bool,
     pub suspected: Vec<NodeId>,
     pub gateways: Vec<GatewayId>,
@@ -92,6 +93,7 @@ impl Local {
             leases_until: Moment::default(),
             desired: None,
             resigning: false,
+            hampered: false,
             overloaded: false,
             suspected: Vec::new(),
             gateways: Vec::new(),

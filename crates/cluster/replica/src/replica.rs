@@ -88,6 +88,7 @@ impl Replica {
                 }
             }
             Input::Overloaded(overloaded) => self.local.overloaded = overloaded,
+            Input::Hampered(hampered) => self.local.hampered = hampered,
             Input::ProgramFailed => self.abdicate(now),
             Input::Resign => self.local.resigning = true,
             Input::Gateways(gateways) => self.local.gateways = gateways,

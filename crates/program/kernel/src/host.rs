@@ -29,6 +29,9 @@ pub trait Host: Objects + Processor {
 /// Sparse arrays of pages, which start as zeros and have no size.
 pub trait Objects {
     fn create_object(&mut self, object: ObjectId);
+    /// Makes an object that is kept on disk, and is no part of `memory_used`. It starts as `base`, which has been
+    /// pinned, or as zeros. It is never cloned, and its pages are never moved.
+    fn create_file(&mut self, object: ObjectId, base: Option<crate::fs::Blob>);
     /// Makes `copy` with the contents that `original` has at one instant, even while threads run in it.
     fn clone_object(&mut self, original: ObjectId, copy: ObjectId);
     /// Nothing maps the object any more.
@@ -79,6 +82,7 @@ pub trait Processor {
 pub struct Machine {
     pub cpus: u32,
     pub memory_limit: u64,
+    pub disk_limit: u64,
     /// For `AT_HWCAP` and `AT_HWCAP2`.
     pub capabilities: [u64; 2],
     pub float_state_size: usize,

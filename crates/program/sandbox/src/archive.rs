@@ -18,6 +18,7 @@ use crate::base::BaseFiles;
 pub fn archive_files(setup: &Setup, image: &Image, path: &str, into: &mut dyn Write) -> io::Result<()> {
     let mut kernel =
         Format::of(image).and_then(|format| format.read(image, Kernel::restore)).map_err(io::Error::other)?;
+    image.use_blobs(setup.blobs.clone());
     let mut base = BaseFiles::new(&setup.program, setup.blobs.clone());
     let wants_contents = path.ends_with("/.");
     let path = Path::new(setup.program.workdir.as_deref().unwrap_or("/")).join(path);

@@ -1,6 +1,7 @@
 //! Ending an epoch.
 
 use image::{Image, PAGE};
+use kernel::fs::DiskUse;
 use kernel::{ExitStatus, Stream};
 use state::{Format, Saved, StateVersion};
 use tcp::Mark;
@@ -23,6 +24,8 @@ pub struct Cut {
     pub follows_fsync: bool,
     /// The pages and records that [`Sandbox::scrub`] found to differ from the image. Each is a bug of ours.
     pub differences: u64,
+    /// What the files take of their limit.
+    pub disk: DiskUse,
 }
 
 impl Sandbox {
@@ -70,6 +73,7 @@ impl Sandbox {
             exit: self.exit_to_cut(),
             follows_fsync: std::mem::take(&mut self.host.follows_fsync),
             differences: 0,
+            disk: self.kernel.disk_use(),
         };
         self.host.console_bytes = 0;
         self.exit_is_cut |= cut.exit.is_some();

@@ -25,6 +25,7 @@ mod windows;
 pub use abi::Signal;
 use image::Image;
 use kernel::Kernel;
+pub use kernel::fs::DiskUse;
 pub use kernel::{ExitStatus, LaunchError, Stream};
 pub use platform::{CpuFeatures, FaultLog, host_wall_clock, release_free_memory, run_in_real_time};
 use state::Format;

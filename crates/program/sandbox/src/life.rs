@@ -96,6 +96,7 @@ impl Sandbox {
     /// Limits change at once, and the command at the next `restart`. Other files need a rebase first.
     pub fn reconfigure(&mut self, setup: Setup) {
         self.host.machine.memory_limit = setup.program.memory;
+        self.host.machine.disk_limit = setup.program.disk_limit();
         self.host.base.replace_files(&setup.program);
         self.setup = setup;
     }

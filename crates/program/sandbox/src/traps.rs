@@ -14,6 +14,7 @@ use crate::{Error, Sandbox};
 
 /// `si_code` for an access that the program's own protection keys forbid.
 const SEGV_PKUERR: i32 = 4;
+const BUS_ADRERR: i32 = 2;
 
 impl Sandbox {
     /// Carries out what the kernel wants of threads, and fills the free CPUs.
@@ -212,6 +213,12 @@ impl Sandbox {
             && (fault.signal, fault.code) != (Signal::SIGSEGV.number(), SEGV_PKUERR)
             && let Some(mapping) = self.kernel.mapping_at(space, address)
         {
+            let may_write = fault.is_write() && mapping.protection.contains(abi::Protection::WRITE);
+            if may_write && !self.kernel.charge_mapped_write(self.host.machine.disk_limit, space, address) {
+                let (signal, trap_number, error) = (Signal::SIGBUS, fault.exception, fault.error_code);
+                let code = BUS_ADRERR;
+                return Ok(Some(Trap::Fault { signal, code, address, trap_number, error }));
+            }
             match self.host.resolve(space, self.host.queue.ranks.of(tid), fault, &mapping) {
                 Ok(Resolution::Resolved) => return Ok(None),
                 Ok(Resolution::OutOfMemory) => return Ok(Some(Trap::OutOfMemory)),

@@ -17,6 +17,8 @@ pub enum Bug {
     SkipDirtyPage,
     /// A written page doesn't even reach the primary's own image.
     MissWrite,
+    /// A file's page leaves the cache without having been written to the disk.
+    LoseFilePage,
     /// A changed kernel object is left out of an epoch.
     SkipRecord,
     PromoteStale,

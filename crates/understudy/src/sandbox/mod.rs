@@ -134,6 +134,7 @@ fn cut_and_release(sandbox: &mut Sandbox, outside: &mut Outside) -> Result<Optio
     let cut = sandbox.cut(index)?;
     ensure!(cut.differences == 0, "{} pages or records changed unnoticed, which is a bug", cut.differences);
     sandbox.image_mut().settle(index);
+    sandbox.image().await_disk()?;
     let anyone_reads = outside.release(&cut)?;
     sandbox.released(cut.mark);
     Ok(if anyone_reads { cut.exit } else { Some(ExitStatus::Killed(Signal::SIGPIPE)) })

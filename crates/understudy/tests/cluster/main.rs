@@ -10,6 +10,7 @@ mod disks;
 mod drains;
 mod exits;
 mod failover;
+mod files;
 mod fleet;
 mod gateways;
 mod harness;

@@ -1,4 +1,4 @@
-//! What the file system does that Linux's has no match for: the base, and the memory limit.
+//! What the file system does that Linux's has no match for: the base, and the limits.
 
 use std::fs::{self, Permissions};
 use std::io::Write;
@@ -19,6 +19,8 @@ pub fn all() -> Vec<Trial> {
         what_a_program_has_seen_stays_the_same_when_the_machine_changes,
         no_path_leads_to_a_private_file_of_the_machine,
         a_full_file_system_refuses_writes_until_space_is_freed,
+        files_are_not_memory,
+        only_allocated_pages_count_against_the_disk_limit,
         everyday_tools_give_what_they_give_natively,
         an_image_supplies_the_files_command_environment_and_user,
         written_and_copied_files_are_archived_from_an_image,
@@ -110,11 +112,47 @@ fn no_path_leads_to_a_private_file_of_the_machine() {
 }
 
 fn a_full_file_system_refuses_writes_until_space_is_freed() {
-    let script = "fill() { head -c $1 /dev/urandom 2>&1 > /tmp/big; }
-        fill 100M; rm /tmp/big; fill 40M && stat -c %s /tmp/big";
-    let mut command = sandbox(&["--memory", "64M", "--", "bash", "-c", script]);
-    let output = Running::start(&mut command).finish().expect_success();
-    assert!(output.ends_with("No space left on device\n41943040\n"), "{output}");
+    let script = "fill() { head -c $1 /dev/urandom 2>&1 > $0/big; }
+        fill 100M; rm $0/big; fill 40M && stat -c %s $0/big";
+    for (limit, folder) in [("--disk", "/tmp"), ("--memory", "/dev/shm")] {
+        let mut command = sandbox(&[limit, "64M", "--", "bash", "-c", script, folder]);
+        let output = Running::start(&mut command).finish().expect_success();
+        assert!(output.ends_with("No space left on device\n41943040\n"), "{output}");
+    }
+}
+
+fn files_are_not_memory() {
+    let script = "seq 20000000 > /tmp/log; seq 20000000 | cmp - /tmp/log && du -m /tmp/log";
+    let mut command = sandbox(&["--memory", "32M", "--", "bash", "-c", script]);
+    assert_eq!(Running::start(&mut command).finish().expect_success(), "162\t/tmp/log\n");
+}
+
+fn only_allocated_pages_count_against_the_disk_limit() {
+    let program = r#"
+import mmap, os
+def used():
+    disk = os.statvfs("/tmp")
+    return (disk.f_blocks - disk.f_bfree) * disk.f_frsize - start
+start = 0
+start = used()
+sparse, base = os.open("/tmp/sparse", os.O_RDWR | os.O_CREAT), os.open("/usr/bin/bash", os.O_RDWR)
+for _ in range(1000):
+    os.pwrite(sparse, b"x", 1 << 40)
+    os.pwrite(base, b"x", 500000)
+print(used())
+os.posix_fallocate(sparse, 0, 1 << 20)
+print(used())
+if os.fork() == 0:
+    memory = mmap.mmap(sparse, 1 << 30)
+    for at in range(0, 1 << 30, 1 << 16):
+        memory[at] = 1
+    os._exit(0)
+print(os.wait()[1] & 127, (used() + start) >> 20)
+os.ftruncate(sparse, 0)
+print(used())
+"#;
+    let mut command = sandbox(&["--disk", "2M", "--", "python3", "-BS", "-c", program]);
+    assert_eq!(Running::start(&mut command).finish().expect_success(), "8192\n1056768\n7 2\n4096\n");
 }
 
 fn everyday_tools_give_what_they_give_natively() {

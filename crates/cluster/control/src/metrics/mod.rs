@@ -18,6 +18,8 @@ type ReplicaMetric = (&'static str, &'static str, fn(&model::Report, &Counters) 
 const OF_EACH_REPLICA: &[ReplicaMetric] = &[
     ("replica_primary", "Whether it is the primary.", |it, _| flag(it.role == ReplicaRole::Primary)),
     ("replica_memory_bytes", "The size of its image.", |_, it| Gauge(it.memory_bytes)),
+    ("replica_file_bytes", "What the program has written to files.", |_, it| Gauge(it.file_bytes)),
+    ("replica_file_limit_bytes", "The limit on that.", |_, it| Gauge(it.file_limit)),
     ("failovers", "Times that it replaced a failed primary.", |_, it| Counter(it.failovers)),
     ("handovers", "Times that a primary handed over to it.", |_, it| Counter(it.handovers)),
     ("copies", "Copies of the image that it began to receive.", |_, it| Counter(it.copies)),

@@ -6,13 +6,26 @@ use wire::{NodeId, ServiceId};
 
 use super::{Need, Obstacle};
 use crate::fleet::{Fleet, Node};
+use crate::health::Health;
 
 /// What a replica costs beyond its image: its process, its log, and epochs in flight.
 const OVERHEAD: u64 = 64 << 20;
 
-/// The memory to set aside for one replica: what it uses and a quarter more, or else its reservation.
-pub fn demand(reserve: u64, measured: u64) -> u64 {
-    reserve.max(measured + measured / 4 + OVERHEAD)
+/// What to set aside for one replica, in bytes.
+#[derive(Clone, Copy)]
+pub struct Demand {
+    pub memory: u64,
+    pub disk: u64,
+}
+
+/// Memory is what it uses and a quarter more, or else its reservation. The disk holds its files, with as much
+/// slack, and two checkpoints of its memory and a log of half that size.
+pub fn demand(reserve: u64, health: &Health) -> Demand {
+    let (memory, files) = (health.memory(), health.disk());
+    Demand {
+        memory: reserve.max(memory + memory / 4 + OVERHEAD),
+        disk: files + files / 4 + memory / 2 * 5 + OVERHEAD,
+    }
 }
 
 pub struct Load<'a> {
@@ -23,6 +36,7 @@ pub struct Load<'a> {
     pub memory: u64,
     /// The part of that which replicas on their way out will give back.
     pub leaving_memory: u64,
+    disk: u64,
     pub replicas: i32,
     pub primaries: i32,
     /// How many services it shares with each other node.
@@ -39,6 +53,7 @@ impl<'a> Load<'a> {
             draining,
             memory: 0,
             leaving_memory: 0,
+            disk: 0,
             replicas: 0,
             primaries: 0,
             partners: BTreeMap::new(),
@@ -50,7 +65,7 @@ impl<'a> Load<'a> {
     }
 
     pub fn is_overfull(&self) -> bool {
-        self.memory > self.node.memory
+        self.memory > self.node.memory || self.node.disk.is_some_and(|room| self.disk > room)
     }
 
     pub fn room(&self) -> u64 {
@@ -59,7 +74,8 @@ impl<'a> Load<'a> {
 
     /// Whether the replica could come here, if this much memory were given back.
     pub fn fits_without(&self, freed: u64, need: Need) -> bool {
-        self.obstacle(Need { memory: need.memory.saturating_sub(freed), ..need }).is_none()
+        let demand = Demand { memory: need.demand.memory.saturating_sub(freed), ..need.demand };
+        self.obstacle(Need { demand, ..need }).is_none()
     }
 
     pub fn obstacle(&self, need: Need) -> Option<Obstacle> {
@@ -69,8 +85,10 @@ impl<'a> Load<'a> {
             Some(Obstacle::Down)
         } else if self.draining {
             Some(Obstacle::Draining)
-        } else if self.memory.saturating_add(need.memory) > self.node.memory {
+        } else if self.memory.saturating_add(need.demand.memory) > self.node.memory {
             Some(Obstacle::Memory)
+        } else if self.node.disk.is_some_and(|room| self.disk.saturating_add(need.demand.disk) > room) {
+            Some(Obstacle::Disk)
         } else if !self.node.cpu.includes(need.cpu) {
             Some(Obstacle::LesserCpu)
         } else if !self.node.can_show(need.cpu) {
@@ -99,7 +117,8 @@ impl<'a> Load<'a> {
         }
     }
 
-    pub fn count_memory(&mut self, memory: u64, sign: i32) {
-        self.memory = self.memory.saturating_add_signed(i64::from(sign) * memory as i64);
+    pub fn count_demand(&mut self, demand: Demand, sign: i32) {
+        self.memory = self.memory.saturating_add_signed(i64::from(sign) * demand.memory as i64);
+        self.disk = self.disk.saturating_add_signed(i64::from(sign) * demand.disk as i64);
     }
 }

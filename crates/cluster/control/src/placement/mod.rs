@@ -17,7 +17,8 @@ use state::StateVersion;
 use wire::{NodeId, ServiceId, ServiceName};
 
 use crate::fleet::{COPIES, CpuFeatures, Fleet, Placement, Service};
-use load::{Load, demand};
+use crate::health::Health;
+use load::{Demand, Load, demand};
 pub use reconcile::reconcile;
 pub use timers::{Patience, Timers};
 
@@ -41,6 +42,7 @@ enum Obstacle {
     Down,
     Draining,
     Memory,
+    Disk,
     LesserCpu,
     RicherCpu,
     Version,
@@ -64,6 +66,7 @@ impl fmt::Display for Obstacles {
                 Obstacle::Down => "down",
                 Obstacle::Draining => "drained",
                 Obstacle::Memory => "short of memory",
+                Obstacle::Disk => "short of disk",
                 Obstacle::LesserCpu => &format!("lacking CPU features ({})", self.scarce_features.join(", ")),
                 Obstacle::RicherCpu => "unable to hide their other CPU features",
                 Obstacle::Version => "of a release that can't read its state",
@@ -77,7 +80,7 @@ impl fmt::Display for Obstacles {
 #[derive(Clone, Copy)]
 struct Need<'a> {
     service: ServiceId,
-    memory: u64,
+    demand: Demand,
     cpu: &'a CpuFeatures,
     state_version: StateVersion,
     /// The members that it joins.
@@ -99,7 +102,7 @@ impl<'a> Planner<'a> {
         for service in fleet.services.values() {
             let health = fleet.health(service);
             let primary = service.placement.hand_to.or(health.primary());
-            planner.count(&service.placement, primary, demand(service.reserve, health.memory()), 1);
+            planner.count(&service.placement, primary, demand(service.reserve, &health), 1);
         }
         planner
     }
@@ -111,10 +114,10 @@ impl<'a> Planner<'a> {
         reserve: u64,
         cpu: &CpuFeatures,
     ) -> Result<Placement, Refusal> {
-        let memory = demand(reserve, 0);
+        let demand = demand(reserve, &Health::default());
         let state_version = self.fleet.state_version();
-        let need = Need { service, memory, cpu, state_version, beside: &[], instead_of: None };
-        let no_room = || Refusal::NoRoom(ByteSize(memory), self.obstacles(need));
+        let need = Need { service, demand, cpu, state_version, beside: &[], instead_of: None };
+        let no_room = || Refusal::NoRoom(ByteSize(demand.memory), self.obstacles(need));
         let primary =
             self.candidates(need).min_by_key(|load| (load.primaries, load.replicas)).ok_or_else(no_room)?.id;
         let mut members = [primary; COPIES];
@@ -122,7 +125,7 @@ impl<'a> Planner<'a> {
             members[chosen] =
                 self.choose(Need { beside: &members[..chosen], ..need }, |_| true).ok_or_else(no_room)?;
         }
-        self.keep_room_for_a_lost_rack(memory)?;
+        self.keep_room_for_a_lost_rack(demand.memory)?;
 
         let addresses = self.fleet.addresses(members.into_iter());
         let placement = Placement {
@@ -133,7 +136,7 @@ impl<'a> Planner<'a> {
             state_version,
             addresses,
         };
-        self.count(&placement, Some(primary), memory, 1);
+        self.count(&placement, Some(primary), demand, 1);
         Ok(placement)
     }
 
@@ -178,9 +181,9 @@ impl<'a> Planner<'a> {
 
     /// Takes a service's leaving replicas for gone.
     fn finish_moves(&mut self, service: &mut Service) {
-        let memory = demand(service.reserve, self.fleet.health(service).memory());
+        let demand = demand(service.reserve, &self.fleet.health(service));
         for left in std::mem::take(&mut service.placement.leaving) {
-            self.loads.entry(left).and_modify(|load| load.count_memory(memory, -1));
+            self.loads.entry(left).and_modify(|load| load.count_demand(demand, -1));
         }
     }
 
@@ -220,10 +223,9 @@ impl<'a> Planner<'a> {
     }
 
     fn need<'n>(&self, service: &'n Service, beside: &'n [NodeId], instead_of: NodeId) -> Need<'n> {
-        let memory = demand(service.reserve, self.fleet.health(service).memory());
         Need {
             service: service.id,
-            memory,
+            demand: demand(service.reserve, &self.fleet.health(service)),
             cpu: &service.cpu,
             state_version: service.placement.state_version,
             beside,
@@ -253,10 +255,10 @@ impl<'a> Planner<'a> {
     /// Puts `new` in the place of `old`, and picks a successor if `old` is the primary.
     fn replace(&mut self, service: &mut Service, old: NodeId, new: NodeId) {
         let health = self.fleet.health(service);
-        let memory = demand(service.reserve, health.memory());
+        let demand = demand(service.reserve, &health);
         let placement = &mut service.placement;
         let mut primary = placement.hand_to.or(health.primary());
-        self.count(placement, primary, memory, -1);
+        self.count(placement, primary, demand, -1);
         placement.members = placement.members.map(|member| if member == old { new } else { member });
         placement.leaving.remove(&new);
         placement.leaving.insert(old);
@@ -264,7 +266,7 @@ impl<'a> Planner<'a> {
             primary = self.least_busy(&placement.members, |_| true);
             placement.hand_to = primary;
         }
-        self.count(placement, primary, memory, 1);
+        self.count(placement, primary, demand, 1);
     }
 
     /// The member with the fewest primaries.
@@ -277,14 +279,14 @@ impl<'a> Planner<'a> {
     }
 
     /// Adds a service to its nodes' loads, or with a `sign` of -1 takes it off.
-    fn count(&mut self, placement: &Placement, primary: Option<NodeId>, memory: u64, sign: i32) {
+    fn count(&mut self, placement: &Placement, primary: Option<NodeId>, demand: Demand, sign: i32) {
         for member in placement.members {
             if let Some(load) = self.loads.get_mut(&member) {
                 load.count_member(&others(placement, member), primary == Some(member), sign);
             }
         }
         for holder in placement.members.iter().chain(&placement.leaving) {
-            self.loads.entry(*holder).and_modify(|load| load.count_memory(memory, sign));
+            self.loads.entry(*holder).and_modify(|load| load.count_demand(demand, sign));
         }
     }
 

@@ -28,7 +28,9 @@ impl Planner<'_> {
         let way_out = |other: &Service, from: NodeId| {
             let beside = others(&other.placement, from);
             let moving = self.need(other, &beside, from);
-            if moving.memory > most_room || !self.loads.get(&from)?.fits_without(moving.memory, need) {
+            if moving.demand.memory > most_room
+                || !self.loads.get(&from)?.fits_without(moving.demand.memory, need)
+            {
                 return None;
             }
             let racks_with = |node| self.fleet.racks_among(beside.iter().copied().chain([node]));

@@ -32,6 +32,7 @@ impl World {
                 address,
                 agent: address,
                 memory: 64 * GIB,
+                disk: Some(256 * GIB),
                 cpu: ["sse2"].into_iter().collect(),
                 hides_cpu: true,
                 versions: Versions::of_this_build(),

@@ -6,10 +6,18 @@ use state::ObjectId;
 
 use super::Image;
 use crate::epoch::{EPOCH, Op, is_valid};
+use crate::files::Base;
 use crate::{ALL_PAGES, Error, PAGE, envelope, packing};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Memory,
+    File,
+}
 
 impl Image {
     /// Applies a committed epoch, whole or not at all. It must be the one that follows `self.index()`.
+    /// After an [`Error::Disk`], though, the image is of no more use.
     pub fn apply(&mut self, index: u64, epoch: &[u8]) -> Result<(), Error> {
         let ([from, to], body) = EPOCH.unseal(epoch)?;
         if from != self.index || to != index || !(from < to && to < u64::MAX) {
@@ -22,8 +30,10 @@ impl Image {
         let body = packing::unpack(body)?;
         let ops = envelope::items(&body).collect::<Result<Vec<Op>, _>>()?;
         self.check(&ops)?;
+        self.require_room_for_files()?;
 
-        ops.into_iter().for_each(|op| self.perform(op));
+        ops.into_iter().try_for_each(|op| self.perform(op))?;
+        self.files.settle_live();
         self.reach_by_epoch(index);
         self.settled = index;
         Ok(())
@@ -31,17 +41,25 @@ impl Image {
 
     /// Finds any operation that could not be performed in its turn.
     fn check(&self, ops: &[Op]) -> Result<(), Error> {
-        let mut made_or_dropped = BTreeMap::<ObjectId, bool>::new();
+        let mut made_or_dropped = BTreeMap::<ObjectId, Option<Kind>>::new();
         for op in ops {
-            let exists =
-                |object| made_or_dropped.get(object).copied().unwrap_or_else(|| self.contains(*object));
+            let kind = |object: &ObjectId| {
+                let before = || match self.contents.objects.contains_key(object) {
+                    true => Some(Kind::Memory),
+                    false => self.is_file(*object).then_some(Kind::File),
+                };
+                made_or_dropped.get(object).copied().unwrap_or_else(before)
+            };
+            let exists = |object| kind(object).is_some();
+            let is_memory = |object| kind(object) == Some(Kind::Memory);
+            let is_file = |object| kind(object) == Some(Kind::File);
             let possible = match op {
                 Op::Create { object } => !exists(object),
-                Op::Clone { parent, child } => exists(parent) && !exists(child),
+                Op::Clone { parent, child } => is_memory(parent) && !exists(child),
                 Op::Drop { object } => exists(object),
                 Op::Zero { object, pages } => exists(object) && is_valid(pages),
                 Op::Move { object, from, to } => {
-                    exists(object) && is_valid(from) && *to <= ALL_PAGES.end - (from.end - from.start)
+                    is_memory(object) && is_valid(from) && *to <= ALL_PAGES.end - (from.end - from.start)
                 }
                 Op::Patch { object, page, runs } => {
                     exists(object) && ALL_PAGES.contains(page) && runs.fit(PAGE as usize)
@@ -50,25 +68,42 @@ impl Image {
                 Op::PutRecord { .. } | Op::DeleteRecord { .. } => true,
                 Op::Check { region, .. } => region.is_valid(),
                 Op::DeleteRecords { keys } => keys.start <= keys.end,
+                Op::CreateFile { file, base } => !exists(file) && base.iter().all(Base::is_valid),
+                Op::PutFilePage { file, page, trimmed } => {
+                    is_file(file) && ALL_PAGES.contains(page) && trimmed.len() <= PAGE as usize
+                }
+                Op::ForgetFilePages { file, pages } => is_file(file) && is_valid(pages),
+                Op::BringIntoMemory { file } => is_file(file),
                 Op::Packed { .. } => false,
             };
             if !possible {
                 return Err(Error::Damaged("an operation doesn't fit the image"));
             }
             match *op {
-                Op::Create { object } | Op::Clone { child: object, .. } => {
-                    made_or_dropped.insert(object, true)
-                }
-                Op::Drop { object } => made_or_dropped.insert(object, false),
+                Op::Create { object }
+                | Op::Clone { child: object, .. }
+                | Op::BringIntoMemory { file: object } => made_or_dropped.insert(object, Some(Kind::Memory)),
+                Op::CreateFile { file, .. } => made_or_dropped.insert(file, Some(Kind::File)),
+                Op::Drop { object } => made_or_dropped.insert(object, None),
                 _ => None,
             };
         }
         Ok(())
     }
 
-    fn perform(&mut self, op: Op) {
-        let contents = &mut self.contents;
+    fn perform(&mut self, op: Op) -> Result<(), Error> {
+        let (contents, files) = (&mut self.contents, &mut self.files.live);
         match op {
+            Op::CreateFile { file, base } => files.set_base(file, base),
+            Op::Drop { object } if files.contains(object) => files.remove(object),
+            Op::Zero { object, pages } if files.contains(object) => files.zero(object, pages),
+            Op::ForgetFilePages { file, pages } => files.forget(file, pages),
+            Op::Patch { object, page, runs } if files.contains(object) => {
+                self.patch_file(object, page, runs)?
+            }
+            Op::PutFilePage { file, page, trimmed } => self.put_file_page(file, page, trimmed),
+            Op::BringIntoMemory { file } => self.copy_into_memory(file)?,
+
             Op::Create { object } => _ = contents.objects.insert(object, object),
             Op::Clone { parent, child } => contents.clone_object(parent, child),
             Op::Drop { object } => contents.drop_object(object),
@@ -87,5 +122,6 @@ impl Image {
             Op::Check { region, checksum } => self.compare(region, checksum),
             Op::Packed { .. } => unreachable!("`check` refuses it"),
         }
+        Ok(())
     }
 }

@@ -7,10 +7,11 @@ use std::ops::Bound::{self, Excluded, Unbounded};
 
 use state::{ObjectId, RecordKey};
 
-use super::Image;
+use super::{FileVersions, Image};
 use crate::contents::Contents;
 use crate::epoch::is_valid;
 use crate::export::{CHUNK, Item, LAST};
+use crate::files::FilesImport;
 use crate::granule::Role;
 use crate::{ALL_PAGES, Error, PAGE, envelope};
 
@@ -21,6 +22,7 @@ pub struct Import {
     previous_checksum: u64,
     last_object: Option<ObjectId>,
     last_record: Option<RecordKey>,
+    files: FilesImport,
 }
 
 impl Image {
@@ -44,6 +46,7 @@ impl Image {
     pub(crate) fn abandon_import(&mut self) {
         if let Some(import) = self.import.take() {
             self.contents = import.before.share(Role::Live);
+            self.files.roll_back();
         }
     }
 
@@ -56,7 +59,8 @@ impl Image {
             self.require_no_changes()?;
             self.abandon_import();
             let before = self.contents.share(Role::View);
-            self.import = Some(Import { before, previous_checksum, last_object: None, last_record: None });
+            let (last_object, last_record, files) = Default::default();
+            self.import = Some(Import { before, previous_checksum, last_object, last_record, files });
         }
         let import = self.import.as_mut().filter(|import| import.previous_checksum == previous_checksum);
         let import = import.ok_or(Error::Damaged("a chunk is missing or out of order"))?;
@@ -64,7 +68,13 @@ impl Image {
 
         self.contents.stamp = index.max(1);
         for item in envelope::items(body) {
-            import.take(&mut self.contents, item?)?;
+            match item? {
+                Item::OfFile(item) => {
+                    let FileVersions { live, page_file, .. } = &mut self.files;
+                    import.files.take(live, page_file, item, self.contents.stamp).ok_or(MISFIT)?;
+                }
+                item => import.take(&mut self.contents, item)?,
+            }
         }
         if flags & LAST == 0 {
             return Ok(None);
@@ -72,6 +82,8 @@ impl Image {
 
         import.drop_objects_before(&mut self.contents, Unbounded);
         import.delete_records_before(&mut self.contents, Unbounded);
+        import.files.remove_before(&mut self.files.live, Unbounded);
+        self.files.settle_live();
         let finished = self.import.take().filter(|import| !import.before.granules.is_empty());
         finished.into_iter().for_each(|import| self.contents.arena.dispose(import));
         self.reach(index);

@@ -1,6 +1,7 @@
 //! The image, and what can be asked of it in any role.
 
 mod backup;
+mod files;
 mod import;
 mod outbox;
 mod primary;
@@ -9,9 +10,11 @@ mod scrub;
 use std::io;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
+use std::sync::Arc;
 
 use state::{ContentHash, Kind, ObjectId, RecordKey, RecordSource};
 
+use self::files::FileVersions;
 use self::import::Import;
 use self::outbox::Outbox;
 pub use self::primary::Extent;
@@ -20,6 +23,7 @@ use self::scrub::Scrub;
 use crate::arena::Arena;
 use crate::contents::Contents;
 use crate::copies::Copies;
+use crate::files::{Files, PageFile};
 use crate::granule::Role;
 use crate::open::OpenPages;
 use crate::{ALL_PAGES, Error, Export, GRANULE, OBJECT_LIMIT, PAGE};
@@ -27,6 +31,7 @@ use crate::{ALL_PAGES, Error, Export, GRANULE, OBJECT_LIMIT, PAGE};
 /// A service's objects and records. It is a primary's from its first change until [`Image::roll_back`].
 pub struct Image {
     contents: Contents,
+    files: FileVersions,
     index: u64,
     settled: u64,
     /// The last two epochs in a row whose indexes had others between them.
@@ -39,9 +44,14 @@ pub struct Image {
 }
 
 impl Image {
-    /// An empty image at index 0.
+    /// An empty image at index 0, which keeps its files in a temporary one.
     pub fn new() -> io::Result<Self> {
+        Self::with_page_file(PageFile::scratch())
+    }
+
+    pub(crate) fn with_page_file(page_file: Arc<PageFile>) -> io::Result<Self> {
         Ok(Self {
+            files: FileVersions::new(page_file),
             contents: Contents::new(Arena::new()?, Role::Live),
             index: 0,
             settled: 0,
@@ -65,31 +75,39 @@ impl Image {
     }
 
     pub fn contains(&self, object: ObjectId) -> bool {
-        self.contents.objects.contains_key(&object)
+        self.contents.objects.contains_key(&object) || self.is_file(object)
     }
 
+    /// Those in memory, and then the files.
     pub fn objects(&self) -> impl Iterator<Item = ObjectId> + '_ {
-        self.contents.objects.keys().copied()
+        self.contents.objects.keys().copied().chain(self.files.live.ids(..))
     }
 
-    /// Bytes in pages that were written, counting a page that clones share once.
+    /// Bytes in pages of memory that were written, counting a page that clones share once.
     pub fn touched_bytes(&self) -> u64 {
         self.contents.arena.charged_frames() * PAGE
     }
 
-    /// The offsets of an object's pages that were written, in order. All others are zeros.
+    /// The offsets of an object's pages that were written, in order. All others are zeros, or a file's base.
     pub fn touched_pages(&self, object: ObjectId) -> impl Iterator<Item = u64> + '_ {
-        self.contents.frames(object, ALL_PAGES).map(|(page, _)| page * PAGE)
+        let in_file = self.files.live.slots(object, ALL_PAGES).map(|(page, ..)| page);
+        self.contents.frames(object, ALL_PAGES).map(|(page, _)| page).chain(in_file).map(|page| page * PAGE)
     }
 
     /// Bytes in an object's pages that were written, shared or not.
     pub fn object_bytes(&self, object: ObjectId) -> u64 {
+        if self.is_file(object) {
+            return self.files.live.blocks_in(object) * PAGE;
+        }
         let granules = self.contents.granules.range((object, 0)..(object, u64::MAX));
         granules.map(|(_, granule)| granule.table().frame_count() as u64 * PAGE).sum()
     }
 
     /// How much `touched_bytes` would grow if these bytes were written.
     pub fn growth_from_writing(&self, object: ObjectId, bytes: Range<u64>) -> u64 {
+        if self.is_file(object) {
+            return 0;
+        }
         let is_own = |page: &u64| {
             let first = page - page % (GRANULE / PAGE);
             let granule = self.contents.granules.get(&(object, first));
@@ -110,8 +128,12 @@ impl Image {
 
     /// Makes no page present, and touches none.
     pub fn read(&self, object: ObjectId, offset: u64, into: &mut [u8]) -> Result<(), Error> {
+        let pieces = pieces(offset, into.len())?;
+        if self.is_file(object) {
+            return self.files.read(object, offset, into);
+        }
         self.require(object)?;
-        for (page, at, piece) in pieces(offset, into.len())? {
+        for (page, at, piece) in pieces {
             match self.contents.frame(object, page) {
                 Some(frame) => frame.read(at, &mut into[piece]),
                 None => into[piece].fill(0),
@@ -130,7 +152,17 @@ impl Image {
             view.substitute(object, page, open.twin.as_deref());
         }
         self.outbox.undo.rewind(&mut view);
-        Export::new(view, since, self.settled)
+        Export::new(view, self.settled_files(), since, self.settled)
+    }
+
+    pub(crate) fn settled_files(&self) -> Files {
+        self.files.settled.clone()
+    }
+
+    /// For an image that is only read: shares files that it has not imported.
+    pub(crate) fn adopt_files(&mut self, files: Files) {
+        self.files.live = files;
+        self.files.settle_live();
     }
 
     /// What to export since, for a receiver that has the log up to `entry`, which need not be an epoch.
@@ -156,6 +188,7 @@ impl Image {
             }
         }
         self.outbox.undo.rewind(&mut self.contents);
+        self.files.roll_back();
         self.outbox = Outbox::new(self.outbox.encoding);
 
         self.contents.revocations.0.clear();
@@ -174,12 +207,14 @@ impl Image {
         self.contents.stamp = index + 1;
     }
 
+    /// Requires an object in memory.
     fn require(&self, object: ObjectId) -> Result<(), Error> {
-        self.contains(object).then_some(()).ok_or(Error::NoObject(object))
+        self.contents.objects.contains_key(&object).then_some(()).ok_or(Error::NoObject(object))
     }
 
     fn require_no_changes(&self) -> Result<(), Error> {
-        (self.open.len() == 0 && self.outbox.undo.is_empty()).then_some(()).ok_or(Error::Unsettled)
+        let has_none = self.open.len() + self.outbox.len() == 0 && self.files.written_bytes() == 0;
+        (has_none && self.outbox.undo.is_empty()).then_some(()).ok_or(Error::Unsettled)
     }
 }
 

@@ -52,6 +52,10 @@ impl Image {
     }
 
     pub fn drop_object(&mut self, object: ObjectId) -> Result<(), Error> {
+        if self.is_file(object) {
+            self.drop_file(object);
+            return Ok(());
+        }
         self.require(object)?;
         self.forsake_pages(object, ALL_PAGES);
         self.outbox.push(Op::Drop { object });
@@ -62,14 +66,18 @@ impl Image {
 
     /// Any byte range; its end may be past [`OBJECT_LIMIT`]. The program may be running.
     pub fn zero(&mut self, object: ObjectId, range: Range<u64>) -> Result<(), Error> {
-        self.require(object)?;
+        self.contains(object).then_some(()).ok_or(Error::NoObject(object))?;
         let (start, end) = (range.start, range.end.min(OBJECT_LIMIT));
         if start >= end {
             return Ok(());
         }
         let pages = start.div_ceil(PAGE)..end / PAGE;
         let head_end = end.min(pages.start * PAGE);
-        for edge in [start..head_end, head_end.max(pages.end * PAGE)..end] {
+        let edges = [start..head_end, head_end.max(pages.end * PAGE)..end];
+        if self.is_file(object) {
+            return self.zero_file(object, edges, pages);
+        }
+        for edge in edges {
             if !edge.is_empty() && self.contents.frame(object, edge.start / PAGE).is_some() {
                 self.write(object, edge.start, &ZERO_PAGE[..(edge.end - edge.start) as usize])?;
             }
@@ -104,6 +112,9 @@ impl Image {
 
     /// Makes the pages present in the memfd, but does not let the program write them.
     pub fn write(&mut self, object: ObjectId, offset: u64, bytes: &[u8]) -> Result<(), Error> {
+        if self.is_file(object) {
+            return self.write_file(object, offset, bytes).map(drop);
+        }
         self.require(object)?;
         for (page, at, piece) in pieces(offset, bytes.len())? {
             self.open_page(object, page, Writer::Kernel).write(at, &bytes[piece]);
@@ -115,7 +126,7 @@ impl Image {
         self.put(records::blob_key(blob), &blob.0);
     }
 
-    fn require_unused(&self, object: ObjectId) -> Result<(), Error> {
+    pub(super) fn require_unused(&self, object: ObjectId) -> Result<(), Error> {
         (!self.contains(object)).then_some(()).ok_or(Error::ObjectExists(object))
     }
 }
@@ -234,12 +245,16 @@ impl Image {
     /// About how large the next epoch would be, if every open page had changed entirely. Also counts the
     /// memory that only a cut can give back, so that a program which only reads is cut too.
     pub fn dirty_bytes(&self) -> u64 {
-        self.outbox.len() as u64 + (self.open.len() as u64 + self.copies.excess(&self.contents)) * PAGE
+        let pages = self.open.len() as u64 + self.copies.excess(&self.contents);
+        self.outbox.len() as u64 + pages * PAGE + self.files.written_bytes()
     }
 
     /// Gives a page new bytes, just before a cut. That costs less than `write`, which has to keep a twin.
     /// Says whether they may differ from the old ones.
     pub fn ship(&mut self, object: ObjectId, offset: u64, bytes: &Page) -> Result<bool, Error> {
+        if self.is_file(object) {
+            return self.write_file(object, offset, bytes);
+        }
         let name = (object, self.pages(object, offset..offset + PAGE)?.start);
         if self.open.contains(name) {
             return self.write(object, offset, bytes).map(|()| true);
@@ -268,7 +283,9 @@ impl Image {
         self.contents.revocations = revocations;
         self.contents.vacated.clear();
         self.copies.trim(&mut self.contents);
+        self.ship_files();
         self.ship_scrub();
+        self.files.cut(index);
         let epoch = self.outbox.cut(self.index, index);
         self.reach_by_epoch(index);
         epoch
@@ -277,6 +294,7 @@ impl Image {
     /// Every epoch up to `index`, which need not be an epoch's, is committed.
     pub fn settle(&mut self, index: u64) {
         self.settled = self.outbox.undo.settle(index).unwrap_or(self.settled);
+        self.files.settle(index);
     }
 }
 

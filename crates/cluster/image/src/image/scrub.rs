@@ -12,12 +12,16 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::Image;
 use crate::epoch::{Op, is_valid};
+use crate::files::trimmed;
 use crate::{ALL_PAGES, PAGE, Pages, ZERO_PAGE};
 
 /// What a region may cost to check, in bytes. That also bounds its repair.
 const REGION_COST: u64 = 256 << 10;
 /// What visiting a record or an object costs besides its bytes.
 const ITEM_COST: u64 = 256;
+/// Files are compared by the checksums that their pages were written with. Each pass also reads about this
+/// much of them back from the disk.
+const READ_BACK: u64 = 1 << 30;
 /// More differences than this, between two cuts, wait for the next pass.
 const MOST_PENDING: usize = 16;
 const FIRST_RECORD: RecordKey = RecordKey::first(Kind(0));
@@ -27,22 +31,24 @@ const END_OF_RECORDS: RecordKey = RecordKey { kind: Kind(u8::MAX), id: u64::MAX,
 pub enum Region {
     Pages { object: ObjectId, pages: Pages },
     Records { keys: Range<RecordKey> },
+    File { file: ObjectId, pages: Pages },
 }
 
 impl Region {
     pub(super) fn is_valid(&self) -> bool {
         match self {
-            Self::Pages { pages, .. } => is_valid(pages),
+            Self::Pages { pages, .. } | Self::File { pages, .. } => is_valid(pages),
             Self::Records { keys } => keys.start <= keys.end,
         }
     }
 }
 
-/// Where the next region starts. A pass takes the records, and then each object.
+/// Where the next region starts. A pass takes the records, each object in memory, and each file.
 #[derive(Clone, Copy)]
 enum Cursor {
     Record(RecordKey),
     Page(ObjectId, u64),
+    FilePage(ObjectId, u64),
 }
 
 #[derive(Default)]
@@ -68,6 +74,7 @@ impl Image {
     /// About what a whole pass costs, in bytes.
     pub fn scrub_cost(&self) -> u64 {
         let items = self.contents.objects.len() + self.contents.records.len();
+        let items = items + self.files.live.len() + self.files.live.blocks() as usize;
         // That leaves out long records, and that each clone's share in a page is checked. A pass meets both.
         let at_least = self.touched_bytes() + items as u64 * ITEM_COST;
         at_least.max(self.scrub.last_pass).max(self.scrub.this_pass)
@@ -113,6 +120,7 @@ impl Image {
     }
 
     pub(super) fn compare(&mut self, region: Region, checksum: u64) {
+        self.read_back(&region);
         if self.checksum(&region) != checksum && self.scrub.differences.len() < MOST_PENDING {
             self.scrub.differences.push(region);
         }
@@ -127,6 +135,7 @@ impl Image {
         while budget > 0
             && let Some((region, cost)) = self.next_region(budget.min(REGION_COST))
         {
+            self.read_back(&region);
             self.outbox.push(Op::Check { checksum: self.checksum(&region), region });
             budget = budget.saturating_sub(cost);
             self.scrub.this_pass += cost;
@@ -151,20 +160,43 @@ impl Image {
             }
             Cursor::Page(from, page) => {
                 let Some((&object, _)) = contents.objects.range(from..).next() else {
-                    *cursor = Cursor::default();
-                    self.scrub.last_pass = std::mem::take(&mut self.scrub.this_pass);
-                    return None;
+                    *cursor = Cursor::FilePage(ObjectId(0), 0);
+                    return self.next_region(budget);
                 };
                 let start = if object == from { page } else { 0 };
                 let end =
                     contents.frames(object, start..ALL_PAGES.end).find(|_| is_full(PAGE)).map(|it| it.0);
-                let next_object = object.0.checked_add(1).map(|id| Cursor::Page(ObjectId(id), 0));
-                let next = end.map(|end| Cursor::Page(object, end)).or(next_object);
-                *cursor = next.unwrap_or_default();
+                *cursor = after(object, end).map_or_else(Cursor::default, |(id, at)| Cursor::Page(id, at));
                 Region::Pages { object, pages: start..end.unwrap_or(ALL_PAGES.end) }
+            }
+            Cursor::FilePage(from, page) => {
+                let Some(file) = self.files.live.ids(from..).next() else {
+                    *cursor = Cursor::default();
+                    self.scrub.last_pass = std::mem::take(&mut self.scrub.this_pass);
+                    return None;
+                };
+                let start = if file == from { page } else { 0 };
+                let end = self
+                    .files
+                    .live
+                    .slots(file, start..ALL_PAGES.end)
+                    .find(|_| is_full(ITEM_COST))
+                    .map(|it| it.0);
+                *cursor = after(file, end).map_or_else(Cursor::default, |(id, at)| Cursor::FilePage(id, at));
+                Region::File { file, pages: start..end.unwrap_or(ALL_PAGES.end) }
             }
         };
         Some((region, cost))
+    }
+
+    fn read_back(&self, region: &Region) {
+        if let Region::File { file, pages } = region
+            && rand::random_range(0..READ_BACK.max(self.file_bytes())) < READ_BACK
+        {
+            self.files
+                .page_file
+                .verify(self.files.live.slots(*file, pages.clone()).map(|(_, block, _)| block));
+        }
     }
 
     /// A page of zeros adds nothing, since one replica may keep it and another not.
@@ -174,6 +206,12 @@ impl Image {
                 let pages = self.contents.frames(*object, pages.clone()).map(|(page, it)| (page, it.bytes()));
                 let sums = pages.filter(|(_, bytes)| **bytes != ZERO_PAGE);
                 sums.map(|(page, bytes)| xxh3_64(bytes).wrapping_mul(2 * page + 1)).fold(0, u64::wrapping_add)
+            }
+            Region::File { file, pages } => {
+                let slots = self.files.live.slots(*file, pages.clone());
+                slots
+                    .map(|(page, block, _)| block.checksum().wrapping_mul(2 * page + 1))
+                    .fold(0, u64::wrapping_add)
             }
             Region::Records { keys } => {
                 self.contents.records.range(keys.clone()).fold(0, |sum, (key, value)| {
@@ -197,7 +235,26 @@ impl Image {
                 }
                 contents.stamp_pages(object, pages.start..end);
             }
-            Region::Pages { .. } => {}
+            Region::File { file, pages } if self.files.live.contains(file) => {
+                let files = &mut self.files;
+                let mut held = Vec::from_iter(
+                    files.live.slots(file, pages.clone()).map(|it| it.0).take(most(ITEM_COST) + 1),
+                );
+                let end = held.get(most(ITEM_COST)).copied().unwrap_or(pages.end);
+                held.truncate(most(ITEM_COST));
+                // If this disk is what is wrong, the page file has said so, and this replica is about to end.
+                let Ok(bytes) =
+                    held.iter().map(|page| files.page(file, *page)).collect::<Result<Vec<_>, _>>()
+                else {
+                    return;
+                };
+                outbox.push(Op::ForgetFilePages { file, pages: pages.start..end });
+                for (page, bytes) in held.into_iter().zip(bytes) {
+                    outbox.push(Op::PutFilePage { file, page, trimmed: trimmed(&bytes) });
+                    files.put(file, page, bytes, contents.stamp);
+                }
+            }
+            Region::Pages { .. } | Region::File { .. } => {}
             Region::Records { keys } => {
                 let end =
                     contents.records.range(keys.clone()).nth(most(ITEM_COST)).map_or(keys.end, |it| it.0);
@@ -209,4 +266,9 @@ impl Image {
             }
         }
     }
+}
+
+/// Where a pass goes on after a region of an object that stops at `end`, or with the object.
+fn after(object: ObjectId, end: Option<u64>) -> Option<(ObjectId, u64)> {
+    end.map(|end| (object, end)).or(object.0.checked_add(1).map(|next| (ObjectId(next), 0)))
 }

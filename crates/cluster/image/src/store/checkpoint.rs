@@ -1,4 +1,4 @@
-//! The checkpoint file: a header, and a full export of the image.
+//! The checkpoint file: a header, and a full export of the image, in which files' pages are only named.
 //!
 //! A new one is written over the one before last, and then the two files swap names.
 
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::disk::{Disk, DiskFile, forget_cached, gently};
 use super::{Mark, StoreError};
 use crate::envelope::{self, Envelope};
+use crate::files::Files;
 use crate::{Error, Export, Image, snapshot};
 
 pub const NAME: &str = "checkpoint";
@@ -21,6 +22,8 @@ const GENTLE_STEP: usize = 256 << 10;
 const HURRIED_STEP: usize = 4 << 20;
 /// A smaller checkpoint gains too little from being written over an old one to pay for keeping that.
 const WORTH_A_SPARE: u64 = 16 << 20;
+/// A restart can't wait for gigabytes to be read. Pages of files beyond these are checked as they are used.
+const CHECKED_AT_ONCE: usize = 4096;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Header {
@@ -43,14 +46,18 @@ pub enum Pace {
 pub fn write(
     disk: &Arc<Disk>,
     header: &Header,
-    export: Export,
+    mut export: Export,
     pace: impl Fn() -> Pace,
 ) -> io::Result<Option<u64>> {
+    let files = export.refer_to(&disk.pages).map_err(io::Error::other)?;
+    if !disk.pages.write_all(|| pace() == Pace::Abandon).map_err(io::Error::other)? {
+        return Ok(None);
+    }
     let file = disk.retries.until_done(|| disk.create(SPARE))?;
     let mut out = Output { disk, file, offset: 0, waiting: Vec::new() };
     let mut sealed = HEADER.begin(0);
     envelope::push(&mut sealed, header);
-    for piece in std::iter::once(HEADER.seal(sealed, [])).chain(export) {
+    for piece in std::iter::once(HEADER.seal(sealed, [])).chain(&mut export) {
         snapshot::write_sized(&mut out.waiting, &piece)?;
         match pace() {
             Pace::Gentle => {
@@ -63,14 +70,24 @@ pub fn write(
             Pace::Abandon => return Ok(None),
         }
     }
+    export.finish().map_err(io::Error::other)?;
     out.flush(out.waiting.len())?;
     let size = out.offset;
     out.file.trim(size)?;
+    keep_places(disk, files.clone(), false);
     disk.publish(SPARE, NAME)?;
+    keep_places(disk, files, true);
     if size < WORTH_A_SPARE && disk.path(SPARE).exists() {
         disk.remove(SPARE)?;
     }
     Ok(Some(size))
+}
+
+/// Keeps a checkpoint's places in the page file, and frees those of all others if it is the `only` one.
+fn keep_places(disk: &Disk, files: Files, only: bool) {
+    let mut kept = disk.checkpointed.lock().expect("nothing panics with this lock");
+    kept.retain(|_| !only);
+    kept.push(files);
 }
 
 struct Output<'a> {
@@ -99,11 +116,15 @@ pub fn load(disk: &Disk, image: &mut Image) -> Result<(Header, u64), StoreError>
     let loaded = snapshot::read_sized(&mut reader).and_then(|sealed| {
         let (_, body) = HEADER.unseal(&sealed)?;
         let header = envelope::items(body).next().unwrap_or(Err(Error::Damaged("it has no header")))?;
-        snapshot::read_chunks(&mut reader, image).map(|()| header)
+        snapshot::read_chunks(&mut reader, image)?;
+        image.settled_files().check_first(CHECKED_AT_ONCE).map(|()| header)
     });
     forget_cached(&file)?;
     match loaded {
-        Ok(header) => Ok((header, file.metadata()?.len())),
+        Ok(header) => {
+            keep_places(disk, image.settled_files(), true);
+            Ok((header, file.metadata()?.len()))
+        }
         Err(Error::Io(error)) => Err(error.into()),
         Err(error) => Err(StoreError::Corrupt(format!("{}: {error}", disk.path(NAME).display()))),
     }

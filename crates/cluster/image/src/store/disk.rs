@@ -5,9 +5,10 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
@@ -16,6 +17,7 @@ use rustix::io::Errno;
 
 use super::NextTurn;
 use super::retry::Retries;
+use crate::files::{Files, PageFile};
 
 pub const BLOCK: usize = 4096;
 const SECTOR: usize = 512;
@@ -46,6 +48,9 @@ pub struct Disk {
     fault_file: Option<PathBuf>,
     next_turn: Option<NextTurn>,
     pub retries: Retries,
+    pub pages: Arc<PageFile>,
+    /// The files of each checkpoint that a restart might find. They keep their places in `pages`.
+    pub checkpointed: Mutex<Vec<Files>>,
 }
 
 impl Disk {
@@ -63,7 +68,18 @@ impl Disk {
         let (folder, start) = (File::open(&path)?, Instant::now());
         loop {
             match folder.try_lock() {
-                Ok(()) => return Ok(Arc::new(Self { path, folder, fault_file, next_turn, retries })),
+                Ok(()) => {
+                    let (pages, checkpointed) = (super::pages::load(&path)?, Mutex::default());
+                    return Ok(Arc::new(Self {
+                        path,
+                        folder,
+                        fault_file,
+                        next_turn,
+                        retries,
+                        pages,
+                        checkpointed,
+                    }));
+                }
                 Err(TryLockError::Error(error)) => return Err(error),
                 Err(TryLockError::WouldBlock) if start.elapsed() > LOCK_PATIENCE => {
                     return Err(io::Error::other(format!("another process is using {}", path.display())));
@@ -202,22 +218,38 @@ enum Turn {
 impl DiskFile {
     /// Writes durably at the start of a block, and pads to the end of one. After an error, call it again.
     pub fn save(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.save_runs(&[(offset, bytes)])
+    }
+
+    /// As `save`, for several places and with one flush.
+    pub fn save_runs(&mut self, runs: &[(u64, &[u8])]) -> io::Result<()> {
         let has_failed = std::mem::replace(&mut self.has_failed, true);
-        self.write_at(offset, bytes)?;
+        runs.iter()
+            .try_for_each(|(offset, bytes)| self.write_at(*offset, bytes))
+            .inspect_err(|_| self.unsynced.clear())?;
         self.sync()?;
         if has_failed {
-            self.verify(offset, bytes)?;
+            runs.iter().try_for_each(|(offset, bytes)| self.verify(*offset, bytes))?;
         }
         self.has_failed = false;
         Ok(())
     }
 
+    /// Reads from the start of a block, past the page cache.
+    pub fn read_back(&mut self, offset: u64, len: usize) -> io::Result<&[u8]> {
+        let blocks = blocks_for(&mut self.aligned, len);
+        self.file.read_exact_at(blocks, offset)?;
+        Ok(&blocks[..len])
+    }
+
+    pub fn punch(&self, bytes: Range<u64>) {
+        crate::files::punch(&self.file, bytes);
+    }
+
     fn verify(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         forget_cached(&self.file)?;
         for (offset, piece) in (offset..).step_by(LARGEST_WRITE).zip(bytes.chunks(LARGEST_WRITE)) {
-            let blocks = blocks_for(&mut self.aligned, piece);
-            self.file.read_exact_at(blocks, offset)?;
-            if !blocks.starts_with(piece) {
+            if self.read_back(offset, piece.len())? != piece {
                 return Err(io::Error::other("it does not give back what was written"));
             }
         }
@@ -271,7 +303,7 @@ impl DiskFile {
 
     fn write_through(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         for (offset, piece) in (offset..).step_by(LARGEST_WRITE).zip(bytes.chunks(LARGEST_WRITE)) {
-            let blocks = blocks_for(&mut self.aligned, piece);
+            let blocks = blocks_for(&mut self.aligned, piece.len());
             blocks[..piece.len()].copy_from_slice(piece);
             blocks[piece.len()..].fill(0);
             self.file.write_all_at(blocks, offset)?;
@@ -294,9 +326,9 @@ impl DiskFile {
     }
 }
 
-/// Whole, aligned blocks of `buffer` that have room for `bytes`.
-fn blocks_for<'a>(buffer: &'a mut Vec<u8>, bytes: &[u8]) -> &'a mut [u8] {
-    let padded = bytes.len().next_multiple_of(BLOCK);
+/// Whole, aligned blocks of `buffer` that have room for `len` bytes.
+fn blocks_for(buffer: &mut Vec<u8>, len: usize) -> &mut [u8] {
+    let padded = len.next_multiple_of(BLOCK);
     buffer.resize(buffer.len().max(padded + BLOCK), 0);
     let start = buffer.as_ptr().align_offset(BLOCK);
     &mut buffer[start..][..padded]

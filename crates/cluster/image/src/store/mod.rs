@@ -1,19 +1,21 @@
-//! A replica's folder: its log, a little metadata, and a checkpoint of its image.
+//! A replica's folder: its log, a little metadata, a checkpoint of its image, and the `pages` of its files.
 //!
 //! The event loop holds a [`Store`], whose calls only queue work; none but `open` and `sync_here` blocks.
 //! One thread (`writer`) appends to the `log`, as many entries to a flush as have gathered. Once the log
 //! has grown, another writes a `checkpoint`, and the log before that is reused. All writes go through `disk`.
 //! An image that was copied from a peer goes into the log too, as an *increment*, unless most of it is new.
 //!
-//! The folder levels off at two checkpoints, and a log of about half the image's size.
+//! The folder levels off at two checkpoints, and a log of about half their size, and the files.
 
 mod checkpoint;
 mod disk;
 mod log;
+mod pages;
 mod recovery;
 mod retry;
 mod writer;
 
+use std::cell::Cell;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -159,6 +161,8 @@ pub struct Store {
     taken: u64,
     sent: u64,
     ticket: Ticket,
+    /// What `durable` last said.
+    reported: Cell<Ticket>,
     last_checkpoint: Instant,
 }
 
@@ -176,6 +180,7 @@ impl Store {
             move || wake()
         });
         let disk = Disk::open(folder, options.fault_file, options.next_turn, retries)?;
+        options.blobs.iter().for_each(|blobs| disk.pages.use_blobs(blobs.clone()));
         let progress = Arc::new(Progress::default());
         let (log, recovered) = recovery::recover(&disk, &progress, epoch_in)?;
         let (jobs, queue) = mpsc::channel();
@@ -183,6 +188,7 @@ impl Store {
             Writer::new(disk.clone(), log, recovered.meta.clone(), options.blobs, &progress, jobs.clone());
         let writer = Arc::new(Mutex::new(writer));
         let thread = std::thread::Builder::new().name("store-log".into());
+        let wake_for_pages = Arc::clone(&wake);
         let store = Self {
             disk,
             jobs,
@@ -193,8 +199,10 @@ impl Store {
             taken: 0,
             sent: 0,
             ticket: Ticket::default(),
+            reported: Cell::default(),
             last_checkpoint: Instant::now(),
         };
+        store.disk.pages.open(pages::OnDisk::new(&store.disk), move || wake_for_pages());
         Ok((store, recovered))
     }
 
@@ -246,11 +254,20 @@ impl Store {
     }
 
     /// The latest sync that is done. An error is for good, as when the store's files have been taken away.
+    ///
+    /// While files wait to be written back, no more syncs count as done. So the disk seems as slow as it is
+    /// for all that it has to take, and whatever holds back entries for a slow disk bounds those files too.
     pub fn durable(&self) -> Result<Ticket, StoreError> {
-        match self.progress.failure.get() {
-            Some(failure) => Err(failure.clone()),
-            None => Ok(Ticket(self.progress.durable.load(Ordering::SeqCst))),
+        if let Some(damage) = self.disk.pages.failure() {
+            return Err(StoreError::Corrupt(damage.to_owned()));
         }
+        if let Some(failure) = self.progress.failure.get() {
+            return Err(failure.clone());
+        }
+        if !self.disk.pages.is_backlogged() {
+            self.reported.set(Ticket(self.progress.durable.load(Ordering::SeqCst)));
+        }
+        Ok(self.reported.get())
     }
 
     /// Bytes handed over and not yet written.
@@ -267,7 +284,7 @@ impl Store {
             Need::BeingMet
         } else if self.progress.log_exceeds(longest) {
             Need::Overdue
-        } else if self.progress.log_exceeds(SHORT_LOG) && is_due() {
+        } else if (self.progress.log_exceeds(SHORT_LOG) || self.disk.pages.is_wasteful()) && is_due() {
             Need::Due
         } else {
             Need::None
@@ -324,5 +341,6 @@ impl Drop for Store {
         if let Some(thread) = self.thread.take() {
             let _ = thread.join();
         }
+        self.disk.pages.close();
     }
 }

@@ -65,7 +65,7 @@ fn read(disk: &Arc<Disk>, epoch_in: EpochIn) -> Result<Found, StoreError> {
         false => return Err(corrupt(disk, FORMAT_NAME, "it is missing")),
     };
 
-    let mut image = Image::new()?;
+    let mut image = Image::with_page_file(Arc::clone(&disk.pages))?;
     let (header, checkpoint_size) = checkpoint::load(disk, &mut image)?;
     let mut scan = Scan { disk, salt, first: header.first_batch, begun: 0, batches: BTreeMap::new() };
     let segments = files.into_iter().map(|file| scan.segment(file)).collect::<Result<Vec<_>, _>>()?;

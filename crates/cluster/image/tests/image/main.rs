@@ -2,6 +2,7 @@
 
 mod blobs;
 mod costs;
+mod files;
 mod hostile;
 mod model;
 mod replication;

@@ -47,7 +47,11 @@ impl Model {
 
     #[track_caller]
     pub fn assert_matches(&self, image: &Image) {
-        assert!(image.objects().eq(self.objects.keys().copied()), "other objects");
+        assert!(
+            image.objects().count() == self.objects.len()
+                && self.objects.keys().all(|it| image.contains(*it)),
+            "other objects"
+        );
         for (&object, pages) in &self.objects {
             assert_eq!(image.object_bytes(object), image.touched_pages(object).count() as u64 * PAGE);
             for offset in image.touched_pages(object).chain(pages.keys().copied()) {
@@ -120,6 +124,18 @@ impl Primary {
         let offset = self.offset();
         match self.random.random_range(0..100) {
             0..2 if few => self.create(fresh),
+            2..6 | 14..19 if self.image.is_file(object) => {
+                if self.random.random_ratio(1, 5) {
+                    self.image.bring_into_memory(object).unwrap();
+                }
+            }
+            52..70 if self.image.is_file(object) => {
+                let (offset, mut page) =
+                    (offset - offset % PAGE, self.model.page(object, offset - offset % PAGE));
+                page[self.random.random_range(0..PAGE as usize)] ^= 1;
+                assert!(self.image.ship(object, offset, &page).unwrap());
+                self.model.write(object, offset, &page);
+            }
             2..6 if few => {
                 self.image.clone_object(object, fresh).unwrap();
                 self.model.objects.insert(fresh, self.model.objects[&object].clone());
@@ -134,7 +150,7 @@ impl Primary {
                 self.model.zero(object, range);
             }
             14..19 => self.move_range(object, offset - offset % PAGE),
-            19..35 => {
+            kind @ (0..2 | 19..35 | 70..) if (19..35).contains(&kind) || self.image.is_file(object) => {
                 let bytes = self.bytes(10_000.min(OBJECT_LIMIT - offset));
                 self.image.write(object, offset, &bytes).unwrap();
                 self.model.write(object, offset, &bytes);
@@ -157,7 +173,10 @@ impl Primary {
     }
 
     fn create(&mut self, object: ObjectId) {
-        self.image.create(object).unwrap();
+        match self.random.random() {
+            true => self.image.create(object).unwrap(),
+            false => self.image.create_file(object, None).unwrap(),
+        }
         self.model.objects.insert(object, BTreeMap::new());
     }
 

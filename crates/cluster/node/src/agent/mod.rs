@@ -39,12 +39,14 @@ pub async fn run(config: Config) -> Result<()> {
     let listener = https::bind(second_port(address)).await?;
     let reports_changed = Arc::new(Notify::new());
     let notify = reports_changed.clone();
+    let folder = config.node.data.clone();
     let node = crate::Node::start(config.node, move |_| notify.notify_one())?;
     let record = fleet::Node {
         rack: config.rack,
         address,
         agent: second_port(address),
         memory: config.memory.unwrap_or_else(|| node.usage().memory_bytes / 8 * 7),
+        disk: rustix::fs::statvfs(folder).ok().map(|disk| disk.f_blocks * disk.f_frsize / 8 * 7),
         cpu: crate::cpu_features()
             .iter()
             .filter(|name| !config.hidden_cpu_features.contains(name))

@@ -40,8 +40,9 @@ pub async fn publish(agent: &Agent, session: &Session) -> Result<Infallible> {
 pub fn gather(node: &crate::Node) -> Reports {
     let counters: BTreeMap<_, _> = node.usage().replicas.into_iter().collect();
     let report = |replica: model::Report| {
-        let memory = counters.get(&replica.service).map_or(0, |counters| counters.memory_bytes);
-        (replica.service, Report { replica, memory })
+        let (memory, disk) =
+            counters.get(&replica.service).map_or((0, 0), |it| (it.memory_bytes, it.file_bytes));
+        (replica.service, Report { replica, memory, disk })
     };
     node.reports().into_iter().map(report).collect()
 }
@@ -49,9 +50,13 @@ pub fn gather(node: &crate::Node) -> Reports {
 fn drop_small_changes(reports: &mut Reports, published: &Reports) {
     for (service, report) in reports {
         // Placement leaves more slack than this, and a small service is shown within a factor of two.
-        let is_close =
-            |earlier: &u64| earlier.abs_diff(report.memory) < (earlier / 8).max((16 << 20).min(*earlier));
-        report.memory = published.get(service).map(|it| it.memory).filter(is_close).unwrap_or(report.memory);
+        let steady = |earlier: u64, now: u64| {
+            if earlier.abs_diff(now) < (earlier / 8).max(earlier.min(16 << 20)) { earlier } else { now }
+        };
+        if let Some(earlier) = published.get(service) {
+            (report.memory, report.disk) =
+                (steady(earlier.memory, report.memory), steady(earlier.disk, report.disk));
+        }
         for percent in report.replica.members.iter_mut().filter_map(|member| member.copied_percent.as_mut()) {
             *percent -= *percent % PROGRESS_STEP_PERCENT;
         }

@@ -133,5 +133,5 @@ impl Primary {
 }
 
 fn must_leave(local: &Local) -> bool {
-    local.resigning || !local.roster().voters.contains(&local.me())
+    local.resigning || local.hampered || !local.roster().voters.contains(&local.me())
 }

@@ -179,8 +179,8 @@ fn describe_file_system(cx: &mut Call, node: Node, to: UserPtr<FileSystemStat>) 
         ..FileSystemStat::default()
     };
     if let Node::Inode(_) = node {
-        status.blocks = cx.host.machine().memory_limit / PAGE_SIZE;
-        status.free_blocks = fs::free_space(cx) / PAGE_SIZE;
+        status.blocks = cx.host.machine().disk_limit / PAGE_SIZE;
+        status.free_blocks = status.blocks.saturating_sub(cx.kernel.disk_use().bytes / PAGE_SIZE);
         status.available_blocks = status.free_blocks;
         status.free_inodes = fs::free_inodes(cx);
         status.inodes = status.free_inodes + cx.kernel.fs.tree.inode_count();

@@ -9,7 +9,7 @@ use crate::file::{Body, Fd};
 use crate::fs::{self, Access, Identity, Node};
 
 calls![
-    truncate, ftruncate, fallocate: "checks for space but reserves none; no collapsing or inserting",
+    truncate, ftruncate, fallocate: "no collapsing or inserting",
     fsync, fdatasync = fsync, sync, syncfs, sync_file_range, fadvise64, readahead, flock,
 ];
 
@@ -23,9 +23,6 @@ fn truncate(cx: &mut Call, path: GuestAddr, size: i64) -> Outcome {
     };
     Identity::effective(cx).check(cx, &node.stat(cx.kernel), Access::WRITE)?;
     require(!fs::is_running(cx.kernel, id), Errno::ETXTBSY)?;
-    if size > 0 {
-        fs::copy_ahead(cx, id)?;
-    }
     fs::resize(cx, id, size as u64)?;
     Ok(0)
 }
@@ -62,8 +59,10 @@ fn fallocate(cx: &mut Call, fd: Fd, mode: u32, offset: i64, len: i64) -> Outcome
     if allocates {
         fs::allocate(cx, regular.0, bytes.clone(), keep_size)?;
     }
-    if zeroes {
-        fs::zero_range(cx, regular.0, bytes)?;
+    match (zeroes, allocates) {
+        (true, true) => fs::zero_range(cx, regular.0, bytes)?,
+        (true, false) => fs::punch_hole(cx, regular.0, bytes)?,
+        (false, _) => {}
     }
     Ok(0)
 }

@@ -1,4 +1,5 @@
-//! The bytes of regular files. A file of the base is copied into the image when it is first changed.
+//! The bytes of regular files. They are in file objects, which the host keeps on disk. When a file of the base
+//! is first changed, it gets one that its blob shows through. Files that Linux keeps in memory are kept so here.
 
 use std::ops::Range;
 
@@ -7,9 +8,10 @@ use linux_raw_sys::general::*;
 use state::ObjectId;
 
 use super::inode::Data;
-use super::{InodeId, Regular, report};
+use super::space::pages_of;
+use super::{Blob, InodeId, Regular, report};
 use crate::Kernel;
-use crate::call::{Call, Outcome, require};
+use crate::call::{Call, require};
 use crate::file::{Body, Contents};
 use crate::memory::{Area, SpaceId, View};
 
@@ -19,16 +21,40 @@ pub(super) const LARGEST_FILE: u64 = 1 << 46;
 pub(crate) const CHUNK: usize = 64 << 10;
 /// A longer transfer pauses after each step, so that epochs and other threads go on meanwhile.
 pub(crate) const STEP: u64 = crate::turn::TURN;
-/// Files leave this fraction of the memory limit free, so that the program lives to see `ENOSPC`.
+/// Files in memory leave this fraction of the memory limit free, so that the program lives to see `ENOSPC`.
 const RESERVED_SHARE: u64 = 32;
 
 fn regular<'a>(cx: &'a Call, id: InodeId) -> &'a Regular {
     cx.kernel.fs.tree.inodes[id].regular()
 }
 
-pub(crate) fn free_space(cx: &Call) -> u64 {
-    let limit = cx.host.machine().memory_limit;
-    (limit - limit / RESERVED_SHARE).saturating_sub(cx.memory_used())
+/// Takes space for some bytes, or fails with `ENOSPC`.
+fn reserve(cx: &mut Call, id: InodeId, bytes: Range<u64>) -> Result<(), Errno> {
+    let (machine, pages) = (cx.host.machine(), pages_of(bytes));
+    let (usable, disk_limit) =
+        (machine.memory_limit - machine.memory_limit / RESERVED_SHARE, machine.disk_limit);
+    if is_in_memory(cx, id) {
+        require(
+            cx.kernel.fs.unallocated(id, &pages) <= usable.saturating_sub(cx.memory_used()),
+            Errno::ENOSPC,
+        )?;
+    }
+    cx.kernel.fs.allocate(id, pages, disk_limit)
+}
+
+/// Memory files and those in `/dev/shm` are. That is settled for good when a file first needs room.
+fn is_in_memory(cx: &mut Call, id: InodeId) -> bool {
+    let inodes = &mut cx.kernel.fs.tree.inodes;
+    if let Regular { data: Data::Zeros, allocated: 0, is_in_memory: false, seals, .. } = inodes[id].regular()
+    {
+        let up = |id: InodeId, name: &[u8]| inodes.get(&id).filter(|it| it.name == name).map(|it| it.parent);
+        if seals.is_some()
+            || up(inodes[id].parent, b"shm").and_then(|it| up(it, b"dev")) == Some(InodeId::ROOT)
+        {
+            inodes[id].regular_mut().is_in_memory = true;
+        }
+    }
+    inodes[id].regular().is_in_memory
 }
 
 /// Fills `into` from a range within an open file.
@@ -43,29 +69,27 @@ pub(super) fn read_at(cx: &mut Call, id: InodeId, offset: u64, into: &mut [u8]) 
 }
 
 pub(super) fn write_at(cx: &mut Call, id: InodeId, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
-    let (len, &Regular { size, allocated, .. }) = (bytes.len() as u64, regular(cx, id));
-    let new_size = size.max(offset + len);
-    require_unsealed(
-        cx,
-        id,
-        F_SEAL_WRITE | F_SEAL_FUTURE_WRITE | if new_size > size { F_SEAL_GROW } else { 0 },
-    )?;
-    let new_allocated = new_size.min(allocated + len.next_multiple_of(PAGE_SIZE));
-    require(new_allocated.saturating_sub(allocated) <= free_space(cx), Errno::ENOSPC)?;
+    let (end, size) = (offset + bytes.len() as u64, regular(cx, id).size);
+    require_unsealed(cx, id, F_SEAL_WRITE | F_SEAL_FUTURE_WRITE | if end > size { F_SEAL_GROW } else { 0 })?;
+    if bytes.is_empty() {
+        return Ok(());
+    }
+    reserve(cx, id, offset..end)?;
     let object = object_of(cx, id)?;
     if cx.host.write_object(object, offset, bytes).is_err() {
-        cx.host.zero_object(object, size..new_size);
+        cx.host.zero_object(object, size..size.max(end));
         return Err(Errno::ENOSPC);
     }
-    let file = cx.kernel.fs.tree.inodes[id].regular_mut();
-    (file.size, file.allocated) = (new_size, new_allocated);
+    if end > size {
+        cx.kernel.fs.tree.inodes[id].regular_mut().size = end;
+    }
     Ok(())
 }
 
 pub(crate) fn resize(cx: &mut Call, id: InodeId, size: u64) -> Result<(), Errno> {
     if size == 0 && matches!(regular(cx, id).data, Data::Unpinned(_) | Data::Blob(_)) {
-        let old = std::mem::take(cx.kernel.fs.tree.inodes[id].regular_mut());
-        old.copying.into_iter().for_each(|(object, _)| cx.host.drop_object(object));
+        let file = cx.kernel.fs.tree.inodes[id].regular_mut();
+        (file.data, file.size) = (Data::Zeros, 0);
         move_mappings_off_blob(cx, id)?;
     }
     cx.kernel.fs.tree.pin(cx.host.base(), id)?;
@@ -86,29 +110,30 @@ pub(crate) fn resize(cx: &mut Call, id: InodeId, size: u64) -> Result<(), Errno>
         }
         cx.host.zero_object(object, size.min(old_size)..old_size.next_multiple_of(PAGE_SIZE));
     }
+    if size <= old_size {
+        cx.kernel.fs.deallocate(id, size.div_ceil(PAGE_SIZE)..u64::MAX);
+    }
     let file = cx.kernel.fs.tree.inodes[id].regular_mut();
-    (file.size, file.allocated) = (size, if file.was_mapped { size } else { file.allocated.min(size) });
+    (file.size, file.base_bytes) = (size, file.base_bytes.min(size));
     note_change(cx, id);
     Ok(())
 }
 
-/// Checks that there is space for a range, and counts it as allocated. Its pages are taken when written.
+/// Counts a range against the limit. The host takes room for its pages only when they are written.
 pub(crate) fn allocate(cx: &mut Call, id: InodeId, bytes: Range<u64>, keep_size: bool) -> Result<(), Errno> {
-    let &Regular { size, allocated, .. } = regular(cx, id);
     require(bytes.end <= LARGEST_FILE, Errno::EFBIG)?;
-    let new_allocated = size.max(bytes.end).min(allocated + (bytes.end - bytes.start));
-    require(new_allocated.saturating_sub(allocated) <= free_space(cx), Errno::ENOSPC)?;
-    if bytes.end > size && !keep_size {
-        resize(cx, id, bytes.end)?;
+    let grows = bytes.end > regular(cx, id).size && !keep_size;
+    if grows {
+        require_unsealed(cx, id, F_SEAL_GROW)?;
+        room_from(cx, bytes.end - 1)?;
     }
-    let file = cx.kernel.fs.tree.inodes[id].regular_mut();
-    file.allocated = new_allocated.min(file.size);
-    Ok(())
+    reserve(cx, id, bytes.clone())?;
+    if grows { resize(cx, id, bytes.end) } else { Ok(()) }
 }
 
 pub(crate) fn zero_range(cx: &mut Call, id: InodeId, bytes: Range<u64>) -> Result<(), Errno> {
     require_unsealed(cx, id, F_SEAL_WRITE | F_SEAL_FUTURE_WRITE)?;
-    let end = bytes.end.min(regular(cx, id).size);
+    let end = bytes.end.min(regular(cx, id).size.next_multiple_of(PAGE_SIZE));
     if bytes.start < end {
         let object = object_of(cx, id)?;
         cx.host.zero_object(object, bytes.start..end);
@@ -117,43 +142,31 @@ pub(crate) fn zero_range(cx: &mut Call, id: InodeId, bytes: Range<u64>) -> Resul
     Ok(())
 }
 
+pub(crate) fn punch_hole(cx: &mut Call, id: InodeId, bytes: Range<u64>) -> Result<(), Errno> {
+    zero_range(cx, id, bytes.clone())?;
+    cx.kernel.fs.deallocate(id, bytes.start.div_ceil(PAGE_SIZE)..bytes.end / PAGE_SIZE);
+    Ok(())
+}
+
 /// The object that holds a file's bytes, which is made if there is none.
 pub(super) fn object_of(cx: &mut Call, id: InodeId) -> Result<ObjectId, Errno> {
-    loop {
-        match regular(cx, id).data {
-            Data::Object(object) => return Ok(object),
-            Data::Zeros => {
-                let object = cx.create_object();
-                cx.kernel.fs.tree.inodes[id].regular_mut().data = Data::Object(object);
-            }
-            Data::Blob(_) | Data::Unpinned(_) => copy_step(cx, id)?,
-        }
-    }
-}
-
-/// Copies a large file of the base ahead of a change to it, pausing after each step: all at once, it would
-/// make an epoch of its own size. If there is no space, the change will fail for that.
-pub(crate) fn copy_ahead(cx: &mut Call, id: InodeId) -> Outcome {
     cx.kernel.fs.tree.pin(cx.host.base(), id)?;
-    let is_large_blob = matches!(*regular(cx, id), Regular { data: Data::Blob(_), size, .. } if size > STEP);
-    if is_large_blob && copy_step(cx, id).is_ok() { cx.pause(0) } else { Ok(0) }
-}
-
-fn copy_step(cx: &mut Call, id: InodeId) -> Result<(), Errno> {
-    let size = regular(cx, id).size;
-    let begun = cx.kernel.fs.tree.inodes[id].regular_mut().copying.take();
-    require(begun.is_some() || size <= free_space(cx), Errno::ENOSPC)?;
-    let (object, start) = begun.unwrap_or_else(|| (cx.create_object(), 0));
-    let end = size.min(start + STEP);
-    copy_range(cx, id, start..end, object).inspect_err(|_| cx.host.drop_object(object))?;
+    let base = match *regular(cx, id) {
+        Regular { data: Data::Object(object), .. } => return Ok(object),
+        Regular { data: Data::Blob(hash), size, .. } => Some(Blob { hash, size }),
+        _ => None,
+    };
+    let object = ObjectId(cx.kernel.fresh_id());
+    match is_in_memory(cx, id) {
+        true => cx.host.create_object(object),
+        false => cx.host.create_file(object, base),
+    }
     let file = cx.kernel.fs.tree.inodes[id].regular_mut();
-    if end < size {
-        file.copying = Some((object, end));
-    } else {
-        file.data = Data::Object(object);
+    (file.data, file.base_bytes) = (Data::Object(object), base.map_or(0, |blob| blob.size));
+    if base.is_some() {
         move_mappings_off_blob(cx, id)?;
     }
-    Ok(())
+    Ok(object)
 }
 
 /// A base file has just left its blob. Whoever mapped it before must see what is written to it from now on.
@@ -166,18 +179,6 @@ fn move_mappings_off_blob(cx: &mut Call, id: InodeId) -> Result<(), Errno> {
         cx.kernel.fs.tree.inodes[id].regular_mut().was_mapped = true;
         cx.kernel.memory.set_contents(space, &area, Contents::Object(object));
         cx.host.unmap(space, area.start..area.end);
-    }
-    Ok(())
-}
-
-fn copy_range(cx: &mut Call, id: InodeId, bytes: Range<u64>, object: ObjectId) -> Result<(), Errno> {
-    let mut chunk = vec![0; CHUNK];
-    for offset in bytes.clone().step_by(CHUNK) {
-        chunk.truncate((bytes.end - offset) as usize);
-        read_at(cx, id, offset, &mut chunk)?;
-        if chunk.iter().any(|byte| *byte != 0) {
-            cx.host.write_object(object, offset, &chunk).map_err(|_| Errno::ENOSPC)?;
-        }
     }
     Ok(())
 }

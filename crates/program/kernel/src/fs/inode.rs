@@ -62,15 +62,26 @@ pub(crate) enum Kind {
 pub(crate) struct Regular {
     pub data: Data,
     pub size: u64,
-    /// At least as many bytes as are not in holes.
+    /// The bytes of its extents, and the end of the one that starts it.
     pub allocated: u64,
+    pub leading_pages: u64,
+    /// How much of it a base file lies beneath, once it has an object.
+    pub base_bytes: u64,
+    /// Whether it counts as memory, and not against the disk limit.
+    pub is_in_memory: bool,
     /// The `F_SEAL_*` bits, which only memory files have.
     pub seals: Option<u32>,
     /// It was made by `O_TMPFILE`, and may yet be given its first name.
     pub awaits_name: bool,
     pub was_mapped: bool,
-    /// While a blob is being copied into an object: that object, and how many bytes it has.
-    pub copying: Option<(ObjectId, u64)>,
+}
+
+impl Regular {
+    /// How far it may have data outside its extents: the base's, or what was stored through a mapping.
+    pub fn solid_bytes(&self) -> u64 {
+        let is_all = self.was_mapped || matches!(self.data, Data::Unpinned(_) | Data::Blob(_));
+        if is_all { self.size } else { self.base_bytes }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -159,12 +170,9 @@ impl Inode {
         let kind = match entry.kind {
             BaseKind::Directory => Kind::Directory { origin: Some(path) },
             BaseKind::Symlink { target } => Kind::Symlink(target),
-            BaseKind::File { size } => Kind::Regular(Regular {
-                data: Data::Unpinned(path),
-                size,
-                allocated: size,
-                ..Regular::default()
-            }),
+            BaseKind::File { size } => {
+                Kind::Regular(Regular { data: Data::Unpinned(path), size, ..Regular::default() })
+            }
         };
         let modified = Timestamp {
             seconds: entry.modified.div_euclid(NANOS_PER_SECOND),
@@ -195,7 +203,7 @@ impl Inode {
 
     pub fn stat(&self, id: InodeId) -> Stat {
         let (size, allocated, special_device) = match &self.kind {
-            Kind::Regular(regular) => (regular.size, regular.allocated, 0),
+            Kind::Regular(regular) => (regular.size, regular.allocated.max(regular.solid_bytes()), 0),
             Kind::Directory { .. } => (PAGE_SIZE, PAGE_SIZE, 0),
             Kind::Symlink(target) => (target.len() as u64, 0, 0),
             Kind::CharacterDevice(number) | Kind::BlockDevice(number) => (0, 0, *number),

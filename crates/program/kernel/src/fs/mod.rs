@@ -21,6 +21,7 @@ mod open;
 mod permission;
 mod proc;
 mod regular;
+mod space;
 mod start;
 mod terminals;
 mod tree;
@@ -30,7 +31,7 @@ use state::{Table, Weighed};
 
 pub use self::base::{Base, BaseEntry, BaseKind, Blob};
 pub(crate) use self::claims::release_claim;
-pub(crate) use self::contents::{CHUNK, STEP, allocate, copy_ahead, free_space, resize, zero_range};
+pub(crate) use self::contents::{CHUNK, STEP, allocate, punch_hole, resize, zero_range};
 pub(crate) use self::context::{ContextId, first_context, inherit_context, release_context};
 pub(crate) use self::device::{Device, DeviceFile};
 pub(crate) use self::directory::{DirectoryFile, Listed, list};
@@ -50,6 +51,7 @@ pub(crate) use self::open::{
 pub(crate) use self::permission::{Access, Identity};
 pub(crate) use self::proc::ProcFile;
 pub(crate) use self::regular::RegularFile;
+pub use self::space::DiskUse;
 pub use self::start::is_standard_directory;
 pub(crate) use self::start::{change_own_name, start};
 pub(crate) use self::terminals::{add_slave_device, remove_slave_device};
@@ -61,6 +63,7 @@ state::saved! {
     #[derive(Default)]
     pub(crate) struct FileSystem {
         pub tree: tree::Tree,
+        space: space::Space,
         contexts: Table<ContextId, context::Context, 36>,
         /// The inodes of open FIFOs and terminals, whose bodies know nothing of the file system.
         special_files: Table<FileId, InodeId, 37>,

@@ -134,11 +134,11 @@ pub(super) fn free_if_unused(cx: &mut Call, id: InodeId) {
     if inode.links > 0 || inode.holds > 0 {
         return;
     }
-    if let Kind::Regular(
-        super::Regular { data: Data::Object(object), .. } | super::Regular { copying: Some((object, _)), .. },
-    ) = inode.kind
-    {
-        cx.host.drop_object(object);
+    if let Kind::Regular(file) = &inode.kind {
+        if let Data::Object(object) = file.data {
+            cx.host.drop_object(object);
+        }
+        cx.kernel.fs.deallocate(id, 0..u64::MAX);
     }
     inotify::report_end(cx, id);
     cx.kernel.fs.tree.remove(id);

@@ -138,9 +138,6 @@ fn open_existing(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {
                 return wait_for_base_file(cx);
             }
             cx.kernel.fs.tree.pin(cx.host.base(), id)?;
-            if flags.writable() {
-                super::copy_ahead(cx, id)?;
-            }
             Body::Regular(RegularFile(id))
         }
         (Node::Inode(inode), S_IFCHR) => match Device::numbered(status.special_device) {

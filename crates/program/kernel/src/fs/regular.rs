@@ -127,14 +127,15 @@ impl FileOps for RegularFile {
         true
     }
 
-    /// No holes are reported, which lseek(2) allows.
     fn seek(&self, cx: &mut Call, file: &OpenFile, offset: i64, whence: u32) -> Outcome {
         let size = self.size(cx.kernel);
         let position = match whence {
             SEEK_CUR => file.position.checked_add_signed(offset),
             SEEK_END => size.checked_add_signed(offset),
             SEEK_DATA | SEEK_HOLE if offset as u64 >= size => return fail(Errno::ENXIO),
-            SEEK_HOLE => Some(size),
+            SEEK_DATA | SEEK_HOLE => {
+                Some(cx.kernel.fs.seek(self.0, offset as u64, whence == SEEK_DATA).ok_or(Errno::ENXIO)?)
+            }
             _ => u64::try_from(offset).ok(),
         };
         let position = position.filter(|position| *position <= LARGEST_FILE).ok_or(Errno::EINVAL)?;
@@ -173,8 +174,7 @@ impl FileOps for RegularFile {
             contents::require_unsealed(cx, self.0, F_SEAL_WRITE | F_SEAL_FUTURE_WRITE)?;
         }
         let object = contents::object_of(cx, self.0)?;
-        let regular = cx.kernel.fs.tree.inodes[self.0].regular_mut();
-        (regular.was_mapped, regular.allocated) = (true, regular.size);
+        cx.kernel.fs.tree.inodes[self.0].regular_mut().was_mapped = true;
         Ok(Contents::Object(object))
     }
 }

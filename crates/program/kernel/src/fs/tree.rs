@@ -171,7 +171,7 @@ impl Tree {
         let Data::Unpinned(path) = &self.inodes[file].regular().data else { return Ok(()) };
         let blob = base.pin(path).map_err(base_failure)?;
         let regular = self.inodes[file].regular_mut();
-        (regular.data, regular.size, regular.allocated) = (Data::Blob(blob.hash), blob.size, blob.size);
+        (regular.data, regular.size) = (Data::Blob(blob.hash), blob.size);
         Ok(())
     }
 

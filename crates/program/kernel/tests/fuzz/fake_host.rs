@@ -32,6 +32,7 @@ impl FakeHost {
         let machine = Machine {
             cpus: 2,
             memory_limit: MEMORY_LIMIT,
+            disk_limit: MEMORY_LIMIT / 2,
             capabilities: [0; 2],
             float_state_size: 832,
             vdso,
@@ -68,6 +69,10 @@ fn pieces(offset: u64, len: usize) -> impl Iterator<Item = (u64, Range<usize>, R
 impl Objects for FakeHost {
     fn create_object(&mut self, object: ObjectId) {
         assert!(self.objects.insert(object, Pages::new()).is_none());
+    }
+
+    fn create_file(&mut self, object: ObjectId, _: Option<kernel::fs::Blob>) {
+        self.create_object(object);
     }
 
     fn clone_object(&mut self, original: ObjectId, copy: ObjectId) {

@@ -102,12 +102,14 @@ pub(crate) struct Host {
 impl Host {
     pub fn new(setup: &Setup, image: Image, records: Records, mut platform: Platform) -> Self {
         const HWCAP2_FSGSBASE: u64 = 2;
+        image.use_blobs(setup.blobs.clone());
         let clock = Clock::resume(*records.clock);
         platform.set_clock_offsets(clock.offset, clock.boot_time.as_nanos() as u64);
         let Processor { cpus, features } = *records.processor;
         let machine = Machine {
             cpus,
             memory_limit: setup.program.memory,
+            disk_limit: setup.program.disk_limit(),
             capabilities: [features.cpuid(1, 0)[3].into(), HWCAP2_FSGSBASE],
             float_state_size: Fpu::SIZE_IN_SIGNAL_FRAME,
             vdso: GuestAddr(platform::VDSO),

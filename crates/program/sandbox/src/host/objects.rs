@@ -15,6 +15,10 @@ impl Objects for Host {
         self.attempt(|host| Ok(host.image.create(object)?));
     }
 
+    fn create_file(&mut self, object: ObjectId, base: Option<kernel::fs::Blob>) {
+        self.attempt(|host| Ok(host.image.create_file(object, base.map(|blob| (blob.hash, blob.size)))?));
+    }
+
     fn clone_object(&mut self, original: ObjectId, copy: ObjectId) {
         self.attempt(|host| {
             host.halt_users(original, 0..OBJECT_LIMIT)?;

@@ -174,7 +174,8 @@ impl Host {
         self.make_room_for_window()?;
         let mut range = mapping.range.start.0..mapping.range.end.0;
         let offset_of = |address: u64| mapping.offset + (address - mapping.range.start.0);
-        if let Backing::Object(_) = mapping.backing {
+        if let Backing::Object(object) = mapping.backing {
+            self.image.bring_into_memory(object)?;
             let into_granule = offset_of(page) % GRANULE;
             range = range.start.max(page.saturating_sub(into_granule))
                 ..range.end.min(page + GRANULE - into_granule);

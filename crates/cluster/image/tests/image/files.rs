@@ -1,0 +1,222 @@
+//! File objects that are larger than their cache: on a store's disk, over a base file, and when the disk fails.
+
+use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use image::store::{Entry, Mark, Need, Options, Store, StoreError};
+use image::{BlobStore, Error, Image, PAGE};
+use rand::prelude::*;
+use state::ObjectId;
+
+use crate::model::copy;
+
+const FILE: ObjectId = ObjectId(9);
+const MEGABYTE: usize = 1 << 20;
+
+fn random_bytes(seed: u64, len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    StdRng::seed_from_u64(seed).fill_bytes(&mut bytes);
+    bytes
+}
+
+fn contents(image: &Image, len: usize) -> Result<Vec<u8>, Error> {
+    let mut bytes = vec![0xff; len];
+    image.read(FILE, 0, &mut bytes).map(|()| bytes)
+}
+
+#[track_caller]
+fn await_that(mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < Duration::from_secs(120));
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+/// A primary that is alone, and so commits whatever its disk has.
+struct Replica {
+    store: Store,
+    image: Image,
+}
+
+impl Replica {
+    fn open(folder: &Path) -> Self {
+        let (store, found) =
+            Store::open(folder, Options::default(), |entry| Some(entry.bytes), || {}).unwrap();
+        let mut image = found.image;
+        found.entries.iter().for_each(|entry| image.apply(entry.index, &entry.bytes).unwrap());
+        Self { store, image }
+    }
+
+    /// With a file of these bytes, all of them in a checkpoint.
+    fn with_file(folder: &Path, bytes: &[u8]) -> Self {
+        let mut replica = Self::open(folder);
+        replica.image.create_file(FILE, None).unwrap();
+        replica.write(0, bytes);
+        replica.checkpoint();
+        replica
+    }
+
+    fn write(&mut self, offset: usize, bytes: &[u8]) {
+        for (offset, piece) in (offset..).step_by(4 * MEGABYTE).zip(bytes.chunks(4 * MEGABYTE)) {
+            self.image.write(FILE, offset as u64, piece).unwrap();
+            self.commit();
+        }
+    }
+
+    fn commit(&mut self) {
+        let index = self.image.index() + 1;
+        self.store.append(Entry { index, term: 1, bytes: self.image.cut(index).into() });
+        let ticket = self.store.sync();
+        await_that(|| self.store.durable().unwrap() == ticket);
+        self.image.settle(index);
+    }
+
+    fn checkpoint(&mut self) {
+        self.store.checkpoint(Mark { index: self.image.index(), term: 1, note: Vec::new() }, &self.image);
+        await_that(|| !self.store.is_checkpointing());
+    }
+}
+
+fn room_taken(file: &Path) -> usize {
+    fs::metadata(file).unwrap().blocks() as usize * 512
+}
+
+#[test]
+fn a_file_leaves_memory_and_a_checkpoint_only_names_its_pages() {
+    let (folder, mut bytes) = (tempfile::tempdir().unwrap(), random_bytes(1, 80 * MEGABYTE));
+    let mut replica = Replica::with_file(folder.path(), &bytes);
+    assert_eq!((replica.image.touched_bytes(), replica.image.file_bytes()), (0, bytes.len() as u64));
+    assert!(replica.image.file_overhead() < bytes.len() as u64 / 32);
+
+    let pages_before = fs::read(folder.path().join("pages")).unwrap();
+    bytes[5_000_000] ^= 1;
+    replica.write(5_000_000, &bytes[5_000_000..][..1]);
+    replica.checkpoint();
+    let pages = fs::read(folder.path().join("pages")).unwrap();
+    assert!(pages.starts_with(&pages_before) && pages.len() == pages_before.len() + PAGE as usize);
+    assert!(room_taken(&folder.path().join("checkpoint")) < bytes.len() / 256);
+
+    drop(replica);
+    assert!(contents(&Replica::open(folder.path()).image, bytes.len()).unwrap() == bytes);
+}
+
+#[test]
+fn what_a_checkpoint_names_is_not_overwritten_until_the_next_and_then_its_room_is_given_back() {
+    let (folder, bytes) = (tempfile::tempdir().unwrap(), random_bytes(1, 40 * MEGABYTE));
+    let mut replica = Replica::with_file(folder.path(), &bytes);
+    // These epochs never reach the log, though their pages are written back.
+    for round in 2..5 {
+        replica.image.write(FILE, 0, &random_bytes(round, bytes.len())).unwrap();
+        let index = replica.image.index() + 1;
+        replica.image.cut(index);
+        replica.image.settle(index);
+        replica.image.await_disk().unwrap();
+    }
+    drop(replica);
+    let mut replica = Replica::open(folder.path());
+    assert!(contents(&replica.image, bytes.len()).unwrap() == bytes);
+
+    (1..4).for_each(|more| replica.write(more * bytes.len(), &bytes));
+    replica.checkpoint();
+    replica.image.drop_object(FILE).unwrap();
+    replica.commit();
+    await_that(|| replica.store.checkpoint_need() == Need::Due);
+    replica.checkpoint();
+    await_that(|| room_taken(&folder.path().join("pages")) <= 65 * MEGABYTE);
+}
+
+#[test]
+fn a_copy_and_an_image_from_elsewhere_reach_the_disk() {
+    let (bytes, mut source) = (random_bytes(1, 24 * MEGABYTE), Image::new().unwrap());
+    source.create_file(FILE, None).unwrap();
+    source.write(FILE, 0, &bytes).unwrap();
+    source.cut(1);
+    source.settle(1);
+    for is_imported in [true, false] {
+        let folder = tempfile::tempdir().unwrap();
+        let Replica { mut store, mut image } = Replica::open(folder.path());
+        copy(source.export(0), &mut image);
+        store.install(
+            Mark { index: 1, term: 1, note: Vec::new() },
+            0,
+            if is_imported { &image } else { &source },
+        );
+        let ticket = store.sync();
+        await_that(|| store.durable().unwrap() == ticket);
+        drop(store);
+        assert!(contents(&Replica::open(folder.path()).image, bytes.len()).unwrap() == bytes);
+    }
+    assert!(contents(&source.export(0).into_image().unwrap(), bytes.len()).unwrap() == bytes);
+}
+
+#[test]
+fn a_damaged_page_is_never_read_or_copied_and_the_scrub_finds_it_unasked() {
+    let (folder, bytes) = (tempfile::tempdir().unwrap(), random_bytes(1, 20 * MEGABYTE));
+    drop(Replica::with_file(folder.path(), &bytes));
+    let pages = fs::OpenOptions::new().write(true).open(folder.path().join("pages")).unwrap();
+    pages.write_all_at(&[!bytes[20_000_000]], 20_000_000).and_then(|()| pages.sync_all()).unwrap();
+
+    let replica = Replica::open(folder.path());
+    assert!(matches!(contents(&replica.image, bytes.len()), Err(Error::Disk(_))));
+    let (mut export, mut receiver) = (replica.image.export(0), Image::new().unwrap());
+    assert!(export.all(|chunk| receiver.import(&chunk).unwrap().is_none()) && export.finish().is_err());
+    drop(replica);
+
+    let Replica { store, mut image } = Replica::open(folder.path());
+    assert!(store.durable().is_ok());
+    image.scrub(u64::MAX);
+    image.cut(image.index() + 1);
+    await_that(|| matches!(store.durable(), Err(StoreError::Corrupt(_))));
+}
+
+#[test]
+fn writing_over_a_base_file_ships_only_the_pages_written() {
+    let (folder, mut bytes) = (tempfile::tempdir().unwrap(), random_bytes(1, 8 * MEGABYTE + 100));
+    let blobs = BlobStore::open(folder.path()).unwrap();
+    let [mut primary, mut backup, mut learner] = [(); 3].map(|()| Image::new().unwrap());
+    [&primary, &backup, &learner].iter().for_each(|image| image.use_blobs(blobs.clone()));
+    primary.create_file(FILE, Some(blobs.ingest(&bytes[..], None).unwrap())).unwrap();
+    bytes.resize(9 * MEGABYTE, 0);
+
+    let mut random = StdRng::seed_from_u64(2);
+    for index in 1..200 {
+        let start = if index == 1 { 8 * MEGABYTE + 50 } else { random.random_range(0..bytes.len() - 30_000) };
+        let range = start..start + *[1, PAGE as usize, 30_000].choose(&mut random).unwrap();
+        bytes[range.clone()].fill(random.random_range(0..3));
+        match bytes[start] {
+            0 if random.random() => primary.zero(FILE, range.start as u64..range.end as u64).unwrap(),
+            _ => primary.write(FILE, start as u64, &bytes[range.clone()]).unwrap(),
+        }
+        primary.scrub(u64::MAX);
+        let epoch = primary.cut(index);
+        assert!(epoch.len() < range.len() + 3 * PAGE as usize);
+        backup.apply(index, &epoch).unwrap();
+        assert_eq!(backup.take_differences(), []);
+        primary.settle(index);
+        if index % 50 == 0 {
+            copy(primary.export(learner.index()), &mut learner);
+            assert!(contents(&learner, bytes.len()).unwrap() == bytes);
+        }
+    }
+    assert!([primary, backup].iter().all(|image| contents(image, bytes.len()).unwrap() == bytes));
+}
+
+#[test]
+fn the_scrub_repairs_a_file() {
+    let [mut primary, mut backup] = [(); 2].map(|()| Image::new().unwrap());
+    for (seed, image) in [(1, &mut primary), (2, &mut backup)] {
+        image.create_file(FILE, None).unwrap();
+        image.write(FILE, 0, &random_bytes(seed, seed as usize * MEGABYTE)).unwrap();
+        image.cut(1);
+        image.settle(1);
+    }
+    for index in 2..4 {
+        primary.scrub(u64::MAX);
+        backup.apply(index, &primary.cut(index)).unwrap();
+        backup.take_differences().into_iter().for_each(|region| primary.repair(region));
+    }
+    assert!(contents(&backup, 2 * MEGABYTE).unwrap() == contents(&primary, 2 * MEGABYTE).unwrap());
+}
