@@ -65,6 +65,7 @@ bench-alone: packages build
 bench-stock: packages build
 	@scripts/install-packages scripts/packages-to-bench.txt
 	$(UNDERSTUDY) bench stock $(AGAINST) --runs $(RUNS)
+	$(UNDERSTUDY) bench stream $(AGAINST)
 
 bench-targets: packages build
 	$(FOR_EACH) $(UNDERSTUDY) bench targets --program $$program $(RUNS_OF) --plot target/latency-$$program.svg; done

@@ -57,6 +57,16 @@ fn random_faults_break_no_promise_with_the_durabilities_swapped() {
 }
 
 #[test]
+fn hostile_clients_operators_and_damaged_disks_break_no_promise() {
+    at_full_load(|| {
+        let (programs, faults) = ("threaded,filing", "damaged-disk,hostile-packets,flood,command");
+        let options = format!("--services 2 --rate 100 --bursty --programs {programs} --only {faults}");
+        let (passed, printed) = campaign(&format!("--seed 1 --faults 6 {options}"), None);
+        assert!(passed, "{printed}");
+    });
+}
+
+#[test]
 fn a_release_before_commit_is_caught() {
     assert_caught(Bug::ReleaseBeforeCommit, "supervisor", &["output-commit"]);
 }

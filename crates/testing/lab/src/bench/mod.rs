@@ -18,6 +18,7 @@ mod scale;
 mod sentinel;
 mod service;
 mod stock;
+mod stream;
 mod subject;
 mod targets;
 
@@ -43,6 +44,7 @@ enum Benchmark {
     #[command(mut_arg("services", |it| it.default_value("1")), mut_arg("heap", |it| it.default_value("1G")))]
     Alone(machine::Arguments),
     Stock(stock::Arguments),
+    Stream(stream::Arguments),
     Targets(targets::Arguments),
     Latency(latency::Arguments),
     Failover(failover::Arguments),
@@ -58,6 +60,7 @@ pub fn command(arguments: Arguments) -> Result<()> {
     match arguments.benchmark {
         Benchmark::Machine(arguments) | Benchmark::Alone(arguments) => machine::run(&arguments),
         Benchmark::Stock(arguments) => stock::run(&arguments),
+        Benchmark::Stream(arguments) => stream::run(&arguments),
         Benchmark::Targets(arguments) => targets::run(&arguments),
         Benchmark::Latency(arguments) => latency::run(&arguments),
         Benchmark::Failover(arguments) => failover::run(&arguments),
