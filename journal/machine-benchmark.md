@@ -43,4 +43,6 @@ p99 of 69 ms at 500 a second each, and of 20 s at 1,000.
 | Tomcat's start | 5.6 s | 15.7 s | 22.3 s |
 
 **Filling.** The threaded server fills itself. The stores in Java, Go and Node are filled over the network, which took d2666eb 110-130 s for 1 GB. So did Redis, at 100 s, and
-it now reads a file of the load's keys instead.
+it now reads a file of the load's keys instead, in 40 s.
+
+**One connection,** protected on three cores for 3 s, carried 54 MB/s down and 60 up.
