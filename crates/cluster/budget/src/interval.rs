@@ -57,12 +57,14 @@ impl Interval {
             return Some(from + (length - Duration::from_nanos(into_epoch as u64)));
         }
         let silent = self.dirty_since.map(|since| since + SILENT);
-        let for_output = self.output_since.and_then(|since| {
-            let (first_intake, _) = self.intakes.or((!clients.keep_coming()).then_some((since, since)))?;
-            let ready = since.max(first_intake) + if open.is_busy { self.grace() } else { Duration::ZERO };
+        let for_output = self.output_since.map(|since| {
+            // Input that has gathered is served first.
+            let due_intake = self.gathers_until(clients).map(|end| end + self.grace());
+            let intake = self.intakes.map(|(first, _)| first).or(due_intake).unwrap_or(since);
+            let ready = since.max(intake) + if open.is_busy { self.grace() } else { Duration::ZERO };
             let is_early = in_flight == 0 && clients.are_mostly_waiting();
             let shortest = SHORTEST * (1 << (in_flight / DOUBLES_EVERY));
-            Some(if is_early { ready } else { ready.max(self.last_cut + self.length.max(shortest)) })
+            if is_early { ready } else { ready.max(self.last_cut + self.length.max(shortest)) }
         });
         let wanted = for_output.into_iter().chain(silent).min()?;
         Some(if open.is_busy { wanted.max(self.runs_until) } else { wanted })
@@ -71,11 +73,15 @@ impl Interval {
     /// Until when input is left where it is.
     pub fn input_at(&self, open: Open, clients: &Clients) -> Moment {
         match self.intakes {
-            None if clients.keep_coming() && self.fixed.is_none() => self.gathers_since + self.length,
+            None => self.gathers_until(clients).unwrap_or(self.last_cut),
             // It would only keep the program from finishing the answers that it has begun.
             Some((_, last)) if open.is_busy && open.has_output => last + self.grace(),
             _ => self.last_cut,
         }
+    }
+
+    fn gathers_until(&self, clients: &Clients) -> Option<Moment> {
+        (clients.keep_coming() && self.fixed.is_none()).then(|| self.gathers_since + self.length)
     }
 
     /// How long output waits for a program that is still running, and may be about to add to it.

@@ -137,3 +137,26 @@ pub mod sharing {
     /// How long they believe it.
     pub const BELIEVED_FOR: Duration = ms(2000);
 }
+
+/// Turns on the machine's link.
+pub mod link {
+    use super::*;
+
+    /// The rest is for packet headers, client traffic and heartbeats.
+    pub const SHARE: f64 = 0.8;
+    /// How long a turn occupies the link, and so about how long a light sender can find it busy.
+    pub const TURN: Duration = Duration::from_micros(200);
+    pub const SMALLEST_TURN: usize = 8 << 10;
+    /// How many turns a light sender gets in a round, and may take in advance.
+    pub const LIGHT_TURNS: usize = 8;
+    /// Time that the link stood idle can be booked for this long, which makes up for senders that wake late.
+    pub const GRACE: Duration = Duration::from_micros(800);
+    /// A wait for a turn of at least this shows that others want the link too, or that it is slow.
+    pub const TELLING_WAIT: Duration = ms(1);
+    pub const CONTENDED_FOR: Duration = ms(1000);
+    /// Backlogs that differ by less than this are as good as equal.
+    pub const LEVEL_WITHIN: usize = 128 << 10;
+    /// Round trips from the first of these are put down to distance, up to the second.
+    pub const FAR: Duration = ms(20);
+    pub const FARTHEST: Duration = ms(700);
+}

@@ -158,3 +158,11 @@ fn a_program_waits_while_its_group_takes_no_epochs_and_its_gateways_are_still_he
     let plan = budget.plan(now, ANSWERED, Group::default());
     assert!(plan.pauses && plan.takes_input && !plan.cuts);
 }
+
+#[test]
+fn output_is_cut_even_if_the_host_misses_the_moment_to_take_input() {
+    let (late, mut budget) = (Moment(0) + 2 * SHORTEST, Budget::new(Moment(0), None));
+    (0..64).for_each(|number| budget.note_request(Moment(0), client(number)));
+    (0..4).for_each(|_| budget.note_cut(Cut::default()));
+    assert!(budget.plan(late, ANSWERED, WILLING).cuts);
+}

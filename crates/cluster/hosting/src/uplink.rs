@@ -8,19 +8,10 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use budget::settings::link::{GRACE, LIGHT_TURNS, SHARE, SMALLEST_TURN, TURN};
 use wire::tls::{self, Connection};
 
 use crate::slate::{SharedInstant, Slate};
-
-/// The rest is for packet headers, client traffic and heartbeats.
-const SHARE_OF_LINK: f64 = 0.8;
-/// How long a turn occupies the link, and so about how long a light sender can find it busy.
-const TURN: Duration = Duration::from_micros(200);
-const SMALLEST_TURN: usize = 8 << 10;
-/// How many turns a light sender gets in a round, and may take in advance.
-const LIGHT_TURNS: usize = 8;
-/// Time that the link stood idle can be booked for this long, which makes up for senders that wake late.
-const GRACE: Duration = Duration::from_micros(800);
 
 #[derive(Clone, Copy)]
 pub struct Uplink {
@@ -30,7 +21,7 @@ pub struct Uplink {
 
 impl Uplink {
     pub fn new(slate: Slate, link_mbit: u32) -> Self {
-        let bytes_per_second = f64::from(link_mbit.max(1)) * 1e6 / 8.0 * SHARE_OF_LINK;
+        let bytes_per_second = f64::from(link_mbit.max(1)) * 1e6 / 8.0 * SHARE;
         Self { booked_until: slate.link_booked_until(), bytes_per_second }
     }
 
@@ -72,25 +63,25 @@ impl Turns {
         Self { uplink, debts: VecDeque::new(), debt: 0 }
     }
 
-    /// Sends what may be sent now. If the rest waits for a turn, and not for the socket, says until when.
-    pub fn flush(
+    /// Has `send` take as much of a backlog as may go now: it is given a limit, and says how much it took.
+    /// If the rest waits for a turn, and not for the connection, this says until when.
+    pub fn take<E>(
         &mut self,
-        connection: &mut Connection,
         now: Instant,
+        mut backlog: usize,
         standing: Standing,
-    ) -> Result<Option<Instant>, tls::Error> {
-        loop {
-            let allowed = self.allowance(now, connection.backlog(), standing);
-            let sent = connection.flush_at_most(allowed)?;
-            if sent > 0 {
-                self.sent(now, sent);
-            }
-            if connection.backlog() == 0 || sent < allowed {
-                return Ok(None);
-            } else if allowed == 0 {
+        mut send: impl FnMut(usize) -> Result<usize, E>,
+    ) -> Result<Option<Instant>, E> {
+        while backlog > 0 {
+            let allowed = self.allowance(now, backlog, standing);
+            if allowed == 0 {
                 return Ok(self.next());
             }
+            let sent = send(allowed)?;
+            self.sent(now, sent);
+            backlog = if sent < allowed { 0 } else { backlog - sent };
         }
+        Ok(None)
     }
 
     /// For a copy, on a thread of its own: waits until the socket has taken everything.
@@ -99,8 +90,9 @@ impl Turns {
         connection: &mut Connection,
         patience: Duration,
     ) -> Result<(), tls::Error> {
-        while let Some(next) =
-            self.flush(connection, Instant::now(), Standing { heavy: true, behind: true })?
+        let standing = Standing { heavy: true, behind: true };
+        while let Some(next) = self
+            .take(Instant::now(), connection.backlog(), standing, |limit| connection.flush_at_most(limit))?
         {
             std::thread::sleep(next.saturating_duration_since(Instant::now()));
         }

@@ -26,7 +26,7 @@ impl Process {
             let Some(action) = action else { return Ok(()) };
             let is_brief = is_brief(&action);
             match (action, &mut self.part) {
-                (Action::Send { to, message }, _) => self.links.send_message(now, to, &message),
+                (Action::Send { to, message }, _) => self.links.send_message(to, &message),
                 (Action::ToGateway { to, message }, _) => self.send_to_gateway(to, message)?,
                 (Action::Deliver(packet), Part::Primary(program, _)) => {
                     self.counters.packets_in += 1;

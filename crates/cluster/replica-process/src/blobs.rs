@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use anyhow::Result;
 use hosting::channel::MAX_BLOBS;
 use image::BlobStore;
-use replica::{Message, Urgency};
+use replica::Message;
 use state::ContentHash;
 use wire::NodeId;
 
@@ -28,7 +28,7 @@ impl BlobGate {
 
     /// Returns the message if it can be handled now, and otherwise keeps it for [`next_ready`](Self::next_ready).
     pub fn admit(&mut self, from: NodeId, message: Message) -> Result<Option<Message>> {
-        if message.urgency() != Urgency::InOrder {
+        if !message.is_append() {
             return Ok(Some(message));
         }
         let mut needed = Vec::new();

@@ -68,8 +68,8 @@ use self::disk::Disk;
 use self::files::FilesRequest;
 use self::gateways::Gateways;
 use self::large_files::LargeFiles;
-pub use self::links::{Heading, Piece};
-use self::links::{Links, Shortcut};
+pub use self::links::Heading;
+use self::links::{Links, Own, Sockets};
 use self::program::Program;
 use self::reporting::Reporting;
 use self::sharing::Sharing;
@@ -78,7 +78,7 @@ use self::tidying::Tidying;
 const WAKER: Token = Token(0);
 const DAEMON: Token = Token(1);
 const TUNNEL: Token = Token(2);
-const SHORTCUT: Token = Token(3);
+const LINKS: Token = Token(3);
 
 /// Who has the image.
 enum Part {
@@ -206,7 +206,7 @@ impl Process {
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         poll.registry().register(&mut SourceFd(&daemon.as_fd().as_raw_fd()), DAEMON, Interest::READABLE)?;
         // Large socket buffers take privilege.
-        let shortcut = Shortcut::bind(config, &credentials, service, poll.registry(), SHORTCUT)?;
+        let sockets = Sockets::bind(config, poll.registry(), LINKS)?;
         let gateways = Gateways::bind(config, poll.registry(), TUNNEL)?;
 
         // So far only the daemon has been heard.
@@ -234,14 +234,10 @@ impl Process {
             part: Part::Backup(Box::new(image)),
             retired: false,
             links: Links::new(
-                name,
-                life,
-                service,
-                credentials.clone(),
-                uplink,
-                poll.registry().try_clone()?,
-                shortcut,
-            ),
+                Own { node: name, life, service, credentials: credentials.clone(), uplink },
+                sockets,
+                poll.registry(),
+            )?,
             gateways,
             disk,
             is_hampered: false,
@@ -284,9 +280,9 @@ impl Process {
             self.links.send_to_all(Heading::Heavy);
         }
         self.links.heavy = self.sharing.gets_fewer_turns();
-        self.links.dial(now);
         self.checkpoint_if_due(now);
-        self.flush();
+        self.gateways.flush();
+        self.links.finish_turn(Instant::now());
         self.fetch_blobs()?;
         self.serve_files()?;
         self.tidy_if_quiet(now);
@@ -318,7 +314,7 @@ impl Process {
 
     fn path(&self) -> Path {
         Path {
-            round_trip: self.links.delay(),
+            round_trip: self.links.round_trip(),
             bottleneck: self.sharing.bottleneck(self.links.is_contended()),
         }
     }

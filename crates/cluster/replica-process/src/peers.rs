@@ -13,19 +13,9 @@ use super::copies::Progress;
 use super::links::{Arrived, Heading};
 use super::{Part, Process};
 
-/// Frames read from each link before the program and the tunnel get their turn.
-const BURST: usize = 64;
-
 impl Process {
     pub(super) fn hear_peers(&mut self, now: Instant) -> Result<()> {
-        let mut arrived = Vec::new();
-        for _ in 0..BURST {
-            if !self.links.is_readable() {
-                break;
-            }
-            self.links.receive(now, &mut arrived);
-        }
-        for arrival in arrived {
+        for arrival in self.links.receive(now) {
             match arrival {
                 Arrived::Message(from, frame) => {
                     if let Err(error) = self.hear_message(from, frame) {

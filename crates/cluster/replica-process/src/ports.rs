@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use hosting::Config;
 use wire::Role;
 
-/// Takes a free one, for a tunnel to holders of `role`. Those for gateways are even, and those for nodes are odd.
+/// Takes a free one, for traffic with holders of `role`. Those for gateways are even, and those for nodes are odd.
 pub(super) fn bind<T>(config: &Config, role: Role, bind: impl Fn(SocketAddr) -> io::Result<T>) -> Result<T> {
     // From a random place, so that a new process seldom inherits the port that an old one had.
     let ports = config.replica_ports.clone();

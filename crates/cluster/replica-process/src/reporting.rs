@@ -137,7 +137,7 @@ impl Process {
             file_limit: self.assignment.spec.program.disk_limit(),
             uncommitted_bytes: self.replica.uncommitted_bytes(),
             lag: self.replica.lag(),
-            rejected: self.links.rejected() + self.gateways.rejected(),
+            rejected: self.links.rejected + self.gateways.rejected(),
             ..self.counters.clone()
         }
     }

@@ -40,7 +40,7 @@ pub use interface::{
     Action, Config, Desired, Epoch, Input, Limits, Malformed, Refusal, Saved, Start, SyncId,
 };
 pub use marker::Marker;
-pub use message::{Message, Urgency};
+pub use message::Message;
 pub use replica::Replica;
 pub use roster::ReplicaId;
 pub use status::{Holding, MemberStatus, Role, Status};

@@ -161,19 +161,6 @@ pub(crate) struct Testimony {
     pub leads: bool,
 }
 
-/// How a message should travel. All but the first kind may overtake what waits for the link, or for blobs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Urgency {
-    /// These should stay in order among themselves.
-    InOrder,
-    /// Clients' traffic, of which there may be any amount.
-    Relayed,
-    /// Small, and sent for every epoch.
-    Frequent,
-    /// Small, and so seldom sent that no expense need be spared.
-    Rare,
-}
-
 impl Message {
     /// The parts of one frame. Payloads are shared, not copied.
     pub fn encode(&self) -> Vec<Bytes> {
@@ -209,13 +196,9 @@ impl Message {
         self.entries().iter().filter_map(Entry::epoch)
     }
 
-    pub fn urgency(&self) -> Urgency {
-        match self.body {
-            Body::Append { .. } => Urgency::InOrder,
-            Body::FromGateway { .. } | Body::ForGateways { .. } => Urgency::Relayed,
-            Body::Ack(_) => Urgency::Frequent,
-            _ => Urgency::Rare,
-        }
+    /// These should stay in order among themselves. All others may overtake what waits for the link, or for blobs.
+    pub fn is_append(&self) -> bool {
+        matches!(self.body, Body::Append { .. })
     }
 
     pub fn entries(&self) -> &[Entry] {

@@ -5,9 +5,11 @@
 mod authority;
 mod credentials;
 mod delegation;
+mod frame;
 mod identity;
 pub mod packet;
 mod protocol;
+pub mod quic;
 mod recent;
 mod revoked;
 pub mod tls;

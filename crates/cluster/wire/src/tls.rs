@@ -15,11 +15,13 @@ use bytes::{Buf, Bytes};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::net::sockopt;
 
+pub use crate::frame::MAX_FRAME;
+use crate::frame::{Oversized, PartialFrame};
+use crate::quic::Introduction;
 use crate::{Credentials, Identity, Protocol, Revoked, Role, ServiceId, Topic};
 
-/// The largest frame that a peer may send once it is known.
-pub const MAX_FRAME: usize = 1 << 30;
 /// Hellos may grow to this size in later versions.
 const MAX_HELLO: usize = 256;
 /// How much is read from the socket, or encrypted ahead of it, at once.
@@ -99,9 +101,6 @@ pub struct Connection {
     outgoing: VecDeque<Bytes>,
     /// Those of `early` too.
     outgoing_bytes: usize,
-    /// The parts of frames that wait until `outgoing` is short.
-    bulk: VecDeque<Vec<Bytes>>,
-    bulk_bytes: usize,
     ciphertext: Vec<u8>,
     unread: Range<usize>,
     frame: PartialFrame,
@@ -155,8 +154,6 @@ impl Connection {
             unsent_route: Bytes::new(),
             outgoing: VecDeque::new(),
             outgoing_bytes: 0,
-            bulk: VecDeque::new(),
-            bulk_bytes: 0,
             ciphertext: Vec::new(),
             unread: 0..0,
             frame: PartialFrame::default(),
@@ -178,9 +175,17 @@ impl Connection {
         self.peer
     }
 
+    /// For a [`quic`](crate::quic) link to the same peer, whose socket is at `address`.
+    pub fn introduce(&self, address: SocketAddr) -> Option<Introduction> {
+        let mtu =
+            if address.is_ipv4() { sockopt::ip_mtu(&self.socket) } else { sockopt::ipv6_mtu(&self.socket) };
+        let mtu = mtu.map_or(0, |mtu| mtu.try_into().unwrap_or(u16::MAX));
+        Some(Introduction { address, peer: self.peer?, route: self.route, protocol: self.protocol?, mtu })
+    }
+
     /// Bytes that are queued and not yet encrypted.
     pub fn backlog(&self) -> usize {
-        self.outgoing_bytes + self.bulk_bytes
+        self.outgoing_bytes
     }
 
     /// Queues a frame of at most [`MAX_FRAME`] bytes.
@@ -212,20 +217,6 @@ impl Connection {
         self.outgoing_bytes += size_of::<u32>() + length;
     }
 
-    /// Queues a frame that the other kind may overtake while the socket is behind. These stay in order.
-    pub fn send_bulk(&mut self, parts: Vec<Bytes>) {
-        self.bulk_bytes += parts.iter().map(Bytes::len).sum::<usize>();
-        self.bulk.push_back(parts);
-        self.top_up();
-    }
-
-    fn top_up(&mut self) {
-        while let Some(parts) = self.bulk.pop_front_if(|_| self.outgoing_bytes < BATCH) {
-            self.bulk_bytes -= parts.iter().map(Bytes::len).sum::<usize>();
-            self.send_parts(&parts);
-        }
-    }
-
     /// Writes as much as the socket takes.
     pub fn flush(&mut self) -> Result<(), Error> {
         self.flush_at_most(usize::MAX).map(drop)
@@ -253,7 +244,6 @@ impl Connection {
                 return Ok(());
             }
             *left -= self.encrypt_batch(*left)?;
-            self.top_up();
         }
     }
 
@@ -281,7 +271,7 @@ impl Connection {
     pub fn receive(&mut self) -> Result<Option<Bytes>, Error> {
         loop {
             let limit = if self.peer.is_some() { MAX_FRAME } else { MAX_HELLO };
-            match self.frame.fill(&mut self.tls.reader(), limit)? {
+            match self.next_frame(limit)? {
                 Some(hello) if self.peer.is_none() => self.admit(&hello)?,
                 Some(frame) => match self.protocol.and_then(|protocol| protocol.translation) {
                     None => return Ok(Some(frame)),
@@ -293,6 +283,26 @@ impl Connection {
                 },
                 None if self.decrypt_more()? => {}
                 None => return Ok(None),
+            }
+        }
+    }
+
+    fn next_frame(&mut self, limit: usize) -> Result<Option<Bytes>, Error> {
+        let mut plaintext = self.tls.reader();
+        loop {
+            let mut rest = match plaintext.fill_buf() {
+                Ok([]) => return Err(Error::Closed),
+                Ok(available) => available,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
+                Err(error) => return Err(error.into()),
+            };
+            let available = rest.len();
+            let frame =
+                self.frame.feed(&mut rest, limit).map_err(|Oversized(length)| Error::Oversized(length))?;
+            let taken = available - rest.len();
+            plaintext.consume(taken);
+            if frame.is_some() {
+                return Ok(frame);
             }
         }
     }
@@ -339,7 +349,6 @@ impl Connection {
             self.outgoing_bytes -= parts.iter().map(Bytes::len).sum::<usize>();
             self.send_parts(&parts);
         }
-        self.top_up();
         Ok(())
     }
 
@@ -383,39 +392,5 @@ impl Connection {
 impl AsFd for Connection {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
-    }
-}
-
-/// A frame on its way in: four bytes of length, then the body.
-#[derive(Default)]
-struct PartialFrame {
-    length: Option<usize>,
-    bytes: Vec<u8>,
-}
-
-impl PartialFrame {
-    fn fill(&mut self, plaintext: &mut impl BufRead, limit: usize) -> Result<Option<Bytes>, Error> {
-        loop {
-            let missing = self.length.unwrap_or(size_of::<u32>()) - self.bytes.len();
-            if missing > 0 {
-                let available = match plaintext.fill_buf() {
-                    Ok([]) => return Err(Error::Closed),
-                    Ok(available) => &available[..missing.min(available.len())],
-                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
-                    Err(error) => return Err(error.into()),
-                };
-                self.bytes.extend_from_slice(available);
-                let taken = available.len();
-                plaintext.consume(taken);
-            } else if self.length.take().is_some() {
-                return Ok(Some(std::mem::take(&mut self.bytes).into()));
-            } else {
-                let length = self.bytes.as_slice().get_u32_le() as usize;
-                if length > limit {
-                    return Err(Error::Oversized(length));
-                }
-                *self = Self { length: Some(length), bytes: Vec::with_capacity(length) };
-            }
-        }
     }
 }

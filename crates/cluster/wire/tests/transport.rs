@@ -102,20 +102,6 @@ fn frames_of_every_size_arrive_whole_and_in_order() {
 }
 
 #[test]
-fn a_frame_overtakes_bulk_that_is_waiting_and_no_other() {
-    let authority = Authority::generate().unwrap();
-    let (address, _server) = echo_server(&authority);
-    let mut client =
-        Connection::connect(&issue(&authority, Role::Node, "n2"), address, node("n1"), Route::Daemon)
-            .unwrap();
-    client.send_bulk(vec![vec![0].into()]);
-    client.send(vec![1].into());
-    (2..6).for_each(|number| client.send_bulk(vec![vec![number; 1 << 20].into()]));
-    client.send(vec![6].into());
-    assert_eq!([(); 7].map(|()| client.receive_blocking(PATIENCE).unwrap()[0]), [0, 1, 2, 6, 3, 4, 5]);
-}
-
-#[test]
 fn tls_turns_away_the_wrong_cluster_role_or_name() {
     let (authority, other) = (Authority::generate().unwrap(), Authority::generate().unwrap());
     let attempts =

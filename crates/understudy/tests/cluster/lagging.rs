@@ -85,25 +85,27 @@ fn a_connection_between_the_backups_that_carries_nothing_delays_no_failover() {
         scene.strike("kill", scene.primary);
         await_flow(&scene.load, 2);
         assert_unharmed(scene.load);
+        let flows = [one, other].map(|machine| nft(&scene.cluster, machine, "list set ip deaf flows"));
+        assert!(flows.iter().all(|flows| flows.contains("elements")), "nothing was dropped: {flows:?}");
     });
 }
 
-/// Has `machine` drop all that comes from `peer` on the connections that they have now.
+/// Has `machine` drop, for good, the first flow between links' ports that comes from `peer`: the one that they
+/// have now, since the sender can't know of a fault before it has sent something.
 fn deafen_connections(cluster: &TestCluster, machine: Machine, peer: Machine) {
-    let deafen = || {
-        let remote = format!("{:08X}:", u32::from_le_bytes(peer.address().octets()));
-        let port = |address: &str| u16::from_str_radix(&address[remote.len()..], 16).unwrap();
-        let table = fs::read_to_string("/proc/thread-self/net/tcp")?;
-        let rows = table.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
-        let rules = rows
-            .filter(|row| row[2].starts_with(&remote))
-            .map(|row| format!("tcp dport {} tcp sport {} drop;", port(row[1]), port(row[2])));
-        let rules = String::from_iter(rules);
-        assert!(!rules.is_empty(), "{machine} has no connection to {peer}");
-        let chain = format!("add chain ip deaf in {{ type filter hook input priority 0; {rules} }}");
-        Ok(Command::new("nft").arg(format!("add table ip deaf; {chain}")).status()?)
-    };
-    assert!(cluster.lab.network(machine).unwrap().within(deafen).unwrap().success());
+    let (from, flow) =
+        (format!("ip saddr {} udp dport 12000-16000", peer.address()), "udp sport . udp dport");
+    let set = "add set ip deaf flows { type inet_service . inet_service; flags dynamic; size 1; }";
+    let rules = format!("{from} add @flows {{ {flow} }}; {from} {flow} @flows drop;");
+    let chain = format!("add chain ip deaf in {{ type filter hook input priority 0; {rules} }}");
+    nft(cluster, machine, &format!("add table ip deaf; {set}; {chain}"));
+}
+
+fn nft(cluster: &TestCluster, machine: Machine, script: &str) -> String {
+    let run = || Ok(Command::new("nft").arg(script).output()?);
+    let output = cluster.lab.network(machine).unwrap().within(run).unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
 }
 
 /// With one backup gone, a failover is no way out.

@@ -65,9 +65,14 @@ impl AboutToSend {
         };
         let socket = fs::read_link(format!("/proc/{pid}/fd/{}", call.rdi)).unwrap();
         let inode = socket.to_str().unwrap().trim_matches(|letter: char| !letter.is_ascii_digit());
-        let is_udp =
-            || fs::read_to_string(format!("/proc/{pid}/net/udp")).unwrap().contains(&format!(" {inode} "));
-        length as usize > WITH_AN_ANSWER && is_udp()
+        let is_tunnel = || {
+            let table = fs::read_to_string(format!("/proc/{pid}/net/udp")).unwrap();
+            let row = table.lines().find(|row| row.contains(&format!(" {inode} ")));
+            let port = row.and_then(|row| row.split_whitespace().nth(1)?.split_once(':'));
+            // Links to other replicas have odd ports.
+            port.is_some_and(|(_, port)| u16::from_str_radix(port, 16).unwrap().is_multiple_of(2))
+        };
+        length as usize > WITH_AN_ANSWER && is_tunnel()
     }
 }
 

@@ -10,15 +10,14 @@ use state::ContentHash;
 use wire::NodeId;
 use wire::tls::Connection;
 
-use super::pieces::Twin;
 use crate::copies::CopyRequest;
 
 /// Starts each frame. In `Message`, the rest of the frame is the payload.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Heading {
-    /// Opens a link, each way.
+    /// Over TLS, each way, to set up a link.
     Link(Greeting),
-    /// Opens a connection for one copy.
+    /// Over TLS, which then carries one copy.
     Copy(CopyRequest),
     Message,
     /// Replicas pass placements on, so that all know each other's addresses even if only one was told.
@@ -30,8 +29,6 @@ pub enum Heading {
     /// A later epoch will need this large base file.
     Stock(ContentHash),
     Stocked(ContentHash),
-    /// As `Message`, but it has also gone by the shortcut.
-    Twin(Twin),
     /// Whether the sender is now writing a checkpoint.
     Checkpointing(bool),
     /// From the primary, as long as it holds: the service is heavy, and its replicas give way to others.
@@ -44,7 +41,8 @@ pub enum Heading {
 pub struct Greeting {
     pub life: Life,
     pub placement: Placement,
-    pub shortcut_port: u16,
+    /// Of the sender's socket for links.
+    pub port: u16,
 }
 
 impl Heading {

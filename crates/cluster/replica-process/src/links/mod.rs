@@ -1,98 +1,86 @@
-//! A replica's connections to the other replicas of its service, one for each.
+//! A replica's [`quic`] links to the other replicas of its service, one for each.
 //!
-//! Of two nodes, the one with the lesser name dials. A link is replaced as soon as heartbeats show that
-//! its peer is back or has restarted: left to itself, TCP would back off for as long again as the
-//! outage lasted. Frames sent while there is no link are dropped. A [`Watch`](watch::Watch) finds the links that are
-//! slow for reasons that heartbeats don't show, and small messages also take the [`Shortcut`].
+//! Of two nodes, the one with the lesser name dials, and the two greet each other over TLS. A link outlasts
+//! short outages. It is replaced when its peer has restarted, or answers a dial and not the link. Its frames are
+//! then lost.
 
-mod head_start;
 mod heading;
+mod link;
+mod meeting;
 mod packing;
 mod peer;
-mod pieces;
-mod shortcut;
-mod watch;
+mod sockets;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use hosting::channel::{Life, Verdict};
 use hosting::uplink::Uplink;
 use mio::{Registry, Token};
 use model::{NodeAddress, Placement};
-use replica::{Message, Urgency};
+use replica::Message;
+use wire::quic::{self, Lane};
 use wire::tls::{self, Connection, Route};
 use wire::{Credentials, NodeId, Role, ServiceId};
 
 pub(super) use self::heading::Arrived;
 use self::heading::Greeting;
 pub use self::heading::Heading;
-use self::peer::{Link, Peer, Way};
-pub use self::pieces::Piece;
-pub(super) use self::shortcut::Shortcut;
+use self::link::Link;
+use self::meeting::Meeting;
+use self::peer::Peer;
+use self::sockets::Side;
+pub(super) use self::sockets::Sockets;
 
-/// How long a dial has before the next replaces it. It doubles, in case the machines are just slow.
-const FIRST_PATIENCE: Duration = Duration::from_millis(250);
-const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
-/// Even a slow machine's kernel answers at once. If it doesn't, the way is cut, and may be mended at any moment.
-const PATIENCE_WITH_SILENCE: Duration = Duration::from_secs(1);
 /// Connections that have not said who they are. The oldest gives way, so strangers block nobody.
 const MAX_ARRIVALS: usize = 32;
 
+/// Who this end is.
+pub(super) struct Own {
+    pub node: NodeId,
+    pub life: Life,
+    pub service: ServiceId,
+    pub credentials: Credentials,
+    pub uplink: Uplink,
+}
+
 pub(super) struct Links {
-    own: NodeId,
-    life: Life,
-    route: Route,
-    credentials: Credentials,
-    uplink: Uplink,
+    own: Own,
+    sockets: Sockets,
     registry: Registry,
-    shortcut: Shortcut,
     last_token: Token,
     placement: Placement,
     peers: BTreeMap<NodeId, Peer>,
-    arrivals: VecDeque<Link>,
+    arrivals: VecDeque<Meeting>,
     /// Whether it gets fewer turns on the machine's link.
     pub heavy: bool,
     pub rejected: u64,
 }
 
 impl Links {
-    /// Uses the tokens above the shortcut's.
-    pub fn new(
-        own: NodeId,
-        life: Life,
-        service: ServiceId,
-        credentials: Credentials,
-        uplink: Uplink,
-        registry: Registry,
-        shortcut: Shortcut,
-    ) -> Self {
+    /// Uses the tokens above the sockets'.
+    pub fn new(own: Own, sockets: Sockets, registry: &Registry) -> Result<Self> {
         let (placement, peers, arrivals) = Default::default();
-        let route = Route::Replica(service);
-        Self {
+        Ok(Self {
             own,
-            life,
-            route,
-            credentials,
-            uplink,
-            registry,
-            last_token: shortcut.token,
-            shortcut,
+            registry: registry.try_clone()?,
+            last_token: Token(sockets.token.0 + 1),
+            sockets,
             placement,
             peers,
             arrivals,
             heavy: false,
             rejected: 0,
-        }
+        })
     }
 
     pub fn place(&mut self, now: Instant, placement: &Placement) {
-        self.peers.retain(|node, _| placement.nodes().any(|it| it.node == *node));
-        for &NodeAddress { node, address } in placement.nodes().filter(|it| it.node != self.own) {
-            let dial_at = (self.own < node).then_some(now);
-            self.peers.entry(node).or_insert(Peer::new(address, dial_at)).address = address;
+        let has_left = |node: &NodeId, _: &mut Peer| placement.nodes().all(|it| it.node != *node);
+        self.peers.extract_if(.., has_left).for_each(|(_, mut peer)| peer.hang_up(now, &mut self.sockets));
+        for &NodeAddress { node, address } in placement.nodes().filter(|it| it.node != self.own.node) {
+            self.peers.entry(node).or_insert(Peer::new(now, address, self.own.node < node)).address = address;
         }
         self.placement = placement.clone();
         self.send_to_all(Heading::Placement(placement.clone()));
@@ -104,12 +92,12 @@ impl Links {
 
     /// Takes the heartbeats' verdict on a peer.
     pub fn judge(&mut self, now: Instant, node: NodeId, verdict: Verdict) {
-        let life = if let Verdict::Alive(life) = verdict { Some(life) } else { None };
         let Some(peer) = self.peers.get_mut(&node) else { return };
-        let was_suspected = std::mem::replace(&mut peer.suspected, life.is_none());
-        let linked_life = peer.link.as_ref().and_then(|link| link.life);
-        if life.is_some() && self.own < node && (was_suspected || linked_life != life) {
-            (peer.link, peer.dial_at, peer.patience) = (None, Some(now), FIRST_PATIENCE);
+        peer.suspected = !matches!(verdict, Verdict::Alive(_));
+        match verdict {
+            Verdict::Alive(life) => peer.note_alive(now, life, &mut self.sockets),
+            // An election may follow, and an idle link doesn't show whether it still works.
+            _ => self.send_to_all(Heading::Placement(self.placement.clone())),
         }
     }
 
@@ -119,213 +107,254 @@ impl Links {
 
     /// The life of the process at the other end of a node's link.
     pub fn life_of(&self, node: NodeId) -> Option<Life> {
-        self.peers.get(&node)?.link.as_ref()?.life
-    }
-
-    /// Takes a socket that the daemon accepted.
-    pub fn accept(&mut self, socket: TcpStream) {
-        let accepted = Connection::accept(&self.credentials, socket, self.route, &[Role::Node]);
-        let Ok(link) = accepted.and_then(|connection| self.register(connection)) else { return };
-        self.arrivals.push_back(link);
-        if self.arrivals.len() > MAX_ARRIVALS {
-            self.arrivals.pop_front();
-            self.rejected += 1;
-        }
-    }
-
-    fn register(&mut self, mut connection: Connection) -> Result<Link, tls::Error> {
-        self.last_token.0 += 1;
-        connection.register(&self.registry, self.last_token)?;
-        Ok(Link::new(connection, self.last_token, self.uplink)?)
+        Some(self.peers.get(&node)?.link.as_ref()?.life)
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        let dials = self.peers.values().filter_map(|peer| peer.dial_at);
-        dials.chain(self.peer_links().flat_map(|link| [link.turn_at, link.watch.deadline()]).flatten()).min()
+        self.peers.values().filter_map(Peer::deadline).min()
     }
 
     /// Whether messages have lately had to wait for the machine's link.
     pub fn is_contended(&self) -> bool {
-        self.peer_links().any(|link| link.turn_at.or(link.contended_until).is_some())
+        self.links().any(Link::is_contended)
     }
 
     /// What the network adds to a commit, however small the epoch.
-    pub fn delay(&self) -> Duration {
-        let heard = self.peers.values().filter(|peer| !peer.suspected);
-        heard.filter_map(|peer| Some(peer.link.as_ref()?.watch.delay())).min().unwrap_or_default()
+    pub fn round_trip(&self) -> Duration {
+        self.live_links().filter_map(Link::round_trip).min().unwrap_or_default()
     }
 
-    fn peer_links(&self) -> impl Iterator<Item = &Link> {
+    fn links(&self) -> impl Iterator<Item = &Link> {
         self.peers.values().filter_map(|peer| peer.link.as_ref())
     }
 
-    pub fn dial(&mut self, now: Instant) {
-        while let Some((&node, peer)) =
-            self.peers.iter().find(|(_, peer)| peer.dial_at.is_some_and(|at| at <= now))
-        {
-            let dialled = Connection::connect(&self.credentials, peer.address, node.into(), self.route);
-            let link =
-                dialled.and_then(|connection| self.register(connection)).ok().map(|link| self.greet(link));
-            let peer = self.peers.get_mut(&node).expect("it was just found");
-            if !peer.link.as_ref().is_some_and(Link::is_connected) {
-                peer.patience = peer.patience.min(PATIENCE_WITH_SILENCE);
-            }
-            (peer.link, peer.dial_at) = (link, Some(now + peer.patience));
-            peer.patience = (peer.patience * 2).min(LONGEST_PATIENCE);
-        }
-    }
-
-    fn greet(&self, mut link: Link) -> Link {
-        let (life, placement, shortcut_port) = (self.life, self.placement.clone(), self.shortcut.port);
-        link.connection.send(Heading::Link(Greeting { life, placement, shortcut_port }).encode());
-        link
-    }
-
-    pub fn mark_readable(&mut self, token: Token) {
-        self.shortcut.readable |= token == self.shortcut.token;
-        let links = self.peers.values_mut().filter_map(|peer| peer.link.as_mut()).chain(&mut self.arrivals);
-        links.filter(|link| link.token == token).for_each(|link| link.readable = true);
-    }
-
-    /// Whether [`receive`](Self::receive) may have more.
-    pub fn is_readable(&self) -> bool {
-        self.shortcut.readable || self.peer_links().chain(&self.arrivals).any(|link| link.readable)
-    }
-
-    fn link(&mut self, node: NodeId) -> Option<&mut Link> {
-        self.peers.get_mut(&node)?.link.as_mut()
+    fn live_links(&self) -> impl Iterator<Item = &Link> {
+        self.peers.values().filter(|peer| !peer.suspected).filter_map(|peer| peer.link.as_ref())
     }
 
     pub fn send(&mut self, to: NodeId, heading: Heading) {
-        self.link(to).into_iter().for_each(|link| link.connection.send(heading.encode()));
+        self.peers.get_mut(&to).into_iter().for_each(|peer| peer.send(Lane::Urgent, vec![heading.encode()]));
     }
 
     pub fn send_to_all(&mut self, heading: Heading) {
-        for link in self.peers.values_mut().filter_map(|peer| peer.link.as_mut()) {
-            link.connection.send(heading.encode());
-        }
+        self.peers.values_mut().for_each(|peer| peer.send(Lane::Urgent, vec![heading.encode()]));
     }
 
-    pub fn send_message(&mut self, now: Instant, to: NodeId, message: &Message) {
+    pub fn send_message(&mut self, to: NodeId, message: &Message) {
         let Some(peer) = self.peers.get_mut(&to) else { return };
-        let (mut parts, urgency) = (message.encode(), message.urgency());
-        let twin = peer.send_ahead(now, &mut self.shortcut, urgency, &parts);
-        let went_ahead = twin.is_some() && urgency == Urgency::InOrder;
-        let Some(link) = peer.link.as_mut().filter(|link| link.has_room(went_ahead)) else {
-            return;
-        };
-        match link.contended_until.filter(|_| twin.is_none()).and_then(|_| link.packer.pack(&parts)) {
+        let mut parts = message.encode();
+        match peer.link.as_mut().and_then(|link| link.pack(&parts)) {
             Some(packed) => parts = vec![Heading::Packed.encode(), packed],
-            None => parts.insert(0, twin.map_or(Heading::Message, Heading::Twin).encode()),
+            None => parts.insert(0, Heading::Message.encode()),
         }
-        if urgency == Urgency::InOrder {
-            link.connection.send_bulk(parts);
-        } else {
-            link.connection.send_parts(&parts);
-        }
+        peer.send(if message.is_append() { Lane::Bulk } else { Lane::Urgent }, parts);
     }
 
     /// Tells the peers that don't know it yet whether this replica is writing a checkpoint.
     pub fn announce_checkpointing(&mut self, is_writing: bool) {
         for link in self.peers.values_mut().filter_map(|peer| peer.link.as_mut()) {
             if std::mem::replace(&mut link.told_checkpointing, is_writing) != is_writing {
-                link.connection.send(Heading::Checkpointing(is_writing).encode());
+                link.send(Lane::Urgent, &[Heading::Checkpointing(is_writing).encode()]);
             }
         }
     }
 
     pub fn is_a_peer_checkpointing(&self) -> bool {
-        let heard = self.peers.values().filter(|peer| !peer.suspected);
-        heard.filter_map(|peer| peer.link.as_ref()).any(|link| link.peer_is_checkpointing)
+        self.live_links().any(|link| link.peer_is_checkpointing)
     }
 
     /// This node's place among the service's nodes, by name.
     pub fn rank(&self) -> usize {
-        self.peers.range(..self.own).count()
+        self.peers.range(..self.own.node).count()
     }
 
-    pub fn rejected(&self) -> u64 {
-        self.rejected + self.shortcut.rejected()
-    }
-
+    /// Sends the frames that are queued. Acknowledgements wait for [`finish_turn`](Self::finish_turn), since
+    /// there may yet be a frame for them to go with.
     pub fn flush(&mut self, now: Instant) {
-        self.shortcut.flush();
-        self.arrivals.retain_mut(|link| link.connection.flush().is_ok());
-        let heavy = self.heavy;
-        let least = self.peer_links().map(|link| link.connection.backlog()).min().unwrap_or(0);
-        let flush = |(&node, peer): (&NodeId, &mut Peer)| {
-            Some((node, peer.link.as_mut()?.flush(now, least, heavy).err()?))
-        };
-        while let Some((node, error)) = self.peers.iter_mut().find_map(flush) {
-            self.hang_up(now, node, &error.into());
-        }
+        self.transmit(now, true);
     }
 
-    /// Ends a link, so that both ends start afresh.
-    fn hang_up(&mut self, now: Instant, node: NodeId, cause: &anyhow::Error) {
-        let Some(peer) = self.peers.get_mut(&node) else { return };
-        if peer.link.take().is_some() && self.own < node {
-            peer.dial_at.get_or_insert(now);
+    /// Does all that is due.
+    pub fn finish_turn(&mut self, now: Instant) {
+        while let Some((&node, _)) = self.peers.iter().find(|(_, peer)| peer.is_due_a_dial(now)) {
+            self.dial(now, node);
         }
-        self.note_failure(cause);
+        self.transmit(now, false);
     }
 
-    fn note_failure(&mut self, cause: &anyhow::Error) {
-        let cause_in_tls = cause.downcast_ref::<tls::Error>();
-        self.rejected += u64::from(cause_in_tls.is_none_or(tls::Error::is_rejection));
-        if let Some(tls::Error::Version { .. }) = cause_in_tls {
-            tracing::warn!("{cause}");
-        } else {
-            tracing::debug!("a link ended: {cause:#}");
-        }
-    }
-
-    /// Adds what has arrived to `arrived`: at most one frame from each connection.
-    pub fn receive(&mut self, now: Instant, arrived: &mut Vec<Arrived>) {
-        for (node, message) in self.shortcut.receive(now) {
-            let Some(peer) = self.peers.get_mut(&node) else { continue };
-            peer.link.iter_mut().for_each(|link| link.note_winner(&message, Way::Shortcut));
-            arrived.push(Arrived::Message(node, message));
-        }
-        while let Some(place) = self.arrivals.iter().position(|link| link.readable) {
-            let link = self.arrivals.remove(place).expect("it was just found");
-            if let Err(cause) = self.receive_opening(link, arrived) {
-                self.note_failure(&cause);
+    fn transmit(&mut self, now: Instant, only_frames: bool) {
+        let least = self.links().map(Link::backlog).min().unwrap_or(0);
+        for peer in self.peers.values_mut() {
+            let Some(link) = &mut peer.link else { continue };
+            let taken = link.take_turns(now, least, self.heavy);
+            link.transmit(now, &mut self.sockets, only_frames);
+            if let Err(cause) = taken.map_err(Into::into).and_then(|()| peer.check_silence(now)) {
+                peer.hang_up(now, &mut self.sockets);
+                self.rejected += u64::from(is_rejection(&cause));
             }
         }
-        let mut failed = Vec::new();
-        for (&node, peer) in &mut self.peers {
-            failed.extend(
-                peer.receive(now, node, &mut self.shortcut, arrived).err().map(|cause| (node, cause)),
-            );
-        }
-        failed.into_iter().for_each(|(node, cause)| self.hang_up(now, node, &cause));
     }
 
-    fn receive_opening(&mut self, mut link: Link, arrived: &mut Vec<Arrived>) -> Result<()> {
-        let Some(frame) = link.connection.receive()? else {
-            link.readable = false;
-            self.arrivals.push_back(link);
+    pub fn mark_readable(&mut self, token: Token) {
+        self.sockets.mark_readable(token);
+        let dialled = self.peers.values_mut().filter_map(|peer| peer.meeting.as_mut());
+        dialled.chain(&mut self.arrivals).for_each(|meeting| meeting.is_ready |= meeting.token == token);
+    }
+
+    /// Whether [`receive`](Self::receive) may have more.
+    pub fn is_readable(&self) -> bool {
+        let dialled = self.peers.values().filter_map(|peer| peer.meeting.as_ref());
+        self.sockets.is_readable() || dialled.chain(&self.arrivals).any(|meeting| meeting.is_ready)
+    }
+
+    pub fn receive(&mut self, now: Instant) -> Vec<Arrived> {
+        let mut arrived = Vec::new();
+        self.advance_meetings(now, &mut arrived);
+        self.sockets.receive(|datagrams| {
+            // A machine with several addresses may send from another than it is called at.
+            let from = datagrams.from;
+            let links = self.peers.values_mut().filter_map(|peer| peer.link.as_mut());
+            match links.filter(|it| it.address().port() == from.port()).max_by_key(|it| it.address() == from)
+            {
+                Some(link) => link.handle(now, datagrams),
+                None => self.rejected += datagrams.count() as u64,
+            }
+        });
+        for (&node, peer) in &mut self.peers {
+            if let Err(cause) = peer.receive(now, node, &mut arrived) {
+                peer.hang_up(now, &mut self.sockets);
+                self.rejected += u64::from(is_rejection(&cause));
+            }
+        }
+        arrived
+    }
+
+    /// Takes a socket that the daemon accepted.
+    pub fn accept(&mut self, socket: TcpStream) {
+        let accepted = Connection::accept(&self.own.credentials, socket, self.route(), &[Role::Node]);
+        let Ok(meeting) = self.begin_meeting(accepted) else { return };
+        self.arrivals.push_back(meeting);
+        if self.arrivals.len() > MAX_ARRIVALS {
+            self.arrivals.pop_front();
+            self.rejected += 1;
+        }
+    }
+
+    fn dial(&mut self, now: Instant, node: NodeId) {
+        let (address, side) = (self.peers[&node].address, self.peers[&node].next_side());
+        let dialled = Connection::connect(&self.own.credentials, address, node.into(), self.route());
+        let meeting = self
+            .begin_meeting(dialled)
+            .and_then(|mut meeting| self.greet(&mut meeting, side).map(|()| meeting));
+        let peer = self.peers.get_mut(&node).expect("it was just found");
+        peer.note_dialled(now, meeting.ok());
+    }
+
+    fn route(&self) -> Route {
+        Route::Replica(self.own.service)
+    }
+
+    fn begin_meeting(&mut self, connection: Result<Connection, tls::Error>) -> Result<Meeting> {
+        self.last_token.0 += 1;
+        Meeting::begin(connection?, &self.registry, self.last_token)
+    }
+
+    fn greet(&self, meeting: &mut Meeting, side: Side) -> Result<()> {
+        meeting.side = side;
+        let greeting = Greeting {
+            life: self.own.life,
+            placement: self.placement.clone(),
+            port: self.sockets.port(side)?,
+        };
+        meeting.send(Heading::Link(greeting))
+    }
+
+    fn advance_meetings(&mut self, now: Instant, arrived: &mut Vec<Arrived>) {
+        while let Some(place) = self.arrivals.iter().position(|meeting| meeting.is_ready) {
+            let meeting = self.arrivals.remove(place).expect("it was just found");
+            if let Err(cause) = self.hear_caller(now, meeting, arrived) {
+                self.rejected += u64::from(is_rejection(&cause));
+            }
+        }
+        let take_ready =
+            |(&node, peer): (&NodeId, &mut Peer)| Some((node, peer.meeting.take_if(|it| it.is_ready)?));
+        while let Some((node, meeting)) = self.peers.iter_mut().find_map(take_ready) {
+            if let Err(cause) = self.hear_callee(now, node, meeting, arrived) {
+                self.rejected += u64::from(is_rejection(&cause));
+            }
+        }
+    }
+
+    fn hear_caller(&mut self, now: Instant, mut meeting: Meeting, arrived: &mut Vec<Arrived>) -> Result<()> {
+        let Some((node, heading)) = meeting.receive()? else {
+            self.arrivals.push_back(meeting);
             return Ok(());
         };
-        let from = link.connection.peer().and_then(|peer| peer.node()).context("only nodes are admitted")?;
         // A newcomer that this replica has not heard of yet is admitted when it dials again.
-        ensure!(self.peers.contains_key(&from), "{from} has no replica of this service");
-        match Heading::split(frame)? {
-            (Heading::Copy(request), _) => {
-                link.connection.deregister(&self.registry)?;
-                arrived.push(Arrived::CopyRequest(request, Box::new(link.connection)));
+        ensure!(self.peers.contains_key(&node), "{node} has no replica of this service");
+        arrived.push(match heading {
+            Heading::Copy(request) => {
+                Arrived::CopyRequest(request, Box::new(meeting.into_connection(&self.registry)?))
             }
-            (Heading::Link(greeting), _) => {
-                link.life = Some(greeting.life);
-                let link = self.greet(link);
-                let peer = self.peers.get_mut(&from).expect("it was just found");
-                peer.link = Some(link);
-                peer.shortcut = Some(SocketAddr::new(peer.address.ip(), greeting.shortcut_port));
-                arrived.push(Arrived::Placement(greeting.placement));
+            Heading::Link(greeting) => {
+                self.greet(&mut meeting, Side::Usual)?;
+                self.link(now, node, &meeting, greeting, quic::Link::accept)?
             }
-            _ => bail!("{from} did not greet"),
+            _ => bail!("{node} did not greet"),
+        });
+        Ok(())
+    }
+
+    fn hear_callee(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        mut meeting: Meeting,
+        arrived: &mut Vec<Arrived>,
+    ) -> Result<()> {
+        match meeting.receive()? {
+            None => self.peers.get_mut(&node).expect("it was just found").meeting = Some(meeting),
+            Some((_, Heading::Link(greeting))) => {
+                let connect =
+                    |credentials: &_, introduction| quic::Link::connect(now, credentials, introduction);
+                arrived.push(self.link(now, node, &meeting, greeting, connect)?);
+            }
+            Some(_) => bail!("{node} did not greet"),
         }
         Ok(())
     }
+
+    /// Begins the link that a meeting has arranged, and returns the greeting's news.
+    fn link(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        meeting: &Meeting,
+        greeting: Greeting,
+        open: impl FnOnce(&Credentials, quic::Introduction) -> Result<quic::Link, quic::Error>,
+    ) -> Result<Arrived> {
+        let peer = self.peers.get_mut(&node).expect("it was just found");
+        let quic = open(
+            &self.own.credentials,
+            meeting.introduce(SocketAddr::new(peer.address.ip(), greeting.port))?,
+        )?;
+        peer.note_greeted(
+            now,
+            Link::new(now, quic, meeting.side, greeting.life, self.own.uplink),
+            &mut self.sockets,
+        );
+        Ok(Arrived::Placement(greeting.placement))
+    }
+}
+
+/// Logs why a link or a meeting has ended, and says whether the other end was turned away, and not just lost.
+fn is_rejection(cause: &anyhow::Error) -> bool {
+    let cause_in_tls = cause.downcast_ref::<tls::Error>();
+    if let Some(tls::Error::Version { .. }) = cause_in_tls {
+        tracing::warn!("{cause}");
+    } else {
+        tracing::debug!("a link ended: {cause:#}");
+    }
+    cause_in_tls.is_none_or(tls::Error::is_rejection)
+        && cause.downcast_ref().is_none_or(quic::Error::is_rejection)
 }

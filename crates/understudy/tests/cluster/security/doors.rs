@@ -19,7 +19,7 @@ pub enum Kind {
     Node(Route),
     Heartbeats,
     ReplicaTunnel,
-    ReplicaShortcut,
+    ReplicaLinks,
     Agent,
     GatewayTunnel,
     GatewayHealth,
@@ -47,7 +47,7 @@ impl Door {
                         (Machine::Node(_), "udp", 7400) => vec![Kind::Heartbeats],
                         (Machine::Node(_), "tcp", 7401) => vec![Kind::Agent],
                         (Machine::Node(_), "udp", port @ 12_000..16_000) => {
-                            vec![if port % 2 == 0 { Kind::ReplicaTunnel } else { Kind::ReplicaShortcut }]
+                            vec![if port % 2 == 0 { Kind::ReplicaTunnel } else { Kind::ReplicaLinks }]
                         }
                         (Machine::Gateway(_), "udp", 7410) => vec![Kind::GatewayTunnel],
                         (Machine::Gateway(_), "tcp", 7411) => vec![Kind::GatewayHealth],
@@ -69,7 +69,7 @@ impl Door {
     /// Who gets past the handshake.
     pub fn admits(&self) -> &'static [Role] {
         match self.kind {
-            Kind::Node(_) | Kind::ReplicaShortcut | Kind::GatewayTunnel => &[Role::Node],
+            Kind::Node(_) | Kind::ReplicaLinks | Kind::GatewayTunnel => &[Role::Node],
             Kind::Heartbeats => &[Role::Node, Role::Gateway],
             Kind::ReplicaTunnel => &[Role::Gateway],
             Kind::Agent => &[Role::Admin, Role::Monitor, Role::Control],
@@ -93,7 +93,7 @@ impl Door {
         let usage = || -> node::Usage { self.ask(cluster, 7401, "/v1/usage") };
         match self.kind {
             Kind::Node(Route::Daemon) | Kind::Heartbeats | Kind::Agent => usage().rejected,
-            Kind::Node(Route::Replica(_)) | Kind::ReplicaTunnel | Kind::ReplicaShortcut => {
+            Kind::Node(Route::Replica(_)) | Kind::ReplicaTunnel | Kind::ReplicaLinks => {
                 usage().replicas.iter().map(|(_, counters)| counters.rejected).sum()
             }
             Kind::GatewayTunnel | Kind::GatewayHealth => gateway_counters(self.machine).rejected,

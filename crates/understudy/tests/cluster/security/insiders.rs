@@ -11,6 +11,7 @@ use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody, Stamp};
 use wire::{Credentials, Role, Term};
 
 use super::doors::{Door, Kind, credentials_of, gateway_counters};
+use super::linker::Linker;
 use super::visitor::{Tunneller, frame, issue, visit};
 use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
 
@@ -25,9 +26,9 @@ pub fn request_for_the_image() -> Vec<u8> {
     frame(&[COPY, 0])
 }
 
-fn greeting(placement: &node::Placement) -> Vec<u8> {
-    let (life, shortcut_port) = (1u64, 9u16);
-    frame(&postcard::to_stdvec(&(LINK, life, placement, shortcut_port)).unwrap())
+fn greeting(placement: &node::Placement, port: u16) -> Vec<u8> {
+    let life = 1u64;
+    postcard::to_stdvec(&(LINK, life, placement, port)).unwrap()
 }
 
 /// A primary's heartbeat, as `replica::Message` encodes it.
@@ -38,7 +39,7 @@ fn beat(term: Term) -> Vec<u8> {
 }
 
 fn message(body: &[u8]) -> Vec<u8> {
-    frame(&[&[MESSAGE], body].concat())
+    [&[MESSAGE], body].concat()
 }
 
 fn tell_gateway(
@@ -92,7 +93,10 @@ fn a_node_without_a_replica_can_neither_forge_a_term_nor_join_nor_copy() {
         for door in Door::all(&cluster).iter().filter(|door| door.kind == Kind::Node(Route::Replica(service)))
         {
             let counted = door.rejections(&cluster);
-            for request in [request_for_the_image(), [greeting(&coup), message(&beat(forged))].concat()] {
+            for request in [
+                request_for_the_image(),
+                [frame(&greeting(&coup, 9)), frame(&message(&beat(forged)))].concat(),
+            ] {
                 assert!(!visit(&cluster, door, Some(&credentials), &request).answered, "{door:?}");
             }
             await_value(|| door.rejections(&cluster), |now| *now >= counted + 2);
@@ -116,11 +120,15 @@ fn bad_frames_and_terms_from_a_member_or_a_gateway_change_nothing() {
 
     cluster.among_clients(|| {
         let door = primarys(Kind::Node(Route::Replica(service)));
-        let (counted, greeting) = (door.rejections(&cluster), greeting(&node::Placement::default()));
+        let (counted, greeting) =
+            (door.rejections(&cluster), |port| greeting(&node::Placement::default(), port));
         let whole = beat(before.term);
         let mut bad = vec![message(&beat(Term(u64::MAX))), message(&[&whole[..], &[0]].concat())];
         bad.extend((0..whole.len()).map(|length| message(&whole[..length])));
-        visit(&cluster, door, Some(&backup), &[greeting, bad.concat()].concat());
+        let replica = super::visitor::as_replica(&backup, service);
+        let network = cluster.lab.network(machine(before.backups[0])).unwrap();
+        let send = || network.within(|| Ok(Linker::open(door, &replica, greeting).send(&bad))).unwrap();
+        await_value(send, |was_sent| *was_sent);
         for unframed in [u32::MAX.to_le_bytes().to_vec(), frame(&[0xff; 100])] {
             assert!(!visit(&cluster, door, Some(&backup), &unframed).answered);
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::net::TcpStream;
+use std::net::{TcpStream, UdpSocket};
 use std::path::Path;
 
 use control::health::State;
@@ -14,6 +14,7 @@ use wire::tls::Route;
 use wire::{Authority, Credentials, Identity, Role};
 
 use super::doors::{Door, Kind, credentials_of};
+use super::linker::Linker;
 use super::visitor::{self, Tunneller, frame, issue, shout, visit};
 use crate::harness::{TestCluster, UNDERSTUDY, assert_unharmed, await_value, light_load, machine};
 
@@ -28,7 +29,7 @@ fn every_port_turns_strangers_away_and_counts_them() {
     let (before, doors) = (cluster.status("depot"), Door::all(&cluster));
     let processes = || BTreeSet::from_iter(doors.iter().flat_map(|door| cluster.lab.processes(door.machine)));
     let at_first = processes();
-    assert_eq!(doors.len(), 3 * 6 + 2 * 2 + 3 + 3 * 2, "{doors:#?}");
+    assert_eq!(doors.len(), 3 * 7 + 2 * 2 + 3 + 3 * 2, "{doors:#?}");
 
     let mut siege =
         Siege { cluster: &cluster, random: StdRng::seed_from_u64(4), other: Authority::generate().unwrap() };
@@ -36,9 +37,8 @@ fn every_port_turns_strangers_away_and_counts_them() {
         for door in &doors {
             let counted = door.rejections(&cluster);
             let (attacks, knocks) = match door.kind {
-                Kind::Heartbeats | Kind::ReplicaTunnel | Kind::ReplicaShortcut | Kind::GatewayTunnel => {
-                    siege.on_tunnel(door)
-                }
+                Kind::ReplicaLinks => (siege.on_links(door), Vec::new()),
+                Kind::Heartbeats | Kind::ReplicaTunnel | Kind::GatewayTunnel => siege.on_tunnel(door),
                 Kind::GatewayHealth => (siege.with_garbage(door), Vec::new()),
                 _ => (siege.with_garbage(door) + siege.on_tls(door), Vec::new()),
             };
@@ -127,13 +127,30 @@ impl Siege<'_> {
         *self.cluster.fleet().services.keys().next().unwrap()
     }
 
+    /// Not even a member is heard before it has introduced itself.
+    fn on_links(&mut self, door: &Door) -> u64 {
+        let (counted, member) =
+            (door.rejections(self.cluster), visitor::as_replica(&self.member_beside(door), self.service()));
+        let mut knocks =
+            Vec::from_iter(self.unwelcome(door).iter().chain([&member]).map(|it| Linker::knock(door, it)));
+        let socket = UdpSocket::bind("0.0.0.0:0").unwrap();
+        for _ in 0..ROUNDS {
+            socket.send_to(&self.garbage(1400), door.address).unwrap();
+        }
+        let attacks = knocks.len() as u64 + ROUNDS;
+        await_value(|| door.rejections(self.cluster), |now| *now >= counted + attacks);
+        assert!(!knocks.iter_mut().any(Linker::has_mail), "{door:?} answered a stranger");
+        attacks
+    }
+
+    fn member_beside(&self, door: &Door) -> Credentials {
+        let members = self.cluster.status("depot").members.map(machine);
+        credentials_of(self.cluster, members.into_iter().find(|it| *it != door.machine).unwrap())
+    }
+
     fn rightful(&self, door: &Door) -> Credentials {
         match door.kind {
-            Kind::Node(_) => {
-                let members = self.cluster.status("depot").members.map(machine);
-                credentials_of(self.cluster, members.into_iter().find(|it| *it != door.machine).unwrap())
-            }
-            Kind::ReplicaShortcut => visitor::as_replica(&issue(self.cluster, Role::Node), self.service()),
+            Kind::Node(_) => self.member_beside(door),
             _ => issue(self.cluster, door.admits()[0]),
         }
     }

@@ -1,0 +1,126 @@
+//! One link, and its turns on the machine's network.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use budget::settings::link::{CONTENDED_FOR, FAR, FARTHEST, LEVEL_WITHIN, TELLING_WAIT};
+use bytes::Bytes;
+use hosting::channel::Life;
+use hosting::uplink::{Standing, Turns, Uplink};
+use wire::quic::{self, Datagrams, Lane};
+
+use super::packing::Packer;
+use super::sockets::{Side, Sockets};
+
+/// Far above what a primary sends unacknowledged. Only repeats to a stopped peer add up to it.
+const MAX_BACKLOG: usize = 256 << 20;
+/// A link that has been silent for this long, and two round trips, is replaced if a dial gets through first.
+const SILENCE: Duration = Duration::from_millis(500);
+
+pub(super) struct Link {
+    quic: quic::Link,
+    pub side: Side,
+    pub life: Life,
+    made_at: Instant,
+    turns: Turns,
+    /// Set while its backlog waits for a turn on the machine's link.
+    turn_at: Option<Instant>,
+    /// Set for a while after it had to wait long for one.
+    contended_until: Option<Instant>,
+    packer: Packer,
+    /// What was last said about checkpoints, by this end and by the peer.
+    pub told_checkpointing: bool,
+    pub peer_is_checkpointing: bool,
+}
+
+impl Link {
+    pub fn new(now: Instant, quic: quic::Link, side: Side, life: Life, uplink: Uplink) -> Self {
+        Self {
+            quic,
+            side,
+            life,
+            made_at: now,
+            turns: Turns::new(uplink),
+            turn_at: None,
+            contended_until: None,
+            packer: Packer::default(),
+            told_checkpointing: false,
+            peer_is_checkpointing: false,
+        }
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.quic.address()
+    }
+
+    pub fn is_established(&self) -> bool {
+        self.quic.is_established()
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.quic.backlog()
+    }
+
+    pub fn is_contended(&self) -> bool {
+        self.turn_at.or(self.contended_until).is_some()
+    }
+
+    pub fn silent_since(&self) -> Option<Instant> {
+        if self.is_established() { self.quic.silent_since() } else { Some(self.made_at) }
+    }
+
+    pub fn overdue_at(&self) -> Option<Instant> {
+        Some(self.silent_since()? + SILENCE + 2 * self.round_trip()?)
+    }
+
+    /// On a short path, all but the shortest is the machines' doing and not the network's.
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.quic
+            .round_trips()
+            .map(|(usual, shortest)| if usual < FAR { shortest } else { usual.min(FARTHEST) })
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.turn_at.into_iter().chain(self.quic.deadline()).min()
+    }
+
+    /// Compresses a message, if that pays.
+    pub fn pack(&mut self, parts: &[Bytes]) -> Option<Bytes> {
+        self.contended_until.and_then(|_| self.packer.pack(parts))
+    }
+
+    pub fn send(&mut self, lane: Lane, parts: &[Bytes]) {
+        if self.backlog() < MAX_BACKLOG {
+            self.quic.send(lane, parts);
+        }
+    }
+
+    /// Lets as much of the backlog go as its turns allow. `least` is the smallest backlog of any link.
+    pub fn take_turns(&mut self, now: Instant, least: usize, heavy: bool) -> Result<(), quic::Error> {
+        let standing = Standing { heavy, behind: self.backlog() > 2 * least + LEVEL_WITHIN };
+        self.turn_at =
+            self.turns.take(now, self.quic.backlog(), standing, |limit| self.quic.hand_over(now, limit))?;
+        self.contended_until.take_if(|until| now >= *until);
+        if self.turn_at.is_some_and(|at| at >= now + TELLING_WAIT) {
+            self.contended_until = Some(now + CONTENDED_FOR);
+        }
+        Ok(())
+    }
+
+    pub fn transmit(&mut self, now: Instant, sockets: &mut Sockets, only_frames: bool) {
+        self.quic.transmit(now, sockets.get(self.side), only_frames);
+    }
+
+    pub fn handle(&mut self, now: Instant, datagrams: Datagrams) {
+        self.quic.handle(now, datagrams);
+    }
+
+    pub fn receive(&mut self) -> Result<Vec<Bytes>, quic::Error> {
+        let mut frames = Vec::new();
+        self.quic.receive(|frame| frames.push(frame)).map(|()| frames)
+    }
+
+    pub fn close(self, now: Instant, sockets: &mut Sockets) {
+        self.quic.close(now, sockets.get(self.side));
+    }
+}

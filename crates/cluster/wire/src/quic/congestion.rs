@@ -1,0 +1,105 @@
+//! A link's congestion window.
+//!
+//! Replicas keep queues out of the network themselves: they take turns on their machine's link, and a
+//! primary's budget bounds how long its epochs wait. So this window only has to answer real loss. It must not
+//! take long to open, since the link that a failover needs has been idle, nor close for a path that reorders.
+
+use std::any::Any;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
+
+use quinn_proto::RttEstimator;
+use quinn_proto::congestion::{Controller, ControllerFactory};
+
+const FIRST_WINDOW: u64 = 1 << 20;
+const SMALLEST_WINDOW: u64 = 128 << 10;
+const LARGEST_WINDOW: u64 = 16 << 20;
+const AFTER_LOSS: f64 = 0.7;
+/// After a loss the window stands still for this many round trips. Otherwise it doubles in each.
+const CAREFUL_ROUND_TRIPS: u32 = 4;
+
+/// Shared with the link, which so learns what quinn doesn't tell.
+#[derive(Clone)]
+pub(super) struct Congestion(Arc<Mutex<State>>);
+
+pub(super) struct State {
+    window: u64,
+    lost_at: Option<Instant>,
+    /// Room for probes, until the next acknowledgement.
+    pub extra: u64,
+    /// Since when the peer has owed an acknowledgement, and given none.
+    pub owed_since: Option<Instant>,
+    /// Whether there may be something to send: the window has opened, or a packet was lost.
+    pub has_work: bool,
+    was_acknowledged: bool,
+}
+
+impl Congestion {
+    pub fn new() -> Self {
+        Self(Arc::new(Mutex::new(State {
+            window: FIRST_WINDOW,
+            lost_at: None,
+            extra: 0,
+            owed_since: None,
+            has_work: false,
+            was_acknowledged: false,
+        })))
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("nothing panics with the lock")
+    }
+}
+
+impl Controller for Congestion {
+    fn on_ack(&mut self, now: Instant, _: Instant, bytes: u64, app_limited: bool, rtt: &RttEstimator) {
+        let mut state = self.state();
+        state.was_acknowledged = true;
+        if !app_limited && state.lost_at.is_none_or(|at| now >= at + rtt.get() * CAREFUL_ROUND_TRIPS) {
+            state.window = LARGEST_WINDOW.min(state.window + bytes);
+        }
+    }
+
+    fn on_end_acks(&mut self, now: Instant, in_flight: u64, app_limited: bool, _: Option<u64>) {
+        let mut state = self.state();
+        if std::mem::take(&mut state.was_acknowledged) {
+            (state.owed_since, state.extra) = ((in_flight > 0).then_some(now), 0);
+            state.has_work |= !app_limited;
+        }
+    }
+
+    fn on_congestion_event(&mut self, now: Instant, sent: Instant, _: bool, _: u64) {
+        let mut state = self.state();
+        state.has_work = true;
+        state.owed_since.get_or_insert(now);
+        if state.lost_at.is_none_or(|at| sent > at) {
+            state.window = SMALLEST_WINDOW.max((state.window as f64 * AFTER_LOSS) as u64);
+            state.lost_at = Some(now);
+        }
+    }
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    fn window(&self) -> u64 {
+        let state = self.state();
+        state.window + state.extra
+    }
+
+    fn initial_window(&self) -> u64 {
+        FIRST_WINDOW
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+impl ControllerFactory for Congestion {
+    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
+        self.clone_box()
+    }
+}

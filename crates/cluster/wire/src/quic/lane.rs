@@ -1,0 +1,82 @@
+//! A link's two streams each way. Frames stay in order within a lane.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use quinn_proto::{Connection, Dir, ReadError, StreamId, WriteError};
+
+use super::Error;
+use crate::frame::{MAX_FRAME, PartialFrame};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// These overtake the others, and wait for none of theirs that was lost.
+    Urgent,
+    Bulk,
+}
+
+impl Lane {
+    pub(super) const ALL: [Self; 2] = [Self::Urgent, Self::Bulk];
+}
+
+/// Frames that QUIC has yet to be given.
+#[derive(Default)]
+pub(super) struct Outgoing {
+    /// Lengths and parts, shared with the caller.
+    chunks: VecDeque<Bytes>,
+    pub bytes: usize,
+}
+
+impl Outgoing {
+    pub fn push(&mut self, parts: &[Bytes]) {
+        let length: usize = parts.iter().map(Bytes::len).sum();
+        assert!(length <= MAX_FRAME, "a frame of {length} bytes is too large to send");
+        self.chunks.push_back(Bytes::copy_from_slice(&(length as u32).to_le_bytes()));
+        self.chunks.extend(parts.iter().filter(|part| !part.is_empty()).cloned());
+        self.bytes += size_of::<u32>() + length;
+    }
+
+    /// Returns how many bytes the stream took.
+    pub fn write(&mut self, connection: &mut Connection, id: StreamId, limit: usize) -> Result<usize, Error> {
+        let mut taken = 0;
+        while let Some(chunk) = self.chunks.front_mut().filter(|_| taken < limit) {
+            let allowed = chunk.slice(..chunk.len().min(limit - taken));
+            match connection.send_stream(id).write_chunks(&mut [allowed]) {
+                Ok(written) if written.bytes > 0 => taken += chunk.split_to(written.bytes).len(),
+                Ok(_) | Err(WriteError::Blocked) => break,
+                Err(_) => return Err(Error::Garbled),
+            }
+            self.chunks.pop_front_if(|chunk| chunk.is_empty());
+        }
+        self.bytes -= taken;
+        Ok(taken)
+    }
+}
+
+/// The peer's streams, with the frame that each is in the middle of.
+#[derive(Default)]
+pub(super) struct Incoming(Vec<(StreamId, PartialFrame)>);
+
+impl Incoming {
+    pub fn read(&mut self, connection: &mut Connection, mut deliver: impl FnMut(Bytes)) -> Result<(), Error> {
+        while let Some(id) = connection.streams().accept(Dir::Uni) {
+            self.0.push((id, PartialFrame::default()));
+        }
+        for (id, frame) in &mut self.0 {
+            let mut stream = connection.recv_stream(*id);
+            let mut chunks = stream.read(true).map_err(|_| Error::Garbled)?;
+            loop {
+                let chunk = match chunks.next(usize::MAX) {
+                    Ok(Some(chunk)) => chunk.bytes,
+                    Err(ReadError::Blocked) => break,
+                    Ok(None) | Err(ReadError::Reset(_)) => return Err(Error::Garbled),
+                };
+                let mut rest = &chunk[..];
+                while let Some(whole) = frame.feed(&mut rest, MAX_FRAME).map_err(|_| Error::Garbled)? {
+                    deliver(whole);
+                }
+            }
+        }
+        Ok(())
+    }
+}

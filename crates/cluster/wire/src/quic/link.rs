@@ -1,0 +1,336 @@
+//! One QUIC connection, and the timers that we keep for it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::{
+    ClientConfig, Connection, ConnectionError, ConnectionHandle, DatagramEvent, Dir, Endpoint,
+    EndpointConfig, EndpointEvent, Event, MtuDiscoveryConfig, ServerConfig, StreamId, TransportConfig,
+};
+use rustls::pki_types::CertificateDer;
+
+use super::congestion::Congestion;
+use super::lane::{Incoming, Lane, Outgoing};
+use super::{Datagrams, Socket};
+use crate::tls::Route;
+use crate::{Credentials, Identity, Protocol, Topic};
+
+/// An acknowledgement waits this long for a frame to ride on, as one alone would wake the peer for nothing.
+/// QUIC's sender allows for 25 ms.
+const ACK_DELAY: Duration = Duration::from_millis(20);
+/// It doesn't wait once this much has come.
+const ACK_BYTES: usize = 48 << 10;
+/// A silent peer is probed this often, however long it has been silent. QUIC alone would back off, and so
+/// find the end of an outage only after as long again.
+const PROBE_EVERY: Duration = Duration::from_millis(100);
+/// A packet is lost when a later one is acknowledged, and it is this many round trips old or packets behind.
+const LOST_AFTER_ROUND_TRIPS: f32 = 2.0;
+const LOST_AFTER_PACKETS: u32 = 128;
+/// Until there is a measurement. The handshake is repeated after three times this.
+const GUESSED_ROUND_TRIP: Duration = Duration::from_millis(30);
+/// Bytes that either end keeps for one lane, to send again or to put in order.
+const LANE_BUFFER: u32 = 16 << 20;
+/// Of IPv6 and UDP.
+const HEADERS: u16 = 48;
+const MTUS: std::ops::RangeInclusive<u16> = 1200..=32_000;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Lost(#[from] ConnectionError),
+    #[error("can't set up QUIC: {0}")]
+    Setup(String),
+    #[error("another than {0} has answered")]
+    Impostor(Identity),
+    #[error("the peer's frames are garbled")]
+    Garbled,
+}
+
+impl Error {
+    pub const SILENT: Self = Self::Lost(ConnectionError::TimedOut);
+
+    /// Whether the peer was turned away, as opposed to lost.
+    pub fn is_rejection(&self) -> bool {
+        matches!(self, Self::Impostor(_) | Self::Garbled | Self::Lost(ConnectionError::TransportError(_)))
+    }
+}
+
+fn setup(cause: impl ToString) -> Error {
+    Error::Setup(cause.to_string())
+}
+
+/// What two ends have learned of each other over TLS.
+#[derive(Clone, Copy)]
+pub struct Introduction {
+    /// Of the peer's [`Socket`].
+    pub address: SocketAddr,
+    pub peer: Identity,
+    pub route: Route,
+    pub protocol: Protocol,
+    /// The largest IP packet that this machine's route to it takes.
+    pub mtu: u16,
+}
+
+/// Hand it the peer's datagrams, [`receive`](Self::receive), and in the end [`transmit`](Self::transmit), as
+/// again at its [`deadline`](Self::deadline). After an error, [`close`](Self::close) it.
+pub struct Link {
+    introduction: Introduction,
+    endpoint: Endpoint,
+    connection: Option<(ConnectionHandle, Connection)>,
+    congestion: Congestion,
+    /// For each [`Lane`], once the peer has proved its name.
+    streams: Option<[StreamId; 2]>,
+    outgoing: [Outgoing; 2],
+    incoming: Incoming,
+    has_news: bool,
+    /// Whether something but an acknowledgement may be waiting to be sent.
+    has_work: bool,
+    /// Since when what has come has had no answer, and how much that is.
+    unanswered: Option<(Instant, usize)>,
+    probed_at: Option<Instant>,
+    quic_deadline: Option<Instant>,
+}
+
+impl Link {
+    pub fn connect(
+        now: Instant,
+        credentials: &Credentials,
+        introduction: Introduction,
+    ) -> Result<Self, Error> {
+        let mut link = Self::new(introduction)?;
+        let crypto = QuicClientConfig::try_from(credentials.client_config()).map_err(setup)?;
+        let mut config = ClientConfig::new(Arc::new(crypto));
+        config.transport_config(link.transport_config());
+        let name = introduction.peer.server_name();
+        let connected = link.endpoint.connect(now, config, introduction.address, &name.to_str());
+        link.connection = Some(connected.map_err(setup)?);
+        Ok(link)
+    }
+
+    /// Waits for the peer to [`connect`](Self::connect).
+    pub fn accept(credentials: &Credentials, introduction: Introduction) -> Result<Self, Error> {
+        let mut link = Self::new(introduction)?;
+        let crypto = QuicServerConfig::try_from(credentials.server_config()).map_err(setup)?;
+        let mut config = ServerConfig::with_crypto(Arc::new(crypto));
+        config.transport_config(link.transport_config()).migration(false);
+        link.endpoint.set_server_config(Some(Arc::new(config)));
+        Ok(link)
+    }
+
+    fn new(introduction: Introduction) -> Result<Self, Error> {
+        let mut config = EndpointConfig::default();
+        config.max_udp_payload_size(*MTUS.end()).map_err(setup)?;
+        Ok(Self {
+            introduction,
+            endpoint: Endpoint::new(Arc::new(config), None, true, None),
+            connection: None,
+            congestion: Congestion::new(),
+            streams: None,
+            outgoing: Default::default(),
+            incoming: Incoming::default(),
+            has_news: false,
+            has_work: true,
+            unanswered: None,
+            probed_at: None,
+            quic_deadline: None,
+        })
+    }
+
+    fn transport_config(&self) -> Arc<TransportConfig> {
+        let (mut config, mut discovery) = (TransportConfig::default(), MtuDiscoveryConfig::default());
+        discovery
+            .upper_bound(self.introduction.mtu.saturating_sub(HEADERS).clamp(*MTUS.start(), *MTUS.end()));
+        config
+            .max_concurrent_bidi_streams(0u32.into())
+            .max_concurrent_uni_streams((Lane::ALL.len() as u32).into())
+            .datagram_receive_buffer_size(None)
+            .stream_receive_window(LANE_BUFFER.into())
+            .send_window(u64::from(LANE_BUFFER) * Lane::ALL.len() as u64)
+            .max_idle_timeout(None)
+            .initial_rtt(GUESSED_ROUND_TRIP)
+            .time_threshold(LOST_AFTER_ROUND_TRIPS)
+            .packet_threshold(LOST_AFTER_PACKETS)
+            .mtu_discovery_config(Some(discovery))
+            .congestion_controller_factory(Arc::new(self.congestion.clone()));
+        Arc::new(config)
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.introduction.address
+    }
+
+    pub fn is_established(&self) -> bool {
+        self.streams.is_some()
+    }
+
+    /// Bytes that are queued and not yet handed to QUIC.
+    pub fn backlog(&self) -> usize {
+        self.outgoing.iter().map(|lane| lane.bytes).sum()
+    }
+
+    /// The usual round trip, and the shortest.
+    pub fn round_trips(&self) -> Option<(Duration, Duration)> {
+        let (_, connection) = self.connection.as_ref().filter(|_| self.is_established())?;
+        Some((connection.rtt(), connection.min_rtt()))
+    }
+
+    /// Since when the peer has owed an acknowledgement, and given none.
+    pub fn silent_since(&self) -> Option<Instant> {
+        self.congestion.state().owed_since
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let ack_at = self.unanswered.map(|(since, _)| since + ACK_DELAY);
+        [self.quic_deadline, ack_at, self.probe_at()].into_iter().flatten().min()
+    }
+
+    fn probe_at(&self) -> Option<Instant> {
+        self.silent_since().map(|since| since.max(self.probed_at.unwrap_or(since)) + PROBE_EVERY)
+    }
+
+    /// Queues one frame made of several parts, and copies none of them.
+    pub fn send(&mut self, lane: Lane, parts: &[Bytes]) {
+        let Introduction { route, protocol, .. } = self.introduction;
+        let lane = &mut self.outgoing[lane as usize];
+        if protocol.translation.is_none() {
+            lane.push(parts);
+        } else if let Some(frame) = protocol.write(Topic::Frame(route), &parts.concat()) {
+            lane.push(&[frame.into()]);
+        }
+    }
+
+    /// Hands QUIC at most `limit` bytes of the backlog, and returns how many it took.
+    pub fn hand_over(&mut self, now: Instant, limit: usize) -> Result<usize, Error> {
+        let (Some((_, connection)), Some(streams)) = (&mut self.connection, self.streams) else {
+            return Ok(0);
+        };
+        let mut taken = 0;
+        for (lane, id) in self.outgoing.iter_mut().zip(streams) {
+            taken += lane.write(connection, id, limit - taken)?;
+        }
+        if taken > 0 {
+            self.has_work = true;
+            self.congestion.state().owed_since.get_or_insert(now);
+        }
+        Ok(taken)
+    }
+
+    pub fn handle(&mut self, now: Instant, datagrams: Datagrams) {
+        // Refusals and resets are not sent: they would only tell what the next introduction does.
+        let mut reply = Vec::new();
+        for datagram in datagrams {
+            self.unanswered.get_or_insert((now, 0)).1 += datagram.len();
+            self.has_work |= !self.is_established();
+            self.has_news = true;
+            let event = self.endpoint.handle(now, self.address(), None, None, datagram, &mut reply);
+            match (event, &mut self.connection) {
+                (Some(DatagramEvent::ConnectionEvent(to, event)), Some((handle, connection)))
+                    if to == *handle =>
+                {
+                    connection.handle_event(event)
+                }
+                (Some(DatagramEvent::NewConnection(opening)), _) if self.streams.is_some() => {
+                    self.endpoint.ignore(opening)
+                }
+                // Any earlier opening was left over from an earlier introduction.
+                (Some(DatagramEvent::NewConnection(opening)), connection) => {
+                    if let Ok(accepted) = self.endpoint.accept(opening, now, &mut reply, None)
+                        && let Some((replaced, _)) = connection.replace(accepted)
+                    {
+                        self.endpoint.handle_event(replaced, EndpointEvent::drained());
+                    }
+                }
+                _ => {}
+            }
+            reply.clear();
+        }
+    }
+
+    /// Delivers the frames that have become whole.
+    pub fn receive(&mut self, mut deliver: impl FnMut(Bytes)) -> Result<(), Error> {
+        let Some((handle, connection)) = &mut self.connection else { return Ok(()) };
+        if !std::mem::take(&mut self.has_news) {
+            return Ok(());
+        }
+        while let Some(event) = connection.poll_endpoint_events() {
+            self.endpoint.handle_event(*handle, event).into_iter().for_each(|it| connection.handle_event(it));
+        }
+        while let Some(event) = connection.poll() {
+            match event {
+                Event::Connected => self.streams = Some(admit(connection, self.introduction.peer)?),
+                Event::ConnectionLost { reason } => return Err(reason.into()),
+                _ => {}
+            }
+        }
+        if self.streams.is_none() {
+            return Ok(());
+        }
+        let Introduction { route, protocol, .. } = self.introduction;
+        self.incoming.read(connection, |frame| match protocol.translation {
+            None => deliver(frame),
+            Some(_) => {
+                protocol.read(Topic::Frame(route), &frame).into_iter().for_each(|it| deliver(it.into()))
+            }
+        })
+    }
+
+    /// Sends what is due. With `only_frames`, acknowledgements go only along with something else.
+    pub fn transmit(&mut self, now: Instant, socket: &mut Socket, only_frames: bool) {
+        let probes = self.probe_at().is_some_and(|at| at <= now);
+        let acknowledges =
+            self.unanswered.is_some_and(|(since, bytes)| now >= since + ACK_DELAY || bytes >= ACK_BYTES);
+        let mut is_due =
+            std::mem::take(&mut self.has_work) | std::mem::take(&mut self.congestion.state().has_work);
+        let Some((_, connection)) = &mut self.connection else {
+            self.unanswered = None;
+            return;
+        };
+        if connection.poll_timeout().is_some_and(|at| at <= now) {
+            connection.handle_timeout(now);
+            (is_due, self.has_news) = (true, true);
+        }
+        if probes {
+            self.congestion.state().extra += u64::from(connection.current_mtu());
+            self.probed_at = Some(now);
+            connection.ping();
+        }
+        if is_due || probes || (acknowledges && !only_frames) {
+            self.unanswered = None;
+            send_all(now, connection, socket);
+        }
+        self.quic_deadline = connection.poll_timeout();
+    }
+
+    /// Tells the peer, if one datagram will do.
+    pub fn close(mut self, now: Instant, socket: &mut Socket) {
+        if let Some((_, connection)) = &mut self.connection {
+            connection.close(now, 0u32.into(), Bytes::new());
+            send_all(now, connection, socket);
+        }
+    }
+}
+
+fn send_all(now: Instant, connection: &mut Connection, socket: &mut Socket) {
+    loop {
+        let run_length = socket.run_length(connection.current_mtu());
+        let Some(transmit) = connection.poll_transmit(now, run_length, &mut socket.outgoing) else { return };
+        socket.send(transmit);
+    }
+}
+
+/// Checks who the peer is, and opens the lanes.
+fn admit(connection: &mut Connection, expected: Identity) -> Result<[StreamId; 2], Error> {
+    let chain = connection.crypto_session().peer_identity().and_then(|it| it.downcast().ok());
+    let chain: Box<Vec<CertificateDer>> = chain.ok_or(Error::Impostor(expected))?;
+    if chain.first().and_then(Identity::of) != Some(expected) {
+        return Err(Error::Impostor(expected));
+    }
+    let [Some(urgent), Some(bulk)] = Lane::ALL.map(|_| connection.streams().open(Dir::Uni)) else {
+        return Err(Error::Garbled);
+    };
+    connection.send_stream(urgent).set_priority(1).map_err(|_| Error::Garbled)?;
+    Ok([urgent, bulk])
+}

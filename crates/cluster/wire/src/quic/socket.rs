@@ -1,0 +1,91 @@
+//! The UDP socket that a process's links share. It moves a run of datagrams with each call.
+
+use std::io::{self, IoSliceMut};
+use std::net::SocketAddr;
+
+use bytes::BytesMut;
+use mio::net::UdpSocket;
+use mio::{Interest, Registry, Token};
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use rustix::net::sockopt;
+
+/// Room for a full window of epochs, which may come while the process waits for its disk.
+const SOCKET_BUFFER: usize = 8 << 20;
+/// The most that Linux takes as one run.
+const LONGEST_RUN: usize = 65_000;
+/// With more than one, a call that fills fewer shows that the socket is empty.
+const RUNS_AT_ONCE: usize = 2;
+
+pub struct Socket {
+    socket: UdpSocket,
+    offload: UdpSocketState,
+    incoming: Vec<u8>,
+    pub(super) outgoing: Vec<u8>,
+}
+
+/// Datagrams from one sender, all of one size but the last.
+pub struct Datagrams {
+    pub from: SocketAddr,
+    bytes: BytesMut,
+    size: usize,
+}
+
+impl Iterator for Datagrams {
+    type Item = BytesMut;
+
+    fn next(&mut self) -> Option<BytesMut> {
+        (!self.bytes.is_empty()).then(|| self.bytes.split_to(self.size.clamp(1, self.bytes.len())))
+    }
+}
+
+impl Socket {
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = UdpSocket::bind(address)?;
+        // Forcing takes privilege. Without it, the machine's own limit has to do.
+        sockopt::set_socket_recv_buffer_size_force(&socket, SOCKET_BUFFER)
+            .or_else(|_| sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER))?;
+        sockopt::set_socket_send_buffer_size_force(&socket, SOCKET_BUFFER)
+            .or_else(|_| sockopt::set_socket_send_buffer_size(&socket, SOCKET_BUFFER))?;
+        let offload = UdpSocketState::new((&socket).into())?;
+        Ok(Self { socket, offload, incoming: vec![0; RUNS_AT_ONCE << u16::BITS], outgoing: Vec::new() })
+    }
+
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.socket, token, Interest::READABLE)
+    }
+
+    pub fn port(&self) -> io::Result<u16> {
+        Ok(self.socket.local_addr()?.port())
+    }
+
+    /// Reads once, and says whether more may be waiting.
+    pub fn receive(&mut self, mut deliver: impl FnMut(Datagrams)) -> bool {
+        let mut buffers = self.incoming.chunks_mut(1 << u16::BITS).map(IoSliceMut::new);
+        let mut buffers: [_; RUNS_AT_ONCE] =
+            std::array::from_fn(|_| buffers.next().expect("it has that size"));
+        let mut runs = [RecvMeta::default(); RUNS_AT_ONCE];
+        let count = match self.offload.recv((&self.socket).into(), &mut buffers, &mut runs) {
+            Ok(count) => count,
+            Err(error) => return error.kind() != io::ErrorKind::WouldBlock,
+        };
+        for (run, buffer) in runs.iter().zip(&buffers).take(count) {
+            deliver(Datagrams { from: run.addr, bytes: buffer[..run.len].into(), size: run.stride });
+        }
+        count == RUNS_AT_ONCE
+    }
+
+    /// How many datagrams of this size one call can send.
+    pub(super) fn run_length(&self, size: u16) -> usize {
+        (LONGEST_RUN / usize::from(size)).clamp(1, self.offload.max_gso_segments())
+    }
+
+    /// Sends what has been put in `outgoing`.
+    pub(super) fn send(&mut self, transmit: quinn_proto::Transmit) {
+        let quinn_proto::Transmit { destination, size, segment_size, .. } = transmit;
+        let run =
+            Transmit { destination, ecn: None, contents: &self.outgoing[..size], segment_size, src_ip: None };
+        // A full buffer or a missing route is packet loss.
+        let _ = self.offload.try_send((&self.socket).into(), &run);
+        self.outgoing.clear();
+    }
+}

@@ -1,0 +1,142 @@
+//! Two ends of a QUIC link on loopback, with a clock that the test moves.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rand::{Rng, RngCore, SeedableRng};
+use wire::quic::{Error, Introduction, Lane, Link, Socket};
+use wire::tls::Route;
+use wire::{Authority, Identity, Protocol, Role};
+
+const MS: Duration = Duration::from_millis(1);
+
+struct End {
+    socket: Socket,
+    link: Link,
+    frames: Vec<Bytes>,
+    /// Runs of datagrams that have come.
+    wake_ups: usize,
+}
+
+struct Pair {
+    now: Instant,
+    ends: [End; 2],
+    loss: f64,
+    random: rand::rngs::StdRng,
+}
+
+fn node(name: &str) -> Identity {
+    Identity::new(Role::Node, name).unwrap()
+}
+
+impl Pair {
+    /// The second end expects n1, and is called by `caller`.
+    fn called_by(caller: &str) -> Self {
+        let (authority, now) = (Authority::generate().unwrap(), Instant::now());
+        let sockets = [(); 2].map(|()| Socket::bind(([127, 0, 0, 1], 0).into()).unwrap());
+        let introduce = |end: usize, name| Introduction {
+            address: ([127, 0, 0, 1], sockets[end].port().unwrap()).into(),
+            peer: node(name),
+            route: Route::Daemon,
+            protocol: Protocol::newest(),
+            mtu: 1500,
+        };
+        let credentials = |name| authority.issue(node(name), &[]).unwrap();
+        let mut links = [
+            Link::connect(now, &credentials(caller), introduce(1, "n2")).unwrap(),
+            Link::accept(&credentials("n2"), introduce(0, "n1")).unwrap(),
+        ]
+        .into_iter();
+        let ends = sockets.map(|socket| End {
+            socket,
+            link: links.next().unwrap(),
+            frames: Vec::new(),
+            wake_ups: 0,
+        });
+        Self { now, ends, loss: 0.0, random: SeedableRng::seed_from_u64(1) }
+    }
+
+    fn established() -> Self {
+        let mut pair = Self::called_by("n1");
+        pair.run(1000 * MS).unwrap();
+        pair.ends.iter_mut().for_each(|end| end.wake_ups = 0);
+        pair
+    }
+
+    fn run(&mut self, span: Duration) -> Result<(), Error> {
+        for _ in 0..span.as_millis() {
+            self.now += MS;
+            for End { socket, link, frames, wake_ups } in &mut self.ends {
+                while socket.receive(|datagrams| {
+                    *wake_ups += 1;
+                    (!self.random.random_bool(self.loss)).then(|| link.handle(self.now, datagrams));
+                }) {}
+                link.receive(|frame| frames.push(frame))?;
+                link.hand_over(self.now, 64 << 10)?;
+                link.transmit(self.now, socket, false);
+            }
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn frames_of_every_size_arrive_whole_and_in_order_through_loss() {
+    let mut pair = Pair::called_by("n1");
+    let frames = [0, 1, 4095, 16384, 65537, 20 << 20, 3].map(|size| {
+        let mut frame = vec![0; size];
+        pair.random.fill_bytes(&mut frame);
+        Bytes::from(frame)
+    });
+    for frame in &frames {
+        pair.ends[0].link.send(Lane::Bulk, &[frame.slice(..frame.len() / 3), frame.slice(frame.len() / 3..)]);
+    }
+    pair.loss = 0.1;
+    pair.run(10_000 * MS).unwrap();
+    assert!(pair.ends[1].frames == frames);
+}
+
+#[test]
+fn an_urgent_frame_overtakes_bulk() {
+    let mut pair = Pair::established();
+    pair.ends[0].link.send(Lane::Bulk, &[vec![0; 4 << 20].into()]);
+    pair.run(5 * MS).unwrap();
+    pair.ends[0].link.send(Lane::Urgent, &[vec![1].into()]);
+    pair.run(1000 * MS).unwrap();
+    assert_eq!(Vec::from_iter(pair.ends[1].frames.iter().map(|frame| frame[0])), [1, 0]);
+}
+
+#[test]
+fn a_link_resumes_at_once_however_long_the_outage_and_however_full_its_window() {
+    for (outage, size) in [(1000, 1), (8000, 1), (8000, 4 << 20)] {
+        let mut pair = Pair::established();
+        pair.loss = 1.0;
+        pair.ends[0].link.send(Lane::Bulk, &[vec![0; size].into()]);
+        pair.run(outage * MS).unwrap();
+        pair.loss = 0.0;
+        pair.run(300 * MS).unwrap();
+        assert_eq!(pair.ends[1].frames.len(), 1, "after {outage} ms, with {size} bytes");
+    }
+}
+
+#[test]
+fn acknowledgements_ride_on_frames_and_an_idle_link_has_no_timer() {
+    let mut pair = Pair::established();
+    for (end, size) in [(0, 10_000), (1, 50)].repeat(100) {
+        pair.ends[end].link.send(Lane::Bulk, &[vec![0; size].into()]);
+        pair.run(2 * MS).unwrap();
+    }
+    pair.run(1000 * MS).unwrap();
+    for End { link, frames, wake_ups, .. } in &pair.ends {
+        assert_eq!((frames.len(), link.deadline()), (100, None));
+        assert!(*wake_ups <= 105, "{wake_ups}");
+    }
+}
+
+#[test]
+fn another_node_than_was_introduced_is_turned_away_unheard() {
+    let mut pair = Pair::called_by("n3");
+    pair.ends[0].link.send(Lane::Urgent, &[vec![1].into()]);
+    assert!(matches!(pair.run(1000 * MS), Err(Error::Impostor(_))));
+    assert!(pair.ends[1].frames.is_empty());
+}

@@ -1,0 +1,33 @@
+# One budget, and work paid for by the batch
+
+- **Problem.** Eight controllers slowed a program, each with its own numbers. A lone request paid for a whole epoch, and every packet woke the primary.
+- **Choice.** One crate, `budget`, plans when a primary takes input, cuts and waits. Epochs are three times as far apart as one costs, and input waits as long.
+- **Result.** A primary wakes for input once in an epoch, and the second backup 25 times a second.
+
+## Where the wake-ups were
+
+For one service at 500 requests/s, before (d048cb4), with 440 epochs a second:
+
+| for each epoch | wake-ups | host calls | µs of CPU |
+|---|---|---|---|
+| the primary's thread, which then also served the program's calls | 6.9 | 45, besides 57 readings of the clock | 720 |
+| its log's thread | 3.5 | 4 | 170 |
+| both backups | 4.8 | 8.5 | 435 |
+| the gateways | 4.6 | | 290 |
+
+It flushed 2.4 times. The machine was busy, and these times are about twice a quiet one's. No function stood out: a wake-up costs 30-60 µs, in the
+hypervisor and in cold caches. So the cure is fewer epochs, and fewer wake-ups between them.
+
+## The rules
+
+- **The interval** is three times the median time from a cut to its commit, less the network's round trip, between 1.5 and 6 ms. That time grows when cores are short or
+  a disk is slow, so no service has to be told about the others.
+- **Input waits too.** Until the interval is over the gateways' socket is out of `epoll`. Then all that has come is delivered at once, and the epoch is cut when the program is idle.
+- **Unless the clients are waiting for us.** With a fixed gap, a client that waits for each answer would be held to a few hundred a second. Such clients show themselves:
+  one epoch has requests from half of those that were active in the last 100-200 ms. Then input is taken as it comes, and an epoch is cut as soon as the last has committed.
+  The old sign, that no output came while an epoch was in flight, can't tell 64 such clients from a steady stream.
+- **The other backup** gets a batch every 40 ms, not 8, which saves a fifth of the flushes. A first version did so from the start. A crawling backup's progress then came in
+  lumps of four seconds, and it was taken for stopped. Now batches grow only while each is stored before the next is sent.
+- **The window of bytes,** the slowing for a backup that falls behind, and the judging of heavy services are as they were ([fair shares](fair-shares.md), [lagging backups](lagging-backups.md)), with their numbers in `settings.rs`.
+
+The simulator's primaries follow the same `Budget`.
