@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use state::{ContentHash, ObjectId};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Image, pieces};
 use crate::diff::{self, Runs};
@@ -104,7 +105,7 @@ impl FileVersions {
         self.live.put(&self.page_file, file, page, bytes, stamp);
     }
 
-    /// Says whether the page may have changed.
+    /// Says whether the page has changed.
     fn write(
         &mut self,
         (file, page): (ObjectId, u64),
@@ -112,9 +113,12 @@ impl FileVersions {
         bytes: &[u8],
         stamp: u64,
     ) -> Result<bool, Error> {
-        let cached = self.live.block(file, page).and_then(|block| block.cached());
-        // A page that is overwritten whole isn't fetched from the disk.
-        let old = match cached.is_some() || bytes.len() == PAGE as usize {
+        let block = self.live.block(file, page);
+        let cached = block.and_then(|block| block.cached());
+        // A page that is overwritten whole with other bytes isn't fetched from the disk.
+        let is_replaced =
+            || bytes.len() == PAGE as usize && block.is_some_and(|it| it.checksum() != xxh3_64(bytes));
+        let old = match cached.is_some() || is_replaced() {
             true => cached.clone(),
             false => Some(self.page(file, page)?),
         };
@@ -210,7 +214,7 @@ impl Image {
         }
     }
 
-    /// Says whether anything may have changed.
+    /// Says whether anything has changed.
     pub(super) fn write_file(&mut self, file: ObjectId, offset: u64, bytes: &[u8]) -> Result<bool, Error> {
         self.files.page_file.check()?;
         self.require_room_for_files()?;

@@ -91,6 +91,9 @@ fn a_file_leaves_memory_and_a_checkpoint_only_names_its_pages() {
     assert_eq!((replica.image.touched_bytes(), replica.image.file_bytes()), (0, bytes.len() as u64));
     assert!(replica.image.file_overhead() < bytes.len() as u64 / 32);
 
+    for (offset, same) in [(0, &bytes[..PAGE as usize]), (1 << 40, &[0; PAGE as usize])] {
+        assert!(!replica.image.ship(FILE, offset, same.try_into().unwrap()).unwrap());
+    }
     let pages_before = fs::read(folder.path().join("pages")).unwrap();
     bytes[5_000_000] ^= 1;
     replica.write(5_000_000, &bytes[5_000_000..][..1]);
