@@ -2,7 +2,7 @@
 
 **Problem:** files were kept as memory, so a log in the end killed its service, and one byte written to a base file copied all of it.
 **Choice:** a file's pages are unchanging blocks in one page file for each replica, found through a persistent map. A checkpoint names their places.
-**Result:** under `--memory 256M` a program wrote a log of 300 MB through a crash and a drain, and one byte to a copied file shipped 2.5 kB.
+**Result:** under `--memory 256M` a program wrote a log of 5 GB through a crash and a drain, and no replica held more than 475 MB.
 
 ## The shape
 
@@ -37,6 +37,24 @@ done, so the rules for a slow disk hold the entries back. If that disk is also r
 The kernel keeps each file's extents, so the count is exact and is the same on every machine: the old estimate grew with
 each overwrite of a sparse file. They also answer `SEEK_HOLE`. The extent at a file's start is in its inode, so an
 ordinary file has no record for this.
+
+## Measured
+
+`UNDERSTUDY_TEST_MEGABYTES=5120` with the cluster's tests `files::`, once each, in the test build on a busy machine. The
+disks were ext4 on a loop device in memory, for want of room, so the speeds say nothing of a real disk.
+
+| | |
+|---|---|
+| appending 5 GB, a megabyte for each request | 65 to 68 MB/s, the same through the crash and the drain |
+| the longest wait for an answer | 0.3 s |
+| one byte to a copied file of 3 GB, with `fsync` | 8 ms, and 2.5 kB to a backup |
+| a replica's peak, with no fault | 75 to 102 MB, at 1.7 GB |
+| the same, while a new backup was copied to | 378 to 475 MB, of which up to 256 MB is the log that is kept for it |
+
+That last figure leaves little slack under 512 MB, and a larger file passes it: the index takes 18 MB for each gigabyte.
+
+100,000 files of 100 bytes took `understudy sandbox` to 120 MB, where they took 576 MB before. In a profile of making,
+reading and removing them, the file objects had about 2% of the time, and the traps over half.
 
 ## What went wrong
 

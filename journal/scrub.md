@@ -20,15 +20,20 @@ and between the image and a backup (encoding, applying, a copy, a flipped bit).
 | Option | |
 |---|---|
 | The backup that differs takes a whole copy | Rejected. A page that the primary left out is wrong on both backups, so both would lose their votes at once. A copy of what changed wouldn't even contain it. |
-| The primary ships the region whole | Chosen. It is an ordinary epoch, so it mends both backups and all three logs, and costs at most 512 kB. |
+| The primary ships the region whole | Chosen. It is an ordinary epoch, so it mends both backups and all three logs, and costs at most 512 kB, or 8 MB in a file. |
 
 The primary is taken to be right. If a bit flips in its image, the first comparison mends that.
 
 ## The pace
 
-A pass takes at most three minutes. A cut compares what is owed since the last slice, once that is 128 kB, or every
+A pass takes at most five minutes. A cut compares what is owed since the last slice, once that is 128 kB, or every
 100 ms, so a small and busy service has passes of seconds. A quiet service is cut for the scrub's sake whenever 2 MB
-are owed: about once in two seconds at 200 MB.
+are owed: about once in three seconds at 200 MB.
+
+With passes of three minutes, a 2 GB service that had just been under load and then did nothing else took 1.7% of a core on
+its primary and 0.6% on each backup, in each of two spans of 20 s, on a busy machine and in the test build. That includes
+the scrub's own epochs and their flushes, which a busy service has anyway. Together it was 2.8%, and the aim is under 2%,
+so a pass now takes five minutes.
 
 ## What went wrong
 

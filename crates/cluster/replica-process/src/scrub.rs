@@ -12,7 +12,7 @@ use super::links::Heading;
 use super::{Part, Process};
 
 /// Every page and record is compared this often, at least.
-const PASS: Duration = Duration::from_secs(180);
+const PASS: Duration = Duration::from_secs(300);
 /// A slice smaller than this isn't worth setting up. It stops the program for about 0.1 ms.
 const SMALL_SLICE: u64 = 128 << 10;
 /// A small service gets a small slice this often if it is cut anyway, and so has shorter passes.
