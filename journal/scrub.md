@@ -33,7 +33,8 @@ are owed: about once in three seconds at 200 MB.
 With passes of three minutes, a 2 GB service that had just been under load and then did nothing else took 1.7% of a core on
 its primary and 0.6% on each backup, in each of two spans of 20 s, on a busy machine and in the test build. That includes
 the scrub's own epochs and their flushes, which a busy service has anyway. Together it was 2.8%, and the aim is under 2%,
-so a pass now takes five minutes.
+so a pass now takes five minutes. That gave 1.2 to 1.5% and 0.5%, or 2.2 to 2.5% together, which is less of a gain than
+the arithmetic said. These are the replicas' whole times, so they are upper bounds: the scrub's own part was not separated.
 
 ## What went wrong
 
