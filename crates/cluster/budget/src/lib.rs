@@ -9,7 +9,7 @@
 //! | bytes in flight | `window` | what is committed in a given time |
 //! | the machine | `usage` | whether the service is heavy |
 //!
-//! All of their numbers are in [`settings`].
+//! All of their numbers are in [`settings`], as are those by which a machine's replicas take turns on its link and disk.
 
 #![forbid(unsafe_code)]
 

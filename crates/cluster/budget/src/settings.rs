@@ -136,6 +136,10 @@ pub mod sharing {
     pub const REMINDER: Duration = ms(500);
     /// How long they believe it.
     pub const BELIEVED_FOR: Duration = ms(2000);
+    /// The part of the disk's time that heavy replicas have together.
+    pub const SHARE_OF_DISK: f64 = 0.25;
+    /// A disk that has hung for a while must not be booked for longer still.
+    pub const LONGEST_DISK_WAIT: Duration = ms(50);
 }
 
 /// Turns on the machine's link.
@@ -156,7 +160,19 @@ pub mod link {
     pub const CONTENDED_FOR: Duration = ms(1000);
     /// Backlogs that differ by less than this are as good as equal.
     pub const LEVEL_WITHIN: usize = 128 << 10;
+    /// Any replica can write the machine's bookings, so none is believed for longer than this.
+    pub const LONGEST_QUEUE: Duration = ms(1000);
     /// Round trips from the first of these are put down to distance, up to the second.
     pub const FAR: Duration = ms(20);
     pub const FARTHEST: Duration = ms(700);
+}
+
+/// Copies of an image, whose rate the node's daemon grants.
+pub mod copies {
+    use super::*;
+
+    /// Goes at full speed, so that a replica that was only briefly away is not kept waiting.
+    pub const FREE_BYTES: f64 = (4 << 20) as f64;
+    /// How often a waiting thread looks at its rate.
+    pub const RECHECK: Duration = ms(20);
 }

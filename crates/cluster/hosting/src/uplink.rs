@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use budget::settings::link::{GRACE, LIGHT_TURNS, SHARE, SMALLEST_TURN, TURN};
+use budget::settings::link::{GRACE, LIGHT_TURNS, LONGEST_QUEUE, SHARE, SMALLEST_TURN, TURN};
 use wire::tls::{self, Connection};
 
 use crate::slate::{SharedInstant, Slate};
@@ -37,7 +37,7 @@ impl Uplink {
     /// Books the time for these bytes, and returns how long it is until that is over.
     fn book(self, now: Instant, bytes: usize) -> Duration {
         let length = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
-        self.booked_until.update(|booked| booked.max(now - GRACE) + length) - now
+        self.booked_until.update(|booked| booked.clamp(now - GRACE, now + LONGEST_QUEUE) + length) - now
     }
 }
 
@@ -130,10 +130,10 @@ mod tests {
     const HEAVY: Standing = Standing { heavy: true, behind: false };
     const ENDLESS: usize = 1 << 30;
 
-    /// Senders that share a link so slow that no booking comes up during a test.
+    /// Senders that share a link so slow that no booking comes up at the moment when it is made.
     fn senders<const N: usize>() -> [Turns; N] {
         let file = Slate::create().unwrap();
-        let open = || Uplink { bytes_per_second: 1.0, ..Uplink::new(Slate::open(file.as_fd()).unwrap(), 1) };
+        let open = || Uplink { bytes_per_second: 1e6, ..Uplink::new(Slate::open(file.as_fd()).unwrap(), 1) };
         std::array::from_fn(|_| Turns::new(open()))
     }
 
@@ -164,6 +164,14 @@ mod tests {
         let sent: usize =
             (0..1000).map(|_| send_all_allowed(&mut light, now, 1024, Standing::default())).sum();
         assert_eq!(sent, LIGHT_TURNS * SMALLEST_TURN);
+    }
+
+    #[test]
+    fn a_forged_booking_holds_nobody_up_for_long() {
+        let ([mut sender], now) = (senders(), Instant::now());
+        sender.uplink.booked_until.update(|_| now + 1000 * LONGEST_QUEUE);
+        send_all_allowed(&mut sender, now, ENDLESS, HEAVY);
+        assert!(sender.next().unwrap() < now + 2 * LONGEST_QUEUE);
     }
 
     #[test]

@@ -56,6 +56,8 @@ pub(super) struct Import {
     offer: Option<Offer>,
     pub received: u64,
     blobs_lost: bool,
+    /// Whether chunks may be waiting.
+    is_busy: bool,
 }
 
 impl Import {
@@ -70,6 +72,7 @@ impl Import {
         image: &mut Image,
         has_blobs: impl FnOnce(&[ContentHash]) -> bool,
     ) -> Result<Progress> {
+        self.is_busy = false;
         ensure!(!self.blobs_lost, "its base files could not be fetched");
         if self.offer.is_none()
             && let Some(Piece::Offer(offer)) = self.pieces.try_recv().ok().transpose()?
@@ -86,6 +89,7 @@ impl Import {
         let Some(Piece::Chunk(chunk)) = self.pieces.try_recv().ok().transpose()? else {
             return Ok(Progress::Waiting);
         };
+        self.is_busy = true;
         self.received += chunk.len() as u64;
         Ok(match image.import(&chunk)? {
             Some(_) => Progress::Whole(offer.mark.clone()),
@@ -108,6 +112,7 @@ pub(super) struct Copies {
     waker: Arc<Waker>,
     pub sending: Arc<Allowance>,
     pub receiving: Arc<Allowance>,
+    pub import: Option<Import>,
 }
 
 impl Copies {
@@ -119,6 +124,7 @@ impl Copies {
             waker,
             sending: Arc::default(),
             receiving: Arc::default(),
+            import: None,
         }
     }
 
@@ -127,7 +133,12 @@ impl Copies {
         if sending || receiving { Copying { sending, receiving, copies } } else { Copying::default() }
     }
 
-    pub fn request(&self, source: NodeAddress, since: u64) -> Result<Import> {
+    /// Whether the import should go on at once.
+    pub fn is_busy(&self) -> bool {
+        self.import.as_ref().is_some_and(|import| import.is_busy)
+    }
+
+    pub fn request(&mut self, source: NodeAddress, since: u64) -> Result<()> {
         let mut connection =
             Connection::connect(&self.credentials, source.address, source.node.into(), self.route)?;
         connection.send(Heading::Copy(CopyRequest { since }).encode());
@@ -143,7 +154,15 @@ impl Copies {
             }
             Ok(())
         })?;
-        Ok(Import { source: source.node, pieces, offer: None, received: 0, blobs_lost: false })
+        self.import = Some(Import {
+            source: source.node,
+            pieces,
+            offer: None,
+            received: 0,
+            blobs_lost: false,
+            is_busy: false,
+        });
+        Ok(())
     }
 
     /// Sends the image's settled state, which `mark` stands for.

@@ -3,19 +3,23 @@
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::Result;
 use hosting::damage::{self, check_blobs, epoch_in, set_aside};
 use hosting::marker::MarkerFile;
-use image::store::{self, Recovered, Store, StoreError, Ticket};
+use image::store::{self, Need, Recovered, Store, StoreError, Ticket};
 use image::{BlobStore, Image};
 use mio::Waker;
 use replica::{Entry, Mark, Position, Saved, SyncId};
 use wire::Term;
 
+use super::checkpoint_turns::CheckpointTurns;
+
 pub(super) struct Disk {
     folder: PathBuf,
     store: Store,
+    turns: CheckpointTurns,
     pub marker: MarkerFile,
     /// The last entry that was handed to the store.
     written: Position,
@@ -48,6 +52,7 @@ impl Disk {
                 store,
                 marker,
                 written: Position::default(),
+                turns: CheckpointTurns::default(),
                 syncs: VecDeque::new(),
             },
             image,
@@ -73,8 +78,14 @@ impl Disk {
         self.store.install(stored(mark), basis, image);
     }
 
-    pub fn checkpoint_need(&self) -> store::Need {
-        self.store.checkpoint_need()
+    /// `rank` is this replica's place in an order that all agree on.
+    pub fn is_due_a_checkpoint(&mut self, now: Instant, peer_is_writing: bool, rank: usize) -> bool {
+        let need = self.store.checkpoint_need();
+        self.turns.has_come(now, need == Need::Due, peer_is_writing, rank) || need == Need::Overdue
+    }
+
+    pub fn is_checkpointing(&self) -> bool {
+        self.store.is_checkpointing()
     }
 
     pub fn checkpoint(&mut self, mark: Mark, image: &Image) {

@@ -48,8 +48,7 @@ use hosting::marker::MarkerFile;
 use hosting::slate::Slate;
 use hosting::trace::{Event, Trace, packet_hash};
 use hosting::uplink::Uplink;
-use image::store::{self, Need};
-use image::{BlobStore, Image};
+use image::{BlobStore, Image, store};
 use jail::Jail;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -60,10 +59,9 @@ use state::Moment;
 use wire::{Credentials, NodeId, Revoked, ServiceId, Term};
 
 use self::blobs::BlobGate;
-use self::checkpoint_turns::CheckpointTurns;
 use self::clock::Clock;
+use self::copies::Copies;
 pub use self::copies::Offer;
-use self::copies::{Copies, Import};
 use self::disk::Disk;
 use self::files::FilesRequest;
 use self::gateways::Gateways;
@@ -123,14 +121,10 @@ struct Process {
     disk: Disk,
     /// Whether files wait for a disk that takes no writes.
     is_hampered: bool,
-    checkpoint_turns: CheckpointTurns,
     blobs: BlobStore,
     blob_gate: BlobGate,
     large_files: LargeFiles,
     copies: Copies,
-    import: Option<Import>,
-    /// Whether the import may have chunks waiting.
-    import_busy: bool,
 
     files_requests: Vec<FilesRequest>,
     reporting: Reporting,
@@ -241,13 +235,10 @@ impl Process {
             gateways,
             disk,
             is_hampered: false,
-            checkpoint_turns: CheckpointTurns::default(),
             large_files: LargeFiles::new(blobs.clone(), waker.clone()),
             blob_gate: BlobGate::new(blobs.clone()),
             blobs,
             copies: Copies::new(credentials, service, uplink, waker),
-            import: None,
-            import_busy: false,
             files_requests: Vec::new(),
             reporting: Reporting::default(),
             sharing,
@@ -355,19 +346,12 @@ impl Process {
     }
 
     fn checkpoint_if_due(&mut self, now: Instant) {
-        let (need, links) = (self.disk.checkpoint_need(), &self.links);
-        let has_turn = self.checkpoint_turns.has_come(
-            now,
-            need == Need::Due,
-            links.is_a_peer_checkpointing(),
-            links.rank(),
-        );
-        if (has_turn || need == Need::Overdue)
+        if self.disk.is_due_a_checkpoint(now, self.links.is_a_peer_checkpointing(), self.links.rank())
             && let Some(mark) = self.replica.checkpoint_mark()
         {
             self.disk.checkpoint(mark, self.part.image());
         }
-        self.links.announce_checkpointing(self.disk.checkpoint_need() == Need::BeingMet);
+        self.links.announce_checkpointing(self.disk.is_checkpointing());
     }
 
     fn flush(&mut self) {
@@ -385,7 +369,7 @@ impl Process {
             || plan.is_some_and(|plan| plan.cuts)
             || (takes_input && self.gateways.readable)
             || self.links.is_readable()
-            || self.import_busy;
+            || self.copies.is_busy();
         let replica = self.replica.deadline().map(|at| self.clock.instant(at));
         let primary = self.part.program().zip(plan);
         let review = primary.as_ref().and_then(|(program, plan)| program.review_at(*plan));

@@ -74,7 +74,11 @@ impl Process {
 
     pub(super) fn blobs_fetched(&mut self, from: NodeId) {
         if !self.blob_gate.fetched(from) {
-            self.import.iter_mut().filter(|import| import.source == from).for_each(|import| import.fail());
+            self.copies
+                .import
+                .iter_mut()
+                .filter(|import| import.source == from)
+                .for_each(|import| import.fail());
         }
         while let Some(message) = self.blob_gate.next_ready(from) {
             self.tell(Input::Peer { from, message });
@@ -86,14 +90,13 @@ impl Process {
         let since = if whole { 0 } else { self.part.image().index() };
         tracing::info!(%source, since, "copying");
         let address = self.links.address_of(source).context("its address is unknown");
-        match address.and_then(|address| self.copies.request(address, since)) {
-            Ok(import) => self.import = Some(import),
-            Err(error) => self.fail_import(&error),
+        if let Err(error) = address.and_then(|address| self.copies.request(address, since)) {
+            self.fail_import(&error);
         }
     }
 
     pub(super) fn abandon_import(&mut self) {
-        if let (Some(_), Part::Backup(image)) = (self.import.take(), &mut self.part) {
+        if let (Some(_), Part::Backup(image)) = (self.copies.import.take(), &mut self.part) {
             image.roll_back();
         }
     }
@@ -106,15 +109,15 @@ impl Process {
 
     /// Imports one chunk, once the copy's base files are here.
     pub(super) fn advance_import(&mut self) -> Result<()> {
-        self.import_busy = false;
-        let (Some(import), Part::Backup(image)) = (&mut self.import, &mut self.part) else { return Ok(()) };
+        let (Some(import), Part::Backup(image)) = (&mut self.copies.import, &mut self.part) else {
+            return Ok(());
+        };
         let (source, received) = (import.source, import.received);
         let progress = import.advance(image, |blobs| self.blob_gate.has_all(source, blobs));
         self.counters.copied_bytes += import.received - received;
         match progress {
             Ok(Progress::Waiting) => return Ok(()),
             Ok(Progress::Percent(percent)) => {
-                self.import_busy = true;
                 if let Some((primary, percent)) = self.reporting.progress_to_tell(percent) {
                     self.links.send(primary, Heading::Copied(percent));
                 }
@@ -122,7 +125,7 @@ impl Process {
             Ok(Progress::Whole(mark)) => {
                 tracing::info!(index = mark.index, "copied");
                 self.trace.write(|| Event::Copied { term: mark.term, index: mark.index })?;
-                self.import = None;
+                self.copies.import = None;
                 self.tell(Input::Copied(mark));
             }
             Err(error) => self.fail_import(&error),

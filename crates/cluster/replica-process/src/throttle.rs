@@ -5,10 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-/// Goes at full speed, so that a replica that was only briefly away is not kept waiting.
-const FREE_BYTES: f64 = (4 << 20) as f64;
-/// How often a waiting thread looks at its rate.
-const RECHECK: Duration = Duration::from_millis(20);
+use budget::settings::copies::{FREE_BYTES, RECHECK};
 
 /// What all of a replica's copies in one direction may use together.
 #[derive(Default)]

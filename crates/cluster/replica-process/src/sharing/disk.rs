@@ -7,11 +7,8 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use budget::settings::sharing::{LONGEST_DISK_WAIT, SHARE_OF_DISK};
 use hosting::slate::SharedInstant;
-
-const SHARE_OF_DISK: f64 = 0.25;
-/// A disk that has hung for a while must not be booked for longer still.
-const LONGEST_WAIT: Duration = Duration::from_millis(50);
 
 pub(super) struct DiskTurns {
     booked_until: SharedInstant,
@@ -33,7 +30,7 @@ impl DiskTurns {
             return now;
         }
         let end = |booked: Instant| booked.max(now - took) + took.div_f64(SHARE_OF_DISK);
-        self.booked_until.update(|booked| end(booked).min(now + LONGEST_WAIT))
+        self.booked_until.update(|booked| end(booked).min(now + LONGEST_DISK_WAIT))
     }
 }
 
@@ -52,6 +49,6 @@ mod tests {
         let (now, took) = (Instant::now(), Duration::from_millis(1));
         let waits = [&first, &second, &light].map(|writer| writer.book(now, took) - now);
         assert_eq!(waits, [3 * took, 7 * took, Duration::ZERO]);
-        assert_eq!(first.book(now, 1000 * took), now + LONGEST_WAIT);
+        assert_eq!(first.book(now, 1000 * took), now + LONGEST_DISK_WAIT);
     }
 }
