@@ -31,3 +31,17 @@ hypervisor and in cold caches. So the cure is fewer epochs, and fewer wake-ups b
 - **The window of bytes,** the slowing for a backup that falls behind, and the judging of heavy services are as they were ([fair shares](fair-shares.md), [lagging backups](lagging-backups.md)), with their numbers in `settings.rs`.
 
 The simulator's primaries follow the same `Budget`.
+
+## Measured so far
+
+Both are with the kernel still in the replica's process, on a machine that other work kept busy. Neither shows the latency that a quiet one would have.
+
+- Eight threaded servers at a bursty 500/s each, on six cores, with a disk that flushed in 4 ms: 2,128 flushes a second for 4,014 answers, where there had been 2.4 for each epoch.
+  The backups switched 1.6 times for a request, against 4.2. The worst p99 was 328 ms, on 0.74 cores a service, most of it the program's calls.
+- Applying epochs is a third of the backups' time, nearly all of it cache misses, and it follows the acknowledgement. The second backup now applies 40 ms at a time. Doing so on the first too was not built.
+
+## Open
+
+- The interval's factor and bounds come from a model (`budget/tests/service.rs`) and from the limit on flushes, not from a sweep on a full machine.
+- One run in about 25 of `dispatch_sends_not_even_an_ack_while_both_backups_are_paused` waited 60 s for its second load to start, while the service was `protected`.
+  We have not found why. Reading the code then showed that output could wait for the next event if the moment to take input passed between two plans. That is mended, but should have cost a second at most.
