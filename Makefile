@@ -116,6 +116,18 @@ campaign: packages build
 	rm -rf target/campaign
 	$(UNDERSTUDY) campaign --seed $(SEED) --faults $(FAULTS) --out target/campaign
 
+.PHONY: fuzz licences
+
+SECONDS = 900
+
+fuzz: packages
+	scripts/fuzz $(SECONDS)
+
+# Of every crate that is linked, and where it comes from.
+licences:
+	@cargo deny --version >/dev/null 2>&1 || cargo install --locked cargo-deny
+	cargo deny --locked check licenses sources bans
+
 simulate: packages
 	cargo run --locked -p simulator -- --seeds 100000
 

@@ -3,6 +3,7 @@
 mod blobs;
 mod costs;
 mod files;
+mod guided;
 mod hostile;
 mod model;
 mod replication;

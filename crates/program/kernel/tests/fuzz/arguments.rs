@@ -1,7 +1,7 @@
 //! Calls and arguments that are random, but likely to get past the first check.
 
+use fuzzing::Dice;
 use rand::Rng;
-use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use syscalls::x86_64::Sysno;
 
@@ -54,7 +54,7 @@ const EXTREMES: &[u64] = &[
     SCRATCH + SCRATCH_SIZE - 3,
 ];
 
-pub fn number(random: &mut StdRng) -> u64 {
+pub fn number(random: &mut Dice) -> u64 {
     match random.random_range(0..16) {
         0..3 => 0,
         3..7 => random.random_range(0..12),
@@ -67,12 +67,14 @@ pub fn number(random: &mut StdRng) -> u64 {
     }
 }
 
-fn slot(random: &mut StdRng) -> u64 {
+fn slot(random: &mut Dice) -> u64 {
     SCRATCH + random.random_range(0..SLOTS) * SLOT
 }
 
 /// Paths, socket addresses and structures of numbers, each at an address that [`number`] gives.
-pub fn scratch(random: &mut StdRng) -> Vec<u8> {
+pub fn scratch(random: &mut Dice) -> Vec<u8> {
+    // It takes thousands of choices, which would use up a fuzzer's input.
+    let random = &mut Dice::seeded(random.random());
     let mut fill = |index: u64| -> Vec<u8> {
         let mut bytes = match index % 6 {
             0 | 1 => PATHS.choose(random).unwrap().as_bytes().to_vec(),
@@ -92,7 +94,7 @@ pub fn scratch(random: &mut StdRng) -> Vec<u8> {
 }
 
 /// A call that chance alone would seldom get right, and that leaves something for others to work on.
-pub fn useful_call(random: &mut StdRng) -> (Sysno, [u64; 6]) {
+pub fn useful_call(random: &mut Dice) -> (Sysno, [u64; 6]) {
     let mut pick = |choices: &[u64]| *choices.choose(random).unwrap();
     let (fd, other, small) = (pick(&[3, 4, 5, 6, 7, 8]), pick(&[3, 4, 5, 6, 7, 8]), pick(&[1, 2, 3]));
     let (path, address) = (SCRATCH + pick(&[0, 1, 6, 7, 12, 13]) * SLOT, SCRATCH + pick(&[2, 8, 14]) * SLOT);

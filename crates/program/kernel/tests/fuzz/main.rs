@@ -3,6 +3,7 @@
 mod arguments;
 mod caller;
 mod fake_host;
+mod guided;
 mod operator;
 mod turns;
 
@@ -12,11 +13,11 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use abi::{GuestAddr, Registers, Signal};
+use fuzzing::Dice;
 use kernel::calls::Support;
 use kernel::{Backing, Kernel, Next, Objects, Tid, Trap};
-use rand::rngs::StdRng;
+use rand::Rng;
 use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
 use state::{MemoryRecords, Saved};
 use syscalls::x86_64::Sysno;
 
@@ -27,13 +28,12 @@ use crate::fake_host::FakeHost;
 static SUCCEEDED: Mutex<BTreeSet<&str>> = Mutex::new(BTreeSet::new());
 
 /// Runs each seed, and reports all that panic.
-fn for_each_seed(usual: Range<u64>, run: fn(StdRng)) {
+fn for_each_seed(usual: Range<u64>, run: fn(Dice)) {
     let chosen = std::env::var("FUZZ_SEEDS").ok();
     let chosen = chosen.as_ref().and_then(|text| text.split_once(".."));
     let seeds = chosen.map_or(usual, |(from, to)| from.parse().unwrap()..to.parse().unwrap());
-    let failed: Vec<u64> = seeds
-        .filter(|&seed| std::panic::catch_unwind(|| run(StdRng::seed_from_u64(seed))).is_err())
-        .collect();
+    let failed: Vec<u64> =
+        seeds.filter(|&seed| std::panic::catch_unwind(|| run(Dice::seeded(seed))).is_err()).collect();
     assert_eq!(failed, [], "these seeds failed");
 }
 
@@ -46,7 +46,7 @@ struct Run {
     kernel: Kernel,
     host: FakeHost,
     records: MemoryRecords,
-    random: StdRng,
+    random: Dice,
 }
 
 impl Run {

@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
+use fuzzing::Dice;
 use kernel::Kernel;
 use operations::{Command, Event, Operation, OperationId, Outcome, Request, SessionCall, Ticket, Window};
 use rand::Rng;
-use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use state::MemoryRecords;
 
 use crate::fake_host::FakeHost;
 use crate::{Run, for_each_seed, launch, program, supported_calls};
 
-fn start(random: StdRng) -> Run {
+pub fn start(random: Dice) -> Run {
     let mut host = FakeHost::new(program());
     let kernel = Kernel::start(&mut host, &launch()).expect("the program starts");
     Run { kernel, host, records: MemoryRecords::default(), random }
@@ -27,8 +27,8 @@ fn exec(terminal: Option<Window>) -> Operation {
     })
 }
 
-fn any_operation(random: &mut StdRng) -> Operation {
-    let small = |random: &mut StdRng| random.random_range(0..3);
+fn any_operation(random: &mut Dice) -> Operation {
+    let small = |random: &mut Dice| random.random_range(0..3);
     Operation::Session(match random.random_range(0..20) {
         0..4 => return exec(random.random_bool(0.5).then(Window::default)),
         4 => return Operation::Signal(random.random()),

@@ -73,7 +73,7 @@ impl Fixture {
 }
 
 /// A compressed tar of (type, name, contents or target), with the names unchecked.
-fn layer(members: &[(EntryType, &str, &str)]) -> Vec<u8> {
+pub(super) fn layer(members: &[(EntryType, &str, &str)]) -> Vec<u8> {
     let mut archive = tar::Builder::new(flate2::write::GzEncoder::new(Vec::new(), Default::default()));
     for &(kind, name, text) in members {
         let (contents, target) = if kind == EntryType::Regular { (text, "") } else { ("", text) };

@@ -2,9 +2,9 @@
 
 use std::net::Shutdown;
 
-use rand::rngs::StdRng;
+use fuzzing::Dice;
+use rand::Rng;
 use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
 use smoltcp::wire::{Icmpv4Packet, IpProtocol, Ipv4Packet, TcpPacket};
 use tcp::{Error, Family, Protocol, SocketId};
 
@@ -12,7 +12,7 @@ use crate::script::{Script, ip_packet};
 use crate::{CLIENT, PORT, SERVICE, seeds};
 
 /// A packet that is plausible, given the last that the stack sent.
-fn good_packet(script: &Script, last_sent: &[u8], random: &mut StdRng) -> Vec<u8> {
+fn good_packet(script: &Script, last_sent: &[u8], random: &mut Dice) -> Vec<u8> {
     let number =
         |at: usize, isn: u32| u32::from_be_bytes(last_sent[at..at + 4].try_into().unwrap()).wrapping_sub(isn);
     let mut near = |number: u32| match random.random_range(0..4) {
@@ -38,7 +38,7 @@ fn good_packet(script: &Script, last_sent: &[u8], random: &mut StdRng) -> Vec<u8
 }
 
 /// Damages the headers, and then mends the checksums so that the damage gets in.
-fn mutate(packet: &mut Vec<u8>, random: &mut StdRng) {
+fn mutate(packet: &mut Vec<u8>, random: &mut Dice) {
     for _ in 0..random.random_range(0..3) {
         let at = random.random_range(0..packet.len().min(60));
         packet[at] =
@@ -61,7 +61,7 @@ fn mutate(packet: &mut Vec<u8>, random: &mut StdRng) {
     }
 }
 
-fn socket_call(script: &mut Script, open: &mut Vec<SocketId>, random: &mut StdRng) {
+fn socket_call(script: &mut Script, open: &mut Vec<SocketId>, random: &mut Dice) {
     let (stack, now) = (&mut script.stack, script.now);
     let Some(&id) = open.choose(random) else { return };
     let address = *[SERVICE, CLIENT, [127, 0, 0, 1].into(), 0.into()].choose(random).unwrap();
@@ -87,42 +87,54 @@ fn socket_call(script: &mut Script, open: &mut Vec<SocketId>, random: &mut StdRn
     };
 }
 
+fn mix(random: &mut Dice) {
+    let mut script = Script::listening();
+    script.peer_has_sack = random.random();
+    let mut open = vec![script.handshake(), script.listener, script.stack.open(Protocol::Udp, Family::V4)];
+    script.stack.bind(open[2], (SERVICE, PORT).into()).unwrap();
+    script.write(open[0], 1);
+    let mut last_sent = Vec::new();
+    for _ in 0..300 {
+        if random.is_used_up() {
+            break;
+        }
+        let mark = script.stack.transmit(script.now, &mut |packet| {
+            assert!(Ipv4Packet::new_checked(packet).unwrap().verify_checksum() && packet.len() <= 1400);
+            if packet[9] == u8::from(IpProtocol::Tcp) && packet[22..24] == script.peer_port.to_be_bytes() {
+                last_sent = packet.to_vec();
+            }
+        });
+        match random.random_range(0..40) {
+            0 => script.take_over(),
+            1..3 => script.wait_ms(1 << random.random_range(0..17)),
+            3..12 => script.stack.released(mark, script.now),
+            12..20 => socket_call(&mut script, &mut open, random),
+            _ => {
+                let mut packet = good_packet(&script, &last_sent, random);
+                mutate(&mut packet, random);
+                script.stack.receive(script.now, &packet);
+            }
+        }
+    }
+    script.stack.abort_all(script.now);
+    open.iter().for_each(|id| script.stack.close(script.now, *id));
+    (0..100).for_each(|_| script.wait_ms(60_000));
+    assert_eq!(script.stack.sockets().collect::<Vec<_>>(), [], "a socket outlived its use");
+}
+
+#[test]
+fn fuzz_tcp_segments() {
+    let example = |seed| Vec::from_iter(Dice::seeded(seed).random_iter::<u8>().take(2000));
+    fuzzing::fuzz("tcp_segments", &Vec::from_iter((0..20).map(example)), |input| {
+        mix(&mut Dice::given(input))
+    });
+}
+
 #[test]
 fn no_mix_of_packets_calls_and_restores_panics() {
     for seed in seeds(2000) {
         println!("seed {seed}");
-        let random = &mut StdRng::seed_from_u64(seed);
-        let mut script = Script::listening();
-        script.peer_has_sack = random.random();
-        let mut open =
-            vec![script.handshake(), script.listener, script.stack.open(Protocol::Udp, Family::V4)];
-        script.stack.bind(open[2], (SERVICE, PORT).into()).unwrap();
-        script.write(open[0], 1);
-        let mut last_sent = Vec::new();
-        for _ in 0..300 {
-            let mark = script.stack.transmit(script.now, &mut |packet| {
-                assert!(Ipv4Packet::new_checked(packet).unwrap().verify_checksum() && packet.len() <= 1400);
-                if packet[9] == u8::from(IpProtocol::Tcp) && packet[22..24] == script.peer_port.to_be_bytes()
-                {
-                    last_sent = packet.to_vec();
-                }
-            });
-            match random.random_range(0..40) {
-                0 => script.take_over(),
-                1..3 => script.wait_ms(1 << random.random_range(0..17)),
-                3..12 => script.stack.released(mark, script.now),
-                12..20 => socket_call(&mut script, &mut open, random),
-                _ => {
-                    let mut packet = good_packet(&script, &last_sent, random);
-                    mutate(&mut packet, random);
-                    script.stack.receive(script.now, &packet);
-                }
-            }
-        }
-        script.stack.abort_all(script.now);
-        open.iter().for_each(|id| script.stack.close(script.now, *id));
-        (0..100).for_each(|_| script.wait_ms(60_000));
-        assert_eq!(script.stack.sockets().collect::<Vec<_>>(), [], "a socket outlived its use");
+        mix(&mut Dice::seeded(seed));
     }
 }
 

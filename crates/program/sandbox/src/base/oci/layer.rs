@@ -109,3 +109,48 @@ fn locate(manifest: &Manifest, path: &str) -> Result<String, ImageError> {
 fn text(name: &[u8]) -> Result<&str, ImageError> {
     str::from_utf8(name).map_err(|_| ImageError::BadPath(String::from_utf8_lossy(name).into_owned()))
 }
+
+#[cfg(test)]
+mod tests {
+    use tar::EntryType::{Directory, Link, Regular, Symlink};
+
+    use super::*;
+
+    /// Gives each header its checksum, which no fuzzer would find.
+    fn mend_checksums(layer: &mut [u8]) {
+        for block in layer.chunks_exact_mut(512).filter(|block| block[257..262] == *b"ustar") {
+            let mut header = tar::Header::from_byte_slice(block).clone();
+            header.set_cksum();
+            block.copy_from_slice(header.as_bytes());
+        }
+    }
+
+    #[test]
+    fn fuzz_image_layers() {
+        let example = crate::base::tests::layer(&[
+            (Directory, "a", ""),
+            (Regular, "a/b", "text"),
+            (Symlink, "c", "a/../a"),
+            (Link, "c/d", "a/b"),
+            (Regular, "c/.wh.b", ""),
+            (Regular, "a/.wh..wh..opq", ""),
+        ]);
+        let mut plain = Vec::new();
+        decompress(&example[..]).unwrap().read_to_end(&mut plain).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let blobs = BlobStore::open(folder.path()).unwrap();
+        fuzzing::fuzz("image_layers", &[example, plain], |input| {
+            let (mut manifest, mut layer) = (Manifest::default(), input.to_vec());
+            mend_checksums(&mut layer);
+            // The second time, it lies over its own files and links.
+            let _ = (0..2).try_for_each(|_| apply(&mut manifest, &layer[..], &blobs));
+            for file in manifest.into_files() {
+                assert!(
+                    file.path.starts_with('/') && !file.path.split('/').any(|it| it == ".."),
+                    "{}",
+                    file.path
+                );
+            }
+        });
+    }
+}
