@@ -23,8 +23,10 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use wire::{Credentials, Identity, Role};
 
+use crate::audit;
+
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-const LARGEST_JSON: usize = 256 << 20;
+pub(crate) const LARGEST_JSON: usize = 256 << 20;
 
 /// Connections that this process has turned away.
 static REJECTED: AtomicU64 = AtomicU64::new(0);
@@ -90,9 +92,13 @@ pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Rou
         let (acceptor, all, for_onlookers) = (acceptor.clone(), all.clone(), for_onlookers.clone());
         let (for_members, list) = (for_members.clone(), credentials.revoked().clone());
         async move {
+            let from = stream.peer_addr();
             let (peer, stream) = identify(&acceptor, stream).await?;
             let routes = match (peer.role(), for_members) {
-                (Role::Admin, _) => all,
+                (Role::Admin, _) => {
+                    let from = from?;
+                    all.layer(middleware::from_fn(move |request, next| audit::log(peer, from, request, next)))
+                }
                 (Role::Monitor | Role::Control, _) => for_onlookers,
                 (Role::Node | Role::Gateway, Some(for_members)) => for_members,
                 _ => bail!("{peer} is not an operator"),

@@ -12,6 +12,7 @@
 #![forbid(unsafe_code)]
 
 pub mod agent;
+mod audit;
 pub mod client;
 pub mod daemon;
 mod daemons;

@@ -53,10 +53,14 @@ pub struct Api {
 
 impl Api {
     pub async fn view(&self) -> Result<Arc<View>, Failure> {
-        let view = self.view.lock().expect("nothing panics while holding it").upgrade();
-        let view = view.filter(|view| view.mirror.has_changed().is_ok()).context("it can't reach etcd")?;
+        let view = self.view_as_it_is()?;
         view.catch_up().await?;
         Ok(view)
+    }
+
+    pub fn view_as_it_is(&self) -> anyhow::Result<Arc<View>> {
+        let view = self.view.lock().expect("nothing panics while holding it").upgrade();
+        view.filter(|view| view.mirror.has_changed().is_ok()).context("it can't reach etcd")
     }
 }
 

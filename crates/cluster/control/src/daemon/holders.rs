@@ -1,17 +1,18 @@
-//! Letting nodes and gateways into etcd, and shutting out those whose certificates are revoked.
+//! Letting nodes and gateways into etcd, giving nodes their specs, and shutting out those whose certificates are revoked.
 
 use anyhow::Result;
 use axum::extract::State;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
-use wire::{Credentials, Identity, Role};
+use wire::{Credentials, Identity, Role, ServiceId, ServiceSpec};
 
 use super::api::Api;
+use crate::fleet::{Service, SpecDigest};
 use crate::https::{self, Failure};
 use crate::store::{self, Session, keys};
 
 pub fn for_members(api: Api) -> Router {
-    Router::new().route("/v1/enrolment", post(enrol)).with_state(api)
+    Router::new().route("/v1/enrolment", post(enrol)).route("/v1/own-spec", post(own_spec)).with_state(api)
 }
 
 pub fn for_operators(api: Api) -> Router {
@@ -31,6 +32,19 @@ async fn enrol(State(api): State<Api>, Extension(member): Extension<Identity>) -
         return Err(https::revoked(member));
     }
     Ok(Json(()))
+}
+
+/// etcd's rights can't follow placements, since each change of them fails everyone's calls. So no node reads specs there.
+async fn own_spec(
+    State(api): State<Api>,
+    Extension(member): Extension<Identity>,
+    Json((id, digest)): Json<(ServiceId, SpecDigest)>,
+) -> Result<Json<ServiceSpec>, Failure> {
+    let refusal = || Failure::refused(format!("no service with that spec is placed on {member}"));
+    let (session, key) =
+        (&api.view_as_it_is()?.session, keys::assignment(member.node().ok_or_else(refusal)?, id));
+    session.get::<Service>(&key).await?.filter(|service| service.spec == digest).ok_or_else(refusal)?;
+    session.spec(&digest).await?.map(Json).ok_or_else(refusal)
 }
 
 async fn revoke(

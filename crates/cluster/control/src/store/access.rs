@@ -21,8 +21,7 @@ impl Session {
             Vec::from_iter(for_all.iter().chain(prefixes).map(|it| Permission::read(*it).with_prefix()))
         };
         self.add_role(ROOT, &[]).await?;
-        self.add_role(Role::Node.as_str(), &readers(&[keys::GATEWAYS.0, keys::ASSIGNMENTS, keys::SPECS]))
-            .await?;
+        self.add_role(Role::Node.as_str(), &readers(&[keys::GATEWAYS.0])).await?;
         self.add_role(Role::Gateway.as_str(), &readers(&[])).await?;
         for user in [ROOT, &Role::Control.dns_name(), &Role::Etcd.dns_name()] {
             self.add_user(user, &[ROOT]).await?;
@@ -31,12 +30,13 @@ impl Session {
         self.transact(Vec::new(), vec![put(keys::RESTRICTED, &())]).await.map(drop)
     }
 
-    /// Lets a node or gateway read what its role needs, and write its own records.
+    /// Lets a node or gateway read what its role needs and its own assignments, and write its own records.
     pub async fn enrol(&self, member: Identity) -> Result<()> {
         let folders: &[_] =
             if member.role() == Role::Node { &[keys::NODES, keys::REPORTS] } else { &[keys::GATEWAYS] };
-        let own =
+        let mut own =
             Vec::from_iter(folders.iter().map(|folder| Permission::read_write(folder.key(member.name()))));
+        own.extend(member.node().map(|node| Permission::read(keys::assignments(node)).with_prefix()));
         let name = member.common_name();
         self.add_role(&name, &own).await?;
         // In this order, a member that can read knows that it has all its rights.

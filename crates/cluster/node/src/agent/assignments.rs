@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use control::fleet::{Placement, Service};
 use control::store::{Session, keys};
 use model::{Assignment, GatewayAddress, NodeAddress};
 use tokio::time::sleep;
 use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
 
-use super::Agent;
+use super::{Agent, specs};
 
 /// After the node has failed to follow an order, as with a full disk.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
@@ -56,7 +56,7 @@ async fn converge(agent: &Agent, session: &Session, assigned: &BTreeMap<ServiceI
     let mut hosted: BTreeMap<_, _> = hosted.into_iter().map(|it| (it.service, it)).collect();
     let mut outcome = Ok(());
     for service in assigned.values() {
-        outcome = outcome.and(host(agent, session, service, hosted.remove(&service.id)).await);
+        outcome = outcome.and(host(agent, service, hosted.remove(&service.id)).await);
     }
     for unassigned in hosted.into_values() {
         outcome = outcome.and(remove_if_unwanted(agent, session, unassigned).await);
@@ -64,21 +64,19 @@ async fn converge(agent: &Agent, session: &Session, assigned: &BTreeMap<ServiceI
     outcome
 }
 
-async fn host(agent: &Agent, session: &Session, service: &Service, hosted: Option<Assignment>) -> Result<()> {
+async fn host(agent: &Agent, service: &Service, hosted: Option<Assignment>) -> Result<()> {
     let spec = match hosted {
-        Some(hosted) if hosted.intent.revision < service.intent.revision => spec_of(session, service).await?,
+        Some(hosted) if hosted.intent.revision < service.intent.revision => {
+            specs::fetch(agent, service).await?
+        }
         Some(hosted) if hosted.placement.generation >= service.placement.generation => return Ok(()),
         Some(hosted) => hosted.spec,
         // The operator who asked for the service founds it, once its files are here.
         None if service.founder() == Some(agent.name) => return Ok(()),
-        None => spec_of(session, service).await?,
+        None => specs::fetch(agent, service).await?,
     };
     let assignment = assignment(service, spec);
     agent.ask(|node| node.assign(assignment)).await
-}
-
-async fn spec_of(session: &Session, service: &Service) -> Result<ServiceSpec> {
-    session.spec(&service.spec).await?.with_context(|| format!("{} has no spec", service.name))
 }
 
 /// Deletes a replica if etcd says outright that it is no longer wanted here.

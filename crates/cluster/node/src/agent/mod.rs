@@ -6,8 +6,10 @@
 mod api;
 mod assignments;
 mod reports;
+mod specs;
 mod stopping;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -56,7 +58,9 @@ pub async fn run(config: Config) -> Result<()> {
         versions: Versions::of_this_build(),
     };
     let credentials = config.credentials.clone();
-    let agent = Agent { name: node.name(), node, credentials, reports_changed, founded: Arc::default() };
+    let control = config.cluster.control.as_slice().into();
+    let agent =
+        Agent { name: node.name(), node, credentials, control, reports_changed, founded: Arc::default() };
 
     let (agent, record, is_in_use) = (&agent, &record, || !agent.node.reports().is_empty());
     let follow =
@@ -90,6 +94,8 @@ struct Agent {
     name: NodeId,
     node: crate::Node,
     credentials: Credentials,
+    /// The control daemons.
+    control: Arc<[SocketAddr]>,
     reports_changed: Arc<Notify>,
     /// An operator has started a service here, behind the back of [`assignments::follow`].
     founded: Arc<Notify>,

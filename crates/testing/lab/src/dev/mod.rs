@@ -45,7 +45,7 @@ pub use temporary::TemporaryLab;
 pub(crate) use self::cgroup::Cgroup;
 use self::cgroup::allow_missing;
 pub(crate) use self::namespace::Tool;
-pub(crate) use self::preload::build_library;
+pub use self::preload::build_library;
 use self::switch::Switch;
 pub(crate) use self::temporary::Undertaker;
 

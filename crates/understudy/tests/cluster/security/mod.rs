@@ -3,6 +3,7 @@
 mod confinement;
 mod doors;
 mod insiders;
+mod jail;
 mod linker;
 mod rights;
 mod strangers;

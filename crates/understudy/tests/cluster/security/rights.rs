@@ -27,7 +27,7 @@ const CALLS_OF_OPERATORS: [&str; 11] = [
     "POST /v1/revocations",
 ];
 
-async fn etcd_as(credentials: &Credentials) -> Client {
+pub async fn etcd_as(credentials: &Credentials) -> Client {
     let tls = TlsOptions::new()
         .ca_certificate(Certificate::from_pem(credentials.authority_pem()))
         .identity(Identity::from_pem(credentials.certificate_pem(), credentials.key_pem()));
@@ -35,7 +35,7 @@ async fn etcd_as(credentials: &Credentials) -> Client {
     Client::connect([member], Some(ConnectOptions::new().with_tls(tls))).await.unwrap()
 }
 
-async fn control_as(credentials: &Credentials) -> Connection {
+pub async fn control_as(credentials: &Credentials) -> Connection {
     let address = (Machine::Control(1).address(), 7420).into();
     Connection::open(credentials, address, Role::Control.dns_name()).await.unwrap()
 }
@@ -68,7 +68,7 @@ fn etcd_confines_each_holder_to_its_own_keys() {
     let [node, gateway] = [Machine::Node(1), Machine::Gateway(1)].map(|it| credentials_of(&cluster, it));
     cluster.as_operator(async |_| {
         assert_eq!(rights(&issue(&cluster, Role::Control)).await, "wwwwwwwww");
-        assert_eq!(rights(&node).await, "r---rrrrr");
+        assert_eq!(rights(&node).await, "r---r--rr");
         assert_eq!(rights(&gateway).await, "r------rr");
         assert_eq!(rights(&issue(&cluster, Role::Admin)).await, "---------");
         for member in [&node, &gateway] {
@@ -151,4 +151,30 @@ fn a_revoked_operator_is_cut_off_in_mid_conversation() {
         assert!(tokio::time::timeout(crate::harness::PATIENCE, refusal).await?.contains("has been revoked"));
         Ok(())
     });
+}
+
+#[test]
+fn each_change_is_logged_with_its_operator_and_without_secrets() {
+    let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
+    cluster.ok("run kv --env WORD=sesame -- sleep 600");
+    cluster.ok("exec kv -- echo sesame");
+    cluster.ok("update kv --env WORD=sesame2");
+    cluster.ok("rm kv");
+    cluster.as_operator(async |_| {
+        let mut control = control_as(&issue(&cluster, Role::Admin)).await;
+        Ok(control.call::<()>("POST".parse()?, "/v1/drains", &["n4"]).await?)
+    });
+    let daemons = (1..=3).map(Machine::Control).chain((1..=4).map(Machine::Node));
+    let logs = String::from_iter(daemons.map(|it| fs::read_to_string(cluster.lab.log(it)).unwrap()));
+    let audit = Vec::from_iter(logs.lines().filter(|line| line.contains(" audit: ")));
+    for words in [
+        ["\"admin\"", "POST /v1/services", "\"kv\""],
+        ["\"admin\"", "/operations", "Exec"],
+        ["\"admin\"", "PATCH /v1/services/", "Update"],
+        ["\"admin\"", "DELETE /v1/services/", "asked"],
+        ["\"visitor\"", "POST /v1/drains", "\"n4\""],
+    ] {
+        assert!(audit.iter().any(|line| words.iter().all(|it| line.contains(it))), "{words:?}: {audit:#?}");
+    }
+    assert!(!audit.concat().contains("sesame"), "{audit:#?}");
 }

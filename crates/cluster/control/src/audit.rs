@@ -1,0 +1,64 @@
+//! The audit log: a line for each change that an operator asks of a daemon, with who asked.
+//!
+//! Every call that is no `GET` is logged unless it is listed here, so a new one can't be forgotten. The line is
+//! written before the call is carried out, and a second one if it fails.
+
+use std::net::SocketAddr;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::Request;
+use axum::http::Method;
+use axum::middleware::Next;
+use axum::response::Response;
+use serde_json::Value;
+use wire::Identity;
+
+use crate::https::{Failure, LARGEST_JSON};
+
+/// They carry a question in their body, and change nothing.
+const QUESTIONS: &[&str] = &["/v1/fleet", "/v1/events", "/v1/specs", "/v1/blobs/missing"];
+/// Commands, environments and contents may be secret.
+const UNLOGGED_FIELDS: &[&str] =
+    &["specs", "spec", "program", "arguments", "env", "environment", "listing", "token"];
+/// Of a list, and of a text.
+const MOST_ITEMS: usize = 100;
+
+pub(crate) async fn log(
+    operator: Identity,
+    from: SocketAddr,
+    request: Request,
+    next: Next,
+) -> Result<Response, Failure> {
+    if request.method() == Method::GET || QUESTIONS.contains(&request.uri().path()) {
+        return Ok(next.run(request).await);
+    }
+    let (head, mut body) = request.into_parts();
+    let (call, mut about) = (format!("{} {}", head.method, head.uri.path()), Value::Null);
+    // An upload is a stream, and has no size.
+    if body.size_hint().exact().is_some() && head.uri.path() != "/v1/blobs" {
+        let bytes = axum::body::to_bytes(body, LARGEST_JSON).await.map_err(Failure::refused)?;
+        (about, body) = (serde_json::from_slice(&bytes).map_or(Value::Null, abridge), Body::from(bytes));
+    }
+    // The streams of a command, whose start has been logged.
+    if about.get(1).is_some_and(|operation| operation.get("Session").is_some()) {
+        return Ok(next.run(Request::from_parts(head, body)).await);
+    }
+    tracing::info!(target: "audit", operator = operator.name(), %from, call, %about, "asked");
+    let response = next.run(Request::from_parts(head, body)).await;
+    if !response.status().is_success() {
+        tracing::info!(target: "audit", operator = operator.name(), %from, call, status = %response.status(), "failed");
+    }
+    Ok(response)
+}
+
+fn abridge(value: Value) -> Value {
+    match value {
+        Value::Object(fields) => {
+            let logged = fields.into_iter().filter(|(name, _)| !UNLOGGED_FIELDS.contains(&name.as_str()));
+            logged.map(|(name, value)| (name, abridge(value))).collect()
+        }
+        Value::Array(items) => items.into_iter().take(MOST_ITEMS).map(abridge).collect(),
+        Value::String(text) => text.chars().take(MOST_ITEMS).collect::<String>().into(),
+        other => other,
+    }
+}
