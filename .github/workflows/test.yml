@@ -24,3 +24,4 @@ jobs:
       - uses: actions/checkout@v4
       - run: make test
       - run: make doc
+      - run: make licences

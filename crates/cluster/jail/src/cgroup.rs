@@ -66,6 +66,15 @@ impl Cgroups {
         Ok(Self { memory, cpu })
     }
 
+    /// For a command that shares its group with a shell, and so under version 2 can have none beneath it.
+    pub fn beside_own() -> Result<Self> {
+        let mut own = Own::find("memory")?;
+        if own.version == Version::Two && own.path.with_file_name("cgroup.procs").exists() {
+            own.path.pop();
+        }
+        Ok(Self { memory: Parent::create(own, "memory")?, cpu: Err(anyhow::anyhow!("this is only a trial")) })
+    }
+
     pub fn create(&self, name: &str, limits: Limits) -> Result<Cgroup> {
         let mut group = Cgroup(Vec::new());
         group.add(&self.memory, name)?;
@@ -176,7 +185,7 @@ impl Parent {
         parent._lock.lock()?;
         if version == Version::Two {
             // Only the root group, which has no such file, may hold processes as well.
-            if own.join("cgroup.type").exists() {
+            if own.join("cgroup.type").exists() && !fs::read(own.join("cgroup.procs"))?.is_empty() {
                 create(&own.join(DAEMON)).and_then(|()| set(&own.join(DAEMON), "cgroup.procs", 0))?;
             }
             delegate(&own, controller).and_then(|()| delegate(&parent.path, controller))?;

@@ -3,7 +3,6 @@
 mod blobs;
 mod costs;
 mod files;
-mod guided;
 mod hostile;
 mod model;
 mod replication;

@@ -45,15 +45,19 @@ impl Drop for Lent<'_> {
 
 /// Runs a sandbox in a jail, as a node does before it starts. Returns whether writes can be tracked without traps.
 pub fn try_jail() -> Result<bool> {
-    Jailer::new()?.try_out()
+    Jailer::with(Cgroups::beside_own)?.try_out()
 }
 
 impl Jailer {
     pub fn new() -> Result<Self> {
+        Self::with(Cgroups::new)
+    }
+
+    fn with(cgroups: fn() -> Result<Cgroups>) -> Result<Self> {
         let path = std::env::current_exe()?.with_file_name(REPLICA_EXECUTABLE);
         let executable = File::open(&path)
             .with_context(|| format!("can't open {}, which belongs beside `understudy`", path.display()))?;
-        Ok(Self { executable, users: Users::new()?, cgroups: Cgroups::new()? })
+        Ok(Self { executable, users: Users::new()?, cgroups: cgroups()? })
     }
 
     pub fn try_out(&self) -> Result<bool> {

@@ -40,15 +40,16 @@ impl Cgroup {
     }
 
     pub fn processes(&self) -> Vec<u32> {
-        let listed = fs::read_to_string(self.0.join("cgroup.procs")).unwrap_or_default();
-        listed.lines().filter_map(|line| line.parse().ok()).collect()
+        self.members("cgroup.procs")
     }
 
-    /// With those of the groups below it.
-    pub fn all_processes(&self) -> Vec<u32> {
-        let below = fs::read_dir(&self.0).into_iter().flatten().flatten().map(|entry| entry.path());
-        let below = below.filter(|path| path.is_dir()).flat_map(|path| Self(path).all_processes());
-        self.processes().into_iter().chain(below).collect()
+    /// Where the memory controller is in this hierarchy, a node has groups beneath its machine's.
+    fn members(&self, list: &str) -> Vec<u32> {
+        let listed = fs::read_to_string(self.0.join(list)).unwrap_or_default();
+        let children = fs::read_dir(&self.0).into_iter().flatten().flatten();
+        let children = children.filter(|entry| entry.file_type().is_ok_and(|it| it.is_dir()));
+        let beneath = children.flat_map(|child| Self(child.path()).members(list));
+        listed.lines().filter_map(|line| line.parse().ok()).chain(beneath).collect()
     }
 
     pub fn cpu_time(&self) -> Result<Duration> {
@@ -65,6 +66,11 @@ impl Cgroup {
     /// Starts a daemon in this group, detached from the caller, with its output added to `log`.
     pub fn spawn(&self, daemon: &Command, log: &Path) -> Result<()> {
         fs::create_dir_all(&self.0).with_context(|| format!("can't make {}", self.0.display()))?;
+        for above in [2, 1].into_iter().filter_map(|levels| self.0.ancestors().nth(levels)) {
+            // They may be in hierarchies of version 1.
+            _ = ["+memory", "+cpu"]
+                .map(|controller| fs::write(above.join("cgroup.subtree_control"), controller));
+        }
         let log = File::options().create(true).append(true).open(log)?;
         // The shell joins the group through its standard input, before anything can fork.
         let status = Command::new("sh")
@@ -98,14 +104,13 @@ impl Cgroup {
     /// Linux never counts a sandboxed thread as frozen while it waits for its supervisor. With the
     /// supervisor frozen, it is as good as that.
     fn is_still(&self) -> bool {
-        let is_still = |thread: &str| {
+        let is_still = |thread: u32| {
             let place = fs::read_to_string(format!("/proc/{thread}/wchan"));
             place.map_or(true, |place| {
                 ["freezer", "ptrace_stop", "seccomp"].iter().any(|it| place.contains(it))
             })
         };
-        fs::read_to_string(self.0.join("cgroup.threads"))
-            .map_or(true, |threads| threads.lines().all(is_still))
+        self.members("cgroup.threads").into_iter().all(is_still)
     }
 
     /// Kills every process in this group and below it, and removes the groups.

@@ -58,7 +58,7 @@ impl Rig {
             let group = self.cgroup.child(&machine);
             // The group also counts processes that have ended, and those are the programs'.
             kinds.entry(kind).or_default().seconds += group.cpu_time()?.as_secs_f64();
-            let processes = BTreeMap::from_iter(group.all_processes().into_iter().filter_map(Process::read));
+            let processes = BTreeMap::from_iter(group.processes().into_iter().filter_map(Process::read));
             for (pid, process) in &processes {
                 let own = if machine.starts_with('n') {
                     process.kind(&machine, &processes, services)
@@ -90,7 +90,7 @@ impl Rig {
             cores_by_kind: rates(|spent| spent.seconds),
             switches_per_second: rates(|spent| spent.switches),
             flushes_per_second: (last.flushes - first.flushes) as f64 / span,
-            memory_bytes: memory(&self.cgroup.all_processes()),
+            memory_bytes: memory(&self.cgroup.processes()),
         }
     }
 
