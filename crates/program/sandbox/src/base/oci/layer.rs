@@ -14,6 +14,9 @@ const WHITEOUT: &str = ".wh.";
 /// Stands in a directory whose earlier contents are removed.
 const OPAQUE: &str = ".wh..wh..opq";
 
+/// A blob has no holes, so a few bytes of a layer could otherwise fill the disk.
+const MOST_SPARSE_BYTES: u64 = 64 << 20;
+
 enum Addition {
     File(CopiedFile),
     HardLink { path: String, target: String },
@@ -21,10 +24,16 @@ enum Addition {
 
 pub(super) fn apply(manifest: &mut Manifest, layer: impl Read, blobs: &BlobStore) -> Result<(), ImageError> {
     // Whiteouts hide only what is in lower layers, so additions wait until all are done.
-    let mut additions = Vec::new();
+    let (mut additions, mut sparse_bytes) = (Vec::new(), 0u64);
     for member in tar::Archive::new(decompress(layer)?).entries()? {
         let mut member = member?;
         let path = confine(&member.path_bytes())?;
+        if member.header().entry_type() == EntryType::GNUSparse {
+            sparse_bytes = sparse_bytes.saturating_add(member.size());
+            if sparse_bytes > MOST_SPARSE_BYTES {
+                return Err(ImageError::Sparse(path));
+            }
+        }
         let (directory, name) = split(manifest, &path)?;
         if name == OPAQUE {
             manifest.empty(&directory);
@@ -126,6 +135,26 @@ mod tests {
     }
 
     #[test]
+    fn a_sparse_file_is_not_blown_up_without_limit() {
+        let folder = tempfile::tempdir().unwrap();
+        let apply_hole = |size| {
+            let mut header = tar::Header::new_gnu();
+            header.set_path("hole").unwrap();
+            header.set_entry_type(EntryType::GNUSparse);
+            header.set_mode(0o644);
+            header.set_size(0);
+            let gnu = header.as_gnu_mut().unwrap();
+            gnu.set_real_size(size);
+            gnu.sparse[0].set_offset(size);
+            gnu.sparse[0].set_length(0);
+            header.set_cksum();
+            apply(&mut Manifest::default(), &header.as_bytes()[..], &BlobStore::open(folder.path()).unwrap())
+        };
+        apply_hole(1 << 20).unwrap();
+        assert!(matches!(apply_hole(MOST_SPARSE_BYTES + 1), Err(ImageError::Sparse(_))));
+    }
+
+    #[test]
     fn fuzz_image_layers() {
         let example = crate::base::tests::layer(&[
             (Directory, "a", ""),
@@ -137,9 +166,9 @@ mod tests {
         ]);
         let mut plain = Vec::new();
         decompress(&example[..]).unwrap().read_to_end(&mut plain).unwrap();
-        let folder = tempfile::tempdir().unwrap();
-        let blobs = BlobStore::open(folder.path()).unwrap();
         fuzzing::fuzz("image_layers", &[example, plain], |input| {
+            let folder = tempfile::tempdir().unwrap();
+            let blobs = BlobStore::open(folder.path()).unwrap();
             let (mut manifest, mut layer) = (Manifest::default(), input.to_vec());
             mend_checksums(&mut layer);
             // The second time, it lies over its own files and links.

@@ -28,6 +28,8 @@ pub enum ImageError {
     WrongPlatform,
     #[error("the image has a path that escapes it or can't be followed: {0:?}")]
     BadPath(String),
+    #[error("the image's sparse files are too large, from {0:?} on: leave them out, or store them whole")]
+    Sparse(String),
 }
 
 #[derive(Deserialize)]
