@@ -62,6 +62,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Watching a fleet without writing to etcd](observation.md). Keep counters on the nodes, ask for them only while someone looks, and find events by comparing two looks.
 - [Upgrades](upgrades.md). Go on writing the old format until every node reads the new, and let each connection speak its older end's version.
 - [Rights for each holder, and revocation by name](rights.md). Make each node and gateway a user of its own in etcd, and revoke by name.
+- [The replica's jail](jail.md). Have each replica confine itself before it hears anyone, with a key and base files for its one service.
 - [Where a service may connect to](egress.md). Gateways judge each SYN and datagram by `--connect-to`, with no table of connections, and refuse with ICMP.
 - [Trying it as a newcomer](first-use.md). Follow the README and the operator's guide on fresh machines, word for word.
 
@@ -72,6 +73,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Test equipment in an executable of its own](second-executable.md). Move benchmarks, campaigns and local clusters to `understudy-lab`, to which `understudy` hands over.
 - [Measuring a full machine, for any version](machine-benchmark.md). Measure eight services under bursts, with a server that makes many calls, through the public commands alone.
 - [The fault campaign](campaign.md). Record faults, packets and each replica's own trace first, and judge the record afterwards.
+- [Fuzzing by coverage](fuzzing.md). Let libFuzzer drive ordinary tests, which otherwise replay its corpus.
 - [A checker that excuses less](stricter-checker.md). Judge each request's wait, and work out from the faults alone who should still have a vote.
 - [Fault tests that had been made lighter](strict-tests.md). Mend the placement bug, restore every load, and have someone else go over the five.
 - [Seeing three copies, and stopping a drain at each step](testing-drains.md). Count copies from the replicas' own traces, and stop a drain at each step with ordinary faults.
