@@ -5,6 +5,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
+pub use detector::{Life, Verdict};
 use jail::Jail;
 use model::{Counters, GatewayAddress, Logs, NodeAddress, Placement, Report, Surviving};
 use operations::{Operation, OperationId, Outcome};
@@ -28,20 +29,6 @@ pub const MAX_BLOBS: usize = 1024;
 pub const MAX_LOG: usize = 16 << 10;
 /// How much of a program's log is kept, at least.
 pub const LOG_BYTES: usize = 256 << 10;
-
-/// One run of one replica process. Chosen at random.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Life(pub u32);
-
-/// What heartbeats say of the service's replica on another node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Verdict {
-    Alive(Life),
-    /// Its machine is silent, or its process is stopped or stuck.
-    Suspected,
-    /// Its process has ended.
-    Gone(Life),
-}
 
 /// From the daemon.
 #[derive(Debug, Serialize, Deserialize)]
@@ -90,10 +77,7 @@ pub enum Order {
     },
     /// The machine is about to stop.
     Resign,
-    Ping {
-        /// Whether the machine is short of processor time.
-        overloaded: bool,
-    },
+    Ping,
     Ask {
         id: u64,
         question: Question,

@@ -8,7 +8,8 @@
 pub mod agent;
 mod daemon;
 
-pub use daemon::{Beat, Node, can_hide_cpu_features, cpu_features, try_jail};
+pub use daemon::{Node, can_hide_cpu_features, cpu_features, try_jail};
+pub use detector::Heartbeat;
 pub use hosting::{Config, REPLICA_EXECUTABLE, trace};
 pub use model::{
     Assignment, Counters, Exit, GatewayAddress, Logs, MemberReport, NodeAddress, Placement, ProgramState,

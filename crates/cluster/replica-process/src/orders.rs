@@ -52,8 +52,7 @@ impl Process {
                 self.copies.receiving.set(receiving);
             }
             Order::Resign => self.tell(Input::Resign),
-            Order::Ping { overloaded } => {
-                self.tell(Input::Overloaded(overloaded));
+            Order::Ping => {
                 let counters = self.count();
                 self.reporting.differences = counters.differences;
                 tracing::trace!(?counters);
@@ -92,6 +91,7 @@ impl Process {
         tracing::info!(%node, ?verdict, "heartbeats");
         match verdict {
             Verdict::Alive(_) => self.tell(Input::Alive(node)),
+            Verdict::Busy(_) => self.tell(Input::Busy(node)),
             Verdict::Suspected => self.tell(Input::Suspected(node)),
             // Its successor has been quicker than the news.
             Verdict::Gone(life) if self.links.life_of(node).is_some_and(|linked| linked != life) => return,

@@ -1,7 +1,6 @@
 //! Following a primary: taking its entries, acknowledging them, and deciding whether to trust it still.
 
-use std::time::Duration;
-
+use detector::settings::replica::{STRANDED, UNANSWERED};
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody};
 use wire::{GatewayId, Term};
@@ -13,14 +12,6 @@ use crate::message::{Ack, Body, ImageState, Pulse};
 use crate::roster::Member;
 use crate::{Action, Entry, Position, Replica};
 
-/// How long a primary on a living machine may leave a question unanswered.
-const PATIENCE: Duration = Duration::from_millis(1500);
-/// A primary that has just woken thinks itself stranded until its backups answer.
-const STRANDED_GRACE: Duration = Duration::from_millis(300);
-/// A replica on an overloaded machine would be no better a primary, and taking over would add to the load.
-/// So it waits this many times as long. A primary that has failed is still reported by heartbeats.
-const OVERLOAD_FACTOR: u32 = 4;
-
 pub(crate) struct Following {
     pub leader: Member,
     pub term: Term,
@@ -29,7 +20,8 @@ pub(crate) struct Following {
     pub gone: Gone,
     /// Set while someone else has doubts about the leader, and it hasn't spoken since.
     pub expected_by: Option<Moment>,
-    stranded_since: Option<Moment>,
+    /// When the leader first and last said that it hears no majority, unless it has since said that it does.
+    stranded: Option<(Moment, Moment)>,
     /// This log is the leader's up to here.
     pub matched: u64,
     round: u64,
@@ -47,7 +39,7 @@ impl Following {
             confirmed: false,
             gone: Gone::default(),
             expected_by: Some(by),
-            stranded_since: None,
+            stranded: None,
             matched: 0,
             round: 0,
             floor: 0,
@@ -58,13 +50,16 @@ impl Following {
     }
 
     pub fn doubt(&mut self, now: Moment) {
-        self.expected_by.get_or_insert(now + PATIENCE);
+        self.expected_by.get_or_insert(now + UNANSWERED);
     }
 
-    fn trust_ends(&self, overloaded: bool) -> Option<Moment> {
-        let factor = if overloaded && self.confirmed { OVERLOAD_FACTOR } else { 1 };
-        let unanswered = self.expected_by.map(|by| by + PATIENCE * (factor - 1));
-        unanswered.into_iter().chain(self.stranded_since.map(|since| since + STRANDED_GRACE * factor)).min()
+    pub fn wait_afresh(&mut self, now: Moment) {
+        self.expected_by = self.expected_by.map(|_| now + UNANSWERED);
+    }
+
+    /// One that has just woken thinks itself stranded until it has read its backups' answers, and then says so no more.
+    fn is_stranded(&self) -> bool {
+        self.stranded.is_some_and(|(first, last)| last >= first + STRANDED)
     }
 }
 
@@ -74,7 +69,9 @@ impl Replica {
         self.following.as_ref().filter(|following| {
             !following.gone.is_believed()
                 && !self.local.suspects(following.leader.node)
-                && following.trust_ends(self.local.overloaded).is_none_or(|end| now < end)
+                && !following.is_stranded()
+                && (following.expected_by.is_none_or(|by| now < by)
+                    || self.local.busy.contains(&following.leader.node))
         })
     }
 
@@ -103,8 +100,9 @@ impl Replica {
             ..Following::awaiting(from, pulse.term, now)
         });
         following.gone.note_heard(now);
-        following.expected_by = None;
-        following.stranded_since = pulse.stranded.then(|| following.stranded_since.unwrap_or(now));
+        following.expected_by = pulse.stranded.then(|| now + UNANSWERED);
+        following.stranded =
+            pulse.stranded.then(|| (following.stranded.map_or(now, |(first, _)| first), now));
         following.round = following.round.max(pulse.round);
         following.floor = following.floor.max(pulse.floor);
         Some(following)
@@ -172,7 +170,7 @@ impl Replica {
         let local = &mut self.local;
         local.settle(false);
         let Some(following) = &mut self.following else { return };
-        if let Some(end) = following.trust_ends(local.overloaded).filter(|end| now < *end) {
+        if let Some(end) = following.expected_by.filter(|end| now < *end) {
             local.wake_at(end);
         }
         if !following.confirmed {

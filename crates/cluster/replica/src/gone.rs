@@ -1,11 +1,7 @@
 //! The belief that a peer's process has ended.
 
-use std::time::Duration;
-
+use detector::settings::replica::SKEW;
 use state::Moment;
-
-/// The news travels apart from the process's last messages, and may beat them by this much.
-const LAST_WORDS: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Gone {
@@ -19,7 +15,7 @@ impl Gone {
 
     /// A message that comes well after the report shows that it was a false alarm.
     pub fn note_heard(&mut self, now: Moment) {
-        self.reported.take_if(|reported| now >= *reported + LAST_WORDS);
+        self.reported.take_if(|reported| now >= *reported + SKEW);
     }
 
     pub fn is_believed(self) -> bool {

@@ -96,6 +96,8 @@ pub enum Input {
     Suspected(NodeId),
     /// It is heard again. Machines count as alive until they are suspected.
     Alive(NodeId),
+    /// It is alive, and its replica is working or waiting for a core. Until `Alive`, no answer from it is overdue.
+    Busy(NodeId),
     /// This service's process on that machine has ended. A false alarm can cost a failover, and no more.
     Gone(NodeId),
     Desired(Desired),
@@ -105,8 +107,6 @@ pub enum Input {
     Hampered(bool),
     /// The program could not be restored, or its sandbox has failed. A primary steps down, and keeps its vote.
     ProgramFailed,
-    /// Whether this machine is so short of processor time that a slow primary is no reason to take over.
-    Overloaded(bool),
     /// Every gateway of the cluster.
     Gateways(Vec<GatewayId>),
     /// This sync, and each before it, is done.

@@ -45,7 +45,7 @@ pub(crate) struct Local {
     pub desired: Option<Desired>,
     pub resigning: bool,
     pub hampered: bool,
-    pub overloaded: bool,
+    pub busy: Vec<NodeId>,
     pub suspected: Vec<NodeId>,
     pub gateways: Vec<GatewayId>,
 
@@ -94,7 +94,7 @@ impl Local {
             desired: None,
             resigning: false,
             hampered: false,
-            overloaded: false,
+            busy: Vec::new(),
             suspected: Vec::new(),
             gateways: Vec::new(),
             waiting_for_disk: VecDeque::new(),

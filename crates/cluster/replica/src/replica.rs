@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use detector::settings::replica::SKEW;
 use state::Moment;
 use wire::traffic::{Inbound, LONGEST_LEASE, Outbound};
 use wire::{Durability, GatewayId, NodeId, Term};
@@ -60,7 +61,14 @@ impl Replica {
     }
 
     pub fn handle(&mut self, now: Moment, input: Input) {
+        self.excuse_own_delay(now);
         self.stirred = true;
+        if let Input::Suspected(node) | Input::Alive(node) | Input::Busy(node) | Input::Gone(node) = input
+            && self.local.busy.contains(&node)
+        {
+            self.local.busy.retain(|other| *other != node);
+            self.wait_afresh(now, |other| other == node);
+        }
         match input {
             Input::Peer { from, message } => self.on_message(now, from, message),
             Input::Gateway { from, message } => self.on_gateway(now, from, message),
@@ -71,7 +79,8 @@ impl Replica {
                 self.regroup.forget(node);
                 self.abort_copy_from(node);
             }
-            Input::Alive(node) => {
+            Input::Alive(node) | Input::Busy(node) => {
+                self.local.busy.extend(matches!(input, Input::Busy(_)).then_some(node));
                 self.local.suspected.retain(|suspect| *suspect != node);
                 self.check_on(node);
             }
@@ -87,7 +96,6 @@ impl Replica {
                     self.local.greet(following.leader.node, false);
                 }
             }
-            Input::Overloaded(overloaded) => self.local.overloaded = overloaded,
             Input::Hampered(hampered) => self.local.hampered = hampered,
             Input::ProgramFailed => self.abdicate(now),
             Input::Resign => self.local.resigning = true,
@@ -99,6 +107,7 @@ impl Replica {
     }
 
     pub fn poll(&mut self, now: Moment) -> Option<Action> {
+        self.excuse_own_delay(now);
         if self.local.actions.is_empty() && (self.stirred || self.local.deadline.is_some_and(|at| now >= at))
         {
             self.advance(now);
@@ -260,6 +269,20 @@ impl Replica {
             Some(primary) => primary.on_gateway(now, &mut self.local, gateway, None, message),
             None => self.relay_to_primary(now, gateway, message),
         }
+    }
+
+    /// A replica that was held up itself may not have sent its questions, or read the answers.
+    fn excuse_own_delay(&mut self, now: Moment) {
+        if self.local.deadline.take_if(|deadline| now >= *deadline + SKEW).is_some() {
+            self.stirred = true;
+            self.wait_afresh(now, |_| true);
+        }
+    }
+
+    /// The time so far counts against none of these nodes.
+    fn wait_afresh(&mut self, now: Moment, is_excused: impl Fn(NodeId) -> bool) {
+        self.following.iter_mut().filter(|it| is_excused(it.leader.node)).for_each(|it| it.wait_afresh(now));
+        self.primary.iter_mut().for_each(|primary| primary.wait_afresh(now, &is_excused));
     }
 
     /// Messages to or from a node may have been lost, and its replica may be another by now.

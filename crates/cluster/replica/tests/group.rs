@@ -24,6 +24,8 @@ struct Group {
     late: VecDeque<(Moment, usize, Input)>,
     /// Whether the test, and not the group, says when a copy is done.
     slow_copies: bool,
+    /// The source of each copy.
+    copied_from: Vec<NodeId>,
     messages: usize,
     settled: u64,
 }
@@ -63,6 +65,7 @@ impl Group {
             lateness: Default::default(),
             late: VecDeque::new(),
             slow_copies: false,
+            copied_from: Vec::new(),
             messages: 0,
             settled: 0,
         };
@@ -99,7 +102,10 @@ impl Group {
                         (Action::Append(_), _) => {
                             disk.busy_until = disk.busy_until.max(self.now) + disk.per_entry
                         }
-                        (Action::Copy { .. }, _) if !self.slow_copies => copies.push(index),
+                        (Action::Copy { source, .. }, _) => {
+                            self.copied_from.push(source);
+                            copies.extend((!self.slow_copies).then_some(index));
+                        }
                         (Action::Settle(settled), _) => self.settled = settled,
                         _ => {}
                     }
@@ -283,6 +289,32 @@ fn a_backup_that_copies_again_and_again_stops_being_reported_as_making_progress(
         copying
     });
     assert_eq!(reports, [true, true, true, true, false]);
+}
+
+#[test]
+fn a_far_backup_that_is_silent_for_two_seconds_needs_no_copy() {
+    let mut group = Group::new(Durability::Disk);
+    (group.lateness[2], group.cut_off[2]) = (Duration::from_millis(200), true);
+    for _ in 0..2000 {
+        group.replicas[0].propose(Epoch { payload: vec![7; 25_000], synced: false, output: Vec::new() });
+        group.wait(Duration::from_millis(1));
+    }
+    group.cut_off[2] = false;
+    group.wait(Duration::from_secs(4));
+    assert_eq!((group.replicas[0].status().current_voters(), group.copied_from), (3, Vec::new()));
+}
+
+#[test]
+fn a_copy_comes_from_the_other_backup_unless_that_is_far_away() {
+    for (lateness, source) in [(0, 1), (200, 0)] {
+        let mut group = Group::new(Durability::Disk);
+        group.lateness[1] = Duration::from_millis(lateness);
+        (0..1000).for_each(|_| _ = group.propose(false));
+        group.wait(Duration::from_secs(3));
+        group.replicas[2] = start(group.now, 2, ReplicaId::new(7), Durability::Disk);
+        group.wait(Duration::from_secs(1));
+        assert_eq!(group.copied_from, [node(source)]);
+    }
 }
 
 #[test]

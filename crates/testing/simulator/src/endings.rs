@@ -1,8 +1,9 @@
-//! Faults that are never repaired, or not for long: a machine that is lost for good, and an input that makes
-//! every primary's sandbox fail.
+//! Faults that are never repaired, or not for long: a machine that is lost for good, an input that makes
+//! every primary's sandbox fail, and work that takes seconds wherever it is done.
 
 use std::time::Duration;
 
+use detector::ThreadState;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use replica::Holding;
@@ -11,7 +12,7 @@ use wire::Durability;
 use crate::Failure;
 use crate::faults::Fault;
 use crate::scenario::{LOOK, STALL_LIMIT};
-use crate::world::World;
+use crate::world::{Event, World};
 
 /// As long as a daemon takes to start another process.
 const RESTART: Duration = Duration::from_millis(200);
@@ -24,6 +25,7 @@ impl World {
         match self.random.random_range(0..8) {
             0 => self.poison(),
             1..4 => self.lose_a_machine(),
+            4 => self.be_slow(),
             _ => Ok(()),
         }
     }
@@ -75,6 +77,31 @@ impl World {
         self.clients.iter_mut().for_each(|client| client.restart_timing(self.now));
         self.run_for(STALL_LIMIT + LOOK)?;
         self.check_stalls(cause).map(drop)
+    }
+
+    /// Any replicas are busy for seconds, and then a restore takes as long. Neither may depose anyone.
+    fn be_slow(&mut self) -> Result<(), Failure> {
+        let before = self.summary.promotions;
+        for member in self.members() {
+            let long = self.up_to(Duration::from_secs(8));
+            let busy = self.inflict(Fault::Hang(member, ThreadState::Runnable)).expect("a hang ends");
+            self.after(long, Event::Repair(busy));
+        }
+        self.run_for(Duration::from_secs(8))?;
+        self.expect_service("replicas were busy")?;
+        self.await_protection()?;
+
+        self.place(self.desired.members.clone(), None);
+        self.run_for(Duration::from_secs(1))?;
+        self.restore_time = Duration::from_secs(5);
+        self.primary().and_then(|primary| self.inflict(Fault::KillProgram(primary)));
+        self.run_for(self.restore_time + Duration::from_secs(1))?;
+        self.expect_service("a slow restore")?;
+        self.restore_time = Duration::ZERO;
+        if self.summary.promotions != before + 1 {
+            return Err(self.failure("a replica that was only slow was deposed"));
+        }
+        Ok(())
     }
 
     fn poison(&mut self) -> Result<(), Failure> {

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use detector::ThreadState;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use replica::{Input, Role};
 
+use crate::daemon::Daemon;
 use crate::edge::GATEWAYS;
 use crate::machine::{Happening, MACHINES};
 use crate::network::{HOSTS, Weather};
@@ -26,8 +28,8 @@ pub enum Fault {
     KillProgram(usize),
     /// Any host. Its clock jumps when it wakes.
     Pause(usize),
-    /// The replica's process is paused, and its machine is not.
-    Stick(usize),
+    /// The replica's process answers nobody, and its machine goes on.
+    Hang(usize, ThreadState),
     SlowDisk(usize, Duration),
     FullDisk(usize),
     /// One way each.
@@ -80,8 +82,8 @@ impl World {
                 self.machines[index].disk.is_full = true;
                 Some(Damage::FullDisk(index))
             }
-            Fault::Pause(host) => Some(self.pause(host, false)),
-            Fault::Stick(index) => Some(self.pause(index, true)),
+            Fault::Pause(host) => Some(self.pause(host, None)),
+            Fault::Hang(index, state) => Some(self.pause(index, Some(state))),
             Fault::SlowDisk(index, slowness) => {
                 self.machines[index].disk.slowness = slowness;
                 Some(Damage::SlowDisk(index))
@@ -96,7 +98,7 @@ impl World {
             }
             Fault::FalseAlarm { observer, about, gone } => {
                 let node = self.machines[about].node;
-                self.machines[observer].suspects[about] |= !gone && observer != about;
+                self.machines[observer].daemon.is_misinformed[about] |= !gone && observer != about;
                 let input =
                     if gone || observer == about { Input::Gone(node) } else { Input::Suspected(node) };
                 self.happen_after(Duration::ZERO, observer, Happening::Input(input));
@@ -165,7 +167,10 @@ impl World {
             4 => Fault::RollBack(victim),
             5 => Fault::KillProcess(victim),
             6 | 7 => Fault::Pause(victim),
-            8 => Fault::Stick(victim),
+            8 => Fault::Hang(
+                victim,
+                [ThreadState::Asleep, ThreadState::Stopped, ThreadState::Runnable][any % 3],
+            ),
             9 => Fault::SlowDisk(victim, self.up_to(Duration::from_millis(900))),
             10 | 11 => isolation(victim, true, true),
             12 => isolation(victim, any % 2 == 0, any % 2 == 1),
@@ -268,19 +273,12 @@ impl World {
         self.place(members, preferred);
     }
 
-    fn kill_process(&mut self, index: usize) -> Damage {
-        if self.machines[index].is_on {
-            self.tell_others(index, Input::Gone);
-        }
-        self.lose_memory(index)
-    }
-
     fn cut_power(&mut self, index: usize) -> Damage {
         (self.machines[index].is_on, self.machines[index].marker) = (false, None);
-        self.lose_memory(index)
+        self.kill_process(index)
     }
 
-    fn lose_memory(&mut self, index: usize) -> Damage {
+    fn kill_process(&mut self, index: usize) -> Damage {
         let kept = self.random.random_range(0..=self.machines[index].disk.pending.len());
         self.end_process(index, kept);
         self.lost_memory = true;
@@ -316,7 +314,7 @@ impl World {
     fn boot(&mut self, index: usize) {
         let machine = &mut self.machines[index];
         if !std::mem::replace(&mut machine.is_on, true) {
-            (machine.clock, machine.suspects) = (Clock::boot(self.now, &mut self.random), Default::default());
+            (machine.clock, machine.daemon) = (Clock::boot(self.now, &mut self.random), Daemon::default());
         }
         if machine.is_assigned && machine.process.is_none() {
             self.resume(index);
@@ -325,19 +323,20 @@ impl World {
         self.after(Duration::from_millis(50), Event::Placement(index));
     }
 
-    fn pause(&mut self, host: usize, only_the_process: bool) -> Damage {
+    fn pause(&mut self, host: usize, hang: Option<ThreadState>) -> Damage {
         self.backlogs[host].get_or_insert_default();
         match host.checked_sub(MACHINES) {
             Some(gateway) => _ = self.edges[gateway].stopped_since.get_or_insert(self.now),
-            None => self.stuck[host] = only_the_process,
+            None => self.machines[host].daemon.hang = hang,
         }
         Damage::Paused(host)
     }
 
     fn resume(&mut self, host: usize) {
         self.backlogs[host].take().into_iter().flatten().for_each(|event| self.after(Duration::ZERO, event));
-        if let Some(edge) = host.checked_sub(MACHINES).map(|gateway| &mut self.edges[gateway]) {
-            edge.stopped_since.take_if(|_| edge.gateway.is_some());
+        match host.checked_sub(MACHINES).map(|gateway| &mut self.edges[gateway]) {
+            Some(edge) => _ = edge.stopped_since.take_if(|_| edge.gateway.is_some()),
+            None => self.machines[host].daemon.hang = None,
         }
     }
 }

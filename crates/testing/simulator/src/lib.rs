@@ -1,4 +1,4 @@
-//! Runs the real replica and gateway logic under a fake network, disk and clock. A seed replays a run.
+//! Runs the real replica, gateway and failure detector under a fake network, disk and clock. A seed replays a run.
 //!
 //! One service lives on five machines, behind two gateways, with three clients. `scenario` says what happens
 //! to it and how soon it must serve again, and `oracle` checks the safety promises at every step.
@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod client;
+mod daemon;
 mod disk;
 mod edge;
 mod endings;

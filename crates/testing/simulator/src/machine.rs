@@ -1,10 +1,11 @@
-//! A machine: the host's part around one real replica, and its view of the other machines.
+//! A machine: the host's part around one real replica.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use budget::{Budget, Cut, Group, Open, Plan};
 use bytes::Bytes;
+use detector::ThreadState;
 use rand::Rng;
 use replica::{
     Action, Config, Desired, Epoch, Input, Mark, Marker, Message, Replica, ReplicaId, Saved, Start, Status,
@@ -13,8 +14,10 @@ use state::Moment;
 use wire::traffic::{Inbound, OutboundBody};
 use wire::{NodeId, Term};
 
+use crate::daemon::{self, Daemon};
 use crate::disk::{Disk, Write};
 use crate::edge::SERVICE_ID;
+use crate::faults::Fault;
 use crate::network::Datagram;
 use crate::oracle::EpochId;
 use crate::program::{Program, TICK};
@@ -22,8 +25,6 @@ use crate::segment::Segment;
 use crate::world::{Clock, Event, World};
 
 pub const MACHINES: usize = 5;
-/// How long a silent machine takes to be suspected, if it has the primary and if not.
-const DETECTION: [Duration; 2] = [Duration::from_millis(180), Duration::from_millis(1000)];
 
 pub struct Machine {
     pub node: NodeId,
@@ -38,8 +39,7 @@ pub struct Machine {
     pub is_assigned: bool,
     pub was_wiped: bool,
     pub clock: Clock,
-    pub last_heard: [Moment; MACHINES],
-    pub suspects: [bool; MACHINES],
+    pub daemon: Daemon,
     /// Counts processes, so that events meant for an earlier one are dropped.
     pub life: u32,
 }
@@ -86,8 +86,7 @@ impl Machine {
             is_assigned: false,
             was_wiped: false,
             clock: Clock::default(),
-            last_heard: Default::default(),
-            suspects: Default::default(),
+            daemon: Daemon::default(),
             life: 0,
         }
     }
@@ -144,9 +143,8 @@ impl World {
         inputs.extend(machine.desired.clone().map(Input::Desired));
         machine.is_assigned = true;
         machine.life += 1;
-        let suspects =
-            self.machines.iter().zip(self.machines[index].suspects).filter(|(_, suspected)| *suspected);
-        inputs.extend(suspects.map(|(other, _)| Input::Suspected(other.node)));
+        let verdicts = self.machines.iter().zip(self.machines[index].daemon.verdicts);
+        inputs.extend(verdicts.filter_map(|(other, verdict)| Some(daemon::input(other.node, verdict?))));
         inputs.into_iter().for_each(|input| replica.handle(now, input));
         let process = Process {
             replica,
@@ -158,9 +156,8 @@ impl World {
             status: None,
         };
         self.machines[index].process = Some(process);
+        self.report(index, self.machines[index].life, Some(false));
         self.drive(index);
-        // The others reconnect to it.
-        self.tell_others(index, Input::Alive);
     }
 
     /// Ends the process. `kept` of its pending writes reach the disk all the same.
@@ -169,20 +166,9 @@ impl World {
         machine.disk.persist(kept, index, &mut self.oracle);
         machine.disk.pending.clear();
         (machine.process, machine.disk.is_syncing) = (None, false);
-        machine.life += 1;
-        self.backlogs[index] = None;
-    }
-
-    pub fn tell_others(&mut self, about: usize, input: fn(NodeId) -> Input) {
-        for other in (0..MACHINES).filter(|other| *other != about) {
-            if !self.network.cut[about][other] && !self.machines[other].suspects[about] {
-                self.happen_after(
-                    self.setup.latency,
-                    other,
-                    Happening::Input(input(self.machines[about].node)),
-                );
-            }
-        }
+        let life = machine.life;
+        (machine.life, machine.daemon.hang, self.backlogs[index]) = (life + 1, None, None);
+        self.report(index, life, None);
     }
 
     pub fn happen_after(&mut self, delay: Duration, index: usize, happening: Happening) {
@@ -190,37 +176,6 @@ impl World {
             delay,
             Event::Process { machine: index, life: self.machines[index].life, happening: happening.into() },
         );
-    }
-
-    /// One round of the daemons' heartbeats.
-    pub fn detect_failures(&mut self) {
-        for (observer, other) in
-            (0..MACHINES).flat_map(|observer| (0..MACHINES).map(move |other| (observer, other)))
-        {
-            let cut = &self.network.cut;
-            let is_cut = cut[other][observer] || (self.setup.two_way_heartbeats && cut[observer][other]);
-            let is_heard = self.is_awake(other) && !is_cut;
-            let has_primary =
-                self.machines[other].process.as_ref().is_none_or(|process| process.running.is_some());
-            let (node, is_awake) = (self.machines[other].node, self.is_awake(observer));
-            let machine = &mut self.machines[observer];
-            // A daemon that has just woken blames nobody for its own absence.
-            if is_heard || !is_awake {
-                machine.last_heard[other] = self.now;
-            }
-            let is_overdue = self.now >= machine.last_heard[other] + DETECTION[usize::from(!has_primary)];
-            let suspects = !is_heard && (is_overdue || machine.suspects[other]);
-            if is_awake && observer != other && suspects != machine.suspects[other] {
-                machine.suspects[other] = suspects;
-                let input = if suspects { Input::Suspected(node) } else { Input::Alive(node) };
-                self.happen_after(Duration::ZERO, observer, Happening::Input(input));
-            }
-        }
-    }
-
-    /// Whether its daemon runs, though its replica's process may be stuck.
-    pub fn is_awake(&self, index: usize) -> bool {
-        self.machines[index].is_on && (self.backlogs[index].is_none() || self.stuck[index])
     }
 
     pub fn machine_receives(&mut self, Datagram { from, to, bytes }: Datagram) {
@@ -304,13 +259,20 @@ impl World {
         let Some(mut process) = self.machines[index].process.take() else { return };
         let clock = self.machines[index].clock;
         let now = clock.read(self.now);
-        loop {
+        while self.backlogs[index].is_none() {
             match process.replica.poll(now) {
                 Some(Action::Retire) => return self.retire(index),
                 Some(action) => self.perform(index, &mut process, action),
                 None if process.take_input(now) || self.cut_epoch(index, &mut process) => {}
                 None => break,
             }
+        }
+        if self.backlogs[index].is_some() {
+            self.happen_after(Duration::ZERO, index, Happening::Wake);
+            return self.machines[index].process = Some(process);
+        }
+        if self.machines[index].daemon.has_primary != process.running.is_some() {
+            self.report(index, self.machines[index].life, Some(process.running.is_some()));
         }
         if self.random.random_bool(0.01)
             && let (Some(mark), Some(image)) = (process.replica.checkpoint_mark(), process.whole_image())
@@ -412,6 +374,10 @@ impl World {
         process.running =
             Some(Running { term, program, budget: Budget::new(now, None), unsettled: VecDeque::new() });
         self.happen_after(TICK, index, Happening::Tick(term));
+        if !self.restore_time.is_zero() {
+            let restored = self.inflict(Fault::Hang(index, ThreadState::Runnable)).expect("a hang ends");
+            self.after(self.restore_time, Event::Repair(restored));
+        }
     }
 
     /// Returns whether there was an epoch to cut, and room for it.

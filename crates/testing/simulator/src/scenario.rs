@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use detector::ThreadState;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use replica::Holding;
@@ -87,7 +88,8 @@ impl World {
             ("primary's disk full", Fault::FullDisk(primary)),
             ("primary wiped", Fault::Wipe(primary)),
             ("primary paused", Fault::Pause(primary)),
-            ("primary stuck", Fault::Stick(primary)),
+            ("primary stuck", Fault::Hang(primary, ThreadState::Asleep)),
+            ("primary stopped", Fault::Hang(primary, ThreadState::Stopped)),
             ("primary isolated", isolation(primary, true, true)),
             ("primary deaf", isolation(primary, true, false)),
             ("primary mute", isolation(primary, false, true)),

@@ -12,6 +12,7 @@ use state::Moment;
 use wire::Durability;
 
 use crate::client::{CLIENTS, Client};
+use crate::daemon;
 use crate::edge::{Edge, GATEWAYS};
 use crate::faults::Damage;
 use crate::machine::{Happening, MACHINES, Machine};
@@ -20,7 +21,6 @@ use crate::oracle::Oracle;
 use crate::segment::Segment;
 use crate::{Failure, Options, Summary};
 
-const HEARTBEAT: Duration = Duration::from_millis(40);
 /// What a paused host's buffers hold.
 const MAX_BACKLOG: usize = 2000;
 /// Many times what the busiest run needs.
@@ -35,8 +35,6 @@ pub struct Setup {
     pub limits: Limits,
     /// A pair behind one route, or else each client has only one.
     pub shared_gateways: bool,
-    /// Whether a machine also suspects one that can't hear it.
-    pub two_way_heartbeats: bool,
     pub latency: Duration,
     pub sync_time: Duration,
     pub copy_time: Duration,
@@ -57,7 +55,6 @@ impl Setup {
                 disk_backlog: pick(&[4_000, 1 << 20]),
             },
             shared_gateways: pick(&[0, 1]) == 0,
-            two_way_heartbeats: pick(&[0, 1]) == 0,
             latency: Duration::from_micros(pick(&[50, 300, 1_500])),
             sync_time: Duration::from_micros(pick(&[500, 5_000])),
             copy_time: Duration::from_millis(pick(&[20, 600])),
@@ -141,8 +138,8 @@ pub struct World {
     pub network: Network,
     /// What waits for each host that is paused.
     pub backlogs: [Option<Vec<Event>>; HOSTS],
-    /// Paused machines on which only the replica's process is.
-    pub stuck: [bool; MACHINES],
+    /// For which a new primary works, and answers nobody.
+    pub restore_time: Duration,
     pub is_loaded: bool,
     /// Every packet makes the sandbox fail.
     pub is_poisoned: bool,
@@ -174,7 +171,7 @@ impl World {
             clients: Default::default(),
             network: Network::default(),
             backlogs: Default::default(),
-            stuck: Default::default(),
+            restore_time: Duration::ZERO,
             is_loaded: false,
             is_poisoned: false,
             desired: Desired { generation: 0, members: Vec::new(), preferred_primary: None },
@@ -192,7 +189,7 @@ impl World {
             .for_each(|machine| machine.clock = Clock::boot(Moment::default(), &mut world.random));
         (0..GATEWAYS).for_each(|index| world.start_gateway(index));
         (0..CLIENTS).for_each(|index| world.after(Duration::ZERO, Event::ClientTurn(index)));
-        world.after(HEARTBEAT, Event::Heartbeats);
+        world.after(daemon::TICK, Event::Heartbeats);
         world
     }
 
@@ -256,8 +253,8 @@ impl World {
             Event::ToClient(segment) => self.client_receives(segment),
             Event::ClientTurn(client) => self.client_turn(client),
             Event::Heartbeats => {
-                self.detect_failures();
-                self.after(HEARTBEAT, Event::Heartbeats);
+                self.tick_daemons();
+                self.after(daemon::TICK, Event::Heartbeats);
             }
             Event::Placement(host) => self.learn_placement(host),
             Event::Repair(damage) => self.repair(damage),

@@ -7,12 +7,14 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use detector::Watchdog;
 use hosting::channel::{Answer, Channel, Life, Order, Question, Verdict};
 use hosting::folder::{self, Folder};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::process::Signal;
 use wire::{GatewayId, NodeId, ServiceId};
 
+use super::heartbeat::uptime;
 use crate::{Assignment, Counters, Placement, Report};
 
 use super::blobs::Blobs;
@@ -37,8 +39,7 @@ pub(super) struct Status {
     pub is_quiet: bool,
     /// The latest verdict on each peer, for a process that starts later.
     pub peers: BTreeMap<NodeId, Verdict>,
-    /// The life of the latest process that has ended.
-    pub last_life: Option<Life>,
+    pub watchdog: Watchdog,
     pub ended: bool,
     /// From before a process's jail is prepared until it has been cleared away.
     in_use: bool,
@@ -47,16 +48,7 @@ pub(super) struct Status {
 pub(super) struct Process {
     pub life: Life,
     pub line: Arc<Line>,
-    pub condition: Condition,
     pub questions: HashMap<u64, mpsc::Sender<Result<Answer, String>>>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Condition {
-    Starting,
-    Answering,
-    /// Stopped, or long overdue with an answer.
-    Stuck,
 }
 
 /// The daemon's hold on a process.
@@ -94,7 +86,7 @@ impl Hosted {
             counters: Counters::default(),
             is_quiet: false,
             peers: BTreeMap::new(),
-            last_life: None,
+            watchdog: Watchdog::default(),
             ended: false,
             in_use: false,
         };
@@ -194,15 +186,15 @@ impl Hosted {
         let patience = Duration::from_secs(if file.is_some() { 600 } else { 10 });
         let (id, (sender, receiver)) = (rand::random(), mpsc::channel());
         let unavailable = || format!("this replica of {} is not answering: try again", self.original.name);
-        match &mut self.status().process {
-            Some(process)
-                if process.condition == Condition::Answering
-                    && process.line.offer(&Order::Ask { id, question }, file) =>
-            {
+        let mut status = self.status();
+        let is_alive = status.watchdog.verdict(uptime()).and_then(Verdict::life).is_some();
+        match &mut status.process {
+            Some(process) if is_alive && process.line.offer(&Order::Ask { id, question }, file) => {
                 process.questions.insert(id, sender)
             }
             _ => return Err(anyhow!(unavailable())),
         };
+        drop(status);
         let answer = receiver.recv_timeout(patience);
         self.status().process.iter_mut().for_each(|process| drop(process.questions.remove(&id)));
         answer.with_context(unavailable)?.map_err(anyhow::Error::msg)

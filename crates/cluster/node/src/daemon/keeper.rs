@@ -12,33 +12,19 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use detector::{Duty, Health};
 use hosting::blob_requests;
 use hosting::channel::{Channel, Copying, Life, Notice, Order};
 use image::BlobWriter;
 use jail::Jail;
-use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions};
+use rustix::process::{Pid, PidfdFlags};
 
 use super::Daemon;
-use super::hosted::{Condition, Hosted, Line, Process};
+use super::heartbeat::uptime;
+use super::hosted::{Hosted, Line, Process};
 use super::jailer::Cell;
+use super::main_thread;
 use crate::{Counters, ReplicaRole, Report};
-
-/// Only a primary's failure holds up clients, so only busy primaries are asked often.
-const PING_PRIMARY: Duration = Duration::from_millis(250);
-const PING_OTHERS: Duration = Duration::from_secs(1);
-/// A primary with fewer epochs a second than this is quiet, on a node with more replicas than that. Watching
-/// it closely would cost more than its requests do.
-const QUIET_EPOCHS: f64 = 5.0;
-const FEW_REPLICAS: usize = 12;
-/// Lateness is counted in these steps, and not by the clock, so a pause of the whole machine is one step.
-const STEP: Duration = Duration::from_millis(100);
-const STEPS_UNTIL_SLOW: u32 = 3;
-const STEPS_UNTIL_STUCK: u32 = 15;
-/// A process may hold the only other current copy in its memory, so it gets long to come back.
-const STEPS_UNTIL_KILLED: u32 = 300;
-/// On an overloaded machine a process is most likely waiting for a core, and restarting it would add to the load.
-/// So it gets this many times as long. Backups on other machines can still depose it sooner.
-const OVERLOAD_FACTOR: u32 = 4;
 
 const MOST_ERRANDS: usize = 1024;
 
@@ -90,8 +76,7 @@ impl Keeper {
         let mut child = daemon.jailer.spawn(assignment.name.as_str(), theirs)?;
         let outcome = self.attend(&child, channel, &mut cell, found_group);
         let _ = child.kill();
-        // Freeing a large image takes a while, and the peers need not wait for that.
-        self.set_condition(Condition::Stuck);
+        self.hosted.status().watchdog.note_ending();
         self.daemon.pacemaker.beat_now();
         let exit = child.wait();
         let ran_out_of_memory = cell.cgroup.ran_out_of_memory();
@@ -99,7 +84,8 @@ impl Keeper {
         self.daemon.rebuilds.update(&self.hosted, Copying::default());
 
         let mut status = self.hosted.status();
-        status.last_life = status.process.take().map(|process| process.life);
+        let life = status.process.take().map_or(Life(0), |process| process.life);
+        status.watchdog.note_ended(life);
         status.counters = Counters::default();
         if status.ended {
             return Ok(());
@@ -117,36 +103,42 @@ impl Keeper {
             return Ok(());
         }
         let channel = &line.channel;
-        // Loading a large image from disk takes as long as it takes, so pings start after the first report.
-        while self.hosted.status().process.as_ref().is_some_and(|it| it.condition == Condition::Starting) {
-            channel.wait(Duration::MAX);
+        loop {
+            let deadline = self.hosted.status().watchdog.deadline();
+            if !channel.wait(deadline.map_or(Duration::MAX, |deadline| deadline - uptime())) {
+                let spec = self.hosted.status().wanted.1.clone();
+                self.daemon.jailer.follow_spec(cell, &spec)?;
+                self.check_on(child)?;
+                continue;
+            }
             let Ok(Some((notice, file))) = channel.try_receive() else { return Ok(()) };
+            // Other threads may speak while the main one is stuck, or still starting.
+            if matches!(notice, Notice::Pong(_) | Notice::Report(_)) {
+                self.note_answer(&notice);
+            }
             self.handle(notice, file)?;
         }
-        let (mut due, mut late_steps) = (Instant::now(), None);
-        loop {
-            while channel.wait(due.saturating_duration_since(Instant::now())) {
-                let Ok(Some((notice, file))) = channel.try_receive() else { return Ok(()) };
-                if matches!(notice, Notice::Pong(_)) {
-                    late_steps = None;
-                }
-                self.handle(notice, file)?;
-                if late_steps.is_none() {
-                    let status = self.hosted.status();
-                    let is_busy = status.report.role == ReplicaRole::Primary && !status.is_quiet;
-                    due = next_multiple(if is_busy { PING_PRIMARY } else { PING_OTHERS });
-                }
-            }
-            let spec = self.hosted.status().wanted.1.clone();
-            self.daemon.jailer.follow_spec(cell, &spec)?;
-            match late_steps {
-                None => {
-                    self.hosted.tell(&Order::Ping { overloaded: self.daemon.overload.holds(Instant::now()) })
-                }
-                Some(steps) => self.judge_lateness(&line, steps)?,
-            }
-            (due, late_steps) = (Instant::now() + STEP, Some(late_steps.unwrap_or(0) + 1));
+    }
+
+    fn note_answer(&self, notice: &Notice) {
+        let status = &mut *self.hosted.status();
+        let report = if let Notice::Report(report) = notice { report } else { &status.report };
+        let is_urgent = report.role == ReplicaRole::Primary && !status.is_quiet;
+        if let Some(process) = &status.process {
+            status.watchdog.note_answer(uptime(), process.life, is_urgent);
         }
+    }
+
+    fn check_on(&self, child: &Child) -> Result<()> {
+        let is_late = self.hosted.status().watchdog.owes_answer();
+        let sample = is_late.then(|| main_thread::sample(child.id())).flatten();
+        let duty = self.hosted.status().watchdog.advance(uptime(), sample);
+        match duty {
+            Some(Duty::Ping) => self.hosted.tell(&Order::Ping),
+            Some(Duty::Kill(late)) => bail!("its process has not answered for {late:?}"),
+            None => {}
+        }
+        Ok(())
     }
 
     /// Tells a new process all that the daemon knows. Returns `false` if it is no longer wanted.
@@ -171,32 +163,8 @@ impl Keeper {
             line.tell(&Order::Found);
         }
         let (line, questions) = (line.clone(), HashMap::new());
-        status.process = Some(Process { life, line, condition: Condition::Starting, questions });
+        status.process = Some(Process { life, line, questions });
         Ok(true)
-    }
-
-    fn judge_lateness(&self, line: &Line, steps: u32) -> Result<()> {
-        let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-        let stopped =
-            matches!(rustix::process::waitid(WaitId::PidFd(line.pidfd.as_fd()), options), Ok(Some(_)));
-        let (overload, now) = (&self.daemon.overload, Instant::now());
-        if steps >= STEPS_UNTIL_SLOW && !stopped {
-            overload.note_slow(self.hosted.service, now);
-        }
-        let factor = if overload.holds(now) { OVERLOAD_FACTOR } else { 1 };
-        if steps >= STEPS_UNTIL_KILLED * factor {
-            bail!("its process has not answered for {:?}", STEP * steps);
-        }
-        if stopped || steps >= STEPS_UNTIL_STUCK * factor {
-            self.set_condition(Condition::Stuck);
-        }
-        Ok(())
-    }
-
-    fn set_condition(&self, condition: Condition) {
-        if let Some(process) = &mut self.hosted.status().process {
-            process.condition = condition;
-        }
     }
 
     fn handle(&self, notice: Notice, file: Option<OwnedFd>) -> Result<()> {
@@ -204,10 +172,6 @@ impl Keeper {
             Arc::strong_count(&self.errands) <= MOST_ERRANDS,
             "its process floods the daemon with requests"
         );
-        // Any of its threads may ask for a blob, even while it starts.
-        if !matches!(notice, Notice::BlobRequest) {
-            self.set_condition(Condition::Answering);
-        }
         match notice {
             Notice::Stale(master) => self.daemon.tickets.note_stale(master),
             Notice::Report(report) => self.publish(Report { service: self.hosted.service, ..report }),
@@ -246,12 +210,12 @@ impl Keeper {
     }
 
     fn note_counters(&self, counters: Counters) {
-        let is_crowded = self.daemon.replicas.lock().len() > FEW_REPLICAS;
+        let replicas = self.daemon.replicas.lock().len();
         let mut status = self.hosted.status();
         let epochs = counters.epochs.saturating_sub(status.counters.epochs) as f64;
         let seconds = counters.age.saturating_sub(status.counters.age).as_secs_f64();
         status.is_quiet =
-            is_crowded && status.report.role == ReplicaRole::Primary && epochs < QUIET_EPOCHS * seconds;
+            status.report.role == ReplicaRole::Primary && Health::is_quiet(replicas, epochs / seconds);
         status.counters = counters;
     }
 
@@ -272,10 +236,4 @@ impl Keeper {
         self.daemon.pacemaker.beat_now();
         (self.daemon.on_report.lock())(&report);
     }
-}
-
-/// The next time at which the clock is a multiple of `period`. Unlike "a period from now", it can't be put off.
-fn next_multiple(period: Duration) -> Instant {
-    static ORIGIN: std::sync::LazyLock<Instant> = std::sync::LazyLock::new(Instant::now);
-    *ORIGIN + period * (ORIGIN.elapsed().div_duration_f64(period) as u32 + 1)
 }

@@ -2,20 +2,15 @@
 //! are alive. No request passes through it.
 
 mod blobs;
-mod detector;
 mod heartbeat;
 mod hosted;
 mod jailer;
 mod keeper;
-mod lateness;
-mod link;
 mod listener;
 mod machine;
+mod main_thread;
 mod operator;
-mod overload;
-mod patience;
 mod rebuilds;
-mod reception;
 mod recovery;
 mod tickets;
 
@@ -38,7 +33,6 @@ use parking_lot::Mutex;
 use state::ContentHash;
 use wire::{Credentials, NodeId, ServiceId};
 
-pub use self::heartbeat::Beat;
 use self::hosted::Hosted;
 use self::jailer::Jailer;
 pub use self::jailer::try_jail;
@@ -63,7 +57,6 @@ struct Daemon {
     /// For each replica process to map.
     slate: OwnedFd,
     pacemaker: heartbeat::Pacemaker,
-    overload: overload::Overload,
     _keeps_fault_logs_ready: Option<platform::FaultLog>,
     /// The heartbeat thread takes this lock, so nothing slow happens under it.
     replicas: Mutex<BTreeMap<ServiceId, Arc<Hosted>>>,
@@ -111,7 +104,6 @@ impl Node {
             uplink,
             slate,
             pacemaker: heartbeat::Pacemaker::new()?,
-            overload: overload::Overload::default(),
             _keeps_fault_logs_ready,
             replicas: Mutex::default(),
             gateways: Mutex::new(folder::load(&folder.gateways()).unwrap_or_default()),

@@ -93,9 +93,9 @@ impl Links {
     /// Takes the heartbeats' verdict on a peer.
     pub fn judge(&mut self, now: Instant, node: NodeId, verdict: Verdict) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
-        peer.suspected = !matches!(verdict, Verdict::Alive(_));
+        peer.suspected = verdict.life().is_none();
         match verdict {
-            Verdict::Alive(life) => peer.note_alive(now, life, &mut self.sockets),
+            Verdict::Alive(life) | Verdict::Busy(life) => peer.note_alive(now, life, &mut self.sockets),
             // An election may follow, and an idle link doesn't show whether it still works.
             _ => self.send_to_all(Heading::Placement(self.placement.clone())),
         }

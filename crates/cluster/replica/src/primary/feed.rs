@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use budget::Lag;
+use detector::settings::replica::{OVERDUE, SKEW};
 use state::Moment;
 use wire::NodeId;
 
@@ -20,12 +21,8 @@ const FIRST_CHECK: Duration = Duration::from_millis(100);
 const LAST_CHECK: Duration = Duration::from_millis(400);
 /// One that lacks only the news that epochs are committed usually gets it with the next. No client waits for that.
 const COMMIT_NOTICE: Duration = Duration::from_millis(1200);
-/// A replica on a living machine is unreachable when it has not answered for this long.
-const SILENCE: Duration = Duration::from_millis(1000);
-/// One on a suspected machine is reachable for this long after it did answer.
-const RECENT: Duration = Duration::from_millis(150);
-/// A replica is current while it stores each entry within this time.
-const CURRENT: Duration = Duration::from_secs(1);
+/// One that takes longer than this to store an entry is far away, or has a slow link or disk.
+const PROMPT: Duration = Duration::from_millis(100);
 /// A replica that has finished this many copies and is still not current loses ground as fast as it gains it.
 /// It is no longer reported as copying, which would keep control from replacing it.
 const COPIES_IN_VAIN: u32 = 4;
@@ -64,6 +61,10 @@ pub(super) struct Feed {
     /// The log's end at some moment, to time how long the replica takes to get there.
     goal: Option<(u64, Moment)>,
     keeps_up: bool,
+    pub is_prompt: bool,
+    /// Whether it is likely to want the entries that it lacks. On a crawling link it is silent for a second or
+    /// two at a time, and a copy would crawl too.
+    pub is_expected: bool,
     pub reachable: bool,
     pub current_since: Option<Moment>,
     pub lag: Lag,
@@ -94,6 +95,8 @@ impl Feed {
             check_interval: FIRST_CHECK,
             goal: None,
             keeps_up: false,
+            is_prompt: true,
+            is_expected: true,
             reachable: true,
             current_since: None,
             lag: Lag::default(),
@@ -140,6 +143,10 @@ impl Feed {
         self.check_due = true;
     }
 
+    pub fn wait_afresh(&mut self, now: Moment) {
+        self.owed_since = self.owed_since.map(|_| now);
+    }
+
     pub fn on_greeting(&mut self, now: Moment) {
         self.gone.note_heard(now);
         (self.heard, self.beat_due) = (Some(now), true);
@@ -176,16 +183,21 @@ impl Feed {
 
     pub fn judge(&mut self, now: Moment, local: &Local) {
         let last = local.log().last().index;
+        if let Some((goal, set)) = self.goal {
+            self.is_prompt = now < set + PROMPT && (self.is_prompt || self.stored >= goal);
+        }
         match self.goal {
             _ if self.stored >= last => (self.keeps_up, self.goal) = (true, None),
-            Some((goal, set)) if self.stored < goal => self.keeps_up &= now < set + CURRENT,
-            Some((_, set)) => (self.keeps_up, self.goal) = (now < set + CURRENT, Some((last, now))),
+            Some((goal, set)) if self.stored < goal => self.keeps_up &= now < set + OVERDUE,
+            Some((_, set)) => (self.keeps_up, self.goal) = (now < set + OVERDUE, Some((last, now))),
             None => self.goal = Some((last, now)),
         }
-        let vouched_for = !local.suspects(self.node) || self.heard.is_some_and(|at| now < at + RECENT);
-        self.reachable = vouched_for
-            && !self.gone.is_believed()
-            && self.owed_since.is_none_or(|since| now < since + SILENCE);
+        let is_alive = !self.gone.is_believed()
+            && (!local.suspects(self.node) || self.heard.is_some_and(|at| now < at + SKEW));
+        let answers_within =
+            |span| self.owed_since.is_none_or(|since| now < since + span) || local.busy.contains(&self.node);
+        self.reachable = is_alive && answers_within(OVERDUE);
+        self.is_expected = is_alive && answers_within(3 * OVERDUE);
         let current = self.reachable && self.keeps_up && self.image == ImageState::Whole;
         self.current_since = current.then(|| self.current_since.unwrap_or(now));
         self.copies_in_vain = if current { 0 } else { self.copies_in_vain };

@@ -6,6 +6,7 @@ mod membership;
 
 use std::time::Duration;
 
+use detector::settings::replica::OVERDUE;
 use sabotage::Bug;
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody};
@@ -21,8 +22,6 @@ use crate::output::Output;
 use crate::roster::Member;
 use crate::{Action, Epoch, Holding, MemberStatus, ReplicaId, Start};
 
-/// A disk that takes this long over a sync is no help to a quorum.
-const DISK_PATIENCE: Duration = Duration::from_millis(1200);
 /// A new primary sends this much of its log unasked. Learning that a backup lacks it would take a round trip.
 const LIKELY_LAG: u64 = 2 << 20;
 
@@ -124,6 +123,10 @@ impl Primary {
         self.feeds.iter_mut().filter(|feed| feed.node == node).for_each(Feed::check_soon);
     }
 
+    pub fn wait_afresh(&mut self, now: Moment, is_excused: impl Fn(NodeId) -> bool) {
+        self.feeds.iter_mut().filter(|feed| is_excused(feed.node)).for_each(|feed| feed.wait_afresh(now));
+    }
+
     pub fn note_gone(&mut self, now: Moment, node: NodeId) {
         self.feeds.iter_mut().filter(|feed| feed.node == node).for_each(|feed| feed.note_gone(now));
     }
@@ -186,7 +189,7 @@ impl Primary {
     fn judge(&mut self, now: Moment, local: &Local) {
         self.feeds.iter_mut().for_each(|feed| feed.judge(now, local));
         let last = local.log().last().index;
-        self.has_disk = local.disk.stored(last) == last || !local.disk.is_stuck(now, DISK_PATIENCE);
+        self.has_disk = local.disk.stored(last) == last || !local.disk.is_stuck(now, OVERDUE);
         let stranded = !local
             .roster()
             .is_quorum(|member| self.of(local, member.id, self.has_disk, |feed| feed.reachable));
@@ -200,7 +203,10 @@ impl Primary {
     fn floor(&self, local: &Local) -> u64 {
         let limits = local.config.limits;
         let floor = |feed: &Feed| {
-            local.floor_for(feed.committed, if feed.reachable { limits.log_for_catch_up } else { limits.log })
+            local.floor_for(
+                feed.committed,
+                if feed.is_expected { limits.log_for_catch_up } else { limits.log },
+            )
         };
         self.feeds
             .iter()
@@ -218,10 +224,13 @@ impl Primary {
             leases: self.output.leases_until() - now,
             stranded: self.stranded,
         };
-        // Copies come from a backup where they can, to spare the primary's link.
+        // Copies come from a backup where they can, to spare the primary's link. A slow one could not spare its own.
         let base = local.log().base();
         let can_give = |feed: &&Feed| {
-            feed.is_current() && feed.committed >= base.index && Lineage::of(base.term) == local.lineage
+            feed.is_current()
+                && feed.is_prompt
+                && feed.committed >= base.index
+                && Lineage::of(base.term) == local.lineage
         };
         let source = self.feeds.iter().find(can_give).map_or(local.config.node, |feed| feed.node);
         let hurry = !self.running || self.succession.is_under_way() || local.roster().is_joint();

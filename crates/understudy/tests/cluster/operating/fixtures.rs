@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use image::store::{self, Store};
 use image::{BlobStore, Image, snapshot};
-use node::Beat;
+use node::Heartbeat;
 use rand::prelude::*;
 use replica_process::{Heading, Offer};
 use sandbox::{ExitStatus, Sandbox, Setup};
@@ -146,7 +146,7 @@ fn stored_messages_of_each_known_protocol_version_mean_what_they_did() {
     check_messages::<Heading>("headings", link, &[]);
     check_messages::<replica::Message>("between-replicas", link, &Heading::Message.encode());
     check_messages::<Offer>("offers-of-copies", link, &[]);
-    check_messages::<Beat>("heartbeats", between_nodes, &[]);
+    check_messages::<Heartbeat>("heartbeats", between_nodes, &[]);
     check_messages::<Inbound>("from-gateways", tunnel(Role::Gateway, Role::Node), &[]);
     check_messages::<Outbound>("to-gateways", tunnel(Role::Node, Role::Gateway), &[]);
     // These travel inside epochs, where nothing translates them.

@@ -1,23 +1,20 @@
 //! How many of another machine's heartbeats get lost on the way here. They are numbered, so a sender
 //! that is merely late with them doesn't look lossy.
 
-use super::link::Grade;
+use crate::link::Grade;
+use crate::settings::link::{LONGEST_RUN, LOST};
 
-/// The beats that are remembered: about a second's worth, from a primary.
-const WINDOW: u32 = 24;
-const LOSSY_FROM: u32 = 4;
-/// More than this in a row is an outage or a restart, which silence has shown already.
-const LONGEST_RUN: u8 = 5;
+const WINDOW: u32 = LOST.1;
 
 #[derive(Default)]
-pub(super) struct Reception {
+pub(crate) struct Loss {
     latest: Option<u8>,
-    /// A bit for each beat that has not come, the latest's lowest.
+    /// A bit for each heartbeat that has not come, the latest's lowest.
     missing: u32,
     is_lossy: bool,
 }
 
-impl Reception {
+impl Loss {
     pub fn note(&mut self, serial: u8) {
         let latest = *self.latest.get_or_insert(serial);
         let (ahead, behind) = (serial.wrapping_sub(latest), latest.wrapping_sub(serial));
@@ -29,7 +26,7 @@ impl Reception {
         } else {
             (self.latest, self.missing) = (Some(serial), 0);
         }
-        self.is_lossy = self.missing.count_ones() >= LOSSY_FROM || (self.is_lossy && self.missing != 0);
+        self.is_lossy = self.missing.count_ones() >= LOST.0 || (self.is_lossy && self.missing != 0);
     }
 
     /// Once bad, it stays so until it is good.
@@ -47,9 +44,9 @@ mod tests {
     use super::*;
 
     fn after(serials: impl IntoIterator<Item = u8>) -> Grade {
-        let mut reception = Reception::default();
-        serials.into_iter().for_each(|serial| reception.note(serial));
-        reception.grade()
+        let mut loss = Loss::default();
+        serials.into_iter().for_each(|serial| loss.note(serial));
+        loss.grade()
     }
 
     #[test]

@@ -1,51 +1,46 @@
 //! Whether another machine's heartbeats take longer to get here than they used to.
 //!
-//! A beat says when it was sent. The two clocks are unrelated, so only changes in their difference mean
-//! anything: a machine that is far away, or that sends its beats late, doesn't look slow.
+//! A heartbeat says when it was sent. The two clocks are unrelated, so only changes in their difference mean
+//! anything: a machine that is far away, or that sends its heartbeats late, doesn't look slow.
 
 use std::time::Duration;
 
-use super::link::Grade;
+use crate::link::Grade;
+use crate::settings::link::{DRIFT, LATE, SLOW};
+use crate::settings::timeout;
 
 /// By the sender's clock and by this machine's, each from an origin of its own.
 #[derive(Clone, Copy)]
-pub(super) struct Passage {
+pub(crate) struct Passage {
     pub sent: Duration,
     pub arrived: Duration,
 }
 
-const LATE: Duration = Duration::from_millis(10);
-/// A longer delay is a machine that has started again, or has shown as silence already.
-const LEAP_SECONDS: f64 = 1.0;
-/// The usual transit rises at this rate, to follow clocks that drift and routes that change for good.
-const DRIFT: f64 = 0.001;
-/// Late beats among the last 32.
-const SLOW_FROM: u32 = 16;
-const SLOW_UNTIL: u32 = 4;
 const LAST_FOUR: u32 = 0b1111;
 
 #[derive(Default)]
-pub(super) struct Lateness {
+pub(crate) struct Delay {
     /// The least of the recent differences between the clocks, in seconds.
     usual_transit: Option<f64>,
     last_arrival: Duration,
-    /// A bit for each beat that was late, the latest's lowest.
+    /// A bit for each heartbeat that was late, the latest's lowest.
     late: u32,
     is_slow: bool,
 }
 
-impl Lateness {
+impl Delay {
     pub fn note(&mut self, Passage { sent, arrived }: Passage) {
         let transit = arrived.as_secs_f64() - sent.as_secs_f64();
         let drift = DRIFT * arrived.saturating_sub(self.last_arrival).as_secs_f64();
-        let usual = self.usual_transit.filter(|usual| transit - usual < LEAP_SECONDS);
+        // A longer delay is a machine that has started again, or has shown as silence already.
+        let usual = self.usual_transit.filter(|usual| transit - usual < timeout::LONGEST.as_secs_f64());
         let usual = usual.map_or(transit, |usual| transit.min(usual + drift));
         (self.usual_transit, self.last_arrival) = (Some(usual), arrived);
         self.late = (self.late << 1) | u32::from(transit - usual >= LATE.as_secs_f64());
-        self.is_slow = self.late.count_ones() >= if self.is_slow { SLOW_UNTIL } else { SLOW_FROM };
+        self.is_slow = self.late.count_ones() >= if self.is_slow { SLOW.1 } else { SLOW.0 };
     }
 
-    /// Forgets which beats were late, but not what is usual: a delay that lasts must show again.
+    /// Forgets which heartbeats were late, but not what is usual: a delay that lasts must show again.
     pub fn forgive(&mut self) {
         (self.late, self.is_slow) = (0, false);
     }
@@ -65,20 +60,20 @@ mod tests {
 
     use super::*;
 
-    /// A beat every 40 ms, each with its transit in milliseconds.
+    /// A heartbeat every 40 ms, each with its transit in milliseconds.
     fn after(transits: impl IntoIterator<Item = u64>) -> Grade {
-        let mut lateness = Lateness::default();
-        for (transit, beat) in transits.into_iter().zip(0..) {
-            let sent = Duration::from_millis(40 * beat);
-            lateness.note(Passage { sent, arrived: sent + Duration::from_millis(transit) });
+        let mut delay = Delay::default();
+        for (transit, heartbeat) in transits.into_iter().zip(0..) {
+            let sent = Duration::from_millis(40 * heartbeat);
+            delay.note(Passage { sent, arrived: sent + Duration::from_millis(transit) });
         }
-        lateness.grade()
+        delay.grade()
     }
 
     #[test]
     fn distance_drift_restarts_and_brief_delays_are_not_slowness() {
         assert_eq!(after(repeat_n(150, 100)), Grade::Good);
-        assert_eq!(after((0..10_000).map(|beat| beat / 50)), Grade::Good);
+        assert_eq!(after((0..10_000).map(|heartbeat| heartbeat / 50)), Grade::Good);
         assert_eq!(after(repeat_n(0, 50).chain(repeat_n(9000, 50))), Grade::Good);
         assert_eq!(after([0, 160, 120, 80, 40, 0, 0, 0, 0]), Grade::Good);
     }
@@ -86,7 +81,7 @@ mod tests {
     #[test]
     fn new_delay_or_jitter_is_slowness() {
         assert_eq!(after([0].into_iter().chain(repeat_n(40, 16))), Grade::Bad);
-        assert_eq!(after((0..32).map(|beat| beat * 7 % 30)), Grade::Bad);
+        assert_eq!(after((0..32).map(|heartbeat| heartbeat * 7 % 30)), Grade::Bad);
     }
 
     #[test]

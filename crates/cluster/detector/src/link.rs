@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::lateness::{Lateness, Passage};
-use super::reception::Reception;
+use crate::delay::{Delay, Passage};
+use crate::loss::Loss;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Grade {
+pub(crate) enum Grade {
     #[default]
     Good,
     /// Too little is wrong to blame anyone, and too much for it to be a standard for others.
@@ -15,7 +15,7 @@ pub(super) enum Grade {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Quality {
+pub(crate) struct Quality {
     pub loss: Grade,
     pub delay: Grade,
 }
@@ -26,37 +26,37 @@ impl Quality {
     }
 }
 
-/// What a beat shows of the link that it came by.
+/// What a heartbeat shows of the link that it came by.
 #[derive(Clone, Copy)]
-pub(super) struct Sounding {
+pub(crate) struct Arrival {
     pub serial: u8,
     /// `None` if the time of its arrival is not known.
     pub passage: Option<Passage>,
-    /// How this node's own beats reach the sender.
+    /// How this node's own heartbeats reach the sender.
     pub outward: Quality,
 }
 
 #[derive(Default)]
-pub(super) struct Link {
-    reception: Reception,
-    lateness: Lateness,
+pub(crate) struct Link {
+    loss: Loss,
+    delay: Delay,
     outward: Quality,
 }
 
 impl Link {
-    pub fn note(&mut self, sounding: Sounding) {
-        self.reception.note(sounding.serial);
-        sounding.passage.into_iter().for_each(|passage| self.lateness.note(passage));
-        self.outward = sounding.outward;
+    pub fn note(&mut self, arrival: Arrival) {
+        self.loss.note(arrival.serial);
+        arrival.passage.into_iter().for_each(|passage| self.delay.note(passage));
+        self.outward = arrival.outward;
     }
 
     pub fn forgive(&mut self) {
-        (self.reception, self.outward) = Default::default();
-        self.lateness.forgive();
+        (self.loss, self.outward) = Default::default();
+        self.delay.forgive();
     }
 
     pub fn inward(&self) -> Quality {
-        Quality { loss: self.reception.grade(), delay: self.lateness.grade() }
+        Quality { loss: self.loss.grade(), delay: self.delay.grade() }
     }
 
     /// The worse of the two ways.

@@ -1,0 +1,24 @@
+//! Which replicas have failed, and which are only slow, with no I/O and no clock.
+//!
+//! Each node judges its own replicas' processes, each with a [`Watchdog`], since only there can a process
+//! that is working or waiting for a core be told from one that is stuck. Its [`Detector`] sends those verdicts
+//! to the nodes that share a service, in heartbeats, and suspects the nodes whose heartbeats stop or suffer.
+//! A replica gives up on a peer only by a [`Verdict`], or when one that is neither suspected nor busy leaves
+//! it without an answer. A wrong verdict costs time, never safety.
+//!
+//! Every number is in [`settings`].
+
+#![forbid(unsafe_code)]
+
+mod delay;
+mod heartbeat;
+mod link;
+mod loss;
+mod peers;
+pub mod settings;
+mod timeout;
+mod watchdog;
+
+pub use heartbeat::{Detector, Health, Heartbeat, Life, Verdict};
+pub use peers::Peer;
+pub use watchdog::{Duty, Sample, ThreadState, Watchdog};

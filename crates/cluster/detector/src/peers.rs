@@ -1,0 +1,286 @@
+//! Decides from heartbeats which replicas on other nodes have failed.
+//!
+//! Silence counts only while the observer is awake, and each tick first reads all that has arrived. So an
+//! observer that was paused or starved suspects nobody for it.
+//!
+//! A primary whose machine loses or delays many packets, coming or going, is never silent for long, and yet its
+//! clients stall. It is suspected too, if the link to the service's other replica is good: else the fault may be
+//! here, or everywhere.
+
+use std::collections::BTreeMap;
+
+use model::{NodeId, ServiceId};
+use state::Moment;
+
+use crate::link::{Arrival, Grade, Link, Quality};
+use crate::settings::heartbeats::INTERVAL;
+use crate::settings::link::SETTLING_IN;
+use crate::timeout::Timeouts;
+use crate::{Health, Verdict};
+
+/// The replica of a service on another node.
+pub type Peer = (ServiceId, NodeId);
+
+#[derive(Default)]
+struct Watch {
+    /// `None` until the first heartbeat, or until its time is up.
+    verdict: Option<Verdict>,
+    last: Option<Health>,
+    heard: Moment,
+}
+
+/// A service that is leaving a slow machine, or has just left it.
+struct Flight {
+    from: NodeId,
+    seen: Moment,
+}
+
+#[derive(Default)]
+pub(crate) struct Peers {
+    watches: BTreeMap<Peer, Watch>,
+    links: BTreeMap<NodeId, Link>,
+    timeouts: Timeouts,
+    last_tick: Option<Moment>,
+    /// A clock that runs only while ticks come.
+    awake: Moment,
+    flights: BTreeMap<ServiceId, Flight>,
+    /// Verdicts that have changed, for the caller to take.
+    pub changes: Vec<(Peer, Verdict)>,
+}
+
+impl Peers {
+    pub fn watch_only(&mut self, peers: impl IntoIterator<Item = Peer>) {
+        let mut before = std::mem::take(&mut self.watches);
+        let fresh = || Watch { heard: self.awake, ..Watch::default() };
+        self.watches =
+            peers.into_iter().map(|peer| (peer, before.remove(&peer).unwrap_or_else(fresh))).collect();
+    }
+
+    /// Takes what a node's heartbeat shows of the link, before what it says of replicas.
+    pub fn note_arrival(&mut self, node: NodeId, arrival: Arrival) {
+        self.links.entry(node).or_default().note(arrival);
+    }
+
+    /// How a node's heartbeats get here.
+    pub fn reception_of(&self, node: NodeId) -> Quality {
+        self.links.get(&node).map(Link::inward).unwrap_or_default()
+    }
+
+    /// Whether a link should carry a heartbeat at every tick, so that its trouble, or the end of it, shows soon.
+    pub fn has_doubts_about(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| !link.quality().is_good())
+    }
+
+    /// Some node, perhaps this one, is sending all that it can. Heartbeats that are lost or late meanwhile may
+    /// have met its traffic, and are no evidence against anyone. Silence still is.
+    pub fn note_full_link(&mut self) {
+        self.links.values_mut().for_each(Link::forgive);
+    }
+
+    pub fn hear(&mut self, peer: Peer, mut health: Health) {
+        if health.primary && health.verdict.life().is_some() && self.is_alone_in_trouble(peer) {
+            health.verdict = Verdict::Suspected;
+        }
+        let Some(watch) = self.watches.get_mut(&peer) else { return };
+        if let Some(last) = watch.last.replace(health).filter(|last| last.primary && health.primary) {
+            self.timeouts.note_silence(self.awake, peer.1, last, self.awake - watch.heard);
+        }
+        watch.heard = self.awake;
+        if watch.verdict.replace(health.verdict) != Some(health.verdict) {
+            self.changes.push((peer, health.verdict));
+        }
+    }
+
+    fn is_alone_in_trouble(&mut self, (service, node): Peer) -> bool {
+        let Some(link) = self.links.get(&node).map(Link::quality) else { return false };
+        let mut others = self
+            .watches
+            .iter()
+            .filter(|((of, _), watch)| *of == service && watch.verdict.and_then(Verdict::life).is_some())
+            .filter_map(|((_, other), _)| self.links.get(other).map(Link::quality));
+        if link.loss == Grade::Bad {
+            return others.any(|other| other.loss == Grade::Good);
+        }
+        link.delay == Grade::Bad && others.any(Quality::is_good) && self.may_flee((service, node))
+    }
+
+    /// A service that fills its primary's link will fill the next one's too, and must not be chased around.
+    /// So one that has brought its slowness along stays, for as long as that lasts.
+    fn may_flee(&mut self, (service, node): Peer) -> bool {
+        let flight = self.flights.entry(service).or_insert(Flight { from: node, seen: self.awake });
+        flight.seen = self.awake;
+        flight.from == node
+    }
+
+    pub fn tick(&mut self, now: Moment) {
+        let elapsed = self.last_tick.replace(now).map_or(INTERVAL, |last| now - last);
+        self.awake = self.awake + elapsed.min(INTERVAL);
+        self.timeouts.forget_old_lapses(self.awake);
+        self.flights.retain(|_, flight| self.awake < flight.seen + SETTLING_IN);
+        for (peer, watch) in &mut self.watches {
+            if self.awake >= watch.heard + self.timeouts.after(peer.1, watch.last)
+                && watch.verdict.replace(Verdict::Suspected) != Some(Verdict::Suspected)
+            {
+                self.changes.push((*peer, Verdict::Suspected));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::Life;
+    use crate::delay::Passage;
+    const PRIMARY: Health = Health { verdict: Verdict::Alive(Life(1)), primary: true, quiet: false };
+    const BACKUP: Health = Health { primary: false, ..PRIMARY };
+
+    fn peer() -> Peer {
+        (ServiceId(1), "n2".parse().unwrap())
+    }
+
+    fn arrival(serial: u8, transit_ms: u64) -> Arrival {
+        let sent = INTERVAL * serial.into();
+        let passage = Passage { sent, arrived: sent + Duration::from_millis(transit_ms) };
+        Arrival { serial, passage: Some(passage), outward: Quality::default() }
+    }
+
+    fn after_hearing(health: Option<Health>) -> Peers {
+        let mut peers = Peers::default();
+        peers.watch_only([peer()]);
+        health.into_iter().for_each(|health| peers.hear(peer(), health));
+        peers.changes.clear();
+        peers
+    }
+
+    fn tick(peers: &mut Peers) {
+        peers.tick(peers.last_tick.unwrap_or_default() + INTERVAL);
+    }
+
+    fn suspects_at_next_tick(peers: &mut Peers) -> bool {
+        tick(peers);
+        std::mem::take(&mut peers.changes) == [(peer(), Verdict::Suspected)]
+    }
+
+    fn time_to_suspect(peers: &mut Peers) -> u128 {
+        (INTERVAL * (1..100).find(|_| suspects_at_next_tick(peers)).unwrap()).as_millis()
+    }
+
+    #[test]
+    fn a_silent_primary_is_suspected_sooner_than_a_silent_backup() {
+        assert_eq!(time_to_suspect(&mut after_hearing(Some(PRIMARY))), 200);
+        assert_eq!(time_to_suspect(&mut after_hearing(Some(Health { quiet: true, ..PRIMARY }))), 680);
+        assert_eq!(time_to_suspect(&mut after_hearing(Some(BACKUP))), 1000);
+    }
+
+    #[test]
+    fn a_primary_that_was_suspected_in_vain_gets_longer_but_no_more_than_a_second() {
+        let mut peers = after_hearing(Some(PRIMARY));
+        let mut suspect_in_vain = || {
+            let time = time_to_suspect(&mut peers);
+            peers.hear(peer(), PRIMARY);
+            peers.changes.clear();
+            time
+        };
+        assert_eq!([(); 4].map(|()| suspect_in_vain()), [200, 600, 1000, 1000]);
+    }
+
+    #[test]
+    fn a_peer_that_never_spoke_is_suspected_once() {
+        let mut peers = after_hearing(None);
+        time_to_suspect(&mut peers);
+        assert!((0..100).all(|_| !suspects_at_next_tick(&mut peers)));
+    }
+
+    #[test]
+    fn three_lost_beats_in_a_row_raise_no_suspicion() {
+        let mut peers = after_hearing(Some(PRIMARY));
+        for count in 1..100 {
+            assert!(!suspects_at_next_tick(&mut peers));
+            if count % 4 == 0 {
+                peers.hear(peer(), PRIMARY);
+            }
+        }
+    }
+
+    #[test]
+    fn a_lossy_primary_is_suspected_only_if_the_other_backup_is_heard_well() {
+        let backup = (ServiceId(1), "n3".parse().unwrap());
+        for (backups_stride, is_suspected) in [(1, true), (2, false)] {
+            let mut peers = Peers::default();
+            peers.watch_only([peer(), backup]);
+            for heartbeat in 0..10 {
+                peers.note_arrival(backup.1, arrival(heartbeat * backups_stride, 0));
+                peers.hear(backup, BACKUP);
+                peers.note_arrival(peer().1, arrival(heartbeat * 2, 0));
+                peers.hear(peer(), PRIMARY);
+            }
+            assert_eq!(peers.changes.contains(&(peer(), Verdict::Suspected)), is_suspected);
+        }
+    }
+
+    #[test]
+    fn a_slow_primary_is_suspected_only_if_the_other_backup_is_prompt() {
+        let backup = (ServiceId(1), "n3".parse().unwrap());
+        for (backups_delay, is_suspected) in [(0, true), (40, false)] {
+            let mut peers = Peers::default();
+            peers.watch_only([peer(), backup]);
+            for heartbeat in 0..40 {
+                let has_begun = u64::from(heartbeat > 0);
+                peers.note_arrival(backup.1, arrival(heartbeat, has_begun * backups_delay));
+                peers.hear(backup, BACKUP);
+                peers.note_arrival(peer().1, arrival(heartbeat, has_begun * 40));
+                peers.hear(peer(), PRIMARY);
+            }
+            assert_eq!(peers.changes.contains(&(peer(), Verdict::Suspected)), is_suspected);
+        }
+    }
+
+    #[test]
+    fn a_moment_with_a_full_link_does_not_make_a_delay_usual() {
+        let mut peers = Peers::default();
+        peers.note_arrival(peer().1, arrival(0, 0));
+        peers.note_full_link();
+        (1..20).for_each(|heartbeat| peers.note_arrival(peer().1, arrival(heartbeat, 600)));
+        assert_eq!(peers.reception_of(peer().1).delay, Grade::Bad);
+    }
+
+    #[test]
+    fn a_primary_that_hears_slowly_is_suspected_unless_the_slowness_came_with_the_service() {
+        let (first, second) = (peer(), (ServiceId(1), "n3".parse().unwrap()));
+        for (calm_ticks, is_suspected) in [(SETTLING_IN.div_duration_f64(INTERVAL) as u32, true), (10, false)]
+        {
+            let mut peers = Peers::default();
+            peers.watch_only([first, second]);
+            let mut suspects = |primary: Peer, backup: Peer, delay| {
+                peers.note_arrival(backup.1, arrival(0, 0));
+                peers.hear(backup, BACKUP);
+                let outward = Quality { delay, ..Quality::default() };
+                peers.note_arrival(primary.1, Arrival { outward, ..arrival(0, 0) });
+                peers.hear(primary, PRIMARY);
+                tick(&mut peers);
+                std::mem::take(&mut peers.changes).contains(&(primary, Verdict::Suspected))
+            };
+            assert!(suspects(first, second, Grade::Bad));
+            assert!((0..calm_ticks).all(|_| !suspects(second, first, Grade::Good)));
+            assert_eq!((0..1000).any(|_| suspects(second, first, Grade::Bad)), is_suspected);
+        }
+    }
+
+    #[test]
+    fn an_observer_that_was_paused_suspects_nobody() {
+        let mut peers = after_hearing(Some(PRIMARY));
+        tick(&mut peers);
+        peers.tick(Moment(0) + Duration::from_secs(10));
+        assert_eq!(time_to_suspect(&mut peers), 120);
+    }
+
+    #[test]
+    fn a_reported_failure_counts_at_once() {
+        let mut peers = after_hearing(Some(PRIMARY));
+        peers.hear(peer(), Health { verdict: Verdict::Gone(Life(1)), ..BACKUP });
+        assert_eq!(peers.changes, [(peer(), Verdict::Gone(Life(1)))]);
+    }
+}

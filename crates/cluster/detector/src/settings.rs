@@ -1,0 +1,86 @@
+//! Every number that decides who has failed. `journal/one-detector.md` has the reasons and measurements.
+
+use std::time::Duration;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Between nodes.
+pub mod heartbeats {
+    use super::*;
+
+    /// For a primary, and over a link in doubt.
+    pub const INTERVAL: Duration = ms(40);
+    /// For the other replicas, on whose failure few clients or none wait, one heartbeat in this many.
+    pub const SLOW_EVERY: u32 = 5;
+    /// A primary with fewer epochs a second than this, on a node with more replicas than that, is *quiet*, and
+    /// counts among the others. Watching it closely would cost more than its requests do.
+    pub const QUIET_EPOCHS: f64 = 5.0;
+    pub const FEW_REPLICAS: usize = 12;
+}
+
+/// How long a replica's node may be silent.
+pub mod timeout {
+    use super::*;
+
+    pub const SHORTEST: Duration = ms(200);
+    /// It leaves time to fail over within the promised stall. Backups always get this long.
+    pub const LONGEST: Duration = ms(1000);
+    /// A silence of this many intervals that ends by itself is a *lapse*, and earns this many times its length.
+    pub const MARGIN: u32 = 3;
+    /// A longer silence was a failure, and says nothing about the next.
+    pub const LONGEST_LAPSE: Duration = ms(2000);
+    pub const LAPSE_COUNTS_FOR: Duration = ms(10_000);
+}
+
+/// When a link is bad, though not dead.
+pub mod link {
+    use super::*;
+
+    /// This many heartbeats lost, of the last so many: about a second's worth.
+    pub const LOST: (u32, u32) = (4, 24);
+    /// More than this in a row is an outage or a restart, which silence has shown already.
+    pub const LONGEST_RUN: u8 = 5;
+    /// A heartbeat is late if it takes this much longer than usual.
+    pub const LATE: Duration = ms(10);
+    /// Of the last 32, this many late ones make a link slow, and it stays so down to that many.
+    pub const SLOW: (u32, u32) = (16, 4);
+    /// The usual delay rises at this rate, to follow clocks that drift and routes that change for good.
+    pub const DRIFT: f64 = 0.001;
+    /// A link that turns slow this soon after a service's arrival has been filled by that service.
+    pub const SETTLING_IN: Duration = ms(3000);
+}
+
+/// Between a daemon and its own replicas' processes.
+pub mod process {
+    use super::*;
+
+    /// How often a primary that is not quiet is asked for a sign of life, and how often the others are.
+    pub const PING: (Duration, Duration) = (ms(250), ms(1000));
+    /// While it owes an answer, its main thread is looked at this often. From the second look it is *busy*.
+    pub const LOOK: Duration = ms(100);
+    /// It is suspected when that thread has slept this long at a stretch.
+    pub const BLOCKED: Duration = ms(1500);
+    /// Or has waited this long for a core and got none at all, which is more than overload.
+    pub const STARVED: Duration = ms(10_000);
+    /// It may hold the only other current copy in its memory, so it gets long to come back before it is killed.
+    pub const KILLED: Duration = ms(30_000);
+    /// So much work without an answer is taken for an endless loop. Each process that is killed for that
+    /// doubles it for the next, so that work which does end gets done.
+    pub const ENDLESS: Duration = ms(60_000);
+}
+
+/// Between the replicas of a service, unless the one that owes the answer is busy.
+pub mod replica {
+    use super::*;
+
+    /// A primary doesn't count on a backup that owes an answer, or on its own disk, for this long.
+    pub const OVERDUE: Duration = ms(1000);
+    /// A backup gives up on a primary that says nothing for this long, after someone has had doubts.
+    pub const UNANSWERED: Duration = ms(1500);
+    /// Or on one that still says that it hears no majority, this long after it first did.
+    pub const STRANDED: Duration = ms(300);
+    /// Verdicts travel apart from a replica's own messages, and either may be ahead by this much.
+    pub const SKEW: Duration = ms(200);
+}

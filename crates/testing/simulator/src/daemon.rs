@@ -1,0 +1,136 @@
+//! A machine's daemon: the real failure detector and watchdog, and heartbeats that share the network's faults.
+
+use std::time::Duration;
+
+use detector::settings::heartbeats::INTERVAL;
+use detector::{Detector, Duty, Health, Heartbeat, Life, Sample, ThreadState, Verdict, Watchdog};
+use rand::Rng;
+use replica::Input;
+use state::Moment;
+use wire::NodeId;
+
+use crate::edge::SERVICE_ID;
+use crate::machine::{Happening, MACHINES};
+use crate::world::World;
+
+/// No clock is so slow that it sees less than an interval between ticks.
+pub const TICK: Duration = INTERVAL.saturating_add(Duration::from_micros(300));
+
+pub struct Daemon {
+    detector: Detector,
+    watchdog: Watchdog,
+    /// With their true times of arrival, and their senders.
+    inbox: Vec<(Moment, usize, Heartbeat)>,
+    pub verdicts: [Option<Verdict>; MACHINES],
+    /// As the process last reported.
+    pub has_primary: bool,
+    /// What the process's main thread does while it answers nobody.
+    pub hang: Option<ThreadState>,
+    /// A verdict that is to be given again, after a false alarm.
+    pub is_misinformed: [bool; MACHINES],
+}
+
+impl Default for Daemon {
+    fn default() -> Self {
+        let (watchdog, inbox, verdicts, has_primary, hang, is_misinformed) = Default::default();
+        Self { detector: Detector::new(1200), watchdog, inbox, verdicts, has_primary, hang, is_misinformed }
+    }
+}
+
+pub fn input(node: NodeId, verdict: Verdict) -> Input {
+    match verdict {
+        Verdict::Alive(_) => Input::Alive(node),
+        Verdict::Busy(_) => Input::Busy(node),
+        Verdict::Suspected => Input::Suspected(node),
+        Verdict::Gone(_) => Input::Gone(node),
+    }
+}
+
+impl World {
+    /// Whether its daemon runs, though its replica's process may hang.
+    pub fn is_awake(&self, index: usize) -> bool {
+        let machine = &self.machines[index];
+        machine.is_on && (self.backlogs[index].is_none() || machine.daemon.hang.is_some())
+    }
+
+    pub fn tick_daemons(&mut self) {
+        for index in (0..MACHINES).filter(|index| self.is_awake(*index)).collect::<Vec<_>>() {
+            self.watch_process(index);
+            self.hear_heartbeats(index);
+            self.beat(index, Detector::tick);
+            self.pass_verdicts(index);
+        }
+    }
+
+    /// The process has started or ended, or its role has changed.
+    pub fn report(&mut self, index: usize, life: u32, has_primary: Option<bool>) {
+        let machine = &mut self.machines[index];
+        let (now, daemon) = (machine.clock.read(self.now), &mut machine.daemon);
+        match has_primary {
+            Some(has_primary) => daemon.watchdog.note_answer(now, Life(life), has_primary),
+            None => daemon.watchdog.note_ended(Life(life)),
+        }
+        daemon.has_primary = has_primary == Some(true);
+        if self.is_awake(index) {
+            self.beat(index, Detector::news);
+        }
+    }
+
+    /// No hang lasts so long that its process would be killed.
+    fn watch_process(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        let (now, daemon) = (machine.clock.read(self.now), &mut machine.daemon);
+        let has_run = |state| if state == ThreadState::Runnable { now - Moment(0) } else { Duration::ZERO };
+        let duty =
+            daemon.watchdog.advance(now, daemon.hang.map(|state| Sample { state, has_run: has_run(state) }));
+        if daemon.hang.is_none() && daemon.watchdog.owes_answer() {
+            daemon.watchdog.note_answer(now, Life(machine.life), daemon.has_primary);
+        }
+        self.oracle.require(!matches!(duty, Some(Duty::Kill(_))), "a process was killed for a short hang");
+    }
+
+    fn hear_heartbeats(&mut self, index: usize) {
+        let nodes = self.machines.each_ref().map(|machine| machine.node);
+        let machine = &mut self.machines[index];
+        machine.daemon.inbox.sort_by_key(|(arrival, ..)| *arrival);
+        for (arrival, from, heartbeat) in machine.daemon.inbox.extract_if(.., |(at, ..)| *at <= self.now) {
+            machine.daemon.detector.hear(nodes[from], Some(machine.clock.read(arrival)), heartbeat);
+        }
+    }
+
+    fn beat(&mut self, index: usize, make: fn(&mut Detector, Moment, bool) -> Vec<(NodeId, Heartbeat)>) {
+        let nodes = self.machines.each_ref().map(|machine| machine.node);
+        let machine = &mut self.machines[index];
+        let (now, daemon) = (machine.clock.read(self.now), &mut machine.daemon);
+        let health = |verdict| Health { verdict, primary: daemon.has_primary, quiet: false };
+        let others = nodes.iter().copied().filter(|node| *node != machine.node);
+        daemon.detector.host(SERVICE_ID, daemon.watchdog.verdict(now).map(health), others);
+        for (node, heartbeat) in make(&mut daemon.detector, now, false) {
+            let (to, weather) = (self.index_of(node).expect("it is a machine"), self.network.weather);
+            if self.machines[to].is_on
+                && !self.network.cut[index][to]
+                && !self.random.random_bool(weather.loss)
+            {
+                let is_late = self.random.random_bool(weather.lateness);
+                let arrival = self.now + self.setup.latency + self.up_to(weather.delay * u32::from(is_late));
+                self.machines[to].daemon.inbox.push((arrival, index, heartbeat));
+            }
+        }
+    }
+
+    fn pass_verdicts(&mut self, index: usize) {
+        for ((_, node), verdict) in self.machines[index].daemon.detector.changes() {
+            self.trace(format_args!("n{index} finds {node} {verdict:?}"));
+            let other = self.index_of(node).expect("it is a machine");
+            self.machines[index].daemon.verdicts[other] = Some(verdict);
+            self.happen_after(Duration::ZERO, index, Happening::Input(input(node, verdict)));
+        }
+        for other in 0..MACHINES {
+            let (node, daemon) = (self.machines[other].node, &mut self.machines[index].daemon);
+            if std::mem::take(&mut daemon.is_misinformed[other]) {
+                let input = daemon.verdicts[other].map_or(Input::Alive(node), |verdict| input(node, verdict));
+                self.happen_after(Duration::ZERO, index, Happening::Input(input));
+            }
+        }
+    }
+}
