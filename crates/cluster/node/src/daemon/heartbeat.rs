@@ -114,6 +114,8 @@ impl Heart {
         let (now, rejected) = (Instant::now(), self.socket.rejected());
         let last_listened = std::mem::replace(&mut self.listened, uptime());
         let mut handle = |sender: &tunnel::Sender, message: &[u8], waited: Option<Duration>| {
+            // After a long gap between readings, a jump of the wall clock could pass for a wait.
+            let waited = waited.filter(|waited| *waited <= 2 * INTERVAL);
             let arrived = waited
                 .map(|waited| Moment(uptime().0.saturating_sub(waited.as_nanos() as u64)))
                 .filter(|at| *at >= last_listened);
