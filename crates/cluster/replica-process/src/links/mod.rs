@@ -94,10 +94,13 @@ impl Links {
     pub fn judge(&mut self, now: Instant, node: NodeId, verdict: Verdict) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
         peer.suspected = verdict.life().is_none();
-        match verdict {
-            Verdict::Alive(life) | Verdict::Busy(life) => peer.note_alive(now, life, &mut self.sockets),
+        let known_life = std::mem::replace(&mut peer.known_life, verdict.life());
+        match verdict.life() {
+            // A process that is busy now and then must get to finish its handshake.
+            Some(life) if known_life == Some(life) => {}
+            Some(life) => peer.note_alive(now, life, &mut self.sockets),
             // An election may follow, and an idle link doesn't show whether it still works.
-            _ => self.send_to_all(Heading::Placement(self.placement.clone())),
+            None => self.send_to_all(Heading::Placement(self.placement.clone())),
         }
     }
 

@@ -31,6 +31,8 @@ pub(super) struct Peer {
     /// A dial that has not been answered.
     pub meeting: Option<Meeting>,
     pub suspected: bool,
+    /// The process that heartbeats last called alive, busy or not, unless they have since called it anything else.
+    pub known_life: Option<Life>,
     /// Whether this end is the one that dials.
     dials: bool,
     /// When the last dial has had its time.
@@ -46,6 +48,7 @@ impl Peer {
             link: None,
             meeting: None,
             suspected: false,
+            known_life: None,
             dials,
             dial_ends: now,
             dial_timeout: FIRST_DIAL_TIMEOUT,
