@@ -80,7 +80,7 @@ pub mod replica {
     /// A backup gives up on a primary that says nothing for this long, after someone has had doubts.
     pub const UNANSWERED: Duration = ms(1500);
     /// Or on one that still says that it hears no majority, this long after it first did.
-    pub const STRANDED: Duration = ms(300);
+    pub const ISOLATED: Duration = ms(300);
     /// Verdicts travel apart from a replica's own messages, and either may be ahead by this much.
     pub const SKEW: Duration = ms(200);
 }

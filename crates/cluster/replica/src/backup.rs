@@ -1,15 +1,15 @@
 //! Following a primary: taking its entries, acknowledging them, and deciding whether to trust it still.
 
-use detector::settings::replica::{STRANDED, UNANSWERED};
+use detector::settings::replica::{ISOLATED, UNANSWERED};
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody};
 use wire::{GatewayId, Term};
 
 use crate::consensus::Gap;
-use crate::entry::Lineage;
+use crate::entry::Timeline;
 use crate::gone::Gone;
-use crate::message::{Ack, Body, ImageState, Pulse};
-use crate::roster::Member;
+use crate::membership::Member;
+use crate::message::{Ack, Body, ImageState, LeaderState};
 use crate::{Action, Entry, Position, Replica};
 
 pub(crate) struct Following {
@@ -21,7 +21,7 @@ pub(crate) struct Following {
     /// Set while someone else has doubts about the leader, and it hasn't spoken since.
     pub expected_by: Option<Moment>,
     /// When the leader first and last said that it hears no majority, unless it has since said that it does.
-    stranded: Option<(Moment, Moment)>,
+    isolated: Option<(Moment, Moment)>,
     /// This log is the leader's up to here.
     pub matched: u64,
     round: u64,
@@ -39,7 +39,7 @@ impl Following {
             confirmed: false,
             gone: Gone::default(),
             expected_by: Some(by),
-            stranded: None,
+            isolated: None,
             matched: 0,
             round: 0,
             floor: 0,
@@ -57,9 +57,9 @@ impl Following {
         self.expected_by = self.expected_by.map(|_| now + UNANSWERED);
     }
 
-    /// One that has just woken thinks itself stranded until it has read its backups' answers, and then says so no more.
-    fn is_stranded(&self) -> bool {
-        self.stranded.is_some_and(|(first, last)| last >= first + STRANDED)
+    /// One that has just woken thinks itself isolated until it has read its backups' answers, and then says so no more.
+    fn is_isolated(&self) -> bool {
+        self.isolated.is_some_and(|(first, last)| last >= first + ISOLATED)
     }
 }
 
@@ -69,49 +69,54 @@ impl Replica {
         self.following.as_ref().filter(|following| {
             !following.gone.is_believed()
                 && !self.local.suspects(following.leader.node)
-                && !following.is_stranded()
+                && !following.is_isolated()
                 && (following.expected_by.is_none_or(|by| now < by)
                     || self.local.busy.contains(&following.leader.node))
         })
     }
 
     /// Takes in what every message from a primary says. `None` if the sender is not to be followed.
-    pub(crate) fn on_pulse(&mut self, now: Moment, from: Member, pulse: Pulse) -> Option<&mut Following> {
+    pub(crate) fn on_leader_state(
+        &mut self,
+        now: Moment,
+        from: Member,
+        leader_state: LeaderState,
+    ) -> Option<&mut Following> {
         let term = self.local.term();
-        if pulse.term < term {
+        if leader_state.term < term {
             self.local.send(from, Body::Ack(Ack { term, ..Ack::default() }));
             return None;
         }
-        if pulse.term == term && self.primary.is_some() {
+        if leader_state.term == term && self.primary.is_some() {
             return None;
         }
-        self.local.consensus.follow(pulse.term);
+        self.local.consensus.follow(leader_state.term);
         self.shed_old_roles();
         let local = &mut self.local;
         if local.log().last().index == 0 {
-            local.lineage = Lineage::of(pulse.term);
+            local.timeline = Timeline::of(leader_state.term);
         }
-        local.note_leases(now, pulse.leases);
+        local.note_leases(now, leader_state.leases);
 
         self.following.take_if(|following| following.leader != from || !following.confirmed);
         let following = self.following.get_or_insert_with(|| Following {
             confirmed: true,
             matched: if local.is_foreign() { 0 } else { local.consensus.committed() },
-            ..Following::awaiting(from, pulse.term, now)
+            ..Following::awaiting(from, leader_state.term, now)
         });
         following.gone.note_heard(now);
-        following.expected_by = pulse.stranded.then(|| now + UNANSWERED);
-        following.stranded =
-            pulse.stranded.then(|| (following.stranded.map_or(now, |(first, _)| first), now));
-        following.round = following.round.max(pulse.round);
-        following.floor = following.floor.max(pulse.floor);
+        following.expected_by = leader_state.isolated.then(|| now + UNANSWERED);
+        following.isolated =
+            leader_state.isolated.then(|| (following.isolated.map_or(now, |(first, _)| first), now));
+        following.round = following.round.max(leader_state.round);
+        following.floor = following.floor.max(leader_state.floor);
         Some(following)
     }
 
-    pub(crate) fn on_beat(&mut self, now: Moment, from: Member, pulse: Pulse) {
-        if let Some(following) = self.on_pulse(now, from, pulse) {
+    pub(crate) fn on_probe(&mut self, now: Moment, from: Member, leader_state: LeaderState) {
+        if let Some(following) = self.on_leader_state(now, from, leader_state) {
             following.ack_due = true;
-            self.commit_matched(pulse.committed);
+            self.commit_matched(leader_state.committed);
         }
     }
 
@@ -119,13 +124,13 @@ impl Replica {
         &mut self,
         now: Moment,
         from: Member,
-        pulse: Pulse,
+        leader_state: LeaderState,
         attempt: u32,
         previous: Position,
         entries: Vec<Entry>,
     ) {
         let (is_check, end) = (entries.is_empty(), previous.index + entries.len() as u64);
-        if self.on_pulse(now, from, pulse).is_none() {
+        if self.on_leader_state(now, from, leader_state).is_none() {
             return;
         }
         let outcome = (self.local.image_state() == ImageState::Whole).then(|| self.append(previous, entries));
@@ -137,7 +142,7 @@ impl Replica {
         }
         // New entries are acknowledged when they are stored, and not before as well.
         following.ack_due |= is_check || !matches!(outcome, Some(Ok(())));
-        self.commit_matched(pulse.committed);
+        self.commit_matched(leader_state.committed);
     }
 
     fn append(&mut self, mut previous: Position, mut entries: Vec<Entry>) -> Result<(), Gap> {
@@ -212,8 +217,8 @@ impl Replica {
         let wanted_since = local.desired.as_ref().is_some_and(|desired| {
             desired.generation >= generation && desired.members.contains(&local.config.node)
         });
-        // A later roster from an earlier term was never committed, and now can't be.
-        let own_index = local.log().roster_index();
+        // A later membership from an earlier term was never committed, and now can't be.
+        let own_index = local.log().membership_index();
         let is_void = own_index > local.consensus.committed() && local.log().term(own_index) < Some(term);
         let seated_since = local.is_voter() && own_index >= index && !is_void;
         if !wanted_since && !seated_since && self.primary.is_none() {

@@ -7,7 +7,7 @@ use wire::Term;
 
 use crate::entry::{Kind, encode};
 use crate::log::Log;
-use crate::roster::Roster;
+use crate::membership::Membership;
 use crate::{Entry, Position, ReplicaId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,42 +82,42 @@ impl Consensus {
     }
 
     /// Every quorum has two voters or more, so this never wins by itself.
-    pub fn campaign(&mut self, trial: bool) {
-        if !trial {
+    pub fn campaign(&mut self, pre_vote: bool) {
+        if !pre_vote {
             self.pledge(Term(self.term.0 + 1), self.me);
         }
-        self.role = if trial { RaftRole::PreCandidate } else { RaftRole::Candidate };
+        self.role = if pre_vote { RaftRole::PreCandidate } else { RaftRole::Candidate };
         (self.knows_leader, self.answers) = (false, vec![(self.me, true)]);
     }
 
     /// Weighs a request for a vote, and returns the answer's term and verdict.
-    pub fn consider(&mut self, from: ReplicaId, trial: bool, term: Term, last: Position) -> (Term, bool) {
-        if term > self.term && !trial {
+    pub fn consider(&mut self, from: ReplicaId, pre_vote: bool, term: Term, last: Position) -> (Term, bool) {
+        if term > self.term && !pre_vote {
             self.step_down(term);
         }
         let is_free = self.vote.map_or(!self.knows_leader, |vote| vote == from);
         let granted = (term > self.term || (term == self.term && is_free)) && last >= self.log.last();
-        if granted && !trial {
+        if granted && !pre_vote {
             self.vote = Some(from);
         }
         (if granted { term } else { self.term }, granted)
     }
 
     /// Counts a vote. If that makes this replica the leader, [`open_term`](Self::open_term) must follow.
-    pub fn count(&mut self, from: ReplicaId, trial: bool, term: Term, granted: bool) {
+    pub fn count(&mut self, from: ReplicaId, pre_vote: bool, term: Term, granted: bool) {
         // A pre-vote that is granted bears the term that was asked for, which nobody has entered.
-        if term > self.term && !(trial && granted) {
+        if term > self.term && !(pre_vote && granted) {
             return self.step_down(term);
         }
-        let asker = if trial { RaftRole::PreCandidate } else { RaftRole::Candidate };
+        let asker = if pre_vote { RaftRole::PreCandidate } else { RaftRole::Candidate };
         if term < self.term || self.role != asker || self.answers.iter().any(|(voter, _)| *voter == from) {
             return;
         }
         self.answers.push((from, granted));
-        let roster = self.log.roster();
-        if roster.is_quorum(|voter| self.answers.contains(&(voter.id, true))) {
-            if trial { self.campaign(false) } else { self.role = RaftRole::Leader }
-        } else if !roster.is_quorum(|voter| !self.answers.contains(&(voter.id, false))) {
+        let membership = self.log.membership();
+        if membership.is_quorum(|voter| self.answers.contains(&(voter.id, true))) {
+            if pre_vote { self.campaign(false) } else { self.role = RaftRole::Leader }
+        } else if !membership.is_quorum(|voter| !self.answers.contains(&(voter.id, false))) {
             self.step_down(self.term);
         }
     }
@@ -128,9 +128,9 @@ impl Consensus {
         self.role = RaftRole::Leader;
     }
 
-    /// Each term begins with a roster, since only an entry of its own can commit those of earlier terms.
-    pub fn open_term(&mut self, roster: &Roster) -> &Entry {
-        self.propose(Kind::Roster, encode(roster))
+    /// Each term begins with a membership, since only an entry of its own can commit those of earlier terms.
+    pub fn open_term(&mut self, membership: &Membership) -> &Entry {
+        self.propose(Kind::Membership, encode(membership))
     }
 
     pub fn propose(&mut self, kind: Kind, content: Vec<u8>) -> &Entry {
@@ -157,7 +157,7 @@ impl Consensus {
     /// On a leader: commits what a quorum has stored. An earlier term's entry could still be replaced though
     /// a quorum has it, so it commits only with one of this term.
     pub fn commit_stored(&mut self, stored: impl Fn(ReplicaId) -> u64) {
-        let reached = self.log.roster().quorum_reached(|voter| stored(voter.id));
+        let reached = self.log.membership().quorum_reached(|voter| stored(voter.id));
         if self.log.term(reached) == Some(self.term) {
             self.commit_to(reached);
         }
@@ -178,7 +178,7 @@ impl Consensus {
 mod tests {
     use super::*;
     use crate::entry::Summary;
-    use crate::roster::Member;
+    use crate::membership::Member;
 
     fn id(number: u64) -> ReplicaId {
         ReplicaId::new(number)
@@ -196,8 +196,8 @@ mod tests {
     fn follower(voters: &[u64], outgoing: &[u64]) -> Consensus {
         let member = |number: &u64| Member { node: format!("n{number}").parse().unwrap(), id: id(*number) };
         let [voters, outgoing] = [voters, outgoing].map(|set| set.iter().map(member).collect());
-        let roster = Roster { voters, outgoing, generation: 0 };
-        let log = Log::after(&Summary { position: at(1, 1), roster, epoch_term: None });
+        let membership = Membership { voters, outgoing, generation: 0 };
+        let log = Log::after(&Summary { position: at(1, 1), membership, epoch_term: None });
         let mut consensus = Consensus::new(id(1), log, Term(1), None);
         assert!(consensus.append(at(1, 1), epochs(&[at(1, 2), at(1, 3)])).is_ok());
         consensus
@@ -225,7 +225,7 @@ mod tests {
     }
 
     #[test]
-    fn a_joint_roster_needs_a_majority_of_each_set() {
+    fn a_joint_membership_needs_a_majority_of_each_set() {
         let mut candidate = follower(&[1, 2, 4], &[1, 2, 3]);
         candidate.campaign(false);
         (0..2).for_each(|_| candidate.count(id(4), false, Term(2), true));
@@ -240,7 +240,7 @@ mod tests {
         let mut leader = follower(&[1, 2, 3], &[]);
         leader.campaign(false);
         leader.count(id(2), false, Term(2), true);
-        leader.open_term(&leader.log().roster().clone());
+        leader.open_term(&leader.log().membership().clone());
         leader.commit_stored(|_| 3);
         leader.commit_stored(|voter| if voter == id(1) { 4 } else { 0 });
         assert_eq!(leader.committed(), 1);

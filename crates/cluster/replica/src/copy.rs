@@ -5,17 +5,17 @@ use state::Moment;
 use wire::NodeId;
 
 use crate::consensus::Consensus;
-use crate::entry::{Lineage, Summary};
+use crate::entry::{Summary, Timeline};
 use crate::log::Log;
-use crate::message::{ImageState, Pulse};
-use crate::roster::Member;
+use crate::membership::Member;
+use crate::message::{ImageState, LeaderState};
 use crate::{Action, Mark, Position, Replica};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Copying {
     source: NodeId,
     from_primary: bool,
-    lineage: Lineage,
+    timeline: Timeline,
 }
 
 impl Replica {
@@ -23,11 +23,11 @@ impl Replica {
         &mut self,
         now: Moment,
         from: Member,
-        pulse: Pulse,
+        leader_state: LeaderState,
         base: Position,
         source: NodeId,
     ) {
-        let Some(following) = self.on_pulse(now, from, pulse) else { return };
+        let Some(following) = self.on_leader_state(now, from, leader_state) else { return };
         following.ack_due = true;
         let local = &mut self.local;
         let has_base = local.log().contains(base) || local.consensus.committed() > base.index;
@@ -40,8 +40,11 @@ impl Replica {
         let avoid = self.failed_copies % 2 == 1 || local.suspects(source) || source == local.config.node;
         let source = if avoid { from.node } else { source };
         local.settle(false);
-        local.copying =
-            Some(Copying { source, from_primary: source == from.node, lineage: Lineage::of(pulse.term) });
+        local.copying = Some(Copying {
+            source,
+            from_primary: source == from.node,
+            timeline: Timeline::of(leader_state.term),
+        });
         local.actions.push_back(Action::Copy { source, whole });
         if sabotage::is(Bug::PromoteHalfCopied) {
             let pretence = Summary { position: base, ..local.settled.clone() };
@@ -56,13 +59,13 @@ impl Replica {
         self.note_matched(0);
         let (Some(order), Ok(summary)) = (order, summary) else { return };
         let position = summary.position;
-        if !order.from_primary && Lineage::of(position.term) != order.lineage {
+        if !order.from_primary && Timeline::of(position.term) != order.timeline {
             return self.on_copy_failed();
         }
         self.observe_term(position.term);
 
         let local = &mut self.local;
-        let same_history = local.lineage == order.lineage;
+        let same_history = local.timeline == order.timeline;
         if same_history && local.log().contains(position) {
             // The entries after it may have been acknowledged, so they stay.
             local.consensus.commit_to(position.index);
@@ -74,7 +77,7 @@ impl Replica {
             local.consensus = Consensus::new(local.config.id, Log::after(&summary), term, vote);
             local.disk.note_replaced(position.index, kept);
         }
-        (local.settled, local.lineage, local.spoiled) = (summary, order.lineage, false);
+        (local.settled, local.timeline, local.spoiled) = (summary, order.timeline, false);
         self.failed_copies = 0;
         if !self.local.is_foreign() {
             self.note_matched(position.index);

@@ -14,11 +14,11 @@ use crate::log::Log;
 use crate::{Action, Config, Entry, Marker, Position, ReplicaId, SyncId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Ballot {
+pub(crate) struct HardState {
     pub term: Term,
     pub vote: Option<ReplicaId>,
-    /// See [`Testimony::witness`](crate::message::Testimony::witness).
-    pub witness: bool,
+    /// See [`PeerState::was_voter`](crate::message::PeerState::was_voter).
+    pub was_voter: bool,
 }
 
 struct PendingSync {
@@ -28,7 +28,7 @@ struct PendingSync {
     /// The last entry on the disk after it, unless the disk is waiting for an image.
     last: Option<Position>,
     bytes: u64,
-    ballot: Ballot,
+    hard_state: HardState,
 }
 
 pub(crate) struct Disk {
@@ -36,8 +36,8 @@ pub(crate) struct Disk {
     backlog_limit: u64,
     written: u64,
     durable: u64,
-    written_ballot: Ballot,
-    durable_ballot: Ballot,
+    written_hard_state: HardState,
+    durable_hard_state: HardState,
     marker: Marker,
     /// The first and last entry that wait for the disk although the service's durability is `memory`.
     demanded: Option<(u64, u64)>,
@@ -53,7 +53,7 @@ pub(crate) struct Disk {
 
 impl Disk {
     /// What was read at start may have come from the page cache, so it counts only after a sync.
-    pub fn new(config: &Config, ballot: Ballot, last: u64, marker: Option<Marker>) -> Self {
+    pub fn new(config: &Config, hard_state: HardState, last: u64, marker: Option<Marker>) -> Self {
         let blank = Marker { id: config.id, term: Term::default(), vote: None, stored: Position::default() };
         Self {
             marker: marker.unwrap_or(blank),
@@ -61,11 +61,11 @@ impl Disk {
             backlog_limit: config.limits.disk_backlog,
             written: last,
             durable: 0,
-            written_ballot: ballot,
-            durable_ballot: Ballot::default(),
+            written_hard_state: hard_state,
+            durable_hard_state: HardState::default(),
             demanded: (last > 0).then_some((1, last)),
             basis: None,
-            needs_sync: last > 0 || ballot != Ballot::default(),
+            needs_sync: last > 0 || hard_state != HardState::default(),
             loose_bytes: 0,
             backlog: 0,
             syncs: VecDeque::new(),
@@ -87,7 +87,7 @@ impl Disk {
     }
 
     pub fn holds_vote(&self, term: Term, vote: Option<ReplicaId>) -> bool {
-        (self.durable_ballot.term, self.durable_ballot.vote) == (term, vote)
+        (self.durable_hard_state.term, self.durable_hard_state.vote) == (term, vote)
     }
 
     /// How far the disk's log goes, unless it has to be replaced.
@@ -95,8 +95,8 @@ impl Disk {
         self.basis.is_none().then_some(self.written)
     }
 
-    pub fn is_stuck(&self, now: Moment, patience: Duration) -> bool {
-        self.syncs.front().is_some_and(|sync| now >= sync.asked + patience)
+    pub fn is_stuck(&self, now: Moment, timeout: Duration) -> bool {
+        self.syncs.front().is_some_and(|sync| now >= sync.asked + timeout)
     }
 
     pub fn note_entry(&mut self, entry: &Entry) {
@@ -137,9 +137,9 @@ impl Disk {
     pub fn note_synced(&mut self, id: SyncId) {
         while let Some(sync) = self.syncs.pop_front_if(|sync| sync.id <= id) {
             self.durable = self.durable.max(sync.through);
-            self.durable_ballot = sync.ballot;
+            self.durable_hard_state = sync.hard_state;
             self.backlog -= sync.bytes;
-            (self.marker.term, self.marker.vote) = (sync.ballot.term, sync.ballot.vote);
+            (self.marker.term, self.marker.vote) = (sync.hard_state.term, sync.hard_state.vote);
             self.marker.stored = sync.last.unwrap_or(self.marker.stored);
         }
         self.demanded.take_if(|(_, last)| *last <= self.durable);
@@ -149,14 +149,14 @@ impl Disk {
     pub fn write(
         &mut self,
         now: Moment,
-        ballot: Ballot,
+        hard_state: HardState,
         log: &Log,
         image: Option<&Summary>,
         actions: &mut VecDeque<Action>,
     ) {
-        if ballot != self.written_ballot {
-            actions.push_back(Action::SetMeta(encode(&ballot)));
-            (self.written_ballot, self.needs_sync) = (ballot, true);
+        if hard_state != self.written_hard_state {
+            actions.push_back(Action::SetMeta(encode(&hard_state)));
+            (self.written_hard_state, self.needs_sync) = (hard_state, true);
         }
         self.basis = self.basis.or((self.written < log.base().index).then_some(self.written));
         if let Some((image, basis)) = image.zip(self.basis).filter(|_| self.syncs.is_empty()) {
@@ -180,7 +180,14 @@ impl Disk {
             self.last_sync.0 += 1;
             let (id, bytes) = (self.last_sync, std::mem::take(&mut self.loose_bytes));
             let last = self.written().and_then(|index| Some(Position { term: log.term(index)?, index }));
-            self.syncs.push_back(PendingSync { id, asked: now, through: self.written, last, bytes, ballot });
+            self.syncs.push_back(PendingSync {
+                id,
+                asked: now,
+                through: self.written,
+                last,
+                bytes,
+                hard_state,
+            });
             actions.push_back(Action::Sync(id));
         }
     }

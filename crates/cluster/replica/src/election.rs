@@ -1,7 +1,7 @@
-//! Replacing a primary: by ballot when the backups lose trust in it, or at its own wish.
+//! Replacing a primary: by election when the backups lose trust in it, or at its own wish.
 //!
-//! There is no election timeout. A voter campaigns as soon as it trusts no primary, first with a trial
-//! ballot, which only voters with the same doubts answer.
+//! There is no election timeout. A voter campaigns as soon as it trusts no primary, first with a
+//! pre-vote, which only voters with the same doubts answer.
 
 use std::time::Duration;
 
@@ -11,8 +11,8 @@ use wire::Term;
 
 use crate::backup::Following;
 use crate::consensus::RaftRole;
+use crate::membership::Member;
 use crate::message::{Body, Handover, Leases};
-use crate::roster::Member;
 use crate::{Position, Replica, ReplicaId};
 
 /// Voters start this far apart, in an order that they agree on, so that votes rarely split.
@@ -76,7 +76,7 @@ impl Replica {
         if !self.is_candidate(now) {
             self.local.consensus.campaign(true);
         }
-        self.canvass();
+        self.request_votes();
         let next_try = now + self.election.pause();
         (self.election.next_try, self.election.tries) = (Some(next_try), self.election.tries + 1);
         self.local.wake_at(next_try);
@@ -97,33 +97,40 @@ impl Replica {
             let lost = Some(member.node) == deposed || self.local.suspects(member.node);
             (lost, Some(member.node) != self.local.preferred_primary(), member.id)
         };
-        self.local.roster().members().filter(|other| order(other) < order(&member)).count() as u32
+        self.local.membership().members().filter(|other| order(other) < order(&member)).count() as u32
     }
 
-    fn canvass(&mut self) {
+    fn request_votes(&mut self) {
         let local = &mut self.local;
-        let trial = local.consensus.role() == RaftRole::PreCandidate;
-        let (term, mut last) = (Term(local.term().0 + u64::from(trial)), local.log().last());
+        let pre_vote = local.consensus.role() == RaftRole::PreCandidate;
+        let (term, mut last) = (Term(local.term().0 + u64::from(pre_vote)), local.log().last());
         if sabotage::is(Bug::PromoteStale) {
             last = Position { term, index: last.index + 1 };
         }
         let others: Vec<_> =
-            local.roster().members().filter(|member| member.id != local.config.id).copied().collect();
-        others.into_iter().for_each(|voter| local.send(voter, Body::Canvass { trial, term, last }));
+            local.membership().members().filter(|member| member.id != local.config.id).copied().collect();
+        others.into_iter().for_each(|voter| local.send(voter, Body::RequestVote { pre_vote, term, last }));
     }
 
-    pub(crate) fn on_canvass(&mut self, now: Moment, from: Member, trial: bool, term: Term, last: Position) {
-        if trial && !self.shares_doubts(now, from, term) {
+    pub(crate) fn on_request_vote(
+        &mut self,
+        now: Moment,
+        from: Member,
+        pre_vote: bool,
+        term: Term,
+        last: Position,
+    ) {
+        if pre_vote && !self.shares_doubts(now, from, term) {
             return;
         }
         let my_rank = self.rank(self.local.me());
-        let (answer_term, granted) = self.local.consensus.consider(from.id, trial, term, last);
+        let (answer_term, granted) = self.local.consensus.consider(from.id, pre_vote, term, last);
         self.shed_old_roles();
         let leases = self.local.leases_until - now;
-        self.local.send(from, Body::Vote { trial, term: answer_term, granted, leases });
+        self.local.send(from, Body::Vote { pre_vote, term: answer_term, granted, leases });
 
         let own_last = self.local.log().last();
-        if granted && !trial {
+        if granted && !pre_vote {
             if self.following.as_ref().is_none_or(|following| !following.confirmed) {
                 self.following = Some(Following::awaiting(from, term, now + CANDIDACY));
             }
@@ -156,29 +163,31 @@ impl Replica {
         &mut self,
         now: Moment,
         from: Member,
-        trial: bool,
+        pre_vote: bool,
         term: Term,
         granted: bool,
         leases: Duration,
     ) {
         let before = self.local.consensus.role();
         // Trust may have returned, or a copy begun, since the votes were asked for.
-        let stale_trial = trial && (term.0 != self.local.term().0 + 1 || self.trusted(now).is_some());
-        if granted && (stale_trial || !self.may_campaign()) {
+        let stale_pre_vote = pre_vote && (term.0 != self.local.term().0 + 1 || self.trusted(now).is_some());
+        if granted && (stale_pre_vote || !self.may_campaign()) {
             return;
         }
-        if granted && !trial {
+        if granted && !pre_vote {
             self.local.note_leases(now, leases);
         }
-        self.local.consensus.count(from.id, trial, term, granted);
+        self.local.consensus.count(from.id, pre_vote, term, granted);
         self.shed_old_roles();
         match (before, self.local.consensus.role()) {
             (RaftRole::PreCandidate, RaftRole::Candidate) => self.stand(now),
             (RaftRole::Candidate, RaftRole::Leader) => {
                 let handed_over = self.election.handed_over.take().filter(|(good_for, _)| *good_for == term);
-                self.lead(now, &self.local.roster().clone(), handed_over.map(|(_, leases)| leases));
+                self.lead(now, &self.local.membership().clone(), handed_over.map(|(_, leases)| leases));
             }
-            (RaftRole::Candidate, RaftRole::Candidate) if !granted && !trial && term == self.local.term() => {
+            (RaftRole::Candidate, RaftRole::Candidate)
+                if !granted && !pre_vote && term == self.local.term() =>
+            {
                 // The vote is split. Both start afresh, at different times.
                 self.election.candidacy_ends = now;
                 self.election.next_try = Some(now + self.election.pause());
@@ -192,7 +201,7 @@ impl Replica {
         self.following = None;
         self.election.candidacy_ends = now + CANDIDACY;
         self.election.start_over(Some(now + 2 * FIRST_RETRY));
-        self.canvass();
+        self.request_votes();
     }
 
     /// The primary steps down for good before its successor hears of it, so the leases that it lists are all.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use wire::Term;
 
 use crate::Malformed;
-use crate::roster::Roster;
+use crate::membership::Membership;
 
 /// Ordered as logs are compared: the later term wins, and then the longer log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -25,12 +25,12 @@ pub(crate) fn is_valid_term(term: Term) -> bool {
     term.0 < u64::MAX << 40
 }
 
-/// Each forced recovery starts a lineage, whose number is the upper part of its terms.
-/// Committed entries of different lineages may disagree.
+/// Each forced recovery starts a timeline, whose number is the upper part of its terms.
+/// Committed entries of different timelines may disagree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Lineage(pub u64);
+pub(crate) struct Timeline(pub u64);
 
-impl Lineage {
+impl Timeline {
     /// Until 2043, these two keep terms exact for readers of JSON that hold numbers as doubles.
     const SHIFT: u32 = 24;
     const START_OF_2026: u64 = 1_767_225_600;
@@ -62,7 +62,7 @@ pub(crate) enum Kind {
     Epoch,
     /// An epoch that counts only on disk, whatever the service's durability.
     SyncedEpoch,
-    Roster,
+    Membership,
 }
 
 const TRAILER: usize = size_of::<u64>() + 1;
@@ -80,8 +80,8 @@ impl Entry {
         matches!(self.kind()?, Kind::Epoch | Kind::SyncedEpoch).then(|| self.content())
     }
 
-    pub(crate) fn roster(&self) -> Option<Roster> {
-        (self.kind()? == Kind::Roster).then(|| postcard::from_bytes(&self.content()).ok())?
+    pub(crate) fn membership(&self) -> Option<Membership> {
+        (self.kind()? == Kind::Membership).then(|| postcard::from_bytes(&self.content()).ok())?
     }
 
     pub(crate) fn position(&self) -> Position {
@@ -100,7 +100,7 @@ impl Entry {
 
     fn kind(&self) -> Option<Kind> {
         let [.., tag] = self.bytes.last_chunk::<TRAILER>()?;
-        [Kind::Epoch, Kind::SyncedEpoch, Kind::Roster].get(usize::from(*tag)).copied()
+        [Kind::Epoch, Kind::SyncedEpoch, Kind::Membership].get(usize::from(*tag)).copied()
     }
 
     fn content(&self) -> Bytes {
@@ -112,7 +112,7 @@ impl Entry {
         for entry in entries {
             let follows = entry.index.checked_sub(1) == Some(previous.index) && entry.term >= previous.term;
             let readable = match entry.kind() {
-                Some(Kind::Roster) => entry.roster().is_some_and(|roster| roster.is_valid()),
+                Some(Kind::Membership) => entry.membership().is_some_and(|membership| membership.is_valid()),
                 kind => kind.is_some(),
             };
             previous = entry.position();
@@ -137,7 +137,7 @@ pub struct Mark {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Summary {
     pub position: Position,
-    pub roster: Roster,
+    pub membership: Membership,
     /// The term of the last epoch, if there was one.
     pub epoch_term: Option<Term>,
 }
@@ -148,23 +148,23 @@ impl Summary {
         if position == Position::default() {
             return Ok(Self::default());
         }
-        match postcard::from_bytes::<(Roster, Option<Term>)>(&mark.note) {
-            Ok((roster, epoch_term)) if roster.is_valid() && position.is_valid() => {
-                Ok(Self { position, roster, epoch_term })
+        match postcard::from_bytes::<(Membership, Option<Term>)>(&mark.note) {
+            Ok((membership, epoch_term)) if membership.is_valid() && position.is_valid() => {
+                Ok(Self { position, membership, epoch_term })
             }
             _ => Err(Malformed("mark")),
         }
     }
 
     pub fn to_mark(&self) -> Mark {
-        let note = encode(&(&self.roster, self.epoch_term));
+        let note = encode(&(&self.membership, self.epoch_term));
         Mark { index: self.position.index, term: self.position.term, note }
     }
 
     pub fn include(&mut self, entry: &Entry) {
         self.position = entry.position();
-        match entry.roster() {
-            Some(roster) => self.roster = roster,
+        match entry.membership() {
+            Some(membership) => self.membership = membership,
             None => self.epoch_term = Some(entry.term),
         }
     }

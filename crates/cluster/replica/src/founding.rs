@@ -4,17 +4,17 @@ use state::Moment;
 use wire::traffic::LONGEST_LEASE;
 use wire::{NodeId, Term};
 
-use crate::entry::Lineage;
-use crate::roster::{Member, Roster};
+use crate::entry::Timeline;
+use crate::membership::{Member, Membership};
 use crate::{Refusal, Replica, ReplicaId};
 
 /// The founder waits to hear from a majority of the members-to-be.
 #[derive(Clone, Copy)]
 pub(crate) enum Founding {
     Creation,
-    /// The time of day keeps this lineage above any that the founder hasn't heard of.
+    /// The time of day keeps this timeline above any that the founder hasn't heard of.
     Recovery {
-        at_least: Lineage,
+        at_least: Timeline,
     },
 }
 
@@ -38,7 +38,7 @@ impl Replica {
     /// Forces a new group from this copy, accepting that answers may be forgotten.
     pub fn recover(&mut self, now: Moment, unix_seconds: u64) -> Result<(), Refusal> {
         let is_better = |node: &NodeId| {
-            self.testimony_of(now, *node).is_some_and(|(_, other)| other.whole && other.last > self.last())
+            self.state_of(now, *node).is_some_and(|(_, other)| other.whole && other.last > self.last())
         };
         if !self.is_leaderless(now) {
             return Err(Refusal::NotHolding);
@@ -47,7 +47,7 @@ impl Replica {
         } else if self.local.spoiled {
             return Err(Refusal::NotWhole);
         }
-        let at_least = Lineage::of_time(unix_seconds);
+        let at_least = Timeline::of_time(unix_seconds);
         self.found(now, Founding::Recovery { at_least })
     }
 
@@ -64,43 +64,46 @@ impl Replica {
         let mut wanted = self.local.other_nodes();
         wanted.retain(|node| self.local.wants(*node));
         let size = wanted.len() + usize::from(self.local.wants(self.local.config.node));
-        [self.local.config.node].into_iter().chain(wanted).take(size.min(Roster::MAX_VOTERS)).collect()
+        [self.local.config.node].into_iter().chain(wanted).take(size.min(Membership::MAX_VOTERS)).collect()
     }
 
     pub(crate) fn advance_founding(&mut self, now: Moment) {
         let Some(founding) = self.founding else { return };
         let nodes = self.founders();
-        let present: Vec<_> = nodes.iter().filter_map(|node| self.testimony_of(now, *node)).collect();
-        let latest = present.iter().map(|(_, testimony)| testimony.term).max().unwrap_or_default();
-        let (lineage, overtaken) = match founding {
-            Founding::Creation => (Lineage(0), latest != Term::default()),
+        let present: Vec<_> = nodes.iter().filter_map(|node| self.state_of(now, *node)).collect();
+        let latest = present.iter().map(|(_, peer_state)| peer_state.term).max().unwrap_or_default();
+        let (timeline, overtaken) = match founding {
+            Founding::Creation => (Timeline(0), latest != Term::default()),
             Founding::Recovery { at_least } => {
                 let has_primary = self.trusted(now).is_some_and(|following| following.confirmed)
-                    || self.primary.as_ref().is_some_and(|primary| !primary.is_stranded());
-                (at_least.max(Lineage(Lineage::of(latest).0 + 1)), has_primary || self.local.spoiled)
+                    || self.primary.as_ref().is_some_and(|primary| !primary.is_isolated());
+                (at_least.max(Timeline(Timeline::of(latest).0 + 1)), has_primary || self.local.spoiled)
             }
         };
         let seat = |(seat, node): (usize, &NodeId)| Member {
             node: *node,
-            id: self.testimony_of(now, *node).map_or(ReplicaId::vacant(seat), |(id, _)| id),
+            id: self.state_of(now, *node).map_or(ReplicaId::vacant(seat), |(id, _)| id),
         };
         let generation =
-            self.local.placement().map_or(self.local.roster().generation, |desired| desired.generation);
-        let roster =
-            Roster { voters: nodes.iter().enumerate().map(seat).collect(), outgoing: Vec::new(), generation };
+            self.local.placement().map_or(self.local.membership().generation, |desired| desired.generation);
+        let membership = Membership {
+            voters: nodes.iter().enumerate().map(seat).collect(),
+            outgoing: Vec::new(),
+            generation,
+        };
         if overtaken {
             self.founding = None;
-        } else if 2 * present.len() > nodes.len() && roster.is_valid() {
+        } else if 2 * present.len() > nodes.len() && membership.is_valid() {
             self.founding = None;
             self.abort_copy();
-            self.local.consensus.pledge(lineage.first_term(), self.local.config.id);
+            self.local.consensus.pledge(timeline.first_term(), self.local.config.id);
             self.shed_old_roles();
             if founding.is_recovery() {
                 self.local.note_leases(now, LONGEST_LEASE);
             }
-            self.local.lineage = lineage;
+            self.local.timeline = timeline;
             self.local.consensus.seize();
-            self.lead(now, &roster, None);
+            self.lead(now, &membership, None);
         }
     }
 }

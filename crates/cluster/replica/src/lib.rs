@@ -8,7 +8,7 @@
 //! | an epoch is replicated and committed | `primary`, `primary/feed`, `backup`, `disk` |
 //! | output is held, fenced and routed | `output` |
 //! | a lost primary is replaced | `election`, `backoff` |
-//! | replicas are added, copied and removed | `primary/membership`, `copy` |
+//! | replicas are added, copied and removed | `primary/reconfiguration`, `copy` |
 //! | a replica keeps its vote through a restart | `marker` |
 //! | a group starts, survives a power cut, or is recovered | `regroup`, `founding` |
 
@@ -27,12 +27,12 @@ mod interface;
 mod local;
 mod log;
 mod marker;
+mod membership;
 mod message;
 mod output;
 mod primary;
 mod regroup;
 mod replica;
-mod roster;
 mod status;
 
 pub use entry::{Entry, Mark, Position};
@@ -40,7 +40,7 @@ pub use interface::{
     Action, Config, Desired, Epoch, Input, Limits, Malformed, Refusal, Saved, Start, SyncId,
 };
 pub use marker::Marker;
+pub use membership::ReplicaId;
 pub use message::Message;
 pub use replica::Replica;
-pub use roster::ReplicaId;
 pub use status::{Holding, MemberStatus, Role, Status};

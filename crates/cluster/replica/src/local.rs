@@ -9,11 +9,11 @@ use wire::{Durability, GatewayId, NodeId, Term};
 
 use crate::consensus::{Consensus, RaftRole};
 use crate::copy::Copying;
-use crate::disk::{Ballot, Disk};
-use crate::entry::{Kind, Lineage, Summary};
+use crate::disk::{Disk, HardState};
+use crate::entry::{Kind, Summary, Timeline};
 use crate::log::Log;
-use crate::message::{Body, Hello, ImageState, Testimony};
-use crate::roster::{Member, Roster};
+use crate::membership::{Member, Membership};
+use crate::message::{Body, Hello, ImageState, PeerState};
 use crate::{Action, Config, Desired, Entry, Malformed, Message, ReplicaId, Saved, SyncId};
 
 /// Messages that wait for the disk. Their senders repeat them, so the oldest can go.
@@ -26,18 +26,18 @@ pub(crate) struct Local {
     /// What the image's settled state stands for.
     pub settled: Summary,
     /// That of the log and the image.
-    pub lineage: Lineage,
+    pub timeline: Timeline,
     pub copying: Option<Copying>,
     /// An import left the image in a state that the log can't vouch for.
     pub spoiled: bool,
-    pub witness: bool,
+    pub was_voter: bool,
     /// Whether it has the id of the process before it.
     pub is_resumed: bool,
     /// The last term that this replica led.
     pub authored: Option<Term>,
     /// Whether its predecessor chose to give it that term.
     pub handed_over: bool,
-    /// See [`Testimony::electable`].
+    /// See [`PeerState::electable`].
     pub electable: bool,
     /// Every lease that this replica helped to grant has run out by then.
     pub leases_until: Moment,
@@ -56,8 +56,8 @@ pub(crate) struct Local {
 
 impl Local {
     pub fn new(mut config: Config, saved: Saved) -> Result<Self, Malformed> {
-        let read = |meta: Vec<u8>| postcard::from_bytes(&meta).map_err(|_| Malformed("ballot"));
-        let ballot: Ballot = saved.meta.map(read).transpose()?.unwrap_or_default();
+        let read = |meta: Vec<u8>| postcard::from_bytes(&meta).map_err(|_| Malformed("term and vote"));
+        let hard_state: HardState = saved.meta.map(read).transpose()?.unwrap_or_default();
         let settled = Summary::read(&saved.mark)?;
         Entry::check_all(settled.position, &saved.entries)?;
         let committed = saved.entries.iter().map(Entry::committed_before).max().unwrap_or(0);
@@ -67,14 +67,17 @@ impl Local {
         // With durability `memory`, acknowledgements never waited for the disk.
         let marker = saved.marker.filter(|it| config.durability == Durability::Disk && it.vouches_for(&log));
         config.id = marker.map_or(config.id, |marker| marker.id);
-        let votes =
-            [Some((ballot.term, ballot.vote)), marker.map(|it| (it.term, it.vote)), Some((last.term, None))];
+        let votes = [
+            Some((hard_state.term, hard_state.vote)),
+            marker.map(|it| (it.term, it.vote)),
+            Some((last.term, None)),
+        ];
         // Of two votes in one term, the marker's is the one that others may have heard.
         let latest = votes.into_iter().flatten().max_by_key(|(term, vote)| (*term, vote.is_some()));
         let (term, vote) = latest.unwrap_or_default();
         let mut consensus = Consensus::new(config.id, log, term, vote);
         consensus.commit_to(committed);
-        let disk = Disk::new(&config, ballot, last.index, marker);
+        let disk = Disk::new(&config, hard_state, last.index, marker);
         Ok(Self {
             // No earlier id may come back once this replica has spoken.
             actions: [Action::SetMarker(disk.marker())].into(),
@@ -83,10 +86,10 @@ impl Local {
             config,
             consensus,
             settled,
-            lineage: Lineage::of(last.term),
+            timeline: Timeline::of(last.term),
             copying: None,
             spoiled: false,
-            witness: ballot.witness,
+            was_voter: hard_state.was_voter,
             authored: None,
             handed_over: false,
             electable: false,
@@ -110,8 +113,8 @@ impl Local {
         self.consensus.log()
     }
 
-    pub fn roster(&self) -> &Roster {
-        self.log().roster()
+    pub fn membership(&self) -> &Membership {
+        self.log().membership()
     }
 
     pub fn term(&self) -> Term {
@@ -119,21 +122,21 @@ impl Local {
     }
 
     pub fn is_voter(&self) -> bool {
-        self.roster().has(self.config.id)
+        self.membership().has(self.config.id)
     }
 
     pub fn suspects(&self, node: NodeId) -> bool {
         self.suspected.contains(&node)
     }
 
-    /// The desired placement, unless the roster was made for a later one.
+    /// The desired placement, unless the membership was made for a later one.
     pub fn placement(&self) -> Option<&Desired> {
-        self.desired.as_ref().filter(|desired| desired.generation >= self.roster().generation)
+        self.desired.as_ref().filter(|desired| desired.generation >= self.membership().generation)
     }
 
     pub fn wants(&self, node: NodeId) -> bool {
         self.placement()
-            .map_or_else(|| self.roster().has_node(node), |desired| desired.members.contains(&node))
+            .map_or_else(|| self.membership().has_node(node), |desired| desired.members.contains(&node))
     }
 
     pub fn preferred_primary(&self) -> Option<NodeId> {
@@ -151,7 +154,7 @@ impl Local {
 
     /// The other nodes that have a replica, or should.
     pub fn other_nodes(&self) -> Vec<NodeId> {
-        let mut nodes = self.roster().nodes();
+        let mut nodes = self.membership().nodes();
         nodes.extend(self.desired.iter().flat_map(|desired| &desired.members));
         nodes.retain(|node| *node != self.config.node);
         nodes.sort();
@@ -160,7 +163,7 @@ impl Local {
     }
 
     pub fn is_foreign(&self) -> bool {
-        self.log().last().index > 0 && self.lineage != Lineage::of(self.term())
+        self.log().last().index > 0 && self.timeline != Timeline::of(self.term())
     }
 
     pub fn image_state(&self) -> ImageState {
@@ -176,17 +179,17 @@ impl Local {
         self.copying.is_none() && !self.spoiled
     }
 
-    /// A log that lacks the first entry of the current lineage has an overtaken roster.
+    /// A log that lacks the first entry of the current timeline has an overtaken membership.
     pub fn could_lead(&self) -> bool {
-        self.is_whole() && Lineage::of(self.log().last().term) == Lineage::of(self.term())
+        self.is_whole() && Timeline::of(self.log().last().term) == Timeline::of(self.term())
     }
 
-    pub fn testimony(&self) -> Testimony {
+    pub fn peer_state(&self) -> PeerState {
         let last = self.log().last();
-        Testimony {
+        PeerState {
             term: self.term(),
             last,
-            witness: self.witness,
+            was_voter: self.was_voter,
             whole: self.is_whole(),
             author: self.authored == Some(last.term),
             electable: self.electable,
@@ -233,10 +236,11 @@ impl Local {
     }
 
     pub fn write_to_disk(&mut self, now: Moment) {
-        self.witness |= self.is_voter();
-        let ballot = Ballot { term: self.term(), vote: self.consensus.vote(), witness: self.witness };
+        self.was_voter |= self.is_voter();
+        let hard_state =
+            HardState { term: self.term(), vote: self.consensus.vote(), was_voter: self.was_voter };
         let image = Some(&self.settled).filter(|_| self.copying.is_none() && !self.spoiled);
-        self.disk.write(now, ballot, self.consensus.log(), image, &mut self.actions);
+        self.disk.write(now, hard_state, self.consensus.log(), image, &mut self.actions);
         if self.is_vote_saved() {
             self.actions.append(&mut self.waiting_for_disk);
         }
@@ -270,7 +274,7 @@ impl Local {
     }
 
     pub fn greet(&mut self, node: NodeId, wants_answer: bool) {
-        let hello = Hello { testimony: self.testimony(), desired: self.desired.clone(), wants_answer };
+        let hello = Hello { peer_state: self.peer_state(), desired: self.desired.clone(), wants_answer };
         self.send_to_node(node, Body::Hello(Box::new(hello)));
     }
 

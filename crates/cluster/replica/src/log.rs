@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use wire::Term;
 
 use crate::entry::Summary;
-use crate::roster::Roster;
+use crate::membership::Membership;
 use crate::{Entry, Position};
 
 /// What keeping an entry costs beyond its bytes, so that a bound on bytes also bounds tiny entries.
@@ -18,13 +18,13 @@ pub(crate) struct Log {
     /// Each with the running total of sizes, so that any range is measured at once.
     entries: VecDeque<(Entry, u64)>,
     /// By index. The first is the one in force at `base`.
-    rosters: Vec<(u64, Roster)>,
+    memberships: Vec<(u64, Membership)>,
 }
 
 impl Log {
     pub fn after(summary: &Summary) -> Self {
-        let rosters = vec![(summary.position.index, summary.roster.clone())];
-        Self { base: summary.position, base_total: 0, entries: VecDeque::new(), rosters }
+        let memberships = vec![(summary.position.index, summary.membership.clone())];
+        Self { base: summary.position, base_total: 0, entries: VecDeque::new(), memberships }
     }
 
     pub fn base(&self) -> Position {
@@ -47,12 +47,12 @@ impl Log {
         self.term(position.index) == Some(position.term)
     }
 
-    pub fn roster(&self) -> &Roster {
-        &self.latest_roster().1
+    pub fn membership(&self) -> &Membership {
+        &self.latest_membership().1
     }
 
-    pub fn roster_index(&self) -> u64 {
-        self.latest_roster().0
+    pub fn membership_index(&self) -> u64 {
+        self.latest_membership().0
     }
 
     /// The size of the kept entries after one index, up to and including another.
@@ -71,22 +71,22 @@ impl Log {
 
     pub fn push(&mut self, entry: Entry) {
         assert_eq!(entry.index, self.last().index + 1, "the log has no holes");
-        self.rosters.extend(entry.roster().map(|roster| (entry.index, roster)));
+        self.memberships.extend(entry.membership().map(|membership| (entry.index, membership)));
         let total = self.total(entry.index - 1) + entry.bytes.len() as u64 + OVERHEAD;
         self.entries.push_back((entry, total));
     }
 
     pub fn drop_after(&mut self, index: u64) {
         self.entries.truncate((index - self.base.index) as usize);
-        self.rosters.retain(|(at, _)| *at <= index);
+        self.memberships.retain(|(at, _)| *at <= index);
     }
 
     pub fn drop_through(&mut self, index: u64) {
         while let Some((entry, total)) = self.entries.pop_front_if(|(entry, _)| entry.index <= index) {
             (self.base, self.base_total) = (entry.position(), total);
         }
-        let in_force = self.rosters.partition_point(|(at, _)| *at <= self.base.index) - 1;
-        self.rosters.drain(..in_force);
+        let in_force = self.memberships.partition_point(|(at, _)| *at <= self.base.index) - 1;
+        self.memberships.drain(..in_force);
     }
 
     fn slot(&self, index: u64) -> Option<&(Entry, u64)> {
@@ -97,7 +97,7 @@ impl Log {
         self.slot(through.min(self.last().index)).map_or(self.base_total, |(_, total)| *total)
     }
 
-    fn latest_roster(&self) -> &(u64, Roster) {
-        self.rosters.last().expect("the base has a roster")
+    fn latest_membership(&self) -> &(u64, Membership) {
+        self.memberships.last().expect("the base has a membership")
     }
 }

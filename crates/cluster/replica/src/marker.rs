@@ -7,7 +7,7 @@
 use sabotage::Bug;
 use wire::Term;
 
-use crate::entry::Lineage;
+use crate::entry::Timeline;
 use crate::log::Log;
 use crate::{Position, ReplicaId};
 
@@ -41,7 +41,7 @@ impl Marker {
         let (stored, base) = (self.stored, log.base());
         stored.index == 0
             || log.contains(stored)
-            || (stored.index < base.index && Lineage::of(stored.term) == Lineage::of(base.term))
+            || (stored.index < base.index && Timeline::of(stored.term) == Timeline::of(base.term))
             || sabotage::is(Bug::KeepVoteOnOldDisk)
     }
 }

@@ -8,7 +8,7 @@ use wire::traffic::{Inbound, Outbound};
 use wire::{GatewayId, NodeId, Term};
 
 use crate::entry::{encode, is_valid_term};
-use crate::roster::Roster;
+use crate::membership::Membership;
 use crate::{Desired, Entry, Malformed, Position, ReplicaId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,31 +23,31 @@ pub struct Message {
 pub(crate) enum Body {
     /// Entries, or with none, a check that nothing sent so far was lost.
     Append {
-        pulse: Pulse,
+        leader_state: LeaderState,
         /// Counts the times that the primary went back, so that it does so once for each loss.
         attempt: u32,
         previous: Position,
         #[serde(skip)]
         entries: Vec<Entry>,
     },
-    Beat(Pulse),
+    Probe(LeaderState),
     /// The primary's log begins after `base`. A backup that lacks it must copy an image.
     Copy {
-        pulse: Pulse,
+        leader_state: LeaderState,
         base: Position,
         source: NodeId,
     },
     Ack(Ack),
 
-    /// A trial ballot changes no term.
-    Canvass {
-        trial: bool,
+    /// A pre-vote changes no term.
+    RequestVote {
+        pre_vote: bool,
         term: Term,
         last: Position,
     },
     /// `leases` is how long leases that the voter helped to grant may still run.
     Vote {
-        trial: bool,
+        pre_vote: bool,
         term: Term,
         granted: bool,
         leases: Duration,
@@ -55,17 +55,17 @@ pub(crate) enum Body {
     Handover(Box<Handover>),
 
     Hello(Box<Hello>),
-    /// The ballot of a group that has lost most of its voters to restarts.
+    /// The election of a group that has lost most of its voters to restarts.
     Rally {
         term: Term,
         last: Position,
     },
     Rallied {
         term: Term,
-        witness: bool,
+        was_voter: bool,
         leases: Duration,
     },
-    /// The roster at `index`, made for placement `generation`, is complete without the receiver, says the primary of `term`.
+    /// The membership at `index`, made for placement `generation`, is complete without the receiver, says the primary of `term`.
     Dismiss {
         term: Term,
         generation: u64,
@@ -85,7 +85,7 @@ pub(crate) enum Body {
 
 /// In every message by which a primary leads.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Pulse {
+pub(crate) struct LeaderState {
     pub term: Term,
     pub committed: u64,
     /// Nobody needs entries up to here any more.
@@ -95,7 +95,7 @@ pub(crate) struct Pulse {
     /// How long those leases, and all earlier ones, may still run.
     pub leases: Duration,
     /// The primary hears no majority, so the backups should elect another if they can.
-    pub stranded: bool,
+    pub isolated: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -119,7 +119,7 @@ pub(crate) enum ImageState {
     #[default]
     Whole,
     Copying,
-    /// Of another lineage, so that no entry of this one applies to it.
+    /// Of another timeline, so that no entry of this one applies to it.
     Foreign,
 }
 
@@ -141,17 +141,17 @@ pub(crate) struct Leases {
 /// Who runs on a node, and what it has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
-    pub testimony: Testimony,
+    pub peer_state: PeerState,
     pub desired: Option<Desired>,
     pub wants_answer: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Testimony {
+pub(crate) struct PeerState {
     pub term: Term,
     pub last: Position,
     /// Whether its disk has been a voter's, and so is not a replacement for a lost one.
-    pub witness: bool,
+    pub was_voter: bool,
     /// Whether it could run the program.
     pub whole: bool,
     /// Whether it was the primary of its last entry's term, and has not restarted since.
@@ -179,9 +179,9 @@ impl Message {
         if !message.body.is_valid() {
             return Err(MALFORMED);
         }
-        if let Body::Append { pulse, previous, entries, .. } = &mut message.body {
+        if let Body::Append { leader_state, previous, entries, .. } = &mut message.body {
             for (index, (term, length)) in (previous.index + 1..).zip(shapes) {
-                if length > rest.len() || term > pulse.term {
+                if length > rest.len() || term > leader_state.term {
                     return Err(MALFORMED);
                 }
                 entries.push(Entry { index, term, bytes: rest.split_to(length) });
@@ -216,20 +216,19 @@ impl Body {
         };
         let term_alone = |term| term_and_place(term, Position::default());
         let placement = |desired: &Option<Desired>| {
-            desired.as_ref().is_none_or(|desired| desired.members.len() <= Roster::MAX_VOTERS)
+            desired.as_ref().is_none_or(|desired| desired.members.len() <= Membership::MAX_VOTERS)
         };
         match self {
-            Self::Append { pulse, previous: place, .. } | Self::Copy { pulse, base: place, .. } => {
-                term_and_place(pulse.term, *place)
-            }
-            Self::Canvass { term, last, .. } | Self::Rally { term, last } => term_and_place(*term, *last),
-            Self::Beat(Pulse { term, .. })
+            Self::Append { leader_state, previous: place, .. }
+            | Self::Copy { leader_state, base: place, .. } => term_and_place(leader_state.term, *place),
+            Self::RequestVote { term, last, .. } | Self::Rally { term, last } => term_and_place(*term, *last),
+            Self::Probe(LeaderState { term, .. })
             | Self::Ack(Ack { term, .. })
             | Self::Vote { term, .. }
             | Self::Rallied { term, .. } => term_alone(*term),
             Self::Handover(handover) => term_alone(handover.term) && placement(&handover.desired),
             Self::Hello(hello) => {
-                let Testimony { term, last, .. } = hello.testimony;
+                let PeerState { term, last, .. } = hello.peer_state;
                 is_valid_term(term) && last.is_valid() && placement(&hello.desired)
             }
             Self::Dismiss { .. } | Self::FromGateway { .. } | Self::ForGateways { .. } => true,

@@ -13,22 +13,22 @@ use wire::{Durability, NodeId, Term};
 
 use crate::backup::Following;
 use crate::election::CANDIDACY;
-use crate::entry::Lineage;
-use crate::message::{Body, Hello, Testimony};
-use crate::roster::{Member, Roster};
+use crate::entry::Timeline;
+use crate::membership::{Member, Membership};
+use crate::message::{Body, Hello, PeerState};
 use crate::{Holding, Position, Refusal, Replica, ReplicaId};
 
 const HELLO_INTERVAL: Duration = Duration::from_millis(250);
 /// Of a stream of messages for this replica's predecessor, one in this long is answered.
 const CORRECTION_INTERVAL: Duration = Duration::from_millis(20);
-const TESTIMONY_LASTS: Duration = Duration::from_millis(1500);
+const STATE_LASTS: Duration = Duration::from_millis(1500);
 /// A voter that has been without a primary for this long no longer counts on nodes that are silent.
 const HOPE: Duration = Duration::from_millis(700);
 const RALLY_RETRY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Regroup {
     started: Moment,
-    heard: BTreeMap<NodeId, (Moment, ReplicaId, Testimony)>,
+    heard: BTreeMap<NodeId, (Moment, ReplicaId, PeerState)>,
     corrected: BTreeMap<NodeId, Moment>,
     pub next_hello: Option<Moment>,
     leaderless_since: Option<Moment>,
@@ -39,10 +39,10 @@ pub(crate) struct Regroup {
 
 struct Rally {
     term: Term,
-    roster: Roster,
+    membership: Membership,
     /// The nodes that need not answer.
     absent: Vec<NodeId>,
-    /// Whether each that has answered is a witness.
+    /// Whether each that has answered has a voter's disk.
     answers: BTreeMap<NodeId, bool>,
     next_try: Moment,
     ends: Moment,
@@ -72,12 +72,12 @@ impl Regroup {
 
 impl Replica {
     /// Who runs on a node and what it has, if that was heard lately.
-    pub(crate) fn testimony_of(&self, now: Moment, node: NodeId) -> Option<(ReplicaId, Testimony)> {
+    pub(crate) fn state_of(&self, now: Moment, node: NodeId) -> Option<(ReplicaId, PeerState)> {
         if node == self.local.config.node {
-            return Some((self.local.config.id, self.local.testimony()));
+            return Some((self.local.config.id, self.local.peer_state()));
         }
-        let (at, id, testimony) = self.regroup.heard.get(&node)?;
-        (now < *at + TESTIMONY_LASTS).then_some((*id, *testimony))
+        let (at, id, peer_state) = self.regroup.heard.get(&node)?;
+        (now < *at + STATE_LASTS).then_some((*id, *peer_state))
     }
 
     pub(crate) fn answer_for_predecessor(&mut self, now: Moment, node: NodeId) {
@@ -88,12 +88,12 @@ impl Replica {
     }
 
     pub(crate) fn on_hello(&mut self, now: Moment, from: Member, hello: Hello) {
-        self.regroup.heard.insert(from.node, (now, from.id, hello.testimony));
+        self.regroup.heard.insert(from.node, (now, from.id, hello.peer_state));
         if let Some(desired) = hello.desired {
             self.local.learn_desired(desired);
         }
         // Only its leader has an entry of a term before anyone follows it, so this is no late word of a candidate's.
-        let Testimony { last, leads, .. } = hello.testimony;
+        let PeerState { last, leads, .. } = hello.peer_state;
         let has_left = |following: &Following| {
             following.leader.id != from.id || (following.confirmed && !leads && last.term == following.term)
         };
@@ -108,15 +108,15 @@ impl Replica {
     }
 
     pub(crate) fn is_leaderless(&self, now: Moment) -> bool {
-        self.primary.as_ref().map_or_else(|| self.trusted(now).is_none(), |primary| primary.is_stranded())
+        self.primary.as_ref().map_or_else(|| self.trusted(now).is_none(), |primary| primary.is_isolated())
     }
 
     pub(crate) fn advance_regroup(&mut self, now: Moment) {
         let term = self.local.term();
-        // A primary goes on cutting epochs while it is stranded, so what it said may have been overtaken.
+        // A primary goes on cutting epochs while it is isolated, so what it said may have been overtaken.
         let is_outdone = |rally: &Rally| {
-            let testimonies = rally.roster.members().filter_map(|member| self.testimony_of(now, member.node));
-            testimonies.map(|(_, it)| it.last).any(|last| last > self.last())
+            let states = rally.membership.members().filter_map(|member| self.state_of(now, member.node));
+            states.map(|(_, it)| it.last).any(|last| last > self.last())
         };
         if self.regroup.rally.as_ref().is_some_and(|it| it.term != term || now >= it.ends || is_outdone(it)) {
             self.regroup.rally = None;
@@ -124,7 +124,7 @@ impl Replica {
         self.regroup.leaderless_since =
             self.is_leaderless(now).then(|| self.regroup.leaderless_since.unwrap_or(now));
         self.regroup.trusts_disks &= self.trusted(now).is_none_or(|following| !following.confirmed)
-            && self.primary.as_ref().is_none_or(|primary| primary.is_stranded());
+            && self.primary.as_ref().is_none_or(|primary| primary.is_isolated());
         self.local.electable = self.is_electable(now);
         self.say_hello(now);
         if self.regroup.rally.is_none()
@@ -138,7 +138,9 @@ impl Replica {
         let (Some(rally), local) = (&mut self.regroup.rally, &mut self.local) else { return };
         if now >= rally.next_try {
             rally.next_try = now + RALLY_RETRY;
-            for member in rally.roster.members().filter(|member| !rally.answers.contains_key(&member.node)) {
+            for member in
+                rally.membership.members().filter(|member| !rally.answers.contains_key(&member.node))
+            {
                 local.send(*member, Body::Rally { term: rally.term, last: local.log().last() });
             }
         }
@@ -168,60 +170,59 @@ impl Replica {
         let is_hopeful = self.regroup.leaderless_since.is_none_or(|since| now < since + HOPE);
         let last = self.last();
         let may_vote = |voter: &Member| {
-            self.testimony_of(now, voter.node)
-                .map_or(is_hopeful, |(id, its)| id == voter.id && its.last <= last)
+            self.state_of(now, voter.node).map_or(is_hopeful, |(id, its)| id == voter.id && its.last <= last)
         };
-        self.local.is_voter() && self.local.could_lead() && self.local.roster().is_quorum(may_vote)
+        self.local.is_voter() && self.local.could_lead() && self.local.membership().is_quorum(may_vote)
     }
 
     /// Which node may rally the others. `None` if an ordinary election may yet succeed.
     fn rightful_leader(&self, now: Moment, trusts_disks: bool) -> Result<Option<NodeId>, Holding> {
-        let roster = self.local.roster();
-        if roster.voters.is_empty() {
+        let membership = self.local.membership();
+        if membership.voters.is_empty() {
             return Err(Holding::NoGroup);
         }
         let absent = self.absent_voters(now);
-        let is_witness =
-            |member: &Member| self.testimony_of(now, member.node).is_some_and(|(_, it)| it.witness);
-        let are_enough = absent.is_empty() || (trusts_disks && roster.is_quorum(is_witness));
+        let has_voters_disk =
+            |member: &Member| self.state_of(now, member.node).is_some_and(|(_, it)| it.was_voter);
+        let are_enough = absent.is_empty() || (trusts_disks && membership.is_quorum(has_voters_disk));
         if !are_enough {
             let is_stranger =
-                |member: &Member| self.testimony_of(now, member.node).is_some_and(|(id, _)| id != member.id);
+                |member: &Member| self.state_of(now, member.node).is_some_and(|(id, _)| id != member.id);
             let may_vote = |member: &Member| {
                 let is_lost = absent.contains(&member.node) && self.local.suspects(member.node);
                 !is_stranger(member) && !is_lost
             };
-            let is_hopeless = roster.members().any(is_stranger) && !roster.is_quorum(may_vote);
+            let is_hopeless = membership.members().any(is_stranger) && !membership.is_quorum(may_vote);
             return if is_hopeless { Err(Holding::AwaitingReturn(absent)) } else { Ok(None) };
         }
 
-        let testimonies: BTreeMap<_, _> = roster
+        let states: BTreeMap<_, _> = membership
             .nodes()
             .into_iter()
-            .filter_map(|node| Some((node, self.testimony_of(now, node)?.1)))
+            .filter_map(|node| Some((node, self.state_of(now, node)?.1)))
             .collect();
-        if testimonies.values().any(|testimony| testimony.electable) {
+        if states.values().any(|peer_state| peer_state.electable) {
             return Ok(None);
         }
-        check_witnesses(roster, |node| testimonies.get(&node).is_some_and(|it| it.witness))?;
-        let best = testimonies.values().map(|testimony| testimony.last).max().unwrap_or_default();
-        let latest = testimonies.values().map(|testimony| testimony.term).max().unwrap_or_default();
+        check_disks(membership, |node| states.get(&node).is_some_and(|it| it.was_voter))?;
+        let best = states.values().map(|peer_state| peer_state.last).max().unwrap_or_default();
+        let latest = states.values().map(|peer_state| peer_state.term).max().unwrap_or_default();
         // Epochs that were acknowledged from memory may be on no disk. Their author alone has them for sure.
         let complete =
-            |testimony: &Testimony| self.local.config.durability == Durability::Disk || testimony.author;
-        let mut fit = testimonies
+            |peer_state: &PeerState| self.local.config.durability == Durability::Disk || peer_state.author;
+        let mut fit = states
             .iter()
-            .filter(|(_, testimony)| testimony.last == best && complete(testimony))
+            .filter(|(_, peer_state)| peer_state.last == best && complete(peer_state))
             .peekable();
-        if fit.peek().is_none() || Lineage::of(best.term) != Lineage::of(latest) {
+        if fit.peek().is_none() || Timeline::of(best.term) != Timeline::of(latest) {
             return Err(Holding::MemoryLost);
         }
-        Ok(fit.find(|(_, testimony)| testimony.whole).map(|(node, _)| *node))
+        Ok(fit.find(|(_, peer_state)| peer_state.whole).map(|(node, _)| *node))
     }
 
     fn absent_voters(&self, now: Moment) -> Vec<NodeId> {
-        let mut nodes = self.local.roster().nodes();
-        nodes.retain(|node| self.testimony_of(now, *node).is_none());
+        let mut nodes = self.local.membership().nodes();
+        nodes.retain(|node| self.state_of(now, *node).is_none());
         nodes
     }
 
@@ -238,9 +239,9 @@ impl Replica {
         lost.retain(|node| self.local.suspects(*node) || !self.local.is_voter());
         let present = |member: &Member| {
             !lost.contains(&member.node)
-                && self.testimony_of(now, member.node).is_none_or(|(id, _)| id == member.id)
+                && self.state_of(now, member.node).is_none_or(|(id, _)| id == member.id)
         };
-        if lost.is_empty() || self.local.roster().is_quorum(present) {
+        if lost.is_empty() || self.local.membership().is_quorum(present) {
             Holding::Electing
         } else {
             Holding::Unreachable(lost)
@@ -262,18 +263,20 @@ impl Replica {
     }
 
     fn start_rally(&mut self, now: Moment) {
-        let testimony = |member: &Member| self.testimony_of(now, member.node);
-        let roster = self.local.roster().renamed(|member| testimony(member).map_or(member.id, |(id, _)| id));
-        let latest = roster.members().filter_map(testimony).map(|(_, it)| it.term).max().unwrap_or_default();
+        let peer_state = |member: &Member| self.state_of(now, member.node);
+        let membership =
+            self.local.membership().renamed(|member| peer_state(member).map_or(member.id, |(id, _)| id));
+        let latest =
+            membership.members().filter_map(peer_state).map(|(_, it)| it.term).max().unwrap_or_default();
         let absent = self.absent_voters(now);
-        if !roster.is_valid() || !roster.has(self.local.config.id) {
+        if !membership.is_valid() || !membership.has(self.local.config.id) {
             return;
         }
         let term = Term(latest.0 + 1);
         self.pledge(now, term, self.local.me());
-        let answers = BTreeMap::from([(self.local.config.node, self.local.witness)]);
+        let answers = BTreeMap::from([(self.local.config.node, self.local.was_voter)]);
         self.regroup.rally =
-            Some(Rally { term, roster, absent, answers, next_try: now, ends: now + 2 * CANDIDACY });
+            Some(Rally { term, membership, absent, answers, next_try: now, ends: now + 2 * CANDIDACY });
     }
 
     pub(crate) fn pledge(&mut self, now: Moment, term: Term, candidate: Member) {
@@ -289,8 +292,8 @@ impl Replica {
             self.following = Some(Following::awaiting(from, term, now + CANDIDACY));
         }
         if (self.local.term(), self.local.consensus.vote()) == (term, Some(from.id)) {
-            let (witness, leases) = (self.local.witness, self.local.leases_until - now);
-            self.local.send(from, Body::Rallied { term, witness, leases });
+            let (was_voter, leases) = (self.local.was_voter, self.local.leases_until - now);
+            self.local.send(from, Body::Rallied { term, was_voter, leases });
         }
     }
 
@@ -299,38 +302,40 @@ impl Replica {
         now: Moment,
         from: Member,
         term: Term,
-        witness: bool,
+        was_voter: bool,
         leases: Duration,
     ) {
         let is_open = term == self.local.term() && self.following.is_none() && self.local.could_lead();
         let Some(rally) = self.regroup.rally.as_mut().filter(|rally| is_open && rally.term == term) else {
             return;
         };
-        if rally.roster.members().any(|member| *member == from) {
-            rally.answers.insert(from.node, witness);
+        if rally.membership.members().any(|member| *member == from) {
+            rally.answers.insert(from.node, was_voter);
             self.local.note_leases(now, leases);
         }
         let is_won = |rally: &mut Rally| {
-            let is_witness = |node| rally.answers.get(&node) == Some(&true);
+            let has_voters_disk = |node| rally.answers.get(&node) == Some(&true);
             rally
-                .roster
+                .membership
                 .nodes()
                 .iter()
                 .all(|node| rally.answers.contains_key(node) || rally.absent.contains(node))
-                && check_witnesses(&rally.roster, is_witness).is_ok()
-                && (rally.absent.is_empty() || rally.roster.is_quorum(|member| is_witness(member.node)))
+                && check_disks(&rally.membership, has_voters_disk).is_ok()
+                && (rally.absent.is_empty()
+                    || rally.membership.is_quorum(|member| has_voters_disk(member.node)))
         };
         if let Some(rally) = self.regroup.rally.take_if(is_won) {
             self.local.consensus.seize();
-            self.lead(now, &rally.roster, None);
+            self.lead(now, &rally.membership, None);
         }
     }
 }
 
 /// What was committed is on two disks of each set, so one of them may be lost, and no more.
-fn check_witnesses(roster: &Roster, is_witness: impl Fn(NodeId) -> bool) -> Result<(), Holding> {
-    for set in roster.sets() {
-        let lost: Vec<_> = set.iter().map(|member| member.node).filter(|node| !is_witness(*node)).collect();
+fn check_disks(membership: &Membership, has_voters_disk: impl Fn(NodeId) -> bool) -> Result<(), Holding> {
+    for set in membership.sets() {
+        let lost: Vec<_> =
+            set.iter().map(|member| member.node).filter(|node| !has_voters_disk(*node)).collect();
         if lost.len() > 1 {
             return Err(Holding::DisksLost(lost));
         }

@@ -13,10 +13,10 @@ use crate::consensus::RaftRole;
 use crate::election::Election;
 use crate::founding::Founding;
 use crate::local::Local;
+use crate::membership::{Member, Membership};
 use crate::message::{Body, Leases};
 use crate::primary::Primary;
 use crate::regroup::Regroup;
-use crate::roster::{Member, Roster};
 use crate::{Action, Config, Epoch, Holding, Input, Malformed, Mark, Message, Position, Role, Saved, Status};
 
 /// Hand in any number of inputs, then `poll` until it gives `None`, and again at `deadline`.
@@ -194,12 +194,12 @@ impl Replica {
         let leader = self.trusted(self.latest).filter(|following| following.confirmed);
         let role = match (running, leader) {
             (Some(_), _) => Role::Primary,
-            _ if local.roster().has_seated(local.config.id) => Role::Backup,
+            _ if local.membership().has_seated(local.config.id) => Role::Backup,
             (None, Some(_)) => Role::Learner,
             (None, None) => Role::Waiting,
         };
         let holding = match (&self.primary, leader) {
-            (Some(primary), _) if primary.is_stranded() => Some(
+            (Some(primary), _) if primary.is_isolated() => Some(
                 self.obstacle(self.latest).unwrap_or_else(|| Holding::Unreachable(primary.unreachable())),
             ),
             (Some(primary), _) => primary.holding(local),
@@ -230,25 +230,29 @@ impl Replica {
             return self.answer_for_predecessor(now, node);
         }
         match message.body {
-            Body::Append { pulse, attempt, previous, entries } => {
-                self.on_append(now, from, pulse, attempt, previous, entries);
+            Body::Append { leader_state, attempt, previous, entries } => {
+                self.on_append(now, from, leader_state, attempt, previous, entries);
             }
-            Body::Beat(pulse) => self.on_beat(now, from, pulse),
-            Body::Copy { pulse, base, source } => self.on_copy_order(now, from, pulse, base, source),
+            Body::Probe(leader_state) => self.on_probe(now, from, leader_state),
+            Body::Copy { leader_state, base, source } => {
+                self.on_copy_order(now, from, leader_state, base, source)
+            }
             Body::Ack(ack) => {
                 self.observe_term(ack.term);
                 if let Some(primary) = self.primary.as_mut().filter(|_| ack.term == self.local.term()) {
                     primary.on_ack(now, &self.local, from, ack);
                 }
             }
-            Body::Canvass { trial, term, last } => self.on_canvass(now, from, trial, term, last),
-            Body::Vote { trial, term, granted, leases } => {
-                self.on_vote(now, from, trial, term, granted, leases)
+            Body::RequestVote { pre_vote, term, last } => {
+                self.on_request_vote(now, from, pre_vote, term, last)
+            }
+            Body::Vote { pre_vote, term, granted, leases } => {
+                self.on_vote(now, from, pre_vote, term, granted, leases)
             }
             Body::Handover(handover) => self.on_handover(now, from, *handover),
             Body::Hello(hello) => self.on_hello(now, from, *hello),
             Body::Rally { term, last } => self.on_rally(now, from, term, last),
-            Body::Rallied { term, witness, leases } => self.on_rallied(now, from, term, witness, leases),
+            Body::Rallied { term, was_voter, leases } => self.on_rallied(now, from, term, was_voter, leases),
             Body::Dismiss { term, generation, index } => self.on_dismiss(term, generation, index),
             Body::FromGateway { gateway, message } => {
                 if let Some(primary) = &mut self.primary {
@@ -322,9 +326,9 @@ impl Replica {
     }
 
     /// Begins the term that Raft has just won or seized.
-    pub(crate) fn lead(&mut self, now: Moment, roster: &Roster, handed_over: Option<Leases>) {
+    pub(crate) fn lead(&mut self, now: Moment, membership: &Membership, handed_over: Option<Leases>) {
         let local = &mut self.local;
-        local.disk.note_entry(local.consensus.open_term(roster));
+        local.disk.note_entry(local.consensus.open_term(membership));
         (local.authored, local.handed_over) = (Some(local.term()), handed_over.is_some());
         let leases = handed_over.unwrap_or(Leases { known: Vec::new(), unknown: local.leases_until - now });
         self.primary = Some(Primary::new(now, local, leases));

@@ -37,7 +37,7 @@ pub(crate) struct Output {
     link_ids: FxHashMap<GatewayId, LinkId>,
     routes: Routes,
     unrouted: Unrouted,
-    /// Grows with each stamp, so that a pulse with this number was sent after the stamp came.
+    /// Grows with each stamp, so that a leader_state with this number was sent after the stamp came.
     round: u64,
     /// No lease of this term lasts beyond this.
     granted_until: Moment,

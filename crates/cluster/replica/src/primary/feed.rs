@@ -12,8 +12,8 @@ use wire::NodeId;
 
 use crate::gone::Gone;
 use crate::local::Local;
-use crate::message::{Ack, Body, ImageState, Pulse};
-use crate::roster::Member;
+use crate::membership::Member;
+use crate::message::{Ack, Body, ImageState, LeaderState};
 use crate::{MemberStatus, Position, ReplicaId};
 
 /// A replica that owes something and makes no progress is checked on, at these intervals and between.
@@ -53,7 +53,7 @@ pub(super) struct Feed {
     /// When the first message was sent that no acknowledgement has followed.
     owed_since: Option<Moment>,
     gone: Gone,
-    beat_due: bool,
+    probe_due: bool,
     check_due: bool,
     next_check: Option<Moment>,
     check_interval: Duration,
@@ -89,7 +89,7 @@ impl Feed {
             heard: None,
             owed_since: None,
             gone: Gone::default(),
-            beat_due: false,
+            probe_due: false,
             check_due: true,
             next_check: None,
             check_interval: FIRST_CHECK,
@@ -109,11 +109,11 @@ impl Feed {
 
     /// Whether the node has a vote or should have one. Others are fed only until the group is complete.
     pub fn belongs(&self, local: &Local) -> bool {
-        local.roster().has_node(self.node) || local.wants(self.node)
+        local.membership().has_node(self.node) || local.wants(self.node)
     }
 
     pub fn is_voter(&self, local: &Local) -> bool {
-        self.id.is_some_and(|id| local.roster().has(id))
+        self.id.is_some_and(|id| local.membership().has(id))
     }
 
     /// The last entry that is on its way.
@@ -130,8 +130,8 @@ impl Feed {
         MemberStatus { node: self.node, voter: self.is_voter(local), current: self.is_current(), copying }
     }
 
-    pub fn beat_soon(&mut self) {
-        self.beat_due = true;
+    pub fn probe_soon(&mut self) {
+        self.probe_due = true;
     }
 
     pub fn check_soon(&mut self) {
@@ -149,7 +149,7 @@ impl Feed {
 
     pub fn on_greeting(&mut self, now: Moment) {
         self.gone.note_heard(now);
-        (self.heard, self.beat_due) = (Some(now), true);
+        (self.heard, self.probe_due) = (Some(now), true);
     }
 
     pub fn on_ack(&mut self, now: Moment, ack: Ack) {
@@ -205,11 +205,11 @@ impl Feed {
     }
 
     /// Sends whatever is due. `source` is where a copy should come from.
-    pub fn send(&mut self, now: Moment, local: &mut Local, pulse: Pulse, source: NodeId) {
+    pub fn send(&mut self, now: Moment, local: &mut Local, leader_state: LeaderState, source: NodeId) {
         let check = std::mem::take(&mut self.check_due) || self.next_check.is_some_and(|at| now >= at);
-        let beat = std::mem::take(&mut self.beat_due);
+        let probe = std::mem::take(&mut self.probe_due);
         match self.member() {
-            Some(to) => self.send_to(now, local, to, pulse, source, Urges { check, beat }),
+            Some(to) => self.send_to(now, local, to, leader_state, source, Reasons { check, probe }),
             None if check => local.greet(self.node, true),
             None => {}
         }
@@ -218,13 +218,13 @@ impl Feed {
             self.check_interval = (self.check_interval * 3 / 2).min(LAST_CHECK);
         }
         let is_settled = self.stored == local.log().last().index
-            && self.committed >= pulse.committed.min(local.log().roster_index())
+            && self.committed >= leader_state.committed.min(local.log().membership_index())
             && self.owed_since.is_none()
             && !local.suspects(self.node)
             && !self.gone.is_believed()
             && !self.backs_off
-            && !pulse.stranded;
-        if is_settled && self.committed == pulse.committed {
+            && !leader_state.isolated;
+        if is_settled && self.committed == leader_state.committed {
             (self.next_check, self.check_interval) = (None, FIRST_CHECK);
         } else {
             let latest = now + if is_settled { COMMIT_NOTICE } else { self.check_interval };
@@ -237,9 +237,9 @@ impl Feed {
         now: Moment,
         local: &mut Local,
         to: Member,
-        pulse: Pulse,
+        leader_state: LeaderState,
         source: NodeId,
-        urges: Urges,
+        reasons: Reasons,
     ) {
         let base = local.log().base();
         let mut sent = false;
@@ -248,33 +248,33 @@ impl Feed {
             sent = true;
         };
         if self.image == ImageState::Whole && self.next > base.index {
-            // A beat overtakes entries that are still on their way, and an append can't.
+            // A probe overtakes entries that are still on their way, and an append can't.
             let in_transit = self.next - 1 > self.received.max(self.start);
-            if urges.beat || (urges.check && in_transit) {
-                send(local, Body::Beat(pulse));
+            if reasons.probe || (reasons.check && in_transit) {
+                send(local, Body::Probe(leader_state));
             }
-            let mut must_append = urges.check;
-            while let Some(append) = self.next_append(local, pulse, std::mem::take(&mut must_append)) {
+            let mut must_append = reasons.check;
+            while let Some(append) = self.next_append(local, leader_state, std::mem::take(&mut must_append)) {
                 send(local, append);
             }
-        } else if urges.check && self.image != ImageState::Copying && self.belongs(local) {
-            send(local, Body::Copy { pulse, base, source });
-        } else if urges.check || urges.beat {
-            send(local, Body::Beat(pulse));
+        } else if reasons.check && self.image != ImageState::Copying && self.belongs(local) {
+            send(local, Body::Copy { leader_state, base, source });
+        } else if reasons.check || reasons.probe {
+            send(local, Body::Probe(leader_state));
         }
         if sent {
             self.owed_since.get_or_insert(now);
         }
     }
 
-    fn next_append(&mut self, local: &Local, pulse: Pulse, even_if_empty: bool) -> Option<Body> {
+    fn next_append(&mut self, local: &Local, leader_state: LeaderState, even_if_empty: bool) -> Option<Body> {
         if self.spared && !even_if_empty {
             return None;
         }
         let log = local.log();
         // A replica that learned of its removal could no longer campaign, yet might have the longest log.
-        let withhold_roster = log.roster_index() > pulse.committed && !self.is_voter(local);
-        let end = if withhold_roster { log.roster_index() - 1 } else { log.last().index };
+        let withhold_membership = log.membership_index() > leader_state.committed && !self.is_voter(local);
+        let end = if withhold_membership { log.membership_index() - 1 } else { log.last().index };
         let previous = Position { term: log.term(self.next - 1)?, index: self.next - 1 };
         let mut entries = Vec::new();
         while self.next <= end
@@ -285,7 +285,7 @@ impl Feed {
             self.next += 1;
         }
         (even_if_empty || !entries.is_empty()).then_some(Body::Append {
-            pulse,
+            leader_state,
             attempt: self.attempt,
             previous,
             entries,
@@ -295,9 +295,9 @@ impl Feed {
 
 /// Reasons to send something even though there are no new entries.
 #[derive(Clone, Copy)]
-struct Urges {
+struct Reasons {
     /// Find out what was lost.
     check: bool,
-    /// Have the pulse heard and answered at once.
-    beat: bool,
+    /// Have the primary's state heard and answered at once.
+    probe: bool,
 }

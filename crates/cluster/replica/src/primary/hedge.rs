@@ -14,7 +14,7 @@ use wire::NodeId;
 
 use super::feed::Feed;
 use crate::local::Local;
-use crate::roster::Member;
+use crate::membership::Member;
 
 #[derive(Clone, Copy)]
 enum Phase {
@@ -115,7 +115,7 @@ impl Hedge {
         let is_needless = |feed: &&Feed| {
             let helped =
                 |member: &Member| member.node != feed.node && stored(member) >= local.consensus.committed();
-            feed.is_voter(local) && !self.is_crawling(local, feed) && local.roster().is_quorum(helped)
+            feed.is_voter(local) && !self.is_crawling(local, feed) && local.membership().is_quorum(helped)
         };
         let needless = feeds.iter().filter(is_needless);
         needless.min_by_key(|feed| (feed.stored, Some(feed.node) != self.loser))

@@ -2,7 +2,7 @@
 
 mod feed;
 mod hedge;
-mod membership;
+mod reconfiguration;
 
 use std::time::Duration;
 
@@ -14,12 +14,12 @@ use wire::{GatewayId, NodeId};
 
 use self::feed::Feed;
 use self::hedge::Hedge;
-use self::membership::Succession;
-use crate::entry::{Kind, Lineage};
+use self::reconfiguration::Succession;
+use crate::entry::{Kind, Timeline};
 use crate::local::Local;
-use crate::message::{Ack, Body, Leases, Pulse};
+use crate::membership::Member;
+use crate::message::{Ack, Body, LeaderState, Leases};
 use crate::output::Output;
-use crate::roster::Member;
 use crate::{Action, Epoch, Holding, MemberStatus, ReplicaId, Start};
 
 /// A new primary sends this much of its log unasked. Learning that a backup lacks it would take a round trip.
@@ -29,7 +29,7 @@ pub(crate) struct Primary {
     /// The term's first entry. Once it is committed, so is everything that earlier primaries released.
     opening: u64,
     running: bool,
-    stranded: bool,
+    isolated: bool,
     /// Whether this replica's own disk helps a quorum.
     has_disk: bool,
     feeds: Vec<Feed>,
@@ -44,7 +44,7 @@ impl Primary {
         let mut primary = Self {
             opening,
             running: false,
-            stranded: false,
+            isolated: false,
             has_disk: true,
             feeds: Vec::new(),
             output: Output::new(now, leases),
@@ -59,8 +59,8 @@ impl Primary {
         self.running
     }
 
-    pub fn is_stranded(&self) -> bool {
-        self.stranded
+    pub fn is_isolated(&self) -> bool {
+        self.isolated
     }
 
     pub fn takes_epochs(&self, local: &Local) -> bool {
@@ -109,7 +109,7 @@ impl Primary {
             return;
         }
         if message.body == InboundBody::Ask {
-            self.feeds.iter_mut().for_each(Feed::beat_soon);
+            self.feeds.iter_mut().for_each(Feed::probe_soon);
         }
         self.output.on_gateway(now, local, gateway, via, message);
     }
@@ -151,7 +151,7 @@ impl Primary {
         let successor = self.reconcile(now, local);
         if self.running {
             let confirmed = local
-                .roster()
+                .membership()
                 .quorum_reached(|member| self.of(local, member.id, u64::MAX, |feed| feed.round));
             self.output.advance(
                 now,
@@ -178,7 +178,7 @@ impl Primary {
             self.running = true;
             let start = match local.settled.epoch_term {
                 None => Start::Fresh,
-                Some(term) if Lineage::of(term) == local.lineage => Start::Resume,
+                Some(term) if Timeline::of(term) == local.timeline => Start::Resume,
                 Some(_) => Start::Recovered,
             };
             local.actions.push_back(Action::Promote { term: local.term(), start });
@@ -190,12 +190,12 @@ impl Primary {
         self.feeds.iter_mut().for_each(|feed| feed.judge(now, local));
         let last = local.log().last().index;
         self.has_disk = local.disk.stored(last) == last || !local.disk.is_stuck(now, OVERDUE);
-        let stranded = !local
-            .roster()
+        let isolated = !local
+            .membership()
             .is_quorum(|member| self.of(local, member.id, self.has_disk, |feed| feed.reachable));
-        if stranded != self.stranded {
-            self.stranded = stranded;
-            self.feeds.iter_mut().for_each(Feed::beat_soon);
+        if isolated != self.isolated {
+            self.isolated = isolated;
+            self.feeds.iter_mut().for_each(Feed::probe_soon);
         }
     }
 
@@ -216,13 +216,13 @@ impl Primary {
     }
 
     fn feed_all(&mut self, now: Moment, local: &mut Local, floor: u64) {
-        let pulse = Pulse {
+        let leader_state = LeaderState {
             term: local.term(),
             committed: local.consensus.committed(),
             floor,
             round: self.output.round(),
             leases: self.output.leases_until() - now,
-            stranded: self.stranded,
+            isolated: self.isolated,
         };
         // Copies come from a backup where they can, to spare the primary's link. A slow one could not spare its own.
         let base = local.log().base();
@@ -230,20 +230,20 @@ impl Primary {
             feed.is_current()
                 && feed.is_prompt
                 && feed.committed >= base.index
-                && Lineage::of(base.term) == local.lineage
+                && Timeline::of(base.term) == local.timeline
         };
         let source = self.feeds.iter().find(can_give).map_or(local.config.node, |feed| feed.node);
-        let hurry = !self.running || self.succession.is_under_way() || local.roster().is_joint();
+        let hurry = !self.running || self.succession.is_under_way() || local.membership().is_joint();
         let spared = self.hedge.spared(now, local, &self.feeds, hurry);
         for feed in &mut self.feeds {
             feed.spared = Some(feed.node) == spared;
-            feed.send(now, local, pulse, source);
+            feed.send(now, local, leader_state, source);
         }
     }
 
     /// Makes a feed for each node that has a vote or should have one, starting at entry `next`.
     fn enlist(&mut self, local: &Local, next: u64) {
-        let seated = local.roster().members().map(|member| (member.node, Some(member.id)));
+        let seated = local.membership().members().map(|member| (member.node, Some(member.id)));
         let wanted =
             local.placement().into_iter().flat_map(|desired| &desired.members).map(|node| (*node, None));
         for (node, id) in seated.chain(wanted) {
@@ -277,7 +277,7 @@ impl Primary {
     }
 
     fn dismiss(&mut self, local: &mut Local) {
-        let (generation, index) = (local.roster().generation, local.log().roster_index());
+        let (generation, index) = (local.membership().generation, local.log().membership_index());
         let generation = local.placement().map_or(generation, |desired| desired.generation);
         let leavers: Vec<_> = self.feeds.extract_if(.., |feed| !feed.belongs(local)).collect();
         for member in leavers.iter().filter_map(Feed::member) {
@@ -305,7 +305,7 @@ impl Primary {
             return Some(Holding::Electing);
         }
         let keeps_up = |member: &Member| self.of(local, member.id, self.has_disk, Feed::is_current);
-        (!local.roster().is_quorum(keeps_up)).then_some(Holding::CatchingUp)
+        (!local.membership().is_quorum(keeps_up)).then_some(Holding::CatchingUp)
     }
 
     pub fn members(&self, local: &Local) -> Vec<MemberStatus> {

@@ -1,6 +1,6 @@
 //! Commit and changes of membership, with replicas that restart, and one disk that is wiped or rolled back.
 //!
-//! A ballot is one step, and so is bringing one log level with the primary's. An acknowledgement still counts
+//! An election is one step, and so is bringing one log level with the primary's. An acknowledgement still counts
 //! after its sender has died, as one on the network would. A machine that never returns takes no more steps.
 
 use stateright::{Model, Property};
@@ -15,7 +15,7 @@ const LONGEST_LOG: usize = 4;
 enum Flaw {
     ReleaseAlone,
     RestartKeepsTheVote,
-    NoJointRoster,
+    NoJointMembership,
     RallyOfAMajority,
     AnyoneRalliesFromMemory,
     /// A process keeps its vote though its disk lacks what its marker names.
@@ -30,9 +30,9 @@ struct Group(Durability, Option<Flaw>);
 type Voters = [Option<u8>; NODES];
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
-struct Roster {
+struct Membership {
     voters: Voters,
-    /// The same, unless the roster is joint.
+    /// The same, unless the membership is joint.
     outgoing: Voters,
 }
 
@@ -40,7 +40,7 @@ struct Roster {
 struct Entry {
     term: u8,
     /// `None` in an epoch.
-    roster: Option<Roster>,
+    membership: Option<Membership>,
 }
 
 #[derive(Clone, Debug, Default, Hash, PartialEq)]
@@ -104,7 +104,7 @@ enum Step {
     },
 }
 
-impl Roster {
+impl Membership {
     fn is_quorum(&self, counts: impl Fn(usize, u8) -> bool) -> bool {
         let votes = |set: &Voters| {
             (0..NODES).filter(|node| set[*node].is_some_and(|life| counts(*node, life))).count()
@@ -118,8 +118,8 @@ impl Roster {
 }
 
 impl Node {
-    fn roster(&self) -> Option<(usize, Roster)> {
-        self.log.iter().enumerate().rev().find_map(|(index, entry)| Some((index, entry.roster?)))
+    fn membership(&self) -> Option<(usize, Membership)> {
+        self.log.iter().enumerate().rev().find_map(|(index, entry)| Some((index, entry.membership?)))
     }
 
     fn last(&self) -> (u8, usize) {
@@ -134,7 +134,7 @@ impl Node {
 
     /// On a primary: commits what a quorum has of its own term.
     fn commit(&mut self, me: usize) {
-        let (Some(acks), Some((_, roster))) = (self.acks, self.roster()) else { return };
+        let (Some(acks), Some((_, membership))) = (self.acks, self.membership()) else { return };
         let has = |length: usize, node: usize, life: u8| {
             if node == me {
                 life == self.life
@@ -143,26 +143,27 @@ impl Node {
             }
         };
         let is_committed = |length: &usize| {
-            self.log[length - 1].term == self.term && roster.is_quorum(|node, life| has(*length, node, life))
+            self.log[length - 1].term == self.term
+                && membership.is_quorum(|node, life| has(*length, node, life))
         };
         let before = self.committed;
         self.committed = (1..=self.log.len()).rev().find(is_committed).unwrap_or(before);
         // It counts its own disk only where it must.
         let by_others = |node, life| node != me && has(self.committed, node, life);
-        if self.committed > before && !roster.is_quorum(by_others) {
+        if self.committed > before && !membership.is_quorum(by_others) {
             self.marked = self.marked.max(self.committed);
         }
         self.acks = Some(acks.map(|ack| if usize::from(ack.1) > self.committed { ack } else { (0, 0) }));
     }
 
-    fn append(&mut self, roster: Option<Roster>) -> Option<()> {
-        (self.log.len() < LONGEST_LOG).then(|| self.log.push(Entry { term: self.term, roster }))
+    fn append(&mut self, membership: Option<Membership>) -> Option<()> {
+        (self.log.len() < LONGEST_LOG).then(|| self.log.push(Entry { term: self.term, membership }))
     }
 }
 
 impl State {
     /// Each voter must have no better log. The term is the first that none of them has seen.
-    fn ballot(&mut self, candidate: usize, voters: u8, roster: Roster) -> Option<()> {
+    fn elect(&mut self, candidate: usize, voters: u8, membership: Membership) -> Option<()> {
         let voters = (0..NODES).filter(|node| voters >> node & 1 == 1);
         let term = voters.clone().map(|node| self.nodes[node].term).max()? + 1;
         (term <= LAST_TERM
@@ -177,7 +178,7 @@ impl State {
         let winner = &mut self.nodes[candidate];
         self.is_broken |= term >= *released_in && !winner.log.starts_with(released);
         (winner.acks, winner.is_author) = (Some(Default::default()), true);
-        winner.append(Some(roster))
+        winner.append(Some(membership))
     }
 
     fn release(&mut self, primary: usize, length: usize) {
@@ -216,14 +217,15 @@ impl Group {
         Some(())
     }
 
-    /// The primary's roster, if that is committed.
-    fn settled_roster(state: &State, primary: usize) -> Option<Roster> {
-        let (index, roster) = state.nodes[primary].roster()?;
-        (state.nodes[primary].committed > index).then_some(roster)
+    /// The primary's membership, if that is committed.
+    fn settled_membership(state: &State, primary: usize) -> Option<Membership> {
+        let (index, membership) = state.nodes[primary].membership()?;
+        (state.nodes[primary].committed > index).then_some(membership)
     }
 
     fn rally(&self, state: &mut State, candidate: usize, voters: u8) -> Option<()> {
-        let (_, old) = state.nodes[candidate].roster().filter(|(_, roster)| roster.has_node(candidate))?;
+        let (_, old) =
+            state.nodes[candidate].membership().filter(|(_, membership)| membership.has_node(candidate))?;
         let is_present = |node: usize| voters >> node & 1 == 1;
         // An operator may vouch for the disks, and is right unless one was ruined.
         let is_enough = if !state.has_ruined_a_disk || self.has(Flaw::RallyOfAMajority) {
@@ -238,7 +240,11 @@ impl Group {
         (is_enough && is_complete && state.restarts > 0).then_some(())?;
         let life = |node: usize, old| if is_present(node) { state.nodes[node].life } else { old };
         let rename = |set: Voters| std::array::from_fn(|node| set[node].map(|old| life(node, old)));
-        state.ballot(candidate, voters, Roster { voters: rename(old.voters), outgoing: rename(old.outgoing) })
+        state.elect(
+            candidate,
+            voters,
+            Membership { voters: rename(old.voters), outgoing: rename(old.outgoing) },
+        )
     }
 }
 
@@ -248,7 +254,7 @@ impl Model for Group {
 
     fn init_states(&self) -> Vec<State> {
         let voters = [Some(0), Some(0), Some(0), None];
-        let log = vec![Entry { term: 1, roster: Some(Roster { voters, outgoing: voters }) }];
+        let log = vec![Entry { term: 1, membership: Some(Membership { voters, outgoing: voters }) }];
         let mut state = State { released: (log.clone(), 1), ..State::default() };
         state.nodes[..3].fill(Node { term: 1, log, marked: 1, ..Node::default() });
         let primary = &mut state.nodes[0];
@@ -265,13 +271,13 @@ impl Model for Group {
                 let resumes = (0..=node.log.len()).map(|entries| Step::Resume { node: one, entries });
                 steps.extend(resumes.filter(|_| self.0 == Durability::Disk));
             }
-            let seated = node.roster().map_or(0, |(_, roster)| {
-                (0..NODES).map(|node| u8::from(roster.has_node(node)) << node).sum()
+            let seated = node.membership().map_or(0, |(_, membership)| {
+                (0..NODES).map(|node| u8::from(membership.has_node(node)) << node).sum()
             });
-            let is_ballot =
+            let is_electorate =
                 |voters: &u8| voters >> one & 1 == 1 && voters.count_ones() > 1 && voters & !seated == 0;
             let has_room = node.log.len() < LONGEST_LOG && node.term < LAST_TERM;
-            for voters in (0..1u8 << NODES).filter(is_ballot).filter(|_| has_room) {
+            for voters in (0..1u8 << NODES).filter(is_electorate).filter(|_| has_room) {
                 steps
                     .extend([Step::Elect { candidate: one, voters }, Step::Rally { candidate: one, voters }]);
             }
@@ -314,38 +320,39 @@ impl Model for Group {
                 next.release(primary, next.nodes[primary].committed);
             }
             Step::Seat { primary, newcomer, instead_of } => {
-                let old = Self::settled_roster(state, primary)
-                    .filter(|roster| roster.voters == roster.outgoing)?
+                let old = Self::settled_membership(state, primary)
+                    .filter(|membership| membership.voters == membership.outgoing)?
                     .voters;
                 // The real primary waits until the newcomer is current, but safety must not need that.
                 let life = state.nodes[newcomer].life;
                 let mut voters = old;
                 voters[instead_of].take()?;
                 (voters[newcomer].replace(life).is_none() && voters != old).then_some(())?;
-                let outgoing = if self.has(Flaw::NoJointRoster) { voters } else { old };
-                next.nodes[primary].append(Some(Roster { voters, outgoing }))?;
+                let outgoing = if self.has(Flaw::NoJointMembership) { voters } else { old };
+                next.nodes[primary].append(Some(Membership { voters, outgoing }))?;
             }
             Step::LeaveJoint(primary) => {
-                let Roster { voters, outgoing } = Self::settled_roster(state, primary)?;
+                let Membership { voters, outgoing } = Self::settled_membership(state, primary)?;
                 (voters != outgoing && voters[primary].is_some()).then_some(())?;
-                next.nodes[primary].append(Some(Roster { voters, outgoing: voters }))?;
+                next.nodes[primary].append(Some(Membership { voters, outgoing: voters }))?;
             }
             Step::Elect { candidate, voters } => {
-                let (_, roster) = state.nodes[candidate].roster()?;
+                let (_, membership) = state.nodes[candidate].membership()?;
                 let life = Some(state.nodes[candidate].life);
-                let is_seated = roster.voters[candidate] == life || roster.outgoing[candidate] == life;
+                let is_seated =
+                    membership.voters[candidate] == life || membership.outgoing[candidate] == life;
                 (is_seated
-                    && roster
+                    && membership
                         .is_quorum(|node, life| voters >> node & 1 == 1 && state.nodes[node].life == life))
                 .then_some(())?;
-                next.ballot(candidate, voters, roster)?;
+                next.elect(candidate, voters, membership)?;
             }
             Step::Rally { candidate, voters } => self.rally(&mut next, candidate, voters)?,
             Step::Restart(node) => {
-                // Rosters always wait for the disk.
+                // Memberships always wait for the disk.
                 let on_disk = match self.0 {
                     Durability::Disk => LONGEST_LOG,
-                    Durability::Memory => state.nodes[node].roster()?.0 + 1,
+                    Durability::Memory => state.nodes[node].membership()?.0 + 1,
                 };
                 self.restart(&mut next, node, on_disk);
             }
@@ -370,7 +377,7 @@ impl Model for Group {
                     .released
                     .0
                     .iter()
-                    .any(|entry| entry.roster.is_some_and(|roster| roster.outgoing[3].is_some()))
+                    .any(|entry| entry.membership.is_some_and(|membership| membership.outgoing[3].is_some()))
             }),
             Property::sometimes("two go on alone after a process restarts", |group: &Self, state: &State| {
                 let is_gone = state.nodes[2].log.len() == 1 && state.nodes[2].term == 1;
@@ -379,9 +386,15 @@ impl Model for Group {
                     || (is_gone && has_no_stranger && state.has_resumed && state.released.1 == 2)
             }),
             Property::sometimes("it goes on after most have restarted", |_, state: &State| {
-                let restarted =
-                    |roster: Roster| roster.outgoing.iter().filter(|life| **life > Some(0)).count();
-                state.released.0.iter().filter_map(|entry| entry.roster).any(|roster| restarted(roster) >= 2)
+                let restarted = |membership: Membership| {
+                    membership.outgoing.iter().filter(|life| **life > Some(0)).count()
+                };
+                state
+                    .released
+                    .0
+                    .iter()
+                    .filter_map(|entry| entry.membership)
+                    .any(|membership| restarted(membership) >= 2)
             }),
         ]
     }
@@ -401,8 +414,9 @@ fn released_output_is_never_forgotten_in_memory_mode() {
 fn each_rule_of_the_group_is_needed() {
     use Flaw::*;
     let of_the_marker = [KeepVoteOnOldDisk, MarkerAfterAcknowledgement, MarkerWithoutTerm];
-    for flaw in
-        [ReleaseAlone, RestartKeepsTheVote, NoJointRoster, RallyOfAMajority].into_iter().chain(of_the_marker)
+    for flaw in [ReleaseAlone, RestartKeepsTheVote, NoJointMembership, RallyOfAMajority]
+        .into_iter()
+        .chain(of_the_marker)
     {
         println!("{flaw:?}");
         crate::assert_unsafe(Group(Durability::Disk, Some(flaw)));

@@ -1,8 +1,8 @@
 //! Moving the group towards the desired placement, one safe step at a time.
 //!
-//! Each step follows from the roster, the placement and the feeds as they are now, so whoever is primary
+//! Each step follows from the membership, the placement and the feeds as they are now, so whoever is primary
 //! carries on where the last one stopped. A newcomer is fed until it is current, takes a seat under a joint
-//! roster, and then the seat's old holder is dropped. That one is fed until every voter is current.
+//! membership, and then the seat's old holder is dropped. That one is fed until every voter is current.
 
 use std::time::Duration;
 
@@ -12,12 +12,12 @@ use super::Primary;
 use super::feed::Feed;
 use crate::entry::{Kind, encode};
 use crate::local::Local;
-use crate::roster::{Member, Roster};
+use crate::membership::{Member, Membership};
 
 /// How long epochs may be refused while a successor takes the last of them.
-const HANDOVER_PATIENCE: Duration = Duration::from_millis(200);
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(200);
 /// A primary that must leave doubles that after every second failure, so that slow successors will do too.
-const MAX_PATIENCE_DOUBLINGS: u32 = 2;
+const MAX_TIMEOUT_DOUBLINGS: u32 = 2;
 /// The time between two tries, and how long a preferred node must have been current.
 const STEADY: Duration = Duration::from_millis(1000);
 /// Each try stalls clients, so one that is only for balance waits twice as long after each failure.
@@ -39,19 +39,19 @@ impl Succession {
 impl Primary {
     /// Takes the next step. Returns a successor that has every entry, once all are committed.
     pub(super) fn reconcile(&mut self, now: Moment, local: &mut Local) -> Option<Member> {
-        if !self.running || local.log().roster_index() > local.consensus.committed() {
+        if !self.running || local.log().membership_index() > local.consensus.committed() {
             return None;
         }
         if self.succession.is_under_way() {
             return self.pursue_handover(now, local);
         }
-        if let Some(roster) = self.next_roster(local) {
-            local.propose(Kind::Roster, encode(&roster));
+        if let Some(membership) = self.next_membership(local) {
+            local.propose(Kind::Membership, encode(&membership));
             return None;
         }
-        let roster = local.roster();
+        let membership = local.membership();
         let is_complete = |voter: &Member| self.is_current(local, voter);
-        if !roster.is_joint() && roster.voters.iter().all(is_complete) {
+        if !membership.is_joint() && membership.voters.iter().all(is_complete) {
             self.dismiss(local);
         }
         self.feeds.retain(|feed| feed.reachable || feed.belongs(local));
@@ -59,32 +59,32 @@ impl Primary {
         let (successor, not_before) = self.choose_successor(local)?;
         if local.is_due(now, not_before.max(self.succession.not_before)) {
             let doublings = if must_leave(local) { self.succession.failures / 2 } else { 0 };
-            let patience = HANDOVER_PATIENCE * (1 << doublings.min(MAX_PATIENCE_DOUBLINGS));
-            self.succession.under_way = Some((successor, now + patience));
+            let timeout = HANDOVER_TIMEOUT * (1 << doublings.min(MAX_TIMEOUT_DOUBLINGS));
+            self.succession.under_way = Some((successor, now + timeout));
             return self.pursue_handover(now, local);
         }
         None
     }
 
-    fn next_roster(&self, local: &Local) -> Option<Roster> {
-        let roster = local.roster();
-        let generation = local.placement().map_or(roster.generation, |desired| desired.generation);
-        let next = if roster.is_joint() {
+    fn next_membership(&self, local: &Local) -> Option<Membership> {
+        let membership = local.membership();
+        let generation = local.placement().map_or(membership.generation, |desired| desired.generation);
+        let next = if membership.is_joint() {
             // A primary that is losing its seat hands over, and leaves this step to its successor.
-            roster.voters.contains(&local.me()).then_some(())?;
-            Roster { voters: roster.voters.clone(), outgoing: Vec::new(), generation }
+            membership.voters.contains(&local.me()).then_some(())?;
+            Membership { voters: membership.voters.clone(), outgoing: Vec::new(), generation }
         } else {
             let newcomers = self.feeds.iter().filter(|feed| feed.is_current() && !feed.is_voter(local));
             let voters =
                 newcomers.filter_map(Feed::member).find_map(|newcomer| self.seat(local, newcomer))?;
-            Roster { voters, outgoing: roster.voters.clone(), generation }
+            Membership { voters, outgoing: membership.voters.clone(), generation }
         };
         (next.is_valid() && next.is_quorum(|voter| self.is_current(local, voter))).then_some(next)
     }
 
     /// The voters with `newcomer` among them, if there is a seat for it.
     fn seat(&self, local: &Local, newcomer: Member) -> Option<Vec<Member>> {
-        let mut voters = local.roster().voters.clone();
+        let mut voters = local.membership().voters.clone();
         let wanted_size = local.placement().map_or(0, |desired| desired.members.len());
         if let Some(predecessor) = voters.iter_mut().find(|voter| voter.node == newcomer.node) {
             *predecessor = newcomer;
@@ -101,12 +101,12 @@ impl Primary {
 
     /// Who should be primary instead of this replica, and from when.
     fn choose_successor(&self, local: &Local) -> Option<(Member, Moment)> {
-        let roster = local.roster();
+        let membership = local.membership();
         let is_preferred = |member: &Member| Some(member.node) == local.preferred_primary();
         let fit_since = |voter: &Member| self.feed(voter.id).filter(|feed| !feed.backs_off)?.current_since;
-        let mut fit = roster.voters.iter().filter_map(|voter| Some((*voter, fit_since(voter)?)));
+        let mut fit = membership.voters.iter().filter_map(|voter| Some((*voter, fit_since(voter)?)));
         if !must_leave(local) {
-            let (preferred, since) = fit.find(|(voter, _)| is_preferred(voter) && !roster.is_joint())?;
+            let (preferred, since) = fit.find(|(voter, _)| is_preferred(voter) && !membership.is_joint())?;
             return Some((preferred, since + STEADY));
         }
         let mut heirs: Vec<_> = fit.collect();
@@ -133,5 +133,5 @@ impl Primary {
 }
 
 fn must_leave(local: &Local) -> bool {
-    local.resigning || local.hampered || !local.roster().voters.contains(&local.me())
+    local.resigning || local.hampered || !local.membership().voters.contains(&local.me())
 }

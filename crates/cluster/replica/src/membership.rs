@@ -34,9 +34,9 @@ pub(crate) struct Member {
     pub id: ReplicaId,
 }
 
-/// The voters. A roster counts from the moment it is in a log. The default is that of no group.
+/// The voters. A membership counts from the moment it is in a log. The default is that of no group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Roster {
+pub(crate) struct Membership {
     pub voters: Vec<Member>,
     /// During a change, the voters before it. A quorum then needs a majority of each set.
     pub outgoing: Vec<Member>,
@@ -44,7 +44,7 @@ pub(crate) struct Roster {
     pub generation: u64,
 }
 
-impl Roster {
+impl Membership {
     pub const MAX_VOTERS: usize = 7;
 
     pub fn is_joint(&self) -> bool {
