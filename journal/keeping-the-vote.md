@@ -1,8 +1,8 @@
 # Keeping a vote through a restart, and memory through a full disk
 
-**Problem.** With one machine dead, a restart of one process held a service for good, and two full disks or two failed sandboxes did the same.
-**Choice.** A marker in the machine's memory lets a process keep its vote; a broken disk is retried; a failed sandbox no longer ends its replica.
-**Result.** Each case goes on with its connections, within 3 s in the tests. The model finds no new wrong answer in 8.0 million states.
+- **Problem.** With one machine dead, a restart of one process held a service for good, and two full disks or two failed sandboxes did the same.
+- **Choice.** A marker in the machine's memory lets a process keep its vote; a broken disk is retried; a failed sandbox no longer ends its replica.
+- **Result.** Each case goes on with its connections, within 3 s in the tests. The model finds no new wrong answer in 8.0 million states.
 
 All three had one cause: a replica threw away what it knew whenever anything went wrong, and came back as a stranger. That is safe, and
 is one more lost copy.

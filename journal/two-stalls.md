@@ -1,0 +1,16 @@
+# Two stalls over 3 s
+
+- **Problem.** A primary that was killed beside a backup that was 200 ms late and copying cost 5.7 s, and a power cut of every server cost 3.9 s after their return.
+- **Choice.** Keep the log for a late backup, so that it need not copy; never copy from a late one; and let old leases run out while the image loads.
+- **Result.** The first two have scripted tests. Neither stall has been measured again on separate machines.
+
+**The late backup** ([the run](separate-machines.md)) fell out of the log three times. A backup that had not answered for a second was owed only 16 MiB, which is what a dead one gets, so that a lost rack doesn't
+cost 256 MiB for each service. Now one whose machine is alive gets the larger log for 3 s of silence. A backup that takes over 100 ms to store an entry is no longer a source of copies, since
+every commit may depend on its link.
+
+A backup that is in the middle of a copy when the primary dies must still finish it before anything commits. It could acknowledge entries sooner, but would hold them with no image to apply them to, and
+then only one machine would have the state.
+
+**After a power cut** a replica loaded its image, and only then began the 1.2 s in which its predecessor's leases run out. That now counts from the start of the process. So a service goes on after
+the longer of the two, and not their sum. Loading took 1.6 s for 2 GB in that run, on one thread, and is what is left to shorten; a larger image or a slower disk still passes 3 s.
+A rally that had gone to the wrong replica also cost 2.4 s ([how](keeping-the-vote.md)).
