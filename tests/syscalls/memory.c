@@ -211,3 +211,9 @@ TEST(each_process_has_its_own_peak_of_memory) {
     CHECK_EQ(getrusage(RUSAGE_SELF, &own), 0);
     CHECK(own.ru_maxrss > before + (12 << 10));
 }
+
+TEST(a_mapping_that_needs_no_syncing_is_refused) {
+    int fd = open("f", O_RDWR | O_CREAT, 0600);
+    CHECK_ERRNO(mmap(NULL, PAGE, RW, MAP_SHARED_VALIDATE | MAP_SYNC, fd, 0), EOPNOTSUPP);
+    CHECK(mmap(NULL, PAGE, RW, MAP_SHARED_VALIDATE | MAP_POPULATE, fd, 0) != MAP_FAILED);
+}

@@ -307,3 +307,26 @@ TEST(parent_and_child_change_their_descriptors_apart) {
     CHECK_EQ(outcome_of(child), 0);
     CHECK_EQ(read(ends[0], &(char){0}, 1), 0);
 }
+
+TEST(wishes_about_scheduling_are_read_back) {
+    const int best_effort_5 = 2 << 13 | 5;
+    CHECK_EQ(syscall(SYS_ioprio_set, 1, 0, best_effort_5), 0);
+    CHECK_EQ(syscall(SYS_ioprio_get, 1, 0), best_effort_5);
+    CHECK_EQ(prctl(PR_SET_TIMERSLACK, 7000), 0);
+    CHECK_EQ(prctl(PR_GET_TIMERSLACK), 7000);
+
+    cpu_set_t cpus;
+    unsigned last = CPU_SETSIZE - 1, cpu;
+    CHECK_EQ(sched_getaffinity(0, sizeof cpus, &cpus), 0);
+    while (!CPU_ISSET(last, &cpus)) last--;
+    CPU_ZERO(&cpus);
+    CPU_SET(last, &cpus);
+    CHECK_EQ(sched_setaffinity(0, sizeof cpus, &cpus) | syscall(SYS_getcpu, &cpu, NULL, NULL), 0);
+    CHECK_EQ(cpu, last);
+}
+
+TEST(a_working_directory_outside_the_root_has_no_path) {
+    if (geteuid() != 0) return;
+    CHECK_EQ(mkdir("root", 0700), 0);
+    CHECK_EQ(outcome_of(IN_CHILD(CHECK_EQ(chroot("root"), 0); CHECK(!getcwd(NULL, 0) && errno == ENOENT))), 0);
+}

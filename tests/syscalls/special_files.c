@@ -163,3 +163,12 @@ TEST(proc_lists_namespaces_sockets_and_segments) {
     int status = system(bytes);
     CHECK_EQ(shmctl(segment, IPC_RMID, NULL) | status, 0);
 }
+
+TEST(what_is_written_to_proc_is_read_back_and_inherited) {
+    int adjustment = open("/proc/self/oom_score_adj", O_WRONLY);
+    CHECK_EQ(write(adjustment, "999\n", 4), 4);
+    CHECK_ERRNO(write(adjustment, "1001", 4), EINVAL);
+    CHECK_EQ(write(open("/proc/self/coredump_filter", O_WRONLY), "0x37", 4), 4);
+    await_child(IN_CHILD(CHECK_TEXT(text_of("/proc/self/oom_score_adj"), "999\n")));
+    CHECK_TEXT(text_of("/proc/self/coredump_filter"), "00000037\n");
+}

@@ -45,6 +45,7 @@ fn capget(cx: &mut Call, header: UserPtr<Header>, to: UserPtr<Words>) -> Outcome
         return Ok(0);
     }
     let (tid, count) = named?;
+    require(tid.0 >= 0, Errno::EINVAL)?;
     let held = cx.inspected_thread(tid)?.credentials.capabilities;
     let words = [0, 32].map(|shift| {
         let word = |set: Powers| (set.bits() >> shift) as u32;

@@ -60,6 +60,9 @@ fn mmap(
         MAP_PRIVATE => false,
         _ => return fail(Errno::EINVAL),
     };
+    // A program that is granted `MAP_SYNC` never syncs its stores.
+    const NEWER_FLAGS: u32 = MAP_SYNC | 0x3e0_0600;
+    require(flags & MAP_TYPE != MAP_SHARED_VALIDATE || flags & NEWER_FLAGS == 0, Errno::EOPNOTSUPP)?;
     require(len > 0, Errno::EINVAL)?;
     require(flags & MAP_HUGETLB == 0, Errno::ENOMEM)?;
     let placement = match flags {

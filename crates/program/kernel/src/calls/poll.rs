@@ -40,6 +40,7 @@ abi::user_struct! {
 
 /// One look over some descriptors, which gathers what to wait for in case none is ready.
 struct Survey {
+    table: crate::file::TableId,
     wait: Wait,
     deadline: Option<Moment>,
     /// Not once time is up, or something is ready.
@@ -50,6 +51,7 @@ impl Survey {
     fn new(cx: &mut Call, timeout: Option<Duration>) -> Survey {
         let deadline = timeout.map(|timeout| cx.deadline_after(timeout));
         Survey {
+            table: cx.thread().files,
             wait: Wait::default(),
             deadline,
             may_wait: deadline.is_none_or(|deadline| cx.now() < deadline),
@@ -57,8 +59,9 @@ impl Survey {
     }
 
     fn ask(&mut self, cx: &Call, fd: Fd, wanted: Ready) -> Result<Ready, Errno> {
-        let file = cx.file(fd)?;
-        let ready = file.body.readiness(cx.kernel, &file, cx.tid);
+        let file = cx.kernel.files.descriptors.get(self.table, fd).map(|it| &cx.kernel.files.open[it.file]);
+        let file = file.filter(|file| !file.flags.contains(OpenFlags::PATH)).ok_or(Errno::EBADF)?;
+        let ready = file.body.readiness(cx.kernel, file, cx.tid);
         self.may_wait &= !ready.intersects(wanted);
         if self.may_wait
             && let Some(channel) = file.body.channel(cx.kernel, cx.tid)

@@ -84,6 +84,9 @@ fn clone3(cx: &mut Call, from: GuestAddr, size: usize) -> Outcome {
         require(size >= CLONE_ARGS_SIZE_VER0 as usize, Errno::EINVAL)?;
         require(size <= abi::PAGE_SIZE as usize, Errno::E2BIG)?;
         cx.guest().read(from, &mut arguments.as_mut_bytes()[..size.min(size_of::<CloneArguments>())])?;
+        let known = size_of::<CloneArguments>();
+        let newer_fields = cx.read_array((from + known as u64).cast::<u8>(), size.saturating_sub(known))?;
+        require(newer_fields.iter().all(|byte| *byte == 0), Errno::E2BIG)?;
         let is_plain =
             arguments.set_tid_size == 0 && arguments.flags & !(0xffff_ff00 | CLONE_CLEAR_SIGHAND) == 0;
         require(is_plain && arguments.stack.is_null() == (arguments.stack_size == 0), Errno::EINVAL)?;

@@ -11,15 +11,15 @@ use crate::{Pid, Tid};
 
 calls![
     sched_yield, sched_getaffinity, sched_getscheduler, sched_getparam, sched_getattr, sched_get_priority_max,
-    sched_get_priority_min, sched_rr_get_interval, getpriority, ioprio_get = no_io_priority,
+    sched_get_priority_min, sched_rr_get_interval, getpriority, ioprio_get,
     sched_setaffinity: "has no effect",
     sched_setscheduler: "has no effect",
     sched_setparam: "has no effect",
     sched_setattr: "has no effect; no SCHED_DEADLINE",
     membarrier: "needs no registration; nothing for rseq",
     setpriority: "has no effect",
-    ioprio_set = no_io_priority: "has no effect",
-    getcpu: "always CPU 0",
+    ioprio_set: "has no effect",
+    getcpu: "always the first CPU that the thread may use",
 ];
 
 /// Goes to the back of the line, by way of a wait that is already over.
@@ -51,7 +51,7 @@ fn sched_setaffinity(cx: &mut Call, tid: Tid, size: u32, from: GuestAddr) -> Out
 }
 
 fn getcpu(cx: &mut Call, cpu: UserPtr<u32>, node: UserPtr<u32>) -> Outcome {
-    cx.write_unless_null(cpu, &0)?;
+    cx.write_unless_null(cpu, &cx.thread().shunned_cpus.trailing_ones())?;
     cx.write_unless_null(node, &0)?;
     Ok(0)
 }
@@ -149,7 +149,20 @@ fn sched_rr_get_interval(cx: &mut Call, tid: Tid, to: UserPtr<TimeSpec>) -> Outc
     Ok(0)
 }
 
-fn no_io_priority(_: &mut Call) -> Outcome {
+/// `IOPRIO_WHO_*` count from 1, in the order of `PRIO_*`.
+fn ioprio_get(cx: &mut Call, which: u32, who: i32) -> Outcome {
+    let threads = chosen_threads(cx, which.wrapping_sub(1), who)?;
+    Ok(threads.into_iter().map(|tid| cx.kernel.tasks.threads[tid].io_priority).min().unwrap_or(0).into())
+}
+
+fn ioprio_set(cx: &mut Call, which: u32, who: i32, priority: u32) -> Outcome {
+    const REAL_TIME: u32 = 1;
+    let (class, level) = (priority >> 13, priority & 0x1fff);
+    require(matches!((class, level), (0, 0) | (1 | 2, 0..8) | (3, _)), Errno::EINVAL)?;
+    require(class != REAL_TIME || cx.credentials().has(Powers::SYS_NICE), Errno::EPERM)?;
+    for tid in chosen_threads(cx, which.wrapping_sub(1), who)? {
+        cx.kernel.tasks.threads[tid].io_priority = priority as u16;
+    }
     Ok(0)
 }
 

@@ -78,9 +78,10 @@ fn prctl(cx: &mut Call, option: u32, argument: u64, second: u64) -> Outcome {
         PR_GET_DUMPABLE => return Ok((!cx.process().undumpable).into()),
         PR_SET_NO_NEW_PRIVS if argument == 1 => cx.process_mut().no_new_privileges = true,
         PR_GET_NO_NEW_PRIVS => return Ok(cx.process().no_new_privileges.into()),
-        PR_GET_TIMERSLACK => return Ok(TIMER_SLACK_NANOS),
+        PR_SET_TIMERSLACK => cx.thread_mut().timer_slack_nanos = (argument != 0).then_some(argument),
+        PR_GET_TIMERSLACK => return Ok(cx.thread().timer_slack_nanos.unwrap_or(TIMER_SLACK_NANOS)),
         // There are no huge pages or tracers for these to change.
-        PR_SET_THP_DISABLE | PR_GET_THP_DISABLE | PR_SET_TIMERSLACK | PR_SET_PTRACER | PR_GET_SECCOMP => {}
+        PR_SET_THP_DISABLE | PR_GET_THP_DISABLE | PR_SET_PTRACER | PR_GET_SECCOMP => {}
         _ => return super::capability::prctl(cx, option, argument, second),
     }
     Ok(0)

@@ -82,6 +82,7 @@ state::saved! {
 impl Descriptors {
     pub const ALL: RangeInclusive<Fd> = Fd(0)..=Fd(i32::MAX);
 
+    #[inline]
     pub fn get(&self, table: TableId, fd: Fd) -> Option<Descriptor> {
         let (index, place) = locate(fd);
         self.block(table, index)?.get(place)

@@ -30,17 +30,20 @@ pub(crate) const MAX_DESCRIPTORS: usize = 1 << 23;
 
 impl Call<'_> {
     /// The file behind a descriptor, unless it was opened with `O_PATH`.
+    #[inline]
     pub fn file(&self, fd: Fd) -> Result<OpenFile, Errno> {
         let file = self.file_or_path(fd)?;
         require(!file.flags.contains(OpenFlags::PATH), Errno::EBADF)?;
         Ok(file)
     }
 
+    #[inline]
     pub fn file_or_path(&self, fd: Fd) -> Result<OpenFile, Errno> {
         let file = if let Some(kept) = self.kept_file(fd) { kept } else { self.descriptor(fd)?.file };
         Ok(self.kernel.files.open[file])
     }
 
+    #[inline]
     pub fn descriptor(&self, fd: Fd) -> Result<Descriptor, Errno> {
         self.kernel.files.descriptors.get(self.thread().files, fd).ok_or(Errno::EBADF)
     }

@@ -89,7 +89,8 @@ impl Call<'_> {
         match *self.context() {
             Context { working: Node::Inode(working), root: Node::Inode(root), .. } => {
                 require(tree.is_at_home(working), Errno::ENOENT)?;
-                Ok(tree.path(working, root))
+                let is_within = root == InodeId::ROOT || tree.ancestry(working).any(|above| above == root);
+                Ok([if is_within { &b""[..] } else { b"(unreachable)" }, &tree.path(working, root)].concat())
             }
             Context { working, .. } => Ok(working.describe(self.kernel)),
         }

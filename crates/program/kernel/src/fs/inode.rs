@@ -40,6 +40,7 @@ pub(crate) struct Inode {
     pub changed: Timestamp,
     /// Where it was last given a name. For a directory this is also `..`.
     pub parent: InodeId,
+    #[serde(with = "serde_bytes")]
     pub name: Vec<u8>,
 }
 
@@ -50,7 +51,7 @@ pub(crate) enum Kind {
         origin: Option<Vec<u8>>,
     },
     Regular(Regular),
-    Symlink(Vec<u8>),
+    Symlink(#[serde(with = "serde_bytes")] Vec<u8>),
     /// With the id that its pipe has whenever it is open.
     Fifo(u64),
     Socket,
@@ -89,7 +90,7 @@ pub(crate) enum Data {
     #[default]
     Zeros,
     /// In the base at this path, and never yet opened.
-    Unpinned(Vec<u8>),
+    Unpinned(#[serde(with = "serde_bytes")] Vec<u8>),
     Blob(ContentHash),
     /// The object is zero past the file's size.
     Object(ObjectId),

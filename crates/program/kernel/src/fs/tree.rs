@@ -29,6 +29,7 @@ pub(super) const FILE_FOOTPRINT: u64 = INODE_FOOTPRINT + NAME_FOOTPRINT;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Entry {
+    #[serde(with = "serde_bytes")]
     pub name: Vec<u8>,
     pub inode: InodeId,
     /// The `S_IF*` bits, so that a listing fetches no inodes.

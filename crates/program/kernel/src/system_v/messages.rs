@@ -24,6 +24,7 @@ pub(crate) struct Queue {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Message {
     pub kind: i64,
+    #[serde(with = "serde_bytes")]
     pub text: Vec<u8>,
 }
 

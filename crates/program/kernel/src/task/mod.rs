@@ -63,9 +63,11 @@ pub(crate) struct Thread {
     pub clear_on_exit: GuestAddr,
     pub robust_list: GuestAddr,
     pub nice: i32,
-    /// Its `SCHED_*` policy and real-time priority. They are only reported back.
+    /// Its `SCHED_*` policy, and its other wishes about scheduling. They are only reported back.
     pub policy: u32,
     pub priority: u32,
+    pub io_priority: u16,
+    pub timer_slack_nanos: Option<u64>,
     /// Bits for the CPUs that it asked not to run on. They are only reported back.
     pub shunned_cpus: u64,
 }
@@ -94,6 +96,7 @@ pub(crate) struct Process {
     /// Whether the programs that it runs get the same addresses every time.
     pub has_fixed_layout: bool,
     pub limits: Limits,
+    pub preferences: Preferences,
     pub started: Moment,
     /// Its real user, kept here because a zombie has no threads.
     pub uid: u32,
@@ -103,6 +106,13 @@ pub(crate) struct Process {
     /// The largest that it was when it shrank, and the most that was resident in a child that it has reaped.
     pub peak: Size,
     pub children_peak: u64,
+}
+
+/// What a process has written to its files in `/proc`. It is inherited and read back, and steers nothing.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Preferences {
+    pub oom_score_adjustment: i16,
+    pub core_dump_filter: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

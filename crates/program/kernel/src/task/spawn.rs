@@ -179,6 +179,7 @@ impl Call<'_> {
             undumpable: own.undumpable,
             has_fixed_layout: own.has_fixed_layout,
             limits: own.limits.clone(),
+            preferences: own.preferences,
             started: self.now(),
             uid: self.credentials().user.real,
             ..Process::default()

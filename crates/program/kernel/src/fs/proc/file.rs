@@ -39,6 +39,12 @@ impl ProcFile {
     }
 }
 
+/// In decimal, or in hexadecimal after `0x`.
+fn number_in(text: &[u8]) -> Option<i64> {
+    let text = str::from_utf8(text).ok()?.trim();
+    text.strip_prefix("0x").map_or_else(|| text.parse(), |digits| i64::from_str_radix(digits, 16)).ok()
+}
+
 /// Reads or writes `mem`, a page at a time and as far as the memory's own protection allows.
 fn reach_memory(
     cx: &mut Call,
@@ -103,7 +109,6 @@ impl FileOps for ProcFile {
         Ok(count)
     }
 
-    /// Only `comm` and `mem` have an effect. The other writable files mean nothing here.
     fn write(&self, cx: &mut Call, file: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {
         let ProcNode::Task(task, part) = self.0 else { return fail(Errno::EINVAL) };
         if part == Part::Memory {
@@ -112,14 +117,25 @@ impl FileOps for ProcFile {
                 Guest { space, ..cx.guest() }.write(address, &piece[..count]).map(|()| count)
             });
         }
-        let mut name = vec![0; buffer.remaining().min(LONGEST_THREAD_NAME)];
-        buffer.take(&mut cx.guest(), &mut name)?;
+        let mut text = vec![0; buffer.remaining().min(LONGEST_THREAD_NAME)];
+        buffer.take(&mut cx.guest(), &mut text)?;
         buffer.skip(buffer.remaining());
-        if self.0.name() == "comm" {
-            require(task.pid == cx.pid, Errno::EINVAL)?;
-            let tid = task.speaking_thread(cx.kernel).ok_or(Errno::ESRCH)?;
-            name.truncate(name.iter().take_while(|byte| **byte != 0).count());
-            cx.kernel.tasks.threads[tid].name = name;
+        text.truncate(text.iter().take_while(|byte| **byte != 0).count());
+        let process = cx.kernel.tasks.processes.get_mut(&task.pid).ok_or(Errno::ESRCH)?;
+        match &*self.0.name() {
+            "oom_score_adj" => {
+                let adjustment = number_in(&text).filter(|number| (-1000..=1000).contains(number));
+                process.preferences.oom_score_adjustment = adjustment.ok_or(Errno::EINVAL)? as i16;
+            }
+            "coredump_filter" => {
+                process.preferences.core_dump_filter =
+                    Some(number_in(&text).ok_or(Errno::EINVAL)? as u16 & 0x1ff);
+            }
+            _ => {
+                require(task.pid == cx.pid, Errno::EINVAL)?;
+                let tid = task.speaking_thread(cx.kernel).ok_or(Errno::ESRCH)?;
+                cx.kernel.tasks.threads[tid].name = text;
+            }
         }
         Ok(buffer.done())
     }

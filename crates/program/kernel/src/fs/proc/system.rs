@@ -123,6 +123,16 @@ pub(super) const ITEMS: &[(&str, Item)] = &[
     ("/proc/sysvipc/msg", Computed(system_v::queues)),
     ("/proc/sysvipc/sem", Computed(system_v::semaphores)),
     ("/proc/sysvipc/shm", Computed(system_v::segments)),
+    ("/proc/sys/fs/aio-max-nr", Text("65536\n")),
+    ("/proc/sys/fs/mqueue", Directory),
+    ("/proc/sys/fs/mqueue/msg_max", Text("10\n")),
+    ("/proc/sys/fs/mqueue/msgsize_max", Text("8192\n")),
+    ("/proc/sys/fs/mqueue/queues_max", Text("256\n")),
+    ("/proc/sys/kernel/randomize_va_space", Text("2\n")),
+    ("/proc/sys/kernel/tainted", Text("0\n")),
+    ("/proc/sys/net/ipv4/tcp_keepalive_intvl", Text("75\n")),
+    ("/proc/sys/net/ipv4/tcp_keepalive_probes", Text("9\n")),
+    ("/proc/sys/net/ipv4/tcp_keepalive_time", Text("7200\n")),
 ];
 
 /// A time in the unit of `USER_HZ`.

@@ -40,12 +40,16 @@ pub(super) const FILES: &[(&str, u32, Generator)] = &[
     ("maps", 0o444, |cx, task| maps(cx.kernel, task, |_| String::new())),
     ("mountinfo", 0o444, |_, _| MOUNT_INFO.into()),
     ("mounts", 0o444, |_, _| MOUNT_TABLE.into()),
-    ("oom_score_adj", 0o644, |_, _| "0\n".into()),
+    ("oom_score_adj", 0o644, |cx, task| {
+        format!("{}\n", task.record(cx.kernel).preferences.oom_score_adjustment).into()
+    }),
     ("smaps", 0o444, |cx, task| maps(cx.kernel, task, area_details)),
     ("stat", 0o444, stat),
     ("statm", 0o444, statm),
     ("status", 0o444, status),
-    ("coredump_filter", 0o644, |_, _| "00000033\n".into()),
+    ("coredump_filter", 0o644, |cx, task| {
+        format!("{:08x}\n", task.record(cx.kernel).preferences.core_dump_filter.unwrap_or(0x33)).into()
+    }),
     ("io", 0o400, io),
     ("oom_score", 0o444, |_, _| "0\n".into()),
     ("wchan", 0o444, |_, _| "0".into()),
