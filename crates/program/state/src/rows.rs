@@ -7,7 +7,11 @@ use rustc_hash::FxHashMap;
 
 use crate::Key;
 
-pub trait Rows<K, V>: Default + FromIterator<(K, V)> {
+pub trait Rows<K, V>: Default {
+    fn with_room_for(_rows: usize) -> Self {
+        Self::default()
+    }
+
     fn count(&self) -> usize;
     fn row(&self, key: &K) -> Option<&V>;
     fn row_mut(&mut self, key: &K) -> Option<&mut V>;
@@ -58,6 +62,10 @@ impl<K: Key, V> Rows<K, V> for BTreeMap<K, V> {
 
 impl<K: Key, V> Rows<K, V> for FxHashMap<K, V> {
     by_key!();
+
+    fn with_room_for(rows: usize) -> Self {
+        Self::with_capacity_and_hasher(rows, Default::default())
+    }
 
     /// It sorts only as far as it is read.
     fn in_order_from<'a>(&'a self, first: K) -> impl Iterator<Item = (K, &'a V)>

@@ -145,11 +145,11 @@ impl<K: Key, V: Serialize + DeserializeOwned, const KIND: u8, R: Rows<K, V>> Sav
     }
 
     fn load(source: &dyn RecordSource) -> Result<Self, LoadError> {
-        let rows = source
-            .records(Kind(KIND))
-            .map(|(key, bytes)| Ok((K::unpack(key.id, key.part), record::decode(key, bytes)?)))
-            .collect::<Result<Vec<_>, LoadError>>()?;
-        Ok(Self { rows: rows.into_iter().collect(), ..Self::default() })
+        let mut rows = R::with_room_for(source.records(Kind(KIND)).count());
+        for (key, bytes) in source.records(Kind(KIND)) {
+            rows.put(K::unpack(key.id, key.part), record::decode(key, bytes)?);
+        }
+        Ok(Self { rows, ..Self::default() })
     }
 
     /// Either map is about half full.

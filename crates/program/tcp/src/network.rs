@@ -13,6 +13,9 @@ use crate::{Error, Stack};
 
 /// Connections active this long before the last activity of all may have lost output in a takeover.
 const RECENT: Duration = Duration::from_secs(10);
+/// One that was idle for longer is less likely to have, so it is told later, by this part of that time.
+/// Otherwise the first answers would share their epoch with an ACK and a record for every connection.
+const IDLE_TO_DELAY: u32 = 16;
 /// The most that waits for a cut besides connections' own data. More is dropped.
 const OUTBOX_BYTES: usize = 8 << 20;
 const PACKET_OVERHEAD: usize = 48;
@@ -217,9 +220,9 @@ impl Stack {
         let latest = connections.values().map(|connection| connection.last_active).max().unwrap_or_default();
         for id in connections.keys().copied().collect::<Vec<_>>() {
             self.drive(id, now, |stream, _| {
-                let connection = &stream.connection;
-                if latest - connection.last_active < RECENT && !connection.route.is_internal() {
-                    stream.ack_now();
+                let idle = latest - stream.connection.last_active;
+                if idle < RECENT && !stream.connection.route.is_internal() {
+                    stream.ack_within(idle / IDLE_TO_DELAY);
                 }
             });
         }

@@ -92,6 +92,8 @@ impl Saved for Stack {
         if !stack.saved.connections.keys().all(|id| stack.saved.sockets.contains_key(id)) {
             return Err(LoadError::Inconsistent("a connection has no socket"));
         }
+        stack.unsaved.reserve(stack.saved.connections.len());
+        stack.routes.reserve(stack.saved.connections.len());
         for id in stack.saved.sockets.keys().copied().collect::<Vec<_>>() {
             stack.index(id);
         }

@@ -270,7 +270,11 @@ impl Stream<'_> {
     /// A bare ACK costs an epoch, so it waits a little for an answer to ride on.
     fn ack_soon(&mut self) {
         let internal = self.connection.route.is_internal();
-        let due = if internal { AckDue::Now } else { AckDue::By(self.now + timers::ACK_DELAY) };
+        self.ack_within(if internal { Duration::ZERO } else { timers::ACK_DELAY });
+    }
+
+    pub fn ack_within(&mut self, delay: Duration) {
+        let due = if delay.is_zero() { AckDue::Now } else { AckDue::By(self.now + delay) };
         self.unsaved.ack_due = self.unsaved.ack_due.min(due);
     }
 

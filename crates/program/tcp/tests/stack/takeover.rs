@@ -169,3 +169,16 @@ fn a_takeover_repeats_no_datagram() {
     script.wait_ms(60_000);
     assert_eq!(transmit(&mut script), 0);
 }
+
+#[test]
+fn a_connection_that_was_idle_before_a_takeover_gets_its_ack_after_the_busy_ones() {
+    let (mut script, _) = Script::connected();
+    script.wait_ms(8000);
+    let busy = script.stack.open(Protocol::Tcp, Family::V4);
+    assert_eq!(script.stack.connect(script.now, busy, (CLIENT, 9).into()), Err(Error::InProgress));
+    script.cut_for_port();
+    script.take_over();
+    assert_eq!(script.cut_for_port(), [""; 0]);
+    script.wait_ms(500);
+    assert_eq!(script.cut_for_port(), [". 1 ack 1"]);
+}
