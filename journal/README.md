@@ -6,6 +6,20 @@ It tells of the commits that it names, and a later one may overtake it. [`docs/`
 Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [replication](replication.md).
 
 ## Running a program
+| Decisions | |
+|---|---|
+| Running a program | [the trap](trap.md), [the kernel as records](kernel-as-records.md), [files](file-system.md), [files on disk](files-on-disk.md), [pipes and sockets](pipes-and-sockets.md), [epoll](epoll.md), [TCP](tcp.md), [ordinary programs](ordinary-programs.md), [saves, collectors and threads](background-work.md), [long calls](long-calls.md), [the memory limit](limits-after-a-restore.md) |
+| Epochs | [the baseline](baseline.md), [when to cut](epochs.md), [how often](pacing.md), [the shared mapping](shared-mapping.md), [finding writes](drafts.md), [copy-on-write frames](image-shared-frames.md), [the disk log](disk-log.md), [the commit path](commit-path.md), [the bytes](epoch-bytes.md), [the scrub](scrub.md), [the default durability](default-durability.md), [the budget](budget.md), [one log each](one-log-each.md) |
+| Failover | [replication](replication.md), [the fence](fence.md), [noticing failures](failure-detection.md), [the stall](failover-stall.md), [clients' timers](client-timers.md), [reordering](reordering.md), [transport](transport.md), [QUIC](quic.md) |
+| Running a program | [the trap](trap.md), [the kernel as records](kernel-as-records.md), [files](file-system.md), [pipes and sockets](pipes-and-sockets.md), [epoll](epoll.md), [TCP](tcp.md), [ordinary programs](ordinary-programs.md), [saves, collectors and threads](background-work.md) |
+| Epochs | [the baseline](baseline.md), [when to cut](epochs.md), [how often](pacing.md), [the shared mapping](shared-mapping.md), [finding writes](drafts.md), [copy-on-write frames](image-shared-frames.md), [the disk log](disk-log.md), [the commit path](commit-path.md), [the bytes](epoch-bytes.md), [the scrub](scrub.md), [the default durability](default-durability.md) |
+| Running a program | [the trap](trap.md), [the kernel as records](kernel-as-records.md), [files](file-system.md), [pipes and sockets](pipes-and-sockets.md), [epoll](epoll.md), [TCP](tcp.md), [ordinary programs](ordinary-programs.md), [saves, collectors and threads](background-work.md), [long calls](long-calls.md), [the kernel's cost](kernel-cost.md), [many files](many-files.md), [the memory limit](limits-after-a-restore.md) |
+| Epochs | [the baseline](baseline.md), [when to cut](epochs.md), [how often](pacing.md), [the shared mapping](shared-mapping.md), [finding writes](drafts.md), [copy-on-write frames](image-shared-frames.md), [the disk log](disk-log.md), [the commit path](commit-path.md), [the bytes](epoch-bytes.md), [the default durability](default-durability.md) |
+| Failover | [replication](replication.md), [the fence](fence.md), [noticing failures](failure-detection.md), [the stall](failover-stall.md), [clients' timers](client-timers.md), [reordering](reordering.md), [transport](transport.md) |
+| Sharing machines | [fair shares](fair-shares.md), [density](density.md), [rebuilds](rebuild-bandwidth.md), [300 nodes](scale.md), [overload](overload.md) |
+| Gateways | [floods](floods.md), [clients with one address](one-address.md), [tickets](tickets.md), [trains of packets](trains.md), [where a service may connect](egress.md) |
+| Operating | [the control plane](control-plane.md), [observation](observation.md), [upgrades](upgrades.md), [rights and revocation](rights.md), [a first use](first-use.md) |
+| Testing | [the load generator](load-generator.md), [the local cluster](local-cluster.md), [the campaign](campaign.md), [drains](testing-drains.md), [zombies](zombie-tests.md), [two cores](two-cores.md), [separate machines](separate-machines.md) |
 
 - [The trap, and what it costs](trap.md). Raise a signal with seccomp, and wait for the supervisor in a seccomp notification.
 - [The kernel as records](kernel-as-records.md). Keep state in tables that note each mutable borrow, and make a blocked call again from its start.

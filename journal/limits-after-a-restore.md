@@ -1,8 +1,8 @@
 # The memory limit, before and after a restore
 
-**Problem:** a failover killed a program with 400,000 small files "for its memory limit", and `--memory` didn't count the kernel's objects.
-**Choice:** our own shortages are cured or become the machine's fault; objects are counted from the tables' contents; a restore forgives what a copy adds.
-**Result:** that program answers 0.08 s after a crash, and a million sockets under `--memory 32M` end in `ENOMEM` and not in 1.3 GB.
+- **Problem.** A failover killed a program with 400,000 small files "for its memory limit", and `--memory` didn't count the kernel's objects.
+- **Choice.** Our own shortages are cured or become the machine's fault; objects are counted from the tables' contents; a restore forgives what a copy adds.
+- **Result.** That program answers 0.08 s after a crash, and a million sockets under `--memory 32M` end in `ENOMEM` at 32 MB, and not at 1.3 GB.
 
 ## What a restored replica met sooner
 
@@ -29,6 +29,9 @@ and TCP (counted from the records), and TCP's timeouts (counted from the takeove
 | The size of the records | Known only at a cut, and a program can make a million objects between two. |
 | A charge at each place that makes an object | Each new table would be another chance to forget. |
 | **Each table reports rows × size** | Taken. `saved!` adds them up, so a new table counts by itself. Rows that own bytes use `Weighed`. |
+
+Under `--memory 32M`, hoarding sockets, links, epoll interests and symlinks with attributes took the whole `sandbox` process to 32, 36, 55 and 59 MB.
+So the count is an estimate, and can be short by nearly half.
 
 The fuzzer checks at each of its restores that the count is unchanged.
 

@@ -1,8 +1,8 @@
 # Long calls
 
-**Problem:** one `sendfile` or write to a terminal could keep the kernel for seconds, so no other thread was served and no epoch was cut.
-**Choice:** a call counts its work, pauses after 256 kB's worth, and is made again from its saved progress, as a blocked call is.
-**Result:** no transfer copies more than a turn at once, and programs see what they would on Linux.
+- **Problem.** One `sendfile` or write to a terminal could keep the kernel for seconds, so no other thread was served and no epoch was cut.
+- **Choice.** A call counts its work, pauses after 256 kB's worth, and is made again from its saved progress, as a blocked call is.
+- **Result.** No transfer copies more than a turn at once, and programs see what they would on Linux.
 
 | Option for pausing | |
 |---|---|
@@ -12,7 +12,8 @@
 
 None of these was timed: they differ in what they break. Work is counted and not timed, because the kernel has no clock of its own.
 
-Files were already moved in steps of 4 MB, and that hid a bug: two large `O_APPEND` writes could mingle, which Linux never lets them.
+Files were already moved in steps of 4 MB, so two `O_APPEND` writes above that size could mingle, which Linux never lets them.
+That was found by reading, and shorter steps would have made it common.
 A paused transfer now has a *claim* on its inode and position, and a call that conflicts with it pauses too.
 
 A `poll` can't simply pause, because it must miss no event between looking at a file and falling asleep. One of over 4,096 entries
