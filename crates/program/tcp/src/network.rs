@@ -13,8 +13,9 @@ use crate::{Error, Stack};
 
 /// Connections active this long before the last activity of all may have lost output in a takeover.
 const RECENT: Duration = Duration::from_secs(10);
-/// One that was idle for longer is less likely to have, so it is told later, by this part of that time.
-/// Otherwise the first answers would share their epoch with an ACK and a record for every connection.
+/// Among more than this many, the first answers would wait for an epoch with an ACK and a record for each.
+const CROWD: usize = 1024;
+/// So one that was idle, and is less likely to have lost any, is then told later, by this part of its idle time.
 const IDLE_TO_DELAY: u32 = 16;
 /// The most that waits for a cut besides connections' own data. More is dropped.
 const OUTBOX_BYTES: usize = 8 << 20;
@@ -217,12 +218,13 @@ impl Stack {
         self.resumed = now;
         self.saved.cookies.resume(now);
         let connections = &self.saved.connections;
+        let is_crowded = connections.len() > CROWD;
         let latest = connections.values().map(|connection| connection.last_active).max().unwrap_or_default();
         for id in connections.keys().copied().collect::<Vec<_>>() {
             self.drive(id, now, |stream, _| {
                 let idle = latest - stream.connection.last_active;
                 if idle < RECENT && !stream.connection.route.is_internal() {
-                    stream.ack_within(idle / IDLE_TO_DELAY);
+                    stream.ack_within(if is_crowded { idle / IDLE_TO_DELAY } else { Duration::ZERO });
                 }
             });
         }

@@ -171,14 +171,15 @@ fn a_takeover_repeats_no_datagram() {
 }
 
 #[test]
-fn a_connection_that_was_idle_before_a_takeover_gets_its_ack_after_the_busy_ones() {
-    let (mut script, _) = Script::connected();
-    script.wait_ms(8000);
-    let busy = script.stack.open(Protocol::Tcp, Family::V4);
-    assert_eq!(script.stack.connect(script.now, busy, (CLIENT, 9).into()), Err(Error::InProgress));
-    script.cut_for_port();
+fn in_a_crowd_idle_connections_get_their_acks_after_the_busy_ones() {
+    let mut script = Script::listening();
+    for port in 1..=1101 {
+        script.wait_ms(if port == 1101 { 3000 } else { 0 });
+        (script.peer_port, script.own_isn) = (port, 0);
+        script.handshake();
+    }
     script.take_over();
-    assert_eq!(script.cut_for_port(), [""; 0]);
-    script.wait_ms(500);
-    assert_eq!(script.cut_for_port(), [". 1 ack 1"]);
+    assert_eq!(script.cut(), [". 1 ack 1"]);
+    script.wait_ms(700);
+    assert_eq!(script.cut().len(), 1100);
 }
