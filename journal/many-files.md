@@ -26,4 +26,4 @@ A bucket that has been fetched stays. All of them count against `--memory` wheth
 Loading 15,000 sockets takes 40 to 50 ms, spread over decoding, page faults and indexes. Hashed tables and reserving room made no clear difference.
 But the stall was 0.46 and 0.48 s, some 200 ms more than with one connection. The new primary sent an ACK on each connection that had been active in the last
 10 s, and each ACK changes a record, so the first answers waited for an epoch with 15,000 of both. Now, among over 1,024 connections, each one's ACK waits for a sixteenth of the time for which it had been idle.
-That has not been measured yet.
+The stall was then 0.30, 0.35, 0.30 and 0.30 s. The transport and the failure detector had changed too between the two measurements, so not all of the gain need be this.
