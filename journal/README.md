@@ -75,6 +75,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [The control plane](control-plane.md). Guard every change with one key in etcd, let the controller only state wishes, and never delete because a record is missing.
 - [Watching a fleet without writing to etcd](observation.md). Keep counters on the nodes, ask for them only while someone looks, and find events by comparing two looks.
 - [Upgrades](upgrades.md). Go on writing the old format until every node reads the new, and let each connection speak its older end's version.
+- [A service's life](service-life.md). Operators' actions are data that the kernel remembers, and changes are an intent that each primary works towards.
 - [Rights for each holder, and revocation by name](rights.md). Make each node and gateway a user of its own in etcd, and revoke by name.
 - [The replica's jail](jail.md). Have each replica confine itself before it hears anyone, with a key and base files for its one service.
 - [Where a service may connect to](egress.md). Gateways judge each SYN and datagram by `--connect-to`, with no table of connections, and refuse with ICMP.

@@ -1,6 +1,7 @@
 """Opens a page in Chromium, and obeys one JSON array for each line of input, answering with a line.
 
 ["texts", SELECTOR]   the visible text of each element that matches
+["open", ADDRESS]
 ["type", SELECTOR, TEXT]
 ["screenshot", PATH]
 ["complaints"]        the browser's errors, among them anything that it was refused or failed to load
@@ -26,6 +27,7 @@ for flag in FLAGS + ["--no-sandbox"] * (os.geteuid() == 0):
 with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as browser:
     TEXTS = r"return [...document.querySelectorAll(arguments[0])].map(it => it.innerText.replace(/\s+/g, ' '))"
     orders = {
+        "open": lambda address: browser.get(address) or [],
         "texts": lambda selector: browser.execute_script(TEXTS, selector),
         "type": lambda selector, text: browser.find_element("css selector", selector).send_keys(text) or [],
         "screenshot": lambda path: [] if browser.save_screenshot(path) else [f"can't write {path}"],

@@ -20,7 +20,7 @@ Examples:
   understudy events --since 1h
   understudy events -f kv n3")]
 pub struct Arguments {
-    /// Only those of these services and nodes
+    /// Only those of these services, nodes and other daemons
     #[arg(value_name = "NAME")]
     subjects: Vec<String>,
     /// Keep printing them as they come
@@ -54,6 +54,5 @@ pub fn main(home: &Home, Arguments { subjects, follow, since, json }: Arguments)
 }
 
 fn describe(Event { time, kind, subject, detail }: &Event) -> String {
-    let time = humantime::format_rfc3339_millis((*time).into());
     format!("{time}   {subject:12} {:11} {detail}", kind.to_string())
 }

@@ -12,8 +12,8 @@ use crate::issue::{self, Address};
 #[command(after_help = "\
 Example:
   understudy init --etcd 192.0.2.1,192.0.2.2,192.0.2.3
-  understudy issue node n1 --address 192.0.2.1 --rack r1
-  understudy issue gateway g1 --address 192.0.2.9")]
+  understudy token node n1 --address 192.0.2.1 --rack r1
+  understudy token gateway g1 --address 192.0.2.9")]
 pub struct Arguments {
     /// The addresses of the etcd members: three, in different racks
     #[arg(long, required = true, value_name = "IP[:PORT]", value_delimiter = ',')]
@@ -43,6 +43,6 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
             issue::issue(home, holder, Some(MachineConfig::at(address)), None)?;
         }
     }
-    println!("Then add three nodes or more, and gateways, with `understudy issue`.");
+    println!("Once those run, add three nodes or more, and gateways, with `understudy token`.");
     Ok(())
 }

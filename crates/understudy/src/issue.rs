@@ -16,6 +16,15 @@ Examples:
   understudy issue admin alice
   understudy issue monitor prometheus     # with its settings and alert rules")]
 pub struct Arguments {
+    #[command(flatten)]
+    holder: Holder,
+    /// Where to put it [default: issued/ROLE-NAME in the cluster's folder]
+    #[arg(long, value_name = "FOLDER")]
+    out: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct Holder {
     /// node, gateway, control, etcd, admin or monitor
     role: Role,
     name: String,
@@ -25,16 +34,25 @@ pub struct Arguments {
     /// A node's rack
     #[arg(long)]
     rack: Option<String>,
-    /// Where to put it [default: issued/ROLE-NAME in the cluster's folder]
-    #[arg(long, value_name = "FOLDER")]
-    out: Option<PathBuf>,
+    /// The networks that a gateway delivers to, besides its own machine; with none, only that [default: all]
+    #[arg(long, value_name = "NETWORK,...", value_delimiter = ',', num_args = 0..=1)]
+    clients: Option<Vec<ipnet::Ipv4Net>>,
 }
 
-pub fn main(home: &Home, Arguments { role, name, address, rack, out }: Arguments) -> Result<()> {
-    ensure!(address.is_some() || !role.is_daemon(), "say where the {role} will listen, with --address");
-    ensure!(rack.is_some() || role != Role::Node, "say which rack the node is in, with --rack");
-    let machine = address.map(|address| MachineConfig { rack, ..MachineConfig::at(address.of(role)) });
-    issue(home, Identity::new(role, &name)?, machine, out)
+impl Holder {
+    pub fn describe(self) -> Result<(Identity, Option<MachineConfig>)> {
+        let Self { role, name, address, rack, clients } = self;
+        ensure!(address.is_some() || !role.is_daemon(), "say where the {role} will listen, with --address");
+        ensure!(rack.is_some() || role != Role::Node, "say which rack the node is in, with --rack");
+        let machine =
+            address.map(|address| MachineConfig { rack, clients, ..MachineConfig::at(address.of(role)) });
+        Ok((Identity::new(role, &name)?, machine))
+    }
+}
+
+pub fn main(home: &Home, Arguments { holder, out }: Arguments) -> Result<()> {
+    let (holder, machine) = holder.describe()?;
+    issue(home, holder, machine, out)
 }
 
 pub fn issue(

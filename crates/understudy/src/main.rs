@@ -1,6 +1,7 @@
 //! The `understudy` command. Each subcommand lives in the module of its name.
 
 mod apply;
+mod completions;
 mod control;
 mod cp;
 mod daemon;
@@ -9,10 +10,13 @@ mod drain;
 mod etcd;
 mod events;
 mod exec;
+mod export;
 mod forget;
 mod gateway;
+mod gateways;
 mod init;
 mod issue;
+mod join;
 mod kill;
 mod lab;
 mod lifecycle;
@@ -23,6 +27,7 @@ mod operator;
 mod program;
 mod publish;
 mod recover;
+mod registry;
 mod renew;
 mod revoke;
 mod rm;
@@ -33,7 +38,6 @@ mod top;
 mod update;
 mod web;
 
-use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -84,8 +88,11 @@ enum Command {
     Restart(lifecycle::Arguments),
     Update(update::Arguments),
     Rm(rm::Arguments),
+    Export(export::ExportArguments),
+    Import(export::ImportArguments),
     Recover(recover::Arguments),
     Nodes(nodes::Arguments),
+    Gateways(gateways::Arguments),
     /// Move every replica off some nodes, and return when they hold nothing
     #[command(after_help = "Example:\n  understudy drain n4 n5     # then patch them, and undrain them")]
     Drain(drain::Arguments),
@@ -107,6 +114,8 @@ enum Command {
     Campaign(lab::Arguments),
     Init(init::Arguments),
     Issue(issue::Arguments),
+    Token(join::TokenArguments),
+    Join(join::JoinArguments),
     Renew(renew::Arguments),
     Revoke(revoke::Arguments),
     Doctor(doctor::Arguments),
@@ -114,16 +123,22 @@ enum Command {
     Gateway(gateway::Arguments),
     Control(control::Arguments),
     Etcd(etcd::Arguments),
-    /// Print the script that lets a shell complete these commands
+    /// Print the script that lets a shell complete these commands, and the names of services and nodes
     #[command(after_help = "Example:\n  source <(understudy completions bash)")]
     Completions {
         shell: clap_complete::Shell,
+    },
+    /// Write the manual pages in a folder
+    #[command(hide = true)]
+    Manual {
+        folder: PathBuf,
     },
     #[command(hide = true)]
     Publish(publish::Arguments),
 }
 
 fn main() -> ExitCode {
+    completions::answer_shell(Arguments::command);
     match dispatch(Arguments::parse()) {
         Ok(code) => code,
         // Whoever was reading, such as `head`, has seen enough.
@@ -173,15 +188,14 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Gateway(arguments) => gateway::main(&home()?, arguments),
         Command::Control(arguments) => control::main(&home()?, arguments),
         Command::Etcd(arguments) => etcd::main(&home()?, arguments),
-        Command::Completions { shell } => print_completions(shell),
+        Command::Export(arguments) => export::export(&home()?, arguments),
+        Command::Import(arguments) => export::import(&home()?, arguments),
+        Command::Gateways(arguments) => gateways::main(&home()?, arguments),
+        Command::Token(arguments) => join::token(&home()?, arguments),
+        Command::Join(arguments) => join::join(home(), arguments),
+        Command::Completions { shell } => completions::print_script(shell),
+        Command::Manual { folder } => completions::write_manual(Arguments::command(), &folder),
         Command::Publish(arguments) => publish::main(&home()?, arguments),
     };
     outcome.map(|()| ExitCode::SUCCESS)
-}
-
-fn print_completions(shell: clap_complete::Shell) -> Result<()> {
-    // The generator panics if it can't write.
-    let mut script = Vec::new();
-    clap_complete::generate(shell, &mut Arguments::command(), "understudy", &mut script);
-    Ok(std::io::stdout().write_all(&script)?)
 }

@@ -32,7 +32,7 @@ pub struct ProgramOptions {
     #[arg(long, short, value_name = "DIR")]
     workdir: Option<String>,
     /// Take the files, and by default the command, from an image, and not from this machine
-    #[arg(long, value_name = "OCI_LAYOUT_OR_TAR")]
+    #[arg(long, value_name = "OCI_LAYOUT|TAR|REGISTRY/NAME:TAG")]
     image: Option<PathBuf>,
     /// The limit on pages touched and on the kernel's objects [default: 4G]
     #[arg(long, short, value_name = "SIZE", value_parser = parse_memory)]
@@ -60,6 +60,17 @@ impl ProgramOptions {
 
     pub fn read_image(&self, blobs: &BlobStore) -> Result<Option<OciImage>> {
         let Some(path) = &self.image else { return Ok(None) };
+        let text = path.to_string_lossy();
+        let is_a_path = path.exists() || text.starts_with(['/', '.']) || text.ends_with(".tar");
+        if let (false, Ok(reference)) = (is_a_path, text.parse()) {
+            let layout = tempfile::tempdir()?;
+            let advice = || format!("there is no file {text}, and {reference} can't be pulled");
+            crate::registry::pull(&reference, layout.path()).with_context(advice)?;
+            return Ok(Some(
+                OciImage::read(layout.path(), blobs)
+                    .with_context(|| format!("can't use the image {text}"))?,
+            ));
+        }
         let advice = || {
             format!("can't use the image {}, which should be an OCI layout or a tar of one", path.display())
         };

@@ -1,13 +1,21 @@
 //! `understudy status`
 
+use std::io::{self, Write};
+use std::time::Duration;
+
 use anyhow::Result;
 use bytesize::ByteSize;
-use control::fleet::Scope;
+use control::client::Survey;
+use control::events::Time;
+use control::fleet::{Fleet, Scope};
 use control::home::Home;
-use control::status::ServiceStatus;
+use control::status::{Limits, ServiceDescription, ServiceStatus};
 use wire::ServiceName;
 
 use crate::operator::{cell, print_json, print_table, warn_if_partial, with_cluster};
+
+/// For a control daemon that has lost etcd to say what it still knows.
+const PARTS_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Show how one service is doing, or all of them
 #[derive(clap::Args)]
@@ -17,7 +25,8 @@ States:
   protected   three current copies
   degraded    two: it serves, and a third is made if the missing one stays away
   holding     no majority: its output is held, and its clients wait
-  exited      its program has ended; its logs and files remain
+  exited      its program has ended or is stopped; its logs and files remain
+While no gateway is up, the table says `unreachable`, and JSON has \"reachable\": false.
 
 Example:
   understudy status kv --json")]
@@ -29,22 +38,70 @@ pub struct Arguments {
 }
 
 pub fn main(home: &Home, Arguments { name, json }: Arguments) -> Result<()> {
-    let scope = name.map_or(Scope::All, Scope::Service);
-    let survey = with_cluster(home, async |cluster| cluster.survey(scope).await)?;
-    let services = match name {
-        Some(name) => vec![ServiceStatus::of(&survey.fleet, survey.service(name)?)],
-        None => ServiceStatus::all(&survey.fleet),
-    };
-    match (json, name) {
-        (true, Some(_)) => print_json(&services[0]),
-        (true, None) => print_json(&services),
-        (false, _) => {
-            warn_if_partial(&survey);
-            let heading =
-                ["NAME", "ADDRESS", "STATE", "PRIMARY", "BACKUPS", "TERM", "MEMORY", "DISK", "NOTES"];
-            print_table(heading, services.into_iter().map(row))
-        }
+    let (survey, description) = with_cluster(home, async |cluster| {
+        let survey = cluster.survey(name.map_or(Scope::All, Scope::Service)).await?;
+        let description = match name {
+            Some(name) => Some(cluster.describe(&survey.fleet, survey.service(name)?).await),
+            None => None,
+        };
+        let parts = match survey.control_plane_trouble {
+            Some(_) if !json => {
+                tokio::time::timeout(PARTS_TIMEOUT, cluster.parts()).await.ok().and_then(Result::ok)
+            }
+            _ => Some(survey.fleet.parts.clone()),
+        };
+        let fleet = Fleet { parts: parts.unwrap_or_default(), ..survey.fleet };
+        Ok((Survey { fleet, ..survey }, description))
+    })?;
+    let services = ServiceStatus::all(&survey.fleet);
+    if json {
+        return description.map_or_else(|| print_json(&services), |it| print_json(&it));
     }
+    warn_if_partial(&survey);
+    let heading = ["NAME", "ADDRESS", "STATE", "PRIMARY", "BACKUPS", "TERM", "MEMORY", "DISK", "NOTES"];
+    print_table(heading, services.into_iter().map(row))?;
+    description.into_iter().try_for_each(print_details)?;
+    let is_whole = name.is_none() && survey.control_plane_trouble.is_none();
+    if let Some(headroom) = is_whole.then(|| control::placement::Headroom::of(&survey.fleet)).flatten() {
+        writeln!(io::stdout(), "\n{headroom}")?;
+    }
+    Ok(survey
+        .fleet
+        .parts
+        .troubles()
+        .iter()
+        .try_for_each(|trouble| writeln!(io::stdout(), "\nwarning: {trouble}"))?)
+}
+
+fn print_details(service: ServiceDescription) -> io::Result<()> {
+    let ago = |time: Time| {
+        let age =
+            humantime::format_duration(Duration::from_secs(Time::now().0.saturating_sub(time.0) / 1000))
+                .to_string();
+        format!("{} ago", Vec::from_iter(age.split(' ').take(2)).join(" "))
+    };
+    let limits = |Limits { memory, disk, cpus, reserve, .. }: &Limits| {
+        let reserve = (*reserve > 0).then(|| format!("{} reserved", ByteSize(*reserve)));
+        let all = [
+            Some(format!("{} of memory, {} of files", ByteSize(*memory), ByteSize(*disk))),
+            cpus.map(|cpus| format!("{cpus} cores")),
+            reserve,
+        ];
+        Vec::from_iter(all.into_iter().flatten()).join(", ")
+    };
+    let details = [
+        ("Command", service.command.and_then(|words| shlex::try_join(words.iter().map(String::as_str)).ok())),
+        ("Image", service.image),
+        ("User", service.user.map(|user| format!("{}:{}", user.uid, user.gid))),
+        ("Ports", service.ports.map(cell)),
+        ("Limits", service.limits.as_ref().map(limits)),
+        ("Durability", service.limits.as_ref().map(|it| it.durability.to_string())),
+        ("Restart", service.limits.map(|it| it.restart.to_string())),
+        ("Created", service.created.map(ago)),
+        ("Started", service.started.map(ago)),
+    ];
+    let lines = details.into_iter().filter_map(|(name, value)| Some(format!("{name:13}{}\n", value?)));
+    write!(io::stdout(), "\n{}", String::from_iter(lines))
 }
 
 fn row(service: ServiceStatus) -> [String; 9] {
@@ -59,7 +116,7 @@ fn row(service: ServiceStatus) -> [String; 9] {
     [
         service.name.to_string(),
         service.address.to_string(),
-        service.state.to_string(),
+        if service.reachable { service.state.to_string() } else { "unreachable".to_owned() },
         cell(service.primary),
         cell(service.backups),
         service.term.to_string(),

@@ -15,7 +15,7 @@ use crate::operator::{cell, table, with_cluster};
 
 const REFRESH: Duration = Duration::from_secs(2);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
-const HEADING: [&str; 11] = [
+const HEADING: [&str; 12] = [
     "NAME",
     "STATE",
     "PRIMARY",
@@ -26,6 +26,7 @@ const HEADING: [&str; 11] = [
     "HOLD P99",
     "PAUSED",
     "LAG",
+    "CPU",
     "MEMORY",
 ];
 
@@ -37,6 +38,7 @@ Columns:
   HOLD        how long its output waits to be committed
   PAUSED      the share of the time for which cuts stop its program
   LAG         how many epochs its slowest backup is behind
+  CPU         its primary and its program, as a share of one core
 
 Example:
   understudy top --sort hold")]
@@ -53,6 +55,7 @@ enum Order {
     Shipped,
     Packets,
     Hold,
+    Cpu,
     Memory,
 }
 
@@ -72,7 +75,7 @@ pub fn main(home: &Home, Arguments { sort, once }: Arguments) -> Result<()> {
     })
 }
 
-fn render(Overview { nodes, mut services, .. }: Overview, order: Order) -> Result<String> {
+fn render(Overview { nodes, mut services, troubles, .. }: Overview, order: Order) -> Result<String> {
     let is_troubled =
         |service: &ServiceOverview| matches!(service.status.state, State::Degraded | State::Holding);
     let weight = |service: &ServiceOverview| {
@@ -81,6 +84,7 @@ fn render(Overview { nodes, mut services, .. }: Overview, order: Order) -> Resul
             Order::Shipped => activity.bytes_per_second,
             Order::Packets => activity.packets_per_second,
             Order::Hold => activity.hold_p99.unwrap_or(0.0),
+            Order::Cpu => activity.cores,
             Order::Memory => service.status.memory as f64,
         }
     };
@@ -92,10 +96,11 @@ fn render(Overview { nodes, mut services, .. }: Overview, order: Order) -> Resul
     let up = nodes.iter().filter(|node| node.state != NodeState::Down).count();
     let summary =
         format!("{protected} of {} services protected, {up} of {} nodes up", services.len(), nodes.len());
+    let summary = [vec![summary], troubles].concat().join("; ");
     Ok(format!("{summary}\n\n{}", table(HEADING, services.into_iter().map(row))?))
 }
 
-fn row(ServiceOverview { status, activity, .. }: ServiceOverview) -> [String; 11] {
+fn row(ServiceOverview { status, activity, .. }: ServiceOverview) -> [String; 12] {
     let show = |format: fn(Activity) -> String| cell(activity.map(format));
     let milliseconds = |seconds: Option<f64>| cell(seconds.map(|seconds| format!("{:.1} ms", seconds * 1e3)));
     [
@@ -109,6 +114,7 @@ fn row(ServiceOverview { status, activity, .. }: ServiceOverview) -> [String; 11
         milliseconds(activity.and_then(|it| it.hold_p99)),
         show(|it| format!("{:.1}%", it.paused * 100.0)),
         show(|it| it.lag.to_string()),
-        ByteSize(status.memory).to_string(),
+        show(|it| format!("{:.0}%", it.cores * 100.0)),
+        ByteSize(activity.map_or(status.memory, |it| it.memory)).to_string(),
     ]
 }

@@ -16,10 +16,10 @@ use wire::Identity;
 use crate::https::{Failure, LARGEST_JSON};
 
 /// They carry a question in their body, and change nothing.
-const QUESTIONS: &[&str] = &["/v1/fleet", "/v1/events", "/v1/specs", "/v1/blobs/missing"];
+const QUESTIONS: &[&str] = &["/v1/fleet", "/v1/events", "/v1/events/of", "/v1/specs", "/v1/blobs/missing"];
 /// Commands, environments and contents may be secret.
 const UNLOGGED_FIELDS: &[&str] =
-    &["specs", "spec", "program", "arguments", "env", "environment", "listing", "token"];
+    &["specs", "spec", "program", "arguments", "env", "environment", "listing", "token", "sealed"];
 /// Of a list, and of a text.
 const MOST_ITEMS: usize = 100;
 

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId, Term};
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, SpecDigest};
 use crate::health::State;
 use crate::status::{NodeState, NodeStatus, ServiceStatus};
 
@@ -18,6 +18,12 @@ pub struct Time(pub u64);
 impl Time {
     pub fn now() -> Self {
         SystemTime::now().into()
+    }
+}
+
+impl fmt::Display for Time {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        humantime::format_rfc3339_millis((*self).into()).fmt(out)
     }
 }
 
@@ -37,7 +43,7 @@ impl From<Time> for SystemTime {
 pub struct Event {
     pub time: Time,
     pub kind: Kind,
-    /// The name of a service or a node.
+    /// The name of a service, a node or another daemon.
     pub subject: String,
     pub detail: String,
 }
@@ -58,6 +64,10 @@ pub enum Kind {
     #[serde(rename = "low-disk")]
     LowDisk,
     Forgotten,
+    Updated,
+    /// No gateway is up, and one is again.
+    Unreachable,
+    Reachable,
     #[serde(untagged)]
     Service(State),
     #[serde(untagged)]
@@ -85,6 +95,8 @@ struct Seen {
     last_primary: Option<(NodeId, Term)>,
     /// Only a primary knows the count, so it dips at a failover.
     disk_warnings: u32,
+    spec: SpecDigest,
+    run: u64,
 }
 
 impl Chronicle {
@@ -130,8 +142,26 @@ impl Chronicle {
             let mut tell = |kind, detail| tell(service.name.as_str(), kind, detail);
             let seen = self.services.entry(*id).or_insert_with(|| {
                 tell(Kind::Created, format!("at {}, on {}", status.address, list(&status.members)));
-                Seen { announced: status.state, last_primary: None, disk_warnings: 0, status: status.clone() }
+                let (spec, run) = (service.spec.clone(), service.intent.run);
+                Seen {
+                    announced: status.state,
+                    last_primary: None,
+                    disk_warnings: 0,
+                    status: status.clone(),
+                    spec,
+                    run,
+                }
             });
+            let is_started_afresh = std::mem::replace(&mut seen.run, service.intent.run) < service.intent.run;
+            if seen.spec != service.spec {
+                seen.spec = service.spec.clone();
+                tell(
+                    Kind::Updated,
+                    if is_started_afresh { "its program restarts" } else { "its limits" }.to_owned(),
+                );
+            } else if is_started_afresh {
+                tell(Kind::Restarted, "by an operator".to_owned());
+            }
             seen.compare(status, fleet.health(service).was_handed_over(), tell);
         }
         for (_, seen) in self.services.extract_if(.., |id, _| !fleet.services.contains_key(id)) {
@@ -159,7 +189,12 @@ impl Seen {
             && term < now.term
         {
             let kind = if handed_over { Kind::Handover } else { Kind::Failover };
-            tell(kind, format!("from {old} to {primary}, term {}", now.term));
+            let change = if old == primary {
+                format!("{primary} took over again")
+            } else {
+                format!("from {old} to {primary}")
+            };
+            tell(kind, format!("{change}, term {}", now.term));
         }
         if now.state == before.state && std::mem::replace(&mut self.announced, now.state) != now.state {
             let copies = || format!("on {}", list(now.primary.iter().chain(&now.backups)));

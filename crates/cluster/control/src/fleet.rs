@@ -26,6 +26,9 @@ pub struct Fleet {
     pub reports: BTreeMap<NodeId, Reports>,
     /// The name of the control daemon that is elected.
     pub controller: Option<String>,
+    /// Not from etcd: whichever control daemon is asked fills this in.
+    #[serde(default)]
+    pub parts: crate::parts::Parts,
 }
 
 /// What one node says of its replicas.
@@ -70,6 +73,7 @@ impl Fleet {
             reports: self.reports.iter().map(narrow).collect(),
             services,
             controller: self.controller.clone(),
+            parts: self.parts.clone(),
         }
     }
 
@@ -151,6 +155,8 @@ pub struct Node {
     /// The same of its disk, if it could tell.
     #[serde(default)]
     pub disk: Option<u64>,
+    #[serde(default)]
+    pub cores: u32,
     pub cpu: CpuFeatures,
     /// Whether it can show a program fewer features than it has.
     pub hides_cpu: bool,

@@ -18,6 +18,9 @@ pub struct Report {
     /// The same of its files.
     #[serde(default)]
     pub disk: u64,
+    /// What it has lately used as a primary, roughly, in thousandths of a core.
+    #[serde(default)]
+    pub millicores: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,6 +164,15 @@ impl<'a> Health<'a> {
         self.reports.iter().map(|(_, report)| report.memory).max().unwrap_or(0)
     }
 
+    /// What its primary uses. Until a new one has measured that, the word of the one before counts.
+    pub fn millicores(&self) -> u64 {
+        let measured = self
+            .reports
+            .iter()
+            .filter_map(|(node, it)| Some((self.primary() == Some(*node), it.millicores?)));
+        measured.max().map_or(0, |(_, millicores)| millicores.min(u32::MAX.into()))
+    }
+
     /// `started` says whether the service has ever served.
     pub fn state(&self, started: bool) -> State {
         match self.program() {
@@ -239,7 +251,7 @@ pub(crate) mod tests {
             program: ProgramState::Running { restarts: 0 },
             ..model::Report::default()
         };
-        Report { replica, memory: 0, disk: 0 }
+        Report { replica, ..Report::default() }
     }
 
     /// Judges the reports of n1, n2 and so on, each given as a term, its primary, and who is current.

@@ -33,7 +33,8 @@ pub fn default_port(role: Role) -> u16 {
     }
 }
 
-/// The port after a daemon's own: a node's agent, a gateway's health check, or etcd's peers.
+/// The port after a daemon's own: a node's agent, a gateway's health check, a control daemon's door for
+/// join tokens, or etcd's peers.
 pub fn second_port(address: SocketAddr) -> SocketAddr {
     SocketAddr::new(address.ip(), address.port().saturating_add(1))
 }

@@ -183,6 +183,15 @@ impl Connection {
         stream.set_nodelay(true)?;
         let stream =
             TlsConnector::from(credentials.client_config()).connect(name.try_into()?, stream).await?;
+        Self::over(stream).await
+    }
+
+    /// To what is served openly.
+    pub async fn open_plain(address: SocketAddr) -> Result<Self> {
+        Self::over(TcpStream::connect(address).await?).await
+    }
+
+    async fn over(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) -> Result<Self> {
         let (sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(connection);
         Ok(Self(sender))

@@ -24,12 +24,14 @@ pub mod https;
 pub mod membership;
 pub mod metrics;
 pub mod overview;
+pub mod parts;
 pub mod placement;
 pub mod routes;
 mod runtime;
 pub mod size;
 pub mod status;
 pub mod store;
+pub mod tokens;
 pub mod usages;
 pub mod versions;
 

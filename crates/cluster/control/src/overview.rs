@@ -18,6 +18,11 @@ pub struct Overview {
     pub drains: BTreeMap<NodeId, usize>,
     /// The latest, oldest first.
     pub events: Vec<Event>,
+    pub parts: crate::parts::Parts,
+    /// What is amiss with those, in words.
+    pub troubles: Vec<String>,
+    /// Whether the fleet could lose a rack, and that in words.
+    pub headroom: Option<(bool, String)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -62,10 +67,21 @@ pub struct Activity {
     pub paused: f64,
     /// How many epochs the slowest backup is behind.
     pub lag: u64,
+    /// The CPU time of the replica and its program, for each second.
+    pub cores: f64,
+    /// In bytes, at the end.
+    pub memory: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sample {
+    pub time: crate::events::Time,
+    #[serde(flatten)]
+    pub activity: Activity,
 }
 
 impl Activity {
-    pub(crate) fn between(earlier: &Counters, later: &Counters) -> Option<Self> {
+    pub fn between(earlier: &Counters, later: &Counters) -> Option<Self> {
         let seconds = later.age.checked_sub(earlier.age).filter(|span| !span.is_zero())?.as_secs_f64();
         let rate = |count: fn(&Counters) -> u64| count(later).saturating_sub(count(earlier)) as f64 / seconds;
         let hold = later.hold.since(&earlier.hold);
@@ -77,6 +93,12 @@ impl Activity {
             hold_p99: hold.quantile(0.99),
             paused: later.pause.since(&earlier.pause).total.as_secs_f64() / seconds,
             lag: later.lag,
+            cores: later
+                .cpu
+                .zip(earlier.cpu)
+                .and_then(|(later, earlier)| later.since(earlier))
+                .unwrap_or(0.0),
+            memory: later.memory_bytes,
         })
     }
 }

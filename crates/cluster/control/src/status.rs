@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use state::StateVersion;
 use wire::{NodeId, ServiceName, Term};
 
+use crate::events::Time;
 use crate::fleet::{COPIES, Fleet, Service};
 use crate::health::State;
 use crate::versions::Versions;
@@ -37,6 +38,9 @@ pub struct ServiceStatus {
     pub disk_warnings: u32,
     pub restarts: u32,
     pub exit_status: Option<i32>,
+    /// False while it is known that no gateway is up.
+    #[serde(default = "yes")]
+    pub reachable: bool,
     /// Whatever is amiss, in words.
     pub reason: Option<String>,
     /// Why the program is being slowed down.
@@ -48,6 +52,60 @@ pub struct ServiceStatus {
     pub differences: BTreeMap<NodeId, u64>,
     /// The version that its state may be saved in.
     pub state_version: StateVersion,
+}
+
+fn yes() -> bool {
+    true
+}
+
+/// What `status NAME` shows. Most of what it adds is missing if no replica answers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServiceDescription {
+    #[serde(flatten)]
+    pub status: ServiceStatus,
+    pub created: Option<Time>,
+    /// When its program last was.
+    pub started: Option<Time>,
+    pub ports: Option<Vec<u16>>,
+    pub command: Option<Vec<String>>,
+    pub user: Option<model::User>,
+    /// The image's id.
+    pub image: Option<String>,
+    pub limits: Option<Limits>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Limits {
+    pub memory: u64,
+    pub disk: u64,
+    pub cpus: Option<f64>,
+    pub reserve: u64,
+    pub durability: model::Durability,
+    pub restart: model::RestartPolicy,
+}
+
+impl ServiceDescription {
+    pub fn of(fleet: &Fleet, service: &Service, known: Option<(model::ServiceSpec, model::Details)>) -> Self {
+        let (spec, details) = known.unzip();
+        let limits = |spec: &model::ServiceSpec| Limits {
+            memory: spec.program.memory,
+            disk: spec.program.disk_limit(),
+            cpus: spec.millicores.map(|millicores| f64::from(millicores) / 1000.0),
+            reserve: service.reserve,
+            durability: spec.durability,
+            restart: spec.restart,
+        };
+        Self {
+            status: ServiceStatus::of(fleet, service),
+            created: Some(service.history.created).filter(|time| *time != Time(0)),
+            started: details.as_ref().and_then(|it| Some(Time(it.started?.checked_mul(1000)?))),
+            ports: details.map(|it| it.ports),
+            user: spec.as_ref().map(|it| it.program.user),
+            image: spec.as_ref().and_then(|it| Some(it.program.image.as_ref()?.id.clone())),
+            limits: spec.as_ref().map(limits),
+            command: spec.map(|it| it.program.command),
+        }
+    }
 }
 
 impl ServiceStatus {
@@ -72,7 +130,19 @@ impl ServiceStatus {
                 (exit_status, reasons) = (Some(exit.status), vec![exit.reason.clone()])
             }
         }
+        if service.history.remove_by.is_some() {
+            reasons.push("being removed".to_owned());
+        } else if health.is_serving() && health.revision() < service.intent.revision {
+            reasons.push(
+                if service.intent.stopped { "stopping" } else { "being updated or restarted" }.to_owned(),
+            );
+        }
+        let reachable = !fleet.parts.has_no_gateway();
+        if !reachable {
+            reasons.insert(0, "no gateway is up, so no client can reach it".to_owned());
+        }
         Self {
+            reachable,
             name: service.name,
             address: service.address,
             state,

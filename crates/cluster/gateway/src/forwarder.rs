@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use state::Moment;
 use wire::packet::{Flow, Headers, TcpSeqNumber};
+use wire::refusal::{self, Reason};
 use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Sought};
 
 use crate::Service;
@@ -15,7 +16,6 @@ use crate::egress::{self, Verdict};
 use crate::fence::Fence;
 use crate::gateway::Shared;
 use crate::late::LateAcks;
-use crate::refusal::{self, Reason};
 use crate::replay::{KEPT_FOR, Replay};
 
 /// With no grant for this long, the primary is asked for one. After as long again, all replicas are.

@@ -8,13 +8,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use state::Moment;
 use wire::packet::Headers;
+use wire::refusal::{self, Reason};
 use wire::traffic::{Inbound, MTU, Outbound, Sought};
 use wire::{Destination, NodeId, ServiceId};
 
 use crate::clients::Clients;
 use crate::egress::Daemons;
 use crate::forwarder::Forwarder;
-use crate::refusal::{self, Reason};
 
 /// For all of one thread's services together.
 const MAX_REPLAY_BYTES: usize = 512 << 20;

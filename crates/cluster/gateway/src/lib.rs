@@ -12,7 +12,6 @@ mod fence;
 mod forwarder;
 mod gateway;
 mod late;
-mod refusal;
 mod replay;
 
 pub use daemon::{Config, Daemon, Handle};

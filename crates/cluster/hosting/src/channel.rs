@@ -86,6 +86,7 @@ pub enum Order {
 
 /// From a replica process, which may have been taken over: nothing here may reach beyond its own service.
 #[derive(Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "each is encoded and dropped at once")]
 pub enum Notice {
     Report(Report),
     Pong(Counters),
@@ -138,6 +139,11 @@ pub enum Question {
     /// Only a primary answers, once the outcome is committed.
     Operate(OperationId, Operation),
     Details,
+    NextCommit,
+    /// Comes with the pipe to write it to.
+    Export {
+        from_index: u64,
+    },
     Surviving,
     Recover,
     TrustDisks,
@@ -148,6 +154,7 @@ pub enum Answer {
     Done,
     Logs(Logs),
     Outcome(Outcome),
+    Index(u64),
     Details(model::Details),
     Surviving(Option<Surviving>),
 }

@@ -6,6 +6,7 @@
 //! blobs/
 //! discarded/
 //! replicas/SERVICE_ID/assignment
+//! replicas/SERVICE_ID/import
 //! replicas/SERVICE_ID/store/
 //! ```
 
@@ -18,6 +19,9 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use wire::ServiceId;
+
+/// In a replica's folder: the snapshot that a new service is to go on from, until it is in the store.
+pub const IMPORT: &str = "import";
 
 #[derive(Clone)]
 pub struct Folder(pub PathBuf);

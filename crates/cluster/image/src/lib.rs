@@ -17,6 +17,7 @@
 mod arena;
 mod bitmap;
 mod blobs;
+pub mod bundle;
 mod contents;
 mod copies;
 mod diff;

@@ -8,12 +8,15 @@ use crate::{Error, Export, Image};
 
 const MAGIC: &[u8] = b"understudy snapshot\n";
 
-pub fn write(path: &Path, mut export: Export) -> Result<(), Error> {
-    let written = File::create(path).and_then(|mut file| {
-        file.write_all(MAGIC)?;
-        export.try_for_each(|chunk| write_sized(&mut file, &chunk))
-    });
-    written.map_err(Error::from).and(export.finish()).map_err(|cause| in_file(path, cause))
+pub fn write(path: &Path, export: Export) -> Result<(), Error> {
+    let written = File::create(path).map_err(Error::from).and_then(|mut file| write_to(&mut file, export));
+    written.map_err(|cause| in_file(path, cause))
+}
+
+pub(crate) fn write_to(into: &mut impl Write, mut export: Export) -> Result<(), Error> {
+    into.write_all(MAGIC)?;
+    export.try_for_each(|chunk| write_sized(into, &chunk))?;
+    export.finish()
 }
 
 /// Loads a full snapshot, and then each increment.

@@ -14,7 +14,7 @@ pub use assignment::{Assignment, GatewayAddress, Intent, NodeAddress, Placement}
 pub use destination::Destination;
 pub use names::{BadName, GatewayId, Label, NodeId, ServiceId, ServiceName, Term};
 pub use report::{
-    Counters, Details, Exit, Logs, MemberReport, ProgramState, ReplicaRole, Report, Surviving, Usage,
+    Counters, CpuTime, Details, Exit, Logs, MemberReport, ProgramState, ReplicaRole, Report, Surviving, Usage,
 };
 pub use spec::{
     CopiedContent, CopiedFile, Durability, ImageDefaults, ProgramSpec, RestartPolicy, ServiceSpec, User,

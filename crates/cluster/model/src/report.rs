@@ -125,6 +125,9 @@ pub struct Counters {
     pub file_bytes: u64,
     #[serde(default)]
     pub file_limit: u64,
+    /// Of a primary and its program. Only the daemon knows it.
+    #[serde(default)]
+    pub cpu: Option<CpuTime>,
     pub epochs: u64,
     pub epoch_bytes: u64,
     /// How long the program was stopped for each epoch.
@@ -161,4 +164,19 @@ pub struct Usage {
     pub rejected: u64,
     /// At most about a second old.
     pub replicas: Vec<(ServiceId, Counters)>,
+}
+
+/// A reading, with the time since 1970 at which it was taken.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CpuTime {
+    pub used: Duration,
+    pub at: Duration,
+}
+
+impl CpuTime {
+    /// In cores.
+    pub fn since(self, earlier: Self) -> Option<f64> {
+        let span = self.at.checked_sub(earlier.at).filter(|span| !span.is_zero())?;
+        Some(self.used.saturating_sub(earlier.used).div_duration_f64(span))
+    }
 }

@@ -37,11 +37,12 @@ impl Disk {
         waker: Arc<Waker>,
     ) -> Result<(Self, Image, Saved)> {
         let wake = move || drop(waker.wake());
-        let (store, Recovered { meta, image, mark, entries }) =
+        let (mut store, Recovered { meta, mut image, mut mark, entries }) =
             match Store::open(folder, options, epoch_in, wake) {
                 Err(damage @ StoreError::Corrupt(_)) => return Err(set_aside(folder, damage.into())),
                 opened => opened?,
             };
+        super::exports::import(folder, &mut store, &mut image, &mut mark)?;
         check_blobs(blobs, &image, &entries).map_err(|damage| set_aside(folder, damage))?;
         let mark = Mark { index: mark.index, term: Term(mark.term), note: mark.note };
         let saved =
@@ -136,6 +137,6 @@ fn entry(store::Entry { index, term, bytes }: store::Entry) -> Entry {
     Entry { index, term: Term(term), bytes }
 }
 
-fn stored(mark: Mark) -> store::Mark {
+pub(super) fn stored(mark: Mark) -> store::Mark {
     store::Mark { index: mark.index, term: mark.term.0, note: mark.note }
 }

@@ -16,6 +16,7 @@ mod copies;
 #[expect(unsafe_code)]
 mod counter;
 mod disk;
+mod exports;
 mod files;
 mod gateways;
 mod large_files;

@@ -27,6 +27,9 @@ impl Process {
     fn obey(&mut self, now: Instant, order: Order, file: Option<OwnedFd>) -> Result<()> {
         match order {
             Order::Start { .. } | Order::Marker | Order::TryJail(_) => bail!("told to start twice"),
+            Order::Found if records::record(self.part.image()).is_of_another(self.assignment.service) => {
+                self.replica.recover(self.clock.moment(now), 0)?
+            }
             Order::Found => {
                 if let Err(refusal) = self.replica.create(self.clock.moment(now)) {
                     tracing::warn!("not founding a group: {refusal}");
@@ -120,6 +123,11 @@ impl Process {
             Question::Operate(operation_id, operation) => {
                 self.operate(id, operation_id, operation)?;
                 return Ok(None);
+            }
+            Question::NextCommit => Answer::Index(self.next_commit()?),
+            Question::Export { from_index } => {
+                self.export(from_index, file.context("nowhere to write")?.into())?;
+                Answer::Done
             }
             Question::Details => Answer::Details(self.details()?),
             Question::Surviving => {

@@ -112,7 +112,9 @@ impl Program {
         };
         let run = if Sandbox::can_restore(&image) {
             let mut sandbox = Sandbox::restore(setup, image)?;
-            if start == Start::Recovered {
+            if ledger.record.is_of_another(assignment.service) {
+                ledger.remark(sandbox.image_mut(), &format!("imported as {}", assignment.name));
+            } else if start == Start::Recovered {
                 sandbox.reset_connections();
                 ledger.remark(sandbox.image_mut(), "recovered from a copy that may lack the last answers");
             }
@@ -290,6 +292,7 @@ impl Program {
                 let slice = self.scrub.take_slice(began, sandbox.image().scrub_cost());
                 sandbox.scrub(slice);
                 sandbox.image_mut().scrub(slice);
+                sandbox.take_remarks().iter().for_each(|text| ledger.remark(sandbox.image_mut(), text));
                 let cut = sandbox.cut_with(index, |image, cut| {
                     cut.console.iter().for_each(|(_, text)| ledger.log.append(image, text));
                     ledger.note_events(image, index, &cut.events);

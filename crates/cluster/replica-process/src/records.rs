@@ -32,6 +32,10 @@ pub(super) struct Record {
 }
 
 impl Record {
+    pub fn is_of_another(&self, service: ServiceId) -> bool {
+        self.service.is_some_and(|own| own != service)
+    }
+
     pub fn revision_for(&self, service: ServiceId) -> u64 {
         if self.service == Some(service) { self.revision } else { 0 }
     }

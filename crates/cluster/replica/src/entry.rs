@@ -133,6 +133,18 @@ pub struct Mark {
     pub note: Vec<u8>,
 }
 
+impl Mark {
+    /// For an image that comes from another group. Nobody holds its seats, so only
+    /// [`Replica::recover`](crate::Replica::recover) can go on from it.
+    pub fn of_import(index: u64, nodes: impl Iterator<Item = wire::NodeId>) -> Self {
+        let seat = |(seat, node)| crate::membership::Member { node, id: crate::ReplicaId::vacant(seat) };
+        let membership =
+            Membership { voters: nodes.enumerate().map(seat).collect(), ..Membership::default() };
+        Summary { position: Position { term: Term(1), index }, membership, epoch_term: Some(Term(1)) }
+            .to_mark()
+    }
+}
+
 /// A [`Mark`] with its note read: all that is left of the entries up to it.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Summary {

@@ -11,6 +11,7 @@ pub mod packet;
 mod protocol;
 pub mod quic;
 mod recent;
+pub mod refusal;
 mod revoked;
 pub mod tls;
 pub mod traffic;

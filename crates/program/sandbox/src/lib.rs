@@ -131,6 +131,11 @@ impl Sandbox {
         self.kernel.unsupported_calls()
     }
 
+    /// Lines for the operator about the files that the program can't see.
+    pub fn take_remarks(&mut self) -> Vec<String> {
+        self.host.base.take_remarks()
+    }
+
     /// The first `open` of a large file in the machine's system folders calls `prepare`, and then keeps
     /// only its own thread waiting. Without this, the whole sandbox stands still while the file is copied.
     pub fn prepare_large_files(&mut self, prepare: impl Fn(base::LargeFile) + 'static) {

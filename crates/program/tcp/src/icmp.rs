@@ -47,7 +47,11 @@ impl Stack {
         if route.is_internal() {
             return Err(Malformed);
         }
-        if ip.next_header() == IpProtocol::Udp && reason == Unreachable::PortUnreachable {
+        // Linux tells of other reasons only with `IP_RECVERR`, which resolvers set.
+        let is_for_a_resolver = route.peer.port() == 53 && reason != Unreachable::FragRequired;
+        if ip.next_header() == IpProtocol::Udp
+            && (reason == Unreachable::PortUnreachable || is_for_a_resolver)
+        {
             self.refuse_datagram(route);
         }
         let Some(&id) = self.routes.get(&route).filter(|_| ip.next_header() == IpProtocol::Tcp) else {

@@ -135,7 +135,8 @@ fn cut_and_release(sandbox: &mut Sandbox, outside: &mut Outside) -> Result<Optio
     ensure!(cut.differences == 0, "{} pages or records changed unnoticed, which is a bug", cut.differences);
     sandbox.image_mut().settle(index);
     sandbox.image().await_disk()?;
-    let anyone_reads = outside.release(&cut)?;
+    sandbox.take_remarks().iter().for_each(|text| eprintln!("understudy: {text}"));
+    let anyone_reads = outside.release(&cut, sandbox)?;
     sandbox.released(cut.mark);
     Ok(if anyone_reads { cut.exit } else { Some(ExitStatus::Killed(Signal::SIGPIPE)) })
 }

@@ -83,10 +83,15 @@ impl Outside {
     }
 
     /// Lets out an epoch's output. Says whether the standard streams still have a reader.
-    pub fn release(&mut self, cut: &Cut) -> Result<bool> {
+    pub fn release(&mut self, cut: &Cut, sandbox: &mut Sandbox) -> Result<bool> {
         if let Some(tun) = &self.tun {
             // A packet that the device refuses is lost, as on any network.
             cut.packets.iter().for_each(|packet| drop(tun.send(packet)));
+        } else {
+            cut.packets
+                .iter()
+                .filter_map(|it| wire::refusal::of_name_query(it))
+                .for_each(|it| sandbox.deliver(&it));
         }
         let written = cut.console.iter().try_for_each(|(stream, bytes)| match stream {
             Stream::Output => io::stdout().write_all(bytes).and_then(|()| io::stdout().flush()),

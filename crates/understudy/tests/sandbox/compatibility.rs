@@ -135,6 +135,6 @@ for ask in [lambda: open('/dev/sda'), lambda: socket.socket(socket.AF_PACKET), l
     try: ask()
     except OSError: pass";
     let log = Running::start(&mut sandbox(&["--", "python3", "-c", script])).finish().stderr;
-    let named = ["the device /dev/sda", "socket of family 17", "AMX", "a 32-bit system call"];
+    let named = ["the device /dev/sda", "packet socket", "AMX", "a 32-bit system call"];
     assert!(named.iter().all(|name| log.contains(name)) && log.lines().count() == named.len(), "{log}");
 }

@@ -18,7 +18,7 @@ use crate::fleet::{COPIES, Fleet, Service};
 use crate::https::{Connection, Failure};
 
 /// The slowest upload that is taken for progress, in bytes a second.
-const SLOWEST_UPLOAD: u64 = 1 << 20;
+pub(super) const SLOWEST_UPLOAD: u64 = 1 << 20;
 /// For one blob to reach a disk.
 const SLOWEST_SYNC: Duration = Duration::from_millis(100);
 

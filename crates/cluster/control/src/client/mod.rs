@@ -4,6 +4,7 @@
 //! nodes, and so work without the control plane.
 
 mod blobs;
+mod exports;
 mod launch;
 mod page;
 mod primary;
@@ -29,6 +30,8 @@ use crate::fleet::{Fleet, Scope};
 use crate::home::{ClusterConfig, Home};
 use crate::https::{Connection, Failure};
 use crate::overview::Overview;
+use crate::parts::Parts;
+use crate::tokens::{Invitation, Token};
 
 /// How long one control daemon has before the next is tried beside it.
 const HEAD_START: Duration = Duration::from_millis(100);
@@ -79,7 +82,15 @@ impl Cluster {
 
     /// Oldest first.
     pub async fn events(&self, after: Time) -> Result<Vec<Event>> {
-        self.decide(Method::POST, "/v1/events", &after).await
+        persist(|| self.ask_any(Method::POST, "/v1/events", &after)).await
+    }
+
+    pub async fn parts(&self) -> Result<Parts> {
+        persist(|| self.ask_any(Method::GET, "/v1/parts", &())).await
+    }
+
+    pub async fn invite(&self, token: &Token, invitation: &Invitation) -> Result<()> {
+        self.decide(Method::POST, "/v1/invitations", &(token.id(), invitation)).await
     }
 
     pub async fn overview(&self) -> Result<Overview> {
@@ -114,13 +125,31 @@ impl Cluster {
 
     /// A connection to the first control daemon that is ready.
     async fn control(&self) -> Result<Connection, Failure> {
+        self.first_to_answer("/v1/ready").await
+    }
+
+    /// For what a control daemon knows even without etcd. One that has etcd knows more.
+    async fn ask_any<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        request: &impl Serialize,
+    ) -> Result<T, Failure> {
+        let mut control = match self.control().await {
+            Ok(control) => control,
+            Err(_) => self.first_to_answer("/v1/alive").await?,
+        };
+        within(CALL_TIMEOUT, control.call(method, path, request)).await
+    }
+
+    async fn first_to_answer(&self, path: &'static str) -> Result<Connection, Failure> {
         let attempts = self.config.control.iter().zip(0..).map(|(&address, place)| {
             Box::pin(async move {
                 sleep(HEAD_START * place).await;
                 let connect = async {
                     let mut control =
                         Connection::open(&self.credentials, address, Role::Control.dns_name()).await?;
-                    control.get::<()>("/v1/ready").await.map(|()| control)
+                    control.get::<()>(path).await.map(|()| control)
                 };
                 within(CONNECT_TIMEOUT, connect).await.map_err(|failure| match failure {
                     Failure::Unavailable(cause) => {

@@ -12,7 +12,9 @@ use wire::NodeId;
 use super::{CALL_TIMEOUT, Cluster, within};
 use crate::fleet::{Fleet, Service};
 use crate::https::Failure;
+use crate::status::ServiceDescription;
 
+const DETAILS_TIMEOUT: Duration = Duration::from_millis(300);
 const LOGS_TIMEOUT: Duration = Duration::from_secs(3);
 /// For calls that may read a whole image from disk.
 const SLOW_TIMEOUT: Duration = Duration::from_secs(120);
@@ -34,6 +36,12 @@ impl Cluster {
             within(LOGS_TIMEOUT, agent.get(&format!("/v1/replicas/{}/details", service.id))).await
         };
         from_best_replica(fleet, service, read).await
+    }
+
+    /// Waits only briefly for what a replica adds, since it is wanted most when they are in trouble.
+    pub async fn describe(&self, fleet: &Fleet, service: &Service) -> ServiceDescription {
+        let known = tokio::time::timeout(DETAILS_TIMEOUT, self.details(fleet, service)).await;
+        ServiceDescription::of(fleet, service, known.ok().and_then(Result::ok))
     }
 
     /// Writes a tar archive of a file or folder of the service.

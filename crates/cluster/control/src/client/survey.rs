@@ -77,7 +77,14 @@ impl Cluster {
                 };
                 if concerned.len() <= MAX_TO_ASK {
                     let patience = |node| if fleet.is_alive(node) { ANSWER_TIMEOUT } else { BRIEF_TIMEOUT };
-                    let answers = self.ask(&fleet, concerned, patience).await;
+                    let mut answers = self.ask(&fleet, concerned, patience).await;
+                    // Only what the nodes publish has their use of CPU.
+                    for (node, holdings) in &mut answers {
+                        for (service, report) in &mut holdings.reports {
+                            report.millicores =
+                                fleet.reports.get(node).and_then(|it| it.get(service)?.millicores);
+                        }
+                    }
                     fleet.reports =
                         answers.into_iter().map(|(node, holdings)| (node, holdings.reports)).collect();
                 }

@@ -49,9 +49,16 @@ pub struct Wanted {
 pub struct Api {
     pub view: Arc<Mutex<Weak<View>>>,
     pub service_network: Ipv4Net,
+    pub parts: tokio::sync::watch::Sender<crate::parts::Parts>,
 }
 
 impl Api {
+    pub fn fleet(&self, view: &View, scope: Scope) -> Fleet {
+        let mut fleet = view.mirror.borrow().fleet.narrowed_to(scope);
+        fleet.parts = self.parts.borrow().with_gateways(&fleet.gateways);
+        fleet
+    }
+
     pub async fn view(&self) -> Result<Arc<View>, Failure> {
         let view = self.view_as_it_is()?;
         view.catch_up().await?;
@@ -80,7 +87,7 @@ pub fn routes(api: Api) -> Router {
 
 async fn fleet(State(api): State<Api>, scope: Option<Json<Scope>>) -> Result<Json<Fleet>, Failure> {
     let view = api.view().await?;
-    let fleet = view.mirror.borrow().fleet.narrowed_to(scope.map_or(Scope::All, |scope| scope.0));
+    let fleet = api.fleet(&view, scope.map_or(Scope::All, |scope| scope.0));
     Ok(Json(fleet))
 }
 

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::{Mutex, MutexGuard};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::Result;
 use tokio::time::sleep;
 use wire::NodeId;
 
 use super::view::View;
-use crate::events::{Chronicle, Event, Time};
+use crate::events::{Chronicle, Event, Kind, Time};
 use crate::fleet::Fleet;
 
 /// Enough for the loss of a rack, and its rebuilding, in a fleet of thousands of services.
@@ -46,6 +46,15 @@ impl History {
         events.range(first.max(events.len().saturating_sub(most))..).cloned().collect()
     }
 
+    pub fn events_of(&self, subject: &str) -> Vec<Event> {
+        self.kept().events.iter().filter(|event| event.subject == subject).cloned().collect()
+    }
+
+    pub fn tell(&self, subject: &str, kind: Kind, detail: String) {
+        let events = &mut self.kept().events;
+        add(events, Event { time: next_time(events), kind, subject: subject.to_owned(), detail });
+    }
+
     pub fn drains(&self) -> BTreeMap<NodeId, usize> {
         self.kept().chronicle.as_ref().map(Chronicle::drains).cloned().unwrap_or_default()
     }
@@ -54,17 +63,22 @@ impl History {
     fn observe(&self, fleet: &Fleet) -> bool {
         let Kept { chronicle, events } = &mut *self.kept();
         let chronicle = chronicle.get_or_insert_with(|| Chronicle::begin(fleet));
-        // Readers go on from the last time that they saw, so it must grow even if the clock is set back.
-        let time = Time::from(SystemTime::now()).max(Time(events.back().map_or(0, |last| last.time.0 + 1)));
-        for event in chronicle.observe(fleet, time) {
-            tracing::info!(kind = %event.kind, subject = event.subject, detail = event.detail, "event");
-            events.push_back(event);
-        }
-        events.drain(..events.len().saturating_sub(EVENTS_KEPT));
+        chronicle.observe(fleet, next_time(events)).into_iter().for_each(|event| add(events, event));
         chronicle.is_settled()
     }
 
     fn kept(&self) -> MutexGuard<'_, Kept> {
         self.0.lock().expect("nothing panics while holding it")
     }
+}
+
+/// Readers go on from the last time that they saw, so it must grow even if the clock is set back.
+fn next_time(events: &VecDeque<Event>) -> Time {
+    Time::now().max(Time(events.back().map_or(0, |last| last.time.0 + 1)))
+}
+
+fn add(events: &mut VecDeque<Event>, event: Event) {
+    tracing::info!(kind = %event.kind, subject = event.subject, detail = event.detail, "event");
+    events.push_back(event);
+    events.drain(..events.len().saturating_sub(EVENTS_KEPT));
 }

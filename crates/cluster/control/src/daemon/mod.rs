@@ -9,7 +9,9 @@ mod changes;
 mod controller;
 mod history;
 mod holders;
+mod joining;
 mod observation;
+mod probes;
 mod revisions;
 mod view;
 
@@ -20,10 +22,11 @@ use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::Result;
 pub use api::{Admission, Wanted};
+pub use observation::PAGE_FILES;
 pub use revisions::{Change, Revision, may_go};
 use wire::Credentials;
 
-use crate::home::ClusterConfig;
+use crate::home::{ClusterConfig, second_port};
 use crate::placement::Patience;
 use crate::store::{self, Store, keys};
 use crate::versions::Versions;
@@ -38,14 +41,16 @@ pub async fn run(
     listen: SocketAddr,
     patience: Patience,
 ) -> Result<Infallible> {
-    let listener = https::bind(listen).await?;
+    let (listener, door) = (https::bind(listen).await?, https::bind(second_port(listen)).await?);
     let current = Arc::new(Mutex::new(Weak::new()));
     let history = Arc::new(History::default());
-    let api = Api { view: current.clone(), service_network: cluster.service_network };
+    let api =
+        Api { view: current.clone(), service_network: cluster.service_network, parts: Default::default() };
     let mut routes = observation::routes(api.clone(), credentials.clone(), history.clone());
     routes.for_operators =
         routes.for_operators.merge(api::routes(api.clone())).merge(holders::for_operators(api.clone()));
-    routes.for_members = Some(holders::for_members(api));
+    routes.for_operators = routes.for_operators.merge(joining::for_operators(api.clone()));
+    routes.for_members = Some(holders::for_members(api.clone()));
     let (name, credentials, current, history) = (credentials.identity(), &credentials, &current, &history);
     let store = Store::new(&cluster.etcd, credentials);
     let last_lease = &Cell::new(None);
@@ -69,6 +74,8 @@ pub async fn run(
     });
     tokio::select! {
         never = follow => Ok(never),
+        never = probes::run(&cluster, credentials, &api, history) => Ok(never),
+        never = https::serve_openly(door, joining::for_strangers(api.clone())) => Ok(never),
         never = https::serve(listener, credentials, routes) => Ok(never),
     }
 }

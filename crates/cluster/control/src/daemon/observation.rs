@@ -13,15 +13,27 @@ use super::activity::Meter;
 use super::api::Api;
 use super::history::History;
 use crate::events::{Event, Time};
+use crate::fleet::Scope;
 use crate::home::second_port;
 use crate::https::{Failure, Routes};
 use crate::metrics::{self, Scrape};
 use crate::overview::{Overview, ServiceOverview};
+use crate::parts::Parts;
 use crate::status::NodeStatus;
 
 const EVENTS_ON_THE_PAGE: usize = 200;
 /// Has the browser refuse anything that doesn't come from where the page did.
 const PAGE_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
+
+/// Each with its name, type and contents.
+pub const PAGE_FILES: [(&str, &str, &str); 6] = [
+    ("", "text/html; charset=utf-8", include_str!("page/index.html")),
+    ("service", "text/html; charset=utf-8", include_str!("page/service.html")),
+    ("style.css", "text/css", include_str!("page/style.css")),
+    ("elements.js", "text/javascript", include_str!("page/elements.js")),
+    ("script.js", "text/javascript", include_str!("page/script.js")),
+    ("service.js", "text/javascript", include_str!("page/service.js")),
+];
 
 struct Observer {
     api: Api,
@@ -34,14 +46,16 @@ type Shared = State<Arc<Observer>>;
 
 pub fn routes(api: Api, credentials: Credentials, history: Arc<History>) -> Routes {
     let observer = Arc::new(Observer { api, meter: Meter::new(credentials.clone()), credentials, history });
-    let for_operators = Router::new()
+    let add =
+        |routes: Router<_>, (name, kind, text)| routes.route(&format!("/page/{name}"), file(kind, text));
+    let for_operators = (PAGE_FILES.into_iter().fold(Router::new(), add))
         .route("/v1/events", post(events))
-        .route("/page/", file("text/html; charset=utf-8", include_str!("page/index.html")))
-        .route("/page/style.css", file("text/css", include_str!("page/style.css")))
-        .route("/page/script.js", file("text/javascript", include_str!("page/script.js")))
+        .route("/v1/events/of", post(events_of))
+        .route("/v1/parts", get(parts))
         .route("/page/overview", get(overview))
         .with_state(observer.clone());
     let for_onlookers = Router::new()
+        .route("/v1/alive", get(async || Json(())))
         .route("/metrics", get(metrics))
         .route("/v1/targets/nodes", get(node_targets))
         .route("/v1/targets/gateways", get(gateway_targets))
@@ -57,6 +71,18 @@ async fn events(State(observer): Shared, Json(after): Json<Time>) -> Json<Vec<Ev
     Json(observer.history.events(after, usize::MAX))
 }
 
+async fn parts(State(observer): Shared) -> Json<Parts> {
+    let (gateways, parts) = (
+        observer.api.view_as_it_is().ok().map(|view| view.mirror.borrow().fleet.gateways.clone()),
+        observer.api.parts.borrow(),
+    );
+    Json(gateways.map_or_else(|| parts.clone(), |gateways| parts.with_gateways(&gateways)))
+}
+
+async fn events_of(State(observer): Shared, Json(subject): Json<String>) -> Json<Vec<Event>> {
+    Json(observer.history.events_of(&subject))
+}
+
 async fn overview(State(observer): Shared) -> Result<Json<Overview>, Failure> {
     let view = observer.api.view().await?;
     let agents: Vec<_> = {
@@ -66,9 +92,11 @@ async fn overview(State(observer): Shared) -> Result<Json<Overview>, Failure> {
     };
     let activities = observer.meter.activities(&agents).await;
     let (drains, events) = (observer.history.drains(), observer.history.events(Time(0), EVENTS_ON_THE_PAGE));
-    let fleet = &view.mirror.borrow().fleet;
+    let fleet = &observer.api.fleet(&view, Scope::All);
     let (nodes, services) = (NodeStatus::all(fleet), ServiceOverview::all(fleet, &activities));
-    Ok(Json(Overview { nodes, services, drains, events }))
+    let (parts, troubles) = (fleet.parts.clone(), fleet.parts.troubles());
+    let headroom = crate::placement::Headroom::of(fleet).map(|it| (it.shortfall.is_none(), it.to_string()));
+    Ok(Json(Overview { nodes, services, drains, events, parts, troubles, headroom }))
 }
 
 async fn metrics(State(observer): Shared) -> Scrape {

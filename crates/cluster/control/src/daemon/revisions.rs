@@ -117,7 +117,10 @@ fn check_fixed_options(old: &ServiceSpec, new: &ServiceSpec) -> Result<(), &'sta
     let differences = [
         (old.durability != new.durability, "its --durability"),
         (old.epoch != new.epoch, "its --epoch"),
-        (old.program.cpu_features != new.program.cpu_features, "its --cpu-features"),
+        (
+            new.program.cpu_features.is_some() && old.program.cpu_features != new.program.cpu_features,
+            "its --cpu-features",
+        ),
         (old.program.whole_base != new.program.whole_base, "between an image and the machine's folders"),
     ];
     differences.into_iter().find(|(differs, _)| *differs).map_or(Ok(()), |(_, what)| Err(what))

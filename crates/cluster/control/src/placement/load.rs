@@ -11,11 +11,20 @@ use crate::health::Health;
 /// What a replica costs beyond its image: its process, its log, and epochs in flight.
 const OVERHEAD: u64 = 64 << 20;
 
+/// A backup is taken to use this fraction of what its primary does.
+const BACKUPS_SHARE: u64 = 8;
+/// Beyond this percentage of a node's cores, bursts queue. A primary is moved only to a node that stays below the
+/// second, so that it is not moved back.
+const HOT_PERCENT: u64 = 75;
+const COOL_PERCENT: u64 = 60;
+
 /// What to set aside for one replica, in bytes.
 #[derive(Clone, Copy)]
 pub struct Demand {
     pub memory: u64,
     pub disk: u64,
+    /// What its primary uses, in thousandths of a core.
+    pub millicores: u64,
 }
 
 /// Memory is what it uses and a quarter more, or else its reservation. The disk holds its files, with as much
@@ -23,6 +32,7 @@ pub struct Demand {
 pub fn demand(reserve: u64, health: &Health) -> Demand {
     let (memory, files) = (health.memory(), health.disk());
     Demand {
+        millicores: health.millicores(),
         memory: reserve.max(memory + memory / 4 + OVERHEAD),
         disk: files + files / 4 + memory / 2 * 5 + OVERHEAD,
     }
@@ -37,6 +47,7 @@ pub struct Load<'a> {
     /// The part of that which replicas on their way out will give back.
     pub leaving_memory: u64,
     disk: u64,
+    pub millicores: u64,
     pub replicas: i32,
     pub primaries: i32,
     /// How many services it shares with each other node.
@@ -54,6 +65,7 @@ impl<'a> Load<'a> {
             memory: 0,
             leaving_memory: 0,
             disk: 0,
+            millicores: 0,
             replicas: 0,
             primaries: 0,
             partners: BTreeMap::new(),
@@ -66,6 +78,26 @@ impl<'a> Load<'a> {
 
     pub fn is_overfull(&self) -> bool {
         self.memory > self.node.memory || self.node.disk.is_some_and(|room| self.disk > room)
+    }
+
+    /// In thousandths of a core.
+    pub fn capacity(&self) -> u64 {
+        u64::from(self.node.cores) * 1000
+    }
+
+    pub fn is_hot(&self) -> bool {
+        self.millicores * 100 > self.capacity() * HOT_PERCENT
+    }
+
+    /// Whether it could become the primary of a service that uses this much.
+    pub fn stays_cool(&self, millicores: u64) -> bool {
+        millicores == 0 || (self.millicores + millicores) * 100 <= self.capacity() * COOL_PERCENT
+    }
+
+    /// `millicores` is what the service's primary uses.
+    pub fn count_cpu(&mut self, millicores: u64, is_primary: bool, sign: i32) {
+        let own = if is_primary { millicores } else { millicores / BACKUPS_SHARE };
+        self.millicores = self.millicores.saturating_add_signed(i64::from(sign) * own as i64);
     }
 
     pub fn room(&self) -> u64 {

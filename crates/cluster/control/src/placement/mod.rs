@@ -2,6 +2,7 @@
 //!
 //! [`Planner`] places new services and vets drains; [`reconcile()`] decides what should move.
 
+mod headroom;
 mod load;
 mod reconcile;
 mod room;
@@ -18,6 +19,7 @@ use wire::{NodeId, ServiceId, ServiceName};
 
 use crate::fleet::{COPIES, CpuFeatures, Fleet, Placement, Service};
 use crate::health::Health;
+pub use headroom::Headroom;
 use load::{Demand, Load, demand};
 pub use reconcile::reconcile;
 pub use timers::{Patience, Timers};
@@ -118,8 +120,11 @@ impl<'a> Planner<'a> {
         let state_version = self.fleet.state_version();
         let need = Need { service, demand, cpu, state_version, beside: &[], instead_of: None };
         let no_room = || Refusal::NoRoom(ByteSize(demand.memory), self.obstacles(need));
-        let primary =
-            self.candidates(need).min_by_key(|load| (load.primaries, load.replicas)).ok_or_else(no_room)?.id;
+        let primary = self
+            .candidates(need)
+            .min_by_key(|load| (load.is_hot(), load.primaries, load.replicas))
+            .ok_or_else(no_room)?
+            .id;
         let mut members = [primary; COPIES];
         for chosen in 1..COPIES {
             members[chosen] =
@@ -263,7 +268,8 @@ impl<'a> Planner<'a> {
         placement.leaving.remove(&new);
         placement.leaving.insert(old);
         if primary == Some(old) {
-            primary = self.least_busy(&placement.members, |_| true);
+            primary = (self.least_busy(&placement.members, |load| load.stays_cool(health.millicores())))
+                .or_else(|| self.least_busy(&placement.members, |_| true));
             placement.hand_to = primary;
         }
         self.count(placement, primary, demand, 1);
@@ -283,6 +289,7 @@ impl<'a> Planner<'a> {
         for member in placement.members {
             if let Some(load) = self.loads.get_mut(&member) {
                 load.count_member(&others(placement, member), primary == Some(member), sign);
+                load.count_cpu(demand.millicores, primary == Some(member), sign);
             }
         }
         for holder in placement.members.iter().chain(&placement.leaving) {

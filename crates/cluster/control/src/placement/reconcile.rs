@@ -154,7 +154,7 @@ impl Pass<'_> {
         Some(mean.max(lightest + 1))
     }
 
-    /// Makes at most one change for the better: to more racks, off a full node, or towards even load.
+    /// Makes at most one change for the better: to more racks, off a full node, off a hot one, or towards even load.
     fn balance(&mut self, service: &mut Service, health: &Health, fair_share: i32) {
         let (mut members, timers) = (service.placement.members, self.timers);
         // The fullest node gives first, and among equals a backup, whose move no client notices.
@@ -169,20 +169,43 @@ impl Pass<'_> {
             return;
         }
         let Some(primary) = health.primary() else { return };
-        let Some(heir) = self.planner.least_busy(&members, |load| timers.has_settled(load.id)) else {
-            return;
-        };
+        let millicores = health.millicores();
+        let is_fit = |load: &Load| timers.has_settled(load.id) && load.stays_cool(millicores);
+        let heir = self.planner.least_busy(&members, is_fit).filter(|heir| *heir != primary);
         let loads = &mut self.planner.loads;
-        if loads.get(&primary).is_some_and(|load| load.primaries >= loads[&heir].primaries + 2) {
-            service.placement.hand_to = Some(heir);
-            loads.entry(primary).and_modify(|load| load.primaries -= 1);
-            loads.entry(heir).and_modify(|load| load.primaries += 1);
+        let Some(source) = loads.get(&primary) else { return };
+        // Moving a service that does little would cool nothing.
+        let is_a_cause_of_heat =
+            source.is_hot() && millicores * source.primaries.max(1) as u64 * 2 >= source.millicores;
+        match heir {
+            Some(heir) if is_a_cause_of_heat || source.primaries >= loads[&heir].primaries + 2 => {
+                service.placement.hand_to = Some(heir);
+                for (node, sign) in [(primary, -1), (heir, 1)] {
+                    let load = loads.get_mut(&node).expect("both were found above");
+                    load.primaries += sign;
+                    load.count_cpu(millicores, true, sign);
+                    load.count_cpu(millicores, false, -sign);
+                }
+            }
+            // No backup's node has the cores, so the replica goes to one that has.
+            None if is_a_cause_of_heat && is_free => {
+                let (fleet, beside) = (self.planner.fleet, others(&service.placement, primary));
+                let keeps_racks = |load: &Load| {
+                    fleet.racks_among(beside.iter().copied().chain([load.id])) >= fleet.racks_among(members)
+                };
+                self.try_move(service, primary, BALANCING_COPIES_AT_ONCE, |load| {
+                    is_fit(load) && keeps_racks(load)
+                });
+            }
+            _ => {}
         }
     }
 
     fn try_balancing_move(&mut self, service: &mut Service, member: NodeId, fair_share: i32) -> Outcome {
         let Some(source) = self.planner.loads.get(&member) else { return Outcome::Nowhere };
         let (timers, fleet) = (self.timers, self.planner.fleet);
+        let health = fleet.health(service);
+        let millicores = if health.primary() == Some(member) { health.millicores() } else { 0 };
         let (replicas, overfull) = (source.replicas, source.is_overfull());
         let racks = fleet.racks_among(service.placement.members);
         if racks == COPIES && !overfull && replicas <= fair_share {
@@ -192,7 +215,7 @@ impl Pass<'_> {
         let racks_beside: BTreeSet<_> =
             beside.iter().filter_map(|node| self.planner.rack_of(*node)).collect();
         let is_better = |target: &Load| {
-            let evens_out = overfull || target.replicas + 2 <= replicas;
+            let evens_out = overfull || target.replicas + 2 <= replicas && target.stays_cool(millicores);
             let racks_after =
                 racks_beside.len() + usize::from(!racks_beside.contains(target.node.rack.as_str()));
             (racks_after > racks || (racks_after == racks && evens_out)) && timers.has_settled(target.id)

@@ -17,6 +17,8 @@ struct World {
     timers: Timers,
     now: Instant,
     copies_made: usize,
+    /// What each busy service uses.
+    millicores: BTreeMap<ServiceId, u64>,
     /// What new services need.
     cpu: CpuFeatures,
 }
@@ -33,6 +35,7 @@ impl World {
                 agent: address,
                 memory: 64 * GIB,
                 disk: Some(256 * GIB),
+                cores: 8,
                 cpu: ["sse2"].into_iter().collect(),
                 hides_cpu: true,
                 versions: Versions::of_this_build(),
@@ -46,6 +49,7 @@ impl World {
             timers: Timers::new(Patience::default(), now),
             now,
             copies_made: 0,
+            millicores: BTreeMap::new(),
             cpu: ["sse2"].into_iter().collect(),
         }
     }
@@ -112,7 +116,8 @@ impl World {
             let incumbent = self.fleet.health(service).primary();
             let primary = hand_to.into_iter().chain(incumbent).chain(members).find(|n| current.contains(n));
             for node in &current {
-                let report = report(*node, 1, primary.unwrap(), &members, &current);
+                let mut report = report(*node, 1, primary.unwrap(), &members, &current);
+                report.millicores = self.millicores.get(&service.id).copied();
                 reports.get_mut(node).unwrap().insert(service.id, report);
             }
         }
@@ -344,4 +349,37 @@ fn a_drain_that_needs_every_last_place_is_done_however_the_replicas_lie() {
         );
         assert!(world.all_are_protected_in(3) && world.copies_made <= 6, "{choice}: {}", world.copies_made);
     }
+}
+
+#[test]
+fn hot_services_that_meet_are_parted_and_then_left_alone() {
+    // In the second case every node that they have a replica on is hot too.
+    for heated_nodes in [1, 9] {
+        let mut world = World::new(24, 4).with_services(96);
+        world.pass(120);
+        let is_heated = |service: &&Service| {
+            (1..=heated_nodes).any(|it| world.fleet.health(service).primary() == Some(node(it)))
+        };
+        world.millicores = world.fleet.services.values().filter(is_heated).map(|it| (it.id, 1800)).collect();
+        let hot_nodes =
+            |world: &World| Planner::new(&world.fleet).loads.values().filter(|load| load.is_hot()).count();
+        world.obey();
+        assert!(hot_nodes(&world) >= heated_nodes);
+        world.pass(300);
+        assert_eq!(hot_nodes(&world), 0);
+        let settled = world.fleet.services.clone();
+        world.pass(120);
+        assert!(world.fleet.services == settled, "services are still moving");
+    }
+}
+
+#[test]
+fn the_fleet_says_whether_it_could_lose_a_rack() {
+    let shortfall = |world: &World| Headroom::of(&world.fleet).unwrap().shortfall.unwrap_or_default();
+    let mut world = World::new(8, 4).with_services(16);
+    assert_eq!(shortfall(&world), "");
+    world.millicores = world.fleet.services.keys().map(|id| (*id, 2800)).collect();
+    world.obey();
+    assert_eq!(shortfall(&world), "the services use 56.0 cores, and 48 would be left");
+    assert!(shortfall(&World::new(4, 2).with_services(4)).contains("would have no majority"));
 }

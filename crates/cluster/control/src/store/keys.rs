@@ -33,6 +33,9 @@ pub const REMOVED: Folder = Folder("understudy/removed/");
 /// The holders whose certificates no longer count, by their DNS names.
 pub const REVOKED: Folder = Folder("understudy/revoked/");
 
+/// By their tokens' ids.
+pub const INVITATIONS: Folder = Folder("understudy/invitations/");
+
 /// Written once each role has been confined to its own keys.
 pub const RESTRICTED: &str = "understudy/restricted";
 /// Those of the control daemon that connected last.

@@ -91,8 +91,12 @@ impl Store {
         }
     }
 
+    pub async fn client(&self, member: SocketAddr) -> Result<Client> {
+        Ok(Client::connect([format!("https://{member}")], Some(self.options.clone())).await?)
+    }
+
     async fn connect(&self, member: SocketAddr, lease: &mut Option<i64>) -> Result<Session> {
-        let mut client = Client::connect([format!("https://{member}")], Some(self.options.clone())).await?;
+        let mut client = self.client(member).await?;
         if let Some(held) = *lease {
             match client.lease_keep_alive(held).await {
                 Ok(_) => return Ok(Session { client, lease: held }),
@@ -150,6 +154,12 @@ impl Session {
     /// A write of a key that vanishes with this daemon's lease.
     pub fn put_while_alive(&self, key: &str, value: &impl Serialize) -> TxnOp {
         TxnOp::put(key, encode(value), Some(PutOptions::new().with_lease(self.lease)))
+    }
+
+    /// A write of a key that vanishes after a time.
+    pub async fn put_for(&self, life: Duration, key: &str, value: &impl Serialize) -> Result<TxnOp> {
+        let lease = self.client.lease_client().grant(life.as_secs() as i64, None).await?.id();
+        Ok(TxnOp::put(key, encode(value), Some(PutOptions::new().with_lease(lease))))
     }
 
     /// A guard that `key` was written by [`Self::put_while_alive`], under a lease that has not run out.
@@ -242,8 +252,7 @@ pub async fn readmit_etcd_member(cluster: &ClusterConfig, credentials: &Credenti
 pub async fn etcd_leader(cluster: &ClusterConfig, credentials: &Credentials) -> Option<SocketAddr> {
     let store = Store::new(&cluster.etcd, credentials);
     let leads = async |member: SocketAddr| {
-        let client = Client::connect([format!("https://{member}")], Some(store.options.clone()));
-        let status = client.await.ok()?.status().await.ok()?;
+        let status = store.client(member).await.ok()?.status().await.ok()?;
         (status.header()?.member_id() == status.leader()).then_some(member)
     };
     let answers = store.members.iter().map(|member| timeout(RENEW_TIMEOUT, leads(*member)));

@@ -1,5 +1,7 @@
 //! What operators ask of a node directly. None of it needs etcd or a control daemon.
 
+use std::io::BufRead;
+
 use anyhow::{Result, ensure};
 use axum::body::Body;
 use axum::extract::{Path, State};
@@ -8,6 +10,7 @@ use axum::{Json, Router};
 use control::agent::{Founding, Holdings};
 use control::https::{self, Failure, Routes};
 use control::metrics::{self, Scrape};
+use control::overview::Sample;
 use futures::TryStreamExt;
 use model::{Details, Logs, ServiceSpec, Surviving, Usage};
 use operations::{Operation, OperationId, Outcome};
@@ -33,6 +36,9 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/replicas/{id}/logs/{from}", get(logs))
         .route("/v1/replicas/{id}/files", post(files))
         .route("/v1/replicas/{id}/operations", post(operate))
+        .route("/v1/imports", post(import))
+        .route("/v1/replicas/{id}/export", get(next_commit).post(export))
+        .route("/v1/replicas/{id}/samples", get(samples))
         .route("/v1/replicas/{id}/details", get(details))
         .route("/v1/replicas/{id}/blobs", post(stock))
         .route("/v1/replicas/{id}/surviving", get(surviving))
@@ -58,7 +64,7 @@ async fn holdings(State(agent): State<Agent>) -> Answer<Holdings> {
 }
 
 async fn usage(State(agent): State<Agent>) -> Answer<Usage> {
-    let Json(usage) = agent.answer(|node| Ok(node.usage())).await?;
+    let Json(usage) = agent.answer(|node| Ok(node.usage_with_cpu())).await?;
     Ok(Json(Usage { rejected: usage.rejected + https::rejected(), ..usage }))
 }
 
@@ -76,8 +82,7 @@ async fn missing(
 }
 
 async fn upload(State(agent): State<Agent>, body: Body) -> Answer<ContentHash> {
-    let contents =
-        SyncIoBridge::new(StreamReader::new(body.into_data_stream().map_err(std::io::Error::other)));
+    let contents = blocking_reader(body);
     agent.answer(|node| Ok(node.blobs().ingest(contents, None)?.0)).await
 }
 
@@ -120,6 +125,38 @@ async fn operate(
 
 async fn details(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<(ServiceSpec, Details)> {
     Ok(Json(agent.ask(move |node| node.details(id.parse()?)).await?))
+}
+
+async fn samples(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<Vec<Sample>> {
+    Ok(Json(agent.samples.of(id.parse().map_err(Failure::refused)?)))
+}
+
+async fn next_commit(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<u64> {
+    agent.answer(move |node| node.next_commit(id.parse()?)).await
+}
+
+async fn export(
+    State(agent): State<Agent>,
+    Path(id): Path<String>,
+    Json(from_index): Json<u64>,
+) -> Result<Body, Failure> {
+    Ok(streamed(agent.ask(move |node| node.export(id.parse()?, from_index)).await?))
+}
+
+/// The body is a line of JSON, and then a snapshot.
+async fn import(State(agent): State<Agent>, body: Body) -> Answer<()> {
+    let (mut contents, founded) = (blocking_reader(body), agent.founded.clone());
+    let import = move |node: &crate::Node| {
+        let mut line = String::new();
+        contents.read_line(&mut line)?;
+        let (Founding { service, spec }, blobs): (_, Vec<_>) = serde_json::from_str(&line)?;
+        node.import(assignments::assignment(&service, spec), &blobs, contents).map(|()| founded.notify_one())
+    };
+    agent.answer(import).await
+}
+
+fn blocking_reader(body: Body) -> impl BufRead + Send {
+    SyncIoBridge::new(StreamReader::new(body.into_data_stream().map_err(std::io::Error::other)))
 }
 
 async fn stock(

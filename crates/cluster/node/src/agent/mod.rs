@@ -6,6 +6,7 @@
 mod api;
 mod assignments;
 mod reports;
+mod samples;
 mod specs;
 mod stopping;
 
@@ -49,6 +50,7 @@ pub async fn run(config: Config) -> Result<()> {
         agent: second_port(address),
         memory: config.memory.unwrap_or_else(|| node.usage().memory_bytes / 8 * 7),
         disk: rustix::fs::statvfs(folder).ok().map(|disk| disk.f_blocks * disk.f_frsize / 8 * 7),
+        cores: node.usage().cores,
         cpu: crate::cpu_features()
             .iter()
             .filter(|name| !config.hidden_cpu_features.contains(name))
@@ -59,8 +61,15 @@ pub async fn run(config: Config) -> Result<()> {
     };
     let credentials = config.credentials.clone();
     let control = config.cluster.control.as_slice().into();
-    let agent =
-        Agent { name: node.name(), node, credentials, control, reports_changed, founded: Arc::default() };
+    let agent = Agent {
+        name: node.name(),
+        node,
+        credentials,
+        control,
+        reports_changed,
+        founded: Arc::default(),
+        samples: Arc::default(),
+    };
 
     let (agent, record, is_in_use) = (&agent, &record, || !agent.node.reports().is_empty());
     let follow =
@@ -85,6 +94,7 @@ pub async fn run(config: Config) -> Result<()> {
     };
     tokio::select! {
         outcome = stop => outcome,
+        never = samples::keep(agent) => match never {},
         never = https::serve(listener, &config.credentials, api::routes(agent.clone())) => match never {},
     }
 }
@@ -99,6 +109,7 @@ struct Agent {
     reports_changed: Arc<Notify>,
     /// An operator has started a service here, behind the back of [`assignments::follow`].
     founded: Arc<Notify>,
+    samples: Arc<samples::Samples>,
 }
 
 impl Agent {

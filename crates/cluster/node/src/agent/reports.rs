@@ -24,6 +24,9 @@ pub async fn publish(agent: &Agent, session: &Session) -> Result<Infallible> {
     let mut published = None;
     loop {
         let mut reports = agent.ask(|node| Ok(gather(node))).await?;
+        reports
+            .iter_mut()
+            .for_each(|(service, report)| report.millicores = agent.samples.millicores(*service));
         drop_small_changes(&mut reports, published.as_ref().unwrap_or(&Reports::new()));
         if published.as_ref() != Some(&reports) {
             // The guard keeps a write that was given up on from landing after a newer one.
@@ -42,7 +45,7 @@ pub fn gather(node: &crate::Node) -> Reports {
     let report = |replica: model::Report| {
         let (memory, disk) =
             counters.get(&replica.service).map_or((0, 0), |it| (it.memory_bytes, it.file_bytes));
-        (replica.service, Report { replica, memory, disk })
+        (replica.service, Report { replica, memory, disk, millicores: None })
     };
     node.reports().into_iter().map(report).collect()
 }
@@ -56,6 +59,11 @@ fn drop_small_changes(reports: &mut Reports, published: &Reports) {
         if let Some(earlier) = published.get(service) {
             (report.memory, report.disk) =
                 (steady(earlier.memory, report.memory), steady(earlier.disk, report.disk));
+        }
+        let earlier = published.get(service).and_then(|it| it.millicores);
+        let is_close = |now: u64| earlier.unwrap_or(0).abs_diff(now) < (earlier.unwrap_or(0) / 4).max(100);
+        if report.millicores.is_none_or(is_close) {
+            report.millicores = earlier;
         }
         for percent in report.replica.members.iter_mut().filter_map(|member| member.copied_percent.as_mut()) {
             *percent -= *percent % PROGRESS_STEP_PERCENT;

@@ -160,7 +160,7 @@ impl Hosted {
     }
 
     /// For use without the lock: a message wakes the process, which may take the sender's core for a long time.
-    fn line(&self) -> Option<Arc<Line>> {
+    pub fn line(&self) -> Option<Arc<Line>> {
         self.status().process.as_ref().map(|process| process.line.clone())
     }
 

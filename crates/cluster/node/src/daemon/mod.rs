@@ -2,6 +2,7 @@
 //! are alive. No request passes through it.
 
 mod blobs;
+mod cpu_time;
 mod heartbeat;
 mod hosted;
 mod jailer;

@@ -1,12 +1,19 @@
 //! What operators ask of a running program, on its way to the replica.
 
+use std::fs::File;
+use std::io::Read;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::PermissionsExt;
+use std::time::SystemTime;
+
 use anyhow::{Result, bail, ensure};
 use hosting::channel::{Answer, Order, Question};
-use model::{Details, ServiceId, ServiceSpec};
+use hosting::folder;
+use model::{Assignment, CpuTime, Details, ReplicaRole, ServiceId, ServiceSpec, Usage};
 use operations::{Operation, OperationId, Outcome};
 use state::ContentHash;
 
-use super::Node;
+use super::{Node, cpu_time};
 
 impl Node {
     /// After an error, the operation may or may not have been carried out.
@@ -25,14 +32,64 @@ impl Node {
         }
     }
 
+    pub fn next_commit(&self, service: ServiceId) -> Result<u64> {
+        match self.0.hosted(service)?.ask(Question::NextCommit, None)? {
+            Answer::Index(index) => Ok(index),
+            _ => bail!("the replica answered another question"),
+        }
+    }
+
+    /// A pipe from which the export can be read, if the replica has come as far as `from_index`.
+    pub fn export(&self, service: ServiceId, from_index: u64) -> Result<File> {
+        let (reader, writer) = std::io::pipe()?;
+        // It only saves system calls.
+        let _ = rustix::pipe::fcntl_setpipe_size(&reader, 1 << 20);
+        self.0.hosted(service)?.ask(Question::Export { from_index }, Some(writer.as_fd()))?;
+        Ok(OwnedFd::from(reader).into())
+    }
+
+    /// As [`Node::create`], for a service that goes on from a snapshot, whose `blobs` have been uploaded.
+    pub fn import(
+        &self,
+        assignment: Assignment,
+        blobs: &[ContentHash],
+        mut snapshot: impl Read,
+    ) -> Result<()> {
+        let mut draft = tempfile::NamedTempFile::new_in(&self.0.folder.0)?;
+        std::io::copy(&mut snapshot, &mut draft)?;
+        draft.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
+        ensure!(self.0.hosted(assignment.service).is_err(), "the service already has a replica here");
+        folder::save(&self.0.folder.assignment(assignment.service), &assignment)?;
+        draft.persist(self.0.folder.replica(assignment.service).join(folder::IMPORT))?;
+        self.grant(assignment.service, blobs)?;
+        self.create(assignment)
+    }
+
+    /// As [`Node::usage`], with what it takes a while to find out.
+    pub fn usage_with_cpu(&self) -> Usage {
+        let mut usage = self.usage();
+        for (service, counters) in &mut usage.replicas {
+            let primary =
+                self.0.hosted(*service).ok().filter(|it| it.status().report.role == ReplicaRole::Primary);
+            let used = primary.and_then(|it| it.line()).map(|line| cpu_time::of_family(line.pidfd.as_fd()));
+            counters.cpu =
+                used.map(|used| CpuTime { used, at: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() });
+        }
+        usage
+    }
+
     /// Gives a replica blobs that have been uploaded, on disk, so that the epoch that needs them waits for nothing.
     pub fn stock(&self, service: ServiceId, blobs: &[ContentHash]) -> Result<()> {
-        let (hosted, portion) = (self.0.hosted(service)?, self.0.blobs.portion(service)?);
+        let hosted = self.0.hosted(service)?;
+        self.grant(service, blobs).map(|()| hosted.tell(&Order::Reload))
+    }
+
+    fn grant(&self, service: ServiceId, blobs: &[ContentHash]) -> Result<()> {
+        let portion = self.0.blobs.portion(service)?;
         for &blob in blobs {
             ensure!(portion.grant(blob), "base file {blob} is missing or damaged");
             portion.store().make_durable(blob)?;
         }
-        hosted.tell(&Order::Reload);
         Ok(())
     }
 }

@@ -45,6 +45,11 @@ impl Program {
         assignment.intent.revision > pending.unwrap_or(self.ledger.record.revision)
     }
 
+    /// Whether the spec in the image may not be committed.
+    pub fn is_changing(&self) -> bool {
+        self.ledger.update.is_some() || self.committed.revision != self.ledger.record.revision
+    }
+
     /// Every blob that `setup` names must be on this node.
     pub fn intend(&mut self, assignment: &Assignment, setup: Setup) {
         self.ledger.update = Some(Update { intent: assignment.intent, spec: assignment.spec.clone(), setup });

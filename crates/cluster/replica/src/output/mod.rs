@@ -237,6 +237,7 @@ impl Output {
 
     fn search(&mut self, now: Moment, local: &mut Local, backups: impl Iterator<Item = NodeId>) {
         let Some(search) = self.unrouted.search(now) else { return };
+        local.actions.extend(search.refusals.into_iter().map(Action::Deliver));
         let mut gateways = local.gateways.clone();
         gateways.extend(self.links.iter().map(|link| link.gateway));
         gateways.sort();

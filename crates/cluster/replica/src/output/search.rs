@@ -51,6 +51,8 @@ pub(super) struct Search {
     pub sought: Vec<Sought>,
     /// Every second retry takes that way too.
     pub through_backups: bool,
+    /// For the program, about its queries to name servers that no gateway can reach.
+    pub refusals: Vec<bytes::Bytes>,
 }
 
 fn cost(packet: &Released) -> usize {
@@ -106,6 +108,15 @@ impl Unrouted {
         let mut search = Search::default();
         while let Some(&(due, flow)) = self.by_due.first().filter(|(due, _)| now >= *due) {
             let waiting = self.flows.get_mut(&flow).expect("what is due is waiting");
+            // By now it has been sought both directly and through the backups.
+            if waiting.searches > 2 {
+                let refusal = waiting.packets.last().and_then(|it| wire::refusal::of_name_query(it.bytes()));
+                if let Some(refusal) = refusal {
+                    search.refusals.push(refusal);
+                    self.take(flow);
+                    continue;
+                }
+            }
             if waiting.tries_all || now >= waiting.since + GIVE_UP {
                 self.take(flow);
                 continue;

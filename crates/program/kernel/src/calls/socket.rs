@@ -61,12 +61,29 @@ fn socket(cx: &mut Call, family: u32, kind: u32, protocol: u32) -> Outcome {
     };
     // PAM tries the audit socket at every login, and does without it.
     if socket.is_err() && (family, protocol) != (AF_NETLINK, linux_raw_sys::netlink::NETLINK_AUDIT) {
-        cx.kernel.tasks.note_unsupported(format!(
-            "socket of family {family} with type {} and protocol {protocol}",
-            kind as u32
-        ));
+        cx.kernel.tasks.note_unsupported(describe(family, kind as u32, protocol));
     }
     Ok(cx.install(Body::Socket(socket?), flags)?.into())
+}
+
+/// As in "a raw IPv6 socket (protocol 58)".
+fn describe(family: u32, kind: u32, protocol: u32) -> String {
+    let family = match family {
+        AF_INET => "IPv4".into(),
+        AF_INET6 => "IPv6".into(),
+        AF_NETLINK => "netlink".into(),
+        linux_raw_sys::net::AF_PACKET => "packet".into(),
+        other => format!("family {other}"),
+    };
+    let kinds = ["stream", "datagram", "raw", "reliable-datagram", "sequenced-packet"];
+    let kind = kinds.get((kind as usize).wrapping_sub(1)).unwrap_or(&"special");
+    let purpose = match protocol {
+        _ if !family.starts_with("IP") => "",
+        1 | 58 => ", as for ping",
+        132 => ", which is SCTP",
+        _ => "",
+    };
+    format!("a {kind} {family} socket (protocol {protocol}{purpose})")
 }
 
 fn socketpair(cx: &mut Call, family: u32, kind: u32, protocol: u32, ends: UserPtr<[i32; 2]>) -> Outcome {

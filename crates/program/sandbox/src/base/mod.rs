@@ -33,6 +33,7 @@ use self::system::SystemFolders;
 
 /// Bounds the descriptors that a program can make its supervisor hold.
 const MAX_OPEN_BLOBS: usize = 64;
+const MAX_PRIVATE_FILES_TOLD: usize = 16;
 
 /// A directory that the manifest only passes through, and that the machine lacks.
 const IMPLIED_DIRECTORY: BaseEntry =
@@ -46,6 +47,8 @@ pub struct BaseFiles {
     pinned: Vec<ContentHash>,
     large: Option<LargeFiles>,
     failure: Option<io::Error>,
+    /// The private files that the program has looked for, each with whether that has been told.
+    private: BTreeMap<Vec<u8>, bool>,
 }
 
 impl BaseFiles {
@@ -59,6 +62,7 @@ impl BaseFiles {
             pinned: Vec::new(),
             large: None,
             failure: None,
+            private: BTreeMap::new(),
         }
     }
 
@@ -74,6 +78,21 @@ impl BaseFiles {
     /// The blobs pinned since the last call. The image must need them before its next epoch is cut.
     pub fn take_pinned(&mut self) -> Vec<ContentHash> {
         std::mem::take(&mut self.pinned)
+    }
+
+    /// What the operator should know, and has not been told yet.
+    pub(crate) fn take_remarks(&mut self) -> Vec<String> {
+        let untold = self
+            .private
+            .iter_mut()
+            .filter_map(|(path, told)| (!std::mem::replace(told, true)).then_some(path));
+        let remark = |path: &Vec<u8>| {
+            format!(
+                "the program can't see {}, which is private on this machine: give it one with --copy",
+                path.escape_ascii()
+            )
+        };
+        untold.map(remark).collect()
     }
 
     /// Why a system file could not be found or pinned, if this machine is to blame. The program must not
@@ -131,6 +150,12 @@ impl Base for BaseFiles {
         let beneath = self.ask_system(path, |system| system.entry(path))?.flatten();
         if text.is_some_and(|path| self.manifest.has_files_beneath(path)) {
             return Ok(beneath.filter(|entry| entry.kind == BaseKind::Directory).or(Some(IMPLIED_DIRECTORY)));
+        }
+        if beneath.is_none()
+            && self.private.len() < MAX_PRIVATE_FILES_TOLD
+            && self.system.as_ref().is_some_and(|system| system.is_private(path))
+        {
+            self.private.entry(path.to_vec()).or_default();
         }
         Ok(beneath)
     }

@@ -6,9 +6,11 @@
 //! Every step is one `openat2` from a directory that was already checked, and each check is made on
 //! the descriptor that is then used. So neither a symbolic link nor a race can lead anywhere else.
 
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 
 use kernel::fs::{BaseEntry, BaseKind};
 use rustix::fs::{Dir, FileType, Mode, OFlags, ResolveFlags, Stat};
@@ -55,6 +57,14 @@ impl SystemFolders {
 
     pub fn entry(&self, path: &[u8]) -> io::Result<Option<BaseEntry>> {
         self.find(path)?.map(|found| found.describe()).transpose()
+    }
+
+    /// Whether the machine has something in `/etc` that is out of sight because not everyone may read it.
+    pub fn is_private(&self, path: &[u8]) -> bool {
+        let path = self.root.join(OsStr::from_bytes(path.strip_prefix(b"/").unwrap_or(path)));
+        let is_setting =
+            path.starts_with(self.root.join("etc")) && !path.as_os_str().as_bytes().ends_with(b"shadow");
+        is_setting && path.symlink_metadata().is_ok_and(|found| found.is_file() || found.is_dir())
     }
 
     pub fn list(&self, path: &[u8]) -> io::Result<Vec<(Vec<u8>, BaseEntry)>> {

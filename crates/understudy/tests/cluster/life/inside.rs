@@ -166,3 +166,27 @@ fn commands_and_copies_do_as_dockers_do() {
     cluster.ok("start box");
     assert_eq!(cluster.ok("exec box -- cat a renamed/deep/file"), "one\ntwo\n");
 }
+
+#[test]
+fn what_a_program_cannot_reach_or_see_fails_at_once_or_is_named() {
+    let cluster = three_nodes();
+    // The resolver would wait for two minutes.
+    fs::write(cluster.scratch("resolv.conf"), "nameserver 198.51.100.53\noptions timeout:30 attempts:4\n")
+        .unwrap();
+    let private = tempfile::NamedTempFile::new_in("/etc").unwrap();
+    let script = format!("cat {}; timeout 20 getent hosts db.test; echo lookup $?", private.path().display());
+    cluster.ok("run box --copy resolv.conf:/etc/resolv.conf -- sleep infinity");
+    let inside = cluster.ok(&format!("exec box -- sh -c '{script}'"));
+    let alone = cluster
+        .command(&format!("sandbox --copy resolv.conf:/etc/resolv.conf -- sh -c '{script}'"))
+        .output()
+        .unwrap();
+    assert_eq!((inside.as_str(), &alone.stdout[..]), ("lookup 2\n", &b"lookup 2\n"[..]));
+    for told in [cluster.ok("logs box"), String::from_utf8(alone.stderr).unwrap()] {
+        assert!(
+            told.contains(&format!("can't see {}, which is private", private.path().display())),
+            "{told}"
+        );
+    }
+    cluster.refused("run small -m 512 -- true", "512 bytes");
+}

@@ -1,6 +1,8 @@
 //! A service's life: changing it, looking inside it, and backing it up.
 
+mod exports;
 mod inside;
+mod joining;
 mod updates;
 
 use std::process::{Output, Stdio};

@@ -3,11 +3,13 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::{Child, ChildStdout, Command, Stdio};
+use std::time::{Duration, Instant};
 
+use control::events::{Event, Kind, Time};
 use control::health::State;
 use lab::dev::Layout;
 
-use super::Companion;
+use super::{Companion, history};
 use crate::harness::{TestCluster, assert_unharmed, await_value, light_load};
 
 const DRIVER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/browser/browse.py");
@@ -91,4 +93,46 @@ fn a_failover_and_a_drain_appear_on_the_page() {
 
     drop(web);
     browser.await_text("#trouble", &["out of date"]);
+}
+
+#[test]
+fn a_service_has_its_own_page_and_nothing_looks_well_without_a_gateway() {
+    const NEWS_WITHIN: Duration = Duration::from_secs(5);
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let load = cluster.load(&[cluster.run_redis("kv", "-m 1G")], light_load());
+    let mut web = Companion(cluster.command("web --port 0").stdout(Stdio::piped()).spawn().unwrap());
+    let address = read_line(&mut BufReader::new(web.0.stdout.take().unwrap()));
+    let mut browser = Browser::open(&format!("{address}service?name=kv"));
+    browser.await_text("#facts", &["6379", "redis-server", "of 1.0 GiB"]);
+    browser.await_text("#log", &["Ready to accept connections"]);
+    browser.await_text("#events li", &["created"]);
+    browser.await_text("figure:has(path[d*=L])", &["Hold time", " ms p99"]);
+    assert_eq!(browser.ask(&["complaints"]), [""; 0]);
+    let status = cluster.ok("status kv");
+    assert!(
+        ["6379", "redis-server --protected-mode no", "1.0 GiB", " ago"].iter().all(|it| status.contains(it)),
+        "{status}"
+    );
+    assert_unharmed(load);
+
+    browser.ask(&["open", &address]);
+    browser.await_text("#verdict", &["three current copies"]);
+    cluster.ok("dev fault pause g1 e1");
+    cluster.ok("dev fault kill g2");
+    let began = Instant::now();
+    browser.await_text("#verdict", &["no client can reach"]);
+    await_value(|| cluster.ok("status"), |table| table.contains("unreachable"));
+    await_value(|| history(&cluster, "gateways"), |kinds| *kinds == ["unreachable"]);
+    println!("all three knew after {:?}", began.elapsed());
+    assert!(!cluster.ok("gateways --json").contains("up") && !cluster.status("kv").reachable);
+    await_value(|| cluster.ok("status"), |table| table.contains("1 of 3 etcd members down (etcd-1)"));
+
+    cluster.ok("dev fault resume g1 e1");
+    await_value(|| history(&cluster, "gateways"), |kinds| kinds.last().unwrap() == "reachable");
+    cluster.ok("dev fault kill g1");
+    let (killed, is_news) = (Time::now(), |it: &Event| it.kind == Kind::Unreachable);
+    let events = || cluster.as_operator(async |operator| operator.events(killed).await);
+    let told =
+        await_value(events, |events| events.iter().any(is_news)).into_iter().find(is_news).unwrap().time;
+    assert!(Duration::from_millis(told.0 - killed.0) < NEWS_WITHIN);
 }

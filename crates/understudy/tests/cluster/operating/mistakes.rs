@@ -127,7 +127,11 @@ fn an_expired_certificate_is_explained_and_can_be_renewed() {
 #[test]
 fn bash_completes_commands() {
     let script = Papers::new().ok("completions bash")
-        + "COMP_WORDS=(understudy undr) COMP_CWORD=1; _understudy understudy undr understudy; echo $COMPREPLY";
+        + &format!(
+            "PATH=$(dirname '{}') COMP_WORDS=(understudy undr) COMP_CWORD=1 COMP_TYPE=9; ",
+            crate::harness::UNDERSTUDY
+        )
+        + "_clap_complete_understudy understudy undr understudy; echo $COMPREPLY";
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(&file, script).unwrap();
     assert_eq!(Command::new("bash").arg(file.path()).output().unwrap().stdout, b"undrain\n");

@@ -16,7 +16,7 @@ use rustix::process::{Signal, kill_process};
 use crate::harness::{TestCluster, await_value};
 
 /// A process that doesn't outlive its test.
-struct Companion(Child);
+pub struct Companion(pub Child);
 
 impl Drop for Companion {
     fn drop(&mut self) {

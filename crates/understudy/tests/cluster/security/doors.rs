@@ -24,6 +24,7 @@ pub enum Kind {
     GatewayTunnel,
     GatewayHealth,
     Control,
+    Joining,
     EtcdClients,
     EtcdPeers,
 }
@@ -52,6 +53,7 @@ impl Door {
                         (Machine::Gateway(_), "udp", 7410) => vec![Kind::GatewayTunnel],
                         (Machine::Gateway(_), "tcp", 7411) => vec![Kind::GatewayHealth],
                         (Machine::Control(_), "tcp", 7420) => vec![Kind::Control],
+                        (Machine::Control(_), "tcp", 7421) => vec![Kind::Joining],
                         (Machine::Etcd(_), "tcp", 2379) => vec![Kind::EtcdClients],
                         (Machine::Etcd(_), "tcp", 2380) => vec![Kind::EtcdPeers],
                         _ => panic!("{machine} listens on {protocol} {address}, which nothing attacks"),
@@ -75,7 +77,7 @@ impl Door {
             Kind::Agent => &[Role::Admin, Role::Monitor, Role::Control],
             Kind::Control => &[Role::Admin, Role::Monitor, Role::Control, Role::Node, Role::Gateway],
             Kind::EtcdPeers => &[Role::Etcd],
-            Kind::EtcdClients | Kind::GatewayHealth => &Role::ALL,
+            Kind::EtcdClients | Kind::GatewayHealth | Kind::Joining => &Role::ALL,
         }
     }
 
@@ -97,7 +99,7 @@ impl Door {
                 usage().replicas.iter().map(|(_, counters)| counters.rejected).sum()
             }
             Kind::GatewayTunnel | Kind::GatewayHealth => gateway_counters(self.machine).rejected,
-            Kind::Control => self.ask(cluster, 7420, "/v1/rejected"),
+            Kind::Control | Kind::Joining => self.ask(cluster, 7420, "/v1/rejected"),
             Kind::EtcdClients | Kind::EtcdPeers => {
                 let log = fs::read_to_string(cluster.lab.log(self.machine)).unwrap();
                 log.matches("rejected connection").count() as u64

@@ -29,7 +29,7 @@ fn every_port_turns_strangers_away_and_counts_them() {
     let (before, doors) = (cluster.status("depot"), Door::all(&cluster));
     let processes = || BTreeSet::from_iter(doors.iter().flat_map(|door| cluster.lab.processes(door.machine)));
     let at_first = processes();
-    assert_eq!(doors.len(), 3 * 7 + 2 * 2 + 3 + 3 * 2, "{doors:#?}");
+    assert_eq!(doors.len(), 3 * 7 + 2 * 2 + 3 * 2 + 3 * 2, "{doors:#?}");
 
     let mut siege =
         Siege { cluster: &cluster, random: StdRng::seed_from_u64(4), other: Authority::generate().unwrap() };
@@ -39,7 +39,7 @@ fn every_port_turns_strangers_away_and_counts_them() {
             let (attacks, knocks) = match door.kind {
                 Kind::ReplicaLinks => (siege.on_links(door), Vec::new()),
                 Kind::Heartbeats | Kind::ReplicaTunnel | Kind::GatewayTunnel => siege.on_tunnel(door),
-                Kind::GatewayHealth => (siege.with_garbage(door), Vec::new()),
+                Kind::GatewayHealth | Kind::Joining => (siege.with_garbage(door), Vec::new()),
                 _ => (siege.with_garbage(door) + siege.on_tls(door), Vec::new()),
             };
             let look = || (door, attacks, door.rejections(&cluster) - counted);
@@ -71,7 +71,7 @@ impl Siege<'_> {
             // The first byte begins neither TLS nor HTTP, so there is nothing more to wait for.
             shout(door, &[visitor::preamble(door), vec![0], self.garbage(4000)].concat());
         }
-        if door.kind == Kind::GatewayHealth {
+        if matches!(door.kind, Kind::GatewayHealth | Kind::Joining) {
             return ROUNDS;
         }
         shout(door, &[&visitor::preamble(door)[..], b"GET /v1/fleet HTTP/1.0\r\n\r\n"].concat());

@@ -1,34 +1,14 @@
 // Draws the control plane's overview of the fleet, and asks for it again every second or two.
 
-const REFRESH_MS = 1500;
+import { badge, bar, bytes, count, eventItem, find, follow, make, milliseconds, several, small } from "./elements.js";
+
 /** A fleet has thousands of services, and a page that drew them all would be slow to use. */
 const ROWS_AT_ONCE = 100;
 /** Beyond this many nodes, each gets less room. */
 const ROOMY_NODES = 60;
 const WORST_FIRST = ["holding", "degraded", "exited", "starting", "protected"];
 
-const find = (id) => document.getElementById(id);
 const view = { overview: null, column: null, rows: ROWS_AT_ONCE };
-
-/** Children that are strings become text, so nothing that the cluster says is ever read as markup. */
-function make(tag, properties, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children.filter((child) => child || child === 0));
-  return element;
-}
-
-const badge = (word) => make("span", { className: `badge ${word}` }, word);
-const small = (text) => make("small", {}, text);
-const bar = (value, max, className = "") => make("progress", { value, max: max || 1, className });
-const count = (number) => Math.round(number).toLocaleString("en");
-const several = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
-const milliseconds = (seconds) => `${(seconds * 1000).toFixed(seconds < 0.1 ? 1 : 0)} ms`;
-
-function bytes(number) {
-  const power = Math.min(4, Math.floor(Math.log2(Math.max(number, 1)) / 10));
-  const scaled = number / 1024 ** power;
-  return `${scaled.toFixed(power && scaled < 100 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
-}
 
 function filterButton(text, properties, ...children) {
   const onclick = () => {
@@ -47,14 +27,15 @@ function measure(title, hint, value, format) {
 const urgency = (it) => WORST_FIRST.indexOf(it.state) * 4 - (it.throttled ? 2 : 0) - (it.copied_percent == null ? 0 : 1);
 
 const COLUMNS = [
-  { title: "Name", cell: (it) => [make("b", {}, it.name)], rank: () => 0 },
+  { title: "Name", cell: (it) => [make("a", { href: `service?name=${it.name}` }, make("b", {}, it.name))], rank: () => 0 },
   { title: "Address", cell: (it) => [small(it.address)] },
-  { title: "State", cell: (it) => [badge(it.state), it.throttled && badge("throttled")], rank: urgency },
+  { title: "State", cell: (it) => [badge(it.reachable ? it.state : "unreachable"), it.throttled && badge("throttled")], rank: urgency },
   { title: "Replicas", hint: "The primary is filled in, and a copy that is not current is dashed", cell: replicas },
   measure("Packets/s", "In and out", (it) => it.activity?.packets_per_second, count),
   measure("Commit p99", "How long output waits to be committed", (it) => it.activity?.hold_p99, milliseconds),
   measure("Shipped/s", "What each backup is sent", (it) => it.activity?.bytes_per_second, bytes),
-  measure("Memory", "The size of its image", (it) => it.memory, bytes),
+  measure("CPU", "Its primary and its program, as a share of one core", (it) => it.activity?.cores, (cores) => `${count(cores * 100)}%`),
+  measure("Memory", "The size of its image", (it) => it.activity?.memory ?? it.memory, bytes),
   { title: "Notes", cell: notes },
 ];
 
@@ -73,19 +54,23 @@ function notes({ copied_percent, reason, restarts }) {
   return [copied_percent != null && bar(copied_percent, 100, "moving"), small(remarks.join("; "))];
 }
 
-function drawTotals({ services, nodes }) {
+function drawTotals({ services, nodes, parts, troubles }) {
+  const gateways = parts.filter((part) => part.role === "gateway");
+  const forwarding = gateways.filter((gateway) => gateway.state === "up").length;
+  const isCutOff = parts.length > 0 && forwarding === 0;
   const inState = (state) => services.filter((service) => service.state === state).length;
   const total = (tone, figure, label) => make("div", { className: `card ${tone}` }, make("strong", {}, figure), small(label));
   const warning = (tone, number, label) => total(number ? tone : "plain", count(number), label);
   const down = nodes.filter((node) => node.state === "down").length;
   const shipped = services.reduce((sum, service) => sum + (service.activity?.bytes_per_second ?? 0), 0);
   find("totals").replaceChildren(
-    total("protected", count(inState("protected")), `of ${several(services.length, "service")} protected`),
+    total(isCutOff ? "plain" : "protected", count(inState("protected")), `of ${several(services.length, "service")} protected`),
     warning("degraded", inState("degraded"), "degraded"),
     warning("holding", inState("holding"), "holding output"),
     warning("throttled", services.filter((service) => service.throttled).length, "throttled"),
     warning("moving", services.filter((service) => service.copied_percent != null).length, "rebuilding"),
     total(down ? "down" : "plain", count(nodes.length - down), `of ${several(nodes.length, "node")} up`),
+    total(isCutOff || forwarding < gateways.length ? "down" : "plain", count(forwarding), `of ${several(gateways.length, "gateway")} up`),
     total("plain", `${bytes(shipped)}/s`, "of epochs"),
   );
 
@@ -97,8 +82,18 @@ function drawTotals({ services, nodes }) {
     starting: `${several(inState("starting"), "service")} starting`,
     protected: "Every service has three current copies",
   };
-  const textContent = verdicts[worst] ?? "No services yet: start one with “understudy run”";
-  Object.assign(find("verdict"), { className: worst ?? "", textContent });
+  const verdict = verdicts[worst] ?? "No services yet: start one with “understudy run”";
+  const textContent = isCutOff ? troubles.join("; ") : [verdict, ...troubles].join("; ");
+  const tone = troubles.length && worst !== "holding" ? "degraded" : worst;
+  Object.assign(find("verdict"), { className: isCutOff ? "unreachable" : tone ?? "", textContent });
+}
+
+function drawParts({ parts, headroom }) {
+  const [isEnough, textContent] = headroom ?? [true, ""];
+  Object.assign(find("headroom"), { className: isEnough ? "" : "degraded", textContent });
+  const chip = ({ name, state, address }) => filterButton(name, { className: `badge ${state}`, title: `${state}, at ${address}` }, name);
+  const group = ([role, members]) => make("div", {}, small(role), ...members.map(chip));
+  find("parts").replaceChildren(...[...Map.groupBy(parts, (part) => part.role)].map(group));
 }
 
 function drawRacks({ nodes, drains }) {
@@ -148,31 +143,14 @@ function drawHeadings() {
 
 function drawEvents({ events }, wanted) {
   const matches = (it) => it.subject.includes(wanted) || it.kind === wanted || it.detail.split(/[ ,;]+/).includes(wanted);
-  const item = ({ time, subject, kind, detail }) => {
-    const when = make("time", { title: new Date(time).toString() }, new Date(time).toLocaleTimeString("en-GB"));
-    return make("li", {}, make("b", {}, subject), badge(kind), when, small(detail));
-  };
-  find("events").replaceChildren(...events.filter(matches).reverse().map(item));
+  find("events").replaceChildren(...events.filter(matches).reverse().map(eventItem));
 }
 
 function draw() {
   const wanted = find("search").value.trim();
-  for (const part of view.overview ? [drawTotals, drawRacks, drawServices, drawEvents] : []) {
+  for (const part of view.overview ? [drawTotals, drawRacks, drawParts, drawServices, drawEvents] : []) {
     part(view.overview, wanted);
   }
-}
-
-async function refresh() {
-  try {
-    const response = await fetch("overview");
-    if (!response.ok) throw new Error(await response.text());
-    view.overview = await response.json();
-    find("trouble").hidden = true;
-    draw();
-  } catch (error) {
-    Object.assign(find("trouble"), { hidden: false, textContent: `This picture is out of date: ${error.message}` });
-  }
-  setTimeout(refresh, REFRESH_MS);
 }
 
 find("search").oninput = draw;
@@ -181,4 +159,7 @@ find("more").onclick = () => {
   draw();
 };
 drawHeadings();
-refresh();
+follow("overview", (overview) => {
+  view.overview = overview;
+  draw();
+});

@@ -1,17 +1,18 @@
-//! The ICMP error with which a gateway refuses a packet, so that its sender need not wait for a timeout.
+//! The ICMP error with which a packet is refused, so that its sender need not wait for a timeout.
 
 use bytes::Bytes;
 use smoltcp::phy::ChecksumCapabilities;
-pub(crate) use smoltcp::wire::Icmpv4DstUnreachable as Reason;
+pub use smoltcp::wire::Icmpv4DstUnreachable as Reason;
 use smoltcp::wire::{Icmpv4Message, Icmpv4Packet, IpProtocol, Ipv4Packet, Ipv4Repr};
-use wire::packet::Headers;
+
+use crate::packet::Headers;
 
 const ICMP_HEADER: usize = 8;
 /// An IP header, and the ports and sequence number after it.
 const QUOTED: usize = 28;
 
 /// It seems to come from the packet's destination.
-pub(crate) fn of(headers: &Headers, packet: &[u8], reason: Reason) -> Bytes {
+pub fn of(headers: &Headers, packet: &[u8], reason: Reason) -> Bytes {
     let quote = &packet[..packet.len().min(QUOTED)];
     let header = Ipv4Repr {
         src_addr: *headers.destination.ip(),
@@ -27,4 +28,13 @@ pub(crate) fn of(headers: &Headers, packet: &[u8], reason: Reason) -> Bytes {
     icmp.set_msg_code(reason.into());
     icmp.fill_checksum();
     ip.into_inner().into()
+}
+
+/// A resolver would wait ten seconds for a name server that there is no way to.
+pub fn of_name_query(packet: &[u8]) -> Option<Bytes> {
+    let (headers, ip) = (Headers::of(packet)?, Ipv4Packet::new_checked(packet).ok()?);
+    let is_query = ip.next_header() == IpProtocol::Udp
+        && ip.frag_offset() == 0
+        && matches!(ip.payload(), [_, _, 0, 53, ..]);
+    is_query.then(|| of(&headers, packet, Reason::NetUnreachable))
 }

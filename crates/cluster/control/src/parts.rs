@@ -1,0 +1,86 @@
+//! The daemons that hold no replica: gateways, etcd members and control daemons, and whether each answers.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use wire::{GatewayId, Role};
+
+use crate::status::{NodeState, natural_order};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    /// A gateway's own, or for the others the place of its address in `cluster.toml`, as in `etcd-2`.
+    pub name: String,
+    #[serde(with = "lowercase")]
+    pub role: Role,
+    pub address: SocketAddr,
+    /// `up` or `down`.
+    pub state: NodeState,
+}
+
+/// As one control daemon finds them. There are none if no control daemon could be asked.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Parts(pub Vec<Part>);
+
+impl Parts {
+    pub fn of(&self, role: Role) -> impl Iterator<Item = &Part> + Clone {
+        self.0.iter().filter(move |part| part.role == role)
+    }
+
+    /// With just these gateways. One that has joined since the last probes has shown that it is up.
+    pub fn with_gateways(&self, gateways: &BTreeMap<GatewayId, SocketAddr>) -> Self {
+        let known = BTreeMap::from_iter(self.of(Role::Gateway).map(|part| (part.name.as_str(), part.state)));
+        let gateway = |(name, &address): (&GatewayId, &SocketAddr)| {
+            let state = known.get(name.as_str()).copied().unwrap_or(NodeState::Up);
+            Part { name: name.to_string(), role: Role::Gateway, address, state }
+        };
+        let others = self.0.iter().filter(|part| part.role != Role::Gateway).cloned();
+        let mut parts = Vec::from_iter(gateways.iter().map(gateway).chain(others));
+        parts.sort_by_cached_key(|part| natural_order(&part.name));
+        Self(parts)
+    }
+
+    /// Whether it is known that no client can reach any service.
+    pub fn has_no_gateway(&self) -> bool {
+        !self.0.is_empty() && self.of(Role::Gateway).all(|gateway| gateway.state == NodeState::Down)
+    }
+
+    /// Whatever is amiss, in words, the worst first.
+    pub fn troubles(&self) -> Vec<String> {
+        let trouble = |(role, kind): (Role, &str)| {
+            let down = self.of(role).filter(|part| part.state == NodeState::Down);
+            let (down, all) = (Vec::from_iter(down.map(|part| part.name.as_str())), self.of(role).count());
+            let count = format!("{} of {all} {kind} down ({})", down.len(), down.join(", "));
+            match role {
+                Role::Gateway if self.has_no_gateway() && all == 0 => {
+                    Some("no gateway has joined, so no client can reach any service".into())
+                }
+                Role::Gateway if self.has_no_gateway() => {
+                    Some(format!("{count}, so no client can reach any service"))
+                }
+                Role::Etcd if 2 * down.len() >= all.max(1) => {
+                    Some(format!("{count}, so nothing can be started or moved"))
+                }
+                _ => (!down.is_empty()).then_some(count),
+            }
+        };
+        let kinds =
+            [(Role::Gateway, "gateways"), (Role::Etcd, "etcd members"), (Role::Control, "control daemons")];
+        kinds.into_iter().filter_map(trouble).collect()
+    }
+}
+
+/// A role as it is written on the command line.
+mod lowercase {
+    use serde::{Deserialize, Deserializer, Serializer, de};
+    use wire::Role;
+
+    pub fn serialize<S: Serializer>(role: &Role, out: S) -> Result<S::Ok, S::Error> {
+        out.serialize_str(role.as_str())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Role, D::Error> {
+        String::deserialize(from)?.parse().map_err(de::Error::custom)
+    }
+}

@@ -1,0 +1,93 @@
+//! A whole service in one file, as `understudy export` writes it.
+//!
+//! ```text
+//! MAGIC, the header's length and JSON, each blob's bytes, a snapshot, and a BLAKE3 hash of all that
+//! ```
+
+use std::fs::File;
+use std::io::{self, BufWriter, Read, Seek, SeekFrom, Take, Write};
+
+use anyhow::{Context, Result, ensure};
+use model::ServiceSpec;
+use serde::{Deserialize, Serialize};
+use state::{ContentHash, StateVersion};
+
+use crate::snapshot::{self, read_sized, write_sized};
+use crate::{BlobStore, Export};
+
+const MAGIC: &[u8] = b"understudy export 1\n";
+const HASH: u64 = blake3::OUT_LEN as u64;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Header {
+    pub spec: ServiceSpec,
+    /// The state is in this version, or an older one.
+    pub state_version: StateVersion,
+    /// Each with its length.
+    pub blobs: Vec<(ContentHash, u64)>,
+}
+
+pub fn write(
+    into: impl Write,
+    spec: ServiceSpec,
+    state_version: StateVersion,
+    export: Export,
+    store: &BlobStore,
+) -> Result<()> {
+    let with_length = |blob| Ok((blob, store.open_blob(blob)?.metadata()?.len()));
+    let header = Header {
+        spec,
+        state_version,
+        blobs: export.blobs().into_iter().map(with_length).collect::<io::Result<_>>()?,
+    };
+    let mut into = Hashing(BufWriter::with_capacity(1 << 18, into), blake3::Hasher::new());
+    into.write_all(MAGIC)?;
+    write_sized(&mut into, &serde_json::to_vec(&header)?)?;
+    for (blob, _) in header.blobs {
+        io::copy(&mut store.open_blob(blob)?, &mut into)?;
+    }
+    snapshot::write_to(&mut into, export)?;
+    let Hashing(mut into, hasher) = into;
+    into.write_all(hasher.finalize().as_bytes())?;
+    Ok(into.flush()?)
+}
+
+/// Reads all of a file, and fails unless it is just what was written. Returns its length without the hash.
+pub fn check(mut file: &File) -> Result<u64> {
+    let mut magic = Vec::new();
+    file.rewind().and_then(|()| file.take(MAGIC.len() as u64).read_to_end(&mut magic))?;
+    ensure!(MAGIC.starts_with(&magic), "it is not an export, or is from a later release");
+    let (length, mut hash) = (file.metadata()?.len().saturating_sub(HASH), Vec::new());
+    file.rewind()?;
+    let expected = blake3::Hasher::new().update_reader(file.take(length))?.finalize();
+    file.read_to_end(&mut hash)?;
+    ensure!(expected == hash[..], "it is damaged or cut off");
+    Ok(length)
+}
+
+/// Checks a file, and puts its blobs in `store`. What is left of it is the snapshot.
+pub fn open(mut file: File, store: &BlobStore) -> Result<(Header, Take<File>)> {
+    let length = check(&file)?;
+    let start = file.seek(SeekFrom::Start(MAGIC.len() as u64))?;
+    let mut rest = file.take(length.saturating_sub(start));
+    let header: Header =
+        serde_json::from_slice(&read_sized(&mut rest)?).context("it is from another release")?;
+    for &(blob, length) in &header.blobs {
+        store.ingest((&mut rest).take(length), Some(blob))?;
+    }
+    Ok((header, rest))
+}
+
+struct Hashing<W>(W, blake3::Hasher);
+
+impl<W: Write> Write for Hashing<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let count = self.0.write(bytes)?;
+        self.1.update(&bytes[..count]);
+        Ok(count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}

@@ -1,0 +1,92 @@
+//! `understudy export` and `import`
+
+use std::fs::File;
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use control::fleet::Scope;
+use control::home::Home;
+use image::bundle;
+use wire::ServiceName;
+
+use crate::operator::{cell, with_cluster};
+use crate::program::scratch_blobs;
+
+/// Write a whole service to a file, as it was at one instant: its memory, processes and files
+#[derive(clap::Args)]
+#[command(after_help = "\
+A backup writes it, so clients don't wait. The file has all of the program's secrets.
+
+Example:
+  understudy export kv kv-monday.export")]
+pub struct ExportArguments {
+    name: ServiceName,
+    /// It appears only once it is whole and on disk
+    file: PathBuf,
+}
+
+/// Make a new service that goes on from an export, with none of its connections
+#[derive(clap::Args)]
+#[command(after_help = "\
+The program goes on with what it was doing, and may connect to whatever the original did, unless
+--connect-to says otherwise.
+
+Example:
+  understudy import kv-copy kv-monday.export")]
+pub struct ImportArguments {
+    name: ServiceName,
+    file: PathBuf,
+    /// The service's address, in the cluster's service network [default: the next that is free]
+    #[arg(long, value_name = "IPV4")]
+    address: Option<Ipv4Addr>,
+    #[command(flatten)]
+    policies: crate::run::Policies,
+}
+
+pub fn export(home: &Home, ExportArguments { name, file }: ExportArguments) -> Result<()> {
+    let cant_write = || format!("can't write {}", file.display());
+    ensure!(!file.exists() || file.is_file(), "{}: name a regular file", cant_write());
+    let folder = std::path::absolute(&file)?.with_file_name("");
+    let mut draft = tempfile::NamedTempFile::new_in(&folder).with_context(cant_write)?;
+    let (node, is_current) = with_cluster(home, async |cluster| {
+        let survey = cluster.survey(Scope::Service(name)).await?;
+        tokio::select! {
+            outcome = cluster.export(&survey.fleet, survey.service(name)?, &mut draft) => outcome,
+            _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted, and nothing is written"),
+        }
+    })?;
+    let length = bundle::check(draft.as_file())
+        .with_context(|| format!("the export from {node} failed, so try again"))?;
+    draft.as_file().sync_all().with_context(cant_write)?;
+    draft.persist(&file).with_context(cant_write)?;
+    File::open(folder)?.sync_all()?;
+    if !is_current {
+        eprintln!("warning: {name} has no majority, so this copy may lack its last answers");
+    }
+    println!("{name} is exported to {} ({}, from {node})", file.display(), ByteSize(length));
+    Ok(())
+}
+
+pub fn import(home: &Home, ImportArguments { name, file, address, policies }: ImportArguments) -> Result<()> {
+    let (blobs, _folder) = scratch_blobs()?;
+    let refusal = || format!("can't import {}", file.display());
+    let mut contents = File::open(&file)
+        .map_err(Into::into)
+        .and_then(|it| bundle::open(it, &blobs))
+        .with_context(refusal)?;
+    policies.apply_to(&mut contents.0.spec);
+    let reserve = policies.reserve.unwrap_or(0);
+    let status = with_cluster(home, async |cluster| {
+        cluster.import(name, address, reserve, contents, &blobs).await.with_context(refusal)
+    })?;
+    println!(
+        "{name} is {} at {}: primary {}, backups {}",
+        status.state,
+        status.address,
+        cell(status.primary),
+        cell(status.backups)
+    );
+    Ok(())
+}

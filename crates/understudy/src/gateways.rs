@@ -1,0 +1,31 @@
+//! `understudy gateways`
+
+use anyhow::Result;
+use control::home::Home;
+use wire::Role;
+
+use crate::operator::{print_json, print_table, with_cluster};
+
+/// List the gateways, and whether each forwards
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  understudy gateways --json")]
+pub struct Arguments {
+    /// List the etcd members and the control daemons too
+    #[arg(long, short)]
+    all: bool,
+    /// Print an array of objects
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn main(home: &Home, Arguments { all, json }: Arguments) -> Result<()> {
+    let mut parts = with_cluster(home, async |cluster| cluster.parts().await)?.0;
+    parts.retain(|part| all || part.role == Role::Gateway);
+    if json {
+        return print_json(&parts);
+    }
+    let rows = parts
+        .into_iter()
+        .map(|it| [it.name, it.role.to_string(), it.state.to_string(), it.address.to_string()]);
+    print_table(["NAME", "ROLE", "STATE", "ADDRESS"], rows)
+}

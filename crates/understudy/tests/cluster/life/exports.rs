@@ -1,0 +1,75 @@
+//! `export` and `import`.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use control::health::State;
+
+use super::{three_nodes, with_a_failover};
+use crate::harness::TestCluster;
+use crate::moves::Steady;
+
+const KEYS: usize = 5000;
+
+fn redis(cluster: &TestCluster, name: &str, command: &str) -> String {
+    cluster.ok(&format!("dev exec -- redis-cli -h {} {command}", cluster.status(name).address))
+}
+
+#[test]
+fn an_export_under_load_goes_on_elsewhere_from_one_instant_and_a_damaged_one_is_refused() {
+    let cluster = three_nodes();
+    cluster.ok("run kv -- redis-server --protected-mode no --save '' --enable-debug-command yes");
+    let (mut stream, confirmed) =
+        (BufReader::new(cluster.connect("kv", 6379)), Arc::<AtomicUsize>::default());
+    redis(&cluster, "kv", &format!("debug populate {KEYS} key 10000"));
+    cluster.ok("exec kv -- sh -c 'echo written > /tmp/file'");
+    // Write number n marks a key far from the last, so pages of two instants would leave a gap in the marks.
+    let count = confirmed.clone();
+    let writer = Steady::start(move |number| {
+        write!(stream.get_mut(), "setrange key:{} 0 {:010}\r\n", number * 1999 % KEYS, number + 1).unwrap();
+        assert_eq!(stream.by_ref().lines().next().unwrap().unwrap(), ":10000");
+        count.store(number + 1, Ordering::Relaxed);
+    });
+    writer.await_more();
+    let before = confirmed.load(Ordering::Relaxed);
+    let backups = cluster.status("kv").backups;
+    let report = cluster.ok("export kv kv.export");
+    assert!(backups.iter().any(|backup| report.contains(&format!("from {backup}"))), "{report}");
+    let after = confirmed.load(Ordering::Relaxed) + 1;
+
+    // The copy has the original's connection in its state, and must leave that client alone.
+    cluster.ok("import twin kv.export");
+    writer.await_more();
+    writer.assert_unharmed();
+    assert!(redis(&cluster, "twin", "info clients").contains("connected_clients:1\r"));
+    let (file, whole) = (cluster.scratch("kv.export"), fs::read(cluster.scratch("kv.export")).unwrap());
+    drop(cluster);
+
+    let other = three_nodes();
+    let mut flipped = whole.clone();
+    flipped[whole.len() / 2] ^= 1;
+    for damaged in [&whole[..whole.len() - 1], &whole[..10], &flipped] {
+        fs::write(other.scratch("damaged"), damaged).unwrap();
+        other.refused("import kv damaged", "damaged or cut off");
+    }
+    assert!(other.services().is_empty() && !file.exists());
+    fs::write(other.scratch("kv.export"), whole).unwrap();
+    other.ok("import copy kv.export --address 10.200.3.3");
+    assert_eq!(other.status("copy").state, State::Protected);
+    with_a_failover(&other, "copy", |kill| kill());
+
+    let script = format!(
+        "local all = {{}} for key = 0, {} do all[key + 1] = redis.call('getrange', 'key:' .. key, 0, 9) end return all",
+        KEYS - 1
+    );
+    let marks = redis(&other, "copy", &format!("eval \"{script}\" 0"));
+    let mut marks = Vec::from_iter(marks.lines().filter_map(|mark| mark.parse::<usize>().ok()));
+    marks.sort();
+    let last = *marks.last().unwrap();
+    assert!((before..=after).contains(&last), "{last} is not in {before}..={after}");
+    assert!(marks.into_iter().eq(last.saturating_sub(KEYS) + 1..=last), "the data is not of one instant");
+    assert_eq!(other.ok("exec copy -- sh -c 'cat /tmp/file; hostname -i'"), "written\n10.200.3.3\n");
+    other.ok("restart copy");
+}

@@ -1,0 +1,47 @@
+# A service's life
+
+- **Problem.** A running service could only be removed. Whatever changes one must happen once or not at all, through failovers.
+- **Choice.** Actions are plain data that the kernel remembers; changes are an intent in etcd that each primary works towards; files go in as blobs.
+- **Result.** `exec`, `cp`, `kill`, `update` and `export` work under load with a failover in the middle, and no client notices.
+
+None of the options below was built twice, so the choices rest on reasoning and not on measurement.
+
+## Actions: who remembers
+
+The operator's command picks a random id, and repeats the request until some primary answers. The kernel keeps the outcomes of the last
+4,096 ids as records, so an outcome commits in the same epoch as its effect. Keeping them in the replica would split the two as
+soon as the kernel answers later than it is asked. The command asks all three replicas at once, which finds a new primary
+sooner than any report.
+
+A session's output stays in its pipe until the operator acknowledges it. Pushing it out with each epoch, as console output
+is, would lose whatever was committed and not yet delivered when a primary dies. The price is a round trip for each 28 KiB.
+
+## Changes: an intent, not an order
+
+`stop` and `update` take seconds, and the command may be interrupted. So they only raise a revision in etcd. The image records
+the revision and the spec that the program really runs, so a new primary whose node has heard less, or more, goes on from there.
+
+## Files
+
+Writing a copy piece by piece would show half a file, and would put its bytes in clients' epochs. Instead the contents go to all
+three nodes as blobs first, and one small operation names them. The price is that an image never lets go of a blob.
+
+A new image is a three-way merge, as for `dpkg`'s configuration files. Laying the new base under the old changes is not enough,
+since the kernel has already copied what the program saw. The first version brought deleted files back after
+`update --undo` from an image that lacked them; a test found that, and such paths are now remembered.
+
+## Import
+
+An export's snapshot becomes the first checkpoint of the first replica, with seats that nobody holds, and the group is founded as by
+`recover`. Backups get ordinary copies. Sending it as a first epoch would have made one of 2 GB. The copy must not reset its old
+connections: those clients are still talking to the original.
+
+## Join tokens
+
+A token that lets a control daemon sign certificates would put the authority's key on the fleet. So the operator issues the
+folder as before, and the control plane only passes it on, sealed. The price is that a token is for one named machine.
+
+## Gateways
+
+A lease takes five seconds to run out, and a gateway that has stopped forwarding may still renew it. Each control daemon asks for
+`/health` once a second instead, and three misses mean down.
