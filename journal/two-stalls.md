@@ -11,6 +11,9 @@ every commit may depend on its link.
 A backup that is in the middle of a copy when the primary dies must still finish it before anything commits. It could acknowledge entries sooner, but would hold them with no image to apply them to, and
 then only one machine would have the state.
 
+The test that kills a primary beside a *current* backup that is 200 ms late stalled for 2.5, 2.8, 2.9 and 3.3 s with QUIC links, on a host with a load near 100, and so failed once in four.
+In that run the late backup became primary. The cause has not been looked for.
+
 **After a power cut** a replica loaded its image, and only then began the 1.2 s in which its predecessor's leases run out. That now counts from the start of the process. So a service goes on after
 the longer of the two, and not their sum. Loading took 1.6 s for 2 GB in that run, on one thread, and is what is left to shorten; a larger image or a slower disk still passes 3 s.
 A rally that had gone to the wrong replica also cost 2.4 s ([how](keeping-the-vote.md)).

@@ -79,6 +79,8 @@ impl Oracle {
         synced: bool,
     ) -> EpochId {
         let id = EpochId(self.epochs.len() as u32);
+        // A garbled message can leave an image that names an epoch yet to come, which would be its own ancestor.
+        let parent = if parent.0 < id.0 { parent } else { EpochId::default() };
         let synced = if synced { id } else { self.epoch(parent).synced };
         self.epochs.push(Epoch { parent, term, state, synced, memories: 1 << machine, disks: 0 });
         id
