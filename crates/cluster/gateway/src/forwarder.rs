@@ -16,7 +16,7 @@ use crate::egress::{self, Verdict};
 use crate::fence::Fence;
 use crate::gateway::Shared;
 use crate::late::LateAcks;
-use crate::replay::{KEPT_FOR, Replay};
+use crate::replay::{KEPT_FOR, Replay, Urgency};
 
 /// With no grant for this long, the primary is asked for one. After as long again, all replicas are.
 const FIRST_ASK: Duration = Duration::from_millis(100);
@@ -33,6 +33,8 @@ const STICKY: Duration = Duration::from_millis(300);
 const DIRECT_RETRY: Duration = Duration::from_secs(1);
 /// The primary sends again what is dropped for want of a lease.
 const HELD_FOR: Duration = Duration::from_secs(2);
+/// Idle ACKs go with the service's next packet, or else at the next multiple of this, which one timer serves for all.
+const IDLE_ACKS_EVERY: Duration = Duration::from_millis(10);
 const MAX_HELD: usize = 4096;
 const MAX_EARLY_DATAGRAMS: usize = 256;
 const MAX_REPLAY_BYTES: usize = 16 << 20;
@@ -48,6 +50,9 @@ pub(crate) struct Forwarder {
     late_acks: LateAcks,
     /// Those that came before any primary was known.
     early_datagrams: VecDeque<Bytes>,
+    /// Each would cost a datagram, and wake the primary for nothing.
+    idle_acks: Vec<Bytes>,
+    idle_acks_due: Option<Moment>,
     pub replay: Replay,
     wait: Option<Wait>,
     /// How many of its packets were for where it may not connect.
@@ -104,6 +109,8 @@ impl Forwarder {
             held: VecDeque::new(),
             late_acks: LateAcks::default(),
             early_datagrams: VecDeque::new(),
+            idle_acks: Vec::new(),
+            idle_acks_due: None,
             replay: Replay::default(),
             wait: None,
             forbidden: 0,
@@ -113,7 +120,7 @@ impl Forwarder {
 
     pub fn on_client_packet(&mut self, now: Moment, shared: &mut Shared, headers: &Headers, packet: Bytes) {
         let room = MAX_REPLAY_BYTES.min(shared.replay_room()).max(LEAST_REPLAY_BYTES);
-        let is_awaited = self.replay.note_inbound(now, headers, &packet, room);
+        let urgency = self.replay.note_inbound(now, headers, &packet, room);
         if self.hop.is_none() && headers.tcp.is_none() {
             self.early_datagrams.push_back(packet.clone());
             self.early_datagrams.drain(..self.early_datagrams.len().saturating_sub(MAX_EARLY_DATAGRAMS));
@@ -126,9 +133,23 @@ impl Forwarder {
             hop.chosen = now;
             self.ask_everyone(now, shared);
         }
+        if urgency == Urgency::Idle {
+            let step = IDLE_ACKS_EVERY.as_nanos() as u64;
+            self.idle_acks_due.get_or_insert(Moment((now.0 + 1).next_multiple_of(step)));
+            return self.idle_acks.push(packet);
+        }
+        self.send_idle_acks(now, shared);
         self.send(now, shared, address, InboundBody::Packet(packet));
-        if is_awaited {
+        if urgency == Urgency::Awaited {
             self.need(now);
+        }
+    }
+
+    fn send_idle_acks(&mut self, now: Moment, shared: &mut Shared) {
+        if let Some((_, hop)) = self.idle_acks_due.take().zip(self.hop) {
+            for ack in std::mem::take(&mut self.idle_acks) {
+                self.send(now, shared, hop.address, InboundBody::Packet(ack));
+            }
         }
     }
 
@@ -214,12 +235,19 @@ impl Forwarder {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        let deadlines =
-            [self.wait.map(|wait| wait.next_ask), self.replay.deadline(), self.late_acks.deadline()];
+        let deadlines = [
+            self.wait.map(|wait| wait.next_ask),
+            self.replay.deadline(),
+            self.late_acks.deadline(),
+            self.idle_acks_due,
+        ];
         deadlines.into_iter().flatten().min()
     }
 
     pub fn advance(&mut self, now: Moment, shared: &mut Shared) {
+        if self.idle_acks_due.is_some_and(|due| now >= due) {
+            self.send_idle_acks(now, shared);
+        }
         self.replay.trim(now, MAX_REPLAY_BYTES);
         self.late_acks.advance(now, &mut self.held);
         while self.held.pop_front_if(|held| now >= held.since + HELD_FOR).is_some() {

@@ -22,12 +22,24 @@ const LAST_RETRY: Duration = Duration::from_millis(300);
 const MAX_OVERDUE: usize = 256;
 /// A bare ACK is kept until the primary has had something this much younger, by whatever way.
 const ACKS_KEPT_FOR: Duration = Duration::from_secs(1);
+/// A bare ACK this long after the last comes from the client's timer, and not from a transfer that waits for it.
+const ACK_BY_TIMER: Duration = Duration::from_millis(20);
 const MAX_ACKS: usize = 4096;
 /// More than the full-sized segments of a usual window.
 const MAX_IN_A_FLOW: usize = 4096;
 const OVERHEAD: usize = 200;
 /// A small packet takes less memory than this, but as long to send again.
 const LEAST_COST: usize = 1024;
+
+/// How soon a client's packet is needed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Urgency {
+    /// Someone waits for it to get through. Of a bare ACK that shows only when it comes twice.
+    Awaited,
+    Plain,
+    /// It only acknowledges an answer, and can wait for company.
+    Idle,
+}
 
 /// When a packet came, and a number that keeps those of one moment in order.
 type Arrival = (Moment, u64);
@@ -124,10 +136,9 @@ impl Replay {
         Some(segments.number(segments.list[overdue].end))
     }
 
-    /// Returns whether someone waits for the packet to get through. Of a bare ACK that shows only when it comes twice.
     /// A datagram is never kept, since a second copy would have a second effect.
-    pub fn note_inbound(&mut self, now: Moment, headers: &Headers, packet: &Bytes, room: usize) -> bool {
-        let Some(segment) = headers.tcp else { return true };
+    pub fn note_inbound(&mut self, now: Moment, headers: &Headers, packet: &Bytes, room: usize) -> Urgency {
+        let Some(segment) = headers.tcp else { return Urgency::Awaited };
         let flow = headers.inbound_flow();
         if segment.reset || segment.syn {
             self.forget(flow, None);
@@ -137,12 +148,15 @@ impl Replay {
             if self.acks.len() == MAX_ACKS {
                 self.acks.pop_first();
             }
-            let before = self.acks.insert(flow, (now, segment, packet.clone()));
-            return before.is_some_and(|(_, before, _)| before.ack == segment.ack);
+            return match self.acks.insert(flow, (now, segment, packet.clone())) {
+                Some((_, before, _)) if before.ack == segment.ack => Urgency::Awaited,
+                Some((since, ..)) if now >= since + ACK_BY_TIMER => Urgency::Idle,
+                _ => Urgency::Plain,
+            };
         }
         self.keep(now, flow, segment, packet, room);
         self.trim(now, room);
-        true
+        Urgency::Awaited
     }
 
     fn keep(&mut self, now: Moment, flow: Flow, segment: Segment, packet: &Bytes, room: usize) {

@@ -205,6 +205,24 @@ fn a_new_way_to_the_primary_gets_each_connections_last_bare_ack() {
 }
 
 #[test]
+fn an_ack_from_the_clients_timer_waits_a_moment_for_company() {
+    let mut bench = Bench::new(1);
+    bench.stamp(1);
+    let ack = |number| segment(CLIENT, SERVICE, ACK, 1, number, b"");
+    let mut sent_after = |wait, packet: Option<Bytes>| {
+        bench.now = bench.now + Duration::from_millis(wait);
+        packet.into_iter().for_each(|packet| bench.gateway.handle_client(bench.now, packet));
+        bench.gateway.advance(bench.now);
+        bench.sent_packets(replica(1))
+    };
+    assert_eq!(sent_after(0, Some(ack(1))), [ack(1)]);
+    assert!(sent_after(40, Some(ack(2))).is_empty());
+    assert_eq!(sent_after(1, Some(ack(3))), [ack(2), ack(3)]);
+    assert!(sent_after(40, Some(ack(4))).is_empty());
+    assert_eq!(sent_after(10, None), [ack(4)]);
+}
+
+#[test]
 fn a_bare_ack_that_comes_twice_starts_a_search_for_the_primary() {
     for (acks, asks) in [([7, 13], false), ([7, 7], true)] {
         let mut bench = Bench::new(1);

@@ -5,6 +5,7 @@
 
 mod device;
 mod handshakes;
+mod moderation;
 mod offload;
 mod replicas;
 mod shard;

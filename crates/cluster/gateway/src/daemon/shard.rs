@@ -1,11 +1,11 @@
 //! One forwarding thread: its services' [`Gateway`], between a queue of the TUN device and a socket of the tunnel.
 
 use std::convert::Infallible;
-use std::io;
 use std::net::Ipv4Addr;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, thread};
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -19,6 +19,7 @@ use state::Moment;
 use wire::tunnel::Port;
 
 use super::device::Queue;
+use super::moderation::{Moderation, TURN};
 use super::offload::Train;
 use super::replicas::{Heard, Replicas};
 use super::{Common, Inbox, MAIL, Request};
@@ -43,6 +44,7 @@ pub(super) struct Shard {
     timer_fires: Option<Moment>,
     /// What never got as far as the gateway's own counters.
     counters: Counters,
+    moderation: Moderation,
     train: Train,
     buffer: Vec<u8>,
 }
@@ -62,7 +64,7 @@ impl Shard {
         for (source, token) in sources {
             inbox.poll.registry().register(&mut SourceFd(&source), token, Interest::READABLE)?;
         }
-        let (replicas, timer_fires, counters, train, buffer) = Default::default();
+        let (replicas, timer_fires, counters, moderation, train, buffer) = Default::default();
         Ok(Self {
             index,
             gateway,
@@ -74,6 +76,7 @@ impl Shard {
             timer,
             timer_fires,
             counters,
+            moderation,
             train,
             buffer,
         })
@@ -84,15 +87,22 @@ impl Shard {
         let mut events = Events::with_capacity(4);
         let (mut from_clients, mut from_replicas, mut from_threads) = (true, true, true);
         loop {
+            let began = now();
             from_threads = from_threads && self.read_mail();
             from_replicas = from_replicas && self.read_tunnel();
             from_clients = from_clients && self.read_device().context("can't read the TUN device")?;
             self.gateway.advance(now());
             self.write_device();
             self.write_tunnel();
-            self.set_timer()?;
 
-            let timeout = (from_clients || from_replicas || from_threads).then_some(Duration::ZERO);
+            let (has_more, is_busy) =
+                (from_clients || from_replicas || from_threads, self.moderation.is_busy(began));
+            match (has_more, is_busy) {
+                (true, _) => {}
+                (false, true) => thread::sleep(began + TURN - now()),
+                (false, false) => self.set_timer()?,
+            }
+            let timeout = (has_more || is_busy).then_some(Duration::ZERO);
             match self.inbox.poll.poll(&mut events, timeout) {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
                 _ => {}
@@ -144,6 +154,7 @@ impl Shard {
         while count < BATCH {
             let Some((from, datagrams)) = self.port.receive() else { return false };
             let now = now();
+            self.moderation.note_arrival();
             count += 1;
             for datagram in datagrams {
                 self.replicas.open(&self.common.masters, is_own, (from, datagram), |heard| {
@@ -170,7 +181,10 @@ impl Shard {
                 _ => self.gateway.handle_client(now, packet),
             });
             match read {
-                Ok(packets) => count += packets.max(1),
+                Ok(packets) => {
+                    self.moderation.note_arrival();
+                    count += packets.max(1);
+                }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
                 // The second is a packet whose offload the device can't describe.
                 Err(error)

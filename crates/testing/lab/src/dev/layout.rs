@@ -15,7 +15,7 @@ use super::Oddity;
 const QUORUM_SIZE: u16 = 3;
 /// A Linux bridge has 1,023 ports.
 const MAX_NODES: u16 = 960;
-const MAX_GATEWAYS: u16 = 32;
+const MAX_GATEWAYS: u16 = 250;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Layout {
