@@ -7,12 +7,13 @@ mod device;
 mod handshakes;
 mod moderation;
 mod offload;
+mod own_addresses;
 mod replicas;
 mod shard;
 mod steering;
 
 use std::convert::Infallible;
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroU8;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -29,6 +30,7 @@ use wire::tunnel::{self, Port, ticket};
 use wire::{Credentials, Role};
 
 use self::handshakes::{Handshakes, Masters};
+use self::own_addresses::OwnAddresses;
 use self::shard::Shard;
 use crate::{Counters, Gateway, Update};
 
@@ -168,9 +170,9 @@ impl Daemon {
 
         let mut shards = Vec::new();
         for (index, ((queue, socket), inbox)) in queues.into_iter().zip(sockets).zip(inboxes).enumerate() {
-            let ranges = [&config.clients[..], &[services]].concat();
+            let (ranges, own) = ([&config.clients[..], &[services]].concat(), OwnAddresses::default());
             let is_own_client =
-                move |client| ranges.iter().any(|range| range.contains(&client)) || is_local(client);
+                move |client| ranges.iter().any(|range| range.contains(&client)) || own.contain(client);
             let gateway = Gateway::new(rand::random(), is_own_client);
             shards.push(Shard::new(index, gateway, queue, Port::new(socket)?, inbox, common.clone())?);
         }
@@ -192,14 +194,4 @@ impl Daemon {
         spawn("handshakes".into(), Box::new(|| self.handshakes.run()))?;
         failures.recv()?.context("a thread panicked")?
     }
-}
-
-/// A socket that is connected to one of this machine's own addresses has that address at both ends.
-fn is_local(address: Ipv4Addr) -> bool {
-    let own_end = || {
-        let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
-        socket.connect((address, 1))?;
-        socket.local_addr()
-    };
-    !address.is_loopback() && own_end().is_ok_and(|end| end.ip() == address)
 }

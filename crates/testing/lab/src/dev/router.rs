@@ -14,6 +14,8 @@ use ipnet::Ipv4Net;
 
 use super::namespace::Tool;
 
+/// `ip` takes only so many words in a command.
+const MAX_HOPS: usize = 128;
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// With the interval, less than the 0.6 s at which a Linux client resends for the second time.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(300);
@@ -47,7 +49,8 @@ pub fn route_through_healthy_gateways(services: Ipv4Net, gateways: &[SocketAddr]
 }
 
 pub(super) fn route(services: Ipv4Net, gateways: &[impl std::fmt::Display]) -> String {
-    let hops: String = gateways.iter().map(|gateway| format!(" nexthop via {gateway}")).collect();
+    let hops: String =
+        gateways.iter().take(MAX_HOPS).map(|gateway| format!(" nexthop via {gateway}")).collect();
     format!("route replace {services}{hops}")
 }
 
