@@ -178,7 +178,10 @@ impl Shard {
         while count < BATCH {
             let read = self.device.read(|packet| match owner(&self.common, &packet) {
                 Some(shard) if shard != self.index => self.common.shards[shard].pass(packet),
-                _ => self.gateway.handle_client(now, packet),
+                _ => {
+                    destination(&packet).inspect(|service| self.moderation.note_service(*service));
+                    self.gateway.handle_client(now, packet);
+                }
             });
             match read {
                 Ok(packets) => {
@@ -226,8 +229,11 @@ impl Shard {
 
 /// The thread that a packet is for, if it is addressed to the services' network.
 fn owner(common: &Common, packet: &[u8]) -> Option<usize> {
-    let destination = Ipv4Addr::from(*packet.get(16..)?.first_chunk::<4>()?);
-    common.services.contains(&destination).then(|| common.shard_of(destination))
+    destination(packet).filter(|it| common.services.contains(it)).map(|it| common.shard_of(it))
+}
+
+fn destination(packet: &[u8]) -> Option<Ipv4Addr> {
+    Some(Ipv4Addr::from(*packet.get(16..)?.first_chunk::<4>()?))
 }
 
 /// Counts the time that the machine is suspended, too: a lease must run out meanwhile.
