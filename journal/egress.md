@@ -1,8 +1,8 @@
 # Where a service may connect to
 
-**Problem.** A program could connect to anything that a gateway reaches, the cluster's own daemons included.
-**Choice.** Gateways judge each SYN and datagram by `--connect-to`, with no table of connections, and refuse with ICMP.
-**Result.** `connect` fails at once, and neither a broken kernel nor a broken replica can get round it. Stray TCP segments still pass.
+- **Problem.** A program could connect to anything that a gateway reaches, the cluster's own daemons included.
+- **Choice.** Gateways judge each SYN and datagram by `--connect-to`, with no table of connections, and refuse with ICMP.
+- **Result.** `connect` fails at once, and neither a broken kernel nor a broken replica can get round it. Stray TCP segments still pass.
 
 These options were weighed by reasoning; only the last was built.
 

@@ -1,8 +1,8 @@
 # Clients on two machines with one address
 
-**Problem.** A new primary asked the gateways who reaches a client's *address*. With containers or NAT two did, the first won, and the other's connections hung.
-**Choice.** It asks who has seen that *connection*, guesses only when nobody has, and believes a bare reset only from the connection's carrier.
-**Result.** Such connections outlast a drain and their gateway's restart. A second connection between the very same ports is refused, with a reason in the log.
+- **Problem.** A new primary asked the gateways who reaches a client's *address*. With containers or NAT two did, the first won, and the other's connections hung.
+- **Choice.** It asks who has seen that *connection*, guesses only when nobody has, and believes a bare reset only from the connection's carrier.
+- **Result.** Such connections outlast a drain and their gateway's restart. A second connection between the very same ports is refused, with a reason in the log.
 
 **The hang was the lesser half.** The wrong machine's Linux answers a stray segment with a reset that has exactly the right number, and the service
 obeyed it. That needs no drain: it is enough that a client's own gateway is down for 500 ms, while another machine has its address.

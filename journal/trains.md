@@ -1,0 +1,35 @@
+# What a packet costs a gateway
+
+- **Problem.** A gateway had one thread, and moved each packet with its own calls. One connection carried 70-89 MB/s, and gateways were a large part of a request's cost.
+- **Choice.** A thread for each share of the services, trains of datagrams and large segments at the devices, idle ACKs that wait for company, and turns by the clock when busy.
+- **Result.** One connection carries 132-135 MB/s, and a busy gateway takes a tenth to a quarter less CPU. **The aim of three times as many requests for each core is missed.**
+
+All figures are from a virtual machine whose cores were shared with builds, which makes each call two or three times dearer. The earlier version is d2666eb, a release build; the later is an optimized build with checks on.
+
+| | before | after |
+|---|---|---|
+| one connection up, down, for 20 s; a whole cluster on four cores | 78, 70 MB/s | 132, 135 MB/s |
+| `bench gateways`, requests: packets a second for each core | 104,000-113,000 | 81,000-96,000 |
+| the same, pings | 143,000-149,000 | 155,000-180,000 |
+| six Redis services at 4,000 a second: µs of gateway for a request | 37 | 31-33 |
+| the same at 500 a second | 143 | 129-141 |
+
+**Wrong guess:** that the calls were the cost. Two thirds of a gateway's time is in the one write to the TUN device for each answer, and most of that is the *client's* kernel:
+in a local cluster the switch, the client's TCP and the waking of its thread all run inside that call. Answers to different connections can't share it. Reading takes 5% and the tunnel
+a few. So `sendmmsg`, `recvmmsg` and `io_uring`, which save only the entry into Linux, were left out. With a real network card the gateway would not pay for the client; that was not measured.
+
+**Large segments only at the device.** Carrying them through the tunnel would need fragments, and one lost datagram would lose 64 kB. The gateway cuts up what it reads, and joins what it writes.
+Datagrams are padded to one length so that Linux takes 45 as one. TCP itself is cheap (`cargo bench -p tcp`): 1.5 µs and 364 bytes of records for a 300-byte request and its answer, and
+0.19 ms to send a megabyte or 0.29 to receive one. What limits a transfer now is the primary's thread, which was 80-90% busy, while the gateway's was 20-30%.
+
+**Threads** share nothing but the nodes' keys. Two four-line BPF programs steer packets by the last byte of the service's address; without `CAP_BPF` threads hand packets over.
+Locks for each service were the other way, but then each service's batch would be split among the threads. How it scales with cores was not measured.
+
+**Idle ACKs.** At 500 requests a second on 64 connections, each answer draws a bare ACK from the client's timer, which was a datagram and a wake-up of the primary. It now goes with the
+next request: a gateway that read 3,800 packets a second sent 2,000 datagrams.
+
+**Turns by the clock.** The first try slept up to 250, 500 or 1,000 µs and then waited for packets as before. It woke twice for many turns, and saved nothing: 118, 113 and 92 µs a request against 105.
+Now a busy thread only sleeps, for 500 µs. With two services at 8,000 a second that took 31 µs a request against 40-42 for the one-threaded gateway, and 0.18 context switches against 0.5. It adds up to 1 ms to a
+request, which a client that waits for each answer would feel, so it has since been limited to a thread with three busy services or more.
+
+**Unexplained.** In one run with the machine's load average at 250, four fault tests failed on stalls of 4 to 16 s, with no wrong answer or reset.
