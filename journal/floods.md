@@ -2,7 +2,7 @@
 
 - **Problem.** 8,200 SYNs kept clients out for minutes, one-byte segments grew a primary to 3 GB, and 20 Mbit/s on one connection stalled other services for 25 s.
 - **Choice.** SYN cookies that are good only once; early segments counted at their real size; a replay list with no scans and a share for each flow.
-- **Result.** Under each of those floods, with a failover after it, no client waited over 0.35 s, and new ones got in. The image stayed at 38 MB.
+- **Result.** Under each of those floods, with a failover after it, no client waited over 0.36 s, and new ones got in. The image stayed at 38 MB.
 
 **Cookies** had been ruled out because gateways replay whole connections, and a replayed ACK would open one again.
 
@@ -23,4 +23,4 @@ Joining neighbours instead would not have helped: the attacker leaves gaps. A qu
 **The replay list** searched a flow's segments for each new one. They are now kept in order, 4,096 at most for a flow. Once half of a service's room is taken,
 a flow gets only its share, so one can't push out what others sent. A small packet counts as 1 kB, which bounds the work of a replay too.
 
-One run of each flood, on four busy cores: 8,200 SYNs, 1.5 million stray segments at 60,000 a second, and 11 million early ones at 170,000 a second.
+One or two runs of each flood, on four busy cores: 8,200 SYNs, 1.5 million stray segments at 60,000 a second, and 11 million early ones at 170,000 a second.

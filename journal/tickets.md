@@ -28,4 +28,5 @@ part of the derivation, and a gateway keeps a session for as long as its master.
 **Floods of openings.** Twenty a second are believed. Beyond that the sender gets a cookie, and each address that proves itself has the same allowance. With 50,000 replayed openings a second,
 Redis's p99 at 2,000 requests a second was 16.0 and 19.2 ms, against 15.0 and 18.9 without (20 s each, on a busy machine). An opening took 10 µs, with the sending of its cookie, where it took 413.
 
-**Not measured:** the restart among 2,400 services itself, which needs a whole machine. A gateway is healthy once it has met every node in its table, or none has newly answered for 500 ms.
+**Not measured:** the restart among 2,400 services itself, which needs a whole machine. With 192 services on 24 nodes, the return of a rack with its gateway stalled clients for 0.2 s at most, in one run.
+A gateway is healthy once it has met every node in its table, or none has newly answered for 500 ms.
