@@ -33,3 +33,4 @@ Now a busy thread only sleeps, for 500 µs. With two services at 8,000 a second 
 request, which a client that waits for each answer would feel, so it has since been limited to a thread with three busy services or more.
 
 **Unexplained.** In one run with the machine's load average at 250, four fault tests failed on stalls of 4 to 16 s, with no wrong answer or reset.
+They had turns by the clock for any number of services. Two of them passed with the same build a few minutes later, and all four with the present one. Lack of CPU is likely, but not shown.
