@@ -40,6 +40,13 @@ pub struct ProgramOptions {
     /// The limit on what the program writes to files [default: 16G]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     disk: Option<u64>,
+    /// How many cores the program sees and uses, such as 8. For a service it also limits CPU time, and may be a
+    /// fraction such as 0.5 [default: it sees 4]
+    #[arg(long = "cpus", value_name = "CORES", value_parser = parse_millicores)]
+    pub millicores: Option<u32>,
+    /// Never turn the program's busy system calls into jumps: slower, but its code stays exactly as it is
+    #[arg(long)]
+    no_patching: bool,
     /// Hide every processor feature but these, named as in /proc/cpuinfo
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     cpu_features: Option<Vec<String>>,
@@ -79,8 +86,20 @@ impl ProgramOptions {
 
     /// Changes what these options name, and nothing else. `image` is from [`Self::read_image`].
     pub fn apply_to(self, spec: &mut ProgramSpec, image: Option<OciImage>, blobs: &BlobStore) -> Result<()> {
-        let Self { env, copy, keep_owners, user, workdir, image: _, memory, disk, cpu_features, command } =
-            self;
+        let Self {
+            env,
+            copy,
+            keep_owners,
+            user,
+            workdir,
+            image: _,
+            memory,
+            disk,
+            millicores,
+            no_patching,
+            cpu_features,
+            command,
+        } = self;
         image.into_iter().for_each(|image| image.lay_under(spec));
         if !command.is_empty() {
             spec.command =
@@ -96,6 +115,8 @@ impl ProgramOptions {
         spec.cpu_features = cpu_features.or(spec.cpu_features.take());
         spec.disk = disk.or(spec.disk);
         spec.memory = memory.unwrap_or(spec.memory);
+        spec.cpus = millicores.map(|millicores| millicores.div_ceil(1000)).or(spec.cpus);
+        spec.forbids_patches |= no_patching;
         if let Some(name) = user {
             spec.user = base::find_user(spec, &name, blobs)?;
         }
@@ -126,4 +147,9 @@ pub fn parse_variable(text: &str) -> Result<String, &'static str> {
         Some((key, _)) if !key.is_empty() => Ok(text.into()),
         _ => Err("write it as KEY=VALUE"),
     }
+}
+
+fn parse_millicores(text: &str) -> Result<u32, &'static str> {
+    let cores = text.parse::<f64>().ok().filter(|cores| (0.01..=4096.0).contains(cores));
+    cores.map(|cores| (cores * 1000.0).round() as u32).ok_or("give a number of cores, such as 0.5 or 2")
 }

@@ -52,9 +52,6 @@ pub struct Policies {
     /// What to do when the program ends by itself: never, on-failure or always [default: never]
     #[arg(long, value_name = "POLICY")]
     restart: Option<RestartPolicy>,
-    /// A limit on CPU time, in cores, such as 0.5
-    #[arg(long, value_name = "CORES", value_parser = parse_millicores)]
-    cpus: Option<u32>,
     /// Let it connect only to these, such as 192.0.2.7:5432, 10.1.0.0/16, any:443 or none; repeatable
     /// [default: anywhere but to the cluster's own daemons]
     #[arg(long, value_name = "NETWORK[:PORT]", value_delimiter = ',')]
@@ -67,7 +64,6 @@ pub struct Policies {
 impl Policies {
     pub fn apply_to(&self, spec: &mut ServiceSpec) {
         spec.restart = self.restart.unwrap_or(spec.restart);
-        spec.millicores = self.cpus.or(spec.millicores);
         if !self.connect_to.is_empty() {
             spec.connect_to.clone_from(&self.connect_to);
         }
@@ -84,6 +80,7 @@ impl ServiceOptions {
         let mut spec =
             ServiceSpec { program, epoch: self.epoch, durability: self.durability, ..ServiceSpec::default() };
         self.policies.apply_to(&mut spec);
+        spec.millicores = self.program.millicores;
         spec
     }
 
@@ -123,9 +120,4 @@ fn parse_epoch(text: &str) -> Result<Duration, &'static str> {
     let sensible = Duration::from_micros(100)..=Duration::from_secs(10);
     let epoch = humantime::parse_duration(text).ok().filter(|epoch| sensible.contains(epoch));
     epoch.ok_or("give a duration from 100us to 10s, such as 25ms")
-}
-
-fn parse_millicores(text: &str) -> Result<u32, &'static str> {
-    let cores = text.parse::<f64>().ok().filter(|cores| (0.01..=4096.0).contains(cores));
-    cores.map(|cores| (cores * 1000.0).round() as u32).ok_or("give a number of cores, such as 0.5 or 2")
 }

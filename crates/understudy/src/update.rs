@@ -57,6 +57,7 @@ pub fn main(home: &Home, Arguments { name, undo, unset, grace, policies, program
             }
         };
         spec.program = with_files(cluster, fleet, service, &spec.program, &blobs).await?;
+        spec.millicores = program.millicores.or(spec.millicores);
         program.apply_to(&mut spec.program, image, &blobs)?;
         spec.program.env.retain(|pair| unset.iter().all(|key| pair.split('=').next() != Some(key)));
         spec.program = listing::stow(spec.program, &blobs)?;

@@ -17,6 +17,10 @@ impl Bitmap {
         *word = *word & !(1 << (bit % 64)) | u64::from(value) << (bit % 64);
     }
 
+    pub fn count(&self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }

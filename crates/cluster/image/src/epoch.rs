@@ -98,9 +98,6 @@ pub enum Op<'a> {
         file: ObjectId,
         pages: Pages,
     },
-    BringIntoMemory {
-        file: ObjectId,
-    },
 }
 
 /// Whether there are some pages, and an object can have them.

@@ -36,6 +36,7 @@ pub mod snapshot;
 pub mod store;
 mod undo;
 
+pub use bitmap::Bitmap;
 pub use blobs::{BlobStore, BlobWriter, Pool, Portion};
 pub use contents::Revocation;
 pub use epoch::{Encoding, blobs_needed};

@@ -16,7 +16,7 @@ pub struct Record {
 }
 
 #[derive(Clone, Default)]
-pub struct Records(pub BTreeMap<RecordKey, Record>);
+pub struct Records(pub BTreeMap<RecordKey, Record>, u64);
 
 impl Records {
     pub fn get(&self, key: RecordKey) -> Option<&[u8]> {
@@ -25,11 +25,18 @@ impl Records {
 
     /// Sets or deletes a record, and returns what it was.
     pub fn set(&mut self, key: RecordKey, value: Option<Arc<[u8]>>, stamp: u64) -> Option<Arc<[u8]>> {
+        self.1 += value.as_ref().map_or(0, |value| value.len() as u64);
         let old = match value {
             Some(value) => self.0.insert(key, Record { value, changed: stamp }),
             None => self.0.remove(&key),
         };
+        self.1 -= old.as_ref().map_or(0, |record| record.value.len() as u64);
         old.map(|record| record.value)
+    }
+
+    /// The length of all values together.
+    pub fn bytes(&self) -> u64 {
+        self.1
     }
 
     /// The values are shared, not copied.

@@ -54,6 +54,12 @@ pub struct ProgramSpec {
     /// The only processor features that the program may see, so that it can move between unlike
     /// machines. Without a list, it sees all of the machine that launches it.
     pub cpu_features: Option<Vec<String>>,
+    /// How many of its threads may run at once.
+    #[serde(default)]
+    pub cpus: Option<u32>,
+    /// Whether every system call must trap, so that the program's code stays exactly as it is.
+    #[serde(default)]
+    pub forbids_patches: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -99,7 +99,6 @@ impl Process {
             bail!("a primary was promoted");
         };
         self.sharing.start_afresh()?;
-        crate::counter::give_up_counter()?;
         let began = Instant::now();
         let mut program = match Program::promote(began, setup, &self.assignment, *image, start) {
             Ok(program) => program,

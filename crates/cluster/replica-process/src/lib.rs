@@ -13,8 +13,6 @@ mod blobs;
 mod checkpoint_turns;
 mod clock;
 mod copies;
-#[expect(unsafe_code)]
-mod counter;
 mod disk;
 mod exports;
 mod files;
@@ -146,6 +144,7 @@ pub fn run_replica() -> Result<()> {
 }
 
 fn live(daemon: Arc<Channel>) -> Result<()> {
+    sandbox::prepare()?;
     daemon.wait(Duration::MAX);
     let first = daemon.try_receive().context("only a node starts replicas: run `understudy node`")?;
     let mut process = match first {
@@ -332,6 +331,9 @@ impl Process {
     fn cut_if_due(&mut self) -> Result<()> {
         let index = self.plan().filter(|plan| plan.cuts).and(self.replica.next_epoch());
         let (Some(index), Part::Primary(program, term)) = (index, &mut self.part) else { return Ok(()) };
+        if !program.prepare_cut() {
+            return Ok(());
+        }
         let epoch = program.cut(index, &mut self.counters)?;
         if !epoch.output.is_empty() {
             self.sharing.note_work(Instant::now());
@@ -367,7 +369,7 @@ impl Process {
         let takes_input = plan.is_none_or(|plan| plan.takes_input);
         self.gateways.wake_for_input(self.poll.registry(), takes_input)?;
         let busy = has_synced
-            || plan.is_some_and(|plan| plan.cuts)
+            || plan.is_some_and(|plan| plan.cuts) && !self.part.program().is_some_and(|it| it.is_stopping())
             || (takes_input && self.gateways.readable)
             || self.links.is_readable()
             || self.copies.is_busy();
@@ -385,7 +387,7 @@ impl Process {
         let timeout = match attention {
             None => deadline.map(|at| at.saturating_duration_since(Instant::now())),
             Some(Attention::Interrupt | Attention::Deadline) => Some(Duration::ZERO),
-            Some(Attention::Output | Attention::Idle | Attention::Dirty) => return Ok(()),
+            Some(Attention::Output | Attention::Idle | Attention::Dirty | Attention::Input) => return Ok(()),
         };
         match self.poll.poll(events, timeout) {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),

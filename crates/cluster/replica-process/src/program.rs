@@ -271,8 +271,13 @@ impl Program {
         self.ledger.changed = true;
     }
 
-    pub fn tidy(&mut self) {
-        self.sandbox().into_iter().for_each(Sandbox::tidy);
+    /// Has the program stop, and says whether it has. If not, `run` returns when it has.
+    pub fn prepare_cut(&mut self) -> bool {
+        self.sandbox().is_none_or(Sandbox::prepare_cut)
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        matches!(&self.run, Run::Sandbox(sandbox) if sandbox.is_stopping())
     }
 
     pub fn upgrade_state(&mut self, version: StateVersion) {
@@ -283,29 +288,29 @@ impl Program {
     }
 
     pub fn cut(&mut self, index: u64, counters: &mut Counters) -> Result<Epoch> {
-        let (open, is_strict) = (self.open(), self.budget.standing().needs_small_epochs);
+        let open = self.open();
         let (began, ledger) = (Instant::now(), &mut self.ledger);
         let mut disk = DiskUse::default();
         let (epoch, mark) = match &mut self.run {
             Run::Sandbox(sandbox) => {
-                sandbox.set_strict(is_strict);
                 let slice = self.scrub.take_slice(began, sandbox.image().scrub_cost());
                 sandbox.scrub(slice);
                 sandbox.image_mut().scrub(slice);
                 sandbox.take_remarks().iter().for_each(|text| ledger.remark(sandbox.image_mut(), text));
-                let cut = sandbox.cut_with(index, |image, cut| {
-                    cut.console.iter().for_each(|(_, text)| ledger.log.append(image, text));
-                    ledger.note_events(image, index, &cut.events);
-                    cut.exit.into_iter().for_each(|status| ledger.exited(image, status));
+                let cut = sandbox.cut_with(index, |image, output| {
+                    output.console.iter().for_each(|(_, text)| ledger.log.append(image, text));
+                    ledger.note_events(image, index, &output.events);
+                    output.exit.into_iter().for_each(|status| ledger.exited(image, status));
                     ledger.save(image);
                 })?;
-                disk = cut.disk;
+                disk = cut.output.disk;
                 if cut.differences > 0 {
                     tracing::error!(cut.differences, "the scrub found and repaired unnoticed changes");
                     counters.differences += cut.differences;
                 }
-                let output = cut.packets.into_iter().map(Bytes::from).collect();
-                (Epoch { payload: cut.epoch, synced: cut.follows_fsync, output }, Some(cut.mark))
+                let sandbox::Output { packets, follows_fsync, mark, .. } = cut.output;
+                let output = packets.into_iter().map(Bytes::from).collect();
+                (Epoch { payload: cut.epoch, synced: follows_fsync, output }, Some(mark))
             }
             Run::Stillborn(image) => {
                 ledger.save(image);

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::{Part, Process};
+use super::Process;
 
 const FIRST_PERIOD: Duration = Duration::from_secs(3);
 /// Periods double while it stays quiet: each request takes back some of what was given, at a fault a page.
@@ -41,9 +41,6 @@ impl Process {
     pub(super) fn tidy_if_quiet(&mut self, now: Instant) {
         if self.tidying.note_turn(now) {
             sandbox::release_free_memory();
-            if let Part::Primary(program, _) = &mut self.part {
-                program.tidy();
-            }
         }
     }
 }

@@ -61,6 +61,27 @@ pub trait Objects {
 /// What runs threads. It makes address spaces and mappings by itself, when a thread first needs them,
 /// from [`Kernel::mapping_at`](crate::Kernel::mapping_at).
 pub trait Processor {
+    /// Copies from a space's memory without a look at its map. Says whether it could, which it never can
+    /// where the map forbids it. Some of the bytes may have been copied all the same.
+    fn load(&mut self, _space: SpaceId, _from: GuestAddr, _into: &mut [u8]) -> bool {
+        false
+    }
+    /// As `load`, the other way.
+    fn store(&mut self, _space: SpaceId, _to: GuestAddr, _bytes: &[u8]) -> bool {
+        false
+    }
+    /// As `store`, for [`Objects::exchange_word`].
+    fn compare_exchange(
+        &mut self,
+        _space: SpaceId,
+        _word: GuestAddr,
+        _expected: u32,
+        _new: u32,
+    ) -> Option<u32> {
+        None
+    }
+    /// Something is about to be mapped in a range.
+    fn claim(&mut self, _space: SpaceId, _range: Range<GuestAddr>) {}
     /// Forgets the mappings in a range. Once this returns, no thread can reach them.
     fn unmap(&mut self, space: SpaceId, range: Range<GuestAddr>);
     /// No thread is left in the space.
@@ -78,7 +99,7 @@ pub trait Processor {
 }
 
 /// The machine that the program sees. It is fixed at launch, and the same wherever the service runs.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Machine {
     pub cpus: u32,
     pub memory_limit: u64,

@@ -3,6 +3,7 @@
 use std::net::Ipv4Addr;
 
 use abi::Errno;
+use serde::{Deserialize, Serialize};
 
 use crate::call::Call;
 use crate::exec::Program;
@@ -12,7 +13,7 @@ use crate::{ExitStatus, Host, Kernel, Stream, fs};
 
 const DEFAULT_PATH: &[u8] = b"/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Launch {
     /// The program, which is looked for along `PATH` if it has no slash, and its arguments.
     pub command: Vec<Vec<u8>>,
@@ -27,7 +28,7 @@ pub struct Launch {
     pub gid: u32,
 }
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, thiserror::Error, Serialize, Deserialize)]
 pub enum LaunchError {
     #[error("can't work in {0}: {1}")]
     Workdir(String, Errno),

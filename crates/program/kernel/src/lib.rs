@@ -34,7 +34,8 @@ mod terminal;
 mod turn;
 mod wait;
 
-use state::{LoadError, Moment, RecordKey, RecordSource, Sample, Saved, Single};
+use state::{LoadError, Moment, RecordSource, Saved, Single};
+pub use tcp::Mark;
 
 pub use crate::host::{Host, Machine, Objects, OutOfMemory, Processor, Stream};
 pub use crate::launch::{Launch, LaunchError};
@@ -84,11 +85,6 @@ impl Kernel {
         kernel.rebuild_signal_driven();
         kernel.rebuild_schedule();
         Ok(kernel)
-    }
-
-    /// Encodes some of the live state afresh, for a scrub. Call it just after `save_changes`.
-    pub fn sample_records(&self, from: RecordKey, budget: u64) -> Sample {
-        Sample::take(from, budget, |sampler| self.sample(sampler))
     }
 
     /// When [`Kernel::advance`] next has something to do.

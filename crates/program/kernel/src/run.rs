@@ -28,8 +28,6 @@ pub enum Trap {
     Fault { signal: Signal, code: i32, address: GuestAddr, trap_number: u64, error: u64 },
     /// It touched a page that would pass the memory limit.
     OutOfMemory,
-    /// Its process interfered with what runs it, and can't go on.
-    Wrecked,
     /// The host stopped it: for a cut, a time slice, or [`Kernel::poll_interrupt`].
     Interrupted,
 }
@@ -39,7 +37,7 @@ pub enum Trap {
 pub enum Next {
     /// It stays the host's to run, in the same space, from [`Kernel::registers`].
     Resume,
-    /// It blocked, stopped or ended. If it is to run again, [`Kernel::poll_runnable`] will say so.
+    /// It blocked, stopped or ended. If it is to run again, [`Kernel::poll_woken`] will say so.
     Leave,
 }
 
@@ -69,6 +67,14 @@ impl Scheduler {
         self.running.len() + self.ready.len() <= 1
     }
 
+    fn note(&mut self, tid: Tid, next: Next) -> Next {
+        match next {
+            Next::Resume => self.to_interrupt.retain(|&other| other != tid),
+            Next::Leave => self.forget(tid),
+        }
+        next
+    }
+
     pub fn forget(&mut self, tid: Tid) {
         self.running.remove(&tid);
         self.to_interrupt.retain(|&other| other != tid);
@@ -76,31 +82,75 @@ impl Scheduler {
 }
 
 impl Kernel {
-    /// Hands the host a thread to run. It is the host's, whether or not a CPU is free for it, until a
-    /// trap ends in [`Next::Leave`] or the kernel drops it. Call this until `None` after every other entry.
-    pub fn poll_runnable(&mut self, host: &mut dyn Host) -> Option<Tid> {
+    /// Hands the host a thread that has been woken. It is the host's, whether or not a CPU is free for it, until
+    /// it gets [`Next::Leave`] or the kernel drops it. Call this until `None` after every other entry.
+    pub fn poll_woken(&mut self) -> Option<Tid> {
         while let Some(tid) = self.scheduler.ready.pop_front() {
-            let Some(thread) = self.tasks.threads.get(&tid) else { continue };
-            let stopped = self.tasks.processes[thread.pid].life == Life::Stopped;
-            if stopped || self.waits.is_asleep(tid) || self.scheduler.running.contains(&tid) {
-                continue;
-            }
-            let mut cx = Call::new(self, host, tid);
-            let next = match cx.kernel.waits.take_unfinished(tid) {
-                Some(progress) => Call { progress, ..cx }.attempt(),
-                None => cx.return_to_program(),
-            };
-            if next == Next::Resume {
-                self.scheduler.running.insert(tid);
+            if self.tasks.threads.contains_key(&tid)
+                && !self.waits.is_asleep(tid)
+                && !self.is_stopped(tid)
+                && self.scheduler.running.insert(tid)
+            {
                 return Some(tid);
             }
         }
         None
     }
 
-    /// The threads that [`poll_runnable`](Self::poll_runnable) has yet to look at.
-    pub fn woken(&self) -> impl Iterator<Item = Tid> {
-        self.scheduler.ready.iter().copied()
+    /// Call this at the start of each of a thread's turns, in its own address space. It makes a blocked call
+    /// again, and acts on signals.
+    pub fn resume(&mut self, host: &mut dyn Host, tid: Tid) -> Next {
+        let next = if self.is_stopped(tid) {
+            Next::Leave
+        } else {
+            let mut cx = Call::new(self, host, tid);
+            match cx.kernel.waits.take_unfinished(tid) {
+                Some(progress) => Call { progress, ..cx }.attempt(),
+                None => cx.return_to_program(),
+            }
+        };
+        self.scheduler.note(tid, next)
+    }
+
+    /// Whether a thread that has been woken must [`resume`](Self::resume) before any other call is made, from
+    /// whichever address space. Its waker counts on what it will do, as when the two open a FIFO.
+    pub fn is_at_rendezvous(&self, tid: Tid) -> bool {
+        self.waits.is_at_rendezvous(tid)
+    }
+
+    /// Whether a thread that has been woken was in a call that touches no memory if it has to wait again. When many
+    /// wait for one thing, most do, and it is cheaper to find that out from another address space than to go to theirs.
+    pub fn may_be_in_herd(&self, tid: Tid) -> bool {
+        use syscalls::Sysno::*;
+        let number = self.tasks.registers[tid].rax;
+        self.waits.has_unfinished(tid)
+            && [accept, accept4, read, recvfrom, flock].iter().any(|call| call.id() as u64 == number)
+    }
+
+    fn is_stopped(&self, tid: Tid) -> bool {
+        self.tasks.processes[self.tasks.threads[tid].pid].life == Life::Stopped
+    }
+
+    /// [`poll_woken`](Self::poll_woken) and [`resume`](Self::resume), for a host that has no address spaces.
+    pub fn poll_runnable(&mut self, host: &mut dyn Host) -> Option<Tid> {
+        while let Some(tid) = self.poll_woken() {
+            if self.resume(host, tid) == Next::Resume {
+                return Some(tid);
+            }
+        }
+        None
+    }
+
+    pub fn add_run_time(&mut self, tid: Tid, ran: Duration) {
+        self.tasks.run_time[tid] += ran;
+    }
+
+    /// Whether the caller's run time should be up to date for a call with this number.
+    pub fn reads_run_time(number: u64) -> bool {
+        use syscalls::Sysno::*;
+        let calls = [clock_gettime, getrusage, times, exit, exit_group, execve];
+        let timers = [getitimer, setitimer, timer_gettime, timer_settime];
+        calls.iter().chain(&timers).any(|call| call.id() as u64 == number)
     }
 
     pub fn waits_on_futex(&self, tid: Tid) -> bool {
@@ -112,18 +162,10 @@ impl Kernel {
         self.scheduler.to_interrupt.pop()
     }
 
-    /// Reports that a thread stopped with these registers, after running for `ran`. Before the
+    /// Reports that a thread stopped with these registers. Before the
     /// kernel is saved, every thread that has run since its last trap must be reported.
-    pub fn trap(
-        &mut self,
-        host: &mut dyn Host,
-        tid: Tid,
-        registers: &Registers,
-        ran: Duration,
-        trap: Trap,
-    ) -> Next {
+    pub fn trap(&mut self, host: &mut dyn Host, tid: Tid, registers: &Registers, trap: Trap) -> Next {
         self.tasks.registers[tid] = *registers;
-        self.tasks.run_time[tid] += ran;
         let mut cx = Call::new(self, host, tid);
         let next = match trap {
             Trap::Call => cx.attempt(),
@@ -136,10 +178,6 @@ impl Kernel {
                 cx.raise_fault(signal, code, address, [trap_number, error]);
                 cx.return_to_program()
             }
-            Trap::Wrecked => {
-                cx.end_process(ExitStatus::Killed(Signal::SIGKILL));
-                Next::Leave
-            }
             Trap::OutOfMemory => {
                 cx.host.write_console(
                     crate::Stream::Error,
@@ -149,11 +187,7 @@ impl Kernel {
                 Next::Leave
             }
         };
-        match next {
-            Next::Resume => self.scheduler.to_interrupt.retain(|&other| other != tid),
-            Next::Leave => self.scheduler.forget(tid),
-        }
-        next
+        self.scheduler.note(tid, next)
     }
 
     pub fn registers(&self, tid: Tid) -> &Registers {
@@ -164,7 +198,7 @@ impl Kernel {
         self.tasks.threads[tid].space
     }
 
-    /// Any thread that uses the space. It may be reported as wrecked or out of memory even while it sleeps.
+    /// Any thread that uses the space. It may be reported as out of memory even while it sleeps.
     pub fn user_of(&self, space: SpaceId) -> Option<Tid> {
         self.tasks.threads.iter().find(|(_, thread)| thread.space == space).map(|(&tid, _)| tid)
     }

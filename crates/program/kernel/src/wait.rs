@@ -162,6 +162,17 @@ impl Waits {
         self.calls.get(&tid).is_some_and(|call| matches!(call.channels[..], [(Channel::Futex(..), _)]))
     }
 
+    pub fn has_unfinished(&self, tid: Tid) -> bool {
+        self.calls.get(&tid).is_some()
+    }
+
+    pub fn is_at_rendezvous(&self, tid: Tid) -> bool {
+        let is_one = |channel| {
+            matches!(channel, Channel::FifoOpening(_) | Channel::Semaphore(..) | Channel::Receiving(_))
+        };
+        self.calls.get(&tid).is_some_and(|call| call.channels.iter().any(|&(channel, _)| is_one(channel)))
+    }
+
     /// Takes the call that a woken thread has to make again.
     pub fn take_unfinished(&mut self, tid: Tid) -> Option<Progress> {
         self.leave_lines(tid);

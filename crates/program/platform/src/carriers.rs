@@ -1,186 +1,148 @@
-//! Carriers: the host threads that run the program's threads.
+//! Carriers: the host threads that run the program's threads, and the kernel.
+
+use std::os::fd::OwnedFd;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use abi::Registers;
 use rustix::process::Pid;
+use serde::{Deserialize, Serialize};
 
-use crate::cores::Habit;
-use crate::error::Result;
-use crate::events::Event;
-use crate::fault_log::FaultLog;
-use crate::fpu::Fpu;
-use crate::frame::{Frame, KICK, Stack, Stop};
-use crate::layout::{MAX_CARRIERS, STACKS_SIZE};
-use crate::listener::{Notification, Ticket};
-use crate::platform::{Platform, ProcessId, Thread};
-use crate::stub::{LABELS, WAIT};
+use crate::cpu::ARCH_SET_CPUID;
+use crate::error::{Doing, Error, Result};
+use crate::fault_log::{FaultLog, tick_on_faults};
+use crate::frame::{Context, KICK};
+use crate::layout::{self, ABOVE_STACK, CARRIER_SIZE, CARRIERS, MAX_CPUS, STACK_SIZE, STACK_SLOT, STACKS};
+use crate::platform::{Platform, ProcessId};
+use crate::shared::Atomics;
+use crate::tracking::Tracking;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct CarrierId {
-    pub process: ProcessId,
-    index: usize,
+/// A process's carriers are numbered from zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CarrierId(pub u32);
+
+impl CarrierId {
+    pub fn new(process: ProcessId, index: usize) -> Self {
+        Self((usize::from(process.0) * MAX_CPUS + index) as u32)
+    }
+
+    pub fn process(self) -> ProcessId {
+        ProcessId((self.0 as usize / MAX_CPUS).try_into().unwrap_or(u16::MAX))
+    }
+
+    fn index(self) -> usize {
+        self.0 as usize % MAX_CPUS
+    }
+
+    /// Where its [`Carrier`] is, from the base. The kernel keeps more of its own behind that.
+    pub fn place(self) -> u64 {
+        CARRIERS + u64::from(self.0) * CARRIER_SIZE
+    }
 }
 
-pub(crate) struct Carrier {
-    pub thread: Pid,
-    pub fault_log: Option<FaultLog>,
-    stack: Stack,
-    habit: Habit,
-    state: State,
-}
-
-#[derive(Clone, Copy)]
-enum State {
-    Starting,
-    Running { is_kicked: bool },
-    Stopped { ticket: Ticket, frame: Frame },
+/// What both sides know of a carrier. It starts as zeros.
+#[repr(C)]
+pub struct Carrier {
+    pub state: AtomicU32,
+    /// The futex on which it sleeps until it is wanted, also when it is new.
+    pub summons: AtomicU32,
 }
 
 impl Carrier {
-    pub fn is_running(&self) -> bool {
-        !matches!(self.state, State::Stopped { .. })
-    }
+    pub const IN_KERNEL: u32 = 0;
+    /// It runs the program, or is on its way there. Only a kick is sure to bring it back.
+    pub const IN_PROGRAM: u32 = 1;
+    /// It holds nothing and owes nothing, so its process can be ended.
+    pub const ASLEEP: u32 = 2;
+    /// How much the kernel may keep at a carrier's place. The rest holds the frame that it starts from.
+    pub const ROOM: usize = CARRIER_SIZE as usize - size_of::<Context>().next_multiple_of(64) - 128;
+}
+
+// SAFETY: see its fields.
+unsafe impl Atomics for Carrier {}
+
+pub(crate) struct HostThread {
+    pub id: Pid,
+    pub fault_log: Option<FaultLog>,
+    _ticks: Option<OwnedFd>,
 }
 
 impl Platform {
-    /// Gives a stopped carrier, or nothing if the process has been wrecked.
-    ///
-    /// # Panics
-    /// If the process has [`MAX_CARRIERS`] already.
-    pub fn add_carrier(&mut self, process: ProcessId) -> Result<Option<CarrierId>> {
-        let id = CarrierId { process, index: self.process(process).carriers.len() };
-        assert!(id.index < MAX_CARRIERS);
-        let stack = Stack::new(process.0 * STACKS_SIZE, id.index);
+    pub fn add_carrier(&mut self, process: ProcessId) -> Result<CarrierId> {
+        let index = self.process(process)?.carriers.len();
+        if index == MAX_CPUS {
+            return Err(Error::Wrecked("it wants too many threads"));
+        }
+        let id = CarrierId::new(process, index);
+        let top = self.base + STACKS + (index as u64 + 1) * STACK_SLOT;
+        let (access, private) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+        let stack =
+            [top - STACK_SIZE, STACK_SIZE, access as u64, (private | libc::MAP_FIXED) as u64, u64::MAX];
+        self.demand(process, "map a stack", libc::SYS_mmap, &stack)?;
+
+        let (rip, rdi) = (self.base + self.executable.carrier, self.base + id.place());
+        let registers = Registers { rip, rdi, rsp: top - ABOVE_STACK, ..Registers::default() };
+        let frame = id.place() + Carrier::ROOM as u64 + 64;
+        self.memory.write(frame, &Context::for_new_thread(top - STACK_SIZE..registers.rsp, &registers));
         let flags =
             libc::CLONE_VM | libc::CLONE_FS | libc::CLONE_FILES | libc::CLONE_SIGHAND | libc::CLONE_THREAD;
-        let arguments = [flags as u64, stack.prepare(&self.stacks)];
-        let Some(thread) = self.demand(process, "start a thread", libc::SYS_clone, &arguments)? else {
-            return Ok(None);
-        };
-        let thread = Pid::from_raw(thread as i32).expect("clone gave a thread's id");
-        let fault_log = self.can_draft().then(|| FaultLog::open(thread)).transpose();
-        self.process_mut(process).carriers.push(Carrier {
-            thread,
-            fault_log: None,
-            stack,
-            habit: Habit::default(),
-            state: State::Starting,
-        });
-        self.introduce(thread.as_raw_pid(), Thread::Carrier(id))?;
-        self.wait_until(process, |platform| !platform.carrier(id).is_running())?;
-        self.carrier_mut(id).fault_log = self.unless_dead(process, "log page faults", fault_log)?.flatten();
-        Ok((!self.process(process).is_ended).then_some(id))
+        self.set_trapping(process, true)?;
+        let thread =
+            self.demand(process, "start a thread", libc::SYS_clone, &[flags as u64, self.base + frame])?;
+        self.set_trapping(process, false)?;
+        let thread = Pid::from_raw(thread as i32).ok_or(Error::Wrecked("a thread has no id"))?;
+        let watch = || Ok((FaultLog::open(thread)?, tick_on_faults(thread)?));
+        let watched: std::io::Result<_> = (self.tracking == Tracking::Logged).then(watch).transpose();
+        let (fault_log, _ticks) = watched.doing("log page faults")?.unzip();
+        self.process_mut(process)?.carriers.push(HostThread { id: thread, fault_log, _ticks });
+        Ok(id)
     }
 
-    /// The registers of a stopped carrier.
-    pub fn registers(&self, id: CarrierId) -> Registers {
-        self.stopped(id).1.registers(&self.stacks)
-    }
-
-    /// The vector registers of a stopped carrier.
-    pub fn fpu(&self, id: CarrierId) -> Fpu {
-        self.stopped(id).1.fpu(&self.stacks)
-    }
-
-    pub fn set_fpu(&mut self, id: CarrierId, fpu: &Fpu) {
-        self.stopped(id).1.set_fpu(&self.stacks, fpu);
-    }
-
-    /// Lets a stopped carrier run, until an [`Event::Stopped`] names it. One that `can_wait` goes to another core.
-    pub fn resume(&mut self, id: CarrierId, registers: &Registers, can_wait: bool) -> Result<()> {
-        let (ticket, frame) = self.stopped(id);
-        if self.process(id.process).is_ended {
-            return Ok(());
-        }
-        self.rouse(id.process);
-        frame.set_registers(&self.stacks, registers);
-        let carrier = self.carrier_mut(id);
-        carrier.state = State::Running { is_kicked: false };
-        if can_wait || carrier.habit.computes() {
-            self.listener.wake_elsewhere(ticket)
-        } else {
-            self.listener.wake(ticket)
-        }
-    }
-
-    /// Asks a carrier to stop soon, if it is running.
-    pub fn kick(&mut self, id: CarrierId) {
-        let process = self.process_mut(id.process);
-        let carrier = &mut process.carriers[id.index];
-        if matches!(carrier.state, State::Running { is_kicked: false }) && !process.is_ended {
-            carrier.state = State::Running { is_kicked: true };
-            // SAFETY: no memory is involved. The process is our unreaped child, so its id is still its own.
-            unsafe {
-                libc::syscall(libc::SYS_tgkill, process.pid.as_raw_pid(), carrier.thread.as_raw_pid(), KICK)
-            };
-        }
-    }
-
-    /// Returns when no carrier of the process is running. Their stops are queued as usual.
-    pub fn halt(&mut self, process: ProcessId) -> Result<()> {
-        for index in 0..self.process(process).carriers.len() {
-            self.kick(CarrierId { process, index });
-        }
-        self.wait_until(process, |platform| !platform.process(process).is_running())
-    }
-
-    /// Returns when the carrier is not running. Its stop is queued as usual.
-    pub fn halt_carrier(&mut self, id: CarrierId) -> Result<()> {
-        self.kick(id);
-        self.wait_until(id.process, |platform| !platform.carrier(id).is_running())
-    }
-
-    /// Whether the carrier has stopped, so that its registers can be read.
-    pub fn is_stopped(&self, id: CarrierId) -> bool {
-        !self.carrier(id).is_running()
-    }
-
-    /// In clock ticks: how long the carriers that ought to have stopped have spent outside the host's kernel.
-    pub(crate) fn user_time_of_overdue_carriers(&self, id: ProcessId) -> u64 {
-        const USER_TIME_AFTER_NAME: usize = 11;
-        let process = self.process(id);
-        let user_time = |carrier: &Carrier| -> Option<u64> {
-            let path =
-                format!("/proc/{}/task/{}/stat", process.pid.as_raw_pid(), carrier.thread.as_raw_pid());
-            let stat = std::fs::read_to_string(path).ok()?;
-            stat.rsplit_once(") ")?.1.split(' ').nth(USER_TIME_AFTER_NAME)?.parse().ok()
-        };
-        let is_overdue = |carrier: &&Carrier| {
-            matches!(carrier.state, State::Starting | State::Running { is_kicked: true })
-        };
-        process.carriers.iter().filter(is_overdue).filter_map(user_time).sum()
-    }
-
-    pub(crate) fn hear_carrier(&mut self, id: CarrierId, heard: &Notification) -> Result<()> {
-        let carrier = self.carrier(id);
-        let is_waiting = heard.address == LABELS.carrier_waits && heard.call[0] == WAIT as u64;
-        let Some(frame) = carrier.stack.frame_at(&self.stacks, heard.call[1]).filter(|_| is_waiting) else {
-            return self.wreck(id.process);
-        };
-        let stop = frame.take_stop(&self.stacks);
-        if let State::Running { .. } = carrier.state {
-            self.events.push_back(Event::Stopped(id, stop));
-        }
-        self.glance_at(id);
-        let process = self.process(id.process).pid;
-        let carrier = self.carrier_mut(id);
-        carrier.state = State::Stopped { ticket: heard.ticket, frame };
-        match stop {
-            Stop::Kicked => carrier.habit.note_kick(process, carrier.thread),
-            _ => carrier.habit.note_stop(),
+    /// Has `rdtsc` fault in the control thread, and `cpuid` if need be, for a carrier to inherit. It doesn't stay
+    /// so: in a virtual machine, a switch between threads that differ in this takes three times as long.
+    fn set_trapping(&mut self, process: ProcessId, traps: bool) -> Result<()> {
+        let counter = if traps { libc::PR_TSC_SIGSEGV } else { libc::PR_TSC_ENABLE };
+        self.demand(process, "trap rdtsc", libc::SYS_prctl, &[libc::PR_SET_TSC as u64, counter as u64])?;
+        if self.traps_cpuid {
+            self.demand(process, "trap cpuid", libc::SYS_arch_prctl, &[ARCH_SET_CPUID, (!traps).into()])?;
         }
         Ok(())
     }
 
-    fn carrier(&self, id: CarrierId) -> &Carrier {
-        &self.process(id.process).carriers[id.index]
+    /// Wakes a carrier that has never run, so that it starts the kernel.
+    pub fn summon(&mut self, id: CarrierId) {
+        let word = &self.memory.atomics::<Carrier>(id.place()).summons;
+        word.store(1, SeqCst);
+        let _ = rustix::thread::futex::wake(word, rustix::thread::futex::Flags::empty(), 1);
     }
 
-    pub(crate) fn carrier_mut(&mut self, id: CarrierId) -> &mut Carrier {
-        &mut self.process_mut(id.process).carriers[id.index]
+    /// The carriers that the kernel says are awake, among the first `cpus` places.
+    pub fn awake_carriers(&self, cpus: usize) -> impl Iterator<Item = CarrierId> + use<> {
+        let mut awake = [0; MAX_CPUS];
+        let places = self.status().from_kernel.cpus.iter().take(cpus);
+        awake.iter_mut().zip(places).for_each(|(copy, place)| *copy = place.load(SeqCst));
+        let is_possible = |number: &u32| (1..=layout::MAX_PROCESSES * MAX_CPUS).contains(&(*number as usize));
+        awake.into_iter().take(cpus).filter(is_possible).map(|number| CarrierId(number - 1))
     }
 
-    fn stopped(&self, id: CarrierId) -> (Ticket, Frame) {
-        let State::Stopped { ticket, frame } = self.carrier(id).state else { panic!("{id:?} is running") };
-        (ticket, frame)
+    /// Brings a carrier into the kernel, if it is in the program. Says whether it was.
+    pub fn kick(&self, id: CarrierId) -> bool {
+        let Ok(process) = self.process(id.process()) else { return false };
+        let Some(thread) = process.carriers.get(id.index()) else { return false };
+        let id = CarrierId::new(id.process(), id.index());
+        std::sync::atomic::fence(SeqCst);
+        let is_in_program =
+            self.memory.atomics::<Carrier>(id.place()).state.load(Relaxed) == Carrier::IN_PROGRAM;
+        if is_in_program {
+            // SAFETY: no memory is involved. The process is our unreaped child, so its id is still its own.
+            unsafe {
+                libc::syscall(libc::SYS_tgkill, process.pid.as_raw_pid(), thread.id.as_raw_pid(), KICK)
+            };
+        }
+        is_in_program
+    }
+
+    pub(crate) fn host_thread(&mut self, id: CarrierId) -> Option<&mut HostThread> {
+        self.process_mut(id.process()).ok()?.carriers.get_mut(id.index())
     }
 }

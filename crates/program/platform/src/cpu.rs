@@ -174,12 +174,12 @@ fn can_trap_cpuid() -> bool {
     *ANSWER
 }
 
-/// Whether the stub can read and write the fs and gs bases, and signal frames are in XSAVE form.
-pub(crate) fn suits_the_stub() -> bool {
+/// Whether the kernel can save a thread's fs and gs bases, and its vector registers.
+pub(crate) fn suits_the_kernel() -> bool {
     const HWCAP2_FSGSBASE: u64 = 2;
     // SAFETY: reading the auxiliary vector has no preconditions.
     let capabilities = unsafe { libc::getauxval(libc::AT_HWCAP2) };
-    capabilities & HWCAP2_FSGSBASE != 0 && is_x86_feature_detected!("xsave")
+    capabilities & HWCAP2_FSGSBASE != 0 && is_x86_feature_detected!("xsaveopt")
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! Why a machine can't go on running a program. None of these is the program's doing.
+//! Why a sandbox can't go on. Whatever it did since the last cut must be thrown away.
 
 use std::io;
 
@@ -14,6 +14,8 @@ pub enum Error {
     Killed,
     #[error("one of the sandbox's host processes has stopped answering")]
     Unresponsive,
+    #[error("the program has damaged its sandbox: {0}")]
+    Wrecked(&'static str),
 }
 
 fn advice(cause: &io::Error) -> &'static str {

@@ -1,7 +1,7 @@
 //! Waiting for host processes: their notifications, their deaths, and a deadline.
 //!
 //! The supervisor sleeps in `poll` on the listener itself. That way the host runs it on the core of the
-//! thread that stopped, which costs a fraction of waking another core.
+//! thread that asks, which costs a fraction of waking another core.
 
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -11,56 +11,35 @@ use rustix::event::{PollFd, PollFlags, Timespec, epoll};
 use rustix::process::{WaitId, WaitIdOptions};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags};
 
-use crate::carriers::CarrierId;
-use crate::counter::host_clock;
+use crate::clock::host_clock;
 use crate::error::{Doing, Error, Result};
-use crate::frame::Stop;
 use crate::listener::Notification;
-use crate::platform::{Control, Platform, ProcessId, Thread};
+use crate::platform::{Control, Platform, Process, ProcessId};
 use crate::stub::LABELS;
 
-/// How often we look at a process that is keeping us waiting.
-const GLANCE: Duration = Duration::from_millis(50);
-/// A carrier that was asked to stop, and is seen computing this many times, has disabled its stub.
-/// Time alone proves nothing: the host may be overloaded, or the whole machine paused.
-const MAX_DEFIANCE: u32 = 10;
-/// A process that makes no progress for this many glances has been stopped from outside.
-const MAX_GLANCES: u32 = 200;
+/// A sandbox that keeps us waiting is looked at this often, and given up after so many looks. Time alone
+/// proves nothing, since the whole machine may have been paused.
+pub const GLANCE: Duration = Duration::from_millis(50);
+pub const MAX_GLANCES: u32 = 200;
 
 const TIMER: u64 = u64::MAX;
-/// A deadline that the next trap is expected to meet has the timer this many nanoseconds behind it, at most.
+/// A deadline that the kernel is expected to meet has the timer this many nanoseconds behind it, at most.
 const BACKSTOP: u64 = 2_000_000;
 /// A timer that nothing needs is put off when it is this close.
 const IMMINENT: u64 = 300_000;
-/// And before a sleep this long, which no trap or packet is likely to end first.
+/// And before a sleep this long, which no request or packet is likely to end first.
 const LONG_SLEEP: u64 = 50_000_000;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Event {
-    Stopped(CarrierId, Stop),
-    /// The program interfered with the stub, and the process is dead. It must still be destroyed.
-    Wrecked(ProcessId),
-}
-
-impl Event {
-    pub(crate) fn process(&self) -> ProcessId {
-        match *self {
-            Event::Stopped(carrier, _) => carrier.process,
-            Event::Wrecked(process) => process,
-        }
-    }
-}
 
 /// When a wait must end, by [`host_clock`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deadline {
     Never,
     Exact(u64),
-    /// A thread is expected to trap by then. If none does, the wait may be up to 2 ms late.
+    /// The kernel is expected to speak by then. If it doesn't, the wait may be up to 2 ms late.
     Loose(u64),
 }
 
-/// What ended a wait, besides any events.
+/// What ended a wait, besides a request.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Woken {
     /// The caller's own descriptor is readable.
@@ -87,10 +66,10 @@ impl Watcher {
 
     pub fn watch(&self, id: ProcessId, pidfd: BorrowedFd) -> Result<()> {
         let once = epoll::EventFlags::IN | epoll::EventFlags::ONESHOT;
-        epoll::add(&self.epoll, pidfd, epoll::EventData::new_u64(id.0 as u64), once).doing("watch a process")
+        epoll::add(&self.epoll, pidfd, epoll::EventData::new_u64(id.0.into()), once).doing("watch a process")
     }
 
-    /// In a virtual machine, setting a timer costs as much as two traps, and being woken by it far more.
+    /// In a virtual machine, setting a timer costs 15 µs, and being woken by it far more.
     /// So it is set only if it would otherwise be late, or is about to go off too early.
     fn wake_by(&mut self, now: u64, deadline: u64) -> Result<()> {
         let is_needless = |armed: u64| {
@@ -109,15 +88,11 @@ impl Watcher {
 }
 
 impl Platform {
-    pub fn next_event(&mut self) -> Option<Event> {
-        self.events.pop_front()
-    }
-
-    /// Sleeps until there may be an event, or `interrupt` is readable, or the deadline comes. It may
+    /// Sleeps until there may be a request, or `interrupt` is readable, or the deadline comes. It may
     /// return early. `now` is a recent reading of [`host_clock`].
     pub fn wait(&mut self, now: u64, deadline: Deadline, interrupt: Option<BorrowedFd>) -> Result<Woken> {
         let is_due = matches!(deadline, Deadline::Exact(at) | Deadline::Loose(at) if at <= now);
-        if is_due || !self.events.is_empty() {
+        if is_due || self.has_request() {
             return self.poll(interrupt, Some(Duration::ZERO));
         }
         match deadline {
@@ -128,26 +103,15 @@ impl Platform {
         self.poll(interrupt, None)
     }
 
-    /// Hears of a thread that has stopped already, if there is one.
-    pub fn listen(&mut self) -> Result<()> {
-        self.poll(None, Some(Duration::ZERO)).map(drop)
-    }
-
-    /// Serves notifications until a condition holds, or the process that it depends on is gone.
-    pub(crate) fn wait_until(&mut self, id: ProcessId, condition: impl Fn(&Self) -> bool) -> Result<()> {
-        let (mut glances, mut defiance) = (0, 0);
-        let (mut next_glance, mut computed) = (None, None);
-        while !condition(self) && !self.process(id).is_reaped {
+    /// Serves notifications until a condition holds.
+    pub(crate) fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) -> Result<()> {
+        let (mut glances, mut next_glance) = (0, None);
+        while !condition(self) {
             // Other threads' notifications may keep `poll` from ever timing out.
             let now = host_clock();
             if now >= *next_glance.get_or_insert(now + GLANCE.as_nanos() as u64) {
                 (glances, next_glance) = (glances + 1, None);
-                let now_computed = self.user_time_of_overdue_carriers(id);
-                defiance +=
-                    u32::from(computed.replace(now_computed).is_some_and(|before| before < now_computed));
-                if defiance == MAX_DEFIANCE {
-                    return self.wreck(id);
-                } else if glances == MAX_GLANCES {
+                if glances == MAX_GLANCES {
                     return Err(Error::Unresponsive);
                 }
             }
@@ -182,73 +146,53 @@ impl Platform {
         for event in ready {
             match event.data.u64() {
                 TIMER => self.watcher.armed_for = None,
-                place => self.reap(ProcessId(place as usize))?,
+                place => self.reap(ProcessId(place as u16))?,
             }
         }
         Ok(())
     }
 
-    /// Waits for a process that is dead or dying, and decides whose fault that is.
+    /// Any death that we didn't order is the end of the sandbox, since the process may have been in the kernel.
     fn reap(&mut self, id: ProcessId) -> Result<()> {
-        let Some(process) = self.processes[id.0].as_mut().filter(|process| !process.is_reaped) else {
-            return Ok(());
-        };
+        let Some(process) = &self.processes[usize::from(id.0)] else { return Ok(()) };
         let wait = || rustix::process::waitid(WaitId::PidFd(process.pidfd.as_fd()), WaitIdOptions::EXITED);
         let status = rustix::io::retry_on_intr(wait).doing("wait for a process")?;
         let _ = epoll::delete(&self.watcher.epoll, &process.pidfd);
-        process.is_reaped = true;
-        self.threads.remove(&process.pid.as_raw_pid());
-        for carrier in &process.carriers {
-            self.threads.remove(&carrier.thread.as_raw_pid());
-        }
-        if !std::mem::replace(&mut process.is_ended, true) {
+        let was_ordered = process.is_destroyed;
+        self.forget(id)?;
+        match status.and_then(|status| status.terminating_signal()) {
+            _ if was_ordered => Ok(()),
             // The program can make its process crash or exit, but has no way to raise SIGKILL.
-            if status.and_then(|status| status.terminating_signal()) == Some(libc::SIGKILL) {
-                return Err(Error::Killed);
-            }
-            self.report_wreck(id);
+            Some(libc::SIGKILL) => Err(Error::Killed),
+            _ => Err(Error::Wrecked("one of its host processes ended")),
         }
-        self.forget_if_done(id)
     }
 
-    pub(crate) fn wreck(&mut self, id: ProcessId) -> Result<()> {
-        if !self.process(id).is_ended {
-            self.kill(id);
-            self.report_wreck(id);
-        }
-        self.reap(id)
-    }
-
-    fn report_wreck(&mut self, id: ProcessId) {
-        self.events.retain(|event| event.process() != id);
-        self.events.push_back(Event::Wrecked(id));
-    }
-
-    pub(crate) fn introduce(&mut self, name: i32, thread: Thread) -> Result<()> {
-        self.threads.insert(name, thread);
-        let spoken = self.early.drain(..).rfind(|heard| heard.thread == name);
-        spoken.map_or(Ok(()), |heard| self.hear(heard))
-    }
-
-    fn hear(&mut self, heard: Notification) -> Result<()> {
-        match self.threads.get(&heard.thread) {
-            Some(&Thread::Carrier(id)) => self.hear_carrier(id, &heard),
-            Some(&Thread::Control(id)) => self.hear_control(id, &heard),
-            None => {
-                self.early.push(heard);
+    pub(crate) fn hear(&mut self, heard: Notification) -> Result<()> {
+        match self.controls.get(&heard.thread) {
+            Some(&id) => self.hear_control(id, &heard),
+            None if heard.address == LABELS.asked => self.hear_request(&heard),
+            None if heard.address == LABELS.control_waits && !self.is_carrier(heard.thread) => {
+                self.early = Some(heard);
                 Ok(())
             }
+            None => Err(Error::Wrecked("it posed as a control thread")),
         }
+    }
+
+    fn is_carrier(&self, thread: i32) -> bool {
+        let mut carriers = self.processes.iter().flatten().flat_map(|process| &process.carriers);
+        carriers.any(|carrier| carrier.id.as_raw_pid() == thread)
     }
 
     fn hear_control(&mut self, id: ProcessId, heard: &Notification) -> Result<()> {
-        let control = &mut self.process_mut(id).control;
+        let Ok(Process { control, .. }) = self.process_mut(id) else { return Ok(()) };
         match (*control, heard.address == LABELS.control_calls) {
             (Control::Asked(call) | Control::Approved(call), true) if call == heard.call => {
                 *control = Control::Approved(call);
                 self.listener.approve(heard.ticket)
             }
-            (_, true) => self.wreck(id),
+            (_, true) => Err(Error::Wrecked("a control thread made a call of its own")),
             // It missed being woken.
             (Control::Asked(_), false) => self.listener.wake(heard.ticket),
             (_, false) => {

@@ -17,7 +17,9 @@ use rustix::process::Pid;
 
 use crate::layout::PAGE;
 
-const RING: u64 = 8 * PAGE;
+/// A program can pass the size that its epoch may have by about twice as many pages.
+pub const FAULTS_IN_A_TICK: u64 = 16;
+const RING: u64 = 16 * PAGE;
 const MAPPED: usize = (PAGE + RING) as usize;
 const RECORD: u64 = size_of::<Record>() as u64;
 
@@ -51,25 +53,7 @@ impl FaultLog {
     }
 
     pub(crate) fn open(thread: Pid) -> io::Result<Self> {
-        let mut event = perf_event_attr {
-            type_: PERF_TYPE_SOFTWARE,
-            size: size_of::<perf_event_attr>() as u32,
-            config: PERF_COUNT_SW_PAGE_FAULTS.into(),
-            sample_type: PERF_SAMPLE_ADDR.into(),
-            ..perf_event_attr::default()
-        };
-        // No privilege is needed without the host's own faults. The stub writes to a page before it has the host do so.
-        event.set_exclude_kernel(1);
-        event.__bindgen_anon_1.sample_period = 1;
-        let (on_any_core, in_no_group) = (-1, -1);
-        // SAFETY: `event` is a whole `perf_event_attr`, and the descriptor that comes back is ours.
-        let file = unsafe {
-            let (thread, flags) = (thread.as_raw_pid(), PERF_FLAG_FD_CLOEXEC.into());
-            match perf_event_open_sys::perf_event_open(&mut event, thread, on_any_core, in_no_group, flags) {
-                ..0 => return Err(io::Error::last_os_error()),
-                descriptor => OwnedFd::from_raw_fd(descriptor),
-            }
-        };
+        let file = open_event(thread, 1, |event| event.sample_type = PERF_SAMPLE_ADDR.into())?;
         // SAFETY: the host chooses the address, so the mapping replaces nothing. It keeps the event alive.
         let start =
             unsafe { rustix::mm::mmap(ptr::null_mut(), MAPPED, ProtFlags::READ, MapFlags::SHARED, file, 0)? };
@@ -104,6 +88,36 @@ impl FaultLog {
     }
 }
 
+/// Has the host send a thread `SIGTRAP` after every [`FAULTS_IN_A_TICK`] faults, for as long as the descriptor is open.
+pub(crate) fn tick_on_faults(thread: Pid) -> io::Result<OwnedFd> {
+    open_event(thread, FAULTS_IN_A_TICK, |event| {
+        event.set_sigtrap(1);
+        event.set_remove_on_exec(1);
+    })
+}
+
+fn open_event(thread: Pid, period: u64, adjust: impl FnOnce(&mut perf_event_attr)) -> io::Result<OwnedFd> {
+    let mut event = perf_event_attr {
+        type_: PERF_TYPE_SOFTWARE,
+        size: size_of::<perf_event_attr>() as u32,
+        config: PERF_COUNT_SW_PAGE_FAULTS.into(),
+        ..perf_event_attr::default()
+    };
+    // No privilege is needed without the host's own faults. The vDSO writes to a page before it has the host do so.
+    event.set_exclude_kernel(1);
+    event.__bindgen_anon_1.sample_period = period;
+    adjust(&mut event);
+    let (thread, flags, on_any_core, in_no_group) =
+        (thread.as_raw_pid(), PERF_FLAG_FD_CLOEXEC.into(), -1, -1);
+    // SAFETY: `event` is a whole `perf_event_attr`, and the descriptor that comes back is ours.
+    unsafe {
+        match perf_event_open_sys::perf_event_open(&mut event, thread, on_any_core, in_no_group, flags) {
+            ..0 => Err(io::Error::last_os_error()),
+            descriptor => Ok(OwnedFd::from_raw_fd(descriptor)),
+        }
+    }
+}
+
 impl Drop for FaultLog {
     fn drop(&mut self) {
         // SAFETY: this is the mapping that `open` made, and nothing refers to it.
@@ -135,8 +149,8 @@ mod tests {
         }
         assert_eq!(seen.iter().filter(|&&address| address == touched).count(), 1);
 
-        (1..4000).for_each(|page| _ = touch(page));
-        assert!(log.read(drop).is_err_and(|overrun| overrun.faults >= 3999));
+        (1..8000).for_each(|page| _ = touch(page));
+        assert!(log.read(drop).is_err_and(|overrun| overrun.faults >= 7999));
         assert!(log.read(drop).is_ok());
     }
 }

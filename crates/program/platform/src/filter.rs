@@ -1,8 +1,8 @@
 //! The seccomp filter of every host process.
 //!
-//! A call is trapped, and so goes to our kernel, unless it comes from one of six instructions. Three
-//! of those only ask the supervisor. The other three may each make one call that reaches nothing
-//! outside the process, so it does no harm that the program can jump to them.
+//! A call is trapped, and so goes to our kernel, unless it comes from one of seven instructions. Three
+//! of those only ask the supervisor. The other four may each make one call that reaches nothing
+//! outside the sandbox, so it does no harm that the program can jump to them.
 
 use libc::{SECCOMP_RET_ALLOW, SECCOMP_RET_TRAP, SECCOMP_RET_USER_NOTIF};
 use zerocopy::{Immutable, IntoBytes};
@@ -18,6 +18,8 @@ const ARCH: u32 = 4;
 const ADDRESS_LOW: u32 = 8;
 const ADDRESS_HIGH: u32 = 12;
 const FIRST_ARGUMENT: u32 = 16;
+const FIRST_ARGUMENT_HIGH: u32 = 20;
+const SECOND_ARGUMENT: u32 = 24;
 
 #[derive(IntoBytes, Immutable)]
 #[repr(C)]
@@ -28,14 +30,21 @@ pub(crate) struct Instruction {
     operand: u32,
 }
 
-pub(crate) fn program() -> Vec<Instruction> {
+pub(crate) fn program(base: u64) -> Vec<Instruction> {
     let from = |address: u64| (ADDRESS_LOW, address as u32);
     let call = |number: i64| (NUMBER, number as u32);
     let monotonic = (FIRST_ARGUMENT, libc::CLOCK_MONOTONIC as u32);
-    let rules: [(&[(u32, u32)], u32); 6] = [
-        (&[from(LABELS.carrier_waits)], SECCOMP_RET_USER_NOTIF),
-        (&[from(LABELS.returned), call(libc::SYS_rt_sigreturn)], SECCOMP_RET_ALLOW),
+    // Only on the kernel's own words: base files are mapped by other services too.
+    let futex = |operation: i32| {
+        let ours = (FIRST_ARGUMENT_HIGH, (base >> 32) as u32);
+        [from(LABELS.futex_called), call(libc::SYS_futex), ours, (SECOND_ARGUMENT, operation as u32)]
+    };
+    let rules: [(&[(u32, u32)], u32); 8] = [
         (&[from(LABELS.clock_read), call(libc::SYS_clock_gettime), monotonic], SECCOMP_RET_ALLOW),
+        (&futex(libc::FUTEX_WAIT), SECCOMP_RET_ALLOW),
+        (&futex(libc::FUTEX_WAKE), SECCOMP_RET_ALLOW),
+        (&[from(LABELS.returned), call(libc::SYS_rt_sigreturn)], SECCOMP_RET_ALLOW),
+        (&[from(LABELS.asked)], SECCOMP_RET_USER_NOTIF),
         (&[from(LABELS.control_waits)], SECCOMP_RET_USER_NOTIF),
         (&[from(LABELS.control_calls)], SECCOMP_RET_USER_NOTIF),
         (&[from(LABELS.exited), call(libc::SYS_exit_group)], SECCOMP_RET_ALLOW),

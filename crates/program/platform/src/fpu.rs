@@ -4,16 +4,16 @@
 //! and the AVX-512 registers elsewhere. AMX tiles are left out: a program can't use them.
 
 use std::ops::Range;
-use std::sync::LazyLock;
 
+use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use crate::cpu::host_cpuid;
-use crate::shared::SharedMemory;
 
 pub const FPU_SIZE: usize = 2752;
 
 const X87_AND_SSE: Range<usize> = 0..416;
+const X87_REGISTERS: Range<usize> = 32..160;
 const CONTROL_WORD: usize = 0;
 const MXCSR: usize = 24;
 const MXCSR_MASK: usize = 28;
@@ -33,16 +33,55 @@ const INITIAL_KEY_RIGHTS: u32 = 0x5555_5554;
 const COMPONENTS: [(u32, Range<usize>); 5] =
     [(AVX, 576..832), (5, 1088..1152), (6, 1152..1664), (7, 1664..2688), KEY_RIGHTS];
 
-/// Where this machine keeps each of `COMPONENTS`, if it has it.
-static HOST_OFFSETS: LazyLock<[Option<usize>; COMPONENTS.len()]> = LazyLock::new(|| {
-    const KEYS_ARE_ON: u32 = 1 << 4;
-    let enabled = |bit| match bit {
-        AVX => is_x86_feature_detected!("avx"),
-        _ if bit == KEY_RIGHTS.0 => host_cpuid(7, 0)[2] & KEYS_ARE_ON != 0,
-        _ => is_x86_feature_detected!("avx512f"),
-    };
-    COMPONENTS.map(|(bit, _)| enabled(bit).then(|| host_cpuid(0xd, bit)[1] as usize))
-});
+/// Where a machine keeps each of `COMPONENTS`, if it has it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct XsaveLayout([Option<usize>; COMPONENTS.len()]);
+
+/// The registers in this machine's own layout, as `xsave` writes them.
+#[derive(Clone)]
+#[repr(C, align(64))]
+pub struct XsaveArea(pub [u8; FPU_SIZE]);
+
+impl XsaveLayout {
+    pub fn of_machine() -> Self {
+        const KEYS_ARE_ON: u32 = 1 << 4;
+        let enabled = |bit| match bit {
+            AVX => is_x86_feature_detected!("avx"),
+            _ if bit == KEY_RIGHTS.0 => host_cpuid(7, 0)[2] & KEYS_ARE_ON != 0,
+            _ => is_x86_feature_detected!("avx512f"),
+        };
+        Self(COMPONENTS.map(|(bit, _)| enabled(bit).then(|| host_cpuid(0xd, bit)[1] as usize)))
+    }
+
+    /// Each component's bit, its place in an [`Fpu`], and its place in an [`XsaveArea`].
+    fn components(self) -> impl Iterator<Item = (u64, Range<usize>, Range<usize>)> {
+        COMPONENTS.into_iter().zip(self.0).filter_map(|((bit, place), offset)| {
+            Some((1 << bit, place.clone(), offset?..offset? + place.len()))
+        })
+    }
+
+    /// What `xsave` and `xrstor` are to be asked for.
+    pub fn mask(self) -> u64 {
+        self.components().fold(ALWAYS_IN_USE, |mask, (bit, ..)| mask | bit)
+    }
+
+    /// How much of an area is used.
+    pub fn extent(self) -> usize {
+        self.components().map(|(.., on_host)| on_host.end).max().unwrap_or(IN_USE + 64)
+    }
+}
+
+impl XsaveArea {
+    /// Has the header name only the components in `mask`.
+    pub fn limit_to(&mut self, mask: u64) {
+        let in_use = in_use(&self.0) & mask;
+        self.0[IN_USE..][..8].copy_from_slice(&in_use.to_le_bytes());
+    }
+}
+
+fn in_use(area: &[u8; FPU_SIZE]) -> u64 {
+    u64::from_le_bytes(*area[IN_USE..].first_chunk().expect("the header is inside"))
+}
 
 #[derive(Clone, PartialEq, Eq)]
 pub struct Fpu(pub [u8; FPU_SIZE]);
@@ -88,39 +127,33 @@ impl Fpu {
         self.0[offset..][..bytes.len()].copy_from_slice(bytes);
     }
 
-    fn in_use(&self) -> u64 {
-        u64::from_le_bytes(*self.0[IN_USE..].first_chunk().expect("the header is inside"))
-    }
-
-    /// Reads the XSAVE area of a signal frame.
-    pub(crate) fn read(memory: &SharedMemory, area: usize) -> Self {
-        let mut fpu = Self([0; FPU_SIZE]);
-        memory.read_into(area, &mut fpu.0[X87_AND_SSE]);
-        let on_host: u64 = memory.read(area + IN_USE);
-        let mut in_use = ALWAYS_IN_USE;
-        for ((bit, place), offset) in COMPONENTS.into_iter().zip(*HOST_OFFSETS) {
-            if let Some(offset) = offset.filter(|_| on_host & 1 << bit != 0) {
-                memory.read_into(area + offset, &mut fpu.0[place]);
-                in_use |= 1 << bit;
-            }
+    pub fn from_area(area: &XsaveArea, layout: XsaveLayout) -> Self {
+        let (mut fpu, on_host) = (Self([0; FPU_SIZE]), in_use(&area.0));
+        // `xsaveopt` doesn't write what has its initial value.
+        fpu.put(CONTROL_WORD, &0x037f_u16.to_le_bytes());
+        let legacy = [(1, 0..MXCSR), (1, X87_REGISTERS), (2, X87_REGISTERS.end..X87_AND_SSE.end)];
+        for (_, place) in legacy.into_iter().filter(|(bit, _)| on_host & bit != 0) {
+            fpu.put(place.start, &area.0[place]);
         }
-        fpu.put(IN_USE, &in_use.to_le_bytes());
+        fpu.put(MXCSR, &area.0[MXCSR..X87_REGISTERS.start]);
+        for (_, place, from) in layout.components().filter(|(bit, ..)| on_host & bit != 0) {
+            fpu.put(place.start, &area.0[from]);
+        }
+        fpu.put(IN_USE, &(on_host & layout.mask() | ALWAYS_IN_USE).to_le_bytes());
         fpu
     }
 
-    /// Overwrites the XSAVE area of a signal frame, with nothing that `xrstor` would refuse.
-    pub(crate) fn write(&self, memory: &SharedMemory, area: usize) {
-        memory.write(area, &self.0[X87_AND_SSE]);
-        memory.write(area + MXCSR + 2, &0u16);
-        let mut on_host = memory.read::<u64>(area + IN_USE) | ALWAYS_IN_USE;
-        for ((bit, place), offset) in COMPONENTS.into_iter().zip(*HOST_OFFSETS) {
-            on_host &= !(1 << bit);
-            if let Some(offset) = offset.filter(|_| self.in_use() & 1 << bit != 0) {
-                memory.write(area + offset, &self.0[place]);
-                on_host |= 1 << bit;
-            }
+    /// Gives nothing that `xrstor` would refuse.
+    pub fn to_area(&self, layout: XsaveLayout) -> XsaveArea {
+        let mut area = XsaveArea([0; FPU_SIZE]);
+        area.0[X87_AND_SSE].copy_from_slice(&self.0[X87_AND_SSE]);
+        area.0[MXCSR + 2..][..2].fill(0);
+        let in_use = in_use(&self.0) & layout.mask() | ALWAYS_IN_USE;
+        for (_, place, to) in layout.components().filter(|(bit, ..)| in_use & bit != 0) {
+            area.0[to].copy_from_slice(&self.0[place]);
         }
-        memory.write(area + IN_USE, &on_host);
+        area.0[IN_USE..][..8].copy_from_slice(&in_use.to_le_bytes());
+        area
     }
 }
 
@@ -133,11 +166,4 @@ pub(crate) fn describe_with_room_to_move(subleaf: u32, mut answer: [u32; 4]) -> 
         answer = [place.len() as u32, place.start as u32, 0, 0];
     }
     answer
-}
-
-/// How far into a signal frame's XSAVE area we read and write.
-pub(crate) fn extent_on_host() -> usize {
-    let ends =
-        COMPONENTS.iter().zip(*HOST_OFFSETS).filter_map(|((_, place), offset)| Some(offset? + place.len()));
-    ends.max().unwrap_or(IN_USE + 8)
 }

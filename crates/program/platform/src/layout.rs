@@ -1,7 +1,10 @@
-//! What a host process holds besides the program's memory, and where.
+//! What a host process holds besides the program's memory, and where. All of it lies above [`abi::USER_TOP`].
 //!
-//! These addresses lie above [`abi::USER_TOP`], and are the same in every sandbox: a program keeps
-//! pointers to the vDSO, and may be stopped inside it.
+//! The stub, the vDSO and the board are at the same addresses in every sandbox, since a program keeps pointers
+//! to the vDSO and may be stopped inside it. The kernel is at a random *base*, which is the same in all
+//! processes of one sandbox, and has nothing mapped on either side.
+
+use std::ops::Range;
 
 pub(crate) const PAGE: u64 = 4096;
 
@@ -9,10 +12,9 @@ pub(crate) const PAGE: u64 = 4096;
 pub(crate) const STUB: u64 = 0x7fff_ff00_0000;
 /// Our vDSO, for `AT_SYSINFO_EHDR`.
 pub const VDSO: u64 = STUB + PAGE;
-/// A page that only the supervisor can write, common to all processes of a sandbox.
+/// Two pages that only the supervisor can write, common to all processes of a sandbox.
 pub(crate) const BOARD: u64 = STUB + 2 * PAGE;
-/// The carriers' signal stacks, which the supervisor maps too.
-pub(crate) const STACKS: u64 = STUB + 16 * PAGE;
+pub(crate) const BOARD_SIZE: u64 = 2 * PAGE;
 
 /// On the board: the number and six arguments of the next host call.
 pub(crate) const BOARD_CALL: usize = 0;
@@ -20,14 +22,47 @@ pub(crate) const BOARD_CALL: usize = 0;
 pub(crate) const BOARD_MONOTONIC: usize = 64;
 /// On the board: the service's wall clock less its monotonic one, in nanoseconds.
 pub(crate) const BOARD_WALL: usize = 72;
+/// On the board: for each process, the futex on which its control thread sleeps.
+pub(crate) const BOARD_FUTEXES: usize = PAGE as usize;
 
-/// Room for one signal frame, even on a processor with AMX.
-pub(crate) const STACK_SIZE: usize = 16 << 10;
-/// How many threads of one process can run at once.
-pub const MAX_CARRIERS: usize = 8;
-pub(crate) const STACKS_SIZE: usize = MAX_CARRIERS * STACK_SIZE;
+/// How many of a program's threads can run at once.
+pub const MAX_CPUS: usize = 64;
 /// How many host processes a sandbox can have, dying ones included.
-pub(crate) const MAX_PROCESSES: usize = 1024;
+pub const MAX_PROCESSES: usize = 1024;
+
+// ---- From the base --------------------------------------------------------------------------------------
+
+/// The kernel's code and statics.
+pub const EXECUTABLE: Range<u64> = 0..256 << 20;
+/// The kernel's thread-local variables end here. It runs under one lock, so there is one set.
+pub const THREAD_POINTER: u64 = EXECUTABLE.end + (1 << 20);
+/// Each carrier of a process has a slot, aligned to its size, with its stack at the top.
+pub(crate) const STACKS: u64 = 384 << 20;
+pub const STACK_SLOT: u64 = 1 << 20;
+pub(crate) const STACK_SIZE: u64 = 512 << 10;
+/// Above each stack is the address of its [`Carrier`](crate::Carrier).
+pub const ABOVE_STACK: u64 = 64;
+
+// What the supervisor maps too. The offsets in the sandbox's memfd are those from the base.
+pub const STATUS: u64 = 512 << 20;
+pub const INBOX: Range<u64> = STATUS + (1 << 20)..STATUS + (3 << 20);
+pub const CARRIERS: u64 = STATUS + (64 << 20);
+pub const CARRIER_SIZE: u64 = 1024;
+pub const REQUEST: Range<u64> = STATUS + (128 << 20)..STATUS + (192 << 20);
+pub const ANSWER: Range<u64> = REQUEST.end..REQUEST.end + (64 << 20);
+pub(crate) const CHANNEL: Range<u64> = STATUS..ANSWER.end;
+
+pub const HEAP: Range<u64> = 1 << 30..64 << 30;
+
+const _: () = assert!(CARRIERS + (MAX_PROCESSES * MAX_CPUS) as u64 * CARRIER_SIZE <= REQUEST.start);
+
+/// All but the heap lies in one aligned block of 4 GiB, so that half of an address tells that it is ours.
+pub(crate) fn base_from(random: u64) -> u64 {
+    const BLOCK: u64 = 1 << 32;
+    let blocks = (STUB - abi::USER_TOP.0 - HEAP.end) / BLOCK - 2;
+    let within = (random >> 32) % ((BLOCK - HEAP.start) / STACK_SLOT) * STACK_SLOT;
+    abi::USER_TOP.0 + (1 + random % blocks) * BLOCK + within
+}
 
 /// Where the template process starts. It is unmapped before any program runs.
 pub(crate) const BOOT: u64 = 0x40_0000;

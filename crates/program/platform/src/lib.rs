@@ -1,22 +1,20 @@
-//! Empty host processes that run a program and trap what it does.
+//! Confined host processes that hold a program and our kernel, and trap what the program does.
 //!
-//! A host process holds the program's memory and a one-page stub, and nothing else: it has no
-//! privileges, no root folder, no network, and a seccomp filter that turns every system call into a
-//! signal. Two kinds of thread live in it:
+//! A host process has no privileges, no root folder and no network, and a seccomp filter that turns every
+//! system call into a signal. Two kinds of thread live in it:
 //!
-//! - *Carriers* run the program's threads. When one stops, for a call, a fault or a kick, the stub's
-//!   signal handler waits for the supervisor, which rewrites the signal frame in shared memory. The
-//!   carrier may then go on as a different thread of the program. The program can wreck a carrier.
+//! - *Carriers* run the program's threads. When one makes a call, faults or is kicked, the carrier goes on
+//!   in the kernel, whose memory all of a sandbox's processes share. The program can reach that memory too.
 //! - The *control thread* makes the few host calls that only the process itself can, such as `mmap`.
 //!   The supervisor approves each one. The program can't reach this thread.
 //!
 //! [`Platform`] is the supervisor's side. It is used from one thread, and its processes die with that thread.
+//! The `runtime` crate is the other side.
 
 mod carriers;
-mod cores;
-mod counter;
+mod channel;
+mod clock;
 mod cpu;
-mod drafts;
 mod error;
 mod events;
 mod fault_log;
@@ -24,8 +22,9 @@ mod filter;
 mod fpu;
 mod frame;
 mod heap;
-mod layout;
+pub mod layout;
 mod listener;
+mod loader;
 mod memory;
 mod parking;
 mod platform;
@@ -33,18 +32,23 @@ mod priority;
 mod shared;
 mod stub;
 mod template;
+mod tracking;
 mod userfault;
 
-pub use carriers::CarrierId;
-pub use counter::{host_clock, host_wall_clock};
+pub use carriers::{Carrier, CarrierId};
+pub use channel::{Core, MAX_MAIL, Status};
+pub use clock::{host_clock, host_wall_clock};
 pub use cpu::CpuFeatures;
 pub use error::{Error, Result};
-pub use events::{Deadline, Event, Woken};
-pub use fault_log::FaultLog;
-pub use fpu::{FPU_SIZE, Fpu};
-pub use frame::{Fault, Stop};
+pub use events::{Deadline, GLANCE, MAX_GLANCES, Woken};
+pub use fault_log::{FAULTS_IN_A_TICK, FaultLog};
+pub use fpu::{FPU_SIZE, Fpu, XsaveArea, XsaveLayout};
+pub use frame::{CODE_SEGMENT, Context, Fault, Information, STACK_SEGMENT, Stop, may_have_lost_pages};
 pub use heap::release_free_memory;
-pub use layout::{MAX_CARRIERS, VDSO};
-pub use memory::{Access, LentFile, Mapping, Tracking};
+pub use loader::{EntryPoints, executable_base};
+pub use memory::{Access, LentFile, Mapping};
 pub use platform::{Platform, ProcessId};
 pub use priority::run_in_real_time;
+pub use shared::SharedMemory;
+pub use stub::{LABELS, is_in_stub};
+pub use tracking::Tracking;

@@ -1,5 +1,4 @@
-//! A host process's mappings. They are a cache of the program's memory map: any may be dropped, once its
-//! drafts have been collected.
+//! A host process's mappings. They are a cache of the program's memory map, and hold nothing of their own.
 
 use std::io;
 use std::ops::Range;
@@ -20,31 +19,25 @@ pub struct Access {
     pub execute: bool,
 }
 
-/// How we learn of writes to a mapping of a memfd. Either way, holes in the file fault.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Tracking {
-    /// Writes go to the file, and trap unless the page's protection has been lifted.
-    Trapped,
-    /// Writes go to drafts, which [`Platform::take_written`] finds.
-    Drafted,
-}
-
+/// Part of a file, shared. If it can be written, writes are tracked.
 #[derive(Clone, Debug)]
 pub struct Mapping {
     pub range: Range<u64>,
     pub file: LentFile,
     pub offset: u64,
     pub access: Access,
-    pub tracking: Option<Tracking>,
+    /// Whether touching a hole in the file is a fault. Otherwise the host fills it with zeros.
+    pub traps_holes: bool,
 }
 
 impl Platform {
     pub fn lend(&mut self, file: BorrowedFd) -> Result<LentFile> {
         loop {
-            let (ticket, _) = self.await_control(TEMPLATE)?.ok_or(Error::Killed)?;
+            self.rouse(TEMPLATE)?;
+            let (ticket, _) = self.await_control(TEMPLATE)?;
             match self.listener.lend(ticket, file)? {
                 Some(descriptor) => return Ok(LentFile(descriptor)),
-                None => self.process_mut(TEMPLATE).control = Control::Due,
+                None => self.process_mut(TEMPLATE)?.control = Control::Due,
             }
         }
     }
@@ -55,29 +48,29 @@ impl Platform {
     }
 
     /// Replaces whatever was in the range. The host may allow only 65,530 mappings in a process.
-    pub fn map(&mut self, id: ProcessId, mapping: &Mapping) -> Result<()> {
-        let Mapping { range, file, offset, access, tracking } = mapping;
-        assert!(range.end <= abi::USER_TOP.0 && (tracking.is_some() || !access.write));
-        let (start, length) = (range.start, range.end - range.start);
+    /// `is_running` says whether any of its threads may be.
+    pub fn map(&mut self, id: ProcessId, mapping: &Mapping, is_running: bool) -> Result<()> {
+        let Mapping { range, file, offset, access, traps_holes } = mapping;
+        let (start, length) = (range.start, length_of(range)?);
         let write = if access.write { libc::PROT_WRITE } else { 0 };
         let execute = if access.execute { libc::PROT_EXEC } else { 0 };
         let protection = (libc::PROT_READ | write | execute) as u64;
 
         // A running thread must not get at the pages before they are tracked.
-        let in_two_steps = tracking.is_some() && self.process(id).is_running();
+        let is_tracked = access.write || *traps_holes;
+        let in_two_steps = is_tracked && is_running;
         let at_first = if in_two_steps { libc::PROT_NONE as u64 } else { protection };
-        let sharing = if *tracking == Some(Tracking::Drafted) { libc::MAP_PRIVATE } else { libc::MAP_SHARED };
-        let flags = (sharing | libc::MAP_FIXED | libc::MAP_NORESERVE) as u64;
+        let flags = (libc::MAP_SHARED | libc::MAP_FIXED | libc::MAP_NORESERVE) as u64;
         self.demand(
             id,
             "map memory",
             libc::SYS_mmap,
             &[start, length, at_first, flags, file.0 as u64, *offset],
         )?;
-        if let Some(tracking) = *tracking {
-            self.track(id, tracking, |userfault| {
-                userfault.register(range)?;
-                userfault.set_protected(range, true)
+        if is_tracked {
+            self.track(id, |userfault| {
+                userfault.register(range, *traps_holes)?;
+                if access.write { userfault.set_protected(range, true) } else { Ok(()) }
             })?;
         }
         if in_two_steps {
@@ -87,33 +80,23 @@ impl Platform {
     }
 
     pub fn unmap(&mut self, id: ProcessId, range: Range<u64>) -> Result<()> {
-        assert!(range.end <= abi::USER_TOP.0);
-        self.demand(id, "unmap memory", libc::SYS_munmap, &[range.start, range.end - range.start]).map(drop)
+        self.demand(id, "unmap memory", libc::SYS_munmap, &[range.start, length_of(&range)?]).map(drop)
     }
 
-    /// The range must lie within one mapping, which is tracked in that way.
-    pub fn protect(&mut self, id: ProcessId, range: Range<u64>, tracking: Tracking) -> Result<()> {
-        self.track(id, tracking, |userfault| userfault.set_protected(&range, true))
+    /// The range must lie within one mapping that is writable.
+    pub fn set_protected(&mut self, id: ProcessId, range: Range<u64>, protected: bool) -> Result<()> {
+        self.track(id, |userfault| userfault.set_protected(&range, protected))
     }
 
-    /// The range must lie within one mapping whose writes are trapped.
-    pub fn unprotect(&mut self, id: ProcessId, range: Range<u64>) -> Result<()> {
-        self.track(id, Tracking::Trapped, |userfault| userfault.set_protected(&range, false))
+    /// Puts pages in holes of a mapping that traps them, in one step. The process will not fault on reading them.
+    pub fn fill(&mut self, id: ProcessId, address: u64, bytes: &[u8], protected: bool) -> Result<()> {
+        self.track(id, |userfault| userfault.fill(address, bytes, protected))
     }
 
-    fn track(
-        &mut self,
-        id: ProcessId,
-        tracking: Tracking,
-        request: impl Fn(&Userfault) -> io::Result<()>,
-    ) -> Result<()> {
-        let process = self.process(id);
-        let userfault = match tracking {
-            Tracking::Trapped => process.userfault.as_ref(),
-            Tracking::Drafted => process.drafting.as_ref().map(|drafting| &drafting.userfault),
-        };
-        let Some(userfault) = userfault.filter(|_| !process.is_ended) else { return Ok(()) };
-        self.unless_dead(id, "track writes", request(userfault)).map(drop)
+    fn track(&mut self, id: ProcessId, request: impl Fn(&Userfault) -> io::Result<()>) -> Result<()> {
+        let tracker = self.process(id)?.tracker.as_ref().ok_or(Error::Wrecked("it named the template"))?;
+        let result = request(&tracker.userfault);
+        self.unless_dead(id, "track writes", result)
     }
 
     /// A request about a process may fail because that has died unnoticed. A host call finds that out, and why.
@@ -122,10 +105,17 @@ impl Platform {
         id: ProcessId,
         action: &'static str,
         result: io::Result<T>,
-    ) -> Result<Option<T>> {
-        if result.is_err() && self.host_call(id, libc::SYS_sched_yield, &[])?.is_none() {
-            return Ok(None);
+    ) -> Result<T> {
+        if result.is_err() {
+            self.demand(id, action, libc::SYS_sched_yield, &[])?;
         }
-        result.map(Some).doing(action)
+        result.doing(action)
     }
+}
+
+fn length_of(range: &Range<u64>) -> Result<u64> {
+    let is_the_programs = range.start < range.end && range.end <= abi::USER_TOP.0;
+    is_the_programs
+        .then(|| range.end - range.start)
+        .ok_or(Error::Wrecked("it named addresses that are not its own"))
 }

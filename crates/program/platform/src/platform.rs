@@ -2,29 +2,33 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
 
 use rustc_hash::FxHashMap;
 use rustix::process::{
     Pid, PidfdFlags, PidfdGetfdFlags, Resource, Rlimit, Signal, WaitId, WaitIdOptions, getrlimit, setrlimit,
 };
+use serde::{Deserialize, Serialize};
 
-use crate::carriers::{Carrier, CarrierId};
+use crate::carriers::{CarrierId, HostThread};
+use crate::channel::Channel;
 use crate::cpu::CpuFeatures;
-use crate::drafts::{self, Drafting};
 use crate::error::{Doing, Error, Result};
-use crate::events::{Event, Watcher};
+use crate::events::Watcher;
 use crate::fault_log::FaultLog;
-use crate::layout::{self, MAX_PROCESSES, PAGE, STACKS, STACKS_SIZE, STUB};
+use crate::layout::{self, BOARD_SIZE, CHANNEL, HEAP, MAX_CPUS, MAX_PROCESSES};
 use crate::listener::{HostCall, Listener, Notification, Ticket};
-use crate::memory::{LentFile, Tracking};
+use crate::loader::{EntryPoints, Executable};
+use crate::memory::LentFile;
 use crate::shared::SharedMemory;
-use crate::template;
+use crate::template::{self, Plan};
+use crate::tracking::{Tracker, Tracking};
 use crate::userfault::{self, Userfault};
 
 /// Names a host process, until it is destroyed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct ProcessId(pub(crate) usize);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ProcessId(pub u16);
 
 pub(crate) const TEMPLATE: ProcessId = ProcessId(0);
 
@@ -32,20 +36,11 @@ pub(crate) struct Process {
     pub pid: Pid,
     pub pidfd: OwnedFd,
     pub control: Control,
-    pub carriers: Vec<Carrier>,
-    pub userfault: Option<Userfault>,
-    pub drafting: Option<Drafting>,
-    /// Whether the owner still holds its id.
-    pub is_wanted: bool,
-    /// Whether it is dead or has been sent SIGKILL. Whatever is asked of it then does nothing.
-    pub is_ended: bool,
-    pub is_reaped: bool,
-}
-
-impl Process {
-    pub fn is_running(&self) -> bool {
-        self.carriers.iter().any(Carrier::is_running)
-    }
+    pub carriers: Vec<HostThread>,
+    /// The template has none.
+    pub tracker: Option<Tracker>,
+    /// It has been sent SIGKILL, and keeps its place until it is reaped.
+    pub is_destroyed: bool,
 }
 
 /// Where a control thread is in its loop.
@@ -62,76 +57,125 @@ pub(crate) enum Control {
     Due,
 }
 
-/// A thread of a host process, as the host names it in notifications.
-#[derive(Clone, Copy)]
-pub(crate) enum Thread {
-    Control(ProcessId),
-    Carrier(CarrierId),
-}
-
 pub struct Platform {
     pub(crate) listener: Listener,
     pub(crate) watcher: Watcher,
-    pub(crate) stacks: SharedMemory,
-    board: SharedMemory,
-    lent_stacks: LentFile,
-    /// Indexed by [`ProcessId`]. A place, and the signal stacks that go with it, is reused once reaped.
+    pub(crate) executable: &'static Executable,
+    /// Where the kernel is in every process.
+    pub(crate) base: u64,
+    /// All that the kernel keeps.
+    pub(crate) memory: SharedMemory,
+    pub(crate) board: SharedMemory,
+    pub(crate) channel: Channel,
+    /// Indexed by [`ProcessId`].
     pub(crate) processes: Vec<Option<Process>>,
-    pub(crate) threads: FxHashMap<i32, Thread>,
-    /// From a new thread that spoke before `clone` told us its name.
-    pub(crate) early: Vec<Notification>,
-    pub(crate) events: VecDeque<Event>,
-    /// The processes that we have not stopped, least recently used first.
+    /// By the host's ids for their control threads.
+    pub(crate) controls: FxHashMap<i32, ProcessId>,
+    /// From a new process that spoke before `clone` told us its name.
+    pub(crate) early: Option<Notification>,
+    /// The processes whose control threads are not parked, least recently used first.
     pub(crate) awake: VecDeque<ProcessId>,
     most_processes: usize,
-    /// The template's, if this host has all that drafts need.
-    pub(crate) proof_of_logging: Option<FaultLog>,
-    /// The processes that have suspects, and how many those have together.
-    pub(crate) suspected: Vec<ProcessId>,
-    pub(crate) suspects: u64,
+    pub(crate) tracking: Tracking,
+    pub(crate) traps_cpuid: bool,
+    /// While one exists, the host need not set up for the next.
+    _proof_of_logging: Option<FaultLog>,
 }
 
 impl Platform {
+    /// Does what needs the executable's file, for a supervisor that is about to lose sight of it.
+    pub fn prepare(kernel: fn() -> EntryPoints) -> Result<()> {
+        Executable::of_this_process(kernel).map(drop)
+    }
+
     /// `cpuid` faults unless `features` are this machine's own. They must be [`CpuFeatures::as_seen_here`].
-    pub fn new(features: CpuFeatures) -> Result<Self> {
+    pub fn new(features: CpuFeatures, kernel: fn() -> EntryPoints) -> Result<Self> {
         check_release(&rustix::system::uname().release().to_string_lossy())?;
-        if !crate::cpu::suits_the_stub() {
-            return Err(Error::Lacks("FSGSBASE or XSAVE"));
+        if !crate::cpu::suits_the_kernel() {
+            return Err(Error::Lacks("FSGSBASE or XSAVEOPT"));
         }
-        let board = SharedMemory::new("board", PAGE as usize)?;
-        let stacks = SharedMemory::new("signal stacks", MAX_PROCESSES * STACKS_SIZE)?;
+        let executable = Executable::of_this_process(kernel)?;
+        let mut random = [0; 8];
+        rustix::rand::getrandom(&mut random, rustix::rand::GetRandomFlags::empty()).doing("draw a number")?;
+        let base = layout::base_from(u64::from_le_bytes(random));
+        let board = SharedMemory::new("board", BOARD_SIZE)?;
+        let memory = SharedMemory::partly_mapped("kernel", HEAP.end, CHANNEL)?;
         let watcher = Watcher::new()?;
-        let template::Template { pid, pidfd, listener } =
-            template::start(&board, features != CpuFeatures::of_machine())?;
+        let traps_cpuid = features != CpuFeatures::of_machine();
+        let plan = Plan { base, signal_handler: base + executable.signal_handler };
+        let template::Template { pid, pidfd, listener } = template::start(&board, plan)?;
+        let (tracking, _proof_of_logging) = Tracking::best_for(pid);
         let mut platform = Self {
             listener,
             watcher,
-            stacks,
+            executable,
+            base,
+            memory,
             board,
-            lent_stacks: LentFile(-1),
+            channel: Channel::default(),
             processes: vec![None],
-            threads: FxHashMap::default(),
-            early: Vec::new(),
-            events: VecDeque::new(),
+            controls: FxHashMap::default(),
+            early: None,
             awake: VecDeque::new(),
             most_processes: make_room_for_processes(),
-            proof_of_logging: drafts::can_reach(pid).then(|| FaultLog::open(pid).ok()).flatten(),
-            suspected: Vec::new(),
-            suspects: 0,
+            tracking,
+            traps_cpuid,
+            _proof_of_logging,
         };
         platform.adopt(TEMPLATE, pid, pidfd)?;
         platform.take_back(LentFile(template::LISTENER))?;
-        platform.demand(TEMPLATE, "unmap the boot code", libc::SYS_munmap, &[0, STUB])?;
-        let stacks = platform.stacks.as_fd().try_clone_to_owned().doing("share the signal stacks")?;
-        platform.lent_stacks = platform.lend(stacks.as_fd())?;
+        platform.demand(TEMPLATE, "unmap the boot code", libc::SYS_munmap, &[0, layout::STUB])?;
+        platform.map_kernel()?;
+        platform.executable.initialize(&platform.memory, base)?;
         Ok(platform)
+    }
+
+    fn map_kernel(&mut self) -> Result<()> {
+        let executable = self.executable;
+        let code = self.lend(executable.file.as_fd())?;
+        for part in &executable.read_only {
+            let access = libc::PROT_READ | if part.is_code { libc::PROT_EXEC } else { 0 };
+            self.map_in_template(&part.addresses, access, code, part.offset)?;
+        }
+        self.take_back(code)?;
+        let memory = self.memory.as_fd().try_clone_to_owned().doing("share the kernel's memory")?;
+        let memory = self.lend(memory.as_fd())?;
+        for part in [executable.statics.clone(), executable.thread_local_pages(), CHANNEL, HEAP] {
+            self.map_in_template(&part, libc::PROT_READ | libc::PROT_WRITE, memory, part.start)?;
+        }
+        self.take_back(memory)
+    }
+
+    fn map_in_template(&mut self, part: &Range<u64>, access: i32, file: LentFile, offset: u64) -> Result<()> {
+        let flags = (libc::MAP_SHARED | libc::MAP_FIXED | libc::MAP_NORESERVE) as u64;
+        let arguments =
+            [self.base + part.start, part.end - part.start, access as u64, flags, file.0 as u64, offset];
+        self.demand(TEMPLATE, "map the kernel", libc::SYS_mmap, &arguments).map(drop)
+    }
+
+    /// Destroys every process and the kernel, and leaves the platform as it was made.
+    pub fn clear(&mut self) -> Result<()> {
+        for place in 1..self.processes.len() {
+            if self.process(ProcessId(place as u16)).is_ok() {
+                self.destroy_process(ProcessId(place as u16))?;
+            }
+        }
+        self.wait_until(|platform| platform.processes[1..].iter().all(Option::is_none))?;
+        self.channel = Channel::default();
+        self.memory.erase(0..HEAP.end)?;
+        self.executable.initialize(&self.memory, self.base)
+    }
+
+    /// How much memory the kernel has taken.
+    pub fn kernel_bytes(&self) -> Result<u64> {
+        self.memory.bytes_held()
     }
 
     /// Sets what the vDSO adds to [`host_clock`](crate::host_clock) for the monotonic clock, and to that for the wall clock.
     /// The sums wrap. No thread may be running.
     pub fn set_clock_offsets(&mut self, monotonic: u64, wall: u64) {
-        self.board.write(layout::BOARD_MONOTONIC, &monotonic);
-        self.board.write(layout::BOARD_WALL, &wall);
+        self.board.write(layout::BOARD_MONOTONIC as u64, &monotonic);
+        self.board.write(layout::BOARD_WALL as u64, &wall);
     }
 
     /// How many processes may exist at once.
@@ -139,150 +183,151 @@ impl Platform {
         self.most_processes
     }
 
-    /// Makes a process with no memory and no carriers.
+    /// Makes a process with no memory of the program's, and no carriers.
     pub fn create_process(&mut self) -> Result<ProcessId> {
         let id = self.free_place()?;
         // As our own child, so that we learn how it dies. With one table of descriptors for all, so that
         // a file is lent only once.
         let flags = (libc::CLONE_PARENT | libc::CLONE_FILES | libc::SIGCHLD) as u64;
         let pid = self.demand(TEMPLATE, "fork", libc::SYS_clone, &[flags])?;
-        let pid = pid.and_then(|pid| Pid::from_raw(pid as i32)).ok_or(Error::Killed)?;
+        let pid = Pid::from_raw(pid as i32).ok_or(Error::Killed)?;
         let pidfd = rustix::process::pidfd_open(pid, PidfdFlags::empty()).doing("watch a process")?;
         self.adopt(id, pid, pidfd)?;
 
         let with_supervisor = [libc::PR_SET_PDEATHSIG as u64, libc::SIGKILL as u64];
         self.demand(id, "tie a process to its supervisor", libc::SYS_prctl, &with_supervisor)?;
-        let access = (libc::PROT_READ | libc::PROT_WRITE) as u64;
-        let shared = (libc::MAP_SHARED | libc::MAP_FIXED) as u64;
-        let (file, offset) = (self.lent_stacks.0 as u64, (id.0 * STACKS_SIZE) as u64);
-        let stacks = [STACKS, STACKS_SIZE as u64, access, shared, file, offset];
-        self.demand(id, "map signal stacks", libc::SYS_mmap, &stacks)?;
-
-        self.process_mut(id).userfault = Some(self.make_userfault(id, Tracking::Trapped)?);
-        if self.can_draft() {
-            let userfault = self.make_userfault(id, Tracking::Drafted)?;
-            self.process_mut(id).drafting = Some(Drafting::new(pid, userfault)?);
-        }
+        let made =
+            self.demand(id, "make a userfaultfd", libc::SYS_userfaultfd, &[userfault::USER_MODE_ONLY])?;
+        let theirs = LentFile(made as i32);
+        let ours = rustix::process::pidfd_getfd(&self.process(id)?.pidfd, theirs.0, PidfdGetfdFlags::empty());
+        self.take_back(theirs)?;
+        let userfault = Userfault::new(ours.doing("hand over a userfaultfd")?, self.tracking)?;
+        self.process_mut(id)?.tracker = Some(Tracker::new(pid, userfault, self.tracking)?);
         Ok(id)
     }
 
-    fn make_userfault(&mut self, id: ProcessId, tracking: Tracking) -> Result<Userfault> {
-        let made =
-            self.demand(id, "make a userfaultfd", libc::SYS_userfaultfd, &[userfault::USER_MODE_ONLY])?;
-        let theirs = LentFile(made.ok_or(Error::Killed)? as i32);
-        let ours = rustix::process::pidfd_getfd(&self.process(id).pidfd, theirs.0, PidfdGetfdFlags::empty());
-        self.take_back(theirs)?;
-        Userfault::new(ours.doing("hand over a userfaultfd")?, tracking)
-    }
-
-    /// Once this returns, the process will not touch memory again. Its teardown is not waited for.
+    /// Its teardown is not waited for.
     pub fn destroy_process(&mut self, id: ProcessId) -> Result<()> {
-        self.halt(id)?;
-        self.kill(id);
-        self.acquit(id);
-        self.events.retain(|event| event.process() != id);
+        let process = self.process_mut(id)?;
+        if id == TEMPLATE {
+            return Err(Error::Wrecked("it named the template"));
+        }
+        process.is_destroyed = true;
+        // This fails only if the process is dead, which we hear of anyway.
+        let _ = rustix::process::pidfd_send_signal(&process.pidfd, Signal::KILL);
         self.awake.retain(|&awake| awake != id);
-        self.process_mut(id).is_wanted = false;
-        self.forget_if_done(id)
+        Ok(())
     }
 
     fn free_place(&mut self) -> Result<ProcessId> {
+        if self.processes.iter().flatten().filter(|process| !process.is_destroyed).count()
+            > self.most_processes
+        {
+            return Err(Error::Wrecked("it wants too many processes"));
+        }
         if self.processes.iter().all(Option::is_some) && self.processes.len() < MAX_PROCESSES {
             self.processes.push(None);
         }
-        self.wait_until(TEMPLATE, |platform| platform.processes.iter().any(Option::is_none))?;
-        self.processes.iter().position(Option::is_none).map(ProcessId).ok_or(Error::Killed)
+        self.wait_until(|platform| platform.processes.iter().any(Option::is_none))?;
+        self.processes
+            .iter()
+            .position(Option::is_none)
+            .map(|place| ProcessId(place as u16))
+            .ok_or(Error::Killed)
     }
 
     fn adopt(&mut self, id: ProcessId, pid: Pid, pidfd: OwnedFd) -> Result<()> {
         let watching = self.watcher.watch(id, pidfd.as_fd());
-        self.processes[id.0] = Some(Process {
+        let process = Process {
             pid,
             pidfd,
             control: Control::Due,
             carriers: Vec::new(),
-            userfault: None,
-            drafting: None,
-            is_wanted: true,
-            is_ended: false,
-            is_reaped: false,
-        });
+            tracker: None,
+            is_destroyed: false,
+        };
+        self.processes[usize::from(id.0)] = Some(process);
         watching?;
-        self.introduce(pid.as_raw_pid(), Thread::Control(id))?;
+        self.controls.insert(pid.as_raw_pid(), id);
+        if let Some(heard) = self.early.take().filter(|heard| heard.thread == pid.as_raw_pid()) {
+            self.hear(heard)?;
+        }
+        self.rouse(id)?;
         self.await_control(id).map(drop)
     }
 
-    pub(crate) fn process(&self, id: ProcessId) -> &Process {
-        self.processes[id.0].as_ref().expect("the process was destroyed")
-    }
-
-    pub(crate) fn process_mut(&mut self, id: ProcessId) -> &mut Process {
-        self.processes[id.0].as_mut().expect("the process was destroyed")
-    }
-
-    pub(crate) fn kill(&mut self, id: ProcessId) {
-        if !std::mem::replace(&mut self.process_mut(id).is_ended, true) {
-            self.signal(id, Signal::KILL);
+    /// Frees the place of a process that has been reaped.
+    pub(crate) fn forget(&mut self, id: ProcessId) -> Result<()> {
+        if let Some(process) = self.processes[usize::from(id.0)].take() {
+            self.controls.remove(&process.pid.as_raw_pid());
         }
+        self.memory.erase(CarrierId::new(id, 0).place()..CarrierId::new(id, MAX_CPUS).place())
     }
 
-    pub(crate) fn forget_if_done(&mut self, id: ProcessId) -> Result<()> {
-        match self.processes[id.0].take_if(|process| process.is_reaped && !process.is_wanted) {
-            Some(_) => self.stacks.erase(id.0 * STACKS_SIZE, STACKS_SIZE),
-            None => Ok(()),
-        }
+    /// The id may come from the sandbox.
+    pub(crate) fn process(&self, id: ProcessId) -> Result<&Process> {
+        let process = self.processes.get(usize::from(id.0)).and_then(Option::as_ref);
+        process.filter(|process| !process.is_destroyed).ok_or(NO_SUCH_PROCESS)
     }
 
-    /// Gives the control thread's ticket and last result, or nothing if the process has ended.
-    pub(crate) fn await_control(&mut self, id: ProcessId) -> Result<Option<(Ticket, i64)>> {
-        self.rouse(id);
-        self.wait_until(id, |platform| matches!(platform.process(id).control, Control::Waiting { .. }))?;
-        Ok(match self.process(id) {
-            &Process { is_ended: false, control: Control::Waiting { ticket, result }, .. } => {
-                Some((ticket, result))
+    pub(crate) fn process_mut(&mut self, id: ProcessId) -> Result<&mut Process> {
+        let process = self.processes.get_mut(usize::from(id.0)).and_then(Option::as_mut);
+        process.filter(|process| !process.is_destroyed).ok_or(NO_SUCH_PROCESS)
+    }
+
+    pub(crate) fn wait_for_control(
+        &mut self,
+        id: ProcessId,
+        condition: impl Fn(Control) -> bool,
+    ) -> Result<()> {
+        self.process(id)?;
+        self.wait_until(|platform| platform.process(id).is_ok_and(|process| condition(process.control)))
+    }
+
+    /// Gives the ticket and last result of a control thread that is not parked.
+    pub(crate) fn await_control(&mut self, id: ProcessId) -> Result<(Ticket, i64)> {
+        loop {
+            if let Control::Waiting { ticket, result } = self.process(id)?.control {
+                return Ok((ticket, result));
             }
-            _ => None,
-        })
+            self.wait_for_control(id, |control| matches!(control, Control::Waiting { .. }))?;
+        }
     }
 
-    /// Has a process make a host call. Gives the raw result, or nothing if the process has ended.
-    pub(crate) fn host_call(&mut self, id: ProcessId, number: i64, arguments: &[u64]) -> Result<Option<i64>> {
-        let Some((ticket, _)) = self.await_control(id)? else { return Ok(None) };
+    pub(crate) fn begin_call(&mut self, id: ProcessId, number: i64, arguments: &[u64]) -> Result<()> {
+        let (ticket, _) = self.await_control(id)?;
         let mut call = [number as u64, 0, 0, 0, 0, 0, 0];
         call[1..][..arguments.len()].copy_from_slice(arguments);
-        self.board.write(layout::BOARD_CALL, &call);
-        self.process_mut(id).control = Control::Asked(call);
-        self.listener.wake(ticket)?;
-        Ok(self.await_control(id)?.map(|(_, result)| result))
+        self.board.write(layout::BOARD_CALL as u64, &call);
+        self.process_mut(id)?.control = Control::Asked(call);
+        self.listener.wake(ticket)
     }
 
-    /// A host call that has no good reason to fail.
+    /// Has a process make a host call that has no good reason to fail.
     pub(crate) fn demand(
         &mut self,
         id: ProcessId,
         action: &'static str,
         number: i64,
         arguments: &[u64],
-    ) -> Result<Option<i64>> {
-        match self.host_call(id, number, arguments)? {
-            Some(errno @ ..0) => Err(io::Error::from_raw_os_error(-errno as i32)).doing(action),
-            result => Ok(result),
+    ) -> Result<i64> {
+        self.process(id)?;
+        self.rouse(id)?;
+        self.begin_call(id, number, arguments)?;
+        match self.await_control(id)? {
+            (_, errno @ ..0) => Err(io::Error::from_raw_os_error(-errno as i32)).doing(action),
+            (_, result) => Ok(result),
         }
     }
 }
 
+const NO_SUCH_PROCESS: Error = Error::Wrecked("it named a process that doesn't exist");
+
 impl Drop for Platform {
     fn drop(&mut self) {
-        let mut dying = Vec::new();
-        for process in self.processes.drain(..).flatten().filter(|process| !process.is_reaped) {
-            let _ = rustix::process::pidfd_send_signal(&process.pidfd, Signal::KILL);
-            if process.is_running() {
-                reap(process.pidfd);
-            } else {
-                dying.push(process.pidfd);
-            }
-        }
-        // These can't touch memory again. Freeing gigabytes of page tables must not hold up a handover.
+        let dying: Vec<_> = self.processes.drain(..).flatten().map(|process| process.pidfd).collect();
+        dying.iter().for_each(|pidfd| _ = rustix::process::pidfd_send_signal(pidfd, Signal::KILL));
+        // They can reach nothing that lasts. Freeing gigabytes of page tables must not hold up a handover.
         let _ = std::thread::Builder::new().name("reaper".into()).spawn(|| dying.into_iter().for_each(reap));
     }
 }

@@ -1,4 +1,4 @@
-// All the code that a host process holds. It is assembled as data, and copied there.
+// The code that a host process holds besides the program and the kernel. It is assembled as data, and copied there.
 // Numbers in braces come from stub.rs.
 
 .pushsection .rodata.understudy_stub, "a"
@@ -9,32 +9,24 @@
 .globl understudy_stub
 understudy_stub:
 
-// The handler of every signal. It runs on a carrier's signal stack, with all signals blocked, and
-// waits while the supervisor reads and rewrites the frame. rdx points at the frame's ucontext.
-.Lhandler:
-    mov     rsp, rdx
-    rdfsbase rax
-    mov     [rsp + {FS_BASE}], rax
-    rdgsbase rax
-    mov     [rsp + {GS_BASE}], rax
-    mov     rdi, rsp
+// The kernel's three ways to the host. Each is a function, with the arguments of its call.
+.Lask:
     mov     eax, {WAIT}
     syscall
-.Lcarrier_waits:
-    test    rax, rax
-    jnz     .Lorphaned
-    mov     rax, [rsp + {FS_BASE}]
-    wrfsbase rax
-    mov     rax, [rsp + {GS_BASE}]
-    wrgsbase rax
+.Lasked:
+    ret
+
+.Lfutex:
+    xor     r10d, r10d              // no timeout
+    mov     eax, {SYS_FUTEX}
+    syscall
+.Lfutex_called:
+    ret
+
 .Lreturn:
     mov     eax, {SYS_RT_SIGRETURN}
     syscall
 .Lreturned:
-
-// A new carrier "returns" here, from a frame that the supervisor made, and so stops like any other.
-.Lfirst_stop:
-    syscall
     ud2
 
 // The control thread: it reports a result, and makes the next call on the board. It has no stack,
@@ -58,7 +50,7 @@ understudy_stub:
 .Lcontrol_calls:
     test    rsp, rsp                // only a new carrier has a stack
     jz      .Lcontrol
-    jmp     .Lreturn
+    jmp     .Lreturn                // from a frame that the supervisor made
 
 // A wait fails when the supervisor is gone.
 .Lorphaned:
@@ -142,7 +134,8 @@ understudy_stub:
     push    rsi
     sub     rsp, 16
     movabs  r9, {BOARD_MONOTONIC}
-1:  mov     r10, [r9]
+.Lclock_retry:
+    mov     r10, [r9]
     mov     qword ptr [rsp], 0      // the host can't write to a page that is not open, so open it
     mov     qword ptr [rsp + 8], 0
     mov     edi, {CLOCK_MONOTONIC}
@@ -151,9 +144,9 @@ understudy_stub:
     syscall
 .Lclock_read:
     test    rax, rax
-    jnz     1b
+    jnz     .Lclock_retry
     cmp     r10, [r9]
-    jne     1b
+    jne     .Lclock_retry
     imul    rax, [rsp], 1000000000
     add     rax, [rsp + 8]
     add     rax, r10
@@ -260,10 +253,18 @@ understudy_stub_labels:
     .quad   .Lstub_end - understudy_stub
     .quad   .Lvdso - understudy_stub, .Lvdso_end - understudy_stub
     .quad   .Lboot - understudy_stub, .Lboot_end - understudy_stub
-    .quad   {STUB} + (.Lhandler - understudy_stub)
-    .quad   {STUB} + (.Lfirst_stop - understudy_stub)
+    .quad   {STUB} + (.Lask - understudy_stub)
+    .quad   {STUB} + (.Lfutex - understudy_stub)
+    .quad   {STUB} + (.Lreturn - understudy_stub)
+    .quad   {STUB} + (.Lorphaned - understudy_stub)
     .quad   {STUB} + (.Lcontrol - understudy_stub)
-    .quad   {STUB} + (.Lcarrier_waits - understudy_stub)
+    .quad   {VDSO} + (.Lclock_gettime - .Lvdso)
+    .quad   {VDSO} + (.Lgettimeofday - .Lvdso)
+    .quad   {VDSO} + (.Ltime - .Lvdso)
+    .quad   {VDSO} + (.Lgetcpu - .Lvdso)
+    .quad   {VDSO} + (.Lclock_retry - .Lvdso)
+    .quad   {STUB} + (.Lasked - understudy_stub)
+    .quad   {STUB} + (.Lfutex_called - understudy_stub)
     .quad   {STUB} + (.Lreturned - understudy_stub)
     .quad   {STUB} + (.Lcontrol_waits - understudy_stub)
     .quad   {STUB} + (.Lcontrol_calls - understudy_stub)

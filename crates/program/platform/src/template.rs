@@ -15,11 +15,11 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 use zerocopy::{Immutable, IntoBytes};
 
 use crate::error::{Doing, Error, Result};
-use crate::layout::{BOARD, BOOT, BOOT_SCRIPT, HOST_TOP, PAGE, STUB};
+use crate::layout::{BOARD, BOARD_SIZE, BOOT, BOOT_SCRIPT, HOST_TOP, PAGE, STUB};
 use crate::listener::Listener;
 use crate::shared::SharedMemory;
 use crate::stub::{self, LABELS};
-use crate::{cpu, filter, frame};
+use crate::{filter, frame};
 
 /// The template's own descriptor for the listener, which the supervisor must have it close.
 pub(crate) const LISTENER: i32 = 0;
@@ -39,8 +39,15 @@ pub(crate) struct Template {
     pub listener: Listener,
 }
 
-pub(crate) fn start(board: &SharedMemory, traps_cpuid: bool) -> Result<Template> {
-    let script = Script::for_confinement(traps_cpuid);
+/// What differs between templates.
+#[derive(Clone, Copy)]
+pub(crate) struct Plan {
+    pub base: u64,
+    pub signal_handler: u64,
+}
+
+pub(crate) fn start(board: &SharedMemory, plan: Plan) -> Result<Template> {
+    let script = Script::for_confinement(plan);
     let mut executable = File::from(memfd_create("stub", MemfdFlags::CLOEXEC).doing("make the stub")?);
     executable.write_all(&script.executable()).doing("write the stub")?;
     let root = removed_folder().doing("make an empty root")?;
@@ -105,12 +112,12 @@ struct Script {
 }
 
 impl Script {
-    fn for_confinement(traps_cpuid: bool) -> Self {
+    fn for_confinement(plan: Plan) -> Self {
         let mut script = Self::default();
         script.empty_memory();
-        script.catch_signals();
+        script.catch_signals(plan.signal_handler);
         script.give_up_privileges();
-        script.trap_everything(traps_cpuid);
+        script.trap_everything(plan.base);
         script
     }
 
@@ -120,17 +127,18 @@ impl Script {
         let fixed = (libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED) as u64;
         self.call("move the stub", libc::SYS_mremap, &[STUB_IN_FILE, 2 * PAGE, 2 * PAGE, fixed, STUB]);
         let (read, shared) = (libc::PROT_READ as u64, (libc::MAP_SHARED | libc::MAP_FIXED) as u64);
-        self.call("map the board", libc::SYS_mmap, &[BOARD, PAGE, read, shared, 0, 0]);
+        self.call("map the board", libc::SYS_mmap, &[BOARD, BOARD_SIZE, read, shared, 0, 0]);
         let name = self.constant(b"understudy-stub\0");
         self.call("name the stub", libc::SYS_prctl, &[libc::PR_SET_NAME as u64, name]);
     }
 
-    fn catch_signals(&mut self) {
+    fn catch_signals(&mut self, handler: u64) {
         const SA_RESTORER: i32 = 0x0400_0000;
         let everything = self.constant(&u64::MAX);
         self.call("block signals", libc::SYS_rt_sigprocmask, &[libc::SIG_SETMASK as u64, everything, 0, 8]);
-        let flags = (libc::SA_SIGINFO | libc::SA_ONSTACK | SA_RESTORER) as u64;
-        let action = self.constant(&[LABELS.handler, flags, LABELS.handler, u64::MAX]);
+        // The handler blocks nothing, so that it can go back to the program without a host call.
+        let flags = (libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_NODEFER | SA_RESTORER) as u64;
+        let action = self.constant(&[handler, flags, LABELS.signal_return, 0]);
         for signal in frame::CAUGHT {
             self.call("catch a signal", libc::SYS_rt_sigaction, &[signal as u64, action, 0, 8]);
         }
@@ -161,7 +169,7 @@ impl Script {
             self.call("change group", libc::SYS_setresgid, &[user; 3]);
             self.call("change user", libc::SYS_setresuid, &[user; 3]);
         }
-        // We stop idle processes, and a group with stopped members gets SIGHUP when its shell exits.
+        // Signals from a terminal are for the supervisor to pass on.
         self.call("leave the supervisor's process group", libc::SYS_setpgid, &[0, 0]);
         let header = self.constant(&[CAPABILITIES_VERSION_3, 0]);
         self.call("drop capabilities", libc::SYS_capset, &[header, zeros]);
@@ -174,13 +182,9 @@ impl Script {
         self.call("tie the stub to its supervisor", libc::SYS_prctl, &with_supervisor);
     }
 
-    fn trap_everything(&mut self, traps_cpuid: bool) {
-        self.call("trap rdtsc", libc::SYS_prctl, &[libc::PR_SET_TSC as u64, libc::PR_TSC_SIGSEGV as u64]);
-        if traps_cpuid {
-            self.call("trap cpuid", libc::SYS_arch_prctl, &[cpu::ARCH_SET_CPUID, 0]);
-        }
+    fn trap_everything(&mut self, base: u64) {
         self.call("close descriptors", libc::SYS_close_range, &[0, u32::MAX.into()]);
-        let filter = filter::program();
+        let filter = filter::program(base);
         let instructions = self.constant(filter.as_slice());
         let program = self.constant(&[filter.len() as u64, instructions]);
         let arguments =

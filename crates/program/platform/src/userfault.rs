@@ -1,20 +1,21 @@
 //! userfaultfd: makes a host process fault on pages that are missing or write-protected.
 //!
-//! The faults arrive as SIGBUS, by the same road as system calls. Nobody reads the descriptor. For drafts,
-//! the host resolves a write to a protected page by itself, and only remembers that there was one.
+//! The faults arrive as SIGBUS, by the same road as system calls. Nobody reads the descriptor. With
+//! [`Tracking::Logged`], the host resolves a write to a protected page by itself, and only remembers that there was one.
 
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use crate::error::{Error, Result};
-use crate::memory::Tracking;
+use crate::tracking::Tracking;
 
 /// For `userfaultfd(2)`, which needs no privilege with this flag.
 pub(crate) const USER_MODE_ONLY: u64 = 1;
 
 const API: libc::Ioctl = 0xc018_aa3f;
 const REGISTER: libc::Ioctl = 0xc020_aa00;
+const COPY: libc::Ioctl = 0xc028_aa03;
 const WRITE_PROTECT: libc::Ioctl = 0xc018_aa06;
 
 const API_VERSION: u64 = 0xaa;
@@ -25,6 +26,8 @@ const FEATURE_RESOLVE_WRITES: u64 = 1 << 15;
 const REGISTER_MISSING: u64 = 1;
 const REGISTER_PROTECT: u64 = 2;
 const MODE_PROTECT: u64 = 1;
+const COPY_PROTECTED: u64 = 2;
+const COPY_DONT_WAKE: u64 = 1;
 const MODE_DONT_WAKE: u64 = 2;
 
 pub(crate) struct Userfault(OwnedFd);
@@ -32,27 +35,34 @@ pub(crate) struct Userfault(OwnedFd);
 impl Userfault {
     pub fn new(descriptor: OwnedFd, tracking: Tracking) -> Result<Self> {
         let userfault = Self(descriptor);
-        let resolves = if tracking == Tracking::Drafted { FEATURE_RESOLVE_WRITES } else { 0 };
+        let resolves = if tracking == Tracking::Logged { FEATURE_RESOLVE_WRITES } else { 0 };
         let features = FEATURE_MISSING_SHMEM | FEATURE_SIGBUS | FEATURE_PROTECT_SHMEM | resolves;
-        match userfault.request(API, [API_VERSION, features, 0, 0]) {
+        match userfault.request(API, [API_VERSION, features, 0, 0, 0]) {
             Ok(()) => Ok(userfault),
             Err(_) => Err(Error::Lacks("write protection of shared memory by userfaultfd")),
         }
     }
 
-    /// Makes missing pages fault, and lets the others be protected.
-    pub fn register(&self, range: &Range<u64>) -> io::Result<()> {
-        self.request(REGISTER, [range.start, range.end - range.start, REGISTER_MISSING | REGISTER_PROTECT, 0])
+    /// Lets pages be protected.
+    pub fn register(&self, range: &Range<u64>, traps_holes: bool) -> io::Result<()> {
+        let mode = REGISTER_PROTECT | if traps_holes { REGISTER_MISSING } else { 0 };
+        self.request(REGISTER, [range.start, range.end - range.start, mode, 0, 0])
+    }
+
+    /// Fills holes in the file that is mapped at an address, and maps the new pages.
+    pub fn fill(&self, address: u64, bytes: &[u8], protected: bool) -> io::Result<()> {
+        let mode = COPY_DONT_WAKE | if protected { COPY_PROTECTED } else { 0 };
+        self.request(COPY, [address, bytes.as_ptr() as u64, bytes.len() as u64, mode, 0])
     }
 
     pub fn set_protected(&self, range: &Range<u64>, protected: bool) -> io::Result<()> {
         let mode = if protected { MODE_PROTECT } else { MODE_DONT_WAKE };
-        self.request(WRITE_PROTECT, [range.start, range.end - range.start, mode, 0])
+        self.request(WRITE_PROTECT, [range.start, range.end - range.start, mode, 0, 0])
     }
 
-    fn request(&self, request: libc::Ioctl, mut words: [u64; 4]) -> io::Result<()> {
-        // SAFETY: each of this module's requests takes at most four words. The addresses among them
-        // belong to the host process, and not to us.
+    fn request(&self, request: libc::Ioctl, mut words: [u64; 5]) -> io::Result<()> {
+        // SAFETY: each of this module's requests takes at most five words. The addresses among them
+        // belong to the host process, but for the bytes that `fill` has it read.
         match unsafe { libc::ioctl(self.0.as_raw_fd(), request, words.as_mut_ptr()) } {
             0 => Ok(()),
             _ => Err(io::Error::last_os_error()),

@@ -71,7 +71,7 @@ fn run_until_output(sandbox: &mut Sandbox) -> Vec<u8> {
     while output.is_empty() || !sandbox.is_idle() {
         let soon = (!output.is_empty()).then(|| Instant::now() + Duration::from_millis(1));
         if sandbox.run(soon, silent.as_fd()).unwrap() != Attention::Output || sandbox.is_idle() {
-            output.extend(cut(sandbox).console.into_iter().flat_map(|(_, bytes)| bytes));
+            output.extend(cut(sandbox).output.console.into_iter().flat_map(|(_, bytes)| bytes));
         }
     }
     output
@@ -81,7 +81,7 @@ fn cut(sandbox: &mut Sandbox) -> sandbox::Cut {
     let index = sandbox.image().index() + 1;
     let cut = sandbox.cut(index).unwrap();
     sandbox.image_mut().settle(index);
-    sandbox.released(cut.mark);
+    sandbox.released(cut.output.mark);
     cut
 }
 

@@ -3,6 +3,7 @@
  *     workloads time                            prints what calls, faults and forks cost
  *     workloads idle THREADS CONNECTIONS MIB    makes that many of each, says so, and sleeps */
 #define _GNU_SOURCE
+#include <linux/futex.h>
 #include <netinet/in.h>
 #include <pthread.h>
 #include <spawn.h>
@@ -11,6 +12,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
@@ -30,6 +32,35 @@ static double microseconds(void) {
         printf("%s\t%f\n", what, (microseconds() - start) / (count)); \
     } while (0)
 
+enum { HANDOVERS = 100000 };
+
+/* Waits until the word says that it is this side's turn, and gives it to the other. */
+static void hand_over(int *turn, int side) {
+    while (__atomic_load_n(turn, __ATOMIC_ACQUIRE) != side) syscall(SYS_futex, turn, FUTEX_WAIT_PRIVATE, !side, NULL);
+    __atomic_store_n(turn, !side, __ATOMIC_RELEASE);
+    syscall(SYS_futex, turn, FUTEX_WAKE_PRIVATE, 1);
+}
+
+static void *answer_handovers(void *turn) {
+    for (int i = 0; i < HANDOVERS; i++) hand_over(turn, 1);
+    return NULL;
+}
+
+static void measure_handovers(void) {
+    int turn = 0, there[2], back[2];
+    char byte = 0;
+    pthread_t other;
+    MUST(!pthread_create(&other, NULL, answer_handovers, &turn));
+    TIME("a futex to a thread and back", HANDOVERS, hand_over(&turn, 0));
+    MUST(!pthread_join(other, NULL) && !pipe(there) && !pipe(back));
+    if (!fork()) {
+        for (int i = 0; i < HANDOVERS; i++) MUST(read(there[0], &byte, 1) == 1 && write(back[1], &byte, 1) == 1);
+        _exit(0);
+    }
+    TIME("a pipe to a process and back", HANDOVERS, MUST(write(there[1], &byte, 1) == 1 && read(back[0], &byte, 1) == 1));
+    wait(NULL);
+}
+
 static void measure(void) {
     enum { PAGES = 1 << 15 };
     volatile char *memory = mmap(NULL, PAGES * 4096L * 3, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -37,10 +68,18 @@ static void measure(void) {
     pid_t child;
     TIME("a null system call", 200000, getppid());
     TIME("reading the clock", 1000000, microseconds());
+    measure_handovers();
+    TIME("mapping a page, using it, unmapping", 20000, {
+        char *page = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        *page = 1;
+        munmap(page, 4096);
+    });
     TIME("fork, exit and wait", 500, fork() ? (void)wait(NULL) : _exit(0));
     TIME("running /bin/true", 300, MUST(!posix_spawn(&child, *arguments, NULL, NULL, arguments, NULL)); wait(NULL));
     TIME("first write to a page, in order", PAGES, memory[i * 4096] = 1);
     TIME("first write to a page, scattered", PAGES, memory[(PAGES + i * 7919 % PAGES * 2) * 4096] = 1);
+    TIME("later writes, in order", 8 * PAGES, memory[i % PAGES * 4096]++);
+    TIME("later writes, scattered", 8 * PAGES, memory[(PAGES + i * 7919 % PAGES * 2) * 4096]++);
 }
 
 static void *sleep_for_ever(void *unused) {

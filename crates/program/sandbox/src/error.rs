@@ -5,7 +5,7 @@ use std::io;
 use image::Image;
 use state::ContentHash;
 
-/// All but `Launch` are faults of this machine: another may be able to run the same image.
+/// After any but `Launch`, the last commit may still run, here or on another machine.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -18,14 +18,21 @@ pub enum Error {
     SystemFile(io::Error),
     #[error("this machine's memory has a hardware error, under the program's address {0:#x}")]
     MemoryError(u64),
-    #[error("can't reach the program's memory: this machine may have run out of it")]
-    Unreachable,
+    #[error("the sandbox's kernel has failed, or the program has written over it: {0}")]
+    Kernel(String),
     #[error(transparent)]
     Platform(#[from] platform::Error),
     #[error(transparent)]
     Image(#[from] image::Error),
     #[error(transparent)]
     Load(#[from] state::LoadError),
+}
+
+impl Error {
+    /// For something that a sandbox has said, and that no sound kernel would.
+    pub(crate) const fn lie(what: &'static str) -> Self {
+        Self::Platform(platform::Error::Wrecked(what))
+    }
 }
 
 /// A sandbox that could not be made. The image may have changed, so roll it back.

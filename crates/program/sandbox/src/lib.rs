@@ -1,144 +1,185 @@
-//! Runs a program: the kernel, the platform and an image, joined.
+//! Supervises a program that runs with our kernel inside it, and keeps its image up to date.
 //!
-//! [`Sandbox::run`] hands the kernel's runnable threads to the platform and brings their traps back
-//! (`traps`). The kernel reaches memory and threads through `host`, which keeps all bulk state in the
-//! image. [`Sandbox::cut`] stops the threads, and puts everything else in the image as records.
+//! The kernel answers the program's calls by itself, in other processes than ours: see the `runtime` crate. It asks
+//! us for what it can't do there (`requests`), above all for `memory`. [`Sandbox::run`] serves it, and
+//! [`Sandbox::cut`] stops it, and takes what has changed.
 
 #![forbid(unsafe_code)]
 
 mod archive;
 pub mod base;
 mod clock;
-mod contenders;
 mod cut;
 mod error;
-mod floats;
-mod host;
+#[cfg(test)]
+mod hostile;
 mod life;
-mod priority;
+mod mailbox;
+mod memory;
+mod output;
+mod records;
+mod requests;
 mod run;
-mod run_queue;
 mod scrub;
-mod traps;
-mod windows;
+
+use std::sync::atomic::Ordering::Relaxed;
 
 pub use abi::Signal;
 use image::Image;
-use kernel::Kernel;
 pub use kernel::fs::DiskUse;
 pub use kernel::{ExitStatus, LaunchError, Stream};
 pub use platform::{CpuFeatures, FaultLog, host_wall_clock, release_free_memory, run_in_real_time};
+use platform::{Platform, Tracking};
+use runtime::protocol::{Boot, Mail};
 use state::Format;
 pub use tcp::Mark;
 
 pub use crate::archive::archive_files;
+use crate::base::BaseFiles;
+use crate::clock::Clock;
 pub use crate::cut::Cut;
 pub use crate::error::{Error, NotStarted};
-use crate::host::Host;
 pub use crate::life::{Setup, environment};
-use crate::run::Announced;
+use crate::mailbox::Mailbox;
+use crate::memory::Memory;
+pub use crate::output::Output;
+use crate::records::Records;
 pub use crate::run::Attention;
+use crate::run::{Announced, Parked, Watch};
 
-/// Whether programs on this machine can write their private memory without trapping.
+/// A good size for [`Sandbox::give_input`].
+pub const INPUT_PIECE: usize = 16 << 10;
+
+/// Call this before losing sight of the executable's file, as in a jail. Sandboxes get their kernel from it.
+pub fn prepare() -> Result<(), Error> {
+    Ok(Platform::prepare(runtime::entry_points)?)
+}
+
+/// Whether programs on this machine can write their memory without trapping.
 pub fn can_draft() -> Result<bool, Error> {
-    Ok(platform::Platform::new(CpuFeatures::of_machine().as_seen_here())?.can_draft())
+    let platform = Platform::new(CpuFeatures::of_machine().as_seen_here(), runtime::entry_points)?;
+    Ok(platform.tracking() == Tracking::Logged)
 }
 
 /// It stays on the thread that made it. After an error, all that is left to do is [`Sandbox::into_image`].
 pub struct Sandbox {
     setup: Setup,
-    kernel: Kernel,
-    host: Host,
+    memory: Memory,
+    base: BaseFiles,
+    clock: Clock,
+    records: Records,
     /// That of the records in the image.
     format: Format,
+    /// The most that the kernel has ever been allowed.
+    most_memory: u64,
+    most_disk: u64,
+    most_cpus: usize,
+
+    /// What the kernel has yet to ask for, as it starts.
+    boot: Option<Boot>,
+    unsent_records: Vec<Vec<u8>>,
+    launched: Option<Result<(), LaunchError>>,
+
+    request: Vec<u8>,
+    answer: Vec<u8>,
+    mailbox: Mailbox,
+    parked: Option<Parked>,
+    watch: Watch,
+    /// Threads run from the first `run` on, unless paused, or stopping for a cut.
+    has_begun: bool,
     is_paused: bool,
-    is_cutting: bool,
-    is_stepping: bool,
-    /// Whether a thread has run since the program was last found idle.
-    was_busy: bool,
-    /// When `run` last returned.
-    left_at: state::Moment,
-    /// Until then the supervisor wakes on time, since a thread has lately run for long without a trap.
-    punctual_until: state::Moment,
-    /// How many times in a row its share of the time has left it with clients waiting.
-    shortfalls: u32,
+    is_stopping: bool,
+    /// Whether the kernel has saved its state since it was last woken.
+    is_saved: bool,
+    has_gone_idle: bool,
+
+    output: Output,
     announced: Announced,
     dirty_mark: u64,
-    exit_is_cut: bool,
+    awaits_room: bool,
+    last_released: Mark,
+    exit_status: Option<ExitStatus>,
+    unsupported: Vec<String>,
+    warnings: u32,
     scrub: scrub::Scrub,
 }
 
 impl Sandbox {
     pub fn image(&self) -> &Image {
-        &self.host.image
+        &self.memory.image
     }
 
     /// For records, `settle` and `set_encoding`. Objects are the sandbox's.
     pub fn image_mut(&mut self) -> &mut Image {
-        &mut self.host.image
+        &mut self.memory.image
     }
 
-    /// Takes an IP packet from outside.
+    fn post(&mut self, mail: &Mail) {
+        self.mailbox.post(&mut self.memory.platform, mail, || self.clock.now());
+    }
+
+    /// Takes an IP packet from outside. The kernel gets it when `run` is next called.
     pub fn deliver(&mut self, packet: &[u8]) {
-        self.kernel.deliver(self.host.read_clock(), packet);
+        self.post(&Mail::Packet(packet));
     }
 
     /// Resets every connection with the outside. Listeners stay.
     pub fn reset_connections(&mut self) {
-        self.kernel.reset_connections(self.host.read_clock());
+        self.post(&Mail::ResetConnections);
     }
 
     /// How many bytes [`Sandbox::give_input`] should be given at most.
     pub fn room_for_input(&self) -> usize {
-        self.kernel.room_for_input()
+        let platform = &self.memory.platform;
+        let room = platform.status().from_kernel.room_for_input.load(Relaxed) as usize;
+        if self.mailbox.holds_up_cut(platform) { 0 } else { room }
     }
 
     /// Adds to the program's standard input. No bytes means that it has ended.
     pub fn give_input(&mut self, bytes: &[u8]) {
-        self.kernel.give_input(bytes);
+        self.awaits_room = !bytes.is_empty();
+        self.post(&Mail::Input(bytes));
     }
 
     /// Sends a signal to the program's first process.
     pub fn signal(&mut self, signal: Signal) {
-        self.kernel.signal_program(signal);
+        self.post(&Mail::Signal(signal));
     }
 
     /// Does what an operator asks. The answer comes with a later cut.
     pub fn operate(&mut self, request: operations::Request) {
-        self.host.read_clock();
-        self.kernel.operate(&mut self.host, request);
+        self.post(&Mail::Operate(request));
     }
 
     /// Keeps threads from running, for back-pressure. Packets and timers are still served.
     pub fn set_paused(&mut self, paused: bool) {
         self.is_paused = paused;
-        if paused {
-            self.kick_all();
-        }
     }
 
     /// The program's pages and the kernel's objects.
     pub fn memory_bytes(&self) -> u64 {
-        self.host.image.touched_bytes() + self.kernel.object_bytes()
+        let objects = self.memory.platform.status().from_kernel.object_bytes.load(Relaxed);
+        self.memory.image.touched_bytes() + objects.min(self.most_memory)
     }
 
+    /// As of the kernel's last save.
     pub fn exit_status(&self) -> Option<ExitStatus> {
-        self.kernel.exit_status()
+        self.exit_status
     }
 
     /// The names of the calls that the program has tried and that we lack.
     pub fn unsupported_calls(&self) -> Vec<String> {
-        self.kernel.unsupported_calls()
+        self.unsupported.clone()
     }
 
     /// Lines for the operator about the files that the program can't see.
     pub fn take_remarks(&mut self) -> Vec<String> {
-        self.host.base.take_remarks()
+        self.base.take_remarks()
     }
 
     /// The first `open` of a large file in the machine's system folders calls `prepare`, and then keeps
     /// only its own thread waiting. Without this, the whole sandbox stands still while the file is copied.
     pub fn prepare_large_files(&mut self, prepare: impl Fn(base::LargeFile) + 'static) {
-        self.host.base.prepare_large_files(Box::new(prepare));
+        self.base.prepare_large_files(Box::new(prepare));
     }
 }

@@ -2,17 +2,24 @@
 
 use std::io;
 use std::net::Ipv4Addr;
+use std::sync::atomic::Ordering::SeqCst;
 
+use abi::GuestAddr;
 use image::{BlobStore, Image};
-use kernel::{Host as _, Kernel, Launch};
+use kernel::{Launch, Machine};
 use model::ProgramSpec;
-use platform::Platform;
-use state::Format;
+use platform::{Fpu, Platform, XsaveLayout};
+use runtime::protocol::{Boot, HOLD, Mail, Record};
+use state::{Format, Kind, RecordSource};
 
-use crate::host::{Host, Records};
-use crate::run::Announced;
+use crate::base::BaseFiles;
+use crate::clock::Clock;
+use crate::memory::{LivePages, Memory};
+use crate::records::{KERNEL_KINDS, Records};
 use crate::{Error, NotStarted, Sandbox};
 
+/// Saved records go to the kernel in runs of about this size.
+const RUN: usize = 1 << 20;
 const DEFAULT_PATH: &str = "PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 
 /// What a sandbox needs besides its image.
@@ -50,6 +57,21 @@ impl Setup {
     }
 }
 
+/// A sandbox that is ready to start its kernel.
+struct Parts {
+    platform: Platform,
+    live: LivePages,
+    records: Records,
+    format: Format,
+}
+
+impl Parts {
+    fn new(platform: Option<Platform>, records: Records, format: Format) -> Result<Self, Error> {
+        let new = || Platform::new(records.processor.features, runtime::entry_points);
+        Ok(Self { platform: platform.map_or_else(new, Ok)?, live: LivePages::new()?, records, format })
+    }
+}
+
 impl Sandbox {
     /// Whether a program has been started in the image.
     pub fn can_restore(image: &Image) -> bool {
@@ -57,22 +79,17 @@ impl Sandbox {
     }
 
     pub fn start(setup: Setup, image: Image) -> Result<Self, NotStarted> {
-        let records = Records::for_launch(&setup);
-        let mut host = match Platform::new(records.processor.features) {
-            Ok(platform) => Host::new(&setup, image, records, platform),
-            Err(error) => return Err(NotStarted { error: error.into(), image: Box::new(image) }),
-        };
-        let kernel = Kernel::start(&mut host, &setup.launch());
-        match host.check().and(kernel.map_err(Error::from)) {
-            Ok(kernel) => {
-                Format::oldest().stamp(&mut host.image);
-                Ok(Self::new(setup, kernel, host, Format::oldest()))
-            }
-            Err(error) => Err(NotStarted { error, image: Box::new(host.image) }),
-        }
+        let parts = Parts::new(None, Records::for_launch(&setup), Format::oldest());
+        let (launch, unsent) = (Some(setup.launch()), Vec::new());
+        Self::boot(setup, image, parts.map(|parts| (parts, unsent)), launch)?.unless_failed(|sandbox| {
+            sandbox.await_launch()?;
+            Format::oldest().stamp(&mut sandbox.memory.image);
+            Ok(())
+        })
     }
 
     /// Goes on from the image's last epoch, and sends again whatever peers may have missed.
+    /// The kernel loads its records by itself, so if they are damaged, it is `run` that fails.
     pub fn restore(setup: Setup, image: Image) -> Result<Self, NotStarted> {
         Self::restore_on(None, setup, image)
     }
@@ -80,78 +97,171 @@ impl Sandbox {
     /// Destroys the program's processes and kernel, and restores the image that `exchange` gives for
     /// the old one. It is quicker than starting afresh, since the empty template process is kept.
     pub fn replace_image(
-        mut self,
+        self,
         exchange: impl FnOnce(Image) -> Result<Image, image::Error>,
     ) -> Result<Self, Error> {
-        self.host.clear_platform()?;
-        drop(self.kernel);
-        Ok(Self::restore_on(Some(self.host.platform), self.setup, exchange(self.host.image)?)?)
+        let (platform, image) = self.memory.clear()?;
+        let mut sandbox = Self::restore_on(Some(platform), self.setup, exchange(image)?)?;
+        sandbox.await_launch()?;
+        Ok(sandbox)
     }
 
     /// Ends the program's processes.
     pub fn into_image(self) -> Image {
-        self.host.image
+        self.memory.image
     }
 
     /// Limits change at once, and the command at the next `restart`. Other files need a rebase first.
     pub fn reconfigure(&mut self, setup: Setup) {
-        self.host.machine.memory_limit = setup.program.memory;
-        self.host.machine.disk_limit = setup.program.disk_limit();
-        self.host.base.replace_files(&setup.program);
+        self.base.replace_files(&setup.program);
+        let machine = machine(&setup, &self.records);
+        self.most_memory =
+            self.most_memory.max(machine.memory_limit.saturating_add(self.memory.image.touched_bytes()));
+        self.most_disk = self.most_disk.max(machine.disk_limit);
+        self.most_cpus = self.most_cpus.max(machine.cpus as usize);
+        self.post(&Mail::Limits(machine));
         self.setup = setup;
     }
 
     /// Starts the program again after it has exited, with the files that it left.
     pub fn restart(&mut self) -> Result<(), Error> {
-        self.host.read_clock();
-        let launched = self.kernel.restart(&mut self.host, &self.setup.launch());
-        self.host.check()?;
-        launched?;
-        self.exit_is_cut = false;
+        // The word that the first launch or the restore has ended comes first.
+        self.wait_until(|sandbox| sandbox.launched.is_some())?;
+        self.launched = None;
+        self.post(&Mail::Restart(self.setup.launch()));
+        self.await_launch()?;
+        self.exit_status = None;
         Ok(())
+    }
+
+    fn await_launch(&mut self) -> Result<(), Error> {
+        // A kernel that parks without having answered is waited for no longer.
+        self.wait_until(|it| {
+            it.launched.is_some() || it.parked.is_some() && !it.mailbox.holds_up_cut(&it.memory.platform)
+        })?;
+        Ok(self.launched.replace(Ok(())).ok_or(Error::lie("it didn't start the program"))??)
     }
 
     fn restore_on(platform: Option<Platform>, setup: Setup, image: Image) -> Result<Self, NotStarted> {
         let load = || -> Result<_, Error> {
             let format = Format::of(&image)?;
-            let (records, kernel) =
-                format.read(&image, |saved| (Records::for_restore(saved), Kernel::restore(saved)));
-            let records = records?;
+            let (records, unsent) =
+                format.read(&image, |saved| (Records::for_restore(saved), runs_of(saved)));
             if let Some(blob) = image.blobs().find(|&blob| !setup.blobs.contains(blob)) {
                 return Err(Error::Blob(blob, io::ErrorKind::NotFound.into()));
             }
-            let platform = platform.map_or_else(|| Platform::new(records.processor.features), Ok)?;
-            Ok((kernel?, records, platform, format))
+            Ok((Parts::new(platform, records?, format)?, unsent))
         };
-        match load() {
-            Ok((mut kernel, records, platform, format)) => {
-                kernel.forgive_pages(image.touched_bytes());
-                let host = Host::new(&setup, image, records, platform);
-                kernel.resume_after_takeover(host.now());
-                Ok(Self::new(setup, kernel, host, format))
-            }
-            Err(error) => Err(NotStarted { error, image: Box::new(image) }),
-        }
+        let loaded = load();
+        Self::boot(setup, image, loaded, None)
     }
 
-    fn new(setup: Setup, kernel: Kernel, mut host: Host, format: Format) -> Self {
-        host.page_limit = kernel.page_limit(host.machine.memory_limit);
-        Self {
-            left_at: host.now(),
-            punctual_until: host.now(),
-            shortfalls: 0,
+    /// Sets the kernel going. It runs no thread before `run`.
+    fn boot(
+        setup: Setup,
+        image: Image,
+        parts: Result<(Parts, Vec<Vec<u8>>), Error>,
+        launch: Option<Launch>,
+    ) -> Result<Self, NotStarted> {
+        let (Parts { mut platform, live, records, format }, unsent_records) = match parts {
+            Ok(parts) => parts,
+            Err(error) => return Err(NotStarted { error, image: Box::new(image) }),
+        };
+        let (clock, machine) = (Clock::resume(*records.clock), machine(&setup, &records));
+        image.use_blobs(setup.blobs.clone());
+        platform.set_clock_offsets(clock.offset, clock.boot_time.as_nanos() as u64);
+        let status = platform.status();
+        status.to_kernel.attention.store(HOLD, SeqCst);
+        status.from_kernel.deadline.store(u64::MAX, SeqCst);
+        status.from_kernel.page_limit.store(machine.memory_limit, SeqCst);
+        let (most_memory, most_cpus) =
+            (machine.memory_limit.saturating_add(image.touched_bytes()), machine.cpus as usize);
+        let most_disk = machine.disk_limit.max(image.file_bytes());
+        let boot = Boot {
+            launch,
+            machine,
+            boot_time: clock.boot_time,
+            xsave: XsaveLayout::of_machine(),
+            most_processes: platform.most_processes(),
+            patches_calls: !setup.program.forbids_patches,
+            traces_calls: tracing::enabled!(target: "calls", tracing::Level::TRACE),
+        };
+        let sandbox = Self {
+            memory: Memory::new(platform, image, live, most_memory),
+            base: BaseFiles::new(&setup.program, setup.blobs.clone()),
             setup,
-            kernel,
-            host,
+            clock,
+            records,
             format,
+            most_memory,
+            most_cpus,
+            most_disk,
+            boot: Some(boot),
+            unsent_records,
+            launched: None,
+            request: Vec::new(),
+            answer: Vec::new(),
+            mailbox: Default::default(),
+            parked: None,
+            watch: Default::default(),
+            has_begun: false,
             is_paused: false,
-            is_cutting: false,
-            is_stepping: false,
-            was_busy: false,
-            announced: Announced::default(),
+            is_stopping: false,
+            is_saved: false,
+            has_gone_idle: false,
+            output: Default::default(),
+            announced: Default::default(),
             dirty_mark: u64::MAX,
-            exit_is_cut: false,
+            awaits_room: false,
+            last_released: Default::default(),
+            exit_status: None,
+            unsupported: Vec::new(),
+            warnings: 0,
             scrub: Default::default(),
+        };
+        sandbox.unless_failed(|sandbox| {
+            let platform = &mut sandbox.memory.platform;
+            let process = platform.create_process()?;
+            let carrier = platform.add_carrier(process)?;
+            platform.summon(carrier);
+            Ok(())
+        })
+    }
+
+    fn unless_failed(
+        mut self,
+        attempt: impl FnOnce(&mut Self) -> Result<(), Error>,
+    ) -> Result<Self, NotStarted> {
+        match attempt(&mut self) {
+            Ok(()) => Ok(self),
+            Err(error) => Err(NotStarted { error, image: Box::new(self.into_image()) }),
         }
     }
+}
+
+fn machine(setup: &Setup, records: &Records) -> Machine {
+    const HWCAP2_FSGSBASE: u64 = 2;
+    Machine {
+        cpus: records.cpus(setup),
+        memory_limit: setup.program.memory,
+        disk_limit: setup.program.disk_limit(),
+        capabilities: [records.processor.features.cpuid(1, 0)[3].into(), HWCAP2_FSGSBASE],
+        float_state_size: Fpu::SIZE_IN_SIGNAL_FRAME,
+        vdso: GuestAddr(platform::layout::VDSO),
+    }
+}
+
+/// The sandbox's records, as the kernel asks for them, with the last run first.
+fn runs_of(saved: &dyn RecordSource) -> Vec<Vec<u8>> {
+    let (mut runs, mut run) = (Vec::new(), Vec::new());
+    for kind in KERNEL_KINDS.map(Kind) {
+        for (key, value) in saved.records(kind) {
+            let record = Record { key, value: (!state::is_deferred(kind)).then_some(value) };
+            run = postcard::to_extend(&record, run).expect("records are plain data");
+            runs.extend((run.len() >= RUN).then(|| std::mem::take(&mut run)));
+        }
+    }
+    runs.push(run);
+    runs.reverse();
+    runs
 }

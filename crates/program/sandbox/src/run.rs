@@ -1,33 +1,26 @@
-//! The loop that serves a program, and what makes it return to its caller.
+//! Letting the program run: waking it, keeping its time, and telling the caller what it has done.
+//!
+//! The kernel runs by itself until it has no thread to run. Then it *parks*, in a request that we answer when
+//! there is mail, a timer is due, or its threads may run again. It has no timers of its own, so while it
+//! runs we look in on it, and kick the carriers that don't come into the kernel by themselves.
 
 use std::os::fd::BorrowedFd;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
 use image::PAGE;
-use kernel::Host as _;
-use platform::{Deadline, Woken};
+use platform::{Core, Deadline, FAULTS_IN_A_TICK, GLANCE, MAX_GLANCES, Status, Woken};
+use runtime::protocol::{HOLD, LOOK, Mail, Saving};
 use state::Moment;
 
 use crate::{Error, Sandbox};
 
 /// How long a step waits for the other threads to make a call too.
 const LONGEST_STEP: Duration = Duration::from_millis(2);
-
-/// Each trap would otherwise wait behind a packet, so a busy program gets this many times as long as the
-/// caller has just taken. Packets gather meanwhile, and cost less together. The share grows while
-/// the program can't keep up with its clients, by one for every few shares that weren't enough.
-const LEAST_SHARE: u32 = 3;
-const GREATEST_SHARE: u32 = 12;
-const SHORTFALLS_FOR_ONE_MORE: u32 = 8;
-/// Beyond this the caller was probably held up by the machine.
-const LONGEST_ABSENCE: Duration = Duration::from_micros(700);
-
-/// While threads trap more often than this, deadlines are looked at then, and need no timer of their own.
-const LONG_RUN: Duration = Duration::from_micros(300);
-const PUNCTUAL_FOR: Duration = Duration::from_millis(5);
-
-const TIME_TO_DIRTY_A_PAGE: Duration = Duration::from_micros(4);
-const SHORTEST_GLANCE: Duration = Duration::from_micros(200);
+/// How often we look in on a kernel that runs, and kick it at most.
+const TICK: Duration = Duration::from_micros(500);
+/// With this much output waiting for a cut, the kernel makes no more packets before that.
+const MUCH_OUTPUT: u64 = 1 << 20;
 
 /// Why [`Sandbox::run`] returned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,10 +30,13 @@ pub enum Attention {
     Deadline,
     /// Output has begun to wait. Once in an epoch.
     Output,
-    /// Output waits, and the last running thread has just blocked: the best moment for a cut.
+    /// Output waits, and the last running thread has just blocked: the best moment for a cut. Or the threads
+    /// have stopped, as [`Sandbox::prepare_cut`] asked.
     Idle,
     /// The epoch has grown past [`Sandbox::set_dirty_mark`]. Once in an epoch.
     Dirty,
+    /// There is room for another [`INPUT_PIECE`](crate::INPUT_PIECE), since the last [`Sandbox::give_input`].
+    Input,
 }
 
 /// What the caller has been told about the open epoch.
@@ -50,153 +46,245 @@ pub(crate) struct Announced {
     dirty: bool,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct Parked {
+    pub has_ready_threads: bool,
+}
+
+/// Keeps track of a kernel that runs, and has been asked for something.
+#[derive(Default)]
+pub(crate) struct Watch {
+    /// Not before then is it kicked for being late.
+    next_kick: Moment,
+    /// Whether the carriers have been kicked since they were told to stop.
+    has_kicked_for_hold: bool,
+    /// How often we have seen it ignore us, and when that next counts.
+    glances: u32,
+    next_glance: Moment,
+}
+
+impl Watch {
+    pub fn note_progress(&mut self) {
+        self.glances = 0;
+    }
+}
+
 impl Sandbox {
     /// Serves the program and its timers, sleeping when there is nothing to do. This is the event loop's
     /// only sleep: pass the `mio::Poll`'s descriptor, and poll that with no timeout on `Interrupt`.
     pub fn run(&mut self, deadline: Option<Instant>, interrupt: BorrowedFd) -> Result<Attention, Error> {
-        let deadline = deadline.map(|deadline| self.host.clock.moment_of(deadline));
-        self.run_undisturbed()?;
+        let deadline = deadline.map(|deadline| self.clock.moment_of(deadline));
+        self.has_begun = true;
+        // The caller has let the moment for a cut go by.
+        self.is_stopping &= !self.is_ready_for_cut();
         loop {
-            if let Some(attention) = self.take_turn(deadline, interrupt)? {
-                self.left_at = self.host.read_clock();
+            if let Some(attention) = self.take_turn(deadline, Some(interrupt))? {
                 return Ok(attention);
             }
         }
     }
 
-    /// Serves only the program, until it is idle or has had its share of the time.
-    fn run_undisturbed(&mut self) -> Result<(), Error> {
-        // Threads that make calls have only been waiting while the caller was at work.
-        let returned_at = self.host.read_clock();
-        self.host.queue.extend_solo(returned_at, returned_at - self.left_at);
-        let mut now = self.catch_up()?;
-        let share = GREATEST_SHARE.min(LEAST_SHARE + self.shortfalls / SHORTFALLS_FOR_ONE_MORE);
-        let end = now + (now - self.left_at).min(LONGEST_ABSENCE) * share;
-        while now < end && self.host.queue.runs_foreground() && self.dirty_bytes() < self.dirty_mark {
-            self.wait(now, Some(end), None)?;
-            now = self.host.now();
-        }
-        self.shortfalls = if self.host.queue.is_serving() { self.shortfalls.saturating_add(1) } else { 0 };
-        Ok(())
-    }
-
-    /// As `run`, but gives nothing once a system call has been made, before its thread has gone on.
-    /// Other threads get a moment to make one as well, so that none starves.
+    /// As `run`, but gives nothing once a system call has been made, and its thread runs no further in this
+    /// sandbox. Other threads get a moment to make one as well, so that none starves.
     pub fn step(
         &mut self,
         deadline: Option<Instant>,
         interrupt: BorrowedFd,
     ) -> Result<Option<Attention>, Error> {
-        let deadline = deadline.map(|deadline| self.host.clock.moment_of(deadline));
-        self.is_stepping = true;
-        self.catch_up()?;
-        while self.host.queue.benched.is_empty() {
-            if let Some(attention) = self.take_turn(deadline, interrupt)?
-                && self.host.queue.benched.is_empty()
+        let deadline = deadline.map(|deadline| self.clock.moment_of(deadline));
+        if !std::mem::replace(&mut self.has_begun, true) {
+            self.post(&Mail::Step);
+        }
+        let has_stepped =
+            |sandbox: &Self| sandbox.memory.platform.status().from_kernel.has_stepped.load(SeqCst) != 0;
+        while !has_stepped(self) {
+            if let Some(attention) = self.take_turn(deadline, Some(interrupt))?.filter(|_| !has_stepped(self))
             {
-                self.is_stepping = false;
                 return Ok(Some(attention));
             }
         }
-        let end = self.host.now() + LONGEST_STEP;
-        while !self.host.queue.running.is_empty() && self.host.now() < end {
-            self.take_turn(Some(end), interrupt)?;
+        let end = self.clock.now() + LONGEST_STEP;
+        while !self.is_asleep() && self.clock.now() < end {
+            self.wait(Some(end), None)?;
         }
-        self.is_stepping = false;
-        self.host.queue.benched.clear();
         Ok(None)
     }
 
-    /// Whether no thread runs or is ready to, but for those that work in the background.
+    /// Whether no thread runs or is ready to, but for those that only compute.
     /// After `deliver`, that is known only once `run` has returned.
     pub fn is_idle(&self) -> bool {
-        self.host.queue.is_idle()
+        self.is_idle_at(self.clock.now())
     }
 
-    /// Whether every thread is waiting for something, those in the background too.
+    fn is_idle_at(&self, now: Moment) -> bool {
+        self.is_asleep() || now.0 >= self.memory.platform.status().from_kernel.busy_until.load(Relaxed)
+    }
+
+    /// Whether every thread is waiting for something.
     pub fn is_asleep(&self) -> bool {
-        self.host.queue.is_empty()
-    }
-
-    /// From the next cut on, has every first write trap, so that the program stops right at its dirty mark.
-    /// With drafts it runs faster, but may be megabytes past the mark before the supervisor gets a core.
-    pub fn set_strict(&mut self, strict: bool) {
-        self.host.paging.should_trap_writes = strict;
+        self.parked.is_some_and(|parked| !parked.has_ready_threads)
     }
 
     pub fn set_dirty_mark(&mut self, bytes: u64) {
         self.announced.dirty &= bytes <= self.dirty_mark;
         self.dirty_mark = bytes;
-        self.host.paging.suit_epochs_of(bytes);
+        self.memory.most_unwatched = bytes / 4;
     }
 
     /// Gives the news, if there is any, and otherwise waits once.
     fn take_turn(
         &mut self,
         deadline: Option<Moment>,
-        interrupt: BorrowedFd,
+        interrupt: Option<BorrowedFd>,
     ) -> Result<Option<Attention>, Error> {
         if let Some(news) = self.news() {
             return Ok(Some(news));
         }
-        let woken = self.wait(self.host.now(), deadline, Some(interrupt))?;
-        let is_due = deadline.is_some_and(|deadline| deadline <= self.host.now());
+        let woken = self.wait(deadline, interrupt)?;
+        let is_due = deadline.is_some_and(|deadline| deadline <= self.clock.now());
         let outside = [(woken.interrupted, Attention::Interrupt), (is_due, Attention::Deadline)];
-        Ok(outside.into_iter().find(|(happened, _)| *happened).map(|(_, attention)| attention))
+        let outside = outside.into_iter().find(|(happened, _)| *happened).map(|(_, attention)| attention);
+        Ok(outside.or_else(|| self.news()))
+    }
+
+    /// Serves the kernel until a condition holds.
+    pub(crate) fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) -> Result<(), Error> {
+        while !condition(self) {
+            self.wait(None, None)?;
+        }
+        Ok(())
     }
 
     /// Sleeps at most once, and serves what woke it.
-    fn wait(
-        &mut self,
-        now: Moment,
-        deadline: Option<Moment>,
-        interrupt: Option<BorrowedFd>,
-    ) -> Result<Woken, Error> {
-        let deadlines =
-            [deadline, self.kernel.deadline(), self.host.queue.deadline(now), self.next_glance(now)];
-        let wake_at = deadlines.into_iter().flatten().min();
-        let (clock, is_idle) = (self.host.clock, self.host.queue.running.is_empty());
-        let wake_at = match wake_at.map(|moment| clock.on_host(moment.max(now))) {
-            None => Deadline::Never,
-            Some(at) if is_idle || now < self.punctual_until => Deadline::Exact(at),
-            Some(at) => Deadline::Loose(at),
+    fn wait(&mut self, deadline: Option<Moment>, interrupt: Option<BorrowedFd>) -> Result<Woken, Error> {
+        let now = self.clock.now();
+        self.prod(now, Core::Ours)?;
+        let wanted = self.kernel_deadline();
+        let wake_at = match self.parked {
+            Some(_) => {
+                deadline.into_iter().chain(wanted.filter(|_| !self.is_stopping)).min().map(|at| (at, true))
+            }
+            // A kernel that serves requests will soon park, and then we have set no timer for nothing.
+            None if !self.is_idle_at(now) => Some((deadline.unwrap_or(now + TICK).min(now + TICK), false)),
+            None => {
+                let kick = wanted.map(|at| at.max(self.watch.next_kick));
+                Some(
+                    deadline
+                        .into_iter()
+                        .chain(kick)
+                        .min()
+                        .filter(|at| *at < now + 4 * TICK)
+                        .map_or((now + TICK, false), |at| (at, true)),
+                )
+            }
         };
-        let woken = self.host.platform.wait(clock.on_host(now), wake_at, interrupt)?;
-        let later = self.catch_up()?;
-        if !is_idle && later - now > LONG_RUN {
-            self.punctual_until = later + PUNCTUAL_FOR;
-        }
+        let wake_at = wake_at.map_or(Deadline::Never, |(at, is_exact)| {
+            let at = self.clock.on_host(at.max(now));
+            if is_exact { Deadline::Exact(at) } else { Deadline::Loose(at) }
+        });
+        let woken = self.memory.platform.wait(self.clock.on_host(now), wake_at, interrupt)?;
+        self.memory.glance(self.most_cpus);
+        self.serve_request()?;
         Ok(woken)
     }
 
-    /// Writes to drafts don't trap, so we look when running threads could first have filled the epoch.
-    fn next_glance(&self, now: Moment) -> Option<Moment> {
-        let pages = self.dirty_mark.saturating_sub(self.dirty_bytes()) / PAGE;
-        let time = (TIME_TO_DIRTY_A_PAGE * pages.min(u32::MAX.into()) as u32).max(SHORTEST_GLANCE);
-        (self.host.makes_drafts() && !self.host.queue.running.is_empty()).then(|| now + time)
+    fn kernel_deadline(&self) -> Option<Moment> {
+        let own = self.memory.platform.status().from_kernel.deadline.load(Relaxed);
+        let own = (own != u64::MAX).then_some(Moment(own));
+        own.into_iter().chain(self.mailbox.deadline(&self.memory.platform)).min()
     }
 
-    /// Serves the threads that have stopped and the timers that are due, and starts the threads that can run.
-    fn catch_up(&mut self) -> Result<Moment, Error> {
-        self.host.queue.running.iter().for_each(|turn| self.host.platform.glance_at(turn.carrier));
-        let now = if self.serve_events()? { self.host.now() } else { self.host.read_clock() };
-        if self.kernel.deadline().is_some_and(|deadline| deadline <= now) {
-            self.kernel.advance(now);
+    /// Tells the kernel what is wanted of it, and makes sure that it will notice.
+    pub(crate) fn prod(&mut self, now: Moment, core: Core) -> Result<(), Error> {
+        self.mailbox.top_up(&mut self.memory.platform);
+        let is_held = self.is_paused || self.is_stopping || !self.has_begun;
+        let is_wanted = self.kernel_deadline().is_some_and(|at| at <= now);
+        let saving = match () {
+            () if self.is_stopping => Saving::Always,
+            () if is_held || self.output.bytes > MUCH_OUTPUT => Saving::Never,
+            () => Saving::IfOutput,
+        };
+        let Status { to_kernel: orders, from_kernel: shown } = self.memory.platform.status();
+        let room = self.dirty_mark.saturating_sub(self.dirty_bytes()) / (FAULTS_IN_A_TICK * PAGE);
+        orders.tick_limit.store(shown.ticks.load(Relaxed).saturating_add(room), Relaxed);
+        orders.saving.store(saving as u32, SeqCst);
+        let unread = orders.attention.load(SeqCst) & LOOK != 0;
+        if !is_held {
+            orders.attention.fetch_and(!HOLD, SeqCst);
         }
-        self.schedule(now)?;
-        Ok(now)
+        orders.attention.fetch_or(if is_held { HOLD } else { 0 } | if is_wanted { LOOK } else { 0 }, SeqCst);
+
+        let Some(Parked { has_ready_threads }) = self.parked else {
+            return self.prod_running(now, is_held, is_wanted, unread);
+        };
+        self.watch = Watch { next_kick: now + TICK, ..Watch::default() };
+        if if self.is_stopping {
+            !self.is_ready_for_cut()
+        } else {
+            is_wanted || has_ready_threads && !is_held
+        } {
+            (self.parked, self.is_saved) = (None, false);
+            // What it showed is out of date, and must not have us kick it before it has woken.
+            let shown = &self.memory.platform.status().from_kernel;
+            shown.busy_until.fetch_max(if is_wanted { (now + TICK).0 } else { 0 }, Relaxed);
+            self.answer.clear();
+            self.give_answer(core)?;
+        }
+        Ok(())
+    }
+
+    /// `was_told` says that it has not been in the kernel since the last time that it was wanted.
+    fn prod_running(
+        &mut self,
+        now: Moment,
+        is_held: bool,
+        is_wanted: bool,
+        was_told: bool,
+    ) -> Result<(), Error> {
+        let has_mail = self.mailbox.deadline(&self.memory.platform).is_some_and(|at| at <= now);
+        let is_idle = self.is_idle_at(now);
+        let watch = &mut self.watch;
+        let is_newly_held = is_held && !std::mem::replace(&mut watch.has_kicked_for_hold, true);
+        watch.has_kicked_for_hold &= is_held;
+        let is_late = (is_held || is_wanted && (was_told || is_idle)) && now >= watch.next_kick;
+        let mut carriers = self.memory.platform.awake_carriers(self.most_cpus);
+        if is_newly_held || is_late {
+            carriers.for_each(|carrier| _ = self.memory.platform.kick(carrier));
+            watch.next_kick = now + TICK;
+        } else if has_mail && is_idle && !was_told {
+            _ = carriers.any(|carrier| self.memory.platform.kick(carrier));
+        }
+
+        if !is_held && !was_told {
+            watch.note_progress();
+        } else if now >= watch.next_glance {
+            (watch.glances, watch.next_glance) = (watch.glances + 1, now + GLANCE);
+        }
+        if watch.glances >= MAX_GLANCES { Err(platform::Error::Unresponsive.into()) } else { Ok(()) }
     }
 
     fn news(&mut self) -> Option<Attention> {
-        let has_just_blocked = self.is_idle() && std::mem::take(&mut self.was_busy);
-        if (has_just_blocked || !self.announced.output) && self.has_output() {
+        let has_gone_idle = std::mem::take(&mut self.has_gone_idle);
+        if self.is_stopping {
+            return self.is_ready_for_cut().then_some(Attention::Idle);
+        }
+        let has_gone_idle = has_gone_idle && !self.is_paused;
+        if (has_gone_idle || !self.announced.output) && self.has_output() {
             self.announced.output = true;
-            return Some(if has_just_blocked { Attention::Idle } else { Attention::Output });
+            return Some(if has_gone_idle { Attention::Idle } else { Attention::Output });
         }
         if !self.announced.dirty && self.dirty_bytes() >= self.dirty_mark {
             self.announced.dirty = true;
             return Some(Attention::Dirty);
         }
+        if self.awaits_room && self.room_for_input() >= crate::INPUT_PIECE {
+            self.awaits_room = false;
+            return Some(Attention::Input);
+        }
         None
+    }
+
+    pub(crate) fn forget_announced_output(&mut self) {
+        self.announced.output = false;
     }
 }

@@ -3,56 +3,67 @@
 //! It doesn't ask what was written, so it finds a write that tracking missed. The live state is what clients
 //! have seen, so a difference is shipped in the same epoch.
 
-use kernel::SpaceId;
-use state::{Kind, MemoryRecords, RecordKey, Sample, Saved};
+use runtime::protocol::Mail;
+use state::{Kind, MemoryRecords, RecordKey, Sample};
 
+use crate::records::KERNEL_KINDS;
 use crate::{Error, Sandbox};
 
-const KERNEL_RECORDS: RecordKey = RecordKey::first(Kind(1));
-const OWN_RECORDS: RecordKey = RecordKey::first(Kind(128));
+const FIRST_RECORD: RecordKey = RecordKey::first(Kind(KERNEL_KINDS.start));
 
 /// A pass takes the pages, and then the records.
+#[derive(Default)]
 pub(crate) struct Scrub {
-    /// For the next cut.
+    /// For the pages, at the next cut.
     budget: u64,
-    next_page: Option<(SpaceId, u64)>,
-    next_record: RecordKey,
-}
-
-impl Default for Scrub {
-    fn default() -> Self {
-        Self { budget: 0, next_page: Some((SpaceId(0), 0)), next_record: KERNEL_RECORDS }
-    }
+    /// Nothing while it is the pages' turn.
+    next_record: Option<RecordKey>,
+    /// Since the last cut.
+    differences: u64,
 }
 
 impl Sandbox {
-    /// Has the next cut compare about this many more bytes with the image, or the rest of the pass. What
-    /// differs is repaired, and counted in [`Cut::differences`](crate::Cut::differences).
+    /// Has about this many more bytes compared with the image, at the next cut or the one after. With `u64::MAX`,
+    /// the next cut compares everything. What differs is repaired, and counted in
+    /// [`Cut::differences`](crate::Cut::differences).
     pub fn scrub(&mut self, budget: u64) {
-        self.scrub.budget = budget;
+        match self.scrub.next_record {
+            _ if budget == u64::MAX => {
+                self.memory.restart_scrub();
+                self.scrub.budget = budget;
+                self.post(&Mail::Sample { from: FIRST_RECORD, budget });
+            }
+            Some(from) if budget > 0 => self.post(&Mail::Sample { from, budget }),
+            _ => self.scrub.budget = budget,
+        }
     }
 
-    /// For a cut, once every change that was noticed is in the image.
-    pub(crate) fn compare_with_image(&mut self) -> Result<u64, Error> {
-        let mut budget = std::mem::take(&mut self.scrub.budget);
-        let mut differences = self.host.scrub_drafts(&mut self.scrub.next_page, &mut budget)?;
-        while budget > 0 && self.scrub.next_page.is_none() {
-            let from = self.scrub.next_record;
-            let sample = match from < OWN_RECORDS {
-                true => self.kernel.sample_records(from, budget),
-                false => Sample::take(from, budget, |sampler| self.host.records.sample(sampler)),
-            };
-            let mut live = MemoryRecords::default();
-            self.format
-                .write(&mut live, |sink| sample.records.iter().for_each(|(key, it)| sink.put(*key, it)));
-            differences += self.host.image.reconcile_records(sample.keys.clone(), &live, &sample.unloaded);
-            budget = budget.saturating_sub(sample.cost());
-            match sample.is_last {
-                false => self.scrub.next_record = sample.keys.end,
-                true if from < OWN_RECORDS => self.scrub.next_record = OWN_RECORDS,
-                true => self.scrub = Scrub::default(),
-            }
+    /// For a cut, once every change that was noticed is in the image. Gives the differences since the last.
+    pub(crate) fn compare_pages(&mut self) -> Result<u64, Error> {
+        let budget = std::mem::take(&mut self.scrub.budget);
+        let (differences, is_complete) = self.memory.scrub(budget)?;
+        if is_complete {
+            self.memory.restart_scrub();
+            self.scrub.next_record = Some(FIRST_RECORD);
         }
-        Ok(differences)
+        Ok(differences + std::mem::take(&mut self.scrub.differences))
+    }
+
+    /// The kernel has just saved its changes.
+    pub(crate) fn compare_records(&mut self, sample: Sample) -> Result<(), Error> {
+        let Sample { keys, records, unloaded, is_last } = sample;
+        let all = FIRST_RECORD..RecordKey::first(Kind(KERNEL_KINDS.end));
+        if !all.contains(&keys.start)
+            || keys.end < keys.start
+            || keys.end > all.end
+            || records.iter().any(|it| !keys.contains(&it.0))
+        {
+            return Err(Error::lie("it sampled records that are not its own"));
+        }
+        let mut live = MemoryRecords::default();
+        self.format.write(&mut live, |sink| records.iter().for_each(|(key, value)| sink.put(*key, value)));
+        self.scrub.next_record = (!is_last).then_some(keys.end);
+        self.scrub.differences += self.memory.image.reconcile_records(keys, &live, &unloaded);
+        Ok(())
     }
 }

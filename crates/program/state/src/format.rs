@@ -75,6 +75,11 @@ impl Format {
         }
     }
 
+    /// One stored record, as this build's own.
+    pub fn read_record(self, key: RecordKey, value: &[u8]) -> Vec<u8> {
+        self.translation.map_or_else(|| value.to_vec(), |translation| (translation.read)(key, value))
+    }
+
     /// Stores in this format what `save` puts.
     pub fn write(self, stored: &mut dyn RecordSink, save: impl FnOnce(&mut dyn RecordSink)) {
         match self.translation {
@@ -91,10 +96,8 @@ impl Format {
     }
 
     fn read_all(self, stored: &dyn RecordSource) -> MemoryRecords {
-        let read =
-            |key, value: &[u8]| self.translation.map_or_else(|| value.to_vec(), |it| (it.read)(key, value));
         let records = VERSIONED_KINDS.flat_map(|kind| stored.records(Kind(kind)));
-        MemoryRecords(records.map(|(key, value)| (key, read(key, value))).collect())
+        MemoryRecords(records.map(|(key, value)| (key, self.read_record(key, value))).collect())
     }
 }
 

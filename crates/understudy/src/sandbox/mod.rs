@@ -1,6 +1,6 @@
 //! `understudy sandbox`: one program in the sandbox, with no cluster.
 //!
-//! It is a primary whose epochs commit as soon as they are cut.
+//! It is a primary with no backups, so output waits for no epoch.
 
 mod chain;
 mod outside;
@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use image::{BlobStore, Image};
-use sandbox::{Attention, ExitStatus, Sandbox, Setup, Signal};
+use sandbox::{Attention, ExitStatus, Output, Sandbox, Setup, Signal};
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
@@ -23,9 +23,9 @@ use crate::program::ProgramOptions;
 
 /// How long output may wait for the program to go idle.
 const LONGEST_HOLD: Duration = Duration::from_millis(1);
-/// After a cut, the next waits this many times as long as it took, so that cuts don't crowd out the program.
-const REST: u32 = 3;
-/// A cut frees the twins of the pages that were written, so they never take more than this.
+/// A restored program first has to fault its memory in, and must get further than that.
+const SHORTEST_LIFE: Duration = Duration::from_millis(2);
+/// Pages count against the memory limit once they are in the image, so they go there at least this often.
 const DIRTY_MARK: u64 = 32 << 20;
 
 #[derive(clap::Args, Debug)]
@@ -87,58 +87,53 @@ fn serve(
     restores: Option<Restores>,
 ) -> Result<Option<ExitStatus>> {
     sandbox.set_dirty_mark(DIRTY_MARK);
-    let mut restore_at = None;
-    let mut cut_at = None;
-    let mut rested_at = Instant::now();
+    let interval = if let Some(Restores::Every(interval)) = restores { Some(interval) } else { None };
+    let restore_at = interval.and_then(|it| Instant::now().checked_add(it.max(SHORTEST_LIFE)));
+    let mut release_at = None;
     loop {
         outside.feed(sandbox);
-        // The interval starts once the program runs, so that it gets on however short that is.
-        if let Some(Restores::Every(interval)) = restores.filter(|_| restore_at.is_none()) {
-            sandbox.run(Some(Instant::now()), outside.descriptor())?;
-            restore_at = Instant::now().checked_add(interval.max(Duration::from_micros(500)));
-        }
         if sandbox.has_output() {
-            cut_at.get_or_insert_with(|| Instant::now() + LONGEST_HOLD);
+            release_at.get_or_insert_with(|| Instant::now() + LONGEST_HOLD);
         }
-        if sandbox.has_output() && sandbox.is_idle() {
-            cut_at = Some(rested_at);
-        }
-        let deadline = [restore_at, cut_at].into_iter().flatten().min();
+        let deadline = [restore_at, release_at].into_iter().flatten().min();
         let attention = match restores {
             Some(Restores::AtEveryCall) => sandbox.step(deadline, outside.descriptor())?,
             _ => Some(sandbox.run(deadline, outside.descriptor())?),
         };
+        if attention == Some(Attention::Interrupt) {
+            outside.receive(sandbox)?;
+        }
 
         let is_due = |moment: Option<Instant>| moment.is_some_and(|moment| moment <= Instant::now());
         let restore_is_due = attention.is_none() || is_due(restore_at);
-        if restore_is_due || is_due(cut_at) || attention == Some(Attention::Dirty) {
-            cut_at = None;
-            let began = Instant::now();
-            if restore_is_due {
-                sandbox.scrub(u64::MAX);
-            }
-            let exit = cut_and_release(sandbox, outside)?;
-            rested_at = Instant::now() + (REST * began.elapsed()).min(LONGEST_HOLD);
-            if exit.is_some() || restore_is_due {
-                return Ok(exit);
-            }
-        }
-        if attention == Some(Attention::Interrupt) {
-            outside.receive(sandbox)?;
+        let output = if restore_is_due || attention == Some(Attention::Dirty) {
+            cut(sandbox, restore_is_due)?
+        } else if is_due(release_at) || sandbox.has_output() && sandbox.is_idle() {
+            sandbox.take_output()?
+        } else {
+            continue;
+        };
+        release_at = None;
+        sandbox.take_remarks().iter().for_each(|text| eprintln!("understudy: {text}"));
+        let anyone_reads = outside.release(&output, sandbox)?;
+        sandbox.released(output.mark);
+        let exit = if anyone_reads { output.exit } else { Some(ExitStatus::Killed(Signal::SIGPIPE)) };
+        if exit.is_some() || restore_is_due {
+            return Ok(exit);
         }
     }
 }
 
-fn cut_and_release(sandbox: &mut Sandbox, outside: &mut Outside) -> Result<Option<ExitStatus>> {
+fn cut(sandbox: &mut Sandbox, checks_everything: bool) -> Result<Output> {
+    if checks_everything {
+        sandbox.scrub(u64::MAX);
+    }
     let index = sandbox.image().index() + 1;
     let cut = sandbox.cut(index)?;
     ensure!(cut.differences == 0, "{} pages or records changed unnoticed, which is a bug", cut.differences);
     sandbox.image_mut().settle(index);
     sandbox.image().await_disk()?;
-    sandbox.take_remarks().iter().for_each(|text| eprintln!("understudy: {text}"));
-    let anyone_reads = outside.release(&cut, sandbox)?;
-    sandbox.released(cut.mark);
-    Ok(if anyone_reads { cut.exit } else { Some(ExitStatus::Killed(Signal::SIGPIPE)) })
+    Ok(cut.output)
 }
 
 fn start_logging(trace: bool) {

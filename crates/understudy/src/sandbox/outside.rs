@@ -10,13 +10,12 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
-use sandbox::{Cut, Sandbox, Signal, Stream};
+use sandbox::{INPUT_PIECE, Output, Sandbox, Signal, Stream};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
 use signal_hook_mio::v1_0::Signals;
 use tun_rs::{DeviceBuilder, SyncDevice};
 
 pub const MTU: u16 = 1500;
-const INPUT_CHUNK: usize = 16 << 10;
 /// Every source is looked at whenever any is ready.
 const ANY: Token = Token(0);
 
@@ -57,7 +56,7 @@ impl Outside {
 
     /// Passes on as much standard input as the program has room for.
     pub fn feed(&mut self, sandbox: &mut Sandbox) {
-        while sandbox.room_for_input() >= INPUT_CHUNK
+        while sandbox.room_for_input() >= INPUT_PIECE
             && let Ok(piece) = self.input.try_recv()
         {
             sandbox.give_input(&piece);
@@ -83,17 +82,18 @@ impl Outside {
     }
 
     /// Lets out an epoch's output. Says whether the standard streams still have a reader.
-    pub fn release(&mut self, cut: &Cut, sandbox: &mut Sandbox) -> Result<bool> {
+    pub fn release(&mut self, output: &Output, sandbox: &mut Sandbox) -> Result<bool> {
         if let Some(tun) = &self.tun {
             // A packet that the device refuses is lost, as on any network.
-            cut.packets.iter().for_each(|packet| drop(tun.send(packet)));
+            output.packets.iter().for_each(|packet| drop(tun.send(packet)));
         } else {
-            cut.packets
+            output
+                .packets
                 .iter()
                 .filter_map(|it| wire::refusal::of_name_query(it))
                 .for_each(|it| sandbox.deliver(&it));
         }
-        let written = cut.console.iter().try_for_each(|(stream, bytes)| match stream {
+        let written = output.console.iter().try_for_each(|(stream, bytes)| match stream {
             Stream::Output => io::stdout().write_all(bytes).and_then(|()| io::stdout().flush()),
             Stream::Error => io::stderr().write_all(bytes),
         });
@@ -118,7 +118,7 @@ fn read_input(pieces: &SyncSender<Vec<u8>>, waker: &Waker) {
     let in_background =
         rustix::termios::tcgetpgrp(io::stdin()).is_ok_and(|group| group != rustix::process::getpgrp());
     loop {
-        let mut piece = vec![0; INPUT_CHUNK];
+        let mut piece = vec![0; INPUT_PIECE];
         let length = if in_background { 0 } else { io::stdin().read(&mut piece).unwrap_or(0) };
         piece.truncate(length);
         if pieces.send(piece).is_err() || waker.wake().is_err() || length == 0 {

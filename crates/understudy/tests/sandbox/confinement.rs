@@ -9,7 +9,7 @@ use std::time::Duration;
 use libtest_mimic::Trial;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
-use crate::programs::{Running, cases_of, compile, folder, sandbox, sandbox_with, within_patience};
+use crate::programs::{Finished, Running, cases_of, compile, folder, sandbox, sandbox_with, within_patience};
 
 pub fn all() -> Vec<Trial> {
     let mut trials = crate::trials![
@@ -22,7 +22,14 @@ pub fn all() -> Vec<Trial> {
     let escapes = compile(&folder("sandbox/escapes.c"));
     for case in cases_of(&escapes) {
         let (name, escapes) = (format!("no_escape_by::{case}"), escapes.clone());
-        trials.push(crate::trial(module_path!(), &name, move || attempt(&escapes, &case)));
+        trials.push(crate::trial(module_path!(), &name, move || {
+            attempt(&escapes, &case, 0).expect_success();
+        }));
+    }
+    let wrecks = compile(&folder("sandbox/wrecks.c"));
+    for case in cases_of(&wrecks) {
+        let (name, wrecks) = (format!("no_harm_outside_by::{case}"), wrecks.clone());
+        trials.push(crate::trial(module_path!(), &name, move || wreck(&wrecks, &case)));
     }
     let hoarding = compile(&folder("sandbox/hoarding.c"));
     for case in cases_of(&hoarding) {
@@ -35,7 +42,20 @@ pub fn all() -> Vec<Trial> {
     trials
 }
 
-fn attempt(escapes: &Path, case: &str) {
+/// Makes each of a case's attempts in a sandbox of its own. The supervisor must notice some, and survive all.
+fn wreck(wrecks: &Path, case: &str) {
+    let attempts = (0..).map(|number| attempt(wrecks, case, number));
+    let mut given_up = 0;
+    for finished in attempts.take_while(|finished| finished.stdout != "that was all\n") {
+        let has_crashed = matches!(finished.status.code(), None | Some(101));
+        assert!(!has_crashed && !finished.stdout.contains("it went on"), "{}", finished.stderr);
+        let reasons = ["damaged its sandbox", "kernel has failed", "stopped answering"];
+        given_up += usize::from(reasons.iter().any(|reason| finished.stderr.contains(reason)));
+    }
+    assert!(given_up > 0, "no attempt had any effect");
+}
+
+fn attempt(escapes: &Path, case: &str, number: usize) -> Finished {
     let host = tempfile::tempdir().unwrap();
     fs::set_permissions(host.path(), Permissions::from_mode(0o777)).unwrap();
     fs::write(host.path().join("secret"), "untouched").unwrap();
@@ -43,14 +63,17 @@ fn attempt(escapes: &Path, case: &str) {
     let folder = format!("HOST_FOLDER={}", host.path().display());
     let pid = format!("HOST_PID={}", victim.child.id());
 
-    Running::start(sandbox_with(&["--env", &folder, "--env", &pid], escapes).arg(case))
-        .finish()
-        .expect_success();
+    let options = ["--env", &folder, "--env", &pid, "--env", &format!("ATTEMPT={number}")];
+    // A program that has damaged its kernel unnoticed may well hang, which is its own affair.
+    let (inner, mut limited) = (sandbox_with(&options, escapes), Command::new("timeout"));
+    limited.args(["--foreground", "-sKILL", "25"]).arg(inner.get_program()).args(inner.get_args()).arg(case);
+    let finished = Running::start(limited.stdin(std::process::Stdio::null())).finish();
 
     assert_eq!(host.path().read_dir().unwrap().count(), 1);
     assert_eq!(fs::read_to_string(host.path().join("secret")).unwrap(), "untouched");
     assert_eq!(victim.child.try_wait().unwrap(), None);
     assert!(field(victim.pid(), "TracerPid") == "0");
+    finished
 }
 
 fn about(pid: Pid, name: &str) -> PathBuf {
@@ -90,7 +113,9 @@ fn host_processes_have_no_privileges_files_or_network() {
             about(running.pid(), "ns/net").read_link().unwrap()
         );
         for mapping in fs::read_to_string(about(pid, "maps")).unwrap().lines() {
-            let is_ours = mapping.contains("/memfd:") || mapping.contains("/blobs/");
+            let is_stack = mapping.split_whitespace().skip(1).eq(["rw-p", "00000000", "00:00", "0"]);
+            let is_kernel = mapping.ends_with("/understudy") && !mapping.contains(" rw");
+            let is_ours = mapping.contains("/memfd:") || mapping.contains("/blobs/") || is_stack || is_kernel;
             assert!(is_ours || mapping.ends_with("[vsyscall]"), "{mapping}");
         }
         for descriptor in about(pid, "fd").read_dir().unwrap() {

@@ -64,7 +64,7 @@ fn run_with_slow_backups(script: &str) {
         let cut = sandbox.cut(index).unwrap();
         sandbox.image_mut().settle(index);
         assert!(cut.epoch.len() < LARGEST_EPOCH, "an epoch of {} bytes", cut.epoch.len());
-        if let Some(exit) = cut.exit {
+        if let Some(exit) = cut.output.exit {
             break exit;
         }
     };

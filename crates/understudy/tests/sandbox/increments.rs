@@ -73,7 +73,7 @@ fn compare(seed: u64) {
         let cut = sandbox.cut(index).unwrap();
         sandbox.image_mut().settle(index);
         from_epochs.apply(index, &cut.epoch).unwrap();
-        for (stream, bytes) in cut.console {
+        for (stream, bytes) in cut.output.console {
             assert_eq!(stream, Stream::Output, "{}", String::from_utf8_lossy(&bytes));
             printed.extend(bytes);
         }
@@ -93,7 +93,7 @@ fn compare(seed: u64) {
             };
             sandbox = sandbox.replace_image(exchange).unwrap();
         }
-        if let Some(exit) = cut.exit {
+        if let Some(exit) = cut.output.exit {
             break exit;
         }
     };

@@ -7,6 +7,7 @@ mod embedded;
 mod epoch_size;
 mod files;
 mod increments;
+mod patches;
 mod pinning;
 mod programs;
 mod racing;
@@ -40,6 +41,7 @@ fn main() {
         epoch_size::all(),
         files::all(),
         increments::all(),
+        patches::all(),
         pinning::all(),
         racing::all(),
         restoring::all(),

@@ -31,14 +31,14 @@ fn run_until(sandbox: &mut Sandbox, mut is_enough: impl FnMut(&Cut) -> bool) -> 
         assert!(start.elapsed() < PATIENCE);
         run_for(sandbox, Duration::from_millis(10))?;
         let cut = sandbox.cut(sandbox.image().index() + 1)?;
-        if is_enough(&cut) || cut.exit.is_some() {
+        if is_enough(&cut) || cut.output.exit.is_some() {
             return Ok(cut);
         }
     }
 }
 
 fn has_spoken(cut: &Cut) -> bool {
-    !cut.console.is_empty()
+    !cut.output.console.is_empty()
 }
 
 fn a_failing_disk_is_never_shown_to_the_program() {
@@ -47,7 +47,7 @@ fn a_failing_disk_is_never_shown_to_the_program() {
     run_until(&mut sandbox, has_spoken).unwrap();
     std::fs::remove_dir(folder.path().join("incoming")).unwrap();
     sandbox.give_input(b"go\n");
-    let outcome = run_until(&mut sandbox, has_spoken).map(|cut| (cut.console, cut.exit));
+    let outcome = run_until(&mut sandbox, has_spoken).map(|cut| (cut.output.console, cut.output.exit));
     assert!(matches!(outcome, Err(Error::SystemFile(_))), "{outcome:?}");
 }
 
@@ -83,7 +83,7 @@ fn executing_a_large_file_holds_up_nothing_else() {
     assert_eq!(size, std::fs::metadata("/usr/bin/etcdctl").unwrap().len());
 
     sandbox.give_input(b"go\n");
-    assert_eq!(run_until(&mut sandbox, has_spoken).unwrap().exit, None);
+    assert_eq!(run_until(&mut sandbox, has_spoken).unwrap().output.exit, None);
     drop((large, preparing));
-    assert_eq!(run_until(&mut sandbox, |_| false).unwrap().exit, Some(ExitStatus::Exited(0)));
+    assert_eq!(run_until(&mut sandbox, |_| false).unwrap().output.exit, Some(ExitStatus::Exited(0)));
 }

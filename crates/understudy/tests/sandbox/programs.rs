@@ -30,7 +30,7 @@ pub fn compile(source: &Path) -> PathBuf {
     let executable = built.join(source.file_stem().unwrap());
     let modified =
         |path: &Path| path.metadata().and_then(|about| about.modified()).unwrap_or(SystemTime::UNIX_EPOCH);
-    let inputs = files_in("syscalls", "h").into_iter().chain([source.into()]);
+    let inputs = files_in("syscalls", "h").into_iter().chain(files_in("sandbox", "h")).chain([source.into()]);
     if inputs.map(|input| modified(&input)).any(|changed| changed >= modified(&executable)) {
         let scratch = tempfile::tempdir_in(built).unwrap();
         let fresh = scratch.path().join("program");

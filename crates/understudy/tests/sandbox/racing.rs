@@ -15,19 +15,11 @@ use crate::programs::{PATIENCE, compile, folder};
 const STEPS: &str = "6000";
 
 pub fn all() -> Vec<Trial> {
-    crate::trials![
-        no_write_to_a_draft_is_lost,
-        no_write_is_lost_between_drafts_and_traps,
-        no_write_is_lost_on_a_host_that_refuses_fault_logs
-    ]
+    crate::trials![no_logged_write_is_lost, no_write_is_lost_on_a_host_that_refuses_fault_logs]
 }
 
-fn no_write_to_a_draft_is_lost() {
-    (1..=2).for_each(|seed| race(seed, |_| false));
-}
-
-fn no_write_is_lost_between_drafts_and_traps() {
-    race(4, |epoch| epoch % 16 < 6);
+fn no_logged_write_is_lost() {
+    [1, 2, 4].into_iter().for_each(race);
 }
 
 fn no_write_is_lost_on_a_host_that_refuses_fault_logs() {
@@ -38,12 +30,12 @@ fn no_write_is_lost_on_a_host_that_refuses_fault_logs() {
     let on_such_a_host = std::thread::spawn(move || {
         seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
         assert!(!sandbox::can_draft().unwrap());
-        race(3, |_| false);
+        race(3);
     });
     on_such_a_host.join().unwrap();
 }
 
-fn race(seed: u64, is_strict_after: fn(u64) -> bool) {
+fn race(seed: u64) {
     let blobs = tempfile::tempdir().unwrap();
     let program = compile(&folder("sandbox/racing_memory.c"));
     let setup = embedded::setup(&["/race", &seed.to_string(), STEPS], &[(&program, "/race")], blobs.path());
@@ -55,7 +47,6 @@ fn race(seed: u64, is_strict_after: fn(u64) -> bool) {
         let longest = if random.random_ratio(1, 40) { 30_000 } else { 1_000 };
         run_for(&mut sandbox, Duration::from_micros(random.random_range(0..longest))).unwrap();
         let index = sandbox.image().index() + 1;
-        sandbox.set_strict(is_strict_after(index));
         let cut = sandbox.cut(index).unwrap();
         if index > 1 && random.random_ratio(1, 60) {
             // That epoch is lost, the backup becomes the primary, and the primary its backup.
@@ -68,9 +59,9 @@ fn race(seed: u64, is_strict_after: fn(u64) -> bool) {
         }
         sandbox.image_mut().settle(index);
         backup.apply(index, &cut.epoch).unwrap();
-        let complaint: Vec<u8> = cut.console.into_iter().flat_map(|(_, bytes)| bytes).collect();
+        let complaint: Vec<u8> = cut.output.console.into_iter().flat_map(|(_, bytes)| bytes).collect();
         assert_eq!(String::from_utf8_lossy(&complaint), "");
-        if let Some(exit) = cut.exit {
+        if let Some(exit) = cut.output.exit {
             break exit;
         }
     };

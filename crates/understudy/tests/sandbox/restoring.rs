@@ -32,14 +32,14 @@ fn pages_that_only_a_copy_has_twice_do_not_count() {
     let mut setup = embedded::setup(&["python3", "-c", SHARE_AND_GROW], &[], blobs.path());
     setup.program.memory = LIMIT;
     let mut sandbox = embedded::start(setup.clone());
-    run_until(&mut sandbox, |cut| !cut.console.is_empty());
+    run_until(&mut sandbox, |cut| !cut.output.console.is_empty());
 
     let mut copy = Image::new().unwrap();
     sandbox.image().export(0).for_each(|chunk| _ = copy.import(&chunk).unwrap());
     assert!(copy.touched_bytes() > LIMIT, "the copy shares these pages, so the test needs another way");
     let mut sandbox = Sandbox::restore(setup, copy).map_err(|failure| failure.error).unwrap();
     sandbox.give_input(b"x");
-    run_until(&mut sandbox, |cut| cut.exit.is_some());
+    run_until(&mut sandbox, |cut| cut.output.exit.is_some());
     assert_eq!(sandbox.exit_status(), Some(ExitStatus::Exited(0)));
 }
 

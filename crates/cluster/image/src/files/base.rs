@@ -26,10 +26,6 @@ impl Base {
         self.shown.iter().all(is_valid) && self.shown.windows(2).all(|pair| pair[0].end <= pair[1].start)
     }
 
-    pub fn shown(&self) -> impl Iterator<Item = u64> + '_ {
-        self.shown.iter().cloned().flatten()
-    }
-
     pub(super) fn shows_any(&self, pages: &Pages) -> bool {
         !self.overlapping(pages).is_empty()
     }

@@ -73,16 +73,15 @@ impl Image {
                     is_file(file) && ALL_PAGES.contains(page) && trimmed.len() <= PAGE as usize
                 }
                 Op::ForgetFilePages { file, pages } => is_file(file) && is_valid(pages),
-                Op::BringIntoMemory { file } => is_file(file),
                 Op::Packed { .. } => false,
             };
             if !possible {
                 return Err(Error::Damaged("an operation doesn't fit the image"));
             }
             match *op {
-                Op::Create { object }
-                | Op::Clone { child: object, .. }
-                | Op::BringIntoMemory { file: object } => made_or_dropped.insert(object, Some(Kind::Memory)),
+                Op::Create { object } | Op::Clone { child: object, .. } => {
+                    made_or_dropped.insert(object, Some(Kind::Memory))
+                }
                 Op::CreateFile { file, .. } => made_or_dropped.insert(file, Some(Kind::File)),
                 Op::Drop { object } => made_or_dropped.insert(object, None),
                 _ => None,
@@ -102,7 +101,6 @@ impl Image {
                 self.patch_file(object, page, runs)?
             }
             Op::PutFilePage { file, page, trimmed } => self.put_file_page(file, page, trimmed),
-            Op::BringIntoMemory { file } => self.copy_into_memory(file)?,
 
             Op::Create { object } => _ = contents.objects.insert(object, object),
             Op::Clone { parent, child } => contents.clone_object(parent, child),

@@ -11,7 +11,6 @@ use super::{Image, pieces};
 use crate::diff::{self, Runs};
 use crate::epoch::Op;
 use crate::files::{Base, Files, PageFile, padded, trimmed};
-use crate::undo::Undo;
 use crate::{ALL_PAGES, BlobStore, Encoding, Error, PAGE, Page, Pages, ZERO_PAGE};
 
 /// A replica whose disk has taken nothing for this many bytes gives up, rather than exhaust its machine.
@@ -180,31 +179,6 @@ impl Image {
     /// Waits until it [isn't](Self::is_backlogged).
     pub fn await_disk(&self) -> Result<(), Error> {
         self.files.page_file.await_room()
-    }
-
-    /// Turns a file into an object in memory, which the program can map. Every replica reads it in.
-    pub fn bring_into_memory(&mut self, file: ObjectId) -> Result<(), Error> {
-        if self.is_file(file) {
-            self.ship_files();
-            self.outbox.push(Op::BringIntoMemory { file });
-            self.outbox.undo.push(Undo::Drop { object: file });
-            self.copy_into_memory(file)?;
-        }
-        Ok(())
-    }
-
-    pub(super) fn copy_into_memory(&mut self, file: ObjectId) -> Result<(), Error> {
-        self.contents.objects.insert(file, file);
-        let live = &self.files.live;
-        let shown = live.base(file).into_iter().flat_map(Base::shown);
-        for page in live.slots(file, ALL_PAGES).map(|(page, ..)| page).chain(shown) {
-            let bytes = self.files.page(file, page)?;
-            if *bytes != ZERO_PAGE {
-                self.contents.own(file, page).write(0, &*bytes);
-            }
-        }
-        self.files.live.remove(file);
-        Ok(())
     }
 
     pub(super) fn require_room_for_files(&self) -> Result<(), Error> {

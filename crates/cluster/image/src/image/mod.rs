@@ -26,7 +26,7 @@ use crate::copies::Copies;
 use crate::files::{Files, PageFile};
 use crate::granule::Role;
 use crate::open::OpenPages;
-use crate::{ALL_PAGES, Error, Export, GRANULE, OBJECT_LIMIT, PAGE};
+use crate::{ALL_PAGES, Bitmap, Error, Export, GRANULE, OBJECT_LIMIT, PAGE};
 
 /// A service's objects and records. It is a primary's from its first change until [`Image::roll_back`].
 pub struct Image {
@@ -92,6 +92,36 @@ impl Image {
     pub fn touched_pages(&self, object: ObjectId) -> impl Iterator<Item = u64> + '_ {
         let in_file = self.files.live.slots(object, ALL_PAGES).map(|(page, ..)| page);
         self.contents.frames(object, ALL_PAGES).map(|(page, _)| page).chain(in_file).map(|page| page * PAGE)
+    }
+
+    /// Which pages of the granule at an offset may be other than zeros.
+    pub fn pages_held(&self, object: ObjectId, granule: u64) -> Bitmap {
+        let (mut held, first) = (Bitmap::default(), granule / PAGE);
+        let pages = first..first + GRANULE / PAGE;
+        if self.is_file(object) {
+            // Its base may show through any of them.
+            (0..pages.count()).for_each(|page| held.set(page, true));
+            return held;
+        }
+        self.contents.frames(object, pages).for_each(|(page, _)| held.set((page - first) as usize, true));
+        held
+    }
+
+    /// About how much memory records and objects take, besides pages.
+    pub fn metadata_bytes(&self) -> u64 {
+        const ENTRY: usize = 64;
+        let Contents { records, objects, .. } = &self.contents;
+        records.bytes()
+            + self.files.live.len() as u64 * ENTRY as u64
+            + ((records.0.len() + objects.len()) * ENTRY) as u64
+    }
+
+    pub fn record(&self, key: RecordKey) -> Option<&[u8]> {
+        self.contents.records.get(key)
+    }
+
+    pub fn needs_blob(&self, blob: ContentHash) -> bool {
+        self.record(crate::records::blob_key(blob)) == Some(&blob.0)
     }
 
     /// Bytes in an object's pages that were written, shared or not.

@@ -266,8 +266,9 @@ impl Image {
 
     /// Starts fetching the pages at these offsets. Finding a cold page takes four misses of the cache, one
     /// after another, which overlap if each step is taken for all pages at once.
-    pub fn prefetch(&self, object: ObjectId, offsets: &[u64]) {
-        let frames: Vec<_> = offsets.iter().filter_map(|at| self.contents.frame(object, at / PAGE)).collect();
+    pub fn prefetch(&self, pages: &[(ObjectId, u64)]) {
+        let frames: Vec<_> =
+            pages.iter().filter_map(|(object, at)| self.contents.frame(*object, at / PAGE)).collect();
         let pages: Vec<_> = frames.into_iter().map(Frame::bytes).collect();
         std::hint::black_box(pages.into_iter().fold(0, |all, bytes| all | bytes[0]));
     }

@@ -124,11 +124,7 @@ impl Primary {
         let offset = self.offset();
         match self.random.random_range(0..100) {
             0..2 if few => self.create(fresh),
-            2..6 | 14..19 if self.image.is_file(object) => {
-                if self.random.random_ratio(1, 5) {
-                    self.image.bring_into_memory(object).unwrap();
-                }
-            }
+            2..6 | 14..19 if self.image.is_file(object) => {}
             52..70 if self.image.is_file(object) => {
                 let (offset, mut page) =
                     (offset - offset % PAGE, self.model.page(object, offset - offset % PAGE));

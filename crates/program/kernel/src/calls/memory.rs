@@ -69,6 +69,8 @@ fn mmap(
         _ if flags & MAP_FIXED_NOREPLACE != 0 => Placement::Only(addr),
         _ if flags & MAP_FIXED != 0 => Placement::Over(addr),
         _ if flags & MAP_32BIT != 0 => Placement::Low,
+        // Dynamic linkers give this flag, which has long meant nothing else.
+        _ if flags & MAP_DENYWRITE != 0 && addr.is_null() => Placement::Apart,
         _ => Placement::Near(addr),
     };
     let grows_down = flags & MAP_GROWSDOWN != 0;

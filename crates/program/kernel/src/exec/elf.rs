@@ -65,7 +65,7 @@ pub(super) fn load_program(cx: &mut Call, binary: &Binary) -> Result<Loaded, Err
         None => (GuestAddr(0), entry),
         Some(path) => Binary::with(cx, (AT_FDCWD, path, 0), false, |cx, binary| {
             let linker = Elf::parse(cx, binary).map_err(|_| Errno::ELIBBAD)?;
-            let bias = linker.map(cx, binary, Placement::Near(GuestAddr(0)))?;
+            let bias = linker.map(cx, binary, Placement::Apart)?;
             Ok((bias, bias + linker.entry))
         })?,
     };

@@ -32,7 +32,7 @@ pub struct Blob {
     pub size: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BaseEntry {
     pub kind: BaseKind,
     /// The low twelve bits of the mode.
@@ -43,7 +43,7 @@ pub struct BaseEntry {
     pub modified: i64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BaseKind {
     Directory,
     File { size: u64 },

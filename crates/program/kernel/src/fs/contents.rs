@@ -145,6 +145,12 @@ pub(crate) fn zero_range(cx: &mut Call, id: InodeId, bytes: Range<u64>) -> Resul
 pub(crate) fn punch_hole(cx: &mut Call, id: InodeId, bytes: Range<u64>) -> Result<(), Errno> {
     zero_range(cx, id, bytes.clone())?;
     cx.kernel.fs.deallocate(id, bytes.start.div_ceil(PAGE_SIZE)..bytes.end / PAGE_SIZE);
+    if let Regular { was_mapped: true, data: Data::Object(object), .. } = *regular(cx, id) {
+        // A write to the hole must fault again, and allocate.
+        mappings_of(cx.kernel, object)
+            .into_iter()
+            .for_each(|(space, area)| cx.host.unmap(space, area.start..area.end));
+    }
     Ok(())
 }
 

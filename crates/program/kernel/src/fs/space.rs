@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use abi::{Errno, GuestAddr, PAGE_SIZE};
+use abi::{Errno, GuestAddr, PAGE_SIZE, Protection};
 use serde::{Deserialize, Serialize};
 use state::{Single, Table};
 
@@ -13,11 +13,14 @@ use super::{FileSystem, InodeId};
 use crate::Kernel;
 use crate::call::require;
 use crate::file::Body;
-use crate::memory::SpaceId;
+use crate::memory::{Mapping, SpaceId};
 
 /// Space is low from this many tenths of the limit on, and until it falls below that many.
 const LOW_TENTHS: u64 = 8;
 const AMPLE_TENTHS: u64 = 7;
+
+/// How many pages a write through a mapping allocates at most.
+const MOST_AHEAD: u64 = 64;
 
 type Pages = Range<u64>;
 
@@ -48,19 +51,48 @@ impl Kernel {
         *self.fs.space.used
     }
 
-    /// Allocates the page of a file that is about to be written through a mapping, if there is one at the
-    /// address. If that would pass the limit, it says no, and the program is to get `SIGBUS`.
-    pub fn charge_mapped_write(&mut self, disk_limit: u64, space: SpaceId, addr: GuestAddr) -> bool {
-        let Some(area) = self.memory.area_at(space, addr).filter(|area| area.is_shared()) else {
-            return true;
+    /// Narrows what the host may map around an address, so that a file's holes are never writable: a write there
+    /// faults, and comes here to allocate. Gives nothing if that would pass the limit, and the program is to get `SIGBUS`.
+    pub fn allocated_part(
+        &mut self,
+        disk_limit: u64,
+        (space, addr): (SpaceId, GuestAddr),
+        mapping: Mapping,
+        is_write: bool,
+    ) -> Option<Mapping> {
+        let area = self
+            .memory
+            .area_at(space, addr)
+            .filter(|it| it.is_shared() && it.protection.contains(Protection::WRITE));
+        let Some(Body::Regular(file)) = area.and_then(|area| Some(self.files.open[area.view?.file].body))
+        else {
+            return Some(mapping);
         };
-        let (_, offset) = area.locate(space, addr);
-        match area.view.map(|view| self.files.open[view.file].body) {
-            Some(Body::Regular(file)) => {
-                self.fs.allocate(file.0, pages_of(offset..offset + 1), disk_limit).is_ok()
-            }
-            _ => true,
+        let Mapping { range, protection, backing, offset } = mapping;
+        let (all, id) = (pages_of(offset..offset + (range.end - range.start)), file.0);
+        let page = all.start + (addr - range.start) / PAGE_SIZE;
+        if is_write && self.fs.unallocated(id, &(page..page + 1)) > 0 {
+            // Each fault makes a mapping on the host, so a file that is being filled in order gets more at once.
+            let before = self.fs.extents_from(id, page.saturating_sub(1)).next().filter(|it| it.end == page);
+            let ahead = before.map_or(1, |it| ((it.end - it.start) / 8).clamp(1, MOST_AHEAD));
+            let mut ends = [all.end.min(page + ahead), page + 1].into_iter();
+            ends.find(|&end| self.fs.allocate(id, page..end, disk_limit).is_ok())?;
         }
+        let (pages, protection) = match self.fs.extents_from(id, page).next() {
+            Some(extent) if extent.start <= page => (extent, protection),
+            next => (
+                page..next.map_or(all.end, |it| it.start),
+                protection.difference(Protection::WRITE) | Protection::READ,
+            ),
+        };
+        let (first, end) = (pages.start.max(all.start), pages.end.min(all.end));
+        let address_of = |page: u64| range.start + (page - all.start) * PAGE_SIZE;
+        Some(Mapping {
+            range: address_of(first)..address_of(end),
+            protection,
+            backing,
+            offset: first * PAGE_SIZE,
+        })
     }
 }
 

@@ -24,6 +24,8 @@ pub(crate) enum Placement {
     /// At this address if it is free, and else anywhere.
     Near(GuestAddr),
     Low,
+    /// For code: anywhere, and if possible with much that is free around it.
+    Apart,
     /// At this address, in place of what is there.
     Over(GuestAddr),
     /// At this address if it is free, and else not at all.
@@ -97,7 +99,10 @@ impl Call<'_> {
             Placement::Near(hint) if hint >= USER_BOTTOM && is_free(memory, hint.page_floor()) => {
                 Some(hint.page_floor())
             }
-            Placement::Near(_) => memory.next_gap(self.space, USER_BOTTOM..stack - STACK_GUARD, len),
+            Placement::Apart if let Some(start) = memory.lonely_gap(self.space, len) => Some(start),
+            Placement::Near(_) | Placement::Apart => {
+                memory.next_gap(self.space, USER_BOTTOM..stack - STACK_GUARD, len)
+            }
             Placement::Low => memory.highest_gap(self.space, LOW_MEMORY, len),
         };
         let range = page_range(start.ok_or(Errno::ENOMEM)?, len)?;
@@ -106,6 +111,7 @@ impl Call<'_> {
         let replaced: u64 = memory.parts(self.space, &range).iter().map(Area::len).sum();
         require(mapped_bytes + len - replaced <= self.limit(RLIMIT_AS), Errno::ENOMEM)?;
         self.check_area_count()?;
+        self.host.claim(self.space, range.clone());
         Ok(range)
     }
 

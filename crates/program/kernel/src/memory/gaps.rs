@@ -7,6 +7,10 @@ use rustc_hash::FxHashMap;
 
 use super::{Memory, SpaceId};
 
+/// Between the program and the mappings that come down from the stack.
+const LIBRARIES: Range<GuestAddr> = GuestAddr(0x6000_0000_0000)..GuestAddr(0x6100_0000_0000);
+const MARGIN: u64 = 32 << 20;
+
 /// What the last search in a space found out: that there is no gap of `len` bytes above `end`.
 #[derive(Clone, Copy)]
 struct Searched {
@@ -42,6 +46,11 @@ impl Memory {
             top = area.start;
         }
         top.0.checked_sub(len).map(GuestAddr).filter(|&start| start >= bounds.start)
+    }
+
+    /// A place for a library. The host may want to put code of its own within reach of a jump from there.
+    pub(super) fn lonely_gap(&self, space: SpaceId, len: u64) -> Option<GuestAddr> {
+        Some(self.highest_gap(space, LIBRARIES, len + 2 * MARGIN)? + MARGIN)
     }
 
     /// As [`Memory::highest_gap`], for bounds that never widen in one space.

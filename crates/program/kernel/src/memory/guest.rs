@@ -19,12 +19,18 @@ pub(crate) struct Guest<'a> {
 
 impl Guest<'_> {
     pub fn read(&mut self, from: GuestAddr, into: &mut [u8]) -> Result<(), Errno> {
+        if self.host.load(self.space, from, into) {
+            return Ok(());
+        }
         self.each_piece(from, into.len(), Protection::all(), |host, backing, offset, piece| {
             backing.read(host, offset, &mut into[piece])
         })
     }
 
     pub fn write(&mut self, to: GuestAddr, bytes: &[u8]) -> Result<(), Errno> {
+        if self.host.store(self.space, to, bytes) {
+            return Ok(());
+        }
         self.each_piece(to, bytes.len(), Protection::WRITE, |host, backing, offset, piece| match backing {
             Backing::Object(object) => {
                 host.write_object(object, offset, &bytes[piece]).map_err(|_| Errno::ENOMEM)
@@ -35,10 +41,14 @@ impl Guest<'_> {
 
     /// Replaces an aligned word if it is `expected`, atomically. Returns what it was.
     pub fn exchange(&mut self, word: GuestAddr, expected: u32, new: u32) -> Result<u32, Errno> {
+        require(word.0.is_multiple_of(4), Errno::EFAULT)?;
+        if let Some(was) = self.host.compare_exchange(self.space, word, expected, new) {
+            return Ok(was);
+        }
         let area =
             self.memory.area_at(self.space, word).filter(|area| area.protection.contains(Protection::WRITE));
         match area.map(|area| area.locate(self.space, word)) {
-            Some((Backing::Object(object), offset)) if offset.is_multiple_of(4) && offset < FURTHEST => {
+            Some((Backing::Object(object), offset)) if offset < FURTHEST => {
                 self.host.exchange_word(object, offset, expected, new).map_err(|_| Errno::ENOMEM)
             }
             _ => Err(Errno::EFAULT),

@@ -97,7 +97,7 @@ pub(crate) enum OnFork {
 }
 
 /// A range of addresses, and what the host is to map there.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mapping {
     pub range: Range<GuestAddr>,
     pub protection: Protection,
@@ -106,7 +106,7 @@ pub struct Mapping {
     pub offset: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Backing {
     Object(ObjectId),
     /// Never writable.
@@ -199,6 +199,10 @@ impl Kernel {
         };
         let range = area.start..area.start + len;
         range.contains(&addr).then_some(Mapping { range, protection: area.protection, backing, offset })
+    }
+
+    pub fn is_mapped(&self, space: SpaceId, addr: GuestAddr) -> bool {
+        self.memory.area_at(space, addr).is_some()
     }
 
     pub(crate) fn file_size(&self, file: FileId) -> u64 {

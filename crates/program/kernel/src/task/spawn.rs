@@ -16,7 +16,7 @@ const PID_LIMIT: i32 = 1 << 22;
 /// Where ids start again after that.
 const FIRST_REUSED_PID: i32 = 300;
 /// Each process is a host process with page tables, which the memory limit has to cover too.
-const MEMORY_FOR_EACH_PROCESS: u64 = 2 << 20;
+const MEMORY_FOR_EACH_PROCESS: u64 = 256 << 10;
 const MAX_THREADS: usize = 32768;
 
 /// What `clone` was asked for.
@@ -158,7 +158,7 @@ impl Call<'_> {
             require((own as u64) < self.limit(RLIMIT_NPROC), Errno::EAGAIN)?;
         }
         if !how.has(CLONE_THREAD) {
-            let most = (self.host.machine().memory_limit / MEMORY_FOR_EACH_PROCESS).clamp(32, 4096);
+            let most = (self.host.machine().memory_limit / MEMORY_FOR_EACH_PROCESS).clamp(32, 16384);
             require((tasks.processes.len() as u64) < most, Errno::EAGAIN)?;
         }
         require(

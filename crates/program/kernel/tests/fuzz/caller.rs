@@ -1,7 +1,5 @@
 //! A program that is only the system calls which a test makes for it.
 
-use std::time::Duration;
-
 use abi::Registers;
 use kernel::{Kernel, Launch, Next, Objects, Tid, Trap};
 use syscalls::x86_64::Sysno;
@@ -53,7 +51,7 @@ impl Caller {
         let [rdi, rsi, rdx, r10, r8, r9] = std::array::from_fn(|at| arguments.get(at).copied().unwrap_or(0));
         let registers =
             Registers { rax: number.id() as u64, rdi, rsi, rdx, r10, r8, r9, ..*self.kernel.registers(tid) };
-        self.kernel.trap(&mut self.host, tid, &registers, Duration::from_micros(1), Trap::Call)
+        self.kernel.trap(&mut self.host, tid, &registers, Trap::Call)
     }
 
     /// Makes a call that succeeds, and waits for nothing but its turns.

@@ -51,8 +51,8 @@ struct Run {
 
 impl Run {
     fn trap(&mut self, tid: Tid, registers: Registers, trap: Trap) {
-        if self.kernel.trap(&mut self.host, tid, &registers, Duration::from_micros(100), trap) == Next::Leave
-        {
+        self.kernel.add_run_time(tid, Duration::from_micros(100));
+        if self.kernel.trap(&mut self.host, tid, &registers, trap) == Next::Leave {
             self.host.running.retain(|&other| other != tid);
         }
     }

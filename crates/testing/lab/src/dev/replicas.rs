@@ -21,8 +21,12 @@ impl Lab {
         let children = self.supervisor(machine, service).and_then(|supervisor| {
             fs::read_to_string(format!("/proc/{supervisor}/task/{supervisor}/children")).ok()
         });
-        // The first child is the template from which the others are forked.
-        let pids = children.iter().flat_map(|children| children.split_whitespace()).skip(1);
+        // The others are the template, and processes that wait for a space. They map only the kernel.
+        let holds_a_space = |pid: &&str| {
+            let maps = fs::read_to_string(format!("/proc/{pid}/maps")).unwrap_or_default();
+            maps.contains("/memfd:live pages")
+        };
+        let pids = children.iter().flat_map(|children| children.split_whitespace()).filter(holds_a_space);
         pids.filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect()
     }
 }

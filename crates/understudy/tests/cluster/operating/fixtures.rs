@@ -130,11 +130,11 @@ fn run_until(
         let index = sandbox.image().index() + 1;
         let cut = sandbox.cut(index).unwrap();
         sandbox.image_mut().settle(index);
-        sandbox.released(cut.mark);
+        sandbox.released(cut.output.mark);
         if let Some(log) = &mut log {
             log.append(store::Entry { index, term: 1, bytes: cut.epoch.into() });
         }
-        said.extend(cut.console.iter().map(|(_, text)| String::from_utf8_lossy(text)));
+        said.extend(cut.output.console.iter().map(|(_, text)| String::from_utf8_lossy(text)));
     }
     said
 }

@@ -8,7 +8,7 @@ use platform::{FPU_SIZE, Fpu};
 use rustc_hash::FxHashMap;
 use state::{Key, Kind, LoadError, RecordKey, RecordSink, RecordSource, Sampler, Saved};
 
-const KIND: Kind = Kind(130);
+const KIND: Kind = Kind(127);
 const PART: usize = 64;
 const _: () = assert!(FPU_SIZE.is_multiple_of(PART) && FPU_SIZE / PART <= u64::BITS as usize);
 

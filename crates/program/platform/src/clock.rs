@@ -1,4 +1,4 @@
-//! The host's clocks, read without the time-stamp counter.
+//! The host's clocks, as the sandbox reads them.
 
 use std::time::Duration;
 

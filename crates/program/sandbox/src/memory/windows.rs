@@ -1,38 +1,57 @@
 //! Which parts of the program's memory map are mapped on the host.
 //!
 //! A *window* is one host mapping. Windows are made when the program faults, and any of them may be
-//! dropped at any time. A window on an object lies within one of the image's granules.
+//! dropped at any time. A window on an object lies within one granule.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use image::GRANULE;
 use kernel::SpaceId;
-use platform::Tracking;
 use state::ObjectId;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Window {
+pub(super) struct Window {
     pub range: Range<u64>,
-    /// The object and the offset at the window's start. Nothing for a blob.
-    pub shows: Option<(ObjectId, u64)>,
-    /// Whether writes go to drafts, and not to the image.
-    pub is_drafted: bool,
+    pub shows: Shows,
+    pub is_writable: bool,
+    pub traps_holes: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Shows {
+    /// With the offset at the window's start.
+    Object(ObjectId, u64),
+    Blob,
+    /// One page, at this place among the live ones.
+    Overlay(u64),
+}
+
+impl Shows {
+    fn object(self) -> Option<(ObjectId, u64)> {
+        if let Shows::Object(object, offset) = self { Some((object, offset)) } else { None }
+    }
+
+    pub fn overlay(self) -> Option<u64> {
+        if let Shows::Overlay(place) = self { Some(place) } else { None }
+    }
 }
 
 impl Window {
-    pub fn tracking(&self) -> Option<Tracking> {
-        self.shows.map(|_| if self.is_drafted { Tracking::Drafted } else { Tracking::Trapped })
+    /// The object and offset that a write at an address would change.
+    pub fn writable_page(&self, address: u64) -> Option<(ObjectId, u64)> {
+        let (object, offset) = self.shows.object().filter(|_| self.is_writable)?;
+        Some((object, offset + (address - self.range.start)))
     }
 
     fn part(&self, range: Range<u64>) -> Window {
-        let shows = self.shows.map(|(object, offset)| (object, offset + (range.start - self.range.start)));
-        Window { range, shows, ..*self }
+        let further = |(object, offset)| Shows::Object(object, offset + (range.start - self.range.start));
+        Window { shows: self.shows.object().map_or(self.shows, further), range, ..*self }
     }
 }
 
 #[derive(Default)]
-pub(crate) struct Windows {
+pub(super) struct Windows {
     /// By where they end, so that the first key above an address finds its window.
     by_address: BTreeMap<(SpaceId, u64), Window>,
     by_object: BTreeSet<((ObjectId, u64), (SpaceId, u64))>,
@@ -51,20 +70,8 @@ impl Windows {
         self.ending_above(space, address).next().filter(|window| window.range.start <= address)
     }
 
-    /// The parts of a range where there may be drafts. Each lies within one window.
-    pub fn drafted(&self, space: SpaceId, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-        let overlapping =
-            self.ending_above(space, range.start).take_while(move |it| it.range.start < range.end);
-        overlapping
-            .filter(|window| window.is_drafted)
-            .map(move |window| window.range.start.max(range.start)..window.range.end.min(range.end))
-    }
-
-    /// The first window that may have drafts at this place or a later one, and its space.
-    pub fn next_drafted(&self, (space, address): (SpaceId, u64)) -> Option<(SpaceId, Range<u64>)> {
-        let mut later = self.by_address.range((space, address + 1)..).filter(|(_, window)| window.is_drafted);
-        let (&(found, _), Window { range, .. }) = later.next()?;
-        Some((found, range.start.max(if found == space { address } else { 0 })..range.end))
+    pub fn overlapping(&self, space: SpaceId, range: &Range<u64>) -> impl Iterator<Item = &Window> {
+        self.ending_above(space, range.start).take_while(|window| window.range.start < range.end)
     }
 
     /// The most of `range` around `address`, which is in no window, that is in no window.
@@ -77,19 +84,17 @@ impl Windows {
 
     pub fn insert(&mut self, space: SpaceId, window: Window) {
         let key = (space, window.range.end);
-        self.by_object.extend(window.shows.map(|shows| (shows, key)));
+        self.by_object.extend(window.shows.object().map(|shows| (shows, key)));
         self.by_address.insert(key, window);
     }
 
-    /// Cuts a range out of a space's windows. Says whether any was there.
-    pub fn remove(&mut self, space: SpaceId, range: &Range<u64>) -> bool {
-        let overlapping =
-            self.ending_above(space, range.start).take_while(|window| window.range.start < range.end);
-        let overlapping: Vec<Window> = overlapping.cloned().collect();
-        for window in &overlapping {
+    /// Cuts a range of whole pages out of a space's windows, and gives the parts that were there.
+    pub fn remove(&mut self, space: SpaceId, range: &Range<u64>) -> Vec<Window> {
+        let mut removed: Vec<Window> = self.overlapping(space, range).cloned().collect();
+        for window in &mut removed {
             let key = (space, window.range.end);
             self.by_address.remove(&key);
-            if let Some(shows) = window.shows {
+            if let Some(shows) = window.shows.object() {
                 self.by_object.remove(&(shows, key));
             }
             for rest in [window.range.start..range.start, range.end..window.range.end] {
@@ -97,8 +102,9 @@ impl Windows {
                     self.insert(space, window.part(rest));
                 }
             }
+            *window = window.part(window.range.start.max(range.start)..window.range.end.min(range.end));
         }
-        !overlapping.is_empty()
+        removed
     }
 
     /// Every place where some of these bytes of an object are mapped. Each lies within one window.
@@ -126,10 +132,15 @@ mod tests {
     #[test]
     fn an_object_is_found_in_every_space_that_maps_it_after_a_window_is_split() {
         let mut windows = Windows::default();
-        let window = |range, offset| Window { range, shows: Some((OBJECT, offset)), is_drafted: false };
+        let window = |range, offset| Window {
+            range,
+            shows: Shows::Object(OBJECT, offset),
+            is_writable: false,
+            traps_holes: false,
+        };
         windows.insert(SpaceId(1), window(0x10000..0x18000, 0x1000));
         windows.insert(SpaceId(2), window(0x40000..0x42000, 0x3000));
-        assert!(windows.remove(SpaceId(1), &(0x12000..0x13000)));
+        assert_eq!(windows.remove(SpaceId(1), &(0x12000..0x13000)), [window(0x12000..0x13000, 0x3000)]);
 
         let places: Vec<_> = windows.showing(OBJECT, 0x2000..0x6000).collect();
         let expected = [(1, 0x11000..0x12000), (2, 0x40000..0x42000), (1, 0x13000..0x15000)];

@@ -1,0 +1,130 @@
+//! Finding the pages that a host process has written.
+//!
+//! Its writable mappings are write-protected. The host lifts that at the first write to a page, without our help,
+//! and a scan finds such pages and protects them again. A scan costs by address range, so we scan only around the
+//! *suspects*: the pages that a carrier has faulted on, by its [`FaultLog`](crate::FaultLog).
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+
+use abi::USER_TOP;
+use linux_raw_sys::general::{PAGE_IS_WRITTEN, PM_SCAN_WP_MATCHING, page_region, pm_scan_arg};
+use rustix::process::Pid;
+
+use crate::carriers::CarrierId;
+use crate::error::{Doing, Error, Result};
+use crate::fault_log::FaultLog;
+use crate::layout::PAGE;
+use crate::platform::{Platform, ProcessId};
+use crate::userfault::Userfault;
+
+const PAGEMAP_SCAN: libc::Ioctl = 0xc060_6610;
+
+/// How we learn of writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tracking {
+    /// By fault logs and scans. That takes Linux 6.7, and leave to use perf events.
+    Logged,
+    /// The first write to a protected page is a fault, which the supervisor must resolve.
+    Trapped,
+}
+
+impl Tracking {
+    /// The best that this host allows for a process.
+    pub(crate) fn best_for(process: Pid) -> (Self, Option<FaultLog>) {
+        let scans = open_pagemap(process).and_then(|pagemap| scan(&pagemap, 0..PAGE, &mut Vec::new()));
+        match scans.and_then(|()| FaultLog::open(process)) {
+            Ok(log) => (Self::Logged, Some(log)),
+            Err(_) => (Self::Trapped, None),
+        }
+    }
+}
+
+pub(crate) struct Tracker {
+    pub userfault: Userfault,
+    pagemap: Option<File>,
+}
+
+impl Tracker {
+    pub fn new(process: Pid, userfault: Userfault, tracking: Tracking) -> Result<Self> {
+        let pagemap = (tracking == Tracking::Logged).then(|| open_pagemap(process)).transpose();
+        Ok(Self { userfault, pagemap: pagemap.doing("open a page map")? })
+    }
+}
+
+impl Platform {
+    pub fn tracking(&self) -> Tracking {
+        self.tracking
+    }
+
+    /// Reports the program's pages that a carrier has faulted on since the last call. The carrier may be running.
+    /// Gives the number of faults whose addresses were lost.
+    pub fn read_faults(&mut self, id: CarrierId, mut report: impl FnMut(u64)) -> u64 {
+        let Some(log) = self.host_thread(id).and_then(|thread| thread.fault_log.as_mut()) else { return 0 };
+        let read = log.read(|address| {
+            if address < USER_TOP.0 {
+                report(address - address % PAGE);
+            }
+        });
+        read.map_or_else(|overrun| overrun.faults.max(1), |()| 0)
+    }
+
+    pub fn carriers_of(&self, id: ProcessId) -> impl Iterator<Item = CarrierId> + use<> {
+        (0..self.process(id).map_or(0, |it| it.carriers.len())).map(move |index| CarrierId::new(id, index))
+    }
+
+    /// Appends the pages in a range that are not protected, and protects them. No thread may be running there.
+    pub fn take_written(
+        &mut self,
+        id: ProcessId,
+        range: Range<u64>,
+        into: &mut Vec<Range<u64>>,
+    ) -> Result<()> {
+        let pagemap = self.process(id)?.tracker.as_ref().and_then(|tracker| tracker.pagemap.as_ref());
+        let scanned = scan(pagemap.ok_or(Error::Lacks("scans of page maps"))?, range, into);
+        self.unless_dead(id, "scan for written pages", scanned)
+    }
+
+    /// A process that has died scans as clean, so call this after scans that matter.
+    pub fn require_alive(&mut self, id: ProcessId) -> Result<()> {
+        let Some(pagemap) = self.process(id)?.tracker.as_ref().and_then(|it| it.pagemap.as_ref()) else {
+            return Ok(());
+        };
+        let read = std::os::unix::fs::FileExt::read_exact_at(pagemap, &mut [0; 8], 0);
+        self.unless_dead(id, "scan for written pages", read)
+    }
+}
+
+fn open_pagemap(process: Pid) -> io::Result<File> {
+    File::open(format!("/proc/{}/pagemap", process.as_raw_pid()))
+}
+
+/// Appends the written pages in a range, and has the host watch them again.
+fn scan(pagemap: &File, mut range: Range<u64>, written: &mut Vec<Range<u64>>) -> io::Result<()> {
+    let mut regions = [page_region { start: 0, end: 0, categories: 0 }; 32];
+    while !range.is_empty() {
+        // The host has a much faster way for exactly this request.
+        let mut request = pm_scan_arg {
+            size: size_of::<pm_scan_arg>() as u64,
+            flags: PM_SCAN_WP_MATCHING.into(),
+            start: range.start,
+            end: range.end,
+            walk_end: 0,
+            vec: regions.as_mut_ptr() as u64,
+            vec_len: regions.len() as u64,
+            max_pages: 0,
+            category_inverted: 0,
+            category_mask: PAGE_IS_WRITTEN.into(),
+            category_anyof_mask: 0,
+            return_mask: PAGE_IS_WRITTEN.into(),
+        };
+        // SAFETY: this request takes a `pm_scan_arg`, and fills at most `vec_len` regions.
+        let found = unsafe { libc::ioctl(pagemap.as_raw_fd(), PAGEMAP_SCAN, &mut request) };
+        let found = usize::try_from(found).map_err(|_| io::Error::last_os_error())?;
+        written.extend(regions[..found].iter().map(|region| region.start..region.end));
+        range.start = if found < regions.len() { range.end } else { request.walk_end };
+    }
+    Ok(())
+}

@@ -1,0 +1,107 @@
+//! What the kernel keeps for each carrier, and how carriers wait for each other.
+
+use std::cell::Cell;
+use std::mem::MaybeUninit;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use abi::Registers;
+use platform::layout::{CARRIER_SIZE, CARRIERS};
+use platform::{CarrierId, Stop, XsaveArea, executable_base};
+
+use crate::lock::{futex_wait, futex_wake};
+
+/// It starts as zeros. The cells are the carrier's own while it is in the program, and otherwise belong to
+/// the holder of the lock.
+#[repr(C)]
+pub(crate) struct Carrier {
+    pub shared: platform::Carrier,
+    /// Another carrier wants it in the kernel.
+    pub is_kicked: AtomicU32,
+    /// A patched call site jumps through this, with the gs base at the carrier.
+    pub call_entry: Cell<u64>,
+    pub own_address: Cell<u64>,
+    pub stack_top: Cell<u64>,
+    pub attention: Cell<*const AtomicU32>,
+
+    // The thread that it runs, or has just stopped running.
+    pub registers: Cell<Registers>,
+    pub floats: Cell<*mut XsaveArea>,
+    pub gs_base_on_host: Cell<u64>,
+    stop: Cell<MaybeUninit<Stop>>,
+    /// Whether that was a call from a site that has no patch.
+    pub was_trapped: Cell<bool>,
+    /// How many saves there had been when the supervisor was last told that it runs.
+    pub announced_at: Cell<u64>,
+}
+
+const _: () = assert!(size_of::<Carrier>() <= platform::Carrier::ROOM);
+
+impl Carrier {
+    pub fn of(id: CarrierId) -> &'static Carrier {
+        // SAFETY: the platform has mapped a place for every carrier, and zeros are a valid one.
+        unsafe { &*((executable_base() + id.place()) as *const Carrier) }
+    }
+
+    pub fn address(&self) -> u64 {
+        std::ptr::from_ref(self) as u64
+    }
+
+    pub fn id(&self) -> CarrierId {
+        CarrierId(((self.address() - executable_base() - CARRIERS) / CARRIER_SIZE) as u32)
+    }
+
+    /// Why it last left the program.
+    pub fn stop(&self) -> Stop {
+        // SAFETY: a carrier sets it when it starts, before anything else.
+        unsafe { self.stop.get().assume_init() }
+    }
+
+    pub fn set_stop(&self, stop: Stop) {
+        self.stop.set(MaybeUninit::new(stop));
+    }
+
+    pub fn is_in(&self, state: u32) -> bool {
+        self.shared.state.load(SeqCst) == state
+    }
+
+    /// Says that its thread has stopped, and that its registers are saved.
+    pub fn arrive(&self) {
+        self.shared.state.swap(platform::Carrier::IN_KERNEL, SeqCst);
+        if self.is_kicked.load(SeqCst) != 0 {
+            futex_wake(&self.shared.state);
+        }
+    }
+
+    /// Call it with the lock held.
+    pub fn depart(&self) {
+        self.is_kicked.store(0, Relaxed);
+        self.shared.state.store(platform::Carrier::IN_PROGRAM, Relaxed);
+    }
+
+    /// For another carrier, which has kicked this one.
+    pub fn await_arrival(&self) {
+        while self.is_in(platform::Carrier::IN_PROGRAM) {
+            futex_wait(&self.shared.state, platform::Carrier::IN_PROGRAM);
+        }
+    }
+
+    /// Returns when it has been summoned. Before it sleeps, it watches for that for `spins` turns.
+    pub fn sleep(&self, spins: u32) {
+        for _ in (0..spins).take_while(|_| self.shared.summons.load(Relaxed) == 0) {
+            std::hint::spin_loop();
+        }
+        self.shared.state.store(platform::Carrier::ASLEEP, SeqCst);
+        while self.shared.summons.swap(0, SeqCst) == 0 {
+            futex_wait(&self.shared.summons, 0);
+        }
+        self.shared.state.store(platform::Carrier::IN_KERNEL, SeqCst);
+    }
+
+    pub fn summon(&self) {
+        self.shared.summons.store(1, SeqCst);
+        if self.is_in(platform::Carrier::ASLEEP) {
+            futex_wake(&self.shared.summons);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+// From the program into the kernel, and back. rbx holds the carrier. Numbers in braces come from entry.rs.
+
+.text
+
+// Applies a macro to each register that has no special treatment, and to its place in `Registers`.
+.macro understudy_each_register do
+    \do r8, 0
+    \do r9, 1
+    \do r10, 2
+    \do r12, 4
+    \do r13, 5
+    \do r14, 6
+    \do r15, 7
+    \do rdi, 8
+    \do rsi, 9
+    \do rbp, 10
+    \do rdx, 12
+    \do rax, 13
+    \do rcx, 14
+.endm
+.set .Lr11, {REGISTERS} + 3 * 8
+.set .Lrbx, {REGISTERS} + 11 * 8
+.set .Lrsp, {REGISTERS} + 15 * 8
+.set .Lrip, {REGISTERS} + 16 * 8
+.set .Lrflags, {REGISTERS} + 17 * 8
+.set .Lfs_base, {REGISTERS} + 18 * 8
+.set .Lgs_base, {REGISTERS} + 19 * 8
+
+.macro understudy_save register, place
+    mov     [r11 + {REGISTERS} + \place * 8], \register
+.endm
+.macro understudy_load register, place
+    mov     \register, [rbx + {REGISTERS} + \place * 8]
+.endm
+.macro understudy_label name
+    .globl  \name
+    .hidden \name
+\name:
+.endm
+
+understudy_label understudy_carrier_starts
+    mov     rbx, rdi
+    mov     [rsp + {ABOVE_STACK} - 8], rbx
+    mov     rsi, rsp
+    call    {carrier_starts}
+    jmp     understudy_leave
+
+// The handler of every signal, on the carrier's stack. The kernel itself may be what it has interrupted.
+understudy_label understudy_signal_handler
+    push    {PLAIN_FLAGS}
+    popfq
+    mov     rbx, rsp
+    or      rbx, {STACK_SLOT} - 1
+    mov     rbx, [rbx - 7]
+    mov     rdi, rbx
+    push    rbx
+    call    {on_signal}
+    pop     rbx
+    test    al, al
+    jnz     1f
+    ret
+1:  mov     rsp, [rbx + {STACK_TOP}]
+    mov     rdi, rbx
+    call    {enter}
+    jmp     understudy_leave
+
+// A patched call site comes here as if by `syscall`: rcx holds where it goes on, and r11 is free.
+.balign 32
+understudy_label understudy_call_entry
+    mov     r11, gs:[{OWN_ADDRESS}]
+    mov     [r11 + .Lrsp], rsp
+    mov     rsp, [r11 + {STACK_TOP}]
+    pushfq
+    understudy_each_register understudy_save
+    mov     [r11 + .Lrbx], rbx
+    mov     rbx, r11
+    pop     rax
+    mov     [rbx + .Lrflags], rax
+    mov     [rbx + .Lr11], rax
+    mov     [rbx + .Lrip], rcx
+    test    eax, {UNUSUAL_FLAGS}
+    jz      1f
+    push    {PLAIN_FLAGS}
+    popfq
+1:  rdfsbase rax
+    mov     [rbx + .Lfs_base], rax
+    mov     qword ptr [rbx + .Lgs_base], 0
+    mov     rcx, [rbx + {FLOATS}]
+    mov     eax, [rip + {XSAVE_MASK}]
+    xor     edx, edx
+    xsaveopt64 [rcx]
+    ldmxcsr [rip + .Lplain_mxcsr]
+    mov     rdi, rbx
+    call    {enter_by_call}
+
+// Everything that is needed to run the thread is in the carrier, so a kick can start this over.
+understudy_label understudy_leave
+    mov     rax, [rbx + {ATTENTION}]
+    mov     eax, [rax]
+    or      eax, [rbx + {IS_KICKED}]
+    jnz     understudy_turn_back
+    mov     rcx, [rbx + {FLOATS}]
+    mov     eax, [rip + {XSAVE_MASK}]
+    xor     edx, edx
+    xrstor64 [rcx]
+    mov     rax, [rbx + .Lfs_base]
+    wrfsbase rax
+    mov     rcx, [rbx + {GS_BASE_ON_HOST}]
+    rdgsbase rax
+    cmp     rax, rcx
+    je      1f
+    wrgsbase rcx
+1:  understudy_each_register understudy_load
+    mov     r11, [rbx + .Lr11]
+    cmp     rcx, [rbx + .Lrip]
+    jne     2f
+    test    dword ptr [rbx + .Lrflags], {UNUSUAL_FLAGS}
+    jnz     2f
+    push    qword ptr [rbx + .Lrflags]
+    popfq
+    mov     rsp, [rbx + .Lrsp]
+    mov     rbx, [rbx + .Lrbx]
+    jmp     rcx
+2:  push    {STACK_SEGMENT}
+    push    qword ptr [rbx + .Lrsp]
+    push    qword ptr [rbx + .Lrflags]
+    push    {CODE_SEGMENT}
+    push    qword ptr [rbx + .Lrip]
+    mov     rbx, [rbx + .Lrbx]
+    iretq
+
+understudy_label understudy_turn_back
+    mov     rsp, [rbx + {STACK_TOP}]
+    ldmxcsr [rip + .Lplain_mxcsr]
+    mov     rdi, rbx
+    call    {enter_by_kick}
+    jmp     understudy_leave
+
+.balign 4
+.Lplain_mxcsr:
+    .long   0x1f80

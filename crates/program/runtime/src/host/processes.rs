@@ -1,0 +1,206 @@
+//! Host processes, which spaces borrow when they have a thread to run, and their carriers.
+//!
+//! A host process holds nothing that can't be made again. So one whose space has ended is kept for the next,
+//! which saves most of the cost of a `fork`, and an idle space gives its own up when there are too many.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::SeqCst;
+
+use kernel::{SpaceId, Tid};
+use platform::{CarrierId, ProcessId};
+use rustc_hash::FxHashMap;
+
+use super::Host;
+use crate::carrier::Carrier;
+use crate::link;
+use crate::patches::Patches;
+use crate::protocol::Message;
+
+const MAX_SPARE: usize = 8;
+/// Emptying a process that has mapped more often than this takes longer than making another.
+const MANY_PAGE_INS: u64 = 500;
+
+#[derive(Default)]
+pub(crate) struct Process {
+    pub space: Option<SpaceId>,
+    asleep: Vec<CarrierId>,
+    pub patches: Patches,
+    /// For its space.
+    pub page_ins: u64,
+}
+
+pub(crate) struct Processes {
+    pub all: BTreeMap<ProcessId, Process>,
+    pub of_space: FxHashMap<SpaceId, ProcessId>,
+    spare: Vec<ProcessId>,
+    /// Those that wait to be removed.
+    spent: Vec<ProcessId>,
+    most: usize,
+    /// Idle spaces give way in turn.
+    last_taken: ProcessId,
+}
+
+impl Processes {
+    pub fn new(first: ProcessId, most: usize) -> Self {
+        let all = [(first, Process::default())].into();
+        Self {
+            all,
+            of_space: FxHashMap::default(),
+            spare: vec![first],
+            spent: Vec::new(),
+            most,
+            last_taken: first,
+        }
+    }
+
+    pub fn get_mut(&mut self, id: ProcessId) -> &mut Process {
+        self.all.get_mut(&id).expect("the process exists")
+    }
+}
+
+impl Host {
+    /// Gives the carrier a thread, if there is one that it can run.
+    pub fn begin_turn(&mut self) -> Option<Tid> {
+        if self.scheduler.own_space().is_none()
+            && self.processes.spare.contains(&self.scheduler.own_carrier().process())
+            && let Some(space) =
+                self.scheduler.unserved().filter(|it| !self.processes.of_space.contains_key(it))
+        {
+            self.bind(self.scheduler.own_carrier().process(), space);
+        }
+        let tid = self.scheduler.begin_turn(&self.clock)?;
+        self.announce_running();
+        Some(tid)
+    }
+
+    /// Call before the carrier touches the program's memory.
+    pub fn announce_running(&mut self) {
+        let carrier = self.scheduler.own_carrier();
+        if Carrier::of(carrier).announced_at.replace(self.saves) != self.saves {
+            link::tell(&Message::Runs(carrier));
+        }
+    }
+
+    /// Wakes carriers for the threads that need them. Says whether there were any.
+    pub fn recruit(&mut self) -> bool {
+        let mut any = false;
+        while let Some(space) = self.scheduler.wanting(&self.clock) {
+            if let Some(process) = self.process_for(space) {
+                let asleep = self.processes.get_mut(process).asleep.pop();
+                let carrier = asleep.unwrap_or_else(|| link::ask(&Message::AddCarrier(process)));
+                self.scheduler.summon(carrier, space, self.clock.now());
+            }
+            any = true;
+        }
+        any
+    }
+
+    /// The carrier gives up its CPU, and can be summoned from now on.
+    pub fn release_cpu(&mut self) {
+        self.scheduler.release_cpu();
+        let carrier = self.scheduler.own_carrier();
+        self.processes.get_mut(carrier.process()).asleep.push(carrier);
+    }
+
+    /// For a carrier that has not been summoned since it gave up its CPU.
+    pub fn take_cpu_back(&mut self) {
+        let carrier = self.scheduler.own_carrier();
+        let process = self.processes.get_mut(carrier.process());
+        process.asleep.retain(|&asleep| asleep != carrier);
+        self.scheduler.take_cpu_back(process.space, self.clock.now());
+    }
+
+    /// Gives nothing if the space has just got a process in which a carrier is awake already.
+    fn process_for(&mut self, space: SpaceId) -> Option<ProcessId> {
+        if let Some(&process) = self.processes.of_space.get(&space) {
+            return Some(process);
+        }
+        let process = self.processes.spare.last().copied().unwrap_or_else(|| self.make_spare());
+        self.bind(process, space);
+        (!self.scheduler.is_awake_in(process)).then_some(process)
+    }
+
+    fn make_spare(&mut self) -> ProcessId {
+        self.remove_spent();
+        let processes = &mut self.processes;
+        let in_turn = processes.all.range(processes.last_taken..).skip(1).chain(&processes.all);
+        let mut idle = in_turn.filter(|(id, it)| it.space.is_some() && !self.scheduler.is_awake_in(**id));
+        if processes.all.len() >= processes.most
+            && let Some((&id, &Process { space: Some(space), .. })) = idle.next()
+        {
+            processes.last_taken = id;
+            self.unbind(space, true);
+            return id;
+        }
+        let first: CarrierId = link::ask(&Message::AddProcess);
+        processes.all.insert(first.process(), Process { asleep: vec![first], ..Process::default() });
+        first.process()
+    }
+
+    fn bind(&mut self, process: ProcessId, space: SpaceId) {
+        self.processes.spare.retain(|&spare| spare != process);
+        self.processes.get_mut(process).space = Some(space);
+        self.processes.of_space.insert(space, process);
+        self.scheduler.note_binding(process, Some(space));
+        self.tell_before_running(&Message::Bind(process, space));
+        // Carriers are announced for the space that they are in.
+        self.saves += 1;
+    }
+
+    /// No thread is running in the space.
+    pub fn unbind(&mut self, space: SpaceId, is_needed: bool) {
+        let Some(id) = self.processes.of_space.remove(&space) else { return };
+        let Processes { all, spare, spent, .. } = &mut self.processes;
+        let process = all.get_mut(&id).expect("the process exists");
+        let is_spent = !is_needed && (process.page_ins > MANY_PAGE_INS || spare.len() >= MAX_SPARE);
+        *process = Process { asleep: std::mem::take(&mut process.asleep), ..Process::default() };
+        if is_spent {
+            spent.push(id)
+        } else {
+            spare.push(id)
+        }
+        self.scheduler.note_binding(id, None);
+        link::tell(&Message::Unbind { space, is_spent });
+    }
+
+    /// A process is ended only when none of its carriers holds the lock, or owes another a wake-up.
+    pub fn remove_spent(&mut self) {
+        let Processes { all, spent, .. } = &mut self.processes;
+        let is_asleep = |carrier: &CarrierId| Carrier::of(*carrier).is_in(platform::Carrier::ASLEEP);
+        spent.retain(|&id| {
+            let is_quiet = !self.scheduler.is_awake_in(id) && all[&id].asleep.iter().all(is_asleep);
+            if is_quiet {
+                all.remove(&id);
+                link::tell(&Message::RemoveProcess(id));
+            }
+            !is_quiet
+        });
+    }
+
+    /// Has a thread that runs on another carrier enter the kernel soon.
+    pub fn kick(&mut self, tid: Tid) {
+        self.kick_all(|other, _| other == tid);
+    }
+
+    fn kick_all(&mut self, wanted: impl Fn(Tid, SpaceId) -> bool) -> Vec<&'static Carrier> {
+        let others = self.scheduler.others().filter(|&(_, tid, space)| wanted(tid, space));
+        let carriers: Vec<_> = others.map(|(id, ..)| Carrier::of(id)).collect();
+        for carrier in &carriers {
+            carrier.is_kicked.store(1, SeqCst);
+            if carrier.is_in(platform::Carrier::IN_PROGRAM) {
+                self.tell_before_running(&Message::Kick(carrier.id()));
+            }
+        }
+        carriers
+    }
+
+    /// Returns when these threads have stopped. They stay so until the lock is released.
+    pub fn halt(&mut self, wanted: impl Fn(Tid, SpaceId) -> bool) -> Vec<&'static Carrier> {
+        let carriers = self.kick_all(wanted);
+        if !carriers.is_empty() {
+            self.settle();
+        }
+        carriers.iter().for_each(|carrier| carrier.await_arrival());
+        carriers
+    }
+}

@@ -1,0 +1,121 @@
+//! The calling thread's memory and vector registers, and the ends of threads and mappings.
+
+use std::ops::Range;
+
+use abi::{GuestAddr, USER_TOP};
+use kernel::{Processor, SpaceId, Tid};
+use platform::{Fpu, XsaveArea};
+
+use super::Host;
+use crate::imports::{understudy_guarded_copy, understudy_guarded_exchange};
+use crate::protocol::Message;
+
+impl Host {
+    /// Lets `access` touch some bytes of a space, if that is the carrier's own. Says whether it met no fault.
+    ///
+    /// The host has nothing mapped there but what the memory map allows, so no look at that is needed.
+    fn reach(
+        &mut self,
+        space: SpaceId,
+        (start, length): (GuestAddr, usize),
+        is_write: bool,
+        access: impl FnOnce() -> u64,
+    ) -> bool {
+        if self.scheduler.own_space() != Some(space) || start > USER_TOP || length as u64 > USER_TOP - start {
+            return false;
+        }
+        self.announce_running();
+        self.settle();
+        let fault = access().checked_sub(1);
+        self.missed = fault.map(|address| (GuestAddr(address), is_write)).or(self.missed);
+        fault.is_none()
+    }
+
+    pub fn take_missed(&mut self) -> Option<(GuestAddr, bool)> {
+        self.missed.take()
+    }
+
+    /// Where a thread's vector registers are taken from and put back. That stays so while it runs.
+    pub fn floats_to_run(&mut self, tid: Tid) -> *mut XsaveArea {
+        self.newer_areas.insert(tid);
+        &raw mut **self.areas.entry(tid).or_insert_with(|| Box::new(self.floats.get(tid).to_area(self.xsave)))
+    }
+
+    /// Brings `floats` up to date. No thread may be running.
+    pub fn collect_floats(&mut self) {
+        for tid in self.newer_areas.drain() {
+            self.floats.set(tid, &Fpu::from_area(&self.areas[&tid], self.xsave));
+        }
+    }
+}
+
+impl Processor for Host {
+    fn load(&mut self, space: SpaceId, from: GuestAddr, into: &mut [u8]) -> bool {
+        // SAFETY: `reach` has checked that the source is the program's, and a fault there is caught.
+        self.reach(space, (from, into.len()), false, || unsafe {
+            understudy_guarded_copy(into.as_mut_ptr(), from.0 as *const u8, into.len())
+        })
+    }
+
+    fn store(&mut self, space: SpaceId, to: GuestAddr, bytes: &[u8]) -> bool {
+        // SAFETY: as for `load`.
+        self.reach(space, (to, bytes.len()), true, || unsafe {
+            understudy_guarded_copy(to.0 as *mut u8, bytes.as_ptr(), bytes.len())
+        })
+    }
+
+    fn compare_exchange(
+        &mut self,
+        space: SpaceId,
+        word: GuestAddr,
+        mut expected: u32,
+        new: u32,
+    ) -> Option<u32> {
+        // SAFETY: as for `load`.
+        let exchange = || unsafe { understudy_guarded_exchange(word.0 as *mut u32, &mut expected, new) };
+        self.reach(space, (word, size_of::<u32>()), true, exchange).then_some(expected)
+    }
+
+    fn claim(&mut self, space: SpaceId, range: Range<GuestAddr>) {
+        self.unpatch(space, range.start.0..range.end.0);
+    }
+
+    fn unmap(&mut self, space: SpaceId, range: Range<GuestAddr>) {
+        if self.processes.of_space.contains_key(&space) {
+            let range = range.start.0..range.end.0.min(USER_TOP.0);
+            self.unpatch(space, range.clone());
+            self.tell_before_running(&Message::Unmap(space, range));
+        }
+    }
+
+    fn drop_space(&mut self, space: SpaceId) {
+        self.scheduler.forget_space(space);
+        self.unbind(space, false);
+    }
+
+    fn drop_thread(&mut self, tid: Tid) {
+        self.halt(|other, _| other == tid);
+        self.scheduler.forget_thread(tid);
+        self.set_float_state(tid, None);
+    }
+
+    fn fence(&mut self) {
+        self.halt(|_, _| true);
+    }
+
+    fn float_state(&mut self, tid: Tid) -> Vec<u8> {
+        match self.areas.get(&tid) {
+            Some(area) => Fpu::from_area(area, self.xsave).to_signal_frame(),
+            None => self.floats.get(tid).to_signal_frame(),
+        }
+    }
+
+    fn set_float_state(&mut self, tid: Tid, state: Option<&[u8]>) {
+        self.areas.remove(&tid);
+        self.newer_areas.remove(&tid);
+        match state {
+            Some(frame) => self.floats.set(tid, &Fpu::from_signal_frame(frame)),
+            None => self.floats.reset(tid),
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Doing what the supervisor has posted.
+
+use std::sync::atomic::Ordering::Acquire;
+
+use kernel::{Host as _, Mark, Processor as _, Trap};
+
+use crate::link;
+use crate::protocol::{Mail, Message};
+use crate::world::World;
+
+impl World {
+    pub fn read_mail(&mut self) {
+        let (until, mut letter) =
+            (link::status().to_kernel.posted.load(Acquire), std::mem::take(&mut self.letter));
+        // The mail may be newer than our reading of the clock.
+        self.host.clock.forget();
+        while link::collect(until, &mut letter) {
+            self.obey(postcard::from_bytes(&letter).expect("the supervisor is of the same build"));
+        }
+        self.letter = letter;
+    }
+
+    fn obey(&mut self, mail: Mail) {
+        let Self { kernel, host, .. } = self;
+        match mail {
+            Mail::Packet(packet) => kernel.deliver(host.now(), packet),
+            Mail::Released { mark, at } => kernel.released(Mark(mark), at),
+            Mail::Input(bytes) => kernel.give_input(bytes),
+            Mail::Signal(signal) => kernel.signal_program(signal),
+            Mail::Operate(request) => kernel.operate(host, request),
+            Mail::ResetConnections => kernel.reset_connections(host.now()),
+            Mail::Restart(launch) => {
+                let launched = kernel.restart(host, &launch);
+                self.outbox.has_told_exit &= launched.is_err();
+                link::tell(&Message::Launched(launched));
+                host.flush();
+            }
+            Mail::Limits(machine) => {
+                host.scheduler.set_cpus(machine.cpus);
+                host.machine = machine;
+            }
+            Mail::Sample { from, budget } => self.outbox.sample = Some((from, budget)),
+            Mail::OutOfMemory(space) => {
+                while let Some(tid) = kernel.user_of(space) {
+                    host.drop_thread(tid);
+                    let registers = *kernel.registers(tid);
+                    kernel.trap(host, tid, &registers, Trap::OutOfMemory);
+                }
+            }
+            Mail::Step => host.scheduler.start_stepping(),
+        }
+    }
+}

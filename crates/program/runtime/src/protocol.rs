@@ -1,0 +1,190 @@
+//! What the kernel and its supervisor say to each other. Both are of one build, so none of it has a version.
+
+use std::ops::Range;
+
+use abi::Signal;
+use kernel::fs::{Blob, DiskUse};
+use kernel::{Backing, ExitStatus, Launch, LaunchError, Machine, Mapping, SpaceId, Stream};
+use platform::{CarrierId, ProcessId, XsaveLayout};
+use serde::{Deserialize, Serialize};
+use state::{Moment, ObjectId, RecordKey};
+
+/// The most bytes of an object, or of randomness, in one message.
+pub const MAX_TRANSFER: usize = 256 << 10;
+
+/// In `attention`: there is mail, or a deadline has come. The kernel clears it.
+pub const LOOK: u32 = 1;
+/// In `attention`: no thread may run.
+pub const HOLD: u32 = 2;
+
+/// The values of `saving`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Saving {
+    Never,
+    IfOutput,
+    Always,
+}
+
+/// From the kernel. A request is a run of these, which the supervisor carries out in order. Those that
+/// have an answer come last.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message<'a> {
+    // Objects, as in `kernel::Objects`.
+    Create(ObjectId),
+    CreateFile(ObjectId, Option<Blob>),
+    Clone {
+        original: ObjectId,
+        copy: ObjectId,
+    },
+    Drop(ObjectId),
+    Zero(ObjectId, Range<u64>),
+    Move {
+        object: ObjectId,
+        from: Range<u64>,
+        to: u64,
+    },
+    Write(ObjectId, u64, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// Answered with the bytes, less any zeros at their end.
+    Read {
+        from: Backing,
+        offset: u64,
+        length: usize,
+    },
+    /// Answered with whether writing these bytes stays within the memory limit.
+    Fits(ObjectId, Range<u64>),
+    /// Answered with a `u64`.
+    Measure(ObjectId),
+
+    // Host processes.
+    /// Answered with the [`CarrierId`] of its first carrier.
+    AddProcess,
+    /// Answered with a [`CarrierId`].
+    AddCarrier(ProcessId),
+    RemoveProcess(ProcessId),
+    Bind(ProcessId, SpaceId),
+    /// Another space may then have the process, unless that is spent.
+    Unbind {
+        space: SpaceId,
+        is_spent: bool,
+    },
+    /// The carrier is about to run the program, for the first time since the last save.
+    Runs(CarrierId),
+    Kick(CarrierId),
+
+    // Their mappings.
+    /// Answered with `false` if the page would pass the memory limit.
+    PageIn(PageIn),
+    Unmap(SpaceId, Range<u64>),
+    /// Shows a page of code at an address, to this space alone. It is no part of any object.
+    Overlay(SpaceId, u64, #[serde(with = "serde_bytes")] &'a [u8]),
+    MemoryError(u64),
+
+    // The machine.
+    /// Answered with so many bytes.
+    Random(usize),
+    /// Answered with a `[u32; 4]`.
+    Cpuid(u32, u32),
+    /// Answered with the text.
+    DescribeError(i32),
+    /// These four are answered as in `kernel::fs::Base`, with an `Option` for a `Result`.
+    BaseEntry(&'a [u8]),
+    BaseList(&'a [u8]),
+    BaseIsPreparing(&'a [u8]),
+    BasePin(&'a [u8]),
+
+    // Starting.
+    /// Answered with a [`Boot`].
+    Boot,
+    /// Answered with the next run of saved records, each a [`Record`], and at last with nothing.
+    /// Those of deferred kinds have no values.
+    Records,
+    /// Answered with the value of one of those.
+    Fetch(RecordKey),
+    Launched(Result<(), LaunchError>),
+
+    // The open epoch.
+    Record(#[serde(borrow)] Record<'a>),
+    Sample(state::Sample),
+    Packet(#[serde(with = "serde_bytes")] &'a [u8]),
+    Console(Stream, #[serde(with = "serde_bytes")] &'a [u8]),
+    Event(operations::Event),
+    Fsync,
+    /// The records so far are a whole state, and the output so far belongs to it.
+    Saved {
+        mark: u64,
+        exit: Option<ExitStatus>,
+        disk: DiskUse,
+    },
+    /// The threads that still run are only computing.
+    Lull,
+    /// No thread runs, and none will before the answer.
+    Parked {
+        has_ready_threads: bool,
+    },
+
+    // For people.
+    Unsupported(Vec<String>),
+    Log {
+        is_trace: bool,
+        text: &'a str,
+    },
+    /// The kernel can't go on.
+    Failed(&'a str),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Record<'a> {
+    pub key: RecordKey,
+    /// Nothing if it has been deleted.
+    #[serde(borrow, with = "serde_bytes")]
+    pub value: Option<&'a [u8]>,
+}
+
+/// An access that the program's memory map allows has faulted.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PageIn {
+    pub space: SpaceId,
+    pub address: u64,
+    pub is_write: bool,
+    pub mapping: Mapping,
+    /// Whether other threads may be running in the space.
+    pub has_company: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Boot {
+    /// Without one, the kernel goes on from the saved records.
+    pub launch: Option<Launch>,
+    pub machine: Machine,
+    pub boot_time: std::time::Duration,
+    pub xsave: XsaveLayout,
+    pub most_processes: usize,
+    pub patches_calls: bool,
+    pub traces_calls: bool,
+}
+
+/// From the supervisor.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Mail<'a> {
+    Packet(#[serde(with = "serde_bytes")] &'a [u8]),
+    Released {
+        mark: u64,
+        at: Moment,
+    },
+    Input(#[serde(with = "serde_bytes")] &'a [u8]),
+    Signal(Signal),
+    Operate(operations::Request),
+    ResetConnections,
+    /// Answered with [`Message::Launched`].
+    Restart(Launch),
+    Limits(Machine),
+    /// The space has taken the service past its memory limit.
+    OutOfMemory(SpaceId),
+    /// Asks for a [`Message::Sample`] with the next save.
+    Sample {
+        from: RecordKey,
+        budget: u64,
+    },
+    /// From now on, a thread that has made a call runs no further.
+    Step,
+}

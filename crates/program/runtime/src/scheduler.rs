@@ -1,0 +1,369 @@
+//! Which thread runs on which carrier, and when.
+//!
+//! A thread can run only in the host process of its address space, so each space has a queue. A carrier runs
+//! the threads of its queue one after another, which needs no help from the host. Waking a second carrier
+//! costs as much as dozens of calls, so that is done only for threads that would otherwise wait long.
+//! At most `cpus` carriers are awake at once.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use kernel::{Next, SpaceId, Tid};
+use platform::{CarrierId, ProcessId};
+use rustc_hash::FxHashMap;
+use state::Moment;
+
+use crate::carrier::Carrier;
+use crate::host::Clock;
+use crate::link::status;
+
+/// How long a thread keeps its CPU while others wait for one.
+const TIME_SLICE: Duration = Duration::from_millis(2);
+/// A wait that is worth another carrier.
+const LONG_WAIT: Duration = Duration::from_micros(300);
+/// A thread that has run this long without blocking is computing, and no output is expected of it soon.
+const LONG_BURST: Duration = Duration::from_millis(1);
+/// A thread that unlocks goes on with its turn, and may have the lock again before the thread that it woke gets
+/// to run. One that has contended for this long takes the CPU from its waker, as on Linux.
+const LONG_CONTENTION: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+struct Thread {
+    space: SpaceId,
+    /// How long it usually runs before it blocks, and how long it has run since it last did.
+    usual_burst: Duration,
+    burst: Duration,
+    /// Since when it has made no call but to sleep on a futex.
+    contends_since: Option<Moment>,
+}
+
+impl Thread {
+    fn expected_run(&self) -> Duration {
+        self.usual_burst.max(self.burst)
+    }
+}
+
+/// The threads of one space that are ready, each with how long it is expected to run.
+#[derive(Default)]
+struct Queue {
+    threads: VecDeque<(Tid, Duration)>,
+    backlog: Duration,
+    /// When it last moved.
+    since: Moment,
+}
+
+/// A carrier that is awake.
+struct Cpu {
+    carrier: CarrierId,
+    /// The space of its process.
+    space: Option<SpaceId>,
+    since: Moment,
+    turn: Option<Turn>,
+}
+
+#[derive(Clone, Copy)]
+struct Turn {
+    tid: Tid,
+    ends: Moment,
+    charged_until: Moment,
+    /// How many calls it has made in this turn.
+    calls: u32,
+}
+
+pub(crate) struct Scheduler {
+    threads: FxHashMap<Tid, Thread>,
+    queues: FxHashMap<SpaceId, Queue>,
+    /// The spaces that have threads ready, in the order in which they get CPUs.
+    line: VecDeque<SpaceId>,
+    cpus: Vec<Option<Cpu>>,
+    /// How many of those may be in use.
+    most: usize,
+    /// The carrier that holds the lock, and its place among the CPUs.
+    own: (CarrierId, usize),
+    /// To be woken when the lock is free.
+    summoned: Option<CarrierId>,
+    busy_until: Moment,
+    /// While stepping: the threads that have made their call.
+    benched: Option<Vec<Tid>>,
+}
+
+impl Scheduler {
+    pub fn new(cpus: u32, first: CarrierId) -> Self {
+        let mut scheduler = Self {
+            threads: FxHashMap::default(),
+            queues: FxHashMap::default(),
+            line: VecDeque::new(),
+            cpus: (0..cpus).map(|_| None).collect(),
+            most: cpus as usize,
+            own: (first, 0),
+            summoned: None,
+            busy_until: Moment(0),
+            benched: None,
+        };
+        scheduler.give_cpu(first, None, Moment(0));
+        scheduler
+    }
+
+    pub fn set_cpus(&mut self, cpus: u32) {
+        self.most = cpus as usize;
+        self.cpus.resize_with(self.most.max(self.cpus.len()), || None);
+    }
+
+    /// Notes which carrier has taken the lock. It is one that is awake.
+    pub fn begin(&mut self, carrier: CarrierId) {
+        if self.own.0 != carrier || self.cpus[self.own.1].as_ref().is_none_or(|cpu| cpu.carrier != carrier) {
+            let place = self.cpus.iter().position(|cpu| cpu.as_ref().is_some_and(|it| it.carrier == carrier));
+            self.own = (carrier, place.expect("a carrier is given a CPU before it is summoned"));
+        }
+    }
+
+    fn awake(&self) -> impl Iterator<Item = &Cpu> {
+        self.cpus.iter().flatten()
+    }
+
+    fn own_cpu(&mut self) -> &mut Cpu {
+        self.cpus[self.own.1].as_mut().expect("the carrier has a CPU")
+    }
+
+    pub fn own_carrier(&self) -> CarrierId {
+        self.own.0
+    }
+
+    pub fn own_space(&self) -> Option<SpaceId> {
+        self.cpus[self.own.1].as_ref()?.space
+    }
+
+    pub fn own_thread(&self) -> Option<Tid> {
+        Some(self.cpus[self.own.1].as_ref()?.turn?.tid)
+    }
+
+    /// The other carriers that have threads, with those and their spaces.
+    pub fn others(&self) -> impl Iterator<Item = (CarrierId, Tid, SpaceId)> {
+        let others = self.awake().filter(|cpu| cpu.carrier != self.own.0);
+        others.filter_map(|cpu| Some((cpu.carrier, cpu.turn?.tid, cpu.space?)))
+    }
+
+    pub fn is_anyone_awake(&self) -> bool {
+        self.awake().next().is_some()
+    }
+
+    pub fn is_awake_in(&self, process: ProcessId) -> bool {
+        self.awake().any(|cpu| cpu.carrier.process() == process)
+    }
+
+    pub fn has_ready_threads(&self) -> bool {
+        !self.line.is_empty()
+    }
+
+    pub fn busy_until(&self) -> Moment {
+        self.busy_until
+    }
+
+    pub fn start_stepping(&mut self) {
+        self.benched.get_or_insert_default();
+    }
+
+    /// Says whether this call is a step, after which the thread runs no more.
+    pub fn note_call(&mut self, tid: Tid) -> bool {
+        self.own_cpu().turn.iter_mut().for_each(|turn| turn.calls = turn.calls.saturating_add(1));
+        self.benched.as_mut().map(|benched| benched.push(tid)).is_some()
+    }
+
+    /// Lines up a thread that has been asleep.
+    pub fn admit(&mut self, tid: Tid, space: SpaceId, now: Moment) {
+        let thread = self.threads.entry(tid).or_default();
+        thread.space = space;
+        let is_overdue = thread.contends_since.take_if(|since| now >= *since + LONG_CONTENTION).is_some();
+        self.busy_until = now + LONG_BURST;
+        self.enqueue(tid, is_overdue, now);
+        if is_overdue && self.own_space() == Some(space) {
+            self.own_cpu().turn.iter_mut().for_each(|turn| turn.ends = Moment(0));
+        }
+    }
+
+    fn enqueue(&mut self, tid: Tid, goes_first: bool, now: Moment) {
+        if self.benched.as_ref().is_some_and(|benched| benched.contains(&tid)) {
+            return;
+        }
+        let thread = &self.threads[&tid];
+        let (queue, expected) = (self.queues.entry(thread.space).or_default(), thread.expected_run());
+        if queue.threads.is_empty() {
+            self.line.push_back(thread.space);
+            queue.since = now;
+        }
+        queue.backlog += expected;
+        if goes_first {
+            queue.threads.push_front((tid, expected))
+        } else {
+            queue.threads.push_back((tid, expected))
+        }
+    }
+
+    fn dequeue(&mut self, space: SpaceId, wanted: impl Fn(Tid) -> bool) -> Option<Tid> {
+        let queue = self.queues.get_mut(&space)?;
+        let (tid, expected) =
+            queue.threads.remove(queue.threads.iter().position(|&(tid, _)| wanted(tid))?)?;
+        queue.backlog -= expected;
+        if queue.threads.is_empty() {
+            self.line.remove(self.line.iter().position(|&other| other == space)?);
+        }
+        Some(tid)
+    }
+
+    /// The first space that has threads ready, and no carrier to run them.
+    pub fn unserved(&self) -> Option<SpaceId> {
+        self.line.iter().copied().find(|&space| self.awake().all(|cpu| cpu.space != Some(space)))
+    }
+
+    fn is_full(&self) -> bool {
+        self.awake().count() >= self.most
+    }
+
+    /// Gives the carrier its space's next thread, unless it is another space's turn for the CPU.
+    pub fn begin_turn(&mut self, clock: &Clock) -> Option<Tid> {
+        let space = self.own_space().filter(|_| !self.line.is_empty())?;
+        let now = clock.now();
+        if self.is_full() && now >= self.own_cpu().since + TIME_SLICE && self.unserved().is_some() {
+            let place = self.line.iter().position(|&other| other == space)?;
+            self.line.remove(place);
+            self.line.push_back(space);
+            return None;
+        }
+        let tid = self.dequeue(space, |_| true)?;
+        self.queues.entry(space).and_modify(|queue| queue.since = now);
+        self.own_cpu().turn = Some(Turn { tid, ends: now + TIME_SLICE, charged_until: now, calls: 0 });
+        Some(tid)
+    }
+
+    pub fn must_give_way(&mut self, clock: &Clock) -> bool {
+        let Some(Turn { ends, .. }) = self.own_cpu().turn.filter(|_| !self.line.is_empty()) else {
+            return false;
+        };
+        ends == Moment(0) || self.is_full() && clock.now() >= ends
+    }
+
+    /// How long the carrier's thread has run since it was last charged.
+    pub fn charge_own(&mut self, now: Moment) -> Duration {
+        let place = self.own.1;
+        self.charge(place, now).map_or(Duration::ZERO, |(_, ran)| ran)
+    }
+
+    pub fn charge_all(&mut self, now: Moment, mut report: impl FnMut(Tid, Duration)) {
+        (0..self.cpus.len())
+            .filter_map(|place| self.charge(place, now))
+            .for_each(|(tid, ran)| report(tid, ran));
+    }
+
+    fn charge(&mut self, place: usize, now: Moment) -> Option<(Tid, Duration)> {
+        let turn = self.cpus[place].as_mut()?.turn.as_mut()?;
+        let ran = now - std::mem::replace(&mut turn.charged_until, now);
+        self.threads.get_mut(&turn.tid)?.burst += ran;
+        Some((turn.tid, ran))
+    }
+
+    pub fn end_turn(&mut self, next: Next, waits_on_futex: bool, now: Moment) {
+        let Some(Turn { tid, calls, .. }) = self.own_cpu().turn.take() else { return };
+        let thread = self.threads.get_mut(&tid).expect("it was admitted");
+        if calls > u32::from(waits_on_futex) {
+            thread.contends_since = None;
+        }
+        if next == Next::Resume {
+            return self.enqueue(tid, false, now);
+        }
+        if waits_on_futex {
+            thread.contends_since.get_or_insert(now);
+        }
+        thread.usual_burst =
+            (thread.usual_burst * 3 + std::mem::take(&mut thread.burst).min(LONG_BURST * 2)) / 4;
+    }
+
+    /// The thread is not running.
+    pub fn forget_thread(&mut self, tid: Tid) {
+        self.cpus.iter_mut().flatten().for_each(|cpu| _ = cpu.turn.take_if(|turn| turn.tid == tid));
+        if let Some(thread) = self.threads.remove(&tid) {
+            self.dequeue(thread.space, |other| other == tid);
+        }
+    }
+
+    pub fn forget_space(&mut self, space: SpaceId) {
+        self.queues.remove(&space);
+        self.line.retain(|&other| other != space);
+    }
+
+    pub fn note_binding(&mut self, process: ProcessId, space: Option<SpaceId>) {
+        self.cpus
+            .iter_mut()
+            .flatten()
+            .filter(|cpu| cpu.carrier.process() == process)
+            .for_each(|cpu| cpu.space = space);
+    }
+
+    /// A space that should get one more carrier now.
+    pub fn wanting(&self, clock: &Clock) -> Option<SpaceId> {
+        if self.line.is_empty() || self.is_full() {
+            return None;
+        }
+        self.line.iter().copied().find(|&space| self.expected_wait(space, clock.now()) >= LONG_WAIT)
+    }
+
+    /// For the last thread in a queue, from when the queue last moved.
+    fn expected_wait(&self, space: SpaceId, now: Moment) -> Duration {
+        let queue = &self.queues[&space];
+        let until_free = |cpu: &Cpu| Some(self.threads.get(&cpu.turn?.tid)?.expected_run());
+        match self.awake().filter(|cpu| cpu.space == Some(space)).map(until_free).min() {
+            None => Duration::MAX,
+            // That one is on its way to the queue.
+            Some(None) => Duration::ZERO,
+            Some(Some(first_free)) => {
+                let ahead = queue.backlog - queue.threads.back().map_or(Duration::ZERO, |last| last.1);
+                first_free.max(now - queue.since) + ahead
+            }
+        }
+    }
+
+    /// When a carrier must next look at the queues.
+    pub fn deadline(&self) -> Option<Moment> {
+        let patience = if self.is_full() { TIME_SLICE } else { LONG_WAIT };
+        let first = self.line.iter().take(self.cpus.len() + 1).map(|space| self.queues[space].since).min()?;
+        self.is_anyone_awake().then(|| first + patience)
+    }
+
+    fn give_cpu(&mut self, carrier: CarrierId, space: Option<SpaceId>, since: Moment) -> usize {
+        let place = self.cpus.iter().position(Option::is_none).expect("a CPU is free");
+        self.cpus[place] = Some(Cpu { carrier, space, since, turn: None });
+        status().from_kernel.cpus[place].store(carrier.0 + 1, Relaxed);
+        place
+    }
+
+    pub fn summon(&mut self, carrier: CarrierId, space: SpaceId, now: Moment) {
+        self.give_cpu(carrier, Some(space), now);
+        self.summoned.replace(carrier).inspect(|&earlier| Carrier::of(earlier).summon());
+    }
+
+    pub fn take_summoned(&mut self) -> Option<&'static Carrier> {
+        self.summoned.take().map(Carrier::of)
+    }
+
+    pub fn release_cpu(&mut self) {
+        self.cpus[self.own.1] = None;
+        status().from_kernel.cpus[self.own.1].store(0, Relaxed);
+    }
+
+    pub fn take_cpu_back(&mut self, space: Option<SpaceId>, now: Moment) {
+        self.own.1 = self.give_cpu(self.own.0, space, now);
+    }
+
+    /// Says whether the last of the threads that served requests has just blocked, while others compute.
+    pub fn note_lull(&mut self, now: Moment) -> bool {
+        let computes = |cpu: &Cpu| {
+            cpu.turn
+                .is_some_and(|turn| self.threads[&turn.tid].burst + (now - turn.charged_until) >= LONG_BURST)
+        };
+        let is_lull = self.busy_until > Moment(0) && self.awake().all(computes);
+        if is_lull {
+            self.busy_until = Moment(0);
+        }
+        is_lull
+    }
+}

@@ -1,0 +1,194 @@
+//! Why a thread stopped, and what it takes to let it go on.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use abi::{GuestAddr, Protection, Registers, Signal};
+use kernel::{Host as _, Kernel, Next, Processor as _, SpaceId, Tid, Trap};
+use platform::{Fault, LABELS, Stop};
+
+use crate::carrier::Carrier;
+use crate::entry::{PLAIN_FLAGS, is_in_kernel};
+use crate::link;
+use crate::protocol::Message;
+use crate::world::World;
+
+/// `si_code` for an access that the program's own protection keys forbid.
+const SEGV_PKUERR: i32 = 4;
+/// The flags that a program can change.
+const PROGRAMS_FLAGS: u64 = 0x24_0dd5;
+pub(crate) const CPUID: [u8; 2] = [0x0f, 0xa2];
+const BUS_ADRERR: i32 = 2;
+const VSYSCALL_PAGE: u64 = 0xffff_ffff_ff60_0000;
+
+/// Why a page was not mapped.
+enum Refusal {
+    Forbidden,
+    NoMemory,
+    NoDisk,
+}
+
+impl World {
+    /// Deals with what has stopped the carrier's thread. Its turn may be over afterwards.
+    pub fn serve_stop(&mut self, tid: Tid, carrier: &Carrier) {
+        if carrier.stop() != Stop::Call {
+            self.host.leave_trampoline(carrier);
+        }
+        let (stop, mut registers) = (carrier.stop(), carrier.registers.get());
+        let trap = match stop {
+            Stop::Call => Trap::Call,
+            Stop::Call32 => Trap::Call32,
+            Stop::Vsyscall(address) => {
+                registers.rsp = registers.rsp.wrapping_sub(8);
+                registers.rip = in_vdso(address).unwrap_or(address);
+                Trap::Interrupted
+            }
+            Stop::Fault(fault) => self.serve_fault(self.kernel.space_of(tid), &fault, &mut registers),
+            Stop::Kicked | Stop::Tick => {
+                // It has opened a page for the host to write the time in, which a cut may close again.
+                if (LABELS.clock_retry..LABELS.clock_read).contains(&registers.rip) {
+                    registers.rip = LABELS.clock_retry;
+                }
+                Trap::Interrupted
+            }
+        };
+        if stop != Stop::Call || Kernel::reads_run_time(registers.rax) {
+            self.charge(tid);
+        }
+        let is_step = stop == Stop::Call && self.host.scheduler.note_call(tid);
+        if carrier.was_trapped.take() {
+            self.count_trap(self.kernel.space_of(tid), &registers);
+        }
+        match self.kernel.trap(&mut self.host, tid, &registers, trap) {
+            Next::Resume if !is_step => {}
+            next => self.end_turn(next),
+        }
+        if is_step {
+            link::status().from_kernel.has_stepped.store(1, Relaxed);
+        }
+    }
+
+    /// Puts the thread in the carrier. Says whether it can run: if not, it has been given a fault.
+    pub fn prepare_to_run(&mut self, tid: Tid, carrier: &Carrier) -> bool {
+        // Next time, the kernel's own copy will not fault there.
+        if let Some((address, is_write)) = self.host.take_missed() {
+            let needed = if is_write { Protection::WRITE } else { Protection::all() };
+            _ = self.page_in(self.kernel.space_of(tid), address, needed);
+        }
+        let mut registers = *self.kernel.registers(tid);
+        let is_canonical = |address: u64| matches!(address as i64 >> 47, 0 | -1);
+        if ![registers.rip, registers.fs_base, registers.gs_base].into_iter().all(is_canonical)
+            || is_in_kernel(registers.rip)
+        {
+            [&mut registers.fs_base, &mut registers.gs_base]
+                .into_iter()
+                .filter(|base| !is_canonical(**base))
+                .for_each(|base| *base = 0);
+            let fault = trap_for(&Fault::GENERAL_PROTECTION);
+            if self.kernel.trap(&mut self.host, tid, &registers, fault) == Next::Leave {
+                self.end_turn(Next::Leave);
+            }
+            return false;
+        }
+        registers.rflags = registers.rflags & PROGRAMS_FLAGS | PLAIN_FLAGS;
+        let uses_patches = registers.gs_base == 0 && self.host.has_patches();
+        carrier.gs_base_on_host.set(if uses_patches { carrier.address() } else { registers.gs_base });
+        carrier.registers.set(registers);
+        carrier.floats.set(self.host.floats_to_run(tid));
+        true
+    }
+
+    /// Deals with the faults that are our own doing. Gives the others for the kernel.
+    fn serve_fault(&mut self, space: SpaceId, fault: &Fault, registers: &mut Registers) -> Trap {
+        let needed = match (fault.is_write(), fault.is_instruction_fetch()) {
+            (true, _) => Protection::WRITE,
+            (_, true) => Protection::EXECUTE,
+            _ => Protection::all(),
+        };
+        if fault.is_memory_error() {
+            link::tell(&Message::MemoryError(fault.address));
+            link::flush();
+        } else if let Some(function) = in_vdso(registers.rip) {
+            registers.rip = function;
+            return Trap::Interrupted;
+        } else if fault.is_general_protection() && self.emulate(space, registers) {
+            return Trap::Interrupted;
+        } else if fault.is_page_fault()
+            && (fault.signal, fault.code) != (Signal::SIGSEGV.number(), SEGV_PKUERR)
+        {
+            match self.page_in(space, GuestAddr(fault.address), needed) {
+                Ok(()) => return Trap::Interrupted,
+                Err(Refusal::NoMemory) => return Trap::OutOfMemory,
+                Err(Refusal::NoDisk) => {
+                    let (address, trap_number, error) =
+                        (GuestAddr(fault.address), fault.exception, fault.error_code);
+                    return Trap::Fault {
+                        signal: Signal::SIGBUS,
+                        code: BUS_ADRERR,
+                        address,
+                        trap_number,
+                        error,
+                    };
+                }
+                Err(Refusal::Forbidden) => {}
+            }
+        }
+        trap_for(fault)
+    }
+
+    fn page_in(&mut self, space: SpaceId, address: GuestAddr, needed: Protection) -> Result<(), Refusal> {
+        let mapping = self.kernel.mapping_at(space, address).filter(|it| it.protection.intersects(needed));
+        let (mapping, is_write) = (mapping.ok_or(Refusal::Forbidden)?, needed == Protection::WRITE);
+        let mapping =
+            self.kernel.allocated_part(self.host.machine.disk_limit, (space, address), mapping, is_write);
+        let mapping = mapping.ok_or(Refusal::NoDisk)?;
+        self.publish_sizes();
+        self.host.page_in(space, address, is_write, mapping).then_some(()).ok_or(Refusal::NoMemory)
+    }
+
+    /// Carries out the instruction at `rip`, if it is one that would show the host's processor or clock.
+    fn emulate(&mut self, space: SpaceId, registers: &mut Registers) -> bool {
+        let mut code = [0; 3];
+        for (index, byte) in code.chunks_mut(1).enumerate() {
+            self.host.load(space, GuestAddr(registers.rip) + index as u64, byte);
+        }
+        // The time-stamp counter counts the nanoseconds of the service's clock.
+        let counter = self.host.now().0;
+        let counter = (counter & 0xffff_ffff, counter >> 32);
+        match code {
+            _ if code.starts_with(&CPUID) => answer_cpuid(registers),
+            [0x0f, 0x31, _] => {
+                (registers.rax, registers.rdx) = counter;
+                registers.rip += 2;
+            }
+            [0x0f, 0x01, 0xf9] => {
+                ((registers.rax, registers.rdx), registers.rcx) = (counter, 0);
+                registers.rip += 3;
+            }
+            _ => return false,
+        }
+        true
+    }
+}
+
+pub(crate) fn answer_cpuid(registers: &mut Registers) {
+    let answer: [u32; 4] = link::ask(&Message::Cpuid(registers.rax as u32, registers.rcx as u32));
+    [registers.rax, registers.rbx, registers.rcx, registers.rdx] = answer.map(u64::from);
+    registers.rip += CPUID.len() as u64;
+}
+
+fn trap_for(fault: &Fault) -> Trap {
+    // A page that the program may not touch is refused to us in two ways, and to it in only one.
+    let signal = Signal::new(fault.signal).ok().filter(|_| !fault.is_page_fault()).unwrap_or(Signal::SIGSEGV);
+    let Fault { code, address, exception, error_code, .. } = *fault;
+    Trap::Fault { signal, code, address: GuestAddr(address), trap_number: exception, error: error_code }
+}
+
+/// The function of our vDSO that does what an address in the vsyscall page does.
+fn in_vdso(address: u64) -> Option<u64> {
+    match address.wrapping_sub(VSYSCALL_PAGE) {
+        0 => Some(LABELS.gettimeofday),
+        0x400 => Some(LABELS.time),
+        0x800 => Some(LABELS.getcpu),
+        _ => None,
+    }
+}

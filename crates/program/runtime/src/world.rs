@@ -1,0 +1,228 @@
+//! All that is under the lock, and what a carrier does between two stays in the program.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use kernel::{Host as _, Kernel, Next, Tid};
+use state::{Moment, Saved as _};
+
+use crate::carrier::Carrier;
+use crate::host::Host;
+use crate::link::{self, status};
+use crate::lock::Lock;
+use crate::protocol::{Boot, HOLD, LOOK, Message};
+use crate::saving::Outbox;
+use crate::{entry, logging};
+
+/// How long a carrier that has handed over to another watches for the favour to be returned.
+const SPINS_AFTER_HANDOVER: u32 = 400;
+
+/// More threads of other spaces than this, woken together, probably waited for the same thing.
+const HERD: usize = 8;
+/// Adding up the sizes of the kernel's tables takes as long as a call.
+const STEPS_BETWEEN_SIZES: u32 = 64;
+
+static LOCK: Lock = Lock::new();
+static mut WORLD: Option<Box<World>> = None;
+
+pub(crate) struct World {
+    pub kernel: Kernel,
+    pub host: Host,
+    pub outbox: Outbox,
+    /// Where mail is read.
+    pub letter: Vec<u8>,
+    steps: u32,
+    /// As of the last look.
+    ticks: u64,
+}
+
+/// What a carrier does once it has let go of the lock.
+enum Step {
+    Run,
+    Sleep {
+        spins: u32,
+    },
+    /// A long call has paused, so that others can have the lock.
+    Retry,
+}
+
+/// Returns when the carrier has a thread to run.
+pub(crate) fn serve(carrier: &'static Carrier) {
+    loop {
+        LOCK.take();
+        let world = &raw mut WORLD;
+        // SAFETY: we hold the lock, and the reference ends before we release it.
+        let world = unsafe { &mut *world }.get_or_insert_with(|| World::boot(carrier));
+        let step = world.step(carrier);
+        let summoned = world.host.scheduler.take_summoned();
+        let is_wanted = LOCK.release();
+        summoned.inspect(|other| other.summon());
+        match step {
+            Step::Run => return,
+            Step::Sleep { spins } => carrier.sleep(spins),
+            Step::Retry if is_wanted => LOCK.stand_back(),
+            Step::Retry => {}
+        }
+    }
+}
+
+impl World {
+    fn boot(carrier: &'static Carrier) -> Box<World> {
+        logging::report_panics();
+        let mut boot: Boot = link::ask(&Message::Boot);
+        logging::start(boot.traces_calls);
+        entry::use_layout(boot.xsave);
+        let launch = boot.launch.take();
+        let mut host = Host::new(boot, carrier);
+        let kernel = match launch {
+            Some(launch) => match Kernel::start(&mut host, &launch) {
+                Ok(kernel) => kernel,
+                Err(error) => link::fail(&Message::Launched(Err(error))),
+            },
+            None => crate::saving::restore(&mut host),
+        };
+        link::tell(&Message::Launched(Ok(())));
+        Box::new(World { kernel, host, outbox: Outbox::default(), letter: Vec::new(), steps: 0, ticks: 0 })
+    }
+
+    fn step(&mut self, carrier: &'static Carrier) -> Step {
+        self.host.begin(carrier);
+        if let Some(tid) = self.host.scheduler.own_thread() {
+            self.serve_stop(tid, carrier);
+        }
+        let step = self.find_work(carrier);
+        self.host.settle();
+        self.publish();
+        self.steps = self.steps.wrapping_add(1);
+        if self.steps.is_multiple_of(STEPS_BETWEEN_SIZES) {
+            self.publish_sizes();
+        }
+        if matches!(step, Step::Run) {
+            carrier.depart();
+        }
+        step
+    }
+
+    fn find_work(&mut self, carrier: &'static Carrier) -> Step {
+        loop {
+            let is_held = self.look_around();
+            let scheduler = &mut self.host.scheduler;
+            if let Some(tid) = scheduler.own_thread() {
+                if is_held || scheduler.must_give_way(&self.host.clock) {
+                    self.end_turn(Next::Resume);
+                } else if self.prepare_to_run(tid, carrier) {
+                    self.host.recruit();
+                    return Step::Run;
+                }
+            } else if !is_held && let Some(tid) = self.host.begin_turn() {
+                if self.kernel.resume(&mut self.host, tid) == Next::Leave {
+                    self.end_turn(Next::Leave);
+                    return Step::Retry;
+                }
+            } else if let Some(step) = self.retire(is_held) {
+                return step;
+            }
+        }
+    }
+
+    /// Takes in mail, timers and the threads that they and the last call have woken. Says whether all are held.
+    fn look_around(&mut self) -> bool {
+        let ticks = status().from_kernel.ticks.load(Relaxed);
+        if std::mem::replace(&mut self.ticks, ticks) != ticks
+            && ticks > status().to_kernel.tick_limit.load(Relaxed)
+        {
+            self.host.flush();
+        }
+        let attention = status().to_kernel.attention.load(SeqCst);
+        if attention & LOOK != 0 {
+            status().to_kernel.attention.fetch_and(!LOOK, SeqCst);
+            self.read_mail();
+            self.host.now();
+        }
+        // Reading the clock takes a host call, so a call that has had no need of it leaves timers to the supervisor.
+        if let Some(now) = self.host.clock.last_reading()
+            && self.kernel.deadline().is_some_and(|deadline| deadline <= now)
+        {
+            self.host.scheduler.charge_all(now, |tid, ran| self.kernel.add_run_time(tid, ran));
+            self.kernel.advance(now);
+        }
+        self.admit();
+        attention & HOLD != 0
+    }
+
+    pub fn admit(&mut self) {
+        let mut elsewhere = 0;
+        loop {
+            while let Some(tid) = self.kernel.poll_woken() {
+                let space = self.kernel.space_of(tid);
+                let may_be_in_herd =
+                    self.host.scheduler.own_space() != Some(space) && self.kernel.may_be_in_herd(tid);
+                elsewhere += usize::from(may_be_in_herd);
+                let resumes_here = may_be_in_herd && elsewhere > HERD || self.kernel.is_at_rendezvous(tid);
+                if !resumes_here || self.kernel.resume(&mut self.host, tid) == Next::Resume {
+                    self.host.scheduler.admit(tid, space, self.host.clock.now());
+                }
+            }
+            let Some(tid) = self.kernel.poll_interrupt() else { break };
+            if self.host.scheduler.own_thread() != Some(tid) {
+                self.host.kick(tid);
+            } else if self.kernel.resume(&mut self.host, tid) == Next::Leave {
+                self.end_turn(Next::Leave);
+            }
+        }
+    }
+
+    /// Takes the carrier's thread off it, if it still has one. With `Resume`, that waits for another turn.
+    pub fn end_turn(&mut self, next: Next) {
+        let Some(tid) = self.host.scheduler.own_thread() else { return };
+        self.charge(tid);
+        let is_contending = next == Next::Leave && self.kernel.waits_on_futex(tid);
+        self.host.scheduler.end_turn(next, is_contending, self.host.clock.now());
+    }
+
+    pub fn charge(&mut self, tid: Tid) {
+        let ran = self.host.scheduler.charge_own(self.host.clock.now());
+        self.kernel.add_run_time(tid, ran);
+    }
+
+    /// For a carrier that has nothing to run. Gives nothing if it should look again.
+    fn retire(&mut self, is_held: bool) -> Option<Step> {
+        self.host.remove_spent();
+        self.host.release_cpu();
+        let has_handed_over = !is_held && self.host.recruit();
+        if self.host.scheduler.is_anyone_awake() {
+            if !is_held && self.host.scheduler.note_lull(self.host.clock.now()) {
+                self.publish();
+                link::tell(&Message::Lull);
+                link::flush();
+            }
+            return Some(Step::Sleep { spins: if has_handed_over { SPINS_AFTER_HANDOVER } else { 0 } });
+        }
+        self.save_if_wanted();
+        self.publish_sizes();
+        self.publish();
+        link::tell(&Message::Parked { has_ready_threads: self.host.scheduler.has_ready_threads() });
+        self.host.flush();
+        self.host.clock.forget();
+        self.host.take_cpu_back();
+        status().to_kernel.attention.fetch_or(LOOK, Relaxed);
+        None
+    }
+
+    pub fn publish_sizes(&mut self) {
+        let (shown, kernel) = (&status().from_kernel, &self.kernel);
+        self.host.page_limit = kernel.page_limit(self.host.machine.memory_limit);
+        shown.page_limit.store(self.host.page_limit, Relaxed);
+        shown.object_bytes.store(kernel.object_bytes(), Relaxed);
+        shown.unsaved_bytes.store(kernel.unsaved_bytes(), Relaxed);
+    }
+
+    /// Shows the supervisor what it needs to know while we run.
+    fn publish(&self) {
+        let (shown, scheduler) = (&status().from_kernel, &self.host.scheduler);
+        let deadline = self.kernel.deadline().into_iter().chain(scheduler.deadline()).min();
+        shown.deadline.store(deadline.unwrap_or(Moment(u64::MAX)).0, Relaxed);
+        shown.busy_until.store(scheduler.busy_until().0, Relaxed);
+        shown.has_output.store(self.has_output().into(), Relaxed);
+        shown.room_for_input.store(self.kernel.room_for_input() as u32, Relaxed);
+    }
+}

@@ -1,0 +1,139 @@
+//! Live pages: those that the program's processes map. They are a cache of the image, and what differs from
+//! it is the next epoch.
+//!
+//! An object is brought here by the *granule*, each of which has a slot in one memfd. Its pages come one by one,
+//! when they are first touched, so neither a promotion nor a `fork` copies anything beforehand.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+
+use image::{Bitmap, GRANULE, Image, PAGE};
+use platform::SharedMemory;
+use state::ObjectId;
+
+use crate::Error;
+
+const SIZE: u64 = 1 << 40;
+/// The start of the memfd holds overlays.
+pub(super) const OVERLAYS: Range<u64> = 0..32 * GRANULE;
+/// Freeing more pages than this is left to another thread.
+const FEW: usize = 256;
+
+/// An object, and the offset at which one of its granules starts.
+pub(super) type GranuleName = (ObjectId, u64);
+
+pub(super) struct Granule {
+    /// Where it is in the memfd.
+    pub slot: u64,
+    /// The pages whose bytes are only in the image. For all others the memfd is right, holes and all.
+    pub absent: Bitmap,
+    /// Pages that are known not to be holes, so that reading them through a mapping takes no memory.
+    pub filled: Bitmap,
+}
+
+pub(super) struct Live {
+    pub memory: Arc<SharedMemory>,
+    granules: BTreeMap<GranuleName, Granule>,
+    /// Slots that are all hole, and where those begin that were never used.
+    free: Vec<u64>,
+    unused: u64,
+    erased: (Sender<u64>, Receiver<u64>),
+}
+
+pub(super) fn granule_start(offset: u64) -> u64 {
+    offset - offset % GRANULE
+}
+
+/// A page's place in its granule.
+pub(super) fn position(offset: u64) -> usize {
+    (offset % GRANULE / PAGE) as usize
+}
+
+impl Granule {
+    pub fn place(&self, offset: u64) -> u64 {
+        self.slot + offset % GRANULE
+    }
+}
+
+impl Live {
+    pub fn new() -> Result<Self, Error> {
+        let memory = Arc::new(SharedMemory::new("live pages", SIZE)?);
+        Ok(Self {
+            memory,
+            granules: BTreeMap::new(),
+            free: Vec::new(),
+            unused: OVERLAYS.end,
+            erased: channel(),
+        })
+    }
+
+    pub fn len(&self) -> usize {
+        self.granules.len()
+    }
+
+    pub fn get(&self, object: ObjectId, offset: u64) -> Option<&Granule> {
+        self.granules.get(&(object, granule_start(offset)))
+    }
+
+    pub fn get_mut(&mut self, object: ObjectId, offset: u64) -> Option<&mut Granule> {
+        self.granules.get_mut(&(object, granule_start(offset)))
+    }
+
+    /// Where a page is in the memfd, unless only the image has it.
+    pub fn place(&self, object: ObjectId, offset: u64) -> Option<u64> {
+        self.get(object, offset).filter(|it| !it.absent.get(position(offset))).map(|it| it.place(offset))
+    }
+
+    pub fn get_or_add(
+        &mut self,
+        image: &Image,
+        object: ObjectId,
+        offset: u64,
+    ) -> Result<&mut Granule, Error> {
+        let start = granule_start(offset);
+        if !self.granules.contains_key(&(object, start)) {
+            self.free.extend(self.erased.1.try_iter());
+            let slot = self.free.pop().unwrap_or(self.unused);
+            self.unused = self.unused.max(slot + GRANULE);
+            (self.unused <= SIZE).then_some(()).ok_or(image::Error::Full)?;
+            let granule =
+                Granule { slot, absent: image.pages_held(object, start), filled: Bitmap::default() };
+            self.granules.insert((object, start), granule);
+        }
+        Ok(self.granules.get_mut(&(object, start)).expect("it is there"))
+    }
+
+    /// The granules that overlap some bytes, and their parts of them.
+    pub fn overlapping(&self, object: ObjectId, bytes: &Range<u64>) -> Vec<Range<u64>> {
+        let names =
+            self.granules.range((object, granule_start(bytes.start))..(object, bytes.end.max(bytes.start)));
+        let parts = names.map(|(&(_, start), _)| bytes.start.max(start)..bytes.end.min(start + GRANULE));
+        parts.filter(|part| !part.is_empty()).collect()
+    }
+
+    /// The first granule with this name or a later one.
+    pub fn first_from(&self, name: GranuleName) -> Option<GranuleName> {
+        self.granules.range(name..).next().map(|(name, _)| *name)
+    }
+
+    /// Frees granules that nothing maps any more.
+    pub fn remove(&mut self, names: impl IntoIterator<Item = GranuleName>) -> Result<(), Error> {
+        let removed: Vec<Granule> =
+            names.into_iter().filter_map(|name| self.granules.remove(&name)).collect();
+        let slots: Vec<u64> = removed.iter().map(|granule| granule.slot).collect();
+        let (memory, erased) = (Arc::clone(&self.memory), self.erased.0.clone());
+        let erase = move || {
+            slots
+                .iter()
+                .try_for_each(|&slot| memory.erase(slot..slot + GRANULE).map(|()| _ = erased.send(slot)))
+        };
+        if removed.iter().map(|granule| granule.filled.count()).sum::<usize>() > FEW
+            && std::thread::Builder::new().name("eraser".into()).spawn(erase.clone()).is_ok()
+        {
+            return Ok(());
+        }
+        Ok(erase()?)
+    }
+}

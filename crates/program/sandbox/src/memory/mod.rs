@@ -1,0 +1,168 @@
+//! The program's memory: the kernel's objects, as the image holds them and as host processes map them.
+//!
+//! A host process never maps the image. It maps `live` pages through `windows`, which are opened when it faults
+//! (`paging`). At a cut, the pages that it has written are compared with the image (`tracking`).
+
+mod heat;
+mod live;
+mod objects;
+mod paging;
+mod scrub;
+mod tracking;
+mod windows;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+
+use abi::USER_TOP;
+use image::Image;
+use kernel::SpaceId;
+use platform::{CarrierId, LentFile, Platform, ProcessId};
+use rustc_hash::{FxHashMap, FxHashSet};
+use state::{ContentHash, ObjectId};
+
+use self::heat::Heat;
+use self::live::{GranuleName, Live};
+use self::paging::Sweeps;
+use self::windows::Windows;
+use crate::Error;
+
+const EVERYWHERE: Range<u64> = 0..USER_TOP.0;
+
+/// An address space that has a host process.
+struct Space {
+    process: ProcessId,
+    /// The pages that may have been written since the last cut, and how many more whose addresses were lost.
+    suspects: FxHashSet<u64>,
+    lost: u64,
+    heat: Heat,
+}
+
+pub(crate) struct Memory {
+    // Before the image, so that the processes are killed first.
+    pub platform: Platform,
+    pub image: Image,
+    /// What the image's pages may take.
+    pub page_limit: u64,
+    /// How much a thread may be able to write without a fault, which an epoch must have room for.
+    pub most_unwatched: u64,
+    live: Live,
+    windows: Windows,
+    spaces: FxHashMap<SpaceId, Space>,
+    space_in: FxHashMap<ProcessId, SpaceId>,
+
+    /// The carriers that have run since the last cut.
+    stirred: FxHashSet<CarrierId>,
+    to_glance_at: VecDeque<CarrierId>,
+    /// Live pages that may differ from the image, though no window may show that.
+    dirty: BTreeSet<(ObjectId, u64)>,
+    /// How many suspects there are in all, and how many of them the image has been charged for.
+    suspects: u64,
+    charged_suspects: u64,
+    /// The spaces whose pages were charged while the service was past its limit, and for how much.
+    over_limit: FxHashMap<SpaceId, u64>,
+
+    sweeps: Sweeps,
+    /// The objects that were made by `fork`, and how often each has faulted.
+    copies: FxHashMap<ObjectId, u32>,
+    /// At most how much the live pages have grown since they were last measured.
+    unmeasured: u64,
+    /// Granules are evicted, and scrubbed, in turn.
+    next_to_evict: GranuleName,
+    next_to_scrub: (ObjectId, u64),
+    free_overlays: Vec<u64>,
+    overlays_made: u64,
+    lent_live: Option<LentFile>,
+    lent_blobs: FxHashMap<ContentHash, LentFile>,
+    buffer: Vec<u8>,
+}
+
+impl Memory {
+    pub fn new(platform: Platform, image: Image, live: LivePages, page_limit: u64) -> Self {
+        Self {
+            platform,
+            image,
+            page_limit,
+            most_unwatched: u64::MAX,
+            live: live.0,
+            windows: Windows::default(),
+            spaces: FxHashMap::default(),
+            space_in: FxHashMap::default(),
+            stirred: FxHashSet::default(),
+            to_glance_at: VecDeque::new(),
+            dirty: BTreeSet::new(),
+            suspects: 0,
+            charged_suspects: 0,
+            over_limit: FxHashMap::default(),
+            sweeps: Sweeps::default(),
+            copies: FxHashMap::default(),
+            unmeasured: 0,
+            next_to_evict: (ObjectId(0), 0),
+            next_to_scrub: (ObjectId(0), 0),
+            free_overlays: Vec::new(),
+            overlays_made: 0,
+            lent_live: None,
+            lent_blobs: FxHashMap::default(),
+            buffer: Vec::new(),
+        }
+    }
+
+    /// Destroys the program's processes and kernel, and leaves the platform as it was made.
+    pub fn clear(mut self) -> Result<(Platform, Image), Error> {
+        self.platform.clear()?;
+        self.take_back_files()?;
+        Ok((self.platform, self.image))
+    }
+
+    /// Gives a space an empty process.
+    pub fn bind(&mut self, process: ProcessId, space: SpaceId) -> Result<(), Error> {
+        if self.space_in.insert(process, space).is_some() || self.spaces.contains_key(&space) {
+            return Err(Error::lie("it bound a space or a process twice"));
+        }
+        self.spaces
+            .insert(space, Space { process, suspects: FxHashSet::default(), lost: 0, heat: Heat::default() });
+        Ok(())
+    }
+
+    /// Takes a space's process from it. One that `is_spent` will be destroyed, and need not be emptied.
+    pub fn unbind(&mut self, space: SpaceId, is_spent: bool) -> Result<(), Error> {
+        if is_spent {
+            self.forget_windows(space, EVERYWHERE)?
+        } else {
+            self.unmap(space, EVERYWHERE)?
+        }
+        if let Some(Space { process, suspects, lost, .. }) = self.spaces.remove(&space) {
+            self.space_in.remove(&process);
+            self.suspects -= suspects.len() as u64 + lost;
+        }
+        Ok(())
+    }
+
+    pub fn remove_process(&mut self, process: ProcessId) -> Result<(), Error> {
+        if self.space_in.contains_key(&process) {
+            return Err(Error::lie("it ended a process that is in use"));
+        }
+        Ok(self.platform.destroy_process(process)?)
+    }
+
+    fn process_of(&self, space: SpaceId) -> Result<ProcessId, Error> {
+        Ok(self.spaces.get(&space).ok_or(Error::lie("it named a space that has no process"))?.process)
+    }
+
+    fn take_back_files(&mut self) -> Result<(), Error> {
+        let blobs = self.lent_blobs.drain().map(|(_, file)| file);
+        for file in blobs.chain(self.lent_live.take()) {
+            self.platform.take_back(file)?;
+        }
+        Ok(())
+    }
+}
+
+/// What [`Memory::new`] needs that can fail.
+pub(crate) struct LivePages(Live);
+
+impl LivePages {
+    pub fn new() -> Result<Self, Error> {
+        Live::new().map(Self)
+    }
+}

@@ -1,0 +1,176 @@
+//! The kernel's operations on objects. Each page is changed where its bytes are: live, or else in the image.
+
+use std::ops::Range;
+
+use image::{GRANULE, OBJECT_LIMIT, PAGE};
+use kernel::SpaceId;
+use platform::Tracking;
+use state::ObjectId;
+
+use super::Memory;
+use super::live::{granule_start, position};
+use crate::Error;
+
+const ALL: Range<u64> = 0..OBJECT_LIMIT;
+
+impl Memory {
+    /// No thread that can write the original is running.
+    pub fn clone_object(&mut self, original: ObjectId, copy: ObjectId) -> Result<(), Error> {
+        self.collect_from(SpaceId::owning(original))?;
+        self.collect_dirty(original, ALL)?;
+        self.image.clone_object(original, copy)?;
+        self.copies.insert(copy, 0);
+        Ok(())
+    }
+
+    pub fn drop_object(&mut self, object: ObjectId) -> Result<(), Error> {
+        self.discard_live(object, ALL)?;
+        self.copies.remove(&object);
+        self.over_limit.remove(&SpaceId::owning(object));
+        Ok(self.image.drop_object(object)?)
+    }
+
+    pub fn zero(&mut self, object: ObjectId, bytes: Range<u64>) -> Result<(), Error> {
+        self.discard_live(object, bytes.start.min(OBJECT_LIMIT)..bytes.end.min(OBJECT_LIMIT))?;
+        Ok(self.image.zero(object, bytes)?)
+    }
+
+    pub fn move_pages(&mut self, object: ObjectId, from: Range<u64>, to: u64) -> Result<(), Error> {
+        let length =
+            from.end.checked_sub(from.start).filter(|_| from.end <= OBJECT_LIMIT && to <= OBJECT_LIMIT);
+        let onto = to..to + length.ok_or(image::Error::BadRange)?;
+        if [&from, &onto]
+            .into_iter()
+            .any(|range| self.windows.showing(object, range.clone()).next().is_some())
+        {
+            return Err(Error::lie("it moved pages that are mapped"));
+        }
+        self.collect_dirty(object, from.clone())?;
+        self.image.move_range(object, from.clone(), to)?;
+        self.discard_live(object, from)?;
+        self.discard_live(object, onto.clone())?;
+        for part in self.live.overlapping(object, &onto) {
+            let held = self.image.pages_held(object, granule_start(part.start));
+            let granule = self.live.get_mut(object, part.start).expect("it was just found");
+            part.step_by(PAGE as usize)
+                .map(position)
+                .for_each(|page| granule.absent.set(page, held.get(page)));
+        }
+        Ok(())
+    }
+
+    pub fn read(&self, object: ObjectId, offset: u64, into: &mut [u8]) -> Result<(), Error> {
+        for (place, at, part) in self.runs(object, offset, into.len())? {
+            match place {
+                Some(place) => self.live.memory.read_sparse(place, &mut into[part])?,
+                None => self.image.read(object, at, &mut into[part])?,
+            }
+        }
+        Ok(())
+    }
+
+    pub fn write(&mut self, object: ObjectId, offset: u64, bytes: &[u8]) -> Result<(), Error> {
+        for (place, at, part) in self.runs(object, offset, bytes.len())? {
+            let Some(place) = place else {
+                self.image.write(object, at, &bytes[part])?;
+                continue;
+            };
+            let pages = (at - at % PAGE..at + part.len() as u64).step_by(PAGE as usize);
+            self.dirty.extend(pages.map(|page| (object, page)));
+            self.live.memory.write_unmapped(place, &bytes[part])?;
+        }
+        Ok(())
+    }
+
+    /// Splits some bytes into runs that are all live, with their place in the memfd, or all in the image.
+    #[expect(clippy::type_complexity)]
+    fn runs(
+        &self,
+        object: ObjectId,
+        offset: u64,
+        length: usize,
+    ) -> Result<Vec<(Option<u64>, u64, Range<usize>)>, Error> {
+        let end = offset
+            .checked_add(length as u64)
+            .filter(|end| *end <= OBJECT_LIMIT)
+            .ok_or(image::Error::BadRange)?;
+        let mut runs: Vec<(Option<u64>, u64, Range<usize>)> = Vec::new();
+        for page in (offset - offset % PAGE..end).step_by(PAGE as usize) {
+            let at = page.max(offset);
+            let (place, until) = (self.live.place(object, at), (end.min(page + PAGE) - offset) as usize);
+            match runs.last_mut() {
+                Some((last, _, part)) if last.map(|it| it + part.len() as u64) == place => part.end = until,
+                _ => runs.push((place, at, (at - offset) as usize..until)),
+            }
+        }
+        Ok(runs)
+    }
+
+    /// About how much of an object is in pages that were written, those since the last cut included.
+    pub fn object_bytes(&self, object: ObjectId) -> u64 {
+        let id = SpaceId::owning(object);
+        let is_new =
+            |&&page: &&u64| self.live.get(object, page).is_some_and(|it| !it.filled.get(position(page)));
+        let new = self
+            .spaces
+            .get(&id)
+            .map_or(0, |space| space.suspects.iter().filter(is_new).count() as u64 + space.lost);
+        self.image.object_bytes(object) + new * PAGE
+    }
+
+    /// Whether writing these bytes keeps the service within its memory limit.
+    pub fn fits(&mut self, object: ObjectId, bytes: Range<u64>) -> Result<bool, Error> {
+        let length = bytes.end.checked_sub(bytes.start).filter(|_| bytes.end <= OBJECT_LIMIT);
+        let length = length.filter(|length| *length <= 64 * GRANULE).ok_or(image::Error::BadRange)?;
+        if self.image.is_file(object) {
+            return Ok(true);
+        }
+        let uncharged = self.suspects.saturating_sub(self.charged_suspects) + self.dirty.len() as u64;
+        if self.image.touched_bytes() + (uncharged + 2) * PAGE + length <= self.page_limit {
+            return Ok(true);
+        }
+        self.charge_suspects()?;
+        let room = self.page_limit.saturating_sub(self.image.touched_bytes());
+        Ok(self.image.growth_from_writing(object, bytes) <= room)
+    }
+
+    /// Zeroes the live pages of a range, and forgets that they were written.
+    fn discard_live(&mut self, object: ObjectId, bytes: Range<u64>) -> Result<(), Error> {
+        let whole_pages =
+            |bytes: &Range<u64>| bytes.start.next_multiple_of(PAGE)..bytes.end - bytes.end % PAGE;
+        let pages = whole_pages(&bytes);
+        if !pages.is_empty() {
+            self.dirty.extract_if((object, pages.start)..(object, pages.end), |_| true).for_each(drop);
+        }
+        let mut unmapped = Vec::new();
+        for part in self.live.overlapping(object, &bytes) {
+            let start = granule_start(part.start);
+            if part.end - part.start == GRANULE && self.windows.showing(object, part.clone()).next().is_none()
+            {
+                unmapped.push((object, start));
+                continue;
+            }
+            let granule = self.live.get_mut(object, start).expect("it was just found");
+            for page in whole_pages(&part).step_by(PAGE as usize).map(position) {
+                granule.absent.set(page, false);
+                granule.filled.set(page, false);
+            }
+            let place = granule.place(part.start);
+            self.live.memory.erase(place..place + (part.end - part.start))?;
+            if self.platform.tracking() == Tracking::Trapped {
+                self.protect_holes(object, whole_pages(&part))?;
+            }
+        }
+        self.live.remove(unmapped)
+    }
+
+    /// Linux may forget that a page is protected when it becomes a hole.
+    fn protect_holes(&mut self, object: ObjectId, pages: Range<u64>) -> Result<(), Error> {
+        for (space, addresses) in self.windows.showing(object, pages).collect::<Vec<_>>() {
+            if self.windows.at(space, addresses.start).is_some_and(|window| window.is_writable) {
+                self.platform.set_protected(self.process_of(space)?, addresses, true)?;
+            }
+        }
+        Ok(())
+    }
+}

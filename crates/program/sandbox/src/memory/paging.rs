@@ -1,0 +1,323 @@
+//! Page faults: opening windows on demand, and bringing pages from the image.
+
+use std::ops::Range;
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
+
+use abi::{Protection, USER_TOP};
+use image::{GRANULE, OBJECT_LIMIT, PAGE};
+use kernel::{Backing, Mapping, SpaceId};
+use platform::{Access, LentFile, Tracking};
+use runtime::protocol::PageIn;
+use state::{ContentHash, ObjectId};
+
+use super::live::{OVERLAYS, granule_start, position};
+use super::windows::{Shows, Window};
+use super::{EVERYWHERE, Memory};
+use crate::Error;
+use crate::base::BaseFiles;
+
+/// Half of what the host allows one process by default.
+const MAX_WINDOWS: usize = 32_000;
+const MAX_GRANULES: usize = 4 * MAX_WINDOWS;
+const MAX_LENT_BLOBS: usize = 256;
+/// A fault costs about as much as copying the first of these, so a small program gets that much at once. A large
+/// one gets only the page, since its neighbours may never be used. One that goes through memory in order gets
+/// up to the second, and so does a child that reads its parent's heap.
+const SMALL_FILL: u64 = 8 * PAGE;
+const GREATEST_FILL: u64 = 64 * PAGE;
+const FEW_GRANULES: usize = 32;
+/// A child that has faulted this often is taken to be doing that.
+const MANY_FAULTS: u32 = 64;
+/// Pages that are only read take memory too, but don't count against the limit. So all live pages may take
+/// twice what the image does, which lets a child read everything, and this much more.
+const ALLOWANCE: u64 = 256 << 20;
+
+/// The pages that the last few faults brought. A fault just beside them gets twice as many.
+#[derive(Default)]
+pub(super) struct Sweeps {
+    recent: [Range<u64>; 8],
+    oldest: usize,
+}
+
+impl Sweeps {
+    fn pages_for(&mut self, page: u64, least: u64) -> Range<u64> {
+        let beside = self.recent.iter().position(|last| last.end == page || last.start == page + PAGE);
+        let Some(index) = beside else {
+            let (start, index) = (page - page % least, self.oldest);
+            (self.recent[index], self.oldest) = (start..start + least, (index + 1) % self.recent.len());
+            return start..start + least;
+        };
+        let last = &mut self.recent[index];
+        let stride = (2 * (last.end - last.start)).clamp(least, GREATEST_FILL);
+        *last = if last.end == page {
+            page..page + stride
+        } else {
+            last.start.saturating_sub(stride)..last.start
+        };
+        last.clone()
+    }
+}
+
+impl Memory {
+    /// Lets a thread make an access that has faulted. Says whether that is within the memory limit.
+    pub fn page_in(&mut self, fault: &PageIn, base: &mut BaseFiles) -> Result<bool, Error> {
+        let PageIn { space, address, is_write, ref mapping, .. } = *fault;
+        let (page, range) = (address - address % PAGE, mapping.range.start.0..mapping.range.end.0);
+        let is_aligned = [range.start, range.end, mapping.offset].iter().all(|it| it.is_multiple_of(PAGE));
+        if !is_aligned || !range.contains(&page) || range.end > USER_TOP.0 || mapping.offset > OBJECT_LIMIT {
+            return Err(Error::lie("it gave an impossible mapping"));
+        }
+        let offset = mapping.offset + (page - range.start);
+        let object = match mapping.backing {
+            Backing::Object(object) if offset < OBJECT_LIMIT && self.image.contains(object) => object,
+            Backing::Object(_) => return Err(Error::lie("it mapped an object that doesn't exist")),
+            Backing::Blob(blob) => return self.page_in_blob(fault, blob, offset, base).map(|()| true),
+        };
+        if is_write && !self.fits(object, offset..offset + PAGE)? {
+            return Ok(false);
+        }
+        self.make_room()?;
+        // Once a window has nothing more to get from the image, the host can fill its holes without us.
+        // And a hole in a file is mapped read-only until it is first written.
+        if let Some(window) = self
+            .windows
+            .at(space, page)
+            .filter(|it| it.traps_holes && !self.must_trap_holes(it) || is_write && !it.is_writable)
+        {
+            self.unmap(space, window.range.clone())?;
+        }
+        let window = match self.windows.at(space, page) {
+            Some(window) => window.clone(),
+            None => self.open_window(fault, object, offset)?,
+        };
+        if window.traps_holes {
+            self.fill_around(space, &window, page, is_write)?;
+        }
+        Ok(true)
+    }
+
+    fn must_trap_holes(&self, window: &Window) -> bool {
+        let Shows::Object(object, start) = window.shows else { return false };
+        let pages =
+            position(start)..position(start) + ((window.range.end - window.range.start) / PAGE) as usize;
+        self.platform.tracking() == Tracking::Trapped
+            || self
+                .live
+                .get(object, start)
+                .is_some_and(|it| pages.into_iter().any(|page| it.absent.get(page)))
+    }
+
+    fn open_window(&mut self, fault: &PageIn, object: ObjectId, offset: u64) -> Result<Window, Error> {
+        let (Mapping { range, protection, .. }, page) =
+            (&fault.mapping, fault.address - fault.address % PAGE);
+        let into_granule = offset % GRANULE;
+        let around = range.start.0.max(page.saturating_sub(into_granule))
+            ..range.end.0.min(page + GRANULE - into_granule);
+        let range = self.windows.gap(fault.space, page, around);
+        let start = offset - (page - range.start);
+        let place = self.live.get_or_add(&self.image, object, start)?.place(start);
+        self.unmeasured += range.end - range.start;
+        let is_writable = protection.contains(Protection::WRITE);
+        let mut window =
+            Window { range, shows: Shows::Object(object, start), is_writable, traps_holes: false };
+        window.traps_holes = self.must_trap_holes(&window);
+        let (file, execute) = (self.lent_live()?, protection.contains(Protection::EXECUTE));
+        self.map(fault.space, window.clone(), (file, place), execute, fault.has_company)?;
+        Ok(window)
+    }
+
+    fn map(
+        &mut self,
+        space: SpaceId,
+        window: Window,
+        (file, offset): (LentFile, u64),
+        execute: bool,
+        has_company: bool,
+    ) -> Result<(), Error> {
+        let Window { ref range, is_writable, traps_holes, .. } = window;
+        let access = Access { write: is_writable, execute };
+        let on_host = platform::Mapping { range: range.clone(), file, offset, access, traps_holes };
+        self.platform.map(self.process_of(space)?, &on_host, has_company)?;
+        self.forget_windows(space, range.clone())?;
+        self.windows.insert(space, window);
+        Ok(())
+    }
+
+    /// Makes the page that has faulted exist, and some around it.
+    fn fill_around(
+        &mut self,
+        space: SpaceId,
+        window: &Window,
+        page: u64,
+        is_write: bool,
+    ) -> Result<(), Error> {
+        let Shows::Object(object, start) = window.shows else { return Ok(()) };
+        let faults = self.copies.get_mut(&object).map_or(0, |faults| {
+            *faults = faults.saturating_add(1);
+            *faults
+        });
+        let least = match faults {
+            MANY_FAULTS.. => GREATEST_FILL,
+            0 if self.live.len() > FEW_GRANULES => PAGE,
+            _ => SMALL_FILL,
+        };
+        let around = self.sweeps.pages_for(page, least);
+        let around = around.start.max(window.range.start)..around.end.min(window.range.end);
+        let (process, offset_of) =
+            (self.process_of(space)?, |address| start + (address - window.range.start));
+        let granule = self.live.get(object, start).expect("a window's granule is live");
+        let (absent, slot) = (granule.absent, granule.slot);
+        let is_absent = |address: &u64| absent.get(position(offset_of(*address)));
+        let pages = Vec::from_iter(around.clone().step_by(PAGE as usize));
+        for run in pages.chunk_by(|page, next| is_absent(page) == is_absent(next)) {
+            let (offset, length) = (offset_of(run[0]), run.len() * PAGE as usize);
+            if is_absent(&run[0]) {
+                self.buffer.resize(self.buffer.len().max(length), 0);
+                self.image.read(object, offset, &mut self.buffer[..length])?;
+                self.platform.fill(process, run[0], &self.buffer[..length], window.is_writable)?;
+            } else if run.contains(&page) {
+                run.iter()
+                    .for_each(|&it| self.live.memory.read_into(slot + offset_of(it) % GRANULE, &mut [0]));
+            } else {
+                continue;
+            }
+            let granule = self.live.get_mut(object, start).expect("it was just found");
+            for page in position(offset)..position(offset) + run.len() {
+                granule.absent.set(page, false);
+                granule.filled.set(page, true);
+            }
+            self.unmeasured += length as u64;
+        }
+        if is_write && window.is_writable && self.platform.tracking() == Tracking::Trapped {
+            let opened = if (least + 1..=self.most_unwatched).contains(&(around.end - around.start)) {
+                around
+            } else {
+                page..page + PAGE
+            };
+            self.platform.set_protected(process, opened.clone(), false)?;
+            opened.step_by(PAGE as usize).for_each(|page| self.suspect(space, page));
+        }
+        Ok(())
+    }
+
+    fn page_in_blob(
+        &mut self,
+        fault: &PageIn,
+        blob: ContentHash,
+        offset: u64,
+        base: &mut BaseFiles,
+    ) -> Result<(), Error> {
+        let (Mapping { range, protection, .. }, page) =
+            (&fault.mapping, fault.address - fault.address % PAGE);
+        if self.windows.at(fault.space, page).is_some() {
+            // The disk may have failed, or the file been cut short, which a read will tell.
+            let read = base.blob_file(blob).and_then(|file| file.read_exact_at(&mut [0], offset));
+            return read.map_err(|cause| Error::Blob(blob, cause));
+        }
+        self.make_room()?;
+        let range = self.windows.gap(fault.space, page, range.start.0..range.end.0);
+        let part = (self.lent_blob(blob, base)?, offset - (page - range.start));
+        let window = Window { range, shows: Shows::Blob, is_writable: false, traps_holes: false };
+        self.map(fault.space, window, part, protection.contains(Protection::EXECUTE), false)
+    }
+
+    /// Shows a page of code at an address, in place of what is there, in one step.
+    pub fn overlay(&mut self, space: SpaceId, address: u64, code: &[u8]) -> Result<(), Error> {
+        if code.len() as u64 != PAGE || !address.is_multiple_of(PAGE) || address >= USER_TOP.0 {
+            return Err(Error::lie("it gave an impossible overlay"));
+        }
+        if self.free_overlays.is_empty() && self.overlays_made == OVERLAYS.end {
+            self.unmap_everything()?;
+        }
+        self.make_room()?;
+        let place = self.free_overlays.pop().unwrap_or(self.overlays_made);
+        self.overlays_made = self.overlays_made.max(place + PAGE);
+        self.live.memory.write_unmapped(place, code)?;
+        let (range, file) = (address..address + PAGE, self.lent_live()?);
+        let window = Window { range, shows: Shows::Overlay(place), is_writable: false, traps_holes: false };
+        self.map(space, window, (file, place), true, false)
+    }
+
+    /// Threads may be running in the space.
+    pub fn unmap(&mut self, space: SpaceId, range: Range<u64>) -> Result<(), Error> {
+        let range = range.start..range.end.min(EVERYWHERE.end);
+        if !range.start.is_multiple_of(PAGE) || !range.end.is_multiple_of(PAGE) {
+            return Err(Error::lie("it unmapped part of a page"));
+        }
+        if !range.is_empty() && self.windows.overlapping(space, &range).next().is_some() {
+            self.platform.unmap(self.process_of(space)?, range.clone())?;
+            self.forget_windows(space, range)?;
+        }
+        Ok(())
+    }
+
+    /// For windows through which nothing more will be written.
+    pub(super) fn forget_windows(&mut self, space: SpaceId, range: Range<u64>) -> Result<(), Error> {
+        let closed = self.windows.remove(space, &range);
+        self.free_overlays.extend(closed.iter().filter_map(|window| window.shows.overlay()));
+        if closed.iter().any(|window| window.is_writable) {
+            self.note_closed(space, &closed)?;
+        }
+        Ok(())
+    }
+
+    fn unmap_everything(&mut self) -> Result<(), Error> {
+        Vec::from_iter(self.spaces.keys().copied())
+            .into_iter()
+            .try_for_each(|space| self.unmap(space, EVERYWHERE))
+    }
+
+    /// Keeps windows and live pages within their bounds. Whatever is dropped is faulted in again.
+    pub fn make_room(&mut self) -> Result<(), Error> {
+        if self.windows.len() >= MAX_WINDOWS {
+            self.unmap_everything()?;
+        }
+        if self.unmeasured < ALLOWANCE / 8 && self.live.len() < MAX_GRANULES {
+            return Ok(());
+        }
+        self.unmeasured = 0;
+        let allowed = |memory: &Self| {
+            2 * (memory.image.touched_bytes() + (memory.suspects + memory.dirty.len() as u64) * PAGE)
+                + ALLOWANCE
+        };
+        let mut excess = self.live.memory.bytes_held()?.saturating_sub(allowed(self));
+        while (excess > 0 || self.live.len() >= MAX_GRANULES)
+            && let Some(name) =
+                self.live.first_from(self.next_to_evict).or(self.live.first_from((ObjectId(0), 0)))
+        {
+            self.evict(name.0, name.1)?;
+            (self.next_to_evict, excess) = (name, excess.saturating_sub(GRANULE));
+        }
+        Ok(())
+    }
+
+    fn evict(&mut self, object: ObjectId, offset: u64) -> Result<(), Error> {
+        let bytes = granule_start(offset)..granule_start(offset) + GRANULE;
+        for (space, addresses) in self.windows.showing(object, bytes.clone()).collect::<Vec<_>>() {
+            self.unmap(space, addresses)?;
+        }
+        self.collect_dirty(object, bytes.clone())?;
+        self.live.remove([(object, bytes.start)])
+    }
+
+    fn lent_live(&mut self) -> Result<LentFile, Error> {
+        match self.lent_live {
+            Some(file) => Ok(file),
+            None => Ok(*self.lent_live.insert(self.platform.lend(self.live.memory.as_fd())?)),
+        }
+    }
+
+    fn lent_blob(&mut self, blob: ContentHash, base: &mut BaseFiles) -> Result<LentFile, Error> {
+        if let Some(&file) = self.lent_blobs.get(&blob) {
+            return Ok(file);
+        }
+        if self.lent_blobs.len() >= MAX_LENT_BLOBS {
+            self.take_back_files()?;
+        }
+        let file = base.blob_file(blob).map_err(|cause| Error::Blob(blob, cause))?;
+        let file = self.platform.lend(file.as_fd())?;
+        self.lent_blobs.insert(blob, file);
+        Ok(file)
+    }
+}

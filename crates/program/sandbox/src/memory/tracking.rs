@@ -1,0 +1,261 @@
+//! Finding the live pages that have been written, and bringing the image up to date with them.
+
+use std::ops::Range;
+
+use image::PAGE;
+use kernel::SpaceId;
+use platform::{CarrierId, Tracking};
+use sabotage::Bug;
+use state::ObjectId;
+
+use super::live::position;
+use super::windows::{Shows, Window};
+use super::{EVERYWHERE, Memory};
+use crate::Error;
+
+/// Scanning across a gap of this size costs about as much as starting another scan.
+const WIDEST_GAP: u64 = 256 * PAGE;
+/// As many pages as are fetched into the processor's cache at once.
+const BATCH: usize = 16;
+
+/// A page of an object, by its offset.
+type PageName = (ObjectId, u64);
+
+impl Memory {
+    /// The carrier may write pages from now until the next cut.
+    pub fn note_running(&mut self, carrier: CarrierId) {
+        if self.space_in.contains_key(&carrier.process()) && self.stirred.insert(carrier) {
+            self.to_glance_at.push_back(carrier);
+        }
+    }
+
+    /// At most how much the image would change if it were brought up to date, as of the last look at the logs.
+    pub fn unshipped_bytes(&self) -> u64 {
+        (self.suspects + self.dirty.len() as u64) * PAGE
+    }
+
+    /// Reads the logs of the carriers that are awake, and in turn those of some that have been.
+    pub fn glance(&mut self, cpus: usize) {
+        for carrier in self.platform.awake_carriers(cpus) {
+            self.note_running(carrier);
+            self.read_fault_log(carrier);
+        }
+        for _ in 0..self.to_glance_at.len().min(BATCH) {
+            self.read_fault_log(self.to_glance_at[0]);
+            self.to_glance_at.rotate_left(1);
+        }
+    }
+
+    fn read_fault_log(&mut self, carrier: CarrierId) {
+        let Some(space) = self.space_in.get(&carrier.process()).and_then(|it| self.spaces.get_mut(it)) else {
+            return;
+        };
+        let (before, windows) = (space.suspects.len() as u64, &self.windows);
+        let id = self.space_in[&carrier.process()];
+        // A fault on code, or on a guard page, is logged too. One in a window that has just closed must count.
+        let may_be_written = |page| windows.at(id, page).is_none_or(|window| window.is_writable);
+        let lost = self
+            .platform
+            .read_faults(carrier, |page| _ = may_be_written(page) && space.suspects.insert(page));
+        space.lost += lost;
+        self.suspects += space.suspects.len() as u64 - before + lost;
+    }
+
+    pub(super) fn suspect(&mut self, space: SpaceId, page: u64) {
+        self.suspects +=
+            u64::from(self.spaces.get_mut(&space).is_some_and(|space| space.suspects.insert(page)));
+    }
+
+    /// No scan can tell any more what was written through these windows, so every suspect counts.
+    pub(super) fn note_closed(&mut self, id: SpaceId, closed: &[Window]) -> Result<(), Error> {
+        self.platform.carriers_of(self.process_of(id)?).for_each(|carrier| self.read_fault_log(carrier));
+        for window in closed.iter().filter(|window| window.is_writable) {
+            let space = self.spaces.get_mut(&id).expect("it has a process");
+            space.heat.forget(&window.range).into_iter().for_each(|page| self.suspect(id, page));
+            self.dirty.extend(suspects_in(&self.spaces[&id], window));
+        }
+        Ok(())
+    }
+
+    /// Brings the image up to date, just before a cut. No thread may be running.
+    pub fn collect(&mut self) -> Result<(), Error> {
+        let mut spaces =
+            Vec::from_iter(self.stirred.drain().filter_map(|it| self.space_in.get(&it.process())).copied());
+        self.to_glance_at.clear();
+        spaces.sort_unstable();
+        spaces.dedup();
+        spaces.into_iter().try_for_each(|space| self.collect_from(space))?;
+        if self.suspects > 0 {
+            // The kernel had them mapped, and no thread ran.
+            let rest = self.spaces.iter().filter(|(_, space)| !space.suspects.is_empty() || space.lost > 0);
+            Vec::from_iter(rest.map(|(id, _)| *id))
+                .into_iter()
+                .try_for_each(|space| self.collect_from(space))?;
+        }
+        self.charged_suspects = 0;
+        let dirty = Vec::from_iter(std::mem::take(&mut self.dirty));
+        self.ship(&dirty, None, |_| {})
+    }
+
+    /// Ships what a space's threads have written, and watches those pages again. None of them may be running.
+    pub(super) fn collect_from(&mut self, id: SpaceId) -> Result<(), Error> {
+        let Ok(process) = self.process_of(id) else { return Ok(()) };
+        self.platform.carriers_of(process).for_each(|carrier| self.read_fault_log(carrier));
+        let space = self.spaces.get_mut(&id).expect("it has a process");
+        let (mut suspects, lost) = (Vec::from_iter(space.suspects.drain()), std::mem::take(&mut space.lost));
+        space.suspects.shrink_to(256);
+        self.suspects -= suspects.len() as u64 + lost;
+        suspects.sort_unstable();
+        let mut heat = std::mem::take(&mut space.heat);
+        heat.begin_cut(&mut suspects, (self.most_unwatched / PAGE) as usize, |page| {
+            self.windows.at(id, page).is_some_and(|window| window.is_writable)
+        });
+
+        let mut written = Vec::new();
+        match self.platform.tracking() {
+            Tracking::Trapped => {
+                for &page in suspects
+                    .iter()
+                    .filter(|&&page| self.windows.at(id, page).is_some_and(|it| it.is_writable))
+                {
+                    self.platform.set_protected(process, page..page + PAGE, true)?;
+                    written.push(page..page + PAGE);
+                }
+            }
+            Tracking::Logged if lost > 0 => self.platform.take_written(process, EVERYWHERE, &mut written)?,
+            Tracking::Logged => {
+                for near in suspects
+                    .chunk_by(|page, next| next - page <= WIDEST_GAP && !heat.has_open_between(*page, *next))
+                {
+                    self.platform.take_written(
+                        process,
+                        near[0]..near[near.len() - 1] + PAGE,
+                        &mut written,
+                    )?;
+                }
+            }
+        }
+        self.platform.require_alive(process)?;
+
+        let addresses = heat.with_written(written.into_iter().flat_map(|range| range.step_by(PAGE as usize)));
+        let (addresses, pages): (Vec<u64>, Vec<PageName>) = addresses
+            .into_iter()
+            .filter_map(|at| Some((at, self.windows.at(id, at)?.writable_page(at)?)))
+            .unzip();
+        let (mut addresses, mut cooled) = (addresses.into_iter(), Vec::new());
+        self.ship(&pages, Some(id), |has_changed| {
+            cooled.extend(addresses.next().filter(|at| heat.cools(*at, has_changed)))
+        })?;
+        self.spaces.get_mut(&id).expect("it has a process").heat = heat;
+        cooled
+            .into_iter()
+            .try_for_each(|page| Ok(self.platform.set_protected(process, page..page + PAGE, true)?))
+    }
+
+    pub(super) fn collect_dirty(&mut self, object: ObjectId, bytes: Range<u64>) -> Result<(), Error> {
+        let dirty =
+            Vec::from_iter(self.dirty.extract_if((object, bytes.start)..(object, bytes.end), |_| true));
+        self.ship(&dirty, None, |_| {})
+    }
+
+    /// Has the image count all that has been written so far. Threads may be running, so it all stays suspect.
+    pub(super) fn charge_suspects(&mut self) -> Result<(), Error> {
+        self.to_glance_at.clone().into_iter().for_each(|carrier| self.read_fault_log(carrier));
+        if self.charged_suspects != self.suspects {
+            for id in Vec::from_iter(self.spaces.keys().copied()) {
+                let space = &self.spaces[&id];
+                let pages: Vec<PageName> = match space.lost {
+                    0 => space
+                        .suspects
+                        .iter()
+                        .filter_map(|&at| self.windows.at(id, at)?.writable_page(at))
+                        .collect(),
+                    _ => self
+                        .windows
+                        .overlapping(id, &EVERYWHERE)
+                        .flat_map(|it| suspects_in(space, it))
+                        .collect(),
+                };
+                self.ship(&pages, Some(id), |_| {})?;
+            }
+            self.charged_suspects = self.suspects;
+        }
+        let dirty = Vec::from_iter(std::mem::take(&mut self.dirty));
+        self.ship(&dirty, None, |_| {})
+    }
+
+    /// Compares live pages with the image, ships what differs, and reports for each whether anything did.
+    fn ship(
+        &mut self,
+        pages: &[PageName],
+        writer: Option<SpaceId>,
+        mut report: impl FnMut(bool),
+    ) -> Result<(), Error> {
+        let mut bytes = [0; PAGE as usize];
+        for batch in pages.chunks(BATCH) {
+            for &(object, offset) in batch {
+                self.live.place(object, offset).inspect(|&place| self.live.memory.prefetch(place));
+            }
+            self.image.prefetch(batch);
+            for &(object, offset) in batch {
+                let charged = self.image.touched_bytes();
+                // Any sooner, the bug would end most programs as they start.
+                let is_missed = self.image.index() > 200 && sabotage::strikes_now_and_then(Bug::MissWrite);
+                report(
+                    !is_missed
+                        && self.read_live(object, offset, &mut bytes)?
+                        && self.ship_page(object, offset, &bytes)?,
+                );
+                if self.image.touched_bytes() > charged.max(self.page_limit) {
+                    *self.over_limit.entry(writer.unwrap_or(SpaceId::owning(object))).or_default() += PAGE;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Says whether the page is live.
+    pub(super) fn read_live(
+        &self,
+        object: ObjectId,
+        offset: u64,
+        into: &mut [u8; PAGE as usize],
+    ) -> Result<bool, Error> {
+        let Some(granule) = self.live.get(object, offset).filter(|it| !it.absent.get(position(offset)))
+        else {
+            return Ok(false);
+        };
+        match granule.filled.get(position(offset)) {
+            true => self.live.memory.read_into(granule.place(offset), into),
+            false => self.live.memory.read_sparse(granule.place(offset), into)?,
+        }
+        Ok(true)
+    }
+
+    pub(super) fn ship_page(
+        &mut self,
+        object: ObjectId,
+        offset: u64,
+        bytes: &[u8; PAGE as usize],
+    ) -> Result<bool, Error> {
+        let has_changed = self.image.ship(object, offset, bytes)?;
+        if has_changed && let Some(granule) = self.live.get_mut(object, offset) {
+            granule.filled.set(position(offset), true);
+        }
+        Ok(has_changed)
+    }
+
+    /// While the service is past its memory limit: the space that has done most to take it there.
+    pub fn take_greediest(&mut self) -> Option<SpaceId> {
+        let greediest = self.over_limit.drain().max_by_key(|(_, charged)| *charged);
+        greediest.filter(|_| self.image.touched_bytes() > self.page_limit).map(|(space, _)| space)
+    }
+}
+
+/// The pages that may have been written through a window.
+fn suspects_in(space: &super::Space, window: &Window) -> Vec<PageName> {
+    let Shows::Object(..) = window.shows else { return Vec::new() };
+    let pages = window.range.clone().step_by(PAGE as usize);
+    let suspects = pages.filter(|page| space.lost > 0 || space.suspects.contains(page));
+    suspects.filter_map(|page| window.writable_page(page)).collect()
+}

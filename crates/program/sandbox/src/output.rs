@@ -1,0 +1,59 @@
+//! What the program has said in the open epoch.
+
+use kernel::fs::DiskUse;
+use kernel::{ExitStatus, Stream};
+use tcp::Mark;
+
+/// What keeping an item takes, besides its bytes.
+const ITEM: u64 = 64;
+
+/// It must be held until the state that it came from is committed.
+#[derive(Default)]
+pub struct Output {
+    pub packets: Vec<Vec<u8>>,
+    /// For [`Sandbox::released`](crate::Sandbox::released), even if there are no packets.
+    pub mark: Mark,
+    pub console: Vec<(Stream, Vec<u8>)>,
+    /// Answers to [`Sandbox::operate`](crate::Sandbox::operate), and news for operators.
+    pub events: Vec<operations::Event>,
+    /// Set in the first cut after the program has ended, and again after a restore.
+    pub exit: Option<ExitStatus>,
+    /// The program was told during this epoch that data is on disk.
+    pub follows_fsync: bool,
+    /// What the files take of their limit.
+    pub disk: DiskUse,
+    /// About how much memory all this takes, and how much of that the console's part.
+    pub(crate) bytes: u64,
+    pub(crate) console_bytes: u64,
+}
+
+impl Output {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.bytes == 0 && self.exit.is_none()
+    }
+
+    pub(crate) fn add_packet(&mut self, packet: &[u8]) {
+        self.bytes += ITEM + packet.len() as u64;
+        self.packets.push(packet.to_vec());
+    }
+
+    pub(crate) fn add_console(&mut self, stream: Stream, bytes: &[u8]) {
+        self.bytes += ITEM + bytes.len() as u64;
+        self.console_bytes += bytes.len() as u64;
+        match self.console.last_mut() {
+            Some((last, text)) if *last == stream => text.extend_from_slice(bytes),
+            _ => self.console.push((stream, bytes.to_vec())),
+        }
+    }
+
+    pub(crate) fn add_event(&mut self, event: operations::Event) {
+        let encoded = postcard::experimental::serialized_size(&event).unwrap_or_default();
+        self.bytes += (size_of_val(&event) + encoded) as u64;
+        self.events.push(event);
+    }
+
+    /// The mark stays, since it is right for a cut that has no new packets.
+    pub(crate) fn take(&mut self) -> Self {
+        std::mem::replace(self, Self { mark: self.mark, disk: self.disk, ..Self::default() })
+    }
+}

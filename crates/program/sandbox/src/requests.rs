@@ -1,0 +1,241 @@
+//! Serving the kernel's requests. The program can write over its kernel, so nothing in them is believed:
+//! whatever they say can change only this service's own state, and only within its limits.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use kernel::Backing;
+use kernel::fs::Base as _;
+use platform::Core;
+use runtime::protocol::{MAX_TRANSFER, Message, Record};
+use serde::Serialize;
+use state::RecordKey;
+use tcp::Mark;
+
+use crate::records::KERNEL_KINDS;
+use crate::run::Parked;
+use crate::{Error, Sandbox};
+
+/// No epoch that a sound kernel makes comes near this, besides its memory limit.
+const SLACK: u64 = 1 << 30;
+const MAX_TEXT: usize = 4096;
+/// How many warnings one sandbox may put in our log.
+const MAX_WARNINGS: u32 = 1000;
+const MAX_UNSUPPORTED: usize = 256;
+
+impl Sandbox {
+    /// Serves the request that waits, if there is one.
+    pub(crate) fn serve_request(&mut self) -> Result<(), Error> {
+        let mut request = std::mem::take(&mut self.request);
+        let served = self.memory.platform.take_request(&mut request).map_err(Error::from);
+        let served = served.and_then(|is_there| if is_there { self.serve(&request) } else { Ok(()) });
+        self.request = request;
+        served
+    }
+
+    /// Serves one request, from whatever bytes.
+    pub(crate) fn serve(&mut self, mut request: &[u8]) -> Result<(), Error> {
+        self.answer.clear();
+        self.read_figures();
+        while !request.is_empty() {
+            let (message, rest) =
+                postcard::take_from_bytes(request).map_err(|_| Error::lie("a request is garbled"))?;
+            request = rest;
+            self.answer.clear();
+            self.carry_out(message)?;
+            self.check_growth()?;
+        }
+        self.base.take_failure().map_or(Ok(()), |cause| Err(Error::SystemFile(cause)))?;
+        if self.parked.is_none() {
+            self.give_answer(Core::Ours)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn give_answer(&mut self, core: Core) -> Result<(), Error> {
+        let used = self.memory.image.touched_bytes();
+        self.memory.platform.status().to_kernel.memory_used.store(used, Relaxed);
+        Ok(self.memory.platform.answer(&self.answer, core)?)
+    }
+
+    /// Takes the kernel's word for the room that its objects leave, as far as that can be true.
+    pub(crate) fn read_figures(&mut self) {
+        let claimed = self.memory.platform.status().from_kernel.page_limit.load(Relaxed);
+        self.memory.page_limit = claimed.min(self.most_memory);
+    }
+
+    fn check_growth(&self) -> Result<(), Error> {
+        let image = &self.memory.image;
+        let held = image.touched_bytes() + image.metadata_bytes() + self.output.bytes;
+        if held.max(image.dirty_bytes()) > self.most_memory.saturating_mul(2).saturating_add(SLACK) {
+            return Err(Error::lie("it has outgrown its memory limit"));
+        }
+        if image.file_bytes() > self.most_disk.saturating_mul(2).saturating_add(SLACK) {
+            return Err(Error::lie("it has outgrown its disk limit"));
+        }
+        Ok(())
+    }
+
+    fn carry_out(&mut self, message: Message) -> Result<(), Error> {
+        let memory = &mut self.memory;
+        match message {
+            Message::Create(object) => memory.image.create(object)?,
+            Message::CreateFile(object, base) => {
+                base.iter().try_for_each(|blob| self.require_own(Backing::Blob(blob.hash)))?;
+                self.memory.image.create_file(object, base.map(|blob| (blob.hash, blob.size)))?;
+            }
+            Message::Clone { original, copy } => memory.clone_object(original, copy)?,
+            Message::Drop(object) => memory.drop_object(object)?,
+            Message::Zero(object, bytes) => memory.zero(object, bytes)?,
+            Message::Move { object, from, to } => memory.move_pages(object, from, to)?,
+            Message::Write(object, offset, bytes) => memory.write(object, offset, bytes)?,
+            Message::Read { from, offset, length } => self.read(from, offset, length)?,
+            Message::Fits(object, bytes) => self.answer = encode(&memory.fits(object, bytes)?),
+            Message::Measure(object) => self.answer = encode(&memory.object_bytes(object)),
+
+            Message::AddProcess => {
+                let process = memory.platform.create_process()?;
+                self.answer = encode(&memory.platform.add_carrier(process)?);
+            }
+            Message::AddCarrier(process) => self.answer = encode(&memory.platform.add_carrier(process)?),
+            Message::RemoveProcess(process) => memory.remove_process(process)?,
+            Message::Bind(process, space) => memory.bind(process, space)?,
+            Message::Unbind { space, is_spent } => memory.unbind(space, is_spent)?,
+            Message::Runs(carrier) => memory.note_running(carrier),
+            Message::Kick(carrier) => _ = memory.platform.kick(carrier),
+
+            Message::PageIn(fault) => {
+                self.require_own(fault.mapping.backing)?;
+                self.answer = encode(&self.memory.page_in(&fault, &mut self.base)?);
+            }
+            Message::Unmap(space, range) => {
+                memory.unmap(space, range)?;
+                // Closing the middle of a window makes two of it.
+                memory.make_room()?;
+            }
+            Message::Overlay(space, address, code) => memory.overlay(space, address, code)?,
+            Message::MemoryError(at) if platform::may_have_lost_pages() => {
+                return Err(Error::MemoryError(at));
+            }
+            Message::MemoryError(_) => {}
+
+            Message::Random(length) => self.draw(length.min(MAX_TRANSFER)),
+            Message::Cpuid(leaf, subleaf) => {
+                self.answer = encode(&self.records.processor.features.cpuid(leaf, subleaf))
+            }
+            Message::DescribeError(errno) => {
+                let text = std::io::Error::from_raw_os_error(errno).to_string();
+                self.answer = text.split(" (os error").next().unwrap_or_default().into();
+            }
+            Message::BaseEntry(path) => self.answer = encode(&self.base.entry(path).ok()),
+            Message::BaseList(path) => self.answer = encode(&self.base.list(path).ok()),
+            Message::BaseIsPreparing(path) => self.answer = encode(&self.base.is_preparing(path)),
+            Message::BasePin(path) => {
+                let pinned = self.base.pin(path).ok();
+                self.base.take_pinned().into_iter().for_each(|blob| memory.image.need_blob(blob));
+                self.answer = encode(&pinned);
+            }
+
+            Message::Boot => self.answer = encode(&self.boot.take().ok_or(Error::lie("it started twice"))?),
+            Message::Records => {
+                self.answer = self.unsent_records.pop().unwrap_or_default();
+                self.watch.note_progress();
+            }
+            Message::Fetch(key) => self.fetch(key)?,
+            Message::Launched(outcome) => self.launched = Some(outcome),
+
+            Message::Record(Record { key, .. }) if !KERNEL_KINDS.contains(&key.kind.0) => {
+                return Err(Error::lie("it wrote a record that is not its own"));
+            }
+            Message::Record(Record { key, value }) => {
+                self.format.write(&mut memory.image, |sink| match value {
+                    Some(value) => sink.put(key, value),
+                    None => sink.delete(key),
+                })
+            }
+            Message::Sample(sample) => self.compare_records(sample)?,
+            Message::Packet(packet) => self.output.add_packet(packet),
+            Message::Console(stream, bytes) => self.output.add_console(stream, bytes),
+            Message::Event(event) => self.output.add_event(event),
+            Message::Fsync => self.output.follows_fsync = true,
+            Message::Saved { mark, exit, disk } => {
+                self.output.disk = disk;
+                (self.output.mark, self.output.exit) = (Mark(mark), exit.or(self.output.exit));
+                self.exit_status = exit.or(self.exit_status);
+                self.is_saved = true;
+            }
+            Message::Lull => self.has_gone_idle = true,
+            Message::Parked { has_ready_threads } => {
+                self.parked = Some(Parked { has_ready_threads });
+                self.has_gone_idle = true;
+            }
+
+            Message::Unsupported(calls) => {
+                self.unsupported =
+                    calls.iter().take(MAX_UNSUPPORTED).map(|call| printable(call, 80)).collect();
+            }
+            Message::Log { is_trace: true, text } => {
+                tracing::trace!(target: "calls", "{}", printable(text, MAX_TEXT))
+            }
+            Message::Log { .. } if self.warnings == MAX_WARNINGS => {}
+            Message::Log { text, .. } => {
+                self.warnings += 1;
+                tracing::warn!("{}", printable(text, MAX_TEXT));
+            }
+            Message::Failed(why) => return Err(Error::Kernel(printable(why, MAX_TEXT))),
+        }
+        Ok(())
+    }
+
+    /// The store of base files is the machine's, and holds other services' too.
+    fn require_own(&self, backing: Backing) -> Result<(), Error> {
+        match backing {
+            Backing::Blob(blob) if !self.memory.image.needs_blob(blob) => {
+                Err(Error::lie("it named a file that is not its own"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn read(&mut self, from: Backing, offset: u64, length: usize) -> Result<(), Error> {
+        self.require_own(from)?;
+        // A read ahead may pass the end of what can exist.
+        let length = length.min(MAX_TRANSFER).min(image::OBJECT_LIMIT.saturating_sub(offset) as usize);
+        self.answer.resize(length, 0);
+        match from {
+            _ if length == 0 => {}
+            Backing::Object(object) => self.memory.read(object, offset, &mut self.answer)?,
+            Backing::Blob(blob) => {
+                self.base.read(blob, offset, &mut self.answer).map_err(|cause| Error::Blob(blob, cause))?;
+            }
+        }
+        let zeros =
+            self.answer.rchunks(64).take_while(|chunk| chunk.iter().fold(0, |all, byte| all | byte) == 0);
+        self.answer.truncate(length - zeros.map(<[u8]>::len).sum::<usize>());
+        Ok(())
+    }
+
+    fn fetch(&mut self, key: RecordKey) -> Result<(), Error> {
+        let stored = self.memory.image.record(key).filter(|_| KERNEL_KINDS.contains(&key.kind.0));
+        self.answer =
+            self.format.read_record(key, stored.ok_or(Error::lie("it asked for a record that there isn't"))?);
+        Ok(())
+    }
+
+    fn draw(&mut self, length: usize) {
+        self.answer.resize(length, 0);
+        let mut bytes = &mut self.answer[..];
+        while !bytes.is_empty() {
+            let fill = || rustix::rand::getrandom(&mut *bytes, rustix::rand::GetRandomFlags::empty());
+            let count = rustix::io::retry_on_intr(fill).expect("getrandom has no other way to fail");
+            bytes = &mut bytes[count..];
+        }
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("answers are plain data")
+}
+
+fn printable(text: &str, most: usize) -> String {
+    text.chars().take(most).map(|letter| if letter.is_control() { ' ' } else { letter }).collect()
+}

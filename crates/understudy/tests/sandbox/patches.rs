@@ -1,0 +1,29 @@
+//! Patched call sites, and the ways in which threads get their turns, change nothing that a program can rely on.
+
+use libtest_mimic::Trial;
+
+use crate::programs::{Running, cases_of, compile, folder, sandbox_with};
+
+pub fn all() -> Vec<Trial> {
+    let ways: [(&str, &[&str]); 4] = [
+        ("plain", &[]),
+        ("on_one_cpu", &["--cpus", "1"]),
+        ("restored", &["--restore-every", "20ms"]),
+        ("turned_off", &["--no-patching", "--env", "PATCHES=none"]),
+    ];
+    let (program, mut trials) = (compile(&folder("sandbox/patches.c")), Vec::new());
+    for (case, (way, options)) in cases_of(&program).iter().flat_map(|case| ways.map(|way| (case, way))) {
+        let mut command = sandbox_with(options, &program);
+        command.arg(case);
+        trials.push(crate::trial(module_path!(), &format!("{case}::{way}"), move || {
+            Running::start(&mut command).finish().expect_success();
+        }));
+    }
+    trials.extend(crate::trials![a_program_can_have_more_children_than_there_are_host_processes]);
+    trials
+}
+
+fn a_program_can_have_more_children_than_there_are_host_processes() {
+    let mut command = sandbox_with(&["--memory", "1G"], &compile(&folder("sandbox/many_children.c")));
+    Running::start(command.arg("all_keep_their_memory")).finish().expect_success();
+}

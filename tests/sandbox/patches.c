@@ -1,0 +1,139 @@
+/* Call sites that the sandbox turns into jumps. With PATCHES=none in the environment, it must turn none. */
+#include "check.h"
+
+#include <pthread.h>
+#include <signal.h>
+#include <stdint.h>
+#include <sys/mman.h>
+#include <sys/time.h>
+#include <time.h>
+
+enum { PAGE = 4096, OFTEN = 5000, JUMP = 0xe9 };
+
+/* Makes the call in rax. The three bytes after the site lead a jump a gigabyte away, where nothing is. */
+__asm__(".text\n.balign 64\nsite: syscall\nafter_site: ret\n.byte 0, 0x40\n");
+extern volatile unsigned char site[], after_site[];
+
+static long call(long number, long first, long second, long third) {
+    __asm__ volatile("sub $128, %%rsp; call site; add $128, %%rsp"
+                     : "+a"(number) : "D"(first), "S"(second), "d"(third) : "rcx", "r11", "memory");
+    return number;
+}
+
+/* A restore starts with no patches, so this is true only for a while. */
+static int warm_up(void) {
+    int is_wanted = !getenv("PATCHES");
+    for (int round = 0; round < (is_wanted ? 1000 * OFTEN : OFTEN) && site[0] != JUMP; round++) call(SYS_getpid, 0, 0, 0);
+    CHECK(is_wanted || site[0] != JUMP);
+    return is_wanted;
+}
+
+TEST(a_busy_site_becomes_a_jump) {
+    int is_patched = 0;
+    for (int attempt = 0; attempt < 100 && !is_patched; attempt++) is_patched = !warm_up() || site[0] == JUMP;
+    CHECK(is_patched);
+    CHECK_EQ(call(SYS_getpid, 0, 0, 0), getpid());
+    CHECK_EQ(call(SYS_close, -1, 0, 0), -EBADF);
+    ((void (*)(void))after_site)();
+}
+
+#define REGISTERS "rbx, rdx, rsi, rdi, r8, r9, r10, r12, r13, r14, r15"
+
+/* Gives zero if a call has kept the registers, the vector registers and the carry and direction flags. */
+static long changes_across(long number, long seed) {
+    __asm__ volatile("sub $128, %%rsp; push %%rcx\n"
+                     ".irp r, " REGISTERS "\n inc %%rcx; mov %%rcx, %%\\r\n.endr\n"
+                     ".irp n, 0, 1, 2, 3, 8, 15\n inc %%rcx; movq %%rcx, %%xmm\\n\n.endr\n"
+                     "stc; test $1, %%cl; jz 1f; std; 1: stc; pushf; call site; pushf; cld\n"
+                     "pop %%rax; pop %%r11; xor %%r11, %%rax; and $0x401, %%eax; pop %%rcx\n"
+                     ".irp r, " REGISTERS "\n inc %%rcx; xor %%rcx, %%\\r; or %%\\r, %%rax\n.endr\n"
+                     ".irp n, 0, 1, 2, 3, 8, 15\n inc %%rcx; movq %%xmm\\n, %%r11; xor %%rcx, %%r11; or %%r11, %%rax\n.endr\n"
+                     "add $128, %%rsp"
+                     : "+a"(number), "+c"(seed)
+                     :
+                     : "rbx", "rdx", "rsi", "rdi", "r8", "r9", "r10", "r11", "r12", "r13", "r14", "r15", "xmm0", "xmm1",
+                       "xmm2", "xmm3", "xmm8", "xmm15", "memory", "cc");
+    return number;
+}
+
+static void *keep_calling(void *seed) {
+    for (long round = 0; round < 8 * OFTEN; round++)
+        CHECK_EQ(changes_across(round % 16 ? SYS_getpid : SYS_sched_yield, (long)seed + round * 0x100000001), 0);
+    return NULL;
+}
+
+static void with_threads(void (*meanwhile)(void)) {
+    pthread_t threads[6];
+    for (long i = 0; i < 6; i++) CHECK_EQ(pthread_create(&threads[i], NULL, keep_calling, (void *)(i << 50)), 0);
+    for (int i = 0; i < 6; i++)
+        while (pthread_tryjoin_np(threads[i], NULL) == EBUSY) meanwhile(), usleep(200);
+}
+
+static void nothing(void) {}
+static void ignore(int signal) { (void)signal; }
+
+TEST(registers_survive_switches_and_signals) {
+    signal(SIGALRM, ignore);
+    setitimer(ITIMER_REAL, &(struct itimerval){{0, 300}, {0, 300}}, NULL);
+    with_threads(nothing);
+}
+
+static void *page_of(volatile void *address) { return (void *)((uintptr_t)address & -PAGE); }
+
+static void protect_again(void) {
+    CHECK_EQ(mprotect(page_of(site), PAGE, PROT_EXEC), 0);
+    CHECK_EQ(mprotect(page_of(site), PAGE, PROT_READ | PROT_EXEC), 0);
+}
+
+TEST(patches_come_and_go_under_running_threads) { with_threads(protect_again); }
+
+TEST(code_that_is_made_writable_is_the_programs_own) {
+    warm_up();
+    CHECK_EQ(mprotect(page_of(site), PAGE, PROT_READ | PROT_WRITE | PROT_EXEC), 0);
+    for (int round = 0; round < OFTEN; round++) call(SYS_getpid, 0, 0, 0);
+    CHECK(site[0] == 0x0f && site[1] == 0x05);
+}
+
+TEST(the_program_can_map_where_a_trampoline_was) {
+    warm_up();
+    char *target = page_of(site + 5 + 0x4000c300);
+    char *mine = mmap(target, 2 * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
+    CHECK(mine == target);
+    for (int round = 0; round < OFTEN; round++) CHECK_EQ(call(SYS_getpid, 0, 0, 0), getpid());
+    for (int i = 0; i < 2 * PAGE; i++) CHECK_EQ(mine[i], 0);
+}
+
+TEST(the_program_can_set_its_gs_base) {
+    static long own = 77;
+    warm_up();
+    __asm__ volatile("wrgsbase %0" : : "r"(&own));
+    for (long round = 0, seen; round < OFTEN; round++) {
+        CHECK_EQ(changes_across(SYS_getpid, round), 0);
+        __asm__ volatile("mov %%gs:0, %0" : "=r"(seen));
+        CHECK_EQ(seen, 77);
+    }
+}
+
+static int pipe_ends[2];
+static void fill_pipe(int signal) { CHECK_EQ(write(pipe_ends[1], &signal, 1), 1); }
+
+TEST(an_interrupted_call_is_made_again) {
+    char byte = 0;
+    CHECK_EQ(pipe(pipe_ends), 0);
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = fill_pipe, .sa_flags = SA_RESTART}, NULL);
+    warm_up();
+    ualarm(2000, 0);
+    CHECK_EQ(call(SYS_read, pipe_ends[0], (long)&byte, 1), 1);
+    CHECK_EQ(byte, SIGALRM);
+}
+
+/* Static programs from before the vDSO call these addresses, which a host may or may not serve. */
+TEST(the_vsyscall_page_works) {
+    struct timeval now = {0};
+    unsigned cpu = -1;
+    CHECK_EQ(((int (*)(struct timeval *, void *))0xffffffffff600000)(&now, NULL), 0);
+    time_t seconds = ((time_t(*)(time_t *))0xffffffffff600400)(NULL);
+    CHECK(now.tv_sec <= seconds && seconds <= time(NULL) && time(NULL) < now.tv_sec + 60);
+    CHECK_EQ(((int (*)(unsigned *, void *, void *))0xffffffffff600800)(&cpu, NULL, NULL), 0);
+    CHECK(cpu < 64);
+}
