@@ -2,9 +2,9 @@
 
 - **Problem.** A running service could only be removed. Whatever changes one must happen once or not at all, through failovers.
 - **Choice.** Actions are plain data that the kernel remembers; changes are an intent in etcd that each primary works towards; files go in as blobs.
-- **Result.** `exec`, `cp`, `kill`, `update` and `export` work under load with a failover in the middle, and no client notices.
+- **Result.** `exec`, `cp`, `kill` and a change of limits work under load with a failover in the middle, and no client notices.
 
-None of the options below was built twice, so the choices rest on reasoning and not on measurement.
+None of the options below was built twice, so the choices rest on reasoning. Only exports were measured.
 
 ## Actions: who remembers
 
@@ -29,6 +29,19 @@ three nodes as blobs first, and one small operation names them. The price is tha
 A new image is a three-way merge, as for `dpkg`'s configuration files. Laying the new base under the old changes is not enough,
 since the kernel has already copied what the program saw. The first version brought deleted files back after
 `update --undo` from an image that lacked them; a test found that, and such paths are now remembered.
+
+## Export
+
+Redis with 2.0 GiB resident, at 4,000 bursty requests a second, with three nodes and the client on four cores of a busy machine.
+Over half of its pages were zeros, so the file had 851 MiB, and took 2.3 to 2.6 s. Single runs of 11 s:
+
+| the file is written | longest stall during the export |
+|---|---|
+| to memory | 35 ms, and 36 ms before it |
+| to the nodes' own disk, and synced at the end | 398 ms, at that sync |
+| the same, synced every 4 MiB, as now | 89 ms, and 125 ms before it |
+
+So the aim of 50 ms is shown only where the file doesn't share a disk with the replicas' logs. Its import took 13.5 s.
 
 ## Import
 

@@ -1,6 +1,7 @@
 //! `understudy export` and `import`
 
 use std::fs::File;
+use std::io::{self, Write};
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
@@ -45,15 +46,37 @@ pub struct ImportArguments {
     policies: crate::run::Policies,
 }
 
+/// Syncs as it goes. The disk may be a node's too, whose log would wait for one sync of gigabytes.
+struct Gently<'a> {
+    file: &'a File,
+    unsynced: usize,
+}
+
+impl Write for Gently<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        const STEP: usize = 4 << 20;
+        if self.unsynced >= STEP {
+            self.flush()?;
+        }
+        self.file.write(bytes).inspect(|count| self.unsynced += count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.unsynced = 0;
+        self.file.sync_data()
+    }
+}
+
 pub fn export(home: &Home, ExportArguments { name, file }: ExportArguments) -> Result<()> {
     let cant_write = || format!("can't write {}", file.display());
     ensure!(!file.exists() || file.is_file(), "{}: name a regular file", cant_write());
     let folder = std::path::absolute(&file)?.with_file_name("");
-    let mut draft = tempfile::NamedTempFile::new_in(&folder).with_context(cant_write)?;
+    let draft = tempfile::NamedTempFile::new_in(&folder).with_context(cant_write)?;
+    let mut into = Gently { file: draft.as_file(), unsynced: 0 };
     let (node, is_current) = with_cluster(home, async |cluster| {
         let survey = cluster.survey(Scope::Service(name)).await?;
         tokio::select! {
-            outcome = cluster.export(&survey.fleet, survey.service(name)?, &mut draft) => outcome,
+            outcome = cluster.export(&survey.fleet, survey.service(name)?, &mut into) => outcome,
             _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted, and nothing is written"),
         }
     })?;
