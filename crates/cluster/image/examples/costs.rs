@@ -2,13 +2,11 @@
 //!
 //! The disk figures are for the file system of `TMPDIR`.
 
-use std::fs::File;
-use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use image::store::{Entry, Mark, Options, Store};
-use image::{Encoding, Image, PAGE, Revocation};
+use image::{Encoding, Image, PAGE};
 use rand::prelude::*;
 use state::ObjectId;
 
@@ -60,8 +58,7 @@ impl Pair {
                 self.commit();
             }
         });
-        let (pages, metadata) =
-            (memfd(&self.backup).metadata().unwrap().blocks() * 512, heap_memory() - before);
+        let (pages, metadata) = (self.backup.resident_bytes().unwrap(), heap_memory() - before);
         println!("a backup holds {} MB of pages and {} MB of metadata", pages / MB, metadata / 2 / MB);
     }
 
@@ -78,35 +75,25 @@ impl Pair {
     /// Like a key-value server: every epoch changes a little of each hot page, and a value in a few cold ones.
     fn epochs(&mut self, name: &str, encoding: Encoding) {
         self.primary.set_encoding(encoding);
-        let (memory, mut random) = (memfd(&self.primary), rand::rng());
-        let mut writable = std::collections::BTreeSet::new();
-        let (mut opens, mut cuts, mut applies, mut bytes) = (Vec::new(), Vec::new(), Vec::new(), 0);
+        let (mut live, mut random) = ([0; PAGE as usize], rand::rng());
+        let (mut ships, mut cuts, mut applies, mut bytes) = (Vec::new(), Vec::new(), Vec::new(), 0);
         for _ in 0..3000 {
             for page in 0..HOT_PAGES + COLD_PAGES_AN_EPOCH {
                 let hot = page < HOT_PAGES;
                 let offset = PAGE * if hot { page } else { random.random_range(0..self.size / PAGE) };
-                if writable.insert(offset) {
-                    let start = Instant::now();
-                    self.primary.open_pages(HEAP, offset..offset + 1).unwrap();
-                    opens.push(start.elapsed());
-                }
-                let place =
-                    self.primary.extent(HEAP, offset).unwrap().file_offset + 8 * random.random_range(0..400);
-                memory
-                    .write_all_at(&random.random::<[u8; 256]>()[..if hot { 24 } else { 256 }], place)
-                    .unwrap();
+                self.primary.read(HEAP, offset, &mut live).unwrap();
+                random.fill_bytes(&mut live[8 * rand::random_range(0..400)..][..if hot { 24 } else { 256 }]);
+                let start = Instant::now();
+                self.primary.ship(HEAP, offset, &live).unwrap();
+                ships.push(start.elapsed());
             }
             let (cut, apply, size) = self.commit();
             cuts.push(cut);
             applies.push(apply);
             bytes += size;
-            for revocation in self.primary.take_revocations() {
-                let (Revocation::Protect { range, .. } | Revocation::Unmap { range, .. }) = revocation;
-                writable.retain(|offset| !range.contains(offset));
-            }
         }
         println!("{name}: {} bytes an epoch", bytes / cuts.len());
-        report("  open a page", opens);
+        report("  ship a page", ships);
         report("  cut and settle", cuts);
         report("  apply", applies);
     }
@@ -139,10 +126,6 @@ fn disk(image: &Image) {
     report("log commit, afterwards", (0..3000).map(|_| commit(&mut store)).collect());
     drop(store);
     timed("load the folder", || Store::open(folder.path(), Options::default(), |_| None, || {}).unwrap());
-}
-
-fn memfd(image: &Image) -> File {
-    image.memfd().try_clone_to_owned().unwrap().into()
 }
 
 fn heap_memory() -> u64 {

@@ -4,21 +4,20 @@
 //! takes the frames that have no home (the *spill* slot). Frames may outlive that: they stay where
 //! they are, and a background thread gives the rest of the slot's memory back to the host.
 //!
-//! Touching a hole through our mapping would fill it with zeros, and the program would then read those
-//! without a fault. So the mapping is reached only through a [`Frame`], whose page is always there.
+//! Touching a hole through the mapping would fill it, and take memory that nothing accounts for. So the
+//! mapping is reached only through a [`Frame`], whose page is always there. No other process maps it.
 
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::ptr;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering, fence};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags};
+use rustix::fs::{FallocateFlags, MemfdFlags};
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 
 use crate::bitmap::Bitmap;
@@ -48,7 +47,7 @@ impl Place {
         self.0 as usize % GRANULE_PAGES as usize
     }
 
-    pub fn file_offset(self) -> u64 {
+    fn file_offset(self) -> u64 {
         u64::from(self.0) * PAGE
     }
 }
@@ -96,10 +95,8 @@ impl Ledger {
 
 impl Arena {
     pub fn new() -> io::Result<Arc<Self>> {
-        let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
-        let file = File::from(rustix::fs::memfd_create("understudy-image", flags)?);
+        let file = File::from(rustix::fs::memfd_create("understudy-image", MemfdFlags::CLOEXEC)?);
         file.set_len(SIZE)?;
-        rustix::fs::fcntl_add_seals(&file, SealFlags::GROW | SealFlags::SHRINK | SealFlags::SEAL)?;
         let (access, sharing) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::NORESERVE);
         // SAFETY: a new mapping, at an address of the host's choosing.
         let base = unsafe { rustix::mm::mmap(ptr::null_mut(), SIZE as usize, access, sharing, &file, 0)? };
@@ -115,7 +112,7 @@ impl Arena {
     /// With huge pages, filling one hole would fill its neighbours too.
     fn refuse_huge_pages(&self) -> io::Result<()> {
         self.file.write_all_at(&[0], 0)?;
-        let filled = self.file.metadata()?.blocks() * 512;
+        let filled = self.resident_bytes()?;
         self.punch(0, 0..GRANULE_PAGES as usize);
         if filled > PAGE {
             let advice = "set /sys/kernel/mm/transparent_hugepage/shmem_enabled to `never` or `advise`";
@@ -124,8 +121,8 @@ impl Arena {
         Ok(())
     }
 
-    pub fn memfd(&self) -> BorrowedFd<'_> {
-        self.file.as_fd()
+    pub fn resident_bytes(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.blocks() * 512)
     }
 
     pub fn charged_frames(&self) -> u64 {
@@ -231,45 +228,38 @@ impl Drop for Arena {
     }
 }
 
-/// The slot where the program finds a granule's pages.
+/// The slot that keeps a granule's pages side by side, so that they are read and freed in runs.
 pub struct Home {
     arena: Arc<Arena>,
     slot: usize,
     /// Pages that are not holes. Each has the right bytes, though its frame may be elsewhere.
     present: Bitmap,
-    /// Whether the sandbox was told where this is.
-    pub mapped: bool,
 }
 
 impl Home {
     pub fn new(arena: &Arc<Arena>) -> Option<Self> {
         let mut ledger = arena.ledger();
         let slot = (ledger.slots.len() - ledger.free.len() < HOME_SLOTS).then(|| ledger.attach_slot())?;
-        Some(Self { arena: Arc::clone(arena), slot, present: Bitmap::default(), mapped: false })
+        Some(Self { arena: Arc::clone(arena), slot, present: Bitmap::default() })
     }
 
     pub fn place(&self, page: usize) -> Place {
         Place::new(self.slot, page)
     }
 
-    /// Fills the page from a frame or with zeros, if it is a hole, and says whether it was.
-    pub fn populate(&mut self, page: usize, from: Option<&Frame>) -> bool {
+    /// Fills the page from a frame or with zeros, if it is a hole.
+    pub fn fill(&mut self, page: usize, from: Option<&Frame>) {
         if self.present.get(page) {
-            return false;
+            return;
         }
         self.present.set(page, true);
-        let place = self.place(page);
+        let to = self.arena.address(self.place(page));
         match from {
             // SAFETY: the page is inside the mapping, and as a hole it is no frame's.
-            None => unsafe { self.arena.address(place).write_volatile(0) },
-            // A thread of the program may read the page as soon as it exists, and only a system call
-            // creates and fills it in one step. That needs a source that can't fault: our stack.
-            Some(frame) => {
-                let bytes = std::hint::black_box(*frame.bytes());
-                self.arena.file.write_all_at(&bytes, place.file_offset()).expect("the host is out of memory");
-            }
+            None => unsafe { to.write_volatile(0) },
+            // SAFETY: as above, and so it is not the source either.
+            Some(frame) => unsafe { ptr::copy_nonoverlapping(frame.bytes().as_ptr(), to, PAGE as usize) },
         }
-        true
     }
 
     /// A frame for a page that is present, and is no other frame's place.
@@ -279,15 +269,13 @@ impl Home {
         Frame::at(&self.arena, self.place(page))
     }
 
-    /// Turns pages that hold no frame into holes, and says whether any was present.
-    pub fn punch(&mut self, pages: Range<usize>) -> bool {
+    /// Turns pages that hold no frame into holes.
+    pub fn punch(&mut self, pages: Range<usize>) {
         let before = self.present;
         pages.clone().for_each(|page| self.present.set(page, false));
-        let any = self.present != before;
-        if any {
+        if self.present != before {
             self.arena.punch(self.slot, pages);
         }
-        any
     }
 }
 
@@ -330,22 +318,13 @@ impl Frame {
         self.arena.vacate(Place(old));
     }
 
-    /// The page must be closed, or the program stopped.
+    /// Only for the thread that has the image, which must be done with them before it evicts the frame.
     pub fn bytes(&self) -> &Page {
-        // SAFETY: a frame's page is present and stays so. The program can write only open pages, and
-        // we write through `&mut self` alone.
+        // SAFETY: a frame's page is present until it is evicted or dropped, and is written through
+        // `&mut self` alone.
         unsafe { &*self.arena.address(self.place()).cast() }
     }
 
-    /// Copies bytes out, while the program may be writing the page.
-    pub fn read(&self, offset: usize, into: &mut [u8]) {
-        assert!(offset + into.len() <= PAGE as usize);
-        let from = self.arena.address(self.place()).wrapping_add(offset);
-        // SAFETY: the bytes are inside the frame's page, and any mixture of old and new ones is valid.
-        unsafe { ptr::copy_nonoverlapping(from, into.as_mut_ptr(), into.len()) };
-    }
-
-    /// Copies bytes in, while the program may be using the page.
     pub fn write(&mut self, offset: usize, bytes: &[u8]) {
         assert!(offset + bytes.len() <= PAGE as usize);
         let to = self.arena.address(self.place()).wrapping_add(offset);

@@ -8,46 +8,11 @@ use std::sync::Arc;
 
 use state::ObjectId;
 
-use crate::arena::{Arena, Frame, Home};
+use crate::arena::{Arena, Frame};
 use crate::diff::Runs;
 use crate::granule::{Granule, Role, Table};
 use crate::records::Records;
-use crate::{ALL_PAGES, GRANULE_PAGES, PAGE, Page, Pages};
-
-/// Access that the program has lost, in every host mapping of the object.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Revocation {
-    /// Write-protect these pages again.
-    Protect { object: ObjectId, range: Range<u64> },
-    /// These whole granules have left their place in the memfd: unmap them, and ask for a new extent.
-    Unmap { object: ObjectId, range: Range<u64> },
-}
-
-/// What the sandbox has yet to be told, with neighbours merged.
-#[derive(Default)]
-pub struct Revocations(pub Vec<Revocation>);
-
-impl Revocations {
-    pub fn protect(&mut self, object: ObjectId, pages: Pages) {
-        let (start, end) = (pages.start * PAGE, pages.end * PAGE);
-        match self.0.last_mut() {
-            Some(Revocation::Protect { object: last, range }) if (*last, range.end) == (object, start) => {
-                range.end = end;
-            }
-            _ => self.0.push(Revocation::Protect { object, range: start..end }),
-        }
-    }
-
-    fn unmap(&mut self, object: ObjectId, pages: Pages) {
-        let (start, end) = (pages.start * PAGE, pages.end * PAGE);
-        match self.0.last_mut() {
-            Some(Revocation::Unmap { object: last, range }) if (*last, range.end) == (object, start) => {
-                range.end = end;
-            }
-            _ => self.0.push(Revocation::Unmap { object, range: start..end }),
-        }
-    }
-}
+use crate::{ALL_PAGES, GRANULE_PAGES, Page, Pages};
 
 /// A share in the frames of a range of pages: the first page of each granule, and its table.
 pub struct Span {
@@ -75,11 +40,6 @@ pub struct Contents {
     pub records: Records,
     /// What changes are marked with: above the index of any image that lacks them.
     pub stamp: u64,
-    pub revocations: Revocations,
-    /// Homes that no other granule may get while the program still maps them.
-    pub vacated: Vec<Home>,
-    /// When homes run short, granules give theirs up in turn, from here.
-    next_to_vacate: (ObjectId, u64),
 }
 
 /// The first page of a page's granule, and the page's position in it.
@@ -110,9 +70,6 @@ impl Contents {
             granules: BTreeMap::new(),
             records: Records::default(),
             stamp: 1,
-            revocations: Revocations::default(),
-            vacated: Vec::new(),
-            next_to_vacate: Default::default(),
         }
     }
 
@@ -156,25 +113,6 @@ impl Contents {
         (self.granules.entry((object, first)).or_insert_with(empty), page, &self.arena)
     }
 
-    /// The home of the page's granule. Any granule that is written takes one while there are some, and each
-    /// replica in an order of its own, so one that the program needs is taken from a granule that it doesn't map.
-    pub fn home(&mut self, object: ObjectId, page: u64) -> Option<&mut Home> {
-        let (granule, _, arena) = self.granule(object, page);
-        if granule.find_home(arena).is_none() {
-            let vacated =
-                self.vacate_from(self.next_to_vacate).or_else(|| self.vacate_from(Default::default()));
-            self.granule(object, page).0.home = vacated;
-        }
-        self.granule(object, page).0.home.as_mut()
-    }
-
-    fn vacate_from(&mut self, start: (ObjectId, u64)) -> Option<Home> {
-        let mut granules = self.granules.range_mut(start..);
-        let (key, home) = granules.find_map(|(key, granule)| Some((*key, granule.vacate_home()?)))?;
-        self.next_to_vacate = key;
-        Some(home)
-    }
-
     /// A frame for the page that nothing else shares.
     pub fn own(&mut self, object: ObjectId, page: u64) -> &mut Frame {
         let stamp = self.stamp;
@@ -187,7 +125,7 @@ impl Contents {
         runs.iter().for_each(|(offset, bytes)| frame.write(offset, bytes));
     }
 
-    /// Gives a page other bytes without touching its home, where the program may be writing.
+    /// Gives a page other bytes, in a frame at no home. In the live image the page must be cleared next.
     pub fn substitute(&mut self, object: ObjectId, page: u64, bytes: Option<&Page>) {
         let stamp = self.stamp;
         let (granule, page, arena) = self.granule(object, page);
@@ -207,28 +145,12 @@ impl Contents {
         let covered = self.granules.extract_if(overlapping(object, &pages), |&(_, first), granule| {
             let part = within(&pages, first);
             if is_whole(&part) {
-                if let Some(home) = granule.home.take().filter(|home| home.mapped) {
-                    self.revocations.unmap(object, first..first + GRANULE_PAGES);
-                    self.vacated.push(home);
-                }
                 return true;
             }
-            // Linux may forget that a page is protected when it becomes a hole.
-            if granule.clear(part.clone()) {
-                self.revocations.protect(object, first + part.start as u64..first + part.end as u64);
-            }
+            granule.clear(part);
             false
         });
         removed.tables.extend(covered.map(|((_, first), granule)| (first, Arc::clone(granule.table()))));
-    }
-
-    pub fn discard_copies(&mut self, object: ObjectId, pages: Pages) {
-        for (&(_, first), granule) in self.granules.range_mut(overlapping(object, &pages)) {
-            let part = within(&pages, first);
-            if granule.discard_copies(part.clone()) {
-                self.revocations.protect(object, first + part.start as u64..first + part.end as u64);
-            }
-        }
     }
 
     /// Makes `pages` hold what `span`, which is as long, holds. Nothing is copied until it is used.

@@ -1,4 +1,4 @@
-//! The pages of one granule: which frame each has, and where the program finds it.
+//! The pages of one granule: which frame each has, and where that lies.
 //!
 //! Tables are shared copy-on-write, and so are the frames in them. A frame that sits in a home always
 //! belongs to that home's page; when the page is to change while others share the frame, the *frame*
@@ -8,8 +8,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use crate::ZERO_PAGE;
 use crate::arena::{Arena, Frame, Home};
-use crate::{GRANULE_PAGES, ZERO_PAGE};
 
 #[derive(Clone, Default)]
 struct Entry {
@@ -101,7 +101,7 @@ pub struct Granule {
     /// When the table came here. No page counts as older.
     placed: u64,
     role: Role,
-    pub home: Option<Home>,
+    home: Option<Home>,
 }
 
 impl Granule {
@@ -146,14 +146,16 @@ impl Granule {
 
     /// Gives the page a frame of its own, at home if there is room for one, and returns it.
     pub fn own(&mut self, arena: &Arc<Arena>, page: usize, stamp: u64) -> &mut Frame {
-        self.find_home(arena);
+        if self.home.is_none() && self.role == Role::Live {
+            self.home = Home::new(arena);
+        }
         let place = self.home.as_ref().map(|home| home.place(page));
         let owned = self.table_mut().entry(page).frame.as_mut().and_then(Arc::get_mut);
         if !owned.is_some_and(|frame| place.is_none_or(|place| frame.place() == place)) {
             let old = self.set(page, None, stamp);
             let frame = match &mut self.home {
                 Some(home) => {
-                    home.populate(page, old.as_deref());
+                    home.fill(page, old.as_deref());
                     release(old, home, page);
                     home.frame(page)
                 }
@@ -166,48 +168,8 @@ impl Granule {
         entry.frame.as_mut().and_then(Arc::get_mut).expect("the page has just got a frame of its own")
     }
 
-    /// Makes the page present at home, and says whether that took a mere copy: a frame that others
-    /// share stays where it is, and so is not charged twice.
-    pub fn populate(&mut self, arena: &Arc<Arena>, page: usize) -> bool {
-        let frame = self.table.frame(page);
-        if Arc::strong_count(&self.table) == 1 && frame.is_some_and(|frame| Arc::strong_count(frame) == 1) {
-            self.own(arena, page, self.changed(page));
-            return false;
-        }
-        self.home.as_mut().is_some_and(|home| home.populate(page, frame.map(Arc::as_ref)))
-    }
-
-    /// Makes holes of the pages that are mere copies, and says whether there were any.
-    pub fn discard_copies(&mut self, pages: Range<usize>) -> bool {
-        let Some(home) = &mut self.home else { return false };
-        let (mut any, mut start) = (false, pages.start);
-        for page in pages.clone() {
-            if self.table.frame(page).is_some_and(|frame| frame.place() == home.place(page)) {
-                any |= home.punch(start..page);
-                start = page + 1;
-            }
-        }
-        any | home.punch(start..pages.end)
-    }
-
-    pub fn find_home(&mut self, arena: &Arc<Arena>) -> Option<&mut Home> {
-        if self.home.is_none() && self.role == Role::Live {
-            self.home = Home::new(arena);
-        }
-        self.home.as_mut()
-    }
-
-    /// Gives up a home that the program doesn't map, empty. The frames that were in it move out.
-    pub fn vacate_home(&mut self) -> Option<Home> {
-        let mut home = self.home.take_if(|home| !home.mapped)?;
-        let residents = self.table.frames().filter(|(page, frame)| frame.place() == home.place(*page));
-        residents.for_each(|(_, frame)| frame.evict());
-        home.punch(0..GRANULE_PAGES as usize);
-        Some(home)
-    }
-
-    /// Zeroes pages, and says whether that took any away from under a mapping of the program's.
-    pub fn clear(&mut self, pages: Range<usize>) -> bool {
+    /// Zeroes pages.
+    pub fn clear(&mut self, pages: Range<usize>) {
         for page in self.table.held(pages.clone()) {
             if self.table.frame(page).is_some() {
                 let old = self.set(page, None, 0);
@@ -216,7 +178,9 @@ impl Granule {
                 }
             }
         }
-        self.home.as_mut().is_some_and(|home| home.punch(pages) && home.mapped)
+        if let Some(home) = &mut self.home {
+            home.punch(pages);
+        }
     }
 
     /// Stops sharing the table first.

@@ -8,7 +8,7 @@
 //! From the bottom up:
 //!
 //! - `arena`: the memfd, and the *frames* in it that hold one page's bytes each.
-//! - `granule`, `contents`, `copies`: which frame each page has. Frames are shared copy-on-write, and that one
+//! - `granule`, `contents`: which frame each page has. Frames are shared copy-on-write, and that one
 //!   mechanism serves `fork`, `mremap`, undo and exports.
 //! - `open`, `diff`, `epoch`, `packing`, `undo`: what changed, how it travels, and how it is taken back.
 //! - `files`: the second kind of object, whose pages live on disk.
@@ -19,7 +19,6 @@ mod bitmap;
 mod blobs;
 pub mod bundle;
 mod contents;
-mod copies;
 mod diff;
 mod envelope;
 mod epoch;
@@ -38,11 +37,10 @@ mod undo;
 
 pub use bitmap::Bitmap;
 pub use blobs::{BlobStore, BlobWriter, Pool, Portion};
-pub use contents::Revocation;
 pub use epoch::{Encoding, blobs_needed};
 pub use error::Error;
 pub use export::Export;
-pub use image::{Extent, Image, Region};
+pub use image::{Image, Region};
 
 pub const PAGE: u64 = 4096;
 /// Objects get their place in the memfd in aligned pieces of this size.

@@ -9,7 +9,6 @@ mod scrub;
 
 use std::io;
 use std::ops::Range;
-use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 
 use state::{ContentHash, Kind, ObjectId, RecordKey, RecordSource};
@@ -17,12 +16,10 @@ use state::{ContentHash, Kind, ObjectId, RecordKey, RecordSource};
 use self::files::FileVersions;
 use self::import::Import;
 use self::outbox::Outbox;
-pub use self::primary::Extent;
 pub use self::scrub::Region;
 use self::scrub::Scrub;
 use crate::arena::Arena;
 use crate::contents::Contents;
-use crate::copies::Copies;
 use crate::files::{Files, PageFile};
 use crate::granule::Role;
 use crate::open::OpenPages;
@@ -37,7 +34,6 @@ pub struct Image {
     /// The last two epochs in a row whose indexes had others between them.
     leap: Range<u64>,
     open: OpenPages,
-    copies: Copies,
     outbox: Outbox,
     import: Option<Import>,
     scrub: Scrub,
@@ -57,7 +53,6 @@ impl Image {
             settled: 0,
             leap: 0..0,
             open: OpenPages::default(),
-            copies: Copies::default(),
             outbox: Outbox::default(),
             import: None,
             scrub: Scrub::default(),
@@ -151,12 +146,11 @@ impl Image {
         self.contents.records.blobs()
     }
 
-    /// The memfd, whose size is sealed.
-    pub fn memfd(&self) -> BorrowedFd<'_> {
-        self.contents.arena.memfd()
+    /// The host's memory that pages take, with those kept for undo and exports and those not yet given back.
+    pub fn resident_bytes(&self) -> io::Result<u64> {
+        self.contents.arena.resident_bytes()
     }
 
-    /// Makes no page present, and touches none.
     pub fn read(&self, object: ObjectId, offset: u64, into: &mut [u8]) -> Result<(), Error> {
         let pieces = pieces(offset, into.len())?;
         if self.is_file(object) {
@@ -165,7 +159,7 @@ impl Image {
         self.require(object)?;
         for (page, at, piece) in pieces {
             match self.contents.frame(object, page) {
-                Some(frame) => frame.read(at, &mut into[piece]),
+                Some(frame) => into[piece.clone()].copy_from_slice(&frame.bytes()[at..][..piece.len()]),
                 None => into[piece].fill(0),
             }
         }
@@ -178,8 +172,8 @@ impl Image {
     pub fn export(&self, since: u64) -> Export {
         let mut view = self.import.as_ref().map_or(&self.contents, Import::before).share(Role::View);
         view.stamp = self.settled + 1;
-        for ((object, page), open) in self.open.iter() {
-            view.substitute(object, page, open.twin.as_deref());
+        for (&(object, page), twin) in &self.open {
+            view.substitute(object, page, twin.as_deref());
         }
         self.outbox.undo.rewind(&mut view);
         Export::new(view, self.settled_files(), since, self.settled)
@@ -207,22 +201,18 @@ impl Image {
     }
 
     /// Returns to the last settled state, abandoning unsettled epochs or an unfinished import.
-    /// The program's processes must be gone.
     pub fn roll_back(&mut self) {
         self.abandon_import();
         self.reach(self.settled);
-        for ((object, page), open) in std::mem::take(&mut self.open).iter() {
-            match &open.twin {
-                Some(twin) => self.contents.own(object, page).write(0, &**twin),
+        for ((object, page), twin) in std::mem::take(&mut self.open) {
+            match twin {
+                Some(twin) => self.contents.own(object, page).write(0, &*twin),
                 None => self.contents.clear(object, page..page + 1),
             }
         }
         self.outbox.undo.rewind(&mut self.contents);
         self.files.roll_back();
         self.outbox = Outbox::new(self.outbox.encoding);
-
-        self.contents.revocations.0.clear();
-        self.forget_mappings();
     }
 
     fn reach_by_epoch(&mut self, index: u64) {

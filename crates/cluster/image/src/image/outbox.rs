@@ -7,7 +7,7 @@ use crate::contents::Contents;
 use crate::diff::{self, Runs};
 use crate::envelope;
 use crate::epoch::{EPOCH, Encoding, Op};
-use crate::open::{Keep, OpenPage, PageName};
+use crate::open::{PageName, Twin};
 use crate::packing::Packer;
 use crate::undo::{Undo, UndoLog};
 use crate::{Page, Pages, ZERO_PAGE, records};
@@ -59,24 +59,15 @@ impl Outbox {
         self.undo.push(Undo::Replace { object, pages: pages.clone(), with: contents.span(object, pages) });
     }
 
-    /// Ships whatever differs between an open page and its twin, and says whether anything did.
-    pub fn ship_page(
-        &mut self,
-        contents: &mut Contents,
-        name: PageName,
-        open: &mut OpenPage,
-        keep: Keep,
-    ) -> bool {
+    /// Ships whatever differs between an open page and its twin.
+    pub fn ship_page(&mut self, contents: &mut Contents, name: PageName, twin: Twin) {
         let (object, page) = name;
         let now = contents.frame(object, page).expect("an open page has a frame").bytes();
-        let Some(changes) = self.ship_changes(name, open.twin.as_deref(), now) else { return false };
-        if keep == Keep::Twin {
-            changes.apply(&mut **open.twin.get_or_insert_with(|| Box::new(ZERO_PAGE)));
+        if self.ship_changes(name, twin.as_deref(), now).is_some() {
+            let stamp = contents.stamp;
+            let (granule, page, _) = contents.granule(object, page);
+            granule.stamp(page, stamp);
         }
-        let stamp = contents.stamp;
-        let (granule, page, _) = contents.granule(object, page);
-        granule.stamp(page, stamp);
-        true
     }
 
     /// Ships what differs between two versions of a page, if anything does. `None` stands for zeros.

@@ -1,10 +1,8 @@
 //! What is shipped, charged and kept in memory.
 
-use std::fs::File;
-use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::{Duration, Instant};
 
-use image::{Encoding, Image, PAGE, Revocation};
+use image::{Encoding, GRANULE, Image, PAGE};
 use rand::prelude::*;
 use state::{Kind, ObjectId, RecordKey, RecordSink};
 
@@ -29,12 +27,8 @@ fn commit(image: &mut Image) -> u64 {
     size as u64
 }
 
-fn memfd(image: &Image) -> File {
-    image.memfd().try_clone_to_owned().unwrap().into()
-}
-
 fn resident(image: &Image) -> u64 {
-    memfd(image).metadata().unwrap().blocks() * 512
+    image.resident_bytes().unwrap()
 }
 
 fn wait_until_resident_is_at_most(image: &Image, bytes: u64) {
@@ -61,32 +55,13 @@ fn a_small_change_makes_a_small_epoch_unless_pages_go_whole() {
 }
 
 #[test]
-fn a_page_stays_open_only_while_it_is_hot() {
-    let mut image = with_heap(MB);
-    let place = image.extent(HEAP, 0).unwrap().file_offset;
-    let closes = |image: &mut Image| {
-        commit(image);
-        image.take_revocations() == [Revocation::Protect { object: HEAP, range: 0..PAGE }]
-    };
-    image.open_pages(HEAP, 0..1).unwrap();
-    assert!(closes(&mut image));
-
-    image.open_pages(HEAP, 0..1).unwrap();
-    for value in 0..200 {
-        memfd(&image).write_all_at(&[value], place).unwrap();
-        assert!(!closes(&mut image));
-    }
-    assert!((0..100).any(|_| closes(&mut image)));
-    assert_eq!(image.dirty_bytes(), 0);
-}
-
-#[test]
-fn only_so_many_pages_stay_open() {
+fn no_page_stays_dirty_over_a_cut() {
     let mut image = with_heap(32 * MB);
-    for _ in 0..40 {
-        image.open_pages(HEAP, 0..32 * MB).unwrap();
+    for value in 0..3 {
+        image.write(HEAP, 0, &vec![value; 32 * MB as usize]).unwrap();
+        assert_eq!(image.dirty_bytes(), 32 * MB);
         commit(&mut image);
-        assert!(image.dirty_bytes() <= 8 * MB);
+        assert_eq!(image.dirty_bytes(), 0);
     }
 }
 
@@ -127,22 +102,27 @@ fn a_copy_shares_pages_with_a_relative_whatever_those_between_them_wrote() {
 }
 
 #[test]
-fn a_granule_can_be_mapped_however_many_others_have_been() {
+fn a_granule_can_be_written_however_many_others_have_been() {
     let mut image = with_heap(MB);
     let mut expected = vec![0; MB as usize];
     image.read(HEAP, 0, &mut expected).unwrap();
-    let first_extent = image.extent(HEAP, 0).unwrap();
-    let mut offsets = (1..).map(|granule| granule * image::GRANULE);
-    let refused = offsets.find(|offset| image.extent(HEAP, *offset).is_err()).unwrap();
-
-    image.forget_mappings();
-    assert_eq!(image.extent(HEAP, refused).unwrap(), first_extent);
-    assert_eq!(resident(&image), MB, "the old pages are left in the extent");
-    let mut found = vec![0; MB as usize];
-    let extent = image.extent(HEAP, 0).unwrap();
-    image.populate(HEAP, 0..MB).unwrap();
-    memfd(&image).read_exact_at(&mut found, extent.file_offset).unwrap();
-    assert!(found == expected);
+    // As many as the memfd has slots. Each keeps its home, if it got one, though it is empty again.
+    let granules = 1 << 19;
+    for granule in 1..granules {
+        image.write(HEAP, granule * GRANULE, &[1]).unwrap();
+        image.zero(HEAP, granule * GRANULE..granule * GRANULE + PAGE).unwrap();
+        if granule % 1000 == 0 {
+            commit(&mut image);
+        }
+    }
+    image.write(HEAP, granules * GRANULE, &expected).unwrap();
+    commit(&mut image);
+    wait_until_resident_is_at_most(&image, 2 * MB);
+    for offset in [0, granules * GRANULE] {
+        let mut found = vec![0; MB as usize];
+        image.read(HEAP, offset, &mut found).unwrap();
+        assert!(found == expected);
+    }
 }
 
 #[test]
@@ -169,18 +149,13 @@ fn freed_pages_go_back_to_the_host() {
 }
 
 #[test]
-fn reading_alone_cannot_fill_the_host() {
-    let mut image = with_heap(MB);
-    for offset in (0..400 * MB).step_by(8 * MB as usize) {
-        image.populate(HEAP, offset..offset + 8 * MB).unwrap();
-        // A copy that is then written must survive among the others.
-        image.write(HEAP, offset + 2 * MB, b"kept").unwrap();
-        commit(&mut image);
-        assert!(resident(&image) <= 260 * MB);
+fn reading_takes_no_memory() {
+    let (mut image, mut bytes) = (with_heap(MB), vec![0; 8 * MB as usize]);
+    image.clone_object(HEAP, ObjectId(2)).unwrap();
+    for offset in (0..400 * MB).step_by(bytes.len()) {
+        image.read(ObjectId(2), offset, &mut bytes).unwrap();
+        assert_eq!(resident(&image), MB);
     }
-    let (mut kept, place) = ([0; 4], image.extent(HEAP, 2 * MB).unwrap().file_offset);
-    memfd(&image).read_exact_at(&mut kept, place).unwrap();
-    assert_eq!(&kept, b"kept");
 }
 
 #[test]

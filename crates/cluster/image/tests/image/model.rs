@@ -1,14 +1,11 @@
 //! A naive model of an image, and a primary that is driven at random beside it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::rc::Rc;
 
-use image::{Encoding, Export, GRANULE, Image, OBJECT_LIMIT, PAGE, Revocation};
+use image::{Encoding, Export, GRANULE, Image, OBJECT_LIMIT, PAGE};
 use rand::prelude::*;
-use rustix::fs::SeekFrom;
 use state::{ContentHash, Kind, ObjectId, RecordKey, RecordSink, RecordSource};
 
 const KIND: Kind = Kind(7);
@@ -72,14 +69,11 @@ pub fn copy(export: Export, into: &mut Image) {
     assert_eq!(export.map(|chunk| into.import(&chunk).unwrap()).last(), Some(Some(index)));
 }
 
-/// An image with a program on top, which reaches the memfd as the sandbox's mappings would let it.
+/// An image with a program on top, whose pages are read and shipped as the sandbox does it.
 pub struct Primary {
     pub image: Image,
     pub model: Model,
     pub random: StdRng,
-    memfd: File,
-    mapped: BTreeMap<(ObjectId, u64), u64>,
-    writable: BTreeSet<(ObjectId, u64)>,
 }
 
 impl Primary {
@@ -88,15 +82,7 @@ impl Primary {
     }
 
     pub fn take_over(image: Image, model: Model, seed: u64) -> Self {
-        let memfd = image.memfd().try_clone_to_owned().unwrap().into();
-        Self {
-            image,
-            model,
-            random: StdRng::seed_from_u64(seed),
-            memfd,
-            mapped: [].into(),
-            writable: [].into(),
-        }
+        Self { image, model, random: StdRng::seed_from_u64(seed) }
     }
 
     /// Changes things at random, and cuts an epoch at some later index.
@@ -105,13 +91,7 @@ impl Primary {
             self.act();
         }
         let index = self.image.index() + self.random.random_range(1..4);
-        (index, self.cut(index))
-    }
-
-    pub fn cut(&mut self, index: u64) -> Vec<u8> {
-        let epoch = self.image.cut(index);
-        self.revoke();
-        epoch
+        (index, self.image.cut(index))
     }
 
     pub fn act(&mut self) {
@@ -165,7 +145,6 @@ impl Primary {
             52..70 => self.load(object, offset - offset % PAGE),
             _ => self.store(object, offset),
         }
-        self.revoke();
     }
 
     fn create(&mut self, object: ObjectId) {
@@ -226,50 +205,20 @@ impl Primary {
         self.model.records.insert(key, value);
     }
 
-    fn file_offset(&mut self, object: ObjectId, offset: u64) -> u64 {
-        let granule = offset - offset % GRANULE;
-        let map = || self.image.extent(object, granule).unwrap().file_offset;
-        *self.mapped.entry((object, granule)).or_insert_with(map) + offset % GRANULE
-    }
-
-    fn is_present(&self, file_offset: u64) -> bool {
-        rustix::fs::seek(&self.memfd, SeekFrom::Data(file_offset)) == Ok(file_offset)
-    }
-
-    /// The program reads a page, and faults only if that is a hole.
+    /// The program reads a page.
     fn load(&mut self, object: ObjectId, offset: u64) {
-        let (at, touched) = (self.file_offset(object, offset), self.image.touched_bytes());
-        if !self.is_present(at) {
-            self.image.populate(object, offset..offset + 1).unwrap();
-        }
-        let mut page = [0; PAGE as usize];
-        self.memfd.read_exact_at(&mut page, at).unwrap();
-        assert!(
-            self.is_present(at) && page == self.model.page(object, offset),
-            "the program read wrong bytes"
-        );
+        let (mut page, touched) = ([0xff; PAGE as usize], self.image.touched_bytes());
+        self.image.read(object, offset, &mut page).unwrap();
+        assert!(page == self.model.page(object, offset), "the program read wrong bytes");
         assert_eq!(self.image.touched_bytes(), touched, "reading was charged");
     }
 
-    /// The program writes within a page, and faults only if that is protected.
+    /// The program writes within a page, which is then shipped.
     fn store(&mut self, object: ObjectId, offset: u64) {
-        let (at, bytes) = (self.file_offset(object, offset), self.bytes(PAGE - offset % PAGE));
-        if self.writable.insert((object, offset - offset % PAGE)) {
-            self.image.open_pages(object, offset..offset + 1).unwrap();
-        }
-        assert!(self.is_present(at), "a writable page is a hole");
-        self.memfd.write_all_at(&bytes, at).unwrap();
+        let (start, bytes) = (offset - offset % PAGE, self.bytes(PAGE - offset % PAGE));
+        let before = self.model.page(object, start);
         self.model.write(object, offset, &bytes);
-    }
-
-    fn revoke(&mut self) {
-        for revocation in self.image.take_revocations() {
-            let (Revocation::Protect { object, range } | Revocation::Unmap { object, range }) = &revocation;
-            let keys = (*object, range.start)..(*object, range.end);
-            self.writable.retain(|key| !keys.contains(key));
-            if matches!(revocation, Revocation::Unmap { .. }) {
-                self.mapped.retain(|key, _| !keys.contains(key));
-            }
-        }
+        let page = self.model.page(object, start);
+        assert!(self.image.ship(object, start, &page).unwrap() || page == before, "a change went unnoticed");
     }
 }

@@ -120,7 +120,7 @@ fn work(store: &mut Store, primary: &mut Primary, now: &mut Expected) {
             // An entry must replace the doomed one, so no index is skipped here.
             (0..4).for_each(|_| primary.act());
             now.index += 1;
-            let bytes = primary.cut(now.index).into();
+            let bytes = primary.image.cut(now.index).into();
             primary.image.settle(now.index);
             (now.model, now.doomed) = (primary.model.clone(), None);
             match choice {
@@ -207,7 +207,7 @@ fn a_checkpoint_waits_for_room() {
     let (mut running, _) = machine.start();
     let mut primary = Primary::take_over(Image::new().unwrap(), Model::default(), 1);
     (0..50).for_each(|_| primary.act());
-    primary.cut(1);
+    primary.image.cut(1);
     primary.image.settle(1);
     machine.set_fault("full");
     running.store.checkpoint(mark(1), &primary.image);
