@@ -170,8 +170,4 @@ impl Budget {
         self.usage.review(now, self.path.bottleneck, queued);
         self.usage.standing
     }
-
-    pub fn standing(&self) -> Standing {
-        self.usage.standing
-    }
 }

@@ -44,8 +44,6 @@ pub struct Standing {
     pub throttled_by: Option<Bottleneck>,
     pub is_heavy: bool,
     pub always_waits: bool,
-    /// It has had so little of this machine that one large epoch would hold its output for seconds.
-    pub needs_small_epochs: bool,
     /// Requests come faster than its share of the machine's cores can answer them.
     pub is_overloaded: bool,
 }
@@ -128,14 +126,9 @@ impl Period {
         let bulk = self.bulk_bytes as f64 * f64::from(slack(last.is_heavy));
         // It may have waited too long to cut any epoch.
         let is_heavy = bulk > plenty || last.is_heavy && always_waits;
-        let needs_small_epochs = match throttled_by {
-            Some(Bottleneck::Link | Bottleneck::Neighbours) => always_waits || last.needs_small_epochs,
-            Some(Bottleneck::Backups) => last.needs_small_epochs,
-            None => false,
-        };
         let is_overloaded =
             2 * self.unfinished_cuts > self.cuts && queued * slack(last.is_overloaded) >= OVERLOADED;
-        Standing { throttled_by, is_heavy, always_waits, needs_small_epochs, is_overloaded }
+        Standing { throttled_by, is_heavy, always_waits, is_overloaded }
     }
 }
 
@@ -167,12 +160,6 @@ mod tests {
     fn a_program_that_dirties_much_for_few_answers_is_heavy_even_once_it_is_slowed() {
         let seconds = [(0, 400, 20), (0, 5, 20), (950, 0, 20), (0, 1, 20)];
         assert_eq!(standings(seconds).map(|it| it.is_heavy), [true, true, true, false]);
-    }
-
-    #[test]
-    fn epochs_are_kept_small_from_when_it_does_little_but_wait_until_it_is_not_throttled() {
-        let seconds = [500, 900, 300, 0].map(|millis| (millis, 2, 20));
-        assert_eq!(standings(seconds).map(|it| it.needs_small_epochs), [false, true, true, false]);
     }
 
     #[test]

@@ -6,7 +6,7 @@
 //!
 //! If the sandbox fails, the replica goes on as a backup. Any other error ends the process, and nothing is committed or released on the way out. The daemon starts another.
 
-#![deny(unsafe_code)]
+#![forbid(unsafe_code)]
 
 mod actions;
 mod blobs;
