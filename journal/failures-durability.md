@@ -31,6 +31,10 @@ Test: `in_disk_mode_a_full_or_failing_disk_takes_its_replica_out_until_it_is_men
 **An assignment that was damaged beneath a running daemon** would have kept its replica from ever starting again. The
 daemon now writes it anew. Only damage found at a node's start has a test.
 
+**A batch larger than a new segment started another at each retry.** On a failing disk it could land whole in two of them,
+and the next start took the log for damaged. An empty segment now grows to fit its batch.
+Test: `a_batch_larger_than_a_segment_is_tried_again_in_the_same_place`.
+
 Two tests were themselves wrong, and failed on an overloaded machine. One gave `run` two seconds before its program
 exited; the program now waits for a client. The other took `status` failing, while etcd and the control daemons were
 still coming back, for an error; it now waits for an answer, and asserts the same of it.

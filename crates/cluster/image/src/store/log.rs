@@ -174,7 +174,8 @@ impl Log {
     pub fn write(&mut self, records: &[Record]) -> io::Result<u64> {
         let batch = self.salt.seal(self.next_batch, records);
         let room = batch.len().next_multiple_of(BLOCK) as u64;
-        if self.live.back().is_none_or(|segment| segment.used + room > segment.size) {
+        // An empty segment was started for this very batch, and grows to fit it.
+        if self.live.back().is_none_or(|segment| segment.used > 0 && segment.used + room > segment.size) {
             self.start_segment()?;
         }
         let (segment, file) = self.live.back_mut().zip(self.writing.as_mut()).expect("a segment was started");

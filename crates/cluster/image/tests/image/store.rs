@@ -202,6 +202,19 @@ fn what_a_full_or_failing_disk_refused_is_acknowledged_only_once_it_is_really_th
 }
 
 #[test]
+fn a_batch_larger_than_a_segment_is_tried_again_in_the_same_place() {
+    let machine = Machine::new();
+    let (mut running, _) = machine.start();
+    machine.set_fault("full");
+    running.store.append(entry(1, 200_000));
+    running.sync().unwrap_err();
+    machine.set_fault("");
+    running.await_mending();
+    running.sync().unwrap();
+    assert!(fs::metadata(machine.folder().join("segment-0")).unwrap().len() > 200_000);
+}
+
+#[test]
 fn a_checkpoint_waits_for_room() {
     let machine = Machine::new();
     let (mut running, _) = machine.start();
