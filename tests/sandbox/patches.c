@@ -37,6 +37,15 @@ TEST(a_busy_site_becomes_a_jump) {
     ((void (*)(void))after_site)();
 }
 
+TEST(two_sites_may_lie_within_one_jump) {
+    for (int round = 0; round < OFTEN; round++) {
+        long result = SYS_sched_yield;
+        /* The first call gives zero, so the second is a `read`, of a descriptor that there isn't. */
+        __asm__ volatile("syscall; syscall; .byte 0x90, 0x90, 0x40, 0x90" : "+a"(result) : "D"(-1) : "rcx", "r11", "memory");
+        CHECK_EQ(result, -EBADF);
+    }
+}
+
 #define REGISTERS "rbx, rdx, rsi, rdi, r8, r9, r10, r12, r13, r14, r15"
 
 /* Gives zero if a call has kept the registers, the vector registers and the carry and direction flags. */

@@ -97,6 +97,11 @@ impl Kernel {
         None
     }
 
+    /// Whether [`poll_woken`](Self::poll_woken) may have a thread.
+    pub fn has_woken(&self) -> bool {
+        !self.scheduler.ready.is_empty()
+    }
+
     /// Call this at the start of each of a thread's turns, in its own address space. It makes a blocked call
     /// again, and acts on signals.
     pub fn resume(&mut self, host: &mut dyn Host, tid: Tid) -> Next {

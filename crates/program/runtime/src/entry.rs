@@ -121,6 +121,9 @@ fn redirect_kernel(carrier: &Carrier, stop: Stop, registers: &mut Registers) {
         // Whoever kicked has left word, which is looked at on the way out.
         Stop::Kicked => {}
         Stop::Fault(fault) if fault.is_memory_error() => link::fail(&Message::MemoryError(fault.address)),
+        // Some hosts send a tick before the signal of the fault that it counts. The instruction will fault again.
+        Stop::Fault(fault)
+            if fault.is_page_fault() && registers.rip == address_of(understudy_signal_handler) => {}
         // The program was taking single steps.
         Stop::Fault(fault) if fault.signal == Signal::SIGTRAP.number() && fault.exception == 1 => {}
         Stop::Fault(fault) if guarded.contains(&registers.rip) && fault.address < abi::USER_TOP.0 => {

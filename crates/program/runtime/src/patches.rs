@@ -126,6 +126,8 @@ impl World {
         let distance = |low: u8| i32::from_le_bytes([low, jump[2], jump[3], jump[4]]);
         let target = |low: u8| (site + JUMP_LENGTH).wrapping_add_signed(distance(low).into());
         let patches = self.host.own_patches();
+        // One jump's distance must not be made of another's bytes.
+        patches.sites.values().all(|other| other.abs_diff(site) >= JUMP_LENGTH).then_some(())?;
         let low = (0..=u8::MAX).find(|&low| {
             let address = GuestAddr(target(low));
             // The way back must fit in 32 bits too.

@@ -33,11 +33,11 @@ impl World {
     }
 
     /// No thread may be running. A cut usually follows output, and then need not wake us for this.
+    /// Nothing may change between this and parking, so the threads that it wakes are left with the kernel.
     pub fn save_if_wanted(&mut self) {
         let saving = link::status().to_kernel.saving.load(SeqCst);
         if saving == Saving::Always as u32 || saving == Saving::IfOutput as u32 && self.has_output() {
             self.save();
-            self.admit();
         }
     }
 

@@ -149,7 +149,7 @@ impl World {
         attention & HOLD != 0
     }
 
-    pub fn admit(&mut self) {
+    fn admit(&mut self) {
         let mut elsewhere = 0;
         loop {
             while let Some(tid) = self.kernel.poll_woken() {
@@ -200,7 +200,8 @@ impl World {
         self.save_if_wanted();
         self.publish_sizes();
         self.publish();
-        link::tell(&Message::Parked { has_ready_threads: self.host.scheduler.has_ready_threads() });
+        let has_ready_threads = self.host.scheduler.has_ready_threads() || self.kernel.has_woken();
+        link::tell(&Message::Parked { has_ready_threads });
         self.host.flush();
         self.host.clock.forget();
         self.host.take_cpu_back();

@@ -52,6 +52,7 @@ impl Sandbox {
         self.is_stopping = true;
         self.wait_until(Self::is_ready_for_cut)?;
         self.is_stopping = false;
+        self.watch.note_progress();
         Ok(())
     }
 

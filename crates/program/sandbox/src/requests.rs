@@ -2,6 +2,7 @@
 //! whatever they say can change only this service's own state, and only within its limits.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use kernel::Backing;
 use kernel::fs::Base as _;
@@ -17,6 +18,9 @@ use crate::{Error, Sandbox};
 
 /// No epoch that a sound kernel makes comes near this, besides its memory limit.
 const SLACK: u64 = 1 << 30;
+/// Nor does any of its requests take this long. Only one with many messages can.
+const LONGEST_WORK: Duration = Duration::from_secs(2);
+const MANY_MESSAGES: u32 = 64;
 const MAX_TEXT: usize = 4096;
 /// How many warnings one sandbox may put in our log.
 const MAX_WARNINGS: u32 = 1000;
@@ -36,6 +40,8 @@ impl Sandbox {
     pub(crate) fn serve(&mut self, mut request: &[u8]) -> Result<(), Error> {
         self.answer.clear();
         self.read_figures();
+        let mut began = None;
+        let mut count = 0u32;
         while !request.is_empty() {
             let (message, rest) =
                 postcard::take_from_bytes(request).map_err(|_| Error::lie("a request is garbled"))?;
@@ -43,6 +49,12 @@ impl Sandbox {
             self.answer.clear();
             self.carry_out(message)?;
             self.check_growth()?;
+            count += 1;
+            if count.is_multiple_of(MANY_MESSAGES)
+                && time_worked() > *began.get_or_insert_with(time_worked) + LONGEST_WORK
+            {
+                return Err(Error::lie("a request takes too long"));
+            }
         }
         self.base.take_failure().map_or(Ok(()), |cause| Err(Error::SystemFile(cause)))?;
         if self.parked.is_none() {
@@ -76,6 +88,8 @@ impl Sandbox {
     }
 
     fn carry_out(&mut self, message: Message) -> Result<(), Error> {
+        // Whatever follows a save may make it incomplete.
+        self.is_saved &= matches!(message, Message::Parked { .. });
         let memory = &mut self.memory;
         match message {
             Message::Create(object) => memory.image.create(object)?,
@@ -138,7 +152,9 @@ impl Sandbox {
             Message::Boot => self.answer = encode(&self.boot.take().ok_or(Error::lie("it started twice"))?),
             Message::Records => {
                 self.answer = self.unsent_records.pop().unwrap_or_default();
-                self.watch.note_progress();
+                if !self.answer.is_empty() {
+                    self.watch.note_progress();
+                }
             }
             Message::Fetch(key) => self.fetch(key)?,
             Message::Launched(outcome) => self.launched = Some(outcome),
@@ -230,6 +246,11 @@ impl Sandbox {
             bytes = &mut bytes[count..];
         }
     }
+}
+
+/// By this thread. A pause of the machine doesn't count.
+fn time_worked() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {

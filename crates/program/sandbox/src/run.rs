@@ -61,11 +61,23 @@ pub(crate) struct Watch {
     /// How often we have seen it ignore us, and when that next counts.
     glances: u32,
     next_glance: Moment,
+    /// How much of its mail it had read at the last look.
+    collected: u64,
 }
 
 impl Watch {
     pub fn note_progress(&mut self) {
         self.glances = 0;
+    }
+
+    /// Fails once the kernel has been seen for too long to owe us something.
+    fn look(&mut self, now: Moment, owes: bool) -> Result<(), Error> {
+        if !owes {
+            self.note_progress();
+        } else if now >= self.next_glance {
+            (self.glances, self.next_glance) = (self.glances + 1, now + GLANCE);
+        }
+        if self.glances >= MAX_GLANCES { Err(platform::Error::Unresponsive.into()) } else { Ok(()) }
     }
 }
 
@@ -183,6 +195,11 @@ impl Sandbox {
             if is_exact { Deadline::Exact(at) } else { Deadline::Loose(at) }
         });
         let woken = self.memory.platform.wait(self.clock.on_host(now), wake_at, interrupt)?;
+        // Operators' requests may keep coming, so that some are always unread.
+        if self.memory.platform.collected() > self.watch.collected && !self.is_stopping {
+            self.watch.collected = self.memory.platform.collected();
+            self.watch.note_progress();
+        }
         self.memory.glance(self.most_cpus);
         self.serve_request()?;
         Ok(woken)
@@ -217,7 +234,10 @@ impl Sandbox {
         let Some(Parked { has_ready_threads }) = self.parked else {
             return self.prod_running(now, is_held, is_wanted, unread);
         };
-        self.watch = Watch { next_kick: now + TICK, ..Watch::default() };
+        (self.watch.next_kick, self.watch.has_kicked_for_hold) = (now + TICK, false);
+        let owes =
+            self.is_stopping && !self.is_ready_for_cut() || self.mailbox.holds_up_cut(&self.memory.platform);
+        self.watch.look(now, owes)?;
         if if self.is_stopping {
             !self.is_ready_for_cut()
         } else {
@@ -242,7 +262,8 @@ impl Sandbox {
         was_told: bool,
     ) -> Result<(), Error> {
         let has_mail = self.mailbox.deadline(&self.memory.platform).is_some_and(|at| at <= now);
-        let is_idle = self.is_idle_at(now);
+        let (is_idle, holds_up_cut) =
+            (self.is_idle_at(now), self.mailbox.holds_up_cut(&self.memory.platform));
         let watch = &mut self.watch;
         let is_newly_held = is_held && !std::mem::replace(&mut watch.has_kicked_for_hold, true);
         watch.has_kicked_for_hold &= is_held;
@@ -255,12 +276,7 @@ impl Sandbox {
             _ = carriers.any(|carrier| self.memory.platform.kick(carrier));
         }
 
-        if !is_held && !was_told {
-            watch.note_progress();
-        } else if now >= watch.next_glance {
-            (watch.glances, watch.next_glance) = (watch.glances + 1, now + GLANCE);
-        }
-        if watch.glances >= MAX_GLANCES { Err(platform::Error::Unresponsive.into()) } else { Ok(()) }
+        watch.look(now, is_held || was_told || holds_up_cut)
     }
 
     fn news(&mut self) -> Option<Attention> {

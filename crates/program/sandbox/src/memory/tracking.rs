@@ -52,8 +52,10 @@ impl Memory {
         };
         let (before, windows) = (space.suspects.len() as u64, &self.windows);
         let id = self.space_in[&carrier.process()];
-        // A fault on code, or on a guard page, is logged too. One in a window that has just closed must count.
-        let may_be_written = |page| windows.at(id, page).is_none_or(|window| window.is_writable);
+        // Faults on code are logged too. All others count: a window may have closed since, or may be writable by the
+        // time that the host resolves the fault.
+        let may_be_written =
+            |page| windows.at(id, page).is_none_or(|window| matches!(window.shows, Shows::Object(..)));
         let lost = self
             .platform
             .read_faults(carrier, |page| _ = may_be_written(page) && space.suspects.insert(page));
