@@ -64,6 +64,8 @@ impl Jail {
         lower_limit(Resource::Nproc, MOST_TASKS)?;
         // Linux pipes a dump to the machine's collector under any limit but this one.
         lower_limit(Resource::Core, 1)?;
+        // The logs of page faults count as locked memory. Where this is refused, a sandbox has fewer processes.
+        let _ = rustix::process::setrlimit(Resource::Memlock, Rlimit { current: None, maximum: None });
         self.user.become_for_good().context("can't give up root")?;
         // A change of user cancels this. A daemon that has died already is noticed by its closed channel.
         rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;

@@ -113,6 +113,12 @@ impl Live {
         parts.filter(|part| !part.is_empty()).collect()
     }
 
+    /// Where an object's granules start that have absent pages.
+    pub fn incomplete(&self, object: ObjectId) -> impl Iterator<Item = u64> {
+        let granules = self.granules.range((object, 0)..=(object, u64::MAX));
+        granules.filter(|(_, granule)| !granule.absent.is_empty()).map(|(&(_, start), _)| start)
+    }
+
     /// The first granule with this name or a later one.
     pub fn first_from(&self, name: GranuleName) -> Option<GranuleName> {
         self.granules.range(name..).next().map(|(name, _)| *name)

@@ -9,6 +9,7 @@ mod objects;
 mod paging;
 mod scrub;
 mod tracking;
+mod warming;
 mod windows;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -63,6 +64,8 @@ pub(crate) struct Memory {
     over_limit: FxHashMap<SpaceId, u64>,
 
     sweeps: Sweeps,
+    /// How many faults have each brought a single page.
+    cold_faults: u64,
     /// The objects that were made by `fork`, and how often each has faulted.
     copies: FxHashMap<ObjectId, u32>,
     /// At most how much the live pages have grown since they were last measured.
@@ -95,6 +98,7 @@ impl Memory {
             charged_suspects: 0,
             over_limit: FxHashMap::default(),
             sweeps: Sweeps::default(),
+            cold_faults: 0,
             copies: FxHashMap::default(),
             unmeasured: 0,
             next_to_evict: (ObjectId(0), 0),

@@ -30,7 +30,7 @@ const FEW_GRANULES: usize = 32;
 /// A child that has faulted this often is taken to be doing that.
 const MANY_FAULTS: u32 = 64;
 /// Pages that are only read take memory too, but don't count against the limit. So all live pages may take
-/// twice what the image does, which lets a child read everything, and this much more.
+/// twice what the image does, which lets a child read everything, and this much more; or else the limit itself.
 const ALLOWANCE: u64 = 256 << 20;
 
 /// The pages that the last few faults brought. A fault just beside them gets twice as many.
@@ -198,6 +198,9 @@ impl Memory {
             self.platform.set_protected(process, opened.clone(), false)?;
             opened.step_by(PAGE as usize).for_each(|page| self.suspect(space, page));
         }
+        if pages.len() == 1 && is_absent(&page) && !self.image.is_file(object) {
+            self.warm_up(object)?;
+        }
         Ok(())
     }
 
@@ -278,8 +281,8 @@ impl Memory {
         }
         self.unmeasured = 0;
         let allowed = |memory: &Self| {
-            2 * (memory.image.touched_bytes() + (memory.suspects + memory.dirty.len() as u64) * PAGE)
-                + ALLOWANCE
+            let touched = memory.image.touched_bytes() + (memory.suspects + memory.dirty.len() as u64) * PAGE;
+            (2 * touched + ALLOWANCE).max(memory.page_limit)
         };
         let mut excess = self.live.memory.bytes_held()?.saturating_sub(allowed(self));
         while (excess > 0 || self.live.len() >= MAX_GRANULES)
@@ -292,11 +295,14 @@ impl Memory {
         Ok(())
     }
 
+    pub(super) fn unmap_granule(&mut self, object: ObjectId, start: u64) -> Result<(), Error> {
+        let places = Vec::from_iter(self.windows.showing(object, start..start + GRANULE));
+        places.into_iter().try_for_each(|(space, addresses)| self.unmap(space, addresses))
+    }
+
     fn evict(&mut self, object: ObjectId, offset: u64) -> Result<(), Error> {
         let bytes = granule_start(offset)..granule_start(offset) + GRANULE;
-        for (space, addresses) in self.windows.showing(object, bytes.clone()).collect::<Vec<_>>() {
-            self.unmap(space, addresses)?;
-        }
+        self.unmap_granule(object, bytes.start)?;
         self.collect_dirty(object, bytes.clone())?;
         self.live.remove([(object, bytes.start)])
     }
