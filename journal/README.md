@@ -6,24 +6,13 @@ It tells of the commits that it names, and a later one may overtake it. [`docs/`
 Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [replication](replication.md).
 
 ## Running a program
-| Decisions | |
-|---|---|
-| Running a program | [the trap](trap.md), [the kernel as records](kernel-as-records.md), [files](file-system.md), [files on disk](files-on-disk.md), [pipes and sockets](pipes-and-sockets.md), [epoll](epoll.md), [TCP](tcp.md), [ordinary programs](ordinary-programs.md), [saves, collectors and threads](background-work.md), [long calls](long-calls.md), [the memory limit](limits-after-a-restore.md) |
-| Epochs | [the baseline](baseline.md), [when to cut](epochs.md), [how often](pacing.md), [the shared mapping](shared-mapping.md), [finding writes](drafts.md), [copy-on-write frames](image-shared-frames.md), [the disk log](disk-log.md), [the commit path](commit-path.md), [the bytes](epoch-bytes.md), [the scrub](scrub.md), [the default durability](default-durability.md), [the budget](budget.md), [one log each](one-log-each.md) |
-| Failover | [replication](replication.md), [the fence](fence.md), [noticing failures](failure-detection.md), [the stall](failover-stall.md), [clients' timers](client-timers.md), [reordering](reordering.md), [transport](transport.md), [QUIC](quic.md) |
-| Running a program | [the trap](trap.md), [the kernel as records](kernel-as-records.md), [files](file-system.md), [pipes and sockets](pipes-and-sockets.md), [epoll](epoll.md), [TCP](tcp.md), [ordinary programs](ordinary-programs.md), [saves, collectors and threads](background-work.md) |
-| Epochs | [the baseline](baseline.md), [when to cut](epochs.md), [how often](pacing.md), [the shared mapping](shared-mapping.md), [finding writes](drafts.md), [copy-on-write frames](image-shared-frames.md), [the disk log](disk-log.md), [the commit path](commit-path.md), [the bytes](epoch-bytes.md), [the scrub](scrub.md), [the default durability](default-durability.md) |
-| Running a program | [the trap](trap.md), [the kernel as records](kernel-as-records.md), [files](file-system.md), [pipes and sockets](pipes-and-sockets.md), [epoll](epoll.md), [TCP](tcp.md), [ordinary programs](ordinary-programs.md), [saves, collectors and threads](background-work.md), [long calls](long-calls.md), [the kernel's cost](kernel-cost.md), [many files](many-files.md), [the memory limit](limits-after-a-restore.md) |
-| Epochs | [the baseline](baseline.md), [when to cut](epochs.md), [how often](pacing.md), [the shared mapping](shared-mapping.md), [finding writes](drafts.md), [copy-on-write frames](image-shared-frames.md), [the disk log](disk-log.md), [the commit path](commit-path.md), [the bytes](epoch-bytes.md), [the default durability](default-durability.md) |
-| Failover | [replication](replication.md), [the fence](fence.md), [noticing failures](failure-detection.md), [the stall](failover-stall.md), [clients' timers](client-timers.md), [reordering](reordering.md), [transport](transport.md) |
-| Sharing machines | [fair shares](fair-shares.md), [density](density.md), [rebuilds](rebuild-bandwidth.md), [300 nodes](scale.md), [overload](overload.md) |
-| Gateways | [floods](floods.md), [clients with one address](one-address.md), [tickets](tickets.md), [trains of packets](trains.md), [where a service may connect](egress.md) |
-| Operating | [the control plane](control-plane.md), [observation](observation.md), [upgrades](upgrades.md), [rights and revocation](rights.md), [a first use](first-use.md) |
-| Testing | [the load generator](load-generator.md), [the local cluster](local-cluster.md), [the campaign](campaign.md), [drains](testing-drains.md), [zombies](zombie-tests.md), [two cores](two-cores.md), [separate machines](separate-machines.md) |
 
 - [The trap, and what it costs](trap.md). Raise a signal with seccomp, and wait for the supervisor in a seccomp notification.
+- [The kernel in the program's address space](kernel-in-place.md). Load a second copy of our executable into each process, run the kernel on the calling thread, and turn busy call sites into jumps.
+- [What the kernel itself costs](kernel-cost.md). Hash the tables that need no order, and keep descriptors in blocks that a `fork` shares.
 - [The kernel as records](kernel-as-records.md). Keep state in tables that note each mutable borrow, and make a blocked call again from its start.
 - [The file system](file-system.md). Keep one tree, and copy each name into it from the base when it is first used.
+- [Millions of files, and thousands of connections](many-files.md). Keep inodes and names in buckets that are fetched on first touch.
 - [Files at the cost of disk](files-on-disk.md). A file's pages are unchanging blocks in one page file for each replica, found through a persistent map. A checkpoint names their places.
 - [Pipes and sockets in a kernel that can't sleep](pipes-and-sockets.md). Let a sleeping call keep its file, decide about blocking in one place, and collect descriptors in flight by trial deletion.
 - [epoll](epoll.md). Keep an unsaved set of candidates, and save only edges that are not yet reported.
@@ -41,6 +30,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [One budget, and work paid for by the batch](budget.md). One crate, `budget`, plans when a primary takes input, cuts and waits. Epochs are three times as far apart as one costs, and input waits as long.
 - [The program maps the image, and faults tell us what it writes](shared-mapping.md). Map the image shared and write-protected, and trap each first write.
 - [Finding writes](drafts.md). Let the host mark written pages in a private mapping, and scan only around the addresses in a log of faults.
+- [Live pages, with the image as their twin](live-pages.md). The program maps a cache of the image, a cut compares the pages that faulted, and a large heap is warmed in bulk.
 - [The image](image-shared-frames.md). Use one mechanism for all four: pages with reference counts, in tables that are shared too.
 - [The disk log](disk-log.md). Write past the page cache, into segments that were filled beforehand and are reused.
 - [One log for each replica, not one for the node](one-log-each.md). Keep a log for each replica, and have [the budget](budget.md) make epochs rarer where flushes are dear.

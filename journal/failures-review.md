@@ -84,7 +84,7 @@ Each of these was found by reading, and then shown by a test that failed.
 - **When a host process was wrecked, sleepers that shared its memory went on without its drafts,** such as a parent in `vfork`. Every
   user of that memory is now killed. Test: `ending_the_host_process_of_a_sleeping_parent`.
 - **A program could forge a hardware memory error in a signal frame,** and so fail its primary on one machine after another. The signal is
-  now believed only if Linux has counted a corrupted page. Test: `forging_a_memory_error`.
+  now believed only if Linux has counted a corrupted page. Its test went with the old platform, and has no successor yet.
 - **A list of the revoked that could not be read counted as empty,** and the next revocation replaced it. It now clears nobody, and a
   daemon doesn't start with one. Test: `a_list_of_the_revoked_that_cannot_be_read_clears_nobody_and_is_not_replaced`.
 

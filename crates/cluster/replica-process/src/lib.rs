@@ -118,8 +118,9 @@ struct Process {
     links: Links,
     gateways: Gateways,
     disk: Disk,
-    /// Whether files wait for a disk that takes no writes.
+    /// Whether files wait for a disk that takes no writes, or takes them too slowly.
     is_hampered: bool,
+    backlogged_since: Option<Instant>,
     blobs: BlobStore,
     blob_gate: BlobGate,
     large_files: LargeFiles,
@@ -235,6 +236,7 @@ impl Process {
             gateways,
             disk,
             is_hampered: false,
+            backlogged_since: None,
             large_files: LargeFiles::new(blobs.clone(), waker.clone()),
             blob_gate: BlobGate::new(blobs.clone()),
             blobs,
@@ -257,7 +259,7 @@ impl Process {
         let now = Instant::now();
         self.obey_daemon(now)?;
         self.hear_peers(now)?;
-        self.hear_disk()?;
+        self.hear_disk(now)?;
         self.act()?;
         // What a commit has just released need not wait for the next cut.
         self.gateways.flush();
@@ -280,8 +282,14 @@ impl Process {
         self.report()
     }
 
-    fn hear_disk(&mut self) -> Result<()> {
-        let is_hampered = self.part.image().is_backlogged() && self.disk.trouble().is_some();
+    fn hear_disk(&mut self, now: Instant) -> Result<()> {
+        /// The program is paused meanwhile, and a handover must still fit in the promised stall.
+        const LONGEST_BACKLOG: std::time::Duration = std::time::Duration::from_secs(1);
+        self.backlogged_since =
+            self.backlogged_since.or(Some(now)).filter(|_| self.part.image().is_backlogged());
+        let is_hampered = self
+            .backlogged_since
+            .is_some_and(|since| now >= since + LONGEST_BACKLOG || self.disk.trouble().is_some());
         if std::mem::replace(&mut self.is_hampered, is_hampered) != is_hampered {
             self.tell(Input::Hampered(is_hampered));
         }

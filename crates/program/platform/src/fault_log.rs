@@ -52,6 +52,17 @@ impl FaultLog {
         Self::open(rustix::thread::gettid())
     }
 
+    /// How many processes can surely have their logs, under this limit on locked memory.
+    pub(crate) fn most(limit: Option<u64>) -> usize {
+        // The host allows each user this much more for each core, unless it is set otherwise.
+        const FOR_A_CORE: u64 = 512 << 10;
+        // For processes that run on several carriers.
+        const SPARE: u64 = 32;
+        let Some(limit) = limit.filter(|_| !rustix::process::geteuid().is_root()) else { return usize::MAX };
+        let cores = rustix::thread::sched_getaffinity(None).map_or(1, |cores| cores.count());
+        ((limit + FOR_A_CORE * u64::from(cores)) / MAPPED as u64).saturating_sub(SPARE).max(SPARE) as usize
+    }
+
     pub(crate) fn open(thread: Pid) -> io::Result<Self> {
         let file = open_event(thread, 1, |event| event.sample_type = PERF_SAMPLE_ADDR.into())?;
         // SAFETY: the host chooses the address, so the mapping replaces nothing. It keeps the event alive.

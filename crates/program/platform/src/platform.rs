@@ -338,12 +338,14 @@ fn reap(pidfd: OwnedFd) {
     });
 }
 
-/// Raises our limit on descriptors as far as it goes, and says how many processes that allows.
+/// Raises our limits on descriptors and locked memory as far as they go, and says how many processes that allows.
 fn make_room_for_processes() -> usize {
     let most = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
+    let locked = getrlimit(Resource::Memlock).maximum;
+    let _ = setrlimit(Resource::Memlock, Rlimit { current: locked, maximum: locked });
     // A process takes four descriptors, and half are left for other uses. The template takes one place.
-    (most.unwrap_or(u64::MAX) as usize / 8).min(MAX_PROCESSES - 1)
+    (most.unwrap_or(u64::MAX) as usize / 8).min(MAX_PROCESSES - 1).min(FaultLog::most(locked))
 }
 
 fn check_release(release: &str) -> Result<()> {

@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod archive;
+mod backlog;
 pub mod base;
 mod clock;
 mod cut;
@@ -83,6 +84,7 @@ pub struct Sandbox {
     request: Vec<u8>,
     answer: Vec<u8>,
     mailbox: Mailbox,
+    backlog: backlog::Backlog,
     parked: Option<Parked>,
     watch: Watch,
     /// Threads run from the first `run` on, unless paused, or stopping for a cut.
@@ -120,7 +122,9 @@ impl Sandbox {
 
     /// Takes an IP packet from outside. The kernel gets it when `run` is next called.
     pub fn deliver(&mut self, packet: &[u8]) {
-        self.post(&Mail::Packet(packet));
+        if self.backlog.admits(packet) {
+            self.post(&Mail::Packet(packet));
+        }
     }
 
     /// Resets every connection with the outside. Listeners stay.

@@ -9,7 +9,7 @@ use lab::load::{Plan, Target};
 
 use crate::capture::{Capture, endpoint, furthest, sent_by, sent_to};
 use crate::harness::{
-    PROMISED_STALL, TestCluster, assert_unharmed, at_full_load, await_flow, reference_load,
+    PROMISED_STALL, TestCluster, UNSAFE, assert_unharmed, at_full_load, await_flow, reference_load,
 };
 
 /// With three nodes, nothing can take a lost backup's place.
@@ -47,13 +47,13 @@ fn is_silent_without_both_backups(cluster: &TestCluster, target: Target) {
         cluster.await_state("service", State::Holding);
         for (client, segment) in sent_by(service, &capture.take()) {
             let limit = asked.get(&client).map(|segment| segment.end);
-            assert!(limit.is_some() && segment.ack <= limit, "{client} got {segment:?}");
+            assert!(limit.is_some() && segment.ack <= limit, "{UNSAFE} {client} got {segment:?}");
         }
         let knock = || Ok(TcpStream::connect_timeout(&target.address, Duration::from_secs(3))?);
         cluster.lab.network(Machine::Clients).unwrap().within(knock).unwrap_err();
         let held = capture.take();
         assert!(sent_to(service, &held).count() > 64, "the clients did not keep trying");
-        assert_eq!(sent_by(service, &held).count(), 0);
+        assert_eq!(sent_by(service, &held).count(), 0, "{UNSAFE} output was released");
 
         cluster.ok(&format!("dev fault resume {one}"));
         let resumed = Instant::now();

@@ -28,6 +28,8 @@ pub const UNDERSTUDY: &str = env!("CARGO_BIN_EXE_understudy");
 
 /// How long a condition may take to come about before it is taken never to.
 pub const PATIENCE: Duration = Duration::from_secs(90);
+/// Marks a failure that no want of cores can excuse.
+pub const UNSAFE: &str = "unsafe:";
 const CORES_FOR_A_CLUSTER: usize = 4;
 const LOG_LINES_SHOWN: usize = 25;
 
@@ -280,6 +282,7 @@ pub fn at_full_load(test: impl FnOnce()) {
 /// In a load's report, or in a campaign's.
 fn tells_of_a_wrong_answer(said: &str) -> bool {
     let promises = [
+        "no-reset",
         "no-gap",
         "no-duplicate-effect",
         "no-forgotten-answer",
@@ -287,7 +290,11 @@ fn tells_of_a_wrong_answer(said: &str) -> bool {
         "one-releaser",
         "clocks-go-forward",
     ];
-    said.lines().any(|line| line.strip_prefix("wrong answers").is_some_and(|count| count.trim() != "0"))
+    let counts =
+        |what| said.lines().any(|line| line.strip_prefix(what).is_some_and(|count| count.trim() != "0"));
+    said.contains(UNSAFE)
+        || counts("wrong answers")
+        || counts("resets")
         || promises.iter().any(|promise| said.contains(&format!("\n  {promise}: ")))
 }
 

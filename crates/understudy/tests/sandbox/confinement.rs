@@ -67,7 +67,9 @@ fn attempt(escapes: &Path, case: &str, number: usize) -> Finished {
     // A program that has damaged its kernel unnoticed may well hang, which is its own affair.
     let (inner, mut limited) = (sandbox_with(&options, escapes), Command::new("timeout"));
     limited.args(["--foreground", "-sKILL", "25"]).arg(inner.get_program()).args(inner.get_args()).arg(case);
+    let began = std::time::Instant::now();
     let finished = Running::start(limited.stdin(std::process::Stdio::null())).finish();
+    assert!(case.starts_with("scribbling") || began.elapsed().as_secs() < 25, "{case} hung");
 
     assert_eq!(host.path().read_dir().unwrap().count(), 1);
     assert_eq!(fs::read_to_string(host.path().join("secret")).unwrap(), "untouched");

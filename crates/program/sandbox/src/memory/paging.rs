@@ -19,6 +19,7 @@ use crate::base::BaseFiles;
 
 /// Half of what the host allows one process by default.
 const MAX_WINDOWS: usize = 32_000;
+const MAX_WINDOWS_IN_ALL: usize = 16 * MAX_WINDOWS;
 const MAX_GRANULES: usize = 4 * MAX_WINDOWS;
 const MAX_LENT_BLOBS: usize = 256;
 /// A fault costs about as much as copying the first of these, so a small program gets that much at once. A large
@@ -273,8 +274,11 @@ impl Memory {
 
     /// Keeps windows and live pages within their bounds. Whatever is dropped is faulted in again.
     pub fn make_room(&mut self) -> Result<(), Error> {
-        if self.windows.len() >= MAX_WINDOWS {
-            self.unmap_everything()?;
+        if self.windows.len() >= MAX_WINDOWS
+            && let Some((space, count)) = self.windows.fullest()
+            && (count >= MAX_WINDOWS || self.windows.len() >= MAX_WINDOWS_IN_ALL)
+        {
+            self.unmap(space, EVERYWHERE)?;
         }
         if self.unmeasured < ALLOWANCE / 8 && self.live.len() < MAX_GRANULES {
             return Ok(());

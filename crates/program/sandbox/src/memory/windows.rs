@@ -55,11 +55,18 @@ pub(super) struct Windows {
     /// By where they end, so that the first key above an address finds its window.
     by_address: BTreeMap<(SpaceId, u64), Window>,
     by_object: BTreeSet<((ObjectId, u64), (SpaceId, u64))>,
+    /// How many each space has, of those that have any.
+    counts: BTreeMap<SpaceId, usize>,
 }
 
 impl Windows {
     pub fn len(&self) -> usize {
         self.by_address.len()
+    }
+
+    /// The space that has the most, and how many.
+    pub fn fullest(&self) -> Option<(SpaceId, usize)> {
+        self.counts.iter().map(|(&space, &count)| (space, count)).max_by_key(|&(_, count)| count)
     }
 
     fn ending_above(&self, space: SpaceId, address: u64) -> impl Iterator<Item = &Window> {
@@ -86,6 +93,7 @@ impl Windows {
         let key = (space, window.range.end);
         self.by_object.extend(window.shows.object().map(|shows| (shows, key)));
         self.by_address.insert(key, window);
+        *self.counts.entry(space).or_default() += 1;
     }
 
     /// Cuts a range of whole pages out of a space's windows, and gives the parts that were there.
@@ -94,6 +102,7 @@ impl Windows {
         for window in &mut removed {
             let key = (space, window.range.end);
             self.by_address.remove(&key);
+            self.counts.entry(space).and_modify(|count| *count -= 1);
             if let Some(shows) = window.shows.object() {
                 self.by_object.remove(&(shows, key));
             }
@@ -103,6 +112,9 @@ impl Windows {
                 }
             }
             *window = window.part(window.range.start.max(range.start)..window.range.end.min(range.end));
+        }
+        if self.counts.get(&space) == Some(&0) {
+            self.counts.remove(&space);
         }
         removed
     }

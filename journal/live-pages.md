@@ -1,0 +1,40 @@
+# Live pages, with the image as their twin
+
+- **Problem.** With the kernel beside the program, the supervisor no longer sees what is written. The old private mappings
+  of the image also made each first write a copy, and each cut a round of remapping.
+- **Choice.** The program maps *live pages*, a cache of the image in one memfd. A log of faults names the pages that may have
+  changed, and a cut compares those with the image. Pages that keep changing stay writable.
+- **Result.** A first write costs 13 to 15 µs, about half of it the host's finding memory, and a later one 3.5 to 5 µs with
+  its share of the cut. The price is a second copy of every page that the primary touches, and cold pages after a promotion.
+
+The design that this replaces is in [drafts.md](drafts.md), and e1f5386 is its last commit. A third, in which the program has
+private pages that the supervisor compares in place, was not built, so there is no figure for it.
+
+## Bounding an epoch
+
+The old strict mode trapped each write once an epoch was large. Without it, a heavy writer ran far past its share before the
+supervisor looked. Now a second perf event interrupts a thread at every 16th fault, and the kernel checks the size there.
+
+## Cold pages
+
+Nothing is copied at a promotion, which takes 4 ms. We took that for the whole cost, and it wasn't. A request to Redis touches
+about three pages, and each was a round trip to the supervisor: 83 µs a request against 10 warm, and 257 while a forked child was saving.
+
+| What a fault on a large heap brings | Longest stall: Redis with 2 GB, 4,000 requests a second, three failovers |
+|---|---|
+| Up to 64 pages around it | 3.6 to 5 s, on a crowded machine |
+| Its own page | 9.2 s. With 200 MB and a saving child, on separate machines, 4 to 12 s |
+| **Its own page, and after 512 such faults, 32 MB in bulk at every 32nd, on up to eight threads** | RESULT |
+
+The bulk copy is done between two requests, with its windows closed, so no thread can see half a page and nothing can change
+under it. A copy in the background would spare the program those pauses, but must be undone whenever its pages change.
+Keeping a backup's live pages warm would avoid the problem, for a third more memory in the fleet. Neither was built.
+
+## What went wrong
+
+- Pages that a forked child only reads are copies too. With a bound of twice the image, six workers that read their parent's
+  200 MB evicted each other, and ran 60 times slower than two. The bound is now at least `--memory`. Beyond that they still will:
+  sharing clean pages between parent and child is not built.
+- The host's limit on one process's mappings was applied to the sum over all processes, and reaching it unmapped everything.
+- A fault on a read-only window was dropped from the log. But the host logs a fault before it looks at the mapping, which
+  may be writable by then, and the write would never have been shipped. Only faults on code are dropped now.
