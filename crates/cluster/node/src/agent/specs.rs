@@ -1,33 +1,74 @@
-//! Asking the control daemons for the specs of this node's services, which it may not read in etcd.
+//! Getting the specs of this node's services, which it may not read in etcd.
+//!
+//! The control daemons are asked first, and then the service's other nodes: a placement that is in etcd must be
+//! carried out even if no control daemon is left.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use axum::http::Method;
-use control::fleet::Service;
+use control::fleet::{Service, SpecDigest};
 use control::https::Connection;
+use futures::FutureExt;
 use futures::future::select_ok;
-use model::ServiceSpec;
+use model::{NodeAddress, ServiceSpec};
 use tokio::time::{sleep, timeout};
 use wire::Role;
 
 use super::Agent;
 
-/// A control daemon that is dead or cut off must not hold up a rebuild, so the next is asked this much later.
+/// One that is dead or cut off must not hold up a rebuild, so the next is asked this much later.
 const STAGGER: Duration = Duration::from_millis(200);
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn fetch(agent: &Agent, service: &Service) -> Result<ServiceSpec> {
     let first = rand::random_range(0..agent.control.len().max(1));
     let daemons = agent.control.iter().cycle().skip(first).take(agent.control.len());
-    let asks = Vec::from_iter((0..).zip(daemons).map(|(turn, &address)| {
+    let daemons = daemons.map(|&address| ask_daemon(agent, service, address).boxed());
+    let peers = service.placement.addresses.iter().filter(|(node, _)| **node != agent.name);
+    let peers =
+        peers.map(|(&node, &address)| ask_peer(agent, service, NodeAddress { node, address }).boxed());
+    let asks = Vec::from_iter((0..).zip(daemons.chain(peers)).map(|(turn, ask)| {
         Box::pin(async move {
             sleep(STAGGER * turn).await;
-            let mut daemon = Connection::open(&agent.credentials, address, Role::Control.dns_name()).await?;
-            anyhow::Ok(daemon.call(Method::POST, "/v1/own-spec", &(service.id, &service.spec)).await?)
+            ask.await
         })
     }));
-    anyhow::ensure!(!asks.is_empty(), "there is no control daemon");
+    ensure!(!asks.is_empty(), "there is no control daemon");
     let answer = async { anyhow::Ok(timeout(TIMEOUT, select_ok(asks)).await??.0) };
-    answer.await.with_context(|| format!("no control daemon gives the spec of {}", service.name))
+    answer.await.with_context(|| format!("no control daemon or node gives the spec of {}", service.name))
+}
+
+async fn ask_daemon(agent: &Agent, service: &Service, address: SocketAddr) -> Result<ServiceSpec> {
+    let mut daemon = Connection::open(&agent.credentials, address, Role::Control.dns_name()).await?;
+    Ok(daemon.call(Method::POST, "/v1/own-spec", &(service.id, &service.spec)).await?)
+}
+
+async fn ask_peer(agent: &Agent, service: &Service, peer: NodeAddress) -> Result<ServiceSpec> {
+    let id = service.id;
+    let spec = agent.ask(move |node| node.fetch_spec(id, peer)).await?;
+    matching(spec, &service.spec).with_context(|| format!("{} has another spec", peer.node))
+}
+
+/// A peer may be behind, or lie. It has also filled in the CPU features, which the operator may have left out.
+fn matching(held: ServiceSpec, digest: &SpecDigest) -> Option<ServiceSpec> {
+    let mut bare = held.clone();
+    bare.program.cpu_features = None;
+    [bare, held].into_iter().find(|spec| SpecDigest::of(spec) == *digest)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_is_believed_only_if_its_spec_has_the_digest() {
+        let asked = ServiceSpec::default();
+        let (digest, mut held) = (SpecDigest::of(&asked), asked.clone());
+        held.program.cpu_features = Some(vec!["avx".into()]);
+        assert_eq!(matching(held.clone(), &digest), Some(asked));
+        held.program.env.push("LD_PRELOAD=/evil".into());
+        assert_eq!(matching(held, &digest), None);
+    }
 }

@@ -2,6 +2,7 @@
 //!
 //! The fetcher sends one frame with a service and hashes. Each blob comes back as a frame that says whether it is
 //! public, frames of bytes, and an empty frame. Only a node of that service is answered, and only with its blobs.
+//! A request with no hashes is for the service's spec, which comes back as one frame of JSON.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, Read};
@@ -17,7 +18,7 @@ use image::{BlobStore, BlobWriter, Pool, Portion};
 use parking_lot::{Condvar, Mutex};
 use state::ContentHash;
 use wire::tls::{Connection, Route};
-use wire::{Credentials, NodeId, ProgramSpec, Role, ServiceId};
+use wire::{Credentials, NodeId, ProgramSpec, Role, ServiceId, ServiceSpec};
 
 use super::Daemon;
 use super::hosted::Hosted;
@@ -187,6 +188,19 @@ pub(super) fn start_collecting(daemon: Arc<Daemon>) -> io::Result<()> {
     thread::Builder::new().name("collector".into()).spawn(keep_collecting).map(drop)
 }
 
+/// Only a node that knows the service to be placed on this one answers.
+pub(super) fn fetch_spec(daemon: &Daemon, service: ServiceId, from: NodeAddress) -> Result<ServiceSpec> {
+    let mut connection =
+        Connection::connect(&daemon.credentials, from.address, from.node.into(), Route::Daemon)?;
+    connection.send(postcard::to_stdvec(&(service, Vec::<ContentHash>::new()))?.into());
+    Ok(serde_json::from_slice(&connection.receive_blocking(PATIENCE)?)?)
+}
+
+fn send_spec(daemon: &Daemon, connection: &mut Connection, service: ServiceId) -> Result<()> {
+    connection.send(serde_json::to_vec(&daemon.hosted(service)?.assignment().spec)?.into());
+    Ok(connection.flush_blocking(PATIENCE)?)
+}
+
 /// Answers one fetch, on a thread of its own.
 pub(super) fn serve(daemon: Arc<Daemon>, socket: TcpStream) {
     let Ok(handle) = socket.try_clone().map(Arc::new) else { return };
@@ -201,6 +215,11 @@ pub(super) fn serve(daemon: Arc<Daemon>, socket: TcpStream) {
         let request = read_request(&daemon, socket);
         daemon.blobs.unproven.lock().retain(|other| !Arc::ptr_eq(other, &handle));
         match request {
+            Ok((mut connection, service, blobs)) if blobs.is_empty() => {
+                if let Err(error) = send_spec(&daemon, &mut connection, service) {
+                    tracing::warn!(peer = ?connection.peer(), "can't send a spec: {error:#}");
+                }
+            }
             Ok((mut connection, service, blobs)) => {
                 if let Err(error) = daemon.blobs.upload(&mut connection, service, blobs) {
                     tracing::warn!(peer = ?connection.peer(), "can't send base files: {error:#}");

@@ -198,6 +198,11 @@ impl Node {
         self.0.all_hosted().iter().map(|hosted| hosted.assignment()).collect()
     }
 
+    /// The spec that another node of the service runs it by. That is only its word.
+    pub fn fetch_spec(&self, service: ServiceId, from: crate::NodeAddress) -> Result<wire::ServiceSpec> {
+        blobs::fetch_spec(&self.0, service, from)
+    }
+
     pub fn reports(&self) -> Vec<Report> {
         self.0.all_hosted().iter().map(|hosted| hosted.status().report.clone()).collect()
     }

@@ -143,6 +143,10 @@ fn a_stolen_nodes_key_gets_nothing_of_a_service_that_is_placed_elsewhere() {
         for service in [&far, &near] {
             assert!(!gets(&stolen, Route::Daemon, &request_for(service, far_file)), "as {}", service.name);
         }
+        let request_for_spec =
+            |of: &Service| frame(&postcard::to_stdvec(&(of.id, Vec::<ContentHash>::new())).unwrap());
+        assert!(gets(&stolen, Route::Daemon, &request_for_spec(&near)));
+        assert!(!gets(&stolen, Route::Daemon, &request_for_spec(&far)));
         let self_made = as_replica(&stolen, far.id);
         assert!(![&stolen, &self_made].iter().any(|key| gets(
             key,
