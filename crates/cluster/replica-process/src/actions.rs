@@ -66,7 +66,7 @@ impl Process {
         // An epoch's way through a backup is the longer one, so it starts first.
         self.links.flush(now);
         self.disk.sync(id, self.replica.is_idle_while_syncing());
-        self.hear_disk()
+        self.hear_disk(Instant::now())
     }
 
     fn apply(&mut self, now: Instant, epochs: &mut Vec<(u64, Bytes)>) -> Result<()> {
