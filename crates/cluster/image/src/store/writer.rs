@@ -19,6 +19,8 @@ use crate::{BlobStore, Export};
 
 /// A backlog is written in batches of about this size, so that its first syncs needn't wait for all of it.
 const LARGE_BATCH: u64 = 4 << 20;
+/// An increment counts only once it is whole, and a failover may be waiting for it. So it is flushed seldom.
+const INCREMENT_BATCH: u64 = 32 << 20;
 /// The event loop may write a small batch itself, once several flushes in a row have been quick.
 const SMALL_BATCH: u64 = 256 << 10;
 const QUICK: Duration = Duration::from_millis(10);
@@ -266,7 +268,7 @@ impl Writer {
         self.gather(vec![Record::Increment(changes.since())], None);
         for chunk in changes {
             self.gather(vec![Record::Chunk(chunk.into())], None);
-            if self.gathered_size >= LARGE_BATCH {
+            if self.gathered_size >= INCREMENT_BATCH {
                 self.flush(wake)?;
             }
         }
