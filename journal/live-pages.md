@@ -24,11 +24,19 @@ about three pages, and each was a round trip to the supervisor: 83 µs a request
 |---|---|
 | Up to 64 pages around it | 3.6 to 5 s, on a crowded machine |
 | Its own page | 9.2 s. With 200 MB and a saving child, on separate machines, 4 to 12 s |
-| **Its own page, and after 512 such faults, 32 MB in bulk at every 32nd, on up to eight threads** | RESULT |
+| **Its own page, and after 512 such faults, 32 MB in bulk at every 32nd, on up to eight threads** | REDIS |
+
+That was not enough for a server with a thread for each connection, or one that reads a connection to its end: given a whole
+failover's backlog at once, it answered the last connection's oldest request only after all the others. So for six seconds
+after a start, packets are given in slices of 256, oldest first. With both, `dispatch` with 2 GB stalls for 2.4 s, and not 4.2.
+That is still far from the first design's 0.34 s, which had no cold pages, and too near the promise.
 
 The bulk copy is done between two requests, with its windows closed, so no thread can see half a page and nothing can change
 under it. A copy in the background would spare the program those pauses, but must be undone whenever its pages change.
-Keeping a backup's live pages warm would avoid the problem, for a third more memory in the fleet. Neither was built.
+Keeping a backup's live pages warm would avoid the problem, for a third more memory in the fleet. Neither was built, and the second is what to build next.
+
+Ways to fill 384 MB of a memfd, in ms, on one, three and eight threads: through a mapping 423, 189 and 124; with `pwrite`, which takes
+the file's lock, 288, 310 and 304; after `fallocate` 421, 313 and 276; after `MADV_POPULATE_WRITE` 413, 197 and 179.
 
 ## What went wrong
 

@@ -29,7 +29,10 @@ use crate::{Counters, ReplicaRole, Report};
 const MOST_ERRANDS: usize = 1024;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
-const LONGEST_BACKOFF: Duration = Duration::from_secs(10);
+/// The group may be waiting for this replica, so the wait counts towards its clients' stall.
+const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
+/// A process that lives this long was not crashing.
+const STEADY: Duration = Duration::from_secs(10);
 
 struct Keeper {
     daemon: Arc<Daemon>,
@@ -61,7 +64,7 @@ impl Keeper {
                 let _changing = daemon.changing.lock();
                 hosted.mend_assignment(&daemon.folder)
             });
-            let crashing = started.elapsed() < LONGEST_BACKOFF;
+            let crashing = started.elapsed() < STEADY;
             backoff = if crashing { (backoff * 2).min(LONGEST_BACKOFF) } else { FIRST_BACKOFF };
             self.hosted.changed.wait_while_for(&mut self.hosted.status(), |status| !status.ended, backoff);
         }
