@@ -102,6 +102,11 @@ impl Image {
         held
     }
 
+    /// Where the granules of a memory object start that have pages.
+    pub fn granules(&self, object: ObjectId) -> impl Iterator<Item = u64> + '_ {
+        self.contents.granules.range((object, 0)..=(object, u64::MAX)).map(|(&(_, page), _)| page * PAGE)
+    }
+
     /// About how much memory records and objects take, besides pages.
     pub fn metadata_bytes(&self) -> u64 {
         const ENTRY: usize = 64;

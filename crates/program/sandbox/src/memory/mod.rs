@@ -64,8 +64,7 @@ pub(crate) struct Memory {
     over_limit: FxHashMap<SpaceId, u64>,
 
     sweeps: Sweeps,
-    /// How many faults have each brought a single page.
-    cold_faults: u64,
+    cold_faults: warming::ColdFaults,
     /// The objects that were made by `fork`, and how often each has faulted.
     copies: FxHashMap<ObjectId, u32>,
     /// At most how much the live pages have grown since they were last measured.
@@ -98,7 +97,7 @@ impl Memory {
             charged_suspects: 0,
             over_limit: FxHashMap::default(),
             sweeps: Sweeps::default(),
-            cold_faults: 0,
+            cold_faults: Default::default(),
             copies: FxHashMap::default(),
             unmeasured: 0,
             next_to_evict: (ObjectId(0), 0),

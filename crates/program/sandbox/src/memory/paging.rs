@@ -20,7 +20,7 @@ use crate::base::BaseFiles;
 /// Half of what the host allows one process by default.
 const MAX_WINDOWS: usize = 32_000;
 const MAX_WINDOWS_IN_ALL: usize = 16 * MAX_WINDOWS;
-const MAX_GRANULES: usize = 4 * MAX_WINDOWS;
+pub(super) const MAX_GRANULES: usize = 4 * MAX_WINDOWS;
 const MAX_LENT_BLOBS: usize = 256;
 /// A fault costs about as much as copying the first of these, so a small program gets that much at once. A large
 /// one gets only the page, since its neighbours may never be used. One that goes through memory in order gets

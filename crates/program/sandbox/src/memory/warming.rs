@@ -4,31 +4,55 @@
 //! copy does. A program that reads all over its heap would be too slow for its clients for many seconds.
 
 use std::num::NonZero;
+use std::time::{Duration, Instant};
 
 use image::{GRANULE, PAGE};
 use state::ObjectId;
 
 use super::Memory;
+use super::paging::MAX_GRANULES;
 use crate::Error;
 
-/// A program whose working set is smaller than this never has more brought.
-const FAULTS_BEFORE_FIRST: u64 = 512;
-/// It goes on running between one batch and the next.
-const FAULTS_BETWEEN: u64 = 32;
-const GRANULES_IN_A_BATCH: usize = 16;
+/// A program that faults less often than this is not held up by it.
+const MANY_FAULTS: u64 = 48;
+const WITHIN: Duration = Duration::from_millis(250);
+/// For this long from then on, each such fault brings a batch.
+const HURRIED_FOR: Duration = Duration::from_secs(5);
+const GRANULES_IN_A_BATCH: usize = 128;
 const MOST_THREADS: usize = 8;
 
+/// Recent faults that have each brought a single page.
+#[derive(Default)]
+pub(super) struct ColdFaults {
+    since: Option<Instant>,
+    count: u64,
+}
+
+impl ColdFaults {
+    /// Notes one more, and says whether they are many.
+    fn note(&mut self, now: Instant) -> bool {
+        let period = if self.count >= MANY_FAULTS { HURRIED_FOR } else { WITHIN };
+        if self.since.is_none_or(|since| now > since + period) {
+            (self.since, self.count) = (Some(now), 0);
+        }
+        self.count += 1;
+        self.count >= MANY_FAULTS
+    }
+}
+
 impl Memory {
-    /// Notes a fault on an absent page, and now and then completes some of the object's live granules.
+    /// Notes a fault on an absent page. If they are many, completes some of the object's granules: first those
+    /// that the program has touched, which may be all that it needs.
     pub(super) fn warm_up(&mut self, object: ObjectId) -> Result<(), Error> {
-        self.cold_faults += 1;
-        if self.cold_faults < FAULTS_BEFORE_FIRST || !self.cold_faults.is_multiple_of(FAULTS_BETWEEN) {
+        if !self.cold_faults.note(Instant::now()) || self.live.len() + GRANULES_IN_A_BATCH >= MAX_GRANULES {
             return Ok(());
         }
-        let batch = Vec::from_iter(self.live.incomplete(object).take(GRANULES_IN_A_BATCH));
+        let untouched = self.image.granules(object).filter(|&start| self.live.get(object, start).is_none());
+        let batch = Vec::from_iter(self.live.incomplete(object).chain(untouched).take(GRANULES_IN_A_BATCH));
         // No thread may see a page that is half written.
         for &start in &batch {
             self.unmap_granule(object, start)?;
+            self.live.get_or_add(&self.image, object, start)?;
         }
         self.copy_absent_pages(object, &batch)?;
         for start in batch {
