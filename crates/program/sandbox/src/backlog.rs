@@ -3,7 +3,7 @@
 //! Given all at once, they would be served connection by connection, while the program is at its slowest.
 //! The last connection's oldest request would then wait for the whole backlog.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use state::Moment;
@@ -14,11 +14,18 @@ const FIRST_SLICE: usize = 256;
 /// A program that never sleeps gets a slice this often, each larger than the last by this fraction.
 const LONGEST_SLICE: Duration = Duration::from_millis(60);
 const GROWTH: usize = 16;
+/// A connection's first few packets never wait, or a handshake would wait for the backlog at each of its steps.
+const FREE_PACKETS: u32 = 8;
+const MAX_FLOWS: usize = 1 << 16;
+/// Where an IPv4 packet without options has its addresses and ports.
+const FLOW: std::ops::Range<usize> = 12..24;
 const MAX_BYTES: usize = 32 << 20;
 
 pub(crate) struct Backlog {
     packets: VecDeque<Vec<u8>>,
     bytes: usize,
+    /// How many packets each flow has brought.
+    flows: HashMap<[u8; 12], u32>,
     /// How many packets a slice has, and how many more the present one may have.
     slice: usize,
     room: usize,
@@ -31,6 +38,7 @@ impl Backlog {
         Self {
             packets: VecDeque::new(),
             bytes: 0,
+            flows: HashMap::new(),
             slice: FIRST_SLICE,
             room: FIRST_SLICE,
             slice_ends: now + LONGEST_SLICE,
@@ -40,7 +48,10 @@ impl Backlog {
 
     /// Says whether a packet may go to the program now. If not, it is kept, or dropped for want of room.
     pub fn admits(&mut self, packet: &[u8]) -> bool {
-        if self.paced_until.is_none() || self.packets.is_empty() && self.room > 0 {
+        if self.paced_until.is_none()
+            || self.is_among_first(packet)
+            || self.packets.is_empty() && self.room > 0
+        {
             self.room = self.room.saturating_sub(1);
             return true;
         }
@@ -51,9 +62,19 @@ impl Backlog {
         false
     }
 
+    fn is_among_first(&mut self, packet: &[u8]) -> bool {
+        let flow = packet.get(FLOW).and_then(|bytes| bytes.try_into().ok());
+        flow.filter(|_| self.flows.len() < MAX_FLOWS).is_some_and(|flow| {
+            let count = self.flows.entry(flow).or_default();
+            *count += 1;
+            *count <= FREE_PACKETS
+        })
+    }
+
     /// The next slice, if the program has finished the last or has had its time.
     pub fn take_due(&mut self, now: Moment, has_finished: bool) -> VecDeque<Vec<u8>> {
         if self.paced_until.take_if(|until| now >= *until).is_some() {
+            self.flows = HashMap::new();
             return std::mem::take(&mut self.packets);
         }
         if self.paced_until.is_none() || !has_finished && now < self.slice_ends {
@@ -79,6 +100,7 @@ mod tests {
         let mut backlog = Backlog::new(start);
         assert_eq!((0..2000).filter(|&number| backlog.admits(&packet(number))).count(), FIRST_SLICE);
         assert!(backlog.take_due(start, false).is_empty());
+        assert_eq!((0..FREE_PACKETS).filter(|_| backlog.admits(&[1; 40])).count(), FREE_PACKETS as usize);
         let mut rest = backlog.take_due(start, true);
         assert_eq!(rest.len(), FIRST_SLICE);
         rest.extend(backlog.take_due(start + LONGEST_SLICE, false));
