@@ -105,3 +105,4 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [What the tests of power cuts and disks found](failures-durability.md). What bugs put in by hand showed of the tests, and what reading found beside them.
 - [What real programs found](failures-programs.md). Run Go, Redis's own suite and Debian's servers, and mend what they meet.
 - [Failures found by reading](failures-review.md). State that was missing from an epoch, and a machine's faults that passed for the program's.
+- [What an independent check of the second design found](failures-second-design.md). No wrong answer, three long stalls mended, and those that remain.

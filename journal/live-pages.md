@@ -24,11 +24,14 @@ about three pages, and each was a round trip to the supervisor: 83 µs a request
 |---|---|
 | Up to 64 pages around it | 3.6 to 5 s, on a crowded machine |
 | Its own page | 9.2 s. With 200 MB and a saving child, on separate machines, 4 to 12 s |
-| **Its own page, and after 512 such faults, 32 MB in bulk at every 32nd, on up to eight threads** | REDIS |
+| Its own page, and after 512 such faults, 32 MB in bulk at every 32nd, on up to eight threads | 5.0 s on a crowded machine, and once under 3. With 200 MB and a saving child, 1 to 1.8 s |
+| **Its own page, and from the 48th such fault in 250 ms, 256 MB in bulk at each** | Only the test's own limit of 3 s has been checked |
 
 That was not enough for a server with a thread for each connection, or one that reads a connection to its end: given a whole
 failover's backlog at once, it answered the last connection's oldest request only after all the others. So for six seconds
-after a start, packets are given in slices of 256, oldest first. With both, `dispatch` with 2 GB stalls for 2.4 s, and not 4.2.
+after a start, packets are given in slices of 256, oldest first. Then a handshake waited for
+the backlog at each of its steps, so a connection's first eight packets pass. With all this, `dispatch` with 2 GB stalled for 2.1 s, and not 4.2;
+with more runnable threads than cores, and without the last change, for 3.3 s. Warming takes 0.7 s of it, half of that on a lock in the host.
 That is still far from the first design's 0.34 s, which had no cold pages, and too near the promise.
 
 The bulk copy is done between two requests, with its windows closed, so no thread can see half a page and nothing can change
