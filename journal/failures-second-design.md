@@ -32,4 +32,6 @@ other nodes, and checks the digest (`drains::once_handed_over::*`). And a copied
 - Control can place a replica on a node that has not yet removed the last one, which restarts it (seed 1305).
 - A gateway that returns can depose a healthy primary (seeds 1114 and 1517).
 - When every copy is lost, the service rightly holds, but `status` doesn't point to `recover` (seed 1704).
-- `a_clock_that_jumps_and_returns_deposes_nobody` has failed twice on a crowded machine, for no known cause.
+- On a crowded machine, a live node is now and then suspected by both its peers for a moment, and a primary changes for nothing. That has failed
+  `a_clock_that_jumps_and_returns_deposes_nobody` twice, and `a_supervisor_that_crashes_touches_no_other_service` and
+  `a_program_that_passes_its_memory_limit_*` once each. The cause is not known: the log should say why a node is suspected, and when a heartbeat was late.
