@@ -31,6 +31,8 @@ other nodes, and checks the digest (`drains::once_handed_over::*`). And a copied
 - After a long outage, loading the image and serving the backlog took 3.4 to 6.6 s.
 - Control can place a replica on a node that has not yet removed the last one, which restarts it (seed 1305).
 - A gateway that returns can depose a healthy primary (seeds 1114 and 1517).
+- The detector follows clocks that drift apart by 0.1%, and no more. With the 1% that the simulator gives leases' clocks, seed 0 fails
+  ("an idle service is not silent"), so it gives heartbeats' clocks 0.1%. Following faster would also hide a link that turns slow.
 - When every copy is lost, the service rightly holds, but `status` doesn't point to `recover` (seed 1704).
 - On a crowded machine, a live node is now and then suspected by both its peers for a moment, and a primary changes for nothing. That has failed
   `a_clock_that_jumps_and_returns_deposes_nobody` twice, and `a_supervisor_that_crashes_touches_no_other_service` and

@@ -90,7 +90,7 @@ impl Clock {
         let elapsed = now.0.saturating_sub(self.booted.0);
         Moment(
             ((self.first_reading << 20) + elapsed)
-                .saturating_add_signed(elapsed as i64 * self.drift_per_mille / 20_000),
+                .saturating_add_signed(elapsed as i64 * self.drift_per_mille / 10_000),
         )
     }
 

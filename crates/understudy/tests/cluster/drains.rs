@@ -12,7 +12,7 @@ use lab::load::Plan;
 use wire::NodeId;
 
 use crate::census;
-use crate::harness::{TestCluster, assert_unharmed, at_full_load, await_value, light_load, machine};
+use crate::harness::{TestCluster, UNSAFE, assert_unharmed, at_full_load, await_value, light_load, machine};
 
 fn start_drain(cluster: &TestCluster, node: NodeId) -> Child {
     cluster.command(&format!("drain {node}")).stdout(Stdio::null()).spawn().unwrap()
@@ -52,7 +52,7 @@ fn every_node_of_a_full_cluster_is_drained_in_turn_with_never_fewer_than_three_c
         load.wait_for_answers(20).unwrap();
         let epochs = census::epochs_by_copies(&cluster.lab, began..ended);
         println!("epochs by number of copies, in {} s: {epochs:?}", (ended - began) / 1_000_000);
-        assert_eq!(epochs.keys().next(), Some(&3), "{epochs:?}");
+        assert_eq!(epochs.keys().next(), Some(&3), "{UNSAFE} {epochs:?}");
 
         // The census does see a dip.
         cluster.ok("dev fault kill n1");

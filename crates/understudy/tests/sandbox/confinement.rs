@@ -115,7 +115,10 @@ fn host_processes_have_no_privileges_files_or_network() {
             about(running.pid(), "ns/net").read_link().unwrap()
         );
         for mapping in fs::read_to_string(about(pid, "maps")).unwrap().lines() {
-            let is_stack = mapping.split_whitespace().skip(1).eq(["rw-p", "00000000", "00:00", "0"]);
+            let [start, end] =
+                [0, 1].map(|it| u64::from_str_radix(mapping.split(['-', ' ']).nth(it).unwrap(), 16).unwrap());
+            let is_stack = end - start == 512 << 10
+                && mapping.split_whitespace().skip(1).eq(["rw-p", "00000000", "00:00", "0"]);
             let is_kernel = mapping.ends_with("/understudy") && !mapping.contains(" rw");
             let is_ours = mapping.contains("/memfd:") || mapping.contains("/blobs/") || is_stack || is_kernel;
             assert!(is_ours || mapping.ends_with("[vsyscall]"), "{mapping}");

@@ -34,7 +34,7 @@ fn forge(sealed: &[u8], random: &mut StdRng) -> Vec<u8> {
 #[test]
 fn a_bad_epoch_changes_nothing() {
     let mut accepted = 0;
-    for seed in crate::seeds(10) {
+    for seed in crate::seeds(20) {
         let (mut primary, mut backup) = (Primary::new(seed), Image::new().unwrap());
         let mut random = StdRng::seed_from_u64(seed);
         for _ in 0..30 {
@@ -87,7 +87,7 @@ fn an_epoch_names_the_blobs_that_it_adds() {
 fn a_bad_chunk_or_snapshot_leaves_the_image_as_it_was() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("snapshot");
-    for seed in crate::seeds(20) {
+    for seed in crate::seeds(40) {
         let (mut primary, mut backup) = (Primary::new(seed), Image::new().unwrap());
         let mut random = StdRng::seed_from_u64(seed);
         let advance = |primary: &mut Primary| {

@@ -110,7 +110,7 @@ impl Group {
 
 #[test]
 fn every_image_is_always_some_state_of_the_primary() {
-    for seed in crate::seeds(40) {
+    for seed in crate::seeds(80) {
         println!("seed {seed}");
         let mut group = Group::new(seed);
         (0..600).for_each(|_| group.step());
@@ -123,7 +123,7 @@ fn an_export_drained_by_another_thread_is_of_one_instant() {
     image.create(object).unwrap();
     let mut random = StdRng::seed_from_u64(0);
     let mut expected = vec![0; size];
-    for round in crate::seeds(10) {
+    for round in crate::seeds(20) {
         random.fill_bytes(&mut expected);
         image.write(object, 0, &expected).unwrap();
         image.cut(round + 1);

@@ -18,7 +18,7 @@ fn step(primary: &mut Image, backup: &mut Image, budget: u64) -> usize {
 
 #[test]
 fn images_that_are_alike_never_seem_to_differ() {
-    for seed in crate::seeds(20) {
+    for seed in crate::seeds(40) {
         let (mut primary, mut backup) = (Primary::new(seed), Image::new().unwrap());
         for _ in 0..200 {
             primary.image.scrub(primary.random.random_range(0..20 * PAGE));

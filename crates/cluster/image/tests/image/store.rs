@@ -134,7 +134,7 @@ fn work(store: &mut Store, primary: &mut Primary, now: &mut Expected) {
 
 #[test]
 fn a_power_cut_leaves_some_state_no_older_than_the_last_sync() {
-    for seed in crate::seeds(3) {
+    for seed in crate::seeds(6) {
         let (machine, mut random) = (Machine::new(), StdRng::seed_from_u64(seed));
         let mut possible = vec![Expected::default()];
         for cut in 0..25 {
@@ -313,7 +313,7 @@ fn damage_is_reported_unless_it_is_harmless_or_in_the_last_write() {
     drop(running);
 
     let (mut random, mut reported) = (StdRng::seed_from_u64(0), 0);
-    for _ in crate::seeds(150) {
+    for _ in crate::seeds(300) {
         let path = machine.files().choose(&mut random).unwrap().clone();
         let intact = fs::read(&path).unwrap();
         let Some(at) = (0..intact.len()).choose(&mut random) else { continue };
