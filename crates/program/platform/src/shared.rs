@@ -62,6 +62,12 @@ impl SharedMemory {
         unsafe { ptr::copy_nonoverlapping(self.span(offset, bytes.len()), bytes.as_mut_ptr(), bytes.len()) }
     }
 
+    /// Has the host find memory for a page, if it is a hole. The compiler would drop a plain read that nobody uses.
+    pub fn touch(&self, offset: u64) {
+        // SAFETY: as in `read_into`.
+        unsafe { self.span(offset, 1).read_volatile() };
+    }
+
     pub fn write<T: IntoBytes + Immutable + ?Sized>(&self, offset: u64, value: &T) {
         let bytes = value.as_bytes();
         // SAFETY: as in `read_into`.
@@ -128,5 +134,17 @@ impl Drop for SharedMemory {
         let _ = unsafe {
             rustix::mm::munmap(self.start.as_ptr().cast(), (self.mapped.end - self.mapped.start) as usize)
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_that_is_touched_is_no_longer_a_hole() {
+        let memory = SharedMemory::new("test", 1 << 20).unwrap();
+        memory.touch(8192);
+        assert_eq!(memory.next_data(0).unwrap(), 8192);
     }
 }

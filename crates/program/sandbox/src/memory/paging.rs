@@ -178,8 +178,7 @@ impl Memory {
                 self.image.read(object, offset, &mut self.buffer[..length])?;
                 self.platform.fill(process, run[0], &self.buffer[..length], window.is_writable)?;
             } else if run.contains(&page) {
-                run.iter()
-                    .for_each(|&it| self.live.memory.read_into(slot + offset_of(it) % GRANULE, &mut [0]));
+                run.iter().for_each(|&it| self.live.memory.touch(slot + offset_of(it) % GRANULE));
             } else {
                 continue;
             }
