@@ -217,3 +217,7 @@ TEST(a_mapping_that_needs_no_syncing_is_refused) {
     CHECK_ERRNO(mmap(NULL, PAGE, RW, MAP_SHARED_VALIDATE | MAP_SYNC, fd, 0), EOPNOTSUPP);
     CHECK(mmap(NULL, PAGE, RW, MAP_SHARED_VALIDATE | MAP_POPULATE, fd, 0) != MAP_FAILED);
 }
+
+TEST(a_protection_key_that_was_never_given_cannot_be_freed) {
+    CHECK_ERRNO(syscall(SYS_pkey_free, 9), EINVAL);
+}

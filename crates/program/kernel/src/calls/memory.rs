@@ -12,6 +12,7 @@ use crate::memory::{Area, Backing, OnFork, Placement, SharedMemory, Sharing, Vie
 
 calls![
     brk, munmap, mprotect, pkey_mprotect, msync, mlock, mlock2 = mlock, munlock = mlock, mlockall, munlockall,
+    pkey_free,
     mmap: "no huge pages; only the program's own touches grow a MAP_GROWSDOWN area; a file's time changes when it is mapped for writing, and at msync; a private mapping of a file is copied whole once it is writable",
     mremap: "no MREMAP_DONTUNMAP; a writable private mapping of a file grows by at most 256 MiB at a time",
     madvise: "no guard regions",
@@ -180,6 +181,10 @@ fn pkey_mprotect(cx: &mut Call, addr: GuestAddr, len: u64, protection: u32, key:
 
 fn pkey_alloc(_: &mut Call) -> Outcome {
     fail(Errno::ENOSPC)
+}
+
+fn pkey_free(_: &mut Call) -> Outcome {
+    fail(Errno::EINVAL)
 }
 
 fn mremap(
