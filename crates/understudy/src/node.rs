@@ -40,7 +40,7 @@ pub struct Arguments {
     /// Offer no service these CPU features, as when machines that lack them are to join
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     hide_cpu_features: Vec<String>,
-    /// For tests: lose unsynced writes when killed, and take disk faults from this file
+    /// For tests: run `understudy-lab-replica`, whose disk takes its faults from this file
     #[arg(long, hide = true)]
     disk_faults: Option<PathBuf>,
     /// For tests: record what each replica receives, saves and releases, in this folder of the node's home

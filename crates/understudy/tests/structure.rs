@@ -42,7 +42,7 @@ fn crates(names: &str) -> Vec<String> {
 fn linked_by(name: &str) -> BTreeSet<String> {
     let mut tree = Command::new(env!("CARGO"));
     tree.args(["tree", "--locked", "--edges=normal", "--prefix=none", "--format={f} {p}"]);
-    tree.arg("--manifest-path").arg(manifest_of(name));
+    tree.arg("--no-default-features").arg("--manifest-path").arg(manifest_of(name));
     let mut linked = BTreeSet::new();
     for line in output_of(&mut tree).lines().skip(1) {
         let (features, package) = line.split_once(' ').unwrap();
@@ -77,6 +77,19 @@ fn the_packaged_executables_link_no_test_equipment() {
     let hooks = ["sabotage/sabotage", "state/rehearsal"].map(String::from);
     let equipment = crates("testing/").into_iter().filter(|name| name != "sabotage").chain(hooks);
     assert_eq!(Vec::from_iter(equipment.filter(|name| linked.contains(name))), [""; 0]);
+}
+
+/// Their package also builds the lab's replica, so its dependencies alone don't show this.
+#[test]
+fn only_the_labs_replica_has_the_faulty_disk() {
+    let has_it = |executable: &str| {
+        let symbols = output_of(Command::new("nm").arg(executable));
+        assert!(symbols.contains("DirectWrites"), "{executable} has no store, or no symbols");
+        symbols.contains("faulty_disk")
+    };
+    assert!(has_it(env!("CARGO_BIN_EXE_understudy-lab-replica")));
+    assert!(!has_it(env!("CARGO_BIN_EXE_understudy-replica")));
+    assert!(!output_of(Command::new("nm").arg(env!("CARGO_BIN_EXE_understudy"))).contains("faulty_disk"));
 }
 
 #[test]

@@ -27,7 +27,7 @@ pub struct Config {
     pub blob_grace: Duration,
     /// A folder in which each replica keeps a [`trace`](crate::trace).
     pub commit_traces: Option<PathBuf>,
-    /// Puts replicas on a faulty disk, whose faults this file switches. See `image::store`.
+    /// Has the lab's replicas run, on the crate `faulty-disk`, whose faults this file switches.
     pub disk_faults: Option<PathBuf>,
 }
 

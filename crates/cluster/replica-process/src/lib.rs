@@ -135,16 +135,16 @@ struct Process {
 }
 
 /// The body of a replica process. The daemon tells it everything through its standard input.
-pub fn run_replica() -> Result<()> {
+pub fn run_replica(device: Option<store::Device>) -> Result<()> {
     rustix::thread::set_name(c"replica")?;
     let daemon = Arc::new(Channel::from_standard_input()?);
-    live(daemon.clone()).inspect_err(|error| {
+    live(daemon.clone(), device).inspect_err(|error| {
         // The daemon may be what has failed.
         let _ = daemon.send(&Notice::Failed(format!("{error:#}")));
     })
 }
 
-fn live(daemon: Arc<Channel>) -> Result<()> {
+fn live(daemon: Arc<Channel>, device: Option<store::Device>) -> Result<()> {
     sandbox::prepare()?;
     daemon.wait(Duration::MAX);
     let first = daemon.try_receive().context("only a node starts replicas: run `understudy node`")?;
@@ -155,7 +155,7 @@ fn live(daemon: Arc<Channel>) -> Result<()> {
             daemon.wait(Duration::MAX);
             let Some((Order::Marker, Some(marker))) = daemon.try_receive()? else { bail!("no marker") };
             let (slate, marker) = (Slate::open(slate.as_fd())?, MarkerFile::map(marker.into())?);
-            Process::new(daemon, &config, service, life, slate, marker, (&jail, credentials))?
+            Process::new(daemon, &config, service, life, slate, (marker, device), (&jail, credentials))?
         }
         Some((Order::TryJail(jail), _)) => {
             jail.enter()?;
@@ -185,7 +185,7 @@ impl Process {
         service: ServiceId,
         life: Life,
         slate: Slate,
-        marker: MarkerFile,
+        (marker, device): (MarkerFile, Option<store::Device>),
         (jail, credentials): (&Jail, Credentials),
     ) -> Result<Self> {
         // The last process has let go of the marker, so its leases run out while the image is loaded.
@@ -209,11 +209,8 @@ impl Process {
         let folder = Folder::in_jail();
         let blobs = BlobStore::written_by(&folder.blobs(), Arc::new(ThroughDaemon(daemon.clone())))?;
         let sharing = Sharing::new(slate);
-        let options = store::Options {
-            blobs: Some(blobs.clone()),
-            next_turn: Some(sharing.disk_turns()),
-            fault_file: config.disk_faults.is_some().then(|| folder.disk_faults()),
-        };
+        let options =
+            store::Options { blobs: Some(blobs.clone()), next_turn: Some(sharing.disk_turns()), device };
         let (disk, image, saved) =
             Disk::open(&folder.store(service), marker, options, &blobs, waker.clone())?;
         let replica_config =

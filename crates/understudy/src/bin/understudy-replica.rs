@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 fn main() -> ExitCode {
     hosting::start_logging();
-    match replica_process::run_replica() {
+    match replica_process::run_replica(None) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("understudy-replica: {error:#}");

@@ -137,18 +137,6 @@ impl Pool {
         Ok(())
     }
 
-    /// For the faulty disk: does to the blobs that were never made durable what a power cut might.
-    pub fn lose_unsynced(&self) -> io::Result<()> {
-        for entry in fs::read_dir(&self.0.blobs)? {
-            let entry = entry?;
-            if !self.0.synced.join(entry.file_name()).exists() {
-                fs::set_permissions(entry.path(), Permissions::from_mode(MODE | 0o200))?;
-                File::create(entry.path())?;
-            }
-        }
-        Ok(())
-    }
-
     fn note_path(&self, file: &Metadata) -> PathBuf {
         let times = [file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec()];
         let times = times.map(|time| format!("{time:x}")).join("-");

@@ -1,4 +1,4 @@
-//! The few ways in which the store changes its folder, and a faulty disk that can stand beneath them.
+//! The few ways in which the store changes its folder.
 //!
 //! Files are written in whole blocks, past the page cache: no two writes share a block, so a torn
 //! one can't hurt another, and a checkpoint leaves no dirty pages for the log's flush to wait behind.
@@ -11,7 +11,6 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use rand::prelude::*;
 use rustix::fs::{Advice, OFlags, RenameFlags};
 use rustix::io::Errno;
 
@@ -20,7 +19,6 @@ use super::retry::Retries;
 use crate::files::{Files, PageFile};
 
 pub const BLOCK: usize = 4096;
-const SECTOR: usize = 512;
 const LARGEST_WRITE: usize = 1 << 20;
 const FREED_AT_ONCE: u64 = 512 << 10;
 /// Smaller writes, such as a vote, never wait for a turn.
@@ -28,24 +26,43 @@ const LARGE_WRITE: usize = 16 << 10;
 /// How long the folder's last user may take to die.
 const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 const LONGEST_REST: Duration = Duration::from_millis(20);
-const DEFAULT_SLOWNESS_MS: u64 = 200;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Fault {
-    None,
-    /// Every sync takes this much longer.
-    Slow(Duration),
-    /// Every write is refused.
-    Full,
-    /// Every sync fails, after some of its sectors have landed. That is also how a power cut looks.
-    Failing,
+/// Carries one file's writes to the disk.
+pub trait Writes: Send {
+    /// Writes at the start of a block, and pads to the end of one.
+    fn write(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn sync(&mut self, file: &File) -> io::Result<()>;
+}
+
+/// Makes the [`Writes`] of each file that a store opens.
+pub type Device = Arc<dyn Fn() -> Box<dyn Writes> + Send + Sync>;
+
+#[derive(Default)]
+pub struct DirectWrites {
+    aligned: Vec<u8>,
+}
+
+impl Writes for DirectWrites {
+    fn write(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        for (offset, piece) in (offset..).step_by(LARGEST_WRITE).zip(bytes.chunks(LARGEST_WRITE)) {
+            let blocks = blocks_for(&mut self.aligned, piece.len());
+            blocks[..piece.len()].copy_from_slice(piece);
+            blocks[piece.len()..].fill(0);
+            file.write_all_at(blocks, offset)?;
+        }
+        Ok(())
+    }
+
+    fn sync(&mut self, file: &File) -> io::Result<()> {
+        file.sync_data()
+    }
 }
 
 pub struct Disk {
     path: PathBuf,
     /// Locked for as long as the store is open.
     folder: File,
-    fault_file: Option<PathBuf>,
+    device: Option<Device>,
     next_turn: Option<NextTurn>,
     pub retries: Retries,
     pub pages: Arc<PageFile>,
@@ -56,7 +73,7 @@ pub struct Disk {
 impl Disk {
     pub fn open(
         path: &Path,
-        fault_file: Option<PathBuf>,
+        device: Option<Device>,
         next_turn: Option<NextTurn>,
         retries: Retries,
     ) -> io::Result<Arc<Self>> {
@@ -73,7 +90,7 @@ impl Disk {
                     return Ok(Arc::new(Self {
                         path,
                         folder,
-                        fault_file,
+                        device,
                         next_turn,
                         retries,
                         pages,
@@ -115,7 +132,7 @@ impl Disk {
             disk: Arc::clone(self),
             file,
             aligned: Vec::new(),
-            unsynced: Vec::new(),
+            writes: self.device.as_ref().map_or_else(|| Box::<DirectWrites>::default() as _, |make| make()),
             turn: Turn::Free,
             has_failed: false,
         })
@@ -140,29 +157,6 @@ impl Disk {
             shorten(&OpenOptions::new().write(true).open(self.path(name))?, FREED_AT_ONCE)?;
             fs::remove_file(self.path(name))
         })
-    }
-
-    /// A disk that is mended lets go of the sync.
-    fn dawdle(&self, delay: Duration) {
-        let end = Instant::now() + delay;
-        while let (Some(left), Fault::Slow(_)) = (end.checked_duration_since(Instant::now()), self.fault()) {
-            std::thread::sleep(left.min(LONGEST_REST));
-        }
-    }
-
-    fn fault(&self) -> Fault {
-        let text =
-            self.fault_file.as_ref().and_then(|path| fs::read_to_string(path).ok()).unwrap_or_default();
-        let mut words = text.split_whitespace();
-        match words.next() {
-            Some("slow") => {
-                let delay = words.next().and_then(|delay| delay.parse().ok()).unwrap_or(DEFAULT_SLOWNESS_MS);
-                Fault::Slow(Duration::from_millis(delay))
-            }
-            Some("full") => Fault::Full,
-            Some("failing") => Fault::Failing,
-            _ => Fault::None,
-        }
     }
 }
 
@@ -201,8 +195,7 @@ pub struct DiskFile {
     disk: Arc<Disk>,
     file: File,
     aligned: Vec<u8>,
-    /// On the faulty disk writes wait here, so that killing the process loses them as a power cut would.
-    unsynced: Vec<(u64, Vec<u8>)>,
+    writes: Box<dyn Writes>,
     turn: Turn,
     has_failed: bool,
 }
@@ -224,9 +217,7 @@ impl DiskFile {
     /// As `save`, for several places and with one flush.
     pub fn save_runs(&mut self, runs: &[(u64, &[u8])]) -> io::Result<()> {
         let has_failed = std::mem::replace(&mut self.has_failed, true);
-        runs.iter()
-            .try_for_each(|(offset, bytes)| self.write_at(*offset, bytes))
-            .inspect_err(|_| self.unsynced.clear())?;
+        runs.iter().try_for_each(|(offset, bytes)| self.write_at(*offset, bytes))?;
         self.sync()?;
         if has_failed {
             runs.iter().try_for_each(|(offset, bytes)| self.verify(*offset, bytes))?;
@@ -263,29 +254,11 @@ impl DiskFile {
             }
             self.turn = Turn::Began(Instant::now());
         }
-        if self.disk.fault_file.is_none() {
-            return self.write_through(offset, bytes);
-        }
-        if self.disk.fault() == Fault::Full {
-            return Err(Errno::NOSPC.into());
-        }
-        self.unsynced.push((offset, bytes.to_vec()));
-        Ok(())
+        self.writes.write(&self.file, offset, bytes)
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
-        match self.disk.fault() {
-            Fault::Failing => return self.tear().and(Err(Errno::IO.into())),
-            Fault::Slow(delay) => self.disk.dawdle(delay),
-            Fault::None | Fault::Full => {}
-        }
-        for (offset, bytes) in std::mem::take(&mut self.unsynced) {
-            // Now and then the end lands first, so that a kill can leave either part without the other.
-            let split = if rand::random_ratio(1, 16) { bytes.len().div_ceil(BLOCK) / 2 * BLOCK } else { 0 };
-            self.write_through(offset + split as u64, &bytes[split..])?;
-            self.write_through(offset, &bytes[..split])?;
-        }
-        self.file.sync_data()?;
+        self.writes.sync(&self.file)?;
         if let (Turn::Began(at), Some(next_turn)) = (self.turn, &self.disk.next_turn) {
             self.turn = Turn::Comes(next_turn(at.elapsed()));
         }
@@ -297,30 +270,6 @@ impl DiskFile {
         let len = len.next_multiple_of(BLOCK as u64);
         if self.file.metadata()?.len() > len + len / 4 {
             self.disk.retries.until_done(|| shorten(&self.file, len))?;
-        }
-        Ok(())
-    }
-
-    fn write_through(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        for (offset, piece) in (offset..).step_by(LARGEST_WRITE).zip(bytes.chunks(LARGEST_WRITE)) {
-            let blocks = blocks_for(&mut self.aligned, piece.len());
-            blocks[..piece.len()].copy_from_slice(piece);
-            blocks[piece.len()..].fill(0);
-            self.file.write_all_at(blocks, offset)?;
-        }
-        Ok(())
-    }
-
-    /// Lands none, some or all of the unsynced sectors.
-    fn tear(&mut self) -> io::Result<()> {
-        rustix::fs::fcntl_setfl(&self.file, OFlags::empty())?;
-        let mut random = rand::rng();
-        let chance = [0.0, 0.5, 0.95, 1.0][random.random_range(0..4)];
-        for (offset, bytes) in std::mem::take(&mut self.unsynced) {
-            let sectors = (offset..).step_by(SECTOR).zip(bytes.chunks(SECTOR));
-            for (offset, sector) in sectors.filter(|_| random.random_bool(chance)) {
-                self.file.write_all_at(sector, offset)?;
-            }
         }
         Ok(())
     }

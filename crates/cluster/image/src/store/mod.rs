@@ -17,7 +17,7 @@ mod writer;
 
 use std::cell::Cell;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::thread::JoinHandle;
@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use state::ContentHash;
 
 use self::disk::Disk;
-pub use self::disk::delete_gently;
+pub use self::disk::{BLOCK, Device, DirectWrites, Writes, delete_gently};
 use self::log::Record;
 pub use self::recovery::salvage;
 use self::retry::Retries;
@@ -68,9 +68,8 @@ pub type NextTurn = Arc<dyn Fn(Duration) -> Instant + Send + Sync>;
 pub struct Options {
     /// Made durable before entries and checkpoints that need them.
     pub blobs: Option<BlobStore>,
-    /// Turns on the faulty disk, on which unsynced writes die with the process. While this file holds
-    /// `slow` (or `slow MILLISECONDS`), `full` or `failing`, the disk is so.
-    pub fault_file: Option<PathBuf>,
+    /// Stands in for [`DirectWrites`].
+    pub device: Option<Device>,
     /// For a disk that is shared.
     pub next_turn: Option<NextTurn>,
 }
@@ -179,7 +178,7 @@ impl Store {
             let wake = Arc::clone(&wake);
             move || wake()
         });
-        let disk = Disk::open(folder, options.fault_file, options.next_turn, retries)?;
+        let disk = Disk::open(folder, options.device, options.next_turn, retries)?;
         options.blobs.iter().for_each(|blobs| disk.pages.use_blobs(blobs.clone()));
         let progress = Arc::new(Progress::default());
         let (log, recovered) = recovery::recover(&disk, &progress, epoch_in)?;

@@ -142,6 +142,6 @@ fn the_faulty_disk_loses_the_blobs_that_were_not_made_durable() {
     let store = pool.portion("user").unwrap().store();
     let [durable, loose] = ["durable", "loose"].map(|text| store.ingest(text.as_bytes(), None).unwrap().0);
     store.make_durable(durable).unwrap();
-    pool.lose_unsynced().unwrap();
+    faulty_disk::lose_unsynced_blobs(folder.path()).unwrap();
     assert!(store.contains(durable) && !store.contains(loose));
 }

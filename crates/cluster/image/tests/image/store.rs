@@ -37,7 +37,11 @@ impl Machine {
     fn start_with(&self, blobs: Option<BlobStore>) -> Result<(Running, Recovered), StoreError> {
         self.set_fault("");
         let (wake, news) = mpsc::channel();
-        let options = Options { blobs, fault_file: Some(self.0.path().join("fault")), next_turn: None };
+        let options = Options {
+            blobs,
+            device: Some(faulty_disk::device(self.0.path().join("fault"))),
+            next_turn: None,
+        };
         let epoch_in = |entry: Entry| Some(entry.bytes).filter(|bytes| !bytes.is_empty());
         let (store, recovered) = Store::open(&self.folder(), options, epoch_in, move || _ = wake.send(()))?;
         Ok((Running { store, news }, recovered))

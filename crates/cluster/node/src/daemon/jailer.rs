@@ -14,6 +14,8 @@ use image::Portion;
 use jail::{Cgroup, Cgroups, Jail, Limits, Share, User, Users};
 use model::{Assignment, ServiceSpec};
 
+/// The same replica on a faulty disk. It is not installed with the package.
+const LAB_REPLICA: &str = "understudy-lab-replica";
 /// Besides the program's pages, a replica may hold their committed state, a second copy to compare them with or to
 /// undo them from, and a third for `cp`.
 const COPIES_OF_MEMORY: u64 = 4;
@@ -45,16 +47,16 @@ impl Drop for Lent<'_> {
 
 /// Runs a sandbox in a jail, as a node does before it starts. Returns whether writes can be tracked without traps.
 pub fn try_jail() -> Result<bool> {
-    Jailer::with(Cgroups::beside_own)?.try_out()
+    Jailer::with(REPLICA_EXECUTABLE, Cgroups::beside_own)?.try_out()
 }
 
 impl Jailer {
-    pub fn new() -> Result<Self> {
-        Self::with(Cgroups::new)
+    pub fn new(config: &Config) -> Result<Self> {
+        Self::with(config.disk_faults.as_ref().map_or(REPLICA_EXECUTABLE, |_| LAB_REPLICA), Cgroups::new)
     }
 
-    fn with(cgroups: fn() -> Result<Cgroups>) -> Result<Self> {
-        let path = std::env::current_exe()?.with_file_name(REPLICA_EXECUTABLE);
+    fn with(executable: &str, cgroups: fn() -> Result<Cgroups>) -> Result<Self> {
+        let path = std::env::current_exe()?.with_file_name(executable);
         let executable = File::open(&path)
             .with_context(|| format!("can't open {}, which belongs beside `understudy`", path.display()))?;
         Ok(Self { executable, users: Users::new()?, cgroups: cgroups()? })

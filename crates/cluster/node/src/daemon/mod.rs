@@ -82,11 +82,8 @@ impl Node {
             .with_context(|| format!("these are the credentials of {identity}, not of a node"))?;
         let folder = Folder(config.data.clone());
         let (claim, pool) = (folder.claim()?, Pool::open(&folder.blobs())?);
-        if config.disk_faults.is_some() {
-            pool.lose_unsynced()?;
-        }
         let _keeps_fault_logs_ready = platform::FaultLog::of_this_thread().ok();
-        let tried = Jailer::new().and_then(|jailer| Ok((jailer.try_out()?, jailer)));
+        let tried = Jailer::new(&config).and_then(|jailer| Ok((jailer.try_out()?, jailer)));
         let (tracks_without_traps, jailer) =
             tried.context("can't jail replicas, and won't run them otherwise: see `understudy doctor`")?;
         if !tracks_without_traps {

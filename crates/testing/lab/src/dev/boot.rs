@@ -90,6 +90,7 @@ impl Lab {
                 daemon.args(self.layout().instrumented.then_some("--no-offloads"));
             }
             Machine::Node(_) if self.layout().volatile_disks => {
+                faulty_disk::lose_unsynced_blobs(&node::Folder(self.disk(machine)).blobs())?;
                 daemon.arg("--disk-faults").arg(self.disk_fault_file(machine));
             }
             Machine::Control(_) if self.layout().impatient => {

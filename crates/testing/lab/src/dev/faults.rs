@@ -141,7 +141,7 @@ impl Lab {
         Ok(fs::write(self.disk_fault_file(machine), text)?)
     }
 
-    /// The file that switches the faults of a node's disk: see `image::store`.
+    /// The file that switches the faults of a node's disk: see [`faulty_disk`].
     pub fn disk_fault_file(&self, machine: Machine) -> PathBuf {
         self.folder(machine).join("disk-faults")
     }

@@ -1,0 +1,122 @@
+//! A disk on which unsynced writes die with the process, as they would in a power cut.
+//!
+//! A file is its switch. While that holds `slow` (or `slow MILLISECONDS`), `full` or `failing`, the disk is so.
+
+#![forbid(unsafe_code)]
+
+use std::fs::{self, File, Permissions};
+use std::io;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use image::store::{BLOCK, Device, DirectWrites, Writes};
+use rand::prelude::*;
+use rustix::fs::OFlags;
+use rustix::io::Errno;
+
+const SECTOR: usize = 512;
+const DEFAULT_SLOWNESS_MS: u64 = 200;
+const LOOK_AT_SWITCH: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fault {
+    None,
+    /// Every sync takes this much longer.
+    Slow(Duration),
+    /// Every write is refused.
+    Full,
+    /// Every sync fails, after some of its sectors have landed. That is also how a power cut looks.
+    Failing,
+}
+
+pub fn device(switch: PathBuf) -> Device {
+    Arc::new(move || Box::new(FaultyWrites { switch: switch.clone(), ..FaultyWrites::default() }))
+}
+
+/// Does to the blobs of an [`image::Pool`] that were never made durable what a power cut might.
+pub fn lose_unsynced_blobs(pool: &Path) -> io::Result<()> {
+    if !pool.join("blobs").exists() {
+        return Ok(());
+    }
+    for entry in fs::read_dir(pool.join("blobs"))? {
+        let entry = entry?;
+        if !pool.join("synced").join(entry.file_name()).exists() {
+            fs::set_permissions(entry.path(), Permissions::from_mode(0o755))?;
+            File::create(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+#[derive(Default)]
+struct FaultyWrites {
+    switch: PathBuf,
+    unsynced: Vec<(u64, Vec<u8>)>,
+    beneath: DirectWrites,
+}
+
+impl Writes for FaultyWrites {
+    fn write(&mut self, _: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.fault() == Fault::Full {
+            self.unsynced.clear();
+            return Err(Errno::NOSPC.into());
+        }
+        self.unsynced.push((offset, bytes.to_vec()));
+        Ok(())
+    }
+
+    fn sync(&mut self, file: &File) -> io::Result<()> {
+        match self.fault() {
+            Fault::Failing => return self.tear(file).and(Err(Errno::IO.into())),
+            Fault::Slow(delay) => self.dawdle(delay),
+            Fault::None | Fault::Full => {}
+        }
+        for (offset, bytes) in std::mem::take(&mut self.unsynced) {
+            // Now and then the end lands first, so that a kill can leave either part without the other.
+            let split = if rand::random_ratio(1, 16) { bytes.len().div_ceil(BLOCK) / 2 * BLOCK } else { 0 };
+            self.beneath.write(file, offset + split as u64, &bytes[split..])?;
+            self.beneath.write(file, offset, &bytes[..split])?;
+        }
+        self.beneath.sync(file)
+    }
+}
+
+impl FaultyWrites {
+    fn fault(&self) -> Fault {
+        let text = fs::read_to_string(&self.switch).unwrap_or_default();
+        let mut words = text.split_whitespace();
+        match words.next() {
+            Some("slow") => {
+                let delay = words.next().and_then(|delay| delay.parse().ok()).unwrap_or(DEFAULT_SLOWNESS_MS);
+                Fault::Slow(Duration::from_millis(delay))
+            }
+            Some("full") => Fault::Full,
+            Some("failing") => Fault::Failing,
+            _ => Fault::None,
+        }
+    }
+
+    /// A disk that is mended lets go of the sync.
+    fn dawdle(&self, delay: Duration) {
+        let end = Instant::now() + delay;
+        while let (Some(left), Fault::Slow(_)) = (end.checked_duration_since(Instant::now()), self.fault()) {
+            std::thread::sleep(left.min(LOOK_AT_SWITCH));
+        }
+    }
+
+    /// Lands none, some or all of the unsynced sectors.
+    fn tear(&mut self, file: &File) -> io::Result<()> {
+        rustix::fs::fcntl_setfl(file, OFlags::empty())?;
+        let mut random = rand::rng();
+        let chance = [0.0, 0.5, 0.95, 1.0][random.random_range(0..4)];
+        for (offset, bytes) in std::mem::take(&mut self.unsynced) {
+            let sectors = (offset..).step_by(SECTOR).zip(bytes.chunks(SECTOR));
+            for (offset, sector) in sectors.filter(|_| random.random_bool(chance)) {
+                file.write_all_at(sector, offset)?;
+            }
+        }
+        Ok(())
+    }
+}
