@@ -59,7 +59,7 @@ const CHECKS: &[Check] = &[
     },
     Check {
         name: "write tracking",
-        attempt: |_| match node::try_jail().or_else(|_| sandbox::can_draft())? {
+        attempt: |_| match node::try_jail().or_else(|_| sandbox::can_track_without_traps())? {
             true => Ok("needs no traps".into()),
             false => anyhow::bail!("every first write to a page traps, which is slower"),
         },

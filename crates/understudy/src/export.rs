@@ -71,8 +71,8 @@ pub fn export(home: &Home, ExportArguments { name, file }: ExportArguments) -> R
     let cant_write = || format!("can't write {}", file.display());
     ensure!(!file.exists() || file.is_file(), "{}: name a regular file", cant_write());
     let folder = std::path::absolute(&file)?.with_file_name("");
-    let draft = tempfile::NamedTempFile::new_in(&folder).with_context(cant_write)?;
-    let mut into = Gently { file: draft.as_file(), unsynced: 0 };
+    let temporary = tempfile::NamedTempFile::new_in(&folder).with_context(cant_write)?;
+    let mut into = Gently { file: temporary.as_file(), unsynced: 0 };
     let (node, is_current) = with_cluster(home, async |cluster| {
         let survey = cluster.survey(Scope::Service(name)).await?;
         tokio::select! {
@@ -80,10 +80,10 @@ pub fn export(home: &Home, ExportArguments { name, file }: ExportArguments) -> R
             _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted, and nothing is written"),
         }
     })?;
-    let length = bundle::check(draft.as_file())
+    let length = bundle::check(temporary.as_file())
         .with_context(|| format!("the export from {node} failed, so try again"))?;
-    draft.as_file().sync_all().with_context(cant_write)?;
-    draft.persist(&file).with_context(cant_write)?;
+    temporary.as_file().sync_all().with_context(cant_write)?;
+    temporary.persist(&file).with_context(cant_write)?;
     File::open(folder)?.sync_all()?;
     if !is_current {
         eprintln!("warning: {name} has no majority, so this copy may lack its last answers");

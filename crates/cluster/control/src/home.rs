@@ -235,10 +235,10 @@ pub fn replace_file(path: &Path, contents: &[u8]) -> Result<()> {
     let folder = path.parent().context("a file is in a folder")?;
     create_private_folder(folder)?;
     let write = || -> std::io::Result<()> {
-        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
-        draft.write_all(contents)?;
-        draft.as_file().sync_all()?;
-        draft.persist(path)?;
+        let mut temporary = tempfile::NamedTempFile::new_in(folder)?;
+        temporary.write_all(contents)?;
+        temporary.as_file().sync_all()?;
+        temporary.persist(path)?;
         fs::File::open(folder)?.sync_all()
     };
     write().with_context(|| format!("can't write {}", path.display()))

@@ -33,7 +33,7 @@ pub const LOG_BYTES: usize = 256 << 10;
 /// From the daemon.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// The first message, which comes with the machine's slate. The assignment, which may be large, is on disk.
+    /// The first message, which comes with the machine's shared times. The assignment, which may be large, is on disk.
     Start {
         config: Config,
         service: ServiceId,

@@ -125,12 +125,12 @@ pub fn save(path: &Path, value: &impl Serialize) -> Result<()> {
     let write = || -> Result<()> {
         let (folder, json) = (path.parent().context("no folder")?, serde_json::to_string(value)?);
         create_private(folder)?;
-        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
-        draft.write_all(format!("{}\n{json}", checksum(&json)).as_bytes())?;
+        let mut temporary = tempfile::NamedTempFile::new_in(folder)?;
+        temporary.write_all(format!("{}\n{json}", checksum(&json)).as_bytes())?;
         // A jailed replica reads its assignment. The node's folder keeps all others out.
-        draft.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
-        draft.as_file().sync_all()?;
-        draft.persist(path)?;
+        temporary.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
+        temporary.as_file().sync_all()?;
+        temporary.persist(path)?;
         Ok(File::open(folder)?.sync_all()?)
     };
     write().with_context(|| format!("can't write {}", path.display()))

@@ -10,7 +10,7 @@ pub mod damage;
 pub mod folder;
 mod logging;
 pub mod marker;
-pub mod slate;
+pub mod shared_times;
 pub mod trace;
 pub mod uplink;
 

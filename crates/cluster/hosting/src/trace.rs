@@ -1,4 +1,4 @@
-//! Each replica's own testimony, against which a test can check packet captures.
+//! Each replica's own record, against which a test can check packet captures.
 //!
 //! A replica adds one [`Line`] of JSON for each event to `SERVICE-NODE.jsonl`. A line is written after what
 //! it vouches for and before anything that rests on it: an epoch is `Received` before it is acknowledged.

@@ -1,7 +1,7 @@
 //! Turns on the machine's link, shared by all of its replica processes.
 //!
 //! A queue in the link delays everyone, so replicas queue here instead. The machine has one number on
-//! its [`Slate`]: the time up to which its link is booked. A sender books what it has just sent, and sends
+//! its [`SharedTimes`]: the time up to which its link is booked. A sender books what it has just sent, and sends
 //! more when that booking has come up. So heavy senders go in rotation, and the link is never quite full.
 //! A light sender may run a few turns into debt, and so waits for nobody while it keeps within its share.
 
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use budget::settings::link::{GRACE, LIGHT_TURNS, LONGEST_QUEUE, SHARE, SMALLEST_TURN, TURN};
 use wire::tls::{self, Connection};
 
-use crate::slate::{SharedInstant, Slate};
+use crate::shared_times::{SharedInstant, SharedTimes};
 
 #[derive(Clone, Copy)]
 pub struct Uplink {
@@ -20,9 +20,9 @@ pub struct Uplink {
 }
 
 impl Uplink {
-    pub fn new(slate: Slate, link_mbit: u32) -> Self {
+    pub fn new(shared_times: SharedTimes, link_mbit: u32) -> Self {
         let bytes_per_second = f64::from(link_mbit.max(1)) * 1e6 / 8.0 * SHARE;
-        Self { booked_until: slate.link_booked_until(), bytes_per_second }
+        Self { booked_until: shared_times.link_booked_until(), bytes_per_second }
     }
 
     /// Whether senders are waiting for their turns.
@@ -132,8 +132,9 @@ mod tests {
 
     /// Senders that share a link so slow that no booking comes up at the moment when it is made.
     fn senders<const N: usize>() -> [Turns; N] {
-        let file = Slate::create().unwrap();
-        let open = || Uplink { bytes_per_second: 1e6, ..Uplink::new(Slate::open(file.as_fd()).unwrap(), 1) };
+        let file = SharedTimes::create().unwrap();
+        let open =
+            || Uplink { bytes_per_second: 1e6, ..Uplink::new(SharedTimes::open(file.as_fd()).unwrap(), 1) };
         std::array::from_fn(|_| Turns::new(open()))
     }
 

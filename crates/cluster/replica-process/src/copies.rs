@@ -22,7 +22,7 @@ use state::ContentHash;
 use wire::tls::{Connection, Route};
 use wire::{Credentials, NodeId, ServiceId};
 
-use super::links::Heading;
+use super::links::Header;
 use super::throttle::{Allowance, Throttle};
 
 /// Heartbeats end a copy from a failed source much sooner. This one may be at the back of a long queue.
@@ -141,7 +141,7 @@ impl Copies {
     pub fn request(&mut self, source: NodeAddress, since: u64) -> Result<()> {
         let mut connection =
             Connection::connect(&self.credentials, source.address, source.node.into(), self.route)?;
-        connection.send(Heading::Copy(CopyRequest { since }).encode());
+        connection.send(Header::Copy(CopyRequest { since }).encode());
         let (sender, pieces) = mpsc::sync_channel(CHUNKS_AHEAD);
         let (mut throttle, waker) = (Throttle::new(self.receiving.clone()), self.waker.clone());
         self.in_background(move || {

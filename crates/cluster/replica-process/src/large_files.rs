@@ -15,7 +15,7 @@ use state::ContentHash;
 use wire::NodeId;
 
 use super::Process;
-use super::links::Heading;
+use super::links::Header;
 
 /// A backup is given as long as this rate takes, in bytes a second, and this much more.
 const SLOWEST_RATE: u64 = 30 << 20;
@@ -65,7 +65,7 @@ impl Process {
         while let Ok((blob, hold)) = self.large_files.copied.try_recv() {
             for backup in self.replica.status().members.iter().filter(|it| it.current && it.node != self.name)
             {
-                self.links.send(backup.node, Heading::Stock(blob));
+                self.links.send(backup.node, Header::Stock(blob));
                 self.large_files.awaited.push((backup.node, blob, hold.clone()));
             }
         }

@@ -17,6 +17,7 @@ mod disk;
 mod exports;
 mod files;
 mod gateways;
+mod heap_trim;
 mod large_files;
 mod links;
 mod operator;
@@ -29,7 +30,6 @@ mod reporting;
 mod scrub;
 mod sharing;
 mod throttle;
-mod tidying;
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
@@ -44,7 +44,7 @@ use hosting::channel::{Channel, Life, Notice, Order};
 use hosting::damage::set_aside;
 use hosting::folder::{self, Folder};
 use hosting::marker::MarkerFile;
-use hosting::slate::Slate;
+use hosting::shared_times::SharedTimes;
 use hosting::trace::{Event, Trace, packet_hash};
 use hosting::uplink::Uplink;
 use image::{BlobStore, Image, store};
@@ -64,13 +64,13 @@ pub use self::copies::Offer;
 use self::disk::Disk;
 use self::files::FilesRequest;
 use self::gateways::Gateways;
+use self::heap_trim::HeapTrim;
 use self::large_files::LargeFiles;
-pub use self::links::Heading;
+pub use self::links::Header;
 use self::links::{Links, Own, Sockets};
 use self::program::Program;
 use self::reporting::Reporting;
 use self::sharing::Sharing;
-use self::tidying::Tidying;
 
 const WAKER: Token = Token(0);
 const DAEMON: Token = Token(1);
@@ -129,7 +129,7 @@ struct Process {
     files_requests: Vec<FilesRequest>,
     reporting: Reporting,
     sharing: Sharing,
-    tidying: Tidying,
+    heap_trim: HeapTrim,
     counters: Counters,
     trace: Trace,
 }
@@ -149,17 +149,27 @@ fn live(daemon: Arc<Channel>, device: Option<store::Device>) -> Result<()> {
     daemon.wait(Duration::MAX);
     let first = daemon.try_receive().context("only a node starts replicas: run `understudy node`")?;
     let mut process = match first {
-        Some((Order::Start { config, service, life, jail, credentials }, Some(slate))) => {
+        Some((Order::Start { config, service, life, jail, credentials }, Some(shared_times))) => {
             let credentials =
                 credentials.into_credentials(Revoked::in_folder(&config.credentials).opened()?)?;
             daemon.wait(Duration::MAX);
             let Some((Order::Marker, Some(marker))) = daemon.try_receive()? else { bail!("no marker") };
-            let (slate, marker) = (Slate::open(slate.as_fd())?, MarkerFile::map(marker.into())?);
-            Process::new(daemon, &config, service, life, slate, (marker, device), (&jail, credentials))?
+            let (shared_times, marker) =
+                (SharedTimes::open(shared_times.as_fd())?, MarkerFile::map(marker.into())?);
+            Process::new(
+                daemon,
+                &config,
+                service,
+                life,
+                shared_times,
+                (marker, device),
+                (&jail, credentials),
+            )?
         }
         Some((Order::TryJail(jail), _)) => {
             jail.enter()?;
-            return Ok(daemon.send(&Notice::JailWorks { tracks_without_traps: sandbox::can_draft()? })?);
+            return Ok(daemon
+                .send(&Notice::JailWorks { tracks_without_traps: sandbox::can_track_without_traps()? })?);
         }
         _ => bail!("no order to start"),
     };
@@ -171,7 +181,7 @@ fn live(daemon: Arc<Channel>, device: Option<store::Device>) -> Result<()> {
         if let Err(error) = outcome.or_else(|error| process.outlive_sandbox(error)) {
             let error = process.disk.set_aside_if_damaged(error);
             process.trace.write(|| Event::Failed { error: format!("{error:#}") })?;
-            // Peers take over when this process is gone, and tidying up would wait for the disk.
+            // Peers take over when this process is gone, and cleaning up would wait for the disk.
             std::mem::forget(process);
             return Err(error);
         }
@@ -184,7 +194,7 @@ impl Process {
         config: &Config,
         service: ServiceId,
         life: Life,
-        slate: Slate,
+        shared_times: SharedTimes,
         (marker, device): (MarkerFile, Option<store::Device>),
         (jail, credentials): (&Jail, Credentials),
     ) -> Result<Self> {
@@ -196,7 +206,7 @@ impl Process {
         let mut trace =
             Trace::open(config.commit_traces.as_deref(), assignment.name, name, sandbox::host_wall_clock)?;
         trace.write(|| Event::Started { service: assignment.name, node: name, durability })?;
-        let uplink = Uplink::new(slate, config.link_mbit);
+        let uplink = Uplink::new(shared_times, config.link_mbit);
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         poll.registry().register(&mut SourceFd(&daemon.as_fd().as_raw_fd()), DAEMON, Interest::READABLE)?;
@@ -208,7 +218,7 @@ impl Process {
         jail.enter().context("can't enter the jail")?;
         let folder = Folder::in_jail();
         let blobs = BlobStore::written_by(&folder.blobs(), Arc::new(ThroughDaemon(daemon.clone())))?;
-        let sharing = Sharing::new(slate);
+        let sharing = Sharing::new(shared_times);
         let options =
             store::Options { blobs: Some(blobs.clone()), next_turn: Some(sharing.disk_turns()), device };
         let (disk, image, saved) =
@@ -241,7 +251,7 @@ impl Process {
             files_requests: Vec::new(),
             reporting: Reporting::default(),
             sharing,
-            tidying: Tidying::new(Instant::now()),
+            heap_trim: HeapTrim::new(Instant::now()),
             counters: Counters::default(),
             trace,
             assignment,
@@ -267,7 +277,7 @@ impl Process {
         self.announce_large_files();
         let standing = self.part.program().map(|program| program.review(now, || self.sharing.take_queued()));
         if self.sharing.review(now, standing.unwrap_or_default())? {
-            self.links.send_to_all(Heading::Heavy);
+            self.links.send_to_all(Header::Heavy);
         }
         self.links.heavy = self.sharing.gets_fewer_turns();
         self.checkpoint_if_due(now);
@@ -275,7 +285,7 @@ impl Process {
         self.links.finish_turn(Instant::now());
         self.fetch_blobs()?;
         self.serve_files()?;
-        self.tidy_if_quiet(now);
+        self.trim_heap_if_quiet(now);
         self.report()
     }
 

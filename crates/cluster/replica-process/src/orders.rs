@@ -10,7 +10,7 @@ use replica::{Desired, Input};
 use wire::NodeId;
 use wire::traffic::Inbound;
 
-use super::links::Heading;
+use super::links::Header;
 use super::{Part, Process, records};
 
 impl Process {
@@ -49,7 +49,7 @@ impl Process {
             }
             Order::Accept => file.into_iter().for_each(|socket| self.links.accept(socket.into())),
             Order::BlobsFetched { from } => self.blobs_fetched(from),
-            Order::Stocked { from, blob } => self.links.send(from, Heading::Stocked(blob)),
+            Order::Stocked { from, blob } => self.links.send(from, Header::Stocked(blob)),
             Order::CopyRates { sending, receiving } => {
                 self.copies.sending.set(sending);
                 self.copies.receiving.set(receiving);

@@ -10,7 +10,7 @@ use replica::{Input, Message};
 use wire::NodeId;
 
 use super::copies::Progress;
-use super::links::{Arrived, Heading};
+use super::links::{Arrived, Header};
 use super::{Part, Process};
 
 impl Process {
@@ -119,7 +119,7 @@ impl Process {
             Ok(Progress::Waiting) => return Ok(()),
             Ok(Progress::Percent(percent)) => {
                 if let Some((primary, percent)) = self.reporting.progress_to_tell(percent) {
-                    self.links.send(primary, Heading::Copied(percent));
+                    self.links.send(primary, Header::Copied(percent));
                 }
             }
             Ok(Progress::Whole(mark)) => {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use image::Region;
 use wire::NodeId;
 
-use super::links::Heading;
+use super::links::Header;
 use super::{Part, Process};
 
 /// Every page and record is compared this often, at least.
@@ -54,7 +54,7 @@ impl Process {
         for region in image.take_differences() {
             tracing::error!(?region, "the scrub found that this image differs from the primary's");
             self.counters.differences += 1;
-            self.links.send_to_all(Heading::Differs(region));
+            self.links.send_to_all(Header::Differs(region));
         }
     }
 

@@ -264,11 +264,12 @@ pub(crate) fn write_private(path: &Path, text: &str) -> Result<(), CredentialsEr
         if let Some(folder) = path.parent() {
             DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         }
-        let draft = path.with_extension("new");
-        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        let temporary = path.with_extension("new");
+        let mut file =
+            File::options().write(true).create(true).truncate(true).mode(0o600).open(&temporary)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        fs::rename(draft, path)
+        fs::rename(temporary, path)
     };
     write().map_err(|cause| CredentialsError::File { path: path.to_owned(), cause })
 }

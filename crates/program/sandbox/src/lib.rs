@@ -57,7 +57,7 @@ pub fn prepare() -> Result<(), Error> {
 }
 
 /// Whether programs on this machine can write their memory without trapping.
-pub fn can_draft() -> Result<bool, Error> {
+pub fn can_track_without_traps() -> Result<bool, Error> {
     let platform = Platform::new(CpuFeatures::of_machine().as_seen_here(), runtime::entry_points)?;
     Ok(platform.tracking() == Tracking::Logged)
 }

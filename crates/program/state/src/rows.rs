@@ -21,7 +21,7 @@ pub trait Rows<K, V>: Default {
     where
         V: 'a;
     /// Gives back room that a burst has left.
-    fn tidy(&mut self) {}
+    fn shrink(&mut self) {}
 }
 
 /// What both maps do alike.
@@ -76,7 +76,7 @@ impl<K: Key, V> Rows<K, V> for FxHashMap<K, V> {
         std::iter::from_fn(move || keys.pop().map(|Reverse(key)| (key, &self[&key])))
     }
 
-    fn tidy(&mut self) {
+    fn shrink(&mut self) {
         if self.capacity() > 64.max(self.len() * 8) {
             self.shrink_to(self.len() * 2);
         }

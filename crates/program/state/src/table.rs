@@ -127,7 +127,7 @@ impl<K: Key, V: Serialize + DeserializeOwned, const KIND: u8, R: Rows<K, V>> Sav
         if self.changed.len() == 0 {
             return;
         }
-        self.rows.tidy();
+        self.rows.shrink();
         for key in self.changed.drain() {
             let name = RecordKey::of(KIND, key);
             match self.rows.row(&key) {

@@ -29,7 +29,7 @@ fn no_write_is_lost_on_a_host_that_refuses_fault_logs() {
     // The filter stays with its thread.
     let on_such_a_host = std::thread::spawn(move || {
         seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
-        assert!(!sandbox::can_draft().unwrap());
+        assert!(!sandbox::can_track_without_traps().unwrap());
         race(3);
     });
     on_such_a_host.join().unwrap();

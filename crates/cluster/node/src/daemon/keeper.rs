@@ -156,7 +156,7 @@ impl Keeper {
         let config = self.daemon.config.clone();
         let start =
             Order::Start { config, service: self.hosted.service, life, jail: jail.clone(), credentials };
-        line.channel.try_send(&start, Some(self.daemon.slate.as_fd()))?;
+        line.channel.try_send(&start, Some(self.daemon.shared_times.as_fd()))?;
         line.channel.try_send(&Order::Marker, Some(marker.as_fd()))?;
         line.tell(&Order::Gateways(gateways.clone()));
         self.daemon.tickets.enrol(&self.hosted.original, line);

@@ -27,7 +27,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hosting::channel::{Answer, Order, Question};
 use hosting::folder::{self, Folder};
 use hosting::marker::Markers;
-use hosting::slate::Slate;
+use hosting::shared_times::SharedTimes;
 use hosting::uplink::Uplink;
 use image::{BlobStore, Pool};
 use parking_lot::Mutex;
@@ -56,7 +56,7 @@ struct Daemon {
     rebuilds: rebuilds::Rebuilds,
     uplink: Uplink,
     /// For each replica process to map.
-    slate: OwnedFd,
+    shared_times: OwnedFd,
     pacemaker: heartbeat::Pacemaker,
     _keeps_fault_logs_ready: Option<platform::FaultLog>,
     /// The heartbeat thread takes this lock, so nothing slow happens under it.
@@ -89,8 +89,8 @@ impl Node {
         if !tracks_without_traps {
             tracing::warn!("every first write to a page will trap, which is slower: see `understudy doctor`");
         }
-        let slate = Slate::create()?;
-        let uplink = Uplink::new(Slate::open(slate.as_fd())?, config.link_mbit);
+        let shared_times = SharedTimes::create()?;
+        let uplink = Uplink::new(SharedTimes::open(shared_times.as_fd())?, config.link_mbit);
         let daemon = Arc::new(Daemon {
             name,
             credentials,
@@ -100,7 +100,7 @@ impl Node {
             blobs: blobs::Blobs::new(pool, uplink),
             rebuilds: rebuilds::Rebuilds::new(config.rebuild_rate),
             uplink,
-            slate,
+            shared_times,
             pacemaker: heartbeat::Pacemaker::new()?,
             _keeps_fault_logs_ready,
             replicas: Mutex::default(),

@@ -55,12 +55,12 @@ impl Node {
         blobs: &[ContentHash],
         mut snapshot: impl Read,
     ) -> Result<()> {
-        let mut draft = tempfile::NamedTempFile::new_in(&self.0.folder.0)?;
-        std::io::copy(&mut snapshot, &mut draft)?;
-        draft.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
+        let mut temporary = tempfile::NamedTempFile::new_in(&self.0.folder.0)?;
+        std::io::copy(&mut snapshot, &mut temporary)?;
+        temporary.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
         ensure!(self.0.hosted(assignment.service).is_err(), "the service already has a replica here");
         folder::save(&self.0.folder.assignment(assignment.service), &assignment)?;
-        draft.persist(self.0.folder.replica(assignment.service).join(folder::IMPORT))?;
+        temporary.persist(self.0.folder.replica(assignment.service).join(folder::IMPORT))?;
         self.grant(assignment.service, blobs)?;
         self.create(assignment)
     }

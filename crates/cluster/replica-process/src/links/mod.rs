@@ -4,9 +4,9 @@
 //! short outages. It is replaced when its peer has restarted, or answers a dial and not the link. Its frames are
 //! then lost.
 
-mod heading;
+mod handshake;
+mod header;
 mod link;
-mod meeting;
 mod packing;
 mod peer;
 mod sockets;
@@ -25,11 +25,11 @@ use wire::quic::{self, Lane};
 use wire::tls::{self, Connection, Route};
 use wire::{Credentials, NodeId, Role, ServiceId};
 
-pub(super) use self::heading::Arrived;
-use self::heading::Greeting;
-pub use self::heading::Heading;
+use self::handshake::Handshake;
+pub(super) use self::header::Arrived;
+use self::header::Greeting;
+pub use self::header::Header;
 use self::link::Link;
-use self::meeting::Meeting;
 use self::peer::Peer;
 use self::sockets::Side;
 pub(super) use self::sockets::Sockets;
@@ -53,7 +53,7 @@ pub(super) struct Links {
     last_token: Token,
     placement: Placement,
     peers: BTreeMap<NodeId, Peer>,
-    arrivals: VecDeque<Meeting>,
+    arrivals: VecDeque<Handshake>,
     /// Whether it gets fewer turns on the machine's link.
     pub heavy: bool,
     pub rejected: u64,
@@ -83,7 +83,7 @@ impl Links {
             self.peers.entry(node).or_insert(Peer::new(now, address, self.own.node < node)).address = address;
         }
         self.placement = placement.clone();
-        self.send_to_all(Heading::Placement(placement.clone()));
+        self.send_to_all(Header::Placement(placement.clone()));
     }
 
     pub fn address_of(&self, node: NodeId) -> Option<NodeAddress> {
@@ -100,7 +100,7 @@ impl Links {
             Some(life) if known_life == Some(life) => {}
             Some(life) => peer.note_alive(now, life, &mut self.sockets),
             // An election may follow, and an idle link doesn't show whether it still works.
-            None => self.send_to_all(Heading::Placement(self.placement.clone())),
+            None => self.send_to_all(Header::Placement(self.placement.clone())),
         }
     }
 
@@ -135,20 +135,20 @@ impl Links {
         self.peers.values().filter(|peer| !peer.suspected).filter_map(|peer| peer.link.as_ref())
     }
 
-    pub fn send(&mut self, to: NodeId, heading: Heading) {
-        self.peers.get_mut(&to).into_iter().for_each(|peer| peer.send(Lane::Urgent, vec![heading.encode()]));
+    pub fn send(&mut self, to: NodeId, header: Header) {
+        self.peers.get_mut(&to).into_iter().for_each(|peer| peer.send(Lane::Urgent, vec![header.encode()]));
     }
 
-    pub fn send_to_all(&mut self, heading: Heading) {
-        self.peers.values_mut().for_each(|peer| peer.send(Lane::Urgent, vec![heading.encode()]));
+    pub fn send_to_all(&mut self, header: Header) {
+        self.peers.values_mut().for_each(|peer| peer.send(Lane::Urgent, vec![header.encode()]));
     }
 
     pub fn send_message(&mut self, to: NodeId, message: &Message) {
         let Some(peer) = self.peers.get_mut(&to) else { return };
         let mut parts = message.encode();
         match peer.link.as_mut().and_then(|link| link.pack(&parts)) {
-            Some(packed) => parts = vec![Heading::Packed.encode(), packed],
-            None => parts.insert(0, Heading::Message.encode()),
+            Some(packed) => parts = vec![Header::Packed.encode(), packed],
+            None => parts.insert(0, Header::Message.encode()),
         }
         peer.send(if message.is_append() { Lane::Bulk } else { Lane::Urgent }, parts);
     }
@@ -157,7 +157,7 @@ impl Links {
     pub fn announce_checkpointing(&mut self, is_writing: bool) {
         for link in self.peers.values_mut().filter_map(|peer| peer.link.as_mut()) {
             if std::mem::replace(&mut link.told_checkpointing, is_writing) != is_writing {
-                link.send(Lane::Urgent, &[Heading::Checkpointing(is_writing).encode()]);
+                link.send(Lane::Urgent, &[Header::Checkpointing(is_writing).encode()]);
             }
         }
     }
@@ -200,19 +200,21 @@ impl Links {
 
     pub fn mark_readable(&mut self, token: Token) {
         self.sockets.mark_readable(token);
-        let dialled = self.peers.values_mut().filter_map(|peer| peer.meeting.as_mut());
-        dialled.chain(&mut self.arrivals).for_each(|meeting| meeting.is_ready |= meeting.token == token);
+        let dialled = self.peers.values_mut().filter_map(|peer| peer.handshake.as_mut());
+        dialled
+            .chain(&mut self.arrivals)
+            .for_each(|handshake| handshake.is_ready |= handshake.token == token);
     }
 
     /// Whether [`receive`](Self::receive) may have more.
     pub fn is_readable(&self) -> bool {
-        let dialled = self.peers.values().filter_map(|peer| peer.meeting.as_ref());
-        self.sockets.is_readable() || dialled.chain(&self.arrivals).any(|meeting| meeting.is_ready)
+        let dialled = self.peers.values().filter_map(|peer| peer.handshake.as_ref());
+        self.sockets.is_readable() || dialled.chain(&self.arrivals).any(|handshake| handshake.is_ready)
     }
 
     pub fn receive(&mut self, now: Instant) -> Vec<Arrived> {
         let mut arrived = Vec::new();
-        self.advance_meetings(now, &mut arrived);
+        self.advance_handshakes(now, &mut arrived);
         self.sockets.receive(|datagrams| {
             // A machine with several addresses may send from another than it is called at.
             let from = datagrams.from;
@@ -235,8 +237,8 @@ impl Links {
     /// Takes a socket that the daemon accepted.
     pub fn accept(&mut self, socket: TcpStream) {
         let accepted = Connection::accept(&self.own.credentials, socket, self.route(), &[Role::Node]);
-        let Ok(meeting) = self.begin_meeting(accepted) else { return };
-        self.arrivals.push_back(meeting);
+        let Ok(handshake) = self.begin_handshake(accepted) else { return };
+        self.arrivals.push_back(handshake);
         if self.arrivals.len() > MAX_ARRIVALS {
             self.arrivals.pop_front();
             self.rejected += 1;
@@ -246,62 +248,67 @@ impl Links {
     fn dial(&mut self, now: Instant, node: NodeId) {
         let (address, side) = (self.peers[&node].address, self.peers[&node].next_side());
         let dialled = Connection::connect(&self.own.credentials, address, node.into(), self.route());
-        let meeting = self
-            .begin_meeting(dialled)
-            .and_then(|mut meeting| self.greet(&mut meeting, side).map(|()| meeting));
+        let handshake = self
+            .begin_handshake(dialled)
+            .and_then(|mut handshake| self.greet(&mut handshake, side).map(|()| handshake));
         let peer = self.peers.get_mut(&node).expect("it was just found");
-        peer.note_dialled(now, meeting.ok());
+        peer.note_dialled(now, handshake.ok());
     }
 
     fn route(&self) -> Route {
         Route::Replica(self.own.service)
     }
 
-    fn begin_meeting(&mut self, connection: Result<Connection, tls::Error>) -> Result<Meeting> {
+    fn begin_handshake(&mut self, connection: Result<Connection, tls::Error>) -> Result<Handshake> {
         self.last_token.0 += 1;
-        Meeting::begin(connection?, &self.registry, self.last_token)
+        Handshake::begin(connection?, &self.registry, self.last_token)
     }
 
-    fn greet(&self, meeting: &mut Meeting, side: Side) -> Result<()> {
-        meeting.side = side;
+    fn greet(&self, handshake: &mut Handshake, side: Side) -> Result<()> {
+        handshake.side = side;
         let greeting = Greeting {
             life: self.own.life,
             placement: self.placement.clone(),
             port: self.sockets.port(side)?,
         };
-        meeting.send(Heading::Link(greeting))
+        handshake.send(Header::Link(greeting))
     }
 
-    fn advance_meetings(&mut self, now: Instant, arrived: &mut Vec<Arrived>) {
-        while let Some(place) = self.arrivals.iter().position(|meeting| meeting.is_ready) {
-            let meeting = self.arrivals.remove(place).expect("it was just found");
-            if let Err(cause) = self.hear_caller(now, meeting, arrived) {
+    fn advance_handshakes(&mut self, now: Instant, arrived: &mut Vec<Arrived>) {
+        while let Some(place) = self.arrivals.iter().position(|handshake| handshake.is_ready) {
+            let handshake = self.arrivals.remove(place).expect("it was just found");
+            if let Err(cause) = self.hear_caller(now, handshake, arrived) {
                 self.rejected += u64::from(is_rejection(&cause));
             }
         }
         let take_ready =
-            |(&node, peer): (&NodeId, &mut Peer)| Some((node, peer.meeting.take_if(|it| it.is_ready)?));
-        while let Some((node, meeting)) = self.peers.iter_mut().find_map(take_ready) {
-            if let Err(cause) = self.hear_callee(now, node, meeting, arrived) {
+            |(&node, peer): (&NodeId, &mut Peer)| Some((node, peer.handshake.take_if(|it| it.is_ready)?));
+        while let Some((node, handshake)) = self.peers.iter_mut().find_map(take_ready) {
+            if let Err(cause) = self.hear_callee(now, node, handshake, arrived) {
                 self.rejected += u64::from(is_rejection(&cause));
             }
         }
     }
 
-    fn hear_caller(&mut self, now: Instant, mut meeting: Meeting, arrived: &mut Vec<Arrived>) -> Result<()> {
-        let Some((node, heading)) = meeting.receive()? else {
-            self.arrivals.push_back(meeting);
+    fn hear_caller(
+        &mut self,
+        now: Instant,
+        mut handshake: Handshake,
+        arrived: &mut Vec<Arrived>,
+    ) -> Result<()> {
+        let Some((node, header)) = handshake.receive()? else {
+            self.arrivals.push_back(handshake);
             return Ok(());
         };
         // A newcomer that this replica has not heard of yet is admitted when it dials again.
         ensure!(self.peers.contains_key(&node), "{node} has no replica of this service");
-        arrived.push(match heading {
-            Heading::Copy(request) => {
-                Arrived::CopyRequest(request, Box::new(meeting.into_connection(&self.registry)?))
+        arrived.push(match header {
+            Header::Copy(request) => {
+                Arrived::CopyRequest(request, Box::new(handshake.into_connection(&self.registry)?))
             }
-            Heading::Link(greeting) => {
-                self.greet(&mut meeting, Side::Usual)?;
-                self.link(now, node, &meeting, greeting, quic::Link::accept)?
+            Header::Link(greeting) => {
+                self.greet(&mut handshake, Side::Usual)?;
+                self.link(now, node, &handshake, greeting, quic::Link::accept)?
             }
             _ => bail!("{node} did not greet"),
         });
@@ -312,45 +319,45 @@ impl Links {
         &mut self,
         now: Instant,
         node: NodeId,
-        mut meeting: Meeting,
+        mut handshake: Handshake,
         arrived: &mut Vec<Arrived>,
     ) -> Result<()> {
-        match meeting.receive()? {
-            None => self.peers.get_mut(&node).expect("it was just found").meeting = Some(meeting),
-            Some((_, Heading::Link(greeting))) => {
+        match handshake.receive()? {
+            None => self.peers.get_mut(&node).expect("it was just found").handshake = Some(handshake),
+            Some((_, Header::Link(greeting))) => {
                 let connect =
                     |credentials: &_, introduction| quic::Link::connect(now, credentials, introduction);
-                arrived.push(self.link(now, node, &meeting, greeting, connect)?);
+                arrived.push(self.link(now, node, &handshake, greeting, connect)?);
             }
             Some(_) => bail!("{node} did not greet"),
         }
         Ok(())
     }
 
-    /// Begins the link that a meeting has arranged, and returns the greeting's news.
+    /// Begins the link that a handshake has arranged, and returns the greeting's news.
     fn link(
         &mut self,
         now: Instant,
         node: NodeId,
-        meeting: &Meeting,
+        handshake: &Handshake,
         greeting: Greeting,
         open: impl FnOnce(&Credentials, quic::Introduction) -> Result<quic::Link, quic::Error>,
     ) -> Result<Arrived> {
         let peer = self.peers.get_mut(&node).expect("it was just found");
         let quic = open(
             &self.own.credentials,
-            meeting.introduce(SocketAddr::new(peer.address.ip(), greeting.port))?,
+            handshake.introduce(SocketAddr::new(peer.address.ip(), greeting.port))?,
         )?;
         peer.note_greeted(
             now,
-            Link::new(now, quic, meeting.side, greeting.life, self.own.uplink),
+            Link::new(now, quic, handshake.side, greeting.life, self.own.uplink),
             &mut self.sockets,
         );
         Ok(Arrived::Placement(greeting.placement))
     }
 }
 
-/// Logs why a link or a meeting has ended, and says whether the other end was turned away, and not just lost.
+/// Logs why a link or a handshake has ended, and says whether the other end was turned away, and not just lost.
 fn is_rejection(cause: &anyhow::Error) -> bool {
     let cause_in_tls = cause.downcast_ref::<tls::Error>();
     if let Some(tls::Error::Version { .. }) = cause_in_tls {

@@ -45,7 +45,7 @@ mod tests {
 
     #[test]
     fn a_packed_message_comes_back_whole() {
-        let parts = [Bytes::from("heading"), Bytes::from(vec![7; 100_000])];
+        let parts = [Bytes::from("header"), Bytes::from(vec![7; 100_000])];
         assert_eq!(unpack(&Packer::default().pack(&parts).unwrap()).unwrap(), parts.concat());
     }
 

@@ -9,9 +9,9 @@ use hosting::channel::Life;
 use wire::NodeId;
 use wire::quic::{self, Lane};
 
-use super::heading::{Arrived, Heading};
+use super::handshake::Handshake;
+use super::header::{Arrived, Header};
 use super::link::Link;
-use super::meeting::Meeting;
 use super::packing;
 use super::sockets::{Side, Sockets};
 
@@ -29,7 +29,7 @@ pub(super) struct Peer {
     pub address: SocketAddr,
     pub link: Option<Link>,
     /// A dial that has not been answered.
-    pub meeting: Option<Meeting>,
+    pub handshake: Option<Handshake>,
     pub suspected: bool,
     /// The process that heartbeats last called alive, busy or not, unless they have since called it anything else.
     pub known_life: Option<Life>,
@@ -46,7 +46,7 @@ impl Peer {
         Self {
             address,
             link: None,
-            meeting: None,
+            handshake: None,
             suspected: false,
             known_life: None,
             dials,
@@ -73,12 +73,12 @@ impl Peer {
         Some(not_before.max(link.overdue_at()?))
     }
 
-    pub fn note_dialled(&mut self, now: Instant, meeting: Option<Meeting>) {
-        if self.meeting.as_ref().is_some_and(|last| !last.is_connected()) || meeting.is_none() {
+    pub fn note_dialled(&mut self, now: Instant, handshake: Option<Handshake>) {
+        if self.handshake.as_ref().is_some_and(|last| !last.is_connected()) || handshake.is_none() {
             self.dial_timeout = self.dial_timeout.min(UNANSWERED_DIAL_TIMEOUT);
         }
         self.early.clear();
-        (self.meeting, self.dial_ends) = (meeting, now + self.dial_timeout);
+        (self.handshake, self.dial_ends) = (handshake, now + self.dial_timeout);
         self.dial_timeout = (self.dial_timeout * 2).min(LONGEST_DIAL_TIMEOUT);
     }
 
@@ -123,21 +123,21 @@ impl Peer {
     pub fn receive(&mut self, now: Instant, node: NodeId, arrived: &mut Vec<Arrived>) -> Result<()> {
         let Some(link) = &mut self.link else { return Ok(()) };
         for frame in link.receive()? {
-            match Heading::split(frame)? {
-                (Heading::Message, message) => arrived.push(Arrived::Message(node, message)),
-                (Heading::Packed, packed) => arrived.push(Arrived::Message(node, packing::unpack(&packed)?)),
-                (Heading::Stock(blob), _) => arrived.push(Arrived::Stock(node, blob)),
-                (Heading::Stocked(blob), _) => arrived.push(Arrived::Stocked(node, blob)),
-                (Heading::Placement(placement), _) => arrived.push(Arrived::Placement(placement)),
-                (Heading::Checkpointing(is_writing), _) => link.peer_is_checkpointing = is_writing,
-                (Heading::Copied(percent), _) => arrived.push(Arrived::Copied(node, percent)),
-                (Heading::Differs(region), _) => arrived.push(Arrived::Differs(node, region)),
-                (Heading::Heavy, _) => arrived.push(Arrived::Heavy),
-                (Heading::Link(_) | Heading::Copy(_), _) => bail!("{node} sent an opening frame on its link"),
+            match Header::split(frame)? {
+                (Header::Message, message) => arrived.push(Arrived::Message(node, message)),
+                (Header::Packed, packed) => arrived.push(Arrived::Message(node, packing::unpack(&packed)?)),
+                (Header::Stock(blob), _) => arrived.push(Arrived::Stock(node, blob)),
+                (Header::Stocked(blob), _) => arrived.push(Arrived::Stocked(node, blob)),
+                (Header::Placement(placement), _) => arrived.push(Arrived::Placement(placement)),
+                (Header::Checkpointing(is_writing), _) => link.peer_is_checkpointing = is_writing,
+                (Header::Copied(percent), _) => arrived.push(Arrived::Copied(node, percent)),
+                (Header::Differs(region), _) => arrived.push(Arrived::Differs(node, region)),
+                (Header::Heavy, _) => arrived.push(Arrived::Heavy),
+                (Header::Link(_) | Header::Copy(_), _) => bail!("{node} sent an opening frame on its link"),
             }
         }
         if link.is_established() && link.overdue_at().is_none_or(|at| now < at) {
-            (self.meeting, self.dial_ends, self.dial_timeout) = (None, now, FIRST_DIAL_TIMEOUT);
+            (self.handshake, self.dial_ends, self.dial_timeout) = (None, now, FIRST_DIAL_TIMEOUT);
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use super::{Ledger, Program, Run};
 const MAX_UNDER_WAY: usize = 256;
 
 /// Who waits for an answer.
-pub(super) enum Asker {
+pub(super) enum Requester {
     /// The daemon, with this question.
     Daemon(u64),
     /// An update, for the files of this spec.
@@ -22,14 +22,14 @@ pub(super) enum Asker {
 #[derive(Default)]
 pub(super) struct Requests {
     last_ticket: u64,
-    unanswered: BTreeMap<Ticket, Asker>,
+    unanswered: BTreeMap<Ticket, Requester>,
     /// Answers for the daemon, each with the epoch that it came with.
     held: VecDeque<(u64, u64, Outcome)>,
 }
 
 impl Requests {
     pub fn is_rebasing(&self) -> bool {
-        self.unanswered.values().any(|asker| matches!(asker, Asker::Rebase(_)))
+        self.unanswered.values().any(|requester| matches!(requester, Requester::Rebase(_)))
     }
 }
 
@@ -47,15 +47,15 @@ impl Program {
             let inherited = own.filter(|pair| given.iter().all(|other| name(other) != name(pair)));
             command.environment = inherited.map(str::to_owned).chain(given.iter().cloned()).collect();
         }
-        self.submit(Some(Asker::Daemon(question)), id, operation);
+        self.submit(Some(Requester::Daemon(question)), id, operation);
         Ok(())
     }
 
-    pub(super) fn submit(&mut self, asker: Option<Asker>, id: OperationId, operation: Operation) {
+    pub(super) fn submit(&mut self, requester: Option<Requester>, id: OperationId, operation: Operation) {
         let (Run::Sandbox(sandbox), requests) = (&mut self.run, &mut self.ledger.requests) else { return };
         requests.last_ticket += 1;
         let ticket = Ticket(requests.last_ticket);
-        requests.unanswered.extend(asker.map(|asker| (ticket, asker)));
+        requests.unanswered.extend(requester.map(|requester| (ticket, requester)));
         sandbox.operate(Request { ticket, id, operation });
     }
 
@@ -83,10 +83,10 @@ impl Ledger {
                         false => Outcome::Refused("its sandbox gave too long an answer".to_owned()),
                     };
                     match self.requests.unanswered.remove(ticket) {
-                        Some(Asker::Daemon(question)) => {
+                        Some(Requester::Daemon(question)) => {
                             self.requests.held.push_back((index, question, outcome))
                         }
-                        Some(Asker::Rebase(spec)) => self.rebased(image, *spec, outcome),
+                        Some(Requester::Rebase(spec)) => self.rebased(image, *spec, outcome),
                         None => {}
                     }
                 }

@@ -12,7 +12,7 @@ use model::{Assignment, Exit, Intent, ProgramState, ServiceSpec};
 use operations::{Listing, Operation, OperationId, Outcome};
 use sandbox::{Setup, Signal};
 
-use super::operator::Asker;
+use super::operator::Requester;
 use super::{FIRST_RESTART_DELAY, Ledger, Program, Run};
 use crate::records;
 
@@ -133,9 +133,9 @@ impl Program {
         needed.for_each(|blob| sandbox.image_mut().need_blob(blob));
         // A rebase for an earlier revision may have ended with no restart after it.
         sandbox.reconfigure(old);
-        let asker = Asker::Rebase(Box::new(update.spec.clone()));
+        let requester = Requester::Rebase(Box::new(update.spec.clone()));
         self.take_step(
-            Some(asker),
+            Some(requester),
             intent.revision,
             Step::Rebase,
             Operation::Rebase { listing: Listing { hash, size } },
@@ -168,10 +168,10 @@ impl Program {
         Ok(())
     }
 
-    fn take_step(&mut self, asker: Option<Asker>, revision: u64, step: Step, operation: Operation) {
+    fn take_step(&mut self, requester: Option<Requester>, revision: u64, step: Step, operation: Operation) {
         let name =
             postcard::to_stdvec(&(self.ledger.record.service, revision, step)).expect("it is plain data");
-        self.submit(asker, OperationId(xxhash_rust::xxh3::xxh3_64(&name)), operation);
+        self.submit(requester, OperationId(xxhash_rust::xxh3::xxh3_64(&name)), operation);
     }
 }
 

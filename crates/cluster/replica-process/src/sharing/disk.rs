@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use budget::settings::sharing::{LONGEST_DISK_WAIT, SHARE_OF_DISK};
-use hosting::slate::SharedInstant;
+use hosting::shared_times::SharedInstant;
 
 pub(super) struct DiskTurns {
     booked_until: SharedInstant,
@@ -39,12 +39,12 @@ mod tests {
     use std::os::fd::AsFd;
 
     use super::*;
-    use hosting::slate::Slate;
+    use hosting::shared_times::SharedTimes;
 
     #[test]
     fn only_heavy_writers_wait_and_they_share_one_part_of_the_time() {
-        let slate = Slate::open(Slate::create().unwrap().as_fd()).unwrap();
-        let [first, second, light] = [(); 3].map(|()| DiskTurns::new(slate.disk_booked_until()));
+        let shared_times = SharedTimes::open(SharedTimes::create().unwrap().as_fd()).unwrap();
+        let [first, second, light] = [(); 3].map(|()| DiskTurns::new(shared_times.disk_booked_until()));
         [&first, &second].into_iter().for_each(|heavy| heavy.set_taken(true));
         let (now, took) = (Instant::now(), Duration::from_millis(1));
         let waits = [&first, &second, &light].map(|writer| writer.book(now, took) - now);

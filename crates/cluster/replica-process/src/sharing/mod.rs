@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use budget::settings::sharing::{BELIEVED_FOR, REMINDER};
 use budget::{Bottleneck, Standing};
-use hosting::slate::{SharedInstant, Slate};
+use hosting::shared_times::{SharedInstant, SharedTimes};
 use image::store;
 
 use self::cores::Cores;
@@ -30,10 +30,10 @@ pub(super) struct Sharing {
 }
 
 impl Sharing {
-    pub fn new(slate: Slate) -> Self {
+    pub fn new(shared_times: SharedTimes) -> Self {
         let (standing, told_at, heard_at) = Default::default();
-        let disk = Arc::new(DiskTurns::new(slate.disk_booked_until()));
-        let (light_busy_until, cores) = (slate.light_busy_until(), Cores::new());
+        let disk = Arc::new(DiskTurns::new(shared_times.disk_booked_until()));
+        let (light_busy_until, cores) = (shared_times.light_busy_until(), Cores::new());
         Self { standing, told_at, heard_at, light_busy_until, cores, disk }
     }
 

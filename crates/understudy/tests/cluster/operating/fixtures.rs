@@ -15,7 +15,7 @@ use image::store::{self, Store};
 use image::{BlobStore, Image, snapshot};
 use node::Heartbeat;
 use rand::prelude::*;
-use replica_process::{Heading, Offer};
+use replica_process::{Header, Offer};
 use sandbox::{ExitStatus, Sandbox, Setup};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -143,8 +143,8 @@ fn run_until(
 fn stored_messages_of_each_known_protocol_version_mean_what_they_did() {
     let (route, tunnel) = (Route::Replica(ServiceId(1)), |from, to| Some(Topic::Tunnelled { from, to }));
     let (link, between_nodes) = (Some(Topic::Frame(route)), tunnel(Role::Node, Role::Node));
-    check_messages::<Heading>("headings", link, &[]);
-    check_messages::<replica::Message>("between-replicas", link, &Heading::Message.encode());
+    check_messages::<Header>("headings", link, &[]);
+    check_messages::<replica::Message>("between-replicas", link, &Header::Message.encode());
     check_messages::<Offer>("offers-of-copies", link, &[]);
     check_messages::<Heartbeat>("heartbeats", between_nodes, &[]);
     check_messages::<Inbound>("from-gateways", tunnel(Role::Gateway, Role::Node), &[]);

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use replica_process::Heading;
+use replica_process::Header;
 use wire::quic::{Introduction, Lane, Link, Socket};
 use wire::tls::{Connection, Route};
 use wire::{Credentials, Identity, Protocol, Role, ServiceId};
@@ -41,14 +41,14 @@ impl Linker {
     /// Use it from the network of the machine whose credentials these are: the link is answered only there.
     pub fn open(door: &Door, credentials: &Credentials, greeting: impl Fn(u16) -> Vec<u8>) -> Self {
         let (Kind::Node(route), socket) = (door.kind, bind()) else { panic!("{door:?} greets nobody") };
-        let mut meeting = Connection::connect(credentials, door.address, holder(door), route).unwrap();
-        meeting.send(greeting(socket.port().unwrap()).into());
-        let answer = postcard::from_bytes(&meeting.receive_blocking(PATIENCE).unwrap()).unwrap();
-        let Heading::Link(answer) = answer else { panic!("{answer:?} is no greeting") };
+        let mut handshake = Connection::connect(credentials, door.address, holder(door), route).unwrap();
+        handshake.send(greeting(socket.port().unwrap()).into());
+        let answer = postcard::from_bytes(&handshake.receive_blocking(PATIENCE).unwrap()).unwrap();
+        let Header::Link(answer) = answer else { panic!("{answer:?} is no greeting") };
         Self::connect(
             socket,
             credentials,
-            meeting.introduce(SocketAddr::new(door.address.ip(), answer.port)).unwrap(),
+            handshake.introduce(SocketAddr::new(door.address.ip(), answer.port)).unwrap(),
         )
     }
 

@@ -20,22 +20,22 @@ struct Times {
 }
 
 #[derive(Clone, Copy)]
-pub struct Slate {
+pub struct SharedTimes {
     times: &'static Times,
     /// The zero of the monotonic clock, which all processes agree on.
     boot: Instant,
 }
 
-/// One time on the [`Slate`].
+/// One time on the [`SharedTimes`].
 #[derive(Clone, Copy)]
 pub struct SharedInstant {
     nanos: &'static AtomicU64,
     boot: Instant,
 }
 
-impl Slate {
+impl SharedTimes {
     pub fn create() -> io::Result<OwnedFd> {
-        let file = rustix::fs::memfd_create("slate", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+        let file = rustix::fs::memfd_create("shared_times", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         rustix::fs::ftruncate(&file, size_of::<Times>() as u64)?;
         // Or one replica could take the memory from under all the others.
         rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;

@@ -14,7 +14,7 @@ use crate::copies::CopyRequest;
 
 /// Starts each frame. In `Message`, the rest of the frame is the payload.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Heading {
+pub enum Header {
     /// Over TLS, each way, to set up a link.
     Link(Greeting),
     /// Over TLS, which then carries one copy.
@@ -45,14 +45,14 @@ pub struct Greeting {
     pub port: u16,
 }
 
-impl Heading {
+impl Header {
     pub fn encode(&self) -> Bytes {
         postcard::to_stdvec(self).expect("plain data serializes").into()
     }
 
     pub(super) fn split(frame: Bytes) -> Result<(Self, Bytes)> {
-        let (heading, rest) = postcard::take_from_bytes(&frame)?;
-        Ok((heading, frame.slice(frame.len() - rest.len()..)))
+        let (header, rest) = postcard::take_from_bytes(&frame)?;
+        Ok((header, frame.slice(frame.len() - rest.len()..)))
     }
 }
 

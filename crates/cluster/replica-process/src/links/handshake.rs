@@ -8,10 +8,10 @@ use wire::NodeId;
 use wire::quic::Introduction;
 use wire::tls::Connection;
 
-use super::Heading;
+use super::Header;
 use super::sockets::Side;
 
-pub(super) struct Meeting {
+pub(super) struct Handshake {
     connection: Connection,
     pub token: Token,
     /// Whether its socket has had an event since it was last read.
@@ -20,25 +20,25 @@ pub(super) struct Meeting {
     pub side: Side,
 }
 
-impl Meeting {
+impl Handshake {
     pub fn begin(mut connection: Connection, registry: &Registry, token: Token) -> Result<Self> {
         connection.register(registry, token)?;
         Ok(Self { connection, token, is_ready: true, side: Side::Usual })
     }
 
-    pub fn send(&mut self, heading: Heading) -> Result<()> {
-        self.connection.send(heading.encode());
+    pub fn send(&mut self, header: Header) -> Result<()> {
+        self.connection.send(header.encode());
         Ok(self.connection.flush()?)
     }
 
     /// Who is at the other end, and its first frame.
-    pub fn receive(&mut self) -> Result<Option<(NodeId, Heading)>> {
+    pub fn receive(&mut self) -> Result<Option<(NodeId, Header)>> {
         self.is_ready = false;
         let frame = self.connection.receive()?;
         self.connection.flush()?;
         let Some(frame) = frame else { return Ok(None) };
         let node = self.connection.peer().and_then(|peer| peer.node()).context("only nodes are admitted")?;
-        Ok(Some((node, Heading::split(frame)?.0)))
+        Ok(Some((node, Header::split(frame)?.0)))
     }
 
     /// Whether the other machine's kernel has answered.

@@ -11,18 +11,18 @@ const LONGEST_PERIOD: Duration = Duration::from_secs(48);
 const QUIET_TURNS: u64 = 100;
 
 /// It has no timer: the daemon's pings bring a turn every second.
-pub(super) struct Tidying {
+pub(super) struct HeapTrim {
     since: Instant,
     period: Duration,
     turns: u64,
 }
 
-impl Tidying {
+impl HeapTrim {
     pub fn new(now: Instant) -> Self {
         Self { since: now, period: FIRST_PERIOD, turns: 0 }
     }
 
-    /// Whether to tidy now.
+    /// Whether to trim now.
     fn note_turn(&mut self, now: Instant) -> bool {
         self.turns += 1;
         if now < self.since + self.period {
@@ -38,8 +38,8 @@ impl Tidying {
 }
 
 impl Process {
-    pub(super) fn tidy_if_quiet(&mut self, now: Instant) {
-        if self.tidying.note_turn(now) {
+    pub(super) fn trim_heap_if_quiet(&mut self, now: Instant) {
+        if self.heap_trim.note_turn(now) {
             sandbox::release_free_memory();
         }
     }
