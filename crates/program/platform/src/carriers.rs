@@ -71,7 +71,7 @@ impl Platform {
     pub fn add_carrier(&mut self, process: ProcessId) -> Result<CarrierId> {
         let index = self.process(process)?.carriers.len();
         if index == MAX_CPUS {
-            return Err(Error::Wrecked("it wants too many threads"));
+            return Err(Error::Corrupt("it wants too many threads"));
         }
         let id = CarrierId::new(process, index);
         let top = self.base + STACKS + (index as u64 + 1) * STACK_SLOT;
@@ -90,7 +90,7 @@ impl Platform {
         let thread =
             self.demand(process, "start a thread", libc::SYS_clone, &[flags as u64, self.base + frame])?;
         self.set_trapping(process, false)?;
-        let thread = Pid::from_raw(thread as i32).ok_or(Error::Wrecked("a thread has no id"))?;
+        let thread = Pid::from_raw(thread as i32).ok_or(Error::Corrupt("a thread has no id"))?;
         let watch = || Ok((FaultLog::open(thread)?, tick_on_faults(thread)?));
         let watched: std::io::Result<_> = (self.tracking == Tracking::Logged).then(watch).transpose();
         let (fault_log, _ticks) = watched.doing("log page faults")?.unzip();

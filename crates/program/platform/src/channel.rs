@@ -103,7 +103,7 @@ impl Platform {
             return Ok(false);
         };
         if length > REQUEST.end - REQUEST.start {
-            return Err(Error::Wrecked("a request is longer than its buffer"));
+            return Err(Error::Corrupt("a request is longer than its buffer"));
         }
         into.clear();
         into.shrink_to(LARGE);
@@ -119,7 +119,7 @@ impl Platform {
     pub fn answer(&mut self, bytes: &[u8], core: Core) -> Result<()> {
         let Some(asked) = self.channel.asked.take() else { return Ok(()) };
         if bytes.len() as u64 > ANSWER.end - ANSWER.start {
-            return Err(Error::Wrecked("an answer would be longer than its buffer"));
+            return Err(Error::Corrupt("an answer would be longer than its buffer"));
         }
         self.memory.write(ANSWER.start, bytes);
         self.channel.answered = asked.number;
@@ -137,7 +137,7 @@ impl Platform {
         match &mut self.channel.asked {
             _ if number == self.channel.answered => self.listener.wake(heard.ticket)?,
             Some(asked) if asked.number == number => asked.ticket = heard.ticket,
-            Some(_) => return Err(Error::Wrecked("it made two requests at once")),
+            Some(_) => return Err(Error::Corrupt("it made two requests at once")),
             none => *none = Some(Asked { ticket: heard.ticket, number, length: Some(length) }),
         }
         Ok(())

@@ -15,7 +15,7 @@ pub enum Error {
     #[error("one of the sandbox's host processes has stopped answering")]
     Unresponsive,
     #[error("the program has damaged its sandbox: {0}")]
-    Wrecked(&'static str),
+    Corrupt(&'static str),
 }
 
 fn advice(cause: &io::Error) -> &'static str {

@@ -164,7 +164,7 @@ impl Platform {
             _ if was_ordered => Ok(()),
             // The program can make its process crash or exit, but has no way to raise SIGKILL.
             Some(libc::SIGKILL) => Err(Error::Killed),
-            _ => Err(Error::Wrecked("one of its host processes ended")),
+            _ => Err(Error::Corrupt("one of its host processes ended")),
         }
     }
 
@@ -176,7 +176,7 @@ impl Platform {
                 self.early = Some(heard);
                 Ok(())
             }
-            None => Err(Error::Wrecked("it posed as a control thread")),
+            None => Err(Error::Corrupt("it posed as a control thread")),
         }
     }
 
@@ -192,7 +192,7 @@ impl Platform {
                 *control = Control::Approved(call);
                 self.listener.approve(heard.ticket)
             }
-            (_, true) => Err(Error::Wrecked("a control thread made a call of its own")),
+            (_, true) => Err(Error::Corrupt("a control thread made a call of its own")),
             // It missed being woken.
             (Control::Asked(_), false) => self.listener.wake(heard.ticket),
             (_, false) => {

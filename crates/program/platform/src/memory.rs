@@ -94,7 +94,7 @@ impl Platform {
     }
 
     fn track(&mut self, id: ProcessId, request: impl Fn(&Userfault) -> io::Result<()>) -> Result<()> {
-        let tracker = self.process(id)?.tracker.as_ref().ok_or(Error::Wrecked("it named the template"))?;
+        let tracker = self.process(id)?.tracker.as_ref().ok_or(Error::Corrupt("it named the template"))?;
         let result = request(&tracker.userfault);
         self.unless_dead(id, "track writes", result)
     }
@@ -117,5 +117,5 @@ fn length_of(range: &Range<u64>) -> Result<u64> {
     let is_the_programs = range.start < range.end && range.end <= abi::USER_TOP.0;
     is_the_programs
         .then(|| range.end - range.start)
-        .ok_or(Error::Wrecked("it named addresses that are not its own"))
+        .ok_or(Error::Corrupt("it named addresses that are not its own"))
 }

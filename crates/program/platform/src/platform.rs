@@ -210,7 +210,7 @@ impl Platform {
     pub fn destroy_process(&mut self, id: ProcessId) -> Result<()> {
         let process = self.process_mut(id)?;
         if id == TEMPLATE {
-            return Err(Error::Wrecked("it named the template"));
+            return Err(Error::Corrupt("it named the template"));
         }
         process.is_destroyed = true;
         // This fails only if the process is dead, which we hear of anyway.
@@ -223,7 +223,7 @@ impl Platform {
         if self.processes.iter().flatten().filter(|process| !process.is_destroyed).count()
             > self.most_processes
         {
-            return Err(Error::Wrecked("it wants too many processes"));
+            return Err(Error::Corrupt("it wants too many processes"));
         }
         if self.processes.iter().all(Option::is_some) && self.processes.len() < MAX_PROCESSES {
             self.processes.push(None);
@@ -321,7 +321,7 @@ impl Platform {
     }
 }
 
-const NO_SUCH_PROCESS: Error = Error::Wrecked("it named a process that doesn't exist");
+const NO_SUCH_PROCESS: Error = Error::Corrupt("it named a process that doesn't exist");
 
 impl Drop for Platform {
     fn drop(&mut self) {

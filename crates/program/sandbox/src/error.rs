@@ -31,7 +31,7 @@ pub enum Error {
 impl Error {
     /// For something that a sandbox has said, and that no sound kernel would.
     pub(crate) const fn lie(what: &'static str) -> Self {
-        Self::Platform(platform::Error::Wrecked(what))
+        Self::Platform(platform::Error::Corrupt(what))
     }
 }
 

@@ -9,7 +9,7 @@ use crate::file::Body;
 use crate::file::Fd;
 use crate::fs::{self, Access, Identity, Inode, Node, Timestamp};
 use crate::net::Socket;
-use crate::task::Powers;
+use crate::task::CapabilitySet;
 
 calls![
     chmod, fchmod, fchmodat, fchmodat2, chown, lchown, fchown, fchownat, utime, utimes, futimesat, utimensat
@@ -42,7 +42,7 @@ fn change_mode(cx: &mut Call, node: Node, mode: u32) -> Outcome {
     let (identity, status) = (Identity::effective(cx), node.stat(cx.kernel));
     require(status.mode & S_IFMT != S_IFLNK, Errno::EOPNOTSUPP)?;
     require(identity.acts_as_owner(&status), Errno::EPERM)?;
-    let allowed = if identity.has(Powers::FSETID) || identity.is_member(cx, status.gid) {
+    let allowed = if identity.has(CapabilitySet::FSETID) || identity.is_member(cx, status.gid) {
         0o7777
     } else {
         0o7777 & !S_ISGID
@@ -70,10 +70,13 @@ fn fchownat(cx: &mut Call, from: Fd, path: GuestAddr, uid: u32, gid: u32, flags:
 fn change_owner(cx: &mut Call, node: Node, uid: u32, gid: u32) -> Outcome {
     let (identity, status) = (Identity::effective(cx), node.stat(cx.kernel));
     let is_owner = identity.acts_as_owner(&status);
-    require(uid == UNCHANGED || identity.has(Powers::CHOWN) || is_owner && uid == status.uid, Errno::EPERM)?;
+    require(
+        uid == UNCHANGED || identity.has(CapabilitySet::CHOWN) || is_owner && uid == status.uid,
+        Errno::EPERM,
+    )?;
     require(
         gid == UNCHANGED
-            || identity.has(Powers::CHOWN)
+            || identity.has(CapabilitySet::CHOWN)
             || is_owner && (gid == status.gid || identity.is_member(cx, gid)),
         Errno::EPERM,
     )?;

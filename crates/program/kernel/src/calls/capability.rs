@@ -7,7 +7,7 @@ use zerocopy::IntoBytes;
 use super::calls;
 use crate::Tid;
 use crate::call::{Call, Outcome, fail, require};
-use crate::task::Powers;
+use crate::task::CapabilitySet;
 
 calls![capget, capset];
 
@@ -48,7 +48,7 @@ fn capget(cx: &mut Call, header: UserPtr<Header>, to: UserPtr<Words>) -> Outcome
     require(tid.0 >= 0, Errno::EINVAL)?;
     let held = cx.inspected_thread(tid)?.credentials.capabilities;
     let words = [0, 32].map(|shift| {
-        let word = |set: Powers| (set.bits() >> shift) as u32;
+        let word = |set: CapabilitySet| (set.bits() >> shift) as u32;
         Words {
             effective: word(held.effective),
             permitted: word(held.permitted),
@@ -64,13 +64,18 @@ fn capset(cx: &mut Call, header: UserPtr<Header>, from: UserPtr<Words>) -> Outco
     require(cx.named_thread(tid)? == cx.tid, Errno::EPERM)?;
     let words = cx.read_array(from, count)?;
     let set = |word: fn(&Words) -> u32| {
-        Powers::from_bits_truncate(words.iter().rev().fold(0, |high, low| high << 32 | u64::from(word(low))))
+        CapabilitySet::from_bits_truncate(
+            words.iter().rev().fold(0, |high, low| high << 32 | u64::from(word(low))),
+        )
     };
     let (effective, permitted, inheritable) =
         (set(|it| it.effective), set(|it| it.permitted), set(|it| it.inheritable));
     let held = &mut cx.thread_mut().credentials.capabilities;
-    let to_pass_on =
-        if held.effective.contains(Powers::SETPCAP) { held.bounding } else { held.bounding & held.permitted };
+    let to_pass_on = if held.effective.contains(CapabilitySet::SETPCAP) {
+        held.bounding
+    } else {
+        held.bounding & held.permitted
+    };
     let is_allowed = held.permitted.contains(permitted)
         && permitted.contains(effective)
         && (held.inheritable | to_pass_on).contains(inheritable);
@@ -83,8 +88,8 @@ fn capset(cx: &mut Call, header: UserPtr<Header>, from: UserPtr<Words>) -> Outco
 /// The options of `prctl` that concern capabilities.
 pub(super) fn prctl(cx: &mut Call, option: u32, first: u64, second: u64) -> Outcome {
     let held = &mut cx.thread_mut().credentials.capabilities;
-    let numbered = |number| Powers::numbered(number).ok_or(Errno::EINVAL);
-    let may_change = require(held.effective.contains(Powers::SETPCAP), Errno::EPERM);
+    let numbered = |number| CapabilitySet::numbered(number).ok_or(Errno::EINVAL);
+    let may_change = require(held.effective.contains(CapabilitySet::SETPCAP), Errno::EPERM);
     match option {
         PR_GET_KEEPCAPS => return Ok(held.keeps.into()),
         PR_SET_KEEPCAPS if first <= 1 => held.keeps = first == 1,
@@ -101,7 +106,7 @@ pub(super) fn prctl(cx: &mut Call, option: u32, first: u64, second: u64) -> Outc
                 held.ambient |= numbered(second)?;
             }
             Ok(PR_CAP_AMBIENT_LOWER) => held.ambient -= numbered(second)?,
-            Ok(PR_CAP_AMBIENT_CLEAR_ALL) => held.ambient = Powers::empty(),
+            Ok(PR_CAP_AMBIENT_CLEAR_ALL) => held.ambient = CapabilitySet::empty(),
             _ => return fail(Errno::EINVAL),
         },
         _ => return fail(Errno::EINVAL),

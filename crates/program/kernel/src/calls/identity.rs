@@ -6,7 +6,7 @@ use zerocopy::IntoBytes;
 use super::calls;
 use crate::Pid;
 use crate::call::{Call, Outcome, require};
-use crate::task::{Credentials, Ids, Powers};
+use crate::task::{CapabilitySet, Credentials, Ids};
 
 calls![
     getpid,
@@ -91,12 +91,12 @@ fn setsid(cx: &mut Call) -> Outcome {
 /// Users and groups follow the same rules.
 trait Kind {
     /// Lets a thread take any id of this kind.
-    const POWER: Powers;
+    const CAPABILITY: CapabilitySet;
 
     fn ids(credentials: &mut Credentials) -> &mut Ids;
 
     fn is_free(cx: &Call) -> bool {
-        cx.credentials().has(Self::POWER)
+        cx.credentials().has(Self::CAPABILITY)
     }
 
     fn get(cx: &Call) -> Ids {
@@ -117,7 +117,7 @@ struct User;
 struct Group;
 
 impl Kind for User {
-    const POWER: Powers = Powers::SETUID;
+    const CAPABILITY: CapabilitySet = CapabilitySet::SETUID;
 
     fn ids(credentials: &mut Credentials) -> &mut Ids {
         &mut credentials.user
@@ -125,7 +125,7 @@ impl Kind for User {
 }
 
 impl Kind for Group {
-    const POWER: Powers = Powers::SETGID;
+    const CAPABILITY: CapabilitySet = CapabilitySet::SETGID;
 
     fn ids(credentials: &mut Credentials) -> &mut Ids {
         &mut credentials.group

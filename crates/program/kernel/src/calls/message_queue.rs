@@ -9,7 +9,7 @@ use crate::system_v::messages::{DEFAULT_CAPACITY, LONGEST_MESSAGE, Message, Queu
 use crate::system_v::{
     Family, Found, INFO, IpcId, MAX_RESOURCES, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE,
 };
-use crate::task::Powers;
+use crate::task::CapabilitySet;
 use crate::wait::{Channel, OnSignal, Wait};
 
 calls![msgget, msgsnd, msgrcv, msgctl];
@@ -139,7 +139,7 @@ fn msgctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome 
             let (capacity, channel) =
                 (cx.read(status.cast::<Status>())?.capacity, cx.resource(Family::Messages, id, 0)?.channel);
             require(
-                capacity <= DEFAULT_CAPACITY || cx.credentials().has(Powers::SYS_RESOURCE),
+                capacity <= DEFAULT_CAPACITY || cx.credentials().has(CapabilitySet::SYS_RESOURCE),
                 Errno::EPERM,
             )?;
             cx.set_permissions(Family::Messages, id, status.cast())?;

@@ -7,7 +7,7 @@ use super::calls;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Body, Fd};
 use crate::fs::{self, Kind, Listed, Renaming};
-use crate::task::Powers;
+use crate::task::CapabilitySet;
 
 calls![
     mkdir, mkdirat, mknod, mknodat, symlink, symlinkat, link, linkat, unlink, rmdir, unlinkat, rename, renameat,
@@ -34,8 +34,8 @@ fn mknodat(cx: &mut Call, from: Fd, path: GuestAddr, mode: u32, device: u32) -> 
         0 | S_IFREG => Kind::empty_file(),
         S_IFIFO => Kind::Fifo(cx.kernel.fresh_id()),
         S_IFSOCK => Kind::Socket,
-        S_IFCHR if cx.credentials().has(Powers::MKNOD) => Kind::CharacterDevice(device.into()),
-        S_IFBLK if cx.credentials().has(Powers::MKNOD) => Kind::BlockDevice(device.into()),
+        S_IFCHR if cx.credentials().has(CapabilitySet::MKNOD) => Kind::CharacterDevice(device.into()),
+        S_IFBLK if cx.credentials().has(CapabilitySet::MKNOD) => Kind::BlockDevice(device.into()),
         S_IFCHR | S_IFBLK | S_IFDIR => return fail(Errno::EPERM),
         _ => return fail(Errno::EINVAL),
     };

@@ -10,7 +10,7 @@ use crate::clock::Clock;
 use crate::file::{Body, Fd, OpenFile, OpenFlags, Ready};
 use crate::fs::{Access, Identity, NAME_MAX};
 use crate::posix_queue::{Notice, PRIORITIES, Queue, QueueId};
-use crate::task::Powers;
+use crate::task::CapabilitySet;
 use crate::wait::{Channel, Wait};
 
 calls![mq_open, mq_unlink, mq_timedsend, mq_timedreceive, mq_notify, mq_getsetattr];
@@ -71,7 +71,7 @@ fn mq_open(
 
 fn create(cx: &mut Call, name: Vec<u8>, mode: u32, wanted: Attributes) -> Result<QueueId, Errno> {
     let Attributes { capacity, longest_message, .. } = wanted;
-    let is_privileged = cx.credentials().has(Powers::SYS_RESOURCE);
+    let is_privileged = cx.credentials().has(CapabilitySet::SYS_RESOURCE);
     let (most, longest) =
         if is_privileged { (1 << 16, 16 << 20) } else { (USUAL.capacity, USUAL.longest_message) };
     require((1..=most).contains(&capacity) && (1..=longest).contains(&longest_message), Errno::EINVAL)?;

@@ -5,7 +5,7 @@ use linux_raw_sys::general::*;
 
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
-use crate::task::{Powers, Thread};
+use crate::task::{CapabilitySet, Thread};
 use crate::wait::{OnSignal, Wait};
 use crate::{Pid, Tid};
 
@@ -74,7 +74,7 @@ fn set_policy(cx: &mut Call, tid: Tid, policy: u32, priority: u32) -> Outcome {
     let is_own =
         [target.credentials.user.real, target.credentials.user.effective].contains(&caller.user.effective);
     let is_modest = u64::from(priority) <= cx.limit(RLIMIT_RTPRIO).max(target.priority.into());
-    require(is_own && is_modest || caller.has(Powers::SYS_NICE), Errno::EPERM)?;
+    require(is_own && is_modest || caller.has(CapabilitySet::SYS_NICE), Errno::EPERM)?;
     let tid = cx.named_thread(tid).map_err(|_| Errno::EPERM)?;
     let thread = &mut cx.kernel.tasks.threads[tid];
     (thread.policy, thread.priority) = (policy, priority);
@@ -159,7 +159,7 @@ fn ioprio_set(cx: &mut Call, which: u32, who: i32, priority: u32) -> Outcome {
     const REAL_TIME: u32 = 1;
     let (class, level) = (priority >> 13, priority & 0x1fff);
     require(matches!((class, level), (0, 0) | (1 | 2, 0..8) | (3, _)), Errno::EINVAL)?;
-    require(class != REAL_TIME || cx.credentials().has(Powers::SYS_NICE), Errno::EPERM)?;
+    require(class != REAL_TIME || cx.credentials().has(CapabilitySet::SYS_NICE), Errno::EPERM)?;
     for tid in chosen_threads(cx, which.wrapping_sub(1), who)? {
         cx.kernel.tasks.threads[tid].io_priority = priority as u16;
     }
@@ -196,7 +196,7 @@ fn getpriority(cx: &mut Call, which: u32, who: i32) -> Outcome {
 fn setpriority(cx: &mut Call, which: u32, who: i32, nice: i32) -> Outcome {
     for tid in chosen_threads(cx, which, who)? {
         require(
-            nice >= cx.kernel.tasks.threads[tid].nice || cx.credentials().has(Powers::SYS_NICE),
+            nice >= cx.kernel.tasks.threads[tid].nice || cx.credentials().has(CapabilitySet::SYS_NICE),
             Errno::EACCES,
         )?;
         cx.kernel.tasks.threads[tid].nice = nice.clamp(-20, 19);

@@ -7,7 +7,7 @@ use linux_raw_sys::prctl::*;
 use super::calls;
 use crate::Pid;
 use crate::call::{Call, Outcome, fail, require};
-use crate::task::{Limit, Powers};
+use crate::task::{CapabilitySet, Limit};
 
 calls![
     getrlimit, setrlimit, prlimit64,
@@ -32,7 +32,7 @@ fn prlimit64(cx: &mut Call, pid: Pid, resource: u32, new: UserPtr<Limit>, old: U
     let (new, pid) = (cx.read_unless_null(new)?, cx.named_process(pid)?);
     require(resource < RLIM_NLIMITS, Errno::EINVAL)?;
     let (target, is_privileged) =
-        (&cx.kernel.tasks.processes[pid], cx.credentials().has(Powers::SYS_RESOURCE));
+        (&cx.kernel.tasks.processes[pid], cx.credentials().has(CapabilitySet::SYS_RESOURCE));
     require(is_privileged || target.uid == cx.credentials().user.real, Errno::EPERM)?;
     let before = target.limits.0[resource as usize];
     if let Some(new) = new {

@@ -8,7 +8,7 @@ use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Body, Fd};
 use crate::fs::Node;
 use crate::signal::{ANY_THREAD, Recipient};
-use crate::task::Powers;
+use crate::task::CapabilitySet;
 use crate::wait::{Channel, OnSignal, Wait};
 use crate::{Pid, Tid};
 
@@ -193,7 +193,10 @@ fn send(cx: &mut Call, (pid, tid): Recipient, info: Option<SigInfo>) -> Outcome 
     let is_same_user = [own.real, own.effective].iter().any(|uid| [process.uid, saved].contains(uid));
     let continues =
         info.is_some_and(|info| info.signal() == Signal::SIGCONT) && process.session == cx.process().session;
-    require(pid == cx.pid || cx.credentials().has(Powers::KILL) || is_same_user || continues, Errno::EPERM)?;
+    require(
+        pid == cx.pid || cx.credentials().has(CapabilitySet::KILL) || is_same_user || continues,
+        Errno::EPERM,
+    )?;
 
     info.map_or(Ok(()), |info| cx.kernel.send_signal((pid, tid), info))?;
     Ok(0)

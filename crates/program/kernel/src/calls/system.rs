@@ -6,7 +6,7 @@ use state::Moment;
 
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
-use crate::task::Powers;
+use crate::task::CapabilitySet;
 
 calls![
     uname, sethostname, setdomainname, sysinfo, getrandom,
@@ -57,7 +57,7 @@ fn setdomainname(cx: &mut Call, from: UserPtr<u8>, len: usize) -> Outcome {
 }
 
 fn read_new_name(cx: &mut Call, from: UserPtr<u8>, len: usize) -> Result<Vec<u8>, Errno> {
-    require(cx.credentials().has(Powers::SYS_ADMIN), Errno::EPERM)?;
+    require(cx.credentials().has(CapabilitySet::SYS_ADMIN), Errno::EPERM)?;
     require(len < FIELD_SIZE, Errno::EINVAL)?;
     cx.read_array(from, len)
 }

@@ -11,7 +11,7 @@ use crate::call::{Call, Outcome, require};
 use crate::file::Fd;
 use crate::fs;
 use crate::fs::{Access, Identity, InodeId, NAME_MAX, Node};
-use crate::task::Powers;
+use crate::task::CapabilitySet;
 
 calls![
     setxattr = set::<ByPath>,
@@ -119,7 +119,7 @@ fn prepare<N: Naming>(
         identity.check(cx, &status, access)?;
     } else {
         require(name.starts_with(b"trusted.") || name.starts_with(b"security."), Errno::EOPNOTSUPP)?;
-        require(identity.has(Powers::SYS_ADMIN), refusal)?;
+        require(identity.has(CapabilitySet::SYS_ADMIN), refusal)?;
     }
     Ok((id, name))
 }

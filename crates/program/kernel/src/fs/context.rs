@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Access, Identity, InodeId, Node};
 use crate::call::{Call, require};
-use crate::task::Powers;
+use crate::task::CapabilitySet;
 
 state::id! {
     /// A root, working directory and umask, which threads share or copy (`CLONE_FS`).
@@ -78,7 +78,7 @@ impl Call<'_> {
 
     pub fn change_root(&mut self, directory: Node) -> Result<(), Errno> {
         self.check_enterable(directory)?;
-        require(self.credentials().has(Powers::SYS_CHROOT), Errno::EPERM)?;
+        require(self.credentials().has(CapabilitySet::SYS_CHROOT), Errno::EPERM)?;
         directory.hold(self);
         std::mem::replace(&mut self.context_mut().root, directory).release(self);
         Ok(())

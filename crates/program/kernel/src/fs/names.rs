@@ -8,7 +8,7 @@ use super::node::free_if_unused;
 use super::{Access, Follow, Identity, Inode, InodeId, Kind, Node, Target, Walk};
 use crate::call::{Call, require};
 use crate::file::Fd;
-use crate::task::Powers;
+use crate::task::CapabilitySet;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Renaming {
@@ -45,7 +45,8 @@ pub(super) fn create_nameless(
         inode.gid = parent.gid;
         if inode.is_directory() {
             inode.permissions |= S_ISGID;
-        } else if runs_as_group && !identity.is_member(cx, inode.gid) && !identity.has(Powers::FSETID) {
+        } else if runs_as_group && !identity.is_member(cx, inode.gid) && !identity.has(CapabilitySet::FSETID)
+        {
             inode.permissions &= !S_ISGID;
         }
     }

@@ -11,7 +11,7 @@ use super::{Follow, Identity, Inode, InodeId, Kind, Node, Walk, contents, contex
 use crate::Launch;
 use crate::call::{Call, require};
 use crate::file::Fd;
-use crate::task::{Credentials, Powers};
+use crate::task::{CapabilitySet, Credentials};
 
 /// Directories that every program finds, whatever its base has, with their permissions.
 const STANDARD_DIRECTORIES: &[(&str, u32)] = &[
@@ -39,7 +39,7 @@ const STANDARD_LINKS: &[(&str, &str)] = &[
 
 const LONGEST_PASSWD: u64 = 4 << 20;
 
-const ROOT_USER: Identity = Identity { uid: 0, gid: 0, powers: Powers::all() };
+const ROOT_USER: Identity = Identity { uid: 0, gid: 0, capabilities: CapabilitySet::all() };
 
 pub fn is_standard_directory(path: &str) -> bool {
     STANDARD_DIRECTORIES.iter().any(|(standard, _)| *standard == path)

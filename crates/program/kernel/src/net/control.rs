@@ -8,7 +8,7 @@ use super::transport::{Envelope, Flags, OptionName, PeerCredentials};
 use super::{OpenSocket, packet_reports};
 use crate::call::{Call, require};
 use crate::file::{Descriptor, Fd};
-use crate::task::{Pid, Powers};
+use crate::task::{CapabilitySet, Pid};
 
 /// `SCM_MAX_FD`.
 const MAX_FILES: usize = 253;
@@ -48,7 +48,7 @@ fn claimed_credentials(cx: &Call, data: &[u8]) -> Result<PeerCredentials, Errno>
     let claim = PeerCredentials::read_from_bytes(data).map_err(|_| Errno::EINVAL)?;
     let own = cx.credentials();
     let is_true = claim.pid == cx.pid.0 && own.user.includes(claim.uid) && own.group.includes(claim.gid);
-    require(is_true || own.has(Powers::SYS_ADMIN), Errno::EPERM)?;
+    require(is_true || own.has(CapabilitySet::SYS_ADMIN), Errno::EPERM)?;
     require(cx.kernel.tasks.processes.contains_key(&Pid(claim.pid)), Errno::ESRCH)?;
     Ok(claim)
 }

@@ -10,7 +10,7 @@ use state::{Single, Table};
 
 use crate::call::{Call, require};
 use crate::file::Ready;
-use crate::task::Powers;
+use crate::task::CapabilitySet;
 use crate::wait::Channel;
 
 pub(crate) const NO_WAIT: u32 = 0o4000;
@@ -135,7 +135,7 @@ impl Call<'_> {
         let resource = *found.ok_or(if self.progress.resumed { Errno::EIDRM } else { Errno::EINVAL })?;
         let (caller, permissions) = (self.credentials(), resource.permissions);
         let granted = match () {
-            () if caller.has(Powers::IPC_OWNER) => 7,
+            () if caller.has(CapabilitySet::IPC_OWNER) => 7,
             () if self.owns(&permissions) => permissions.mode >> 6,
             () if caller.is_in_group(permissions.gid) || caller.is_in_group(permissions.creator_gid) => {
                 permissions.mode >> 3
@@ -170,7 +170,10 @@ impl Call<'_> {
 
     fn owned_resource(&self, family: Family, id: IpcId) -> Result<Resource, Errno> {
         let resource = self.resource(family, id, 0)?;
-        require(self.credentials().has(Powers::SYS_ADMIN) || self.owns(&resource.permissions), Errno::EPERM)?;
+        require(
+            self.credentials().has(CapabilitySet::SYS_ADMIN) || self.owns(&resource.permissions),
+            Errno::EPERM,
+        )?;
         Ok(resource)
     }
 

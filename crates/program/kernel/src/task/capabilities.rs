@@ -8,7 +8,7 @@ use super::Ids;
 bitflags::bitflags! {
     /// Those with names are the ones that anything here asks for.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-    pub(crate) struct Powers: u64 {
+    pub(crate) struct CapabilitySet: u64 {
         const CHOWN = 1 << CAP_CHOWN;
         const DAC_OVERRIDE = 1 << CAP_DAC_OVERRIDE;
         const DAC_READ_SEARCH = 1 << CAP_DAC_READ_SEARCH;
@@ -29,7 +29,7 @@ bitflags::bitflags! {
     }
 }
 
-impl Powers {
+impl CapabilitySet {
     /// Those that come and go with the file-system user.
     const OVER_FILES: Self = Self::CHOWN
         .union(Self::DAC_OVERRIDE)
@@ -45,11 +45,11 @@ impl Powers {
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Capabilities {
-    pub effective: Powers,
-    pub permitted: Powers,
-    pub inheritable: Powers,
-    pub bounding: Powers,
-    pub ambient: Powers,
+    pub effective: CapabilitySet,
+    pub permitted: CapabilitySet,
+    pub inheritable: CapabilitySet,
+    pub bounding: CapabilitySet,
+    pub ambient: CapabilitySet,
     /// Whether `permitted` outlasts the last root id.
     pub keeps: bool,
 }
@@ -57,22 +57,22 @@ pub(crate) struct Capabilities {
 impl Capabilities {
     /// What the first process has before it runs its program.
     pub fn at_launch(user: Ids) -> Self {
-        let mut capabilities = Self { bounding: Powers::all(), ..Self::default() };
+        let mut capabilities = Self { bounding: CapabilitySet::all(), ..Self::default() };
         capabilities.follow_exec(user);
         capabilities
     }
 
     pub fn follow_user(&mut self, old: Ids, new: Ids) {
         if old.includes(0) && !new.includes(0) {
-            self.ambient = Powers::empty();
+            self.ambient = CapabilitySet::empty();
             if !self.keeps {
-                (self.permitted, self.effective) = (Powers::empty(), Powers::empty());
+                (self.permitted, self.effective) = (CapabilitySet::empty(), CapabilitySet::empty());
             }
         }
         let (before, after, moved) = if old.effective == new.effective {
-            (old.file_system, new.file_system, Powers::OVER_FILES)
+            (old.file_system, new.file_system, CapabilitySet::OVER_FILES)
         } else {
-            (old.effective, new.effective, Powers::all())
+            (old.effective, new.effective, CapabilitySet::all())
         };
         match (before, after) {
             (0, 1..) => self.effective -= moved,

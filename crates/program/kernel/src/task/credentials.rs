@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Capabilities, Powers};
+use super::{Capabilities, CapabilitySet};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ids {
@@ -42,7 +42,7 @@ impl Credentials {
             |ids: Ids, id: Option<u32>| Ids { real: ids.real, ..Ids::all(id.unwrap_or(ids.effective)) };
         let mut after = Self { user: take(self.user, uid), group: take(self.group, gid), ..self.clone() };
         if uid.or(gid).is_some() {
-            after.capabilities.ambient = Powers::empty();
+            after.capabilities.ambient = CapabilitySet::empty();
         }
         after.capabilities.follow_exec(after.user);
         after
@@ -53,8 +53,8 @@ impl Credentials {
         self.user.effective != self.user.real || self.group.effective != self.group.real
     }
 
-    pub fn has(&self, power: Powers) -> bool {
-        self.capabilities.effective.contains(power)
+    pub fn has(&self, capability: CapabilitySet) -> bool {
+        self.capabilities.effective.contains(capability)
     }
 
     pub fn is_in_group(&self, gid: u32) -> bool {

@@ -16,7 +16,7 @@ use abi::{Errno, GuestAddr, Registers, SigSet, SigStack, Signal};
 use serde::{Deserialize, Serialize};
 use state::{Map, Moment, Single, Table, WeighedMap, Weight};
 
-pub(crate) use self::capabilities::{Capabilities, Powers};
+pub(crate) use self::capabilities::{Capabilities, CapabilitySet};
 pub(crate) use self::credentials::{Credentials, Ids};
 pub(crate) use self::futex::{ANY_WAITER, OWNER_DIED, OWNER_MASK, WAITERS};
 pub(crate) use self::limits::{Limit, Limits};

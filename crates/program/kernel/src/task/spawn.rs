@@ -8,7 +8,7 @@ use linux_raw_sys::general::*;
 use super::{Credentials, Pid, Process, Thread, Tid};
 use crate::call::{Call, require};
 use crate::file::MAX_DESCRIPTORS;
-use crate::task::Powers;
+use crate::task::CapabilitySet;
 use crate::{Host, Kernel, fs};
 
 /// Like `kernel.pid_max`.
@@ -150,7 +150,7 @@ impl Call<'_> {
         let tasks = &self.kernel.tasks;
         require(tasks.threads.len() < MAX_THREADS, Errno::EAGAIN)?;
         self.require_memory(Errno::ENOMEM)?;
-        if !self.credentials().has(Powers::SYS_RESOURCE)
+        if !self.credentials().has(CapabilitySet::SYS_RESOURCE)
             && tasks.threads.len() as u64 >= self.limit(RLIMIT_NPROC)
         {
             let uid = self.credentials().user.real;

@@ -17,7 +17,7 @@ use state::Moment;
 
 use self::flight::Flight;
 use self::reassembly::Reassembly;
-use self::timers::Patience;
+use self::timers::Retries;
 use crate::buffers::Buffers;
 use crate::packet::{Control, Route, Segment};
 use crate::socket::Socket;
@@ -170,7 +170,7 @@ enum AckDue {
 pub(crate) struct Unsaved {
     flight: Flight,
     reassembly: Reassembly,
-    patience: Patience,
+    retries: Retries,
     ack_due: AckDue,
     /// Segments with data since our last ACK.
     arrivals: usize,
@@ -186,7 +186,7 @@ impl Unsaved {
         Self {
             flight: Flight::presuming_lost(connection.acked..connection.sent, connection.segment_size),
             reassembly: Reassembly::of(buffers.early(id)),
-            patience: Patience::default(),
+            retries: Retries::default(),
             ack_due: if owes_ack { AckDue::Now } else { AckDue::Never },
             arrivals: 0,
             corked_until: None,

@@ -14,7 +14,7 @@ type Emit<'a> = &'a mut dyn FnMut(&Segment);
 impl Stream<'_> {
     pub fn has_output(&self) -> bool {
         self.owes_ack()
-            || self.unsaved.patience.probe_is_due()
+            || self.unsaved.retries.probe_is_due()
             || self.unsaved.flight.can_resend()
             || self.next_new().is_some()
     }
@@ -46,7 +46,7 @@ impl Stream<'_> {
         if self.owes_ack() {
             self.emit_acks(window, asked, emit);
         }
-        if self.unsaved.patience.send_probe(mark) {
+        if self.unsaved.retries.send_probe(mark) {
             // An old sequence number draws an ACK, with the peer's present window.
             emit(&self.segment(Control::None, self.connection.acked - 1, window));
             asked = true;

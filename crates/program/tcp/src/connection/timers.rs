@@ -45,7 +45,7 @@ enum Probe {
 
 /// How long, and how often, the peer has failed to answer.
 #[derive(Debug, Default)]
-pub(super) struct Patience {
+pub(super) struct Retries {
     waiting_since: Option<Moment>,
     tail_probes: u8,
     timeouts: u8,
@@ -54,7 +54,7 @@ pub(super) struct Patience {
     probe: Probe,
 }
 
-impl Patience {
+impl Retries {
     pub fn probe_is_due(&self) -> bool {
         self.probe == Probe::Due
     }
@@ -83,37 +83,37 @@ impl Stream<'_> {
     /// The peer has taken more of our data, or made room for it.
     pub(super) fn heard_progress(&mut self) {
         let waiting_since = self.unsaved.flight.awaits_ack().then_some(self.now);
-        self.unsaved.patience = Patience { waiting_since, ..Patience::default() };
+        self.unsaved.retries = Retries { waiting_since, ..Retries::default() };
     }
 
     /// The peer is alive, though it takes nothing.
     pub(super) fn heard_peer(&mut self) {
-        let patience = &mut self.unsaved.patience;
-        patience.silence = Duration::ZERO;
-        if patience.keep_alives > 0 {
-            *patience = Patience::default();
+        let retries = &mut self.unsaved.retries;
+        retries.silence = Duration::ZERO;
+        if retries.keep_alives > 0 {
+            *retries = Retries::default();
         }
     }
 
     pub fn release(&mut self, mark: Mark) {
-        let (flight, patience) = (&mut self.unsaved.flight, &mut self.unsaved.patience);
+        let (flight, retries) = (&mut self.unsaved.flight, &mut self.unsaved.retries);
         flight.release(mark, self.now);
-        if matches!(patience.probe, Probe::Held(held) if held <= mark) {
-            patience.probe = Probe::None;
-            patience.waiting_since = Some(self.now);
-        } else if patience.waiting_since.is_none() && flight.awaits_ack() {
-            patience.waiting_since = Some(self.now);
+        if matches!(retries.probe, Probe::Held(held) if held <= mark) {
+            retries.probe = Probe::None;
+            retries.waiting_since = Some(self.now);
+        } else if retries.waiting_since.is_none() && flight.awaits_ack() {
+            retries.waiting_since = Some(self.now);
         }
     }
 
     /// Brings the timers in line with what has happened, and returns the first deadline.
     pub fn next_deadline(&mut self) -> Option<Moment> {
         let blocked = self.is_blocked();
-        let (flight, patience) = (&self.unsaved.flight, &mut self.unsaved.patience);
-        if blocked && patience.probe == Probe::None {
-            patience.waiting_since.get_or_insert(self.now);
+        let (flight, retries) = (&self.unsaved.flight, &mut self.unsaved.retries);
+        if blocked && retries.probe == Probe::None {
+            retries.waiting_since.get_or_insert(self.now);
         } else if !flight.is_empty() && !flight.awaits_ack() {
-            patience.waiting_since = None;
+            retries.waiting_since = None;
         }
         let ack = match self.unsaved.ack_due {
             AckDue::By(deadline) => Some(deadline),
@@ -134,20 +134,20 @@ impl Stream<'_> {
     }
 
     fn timer(&self) -> Option<(Moment, Timer)> {
-        let (flight, patience) = (&self.unsaved.flight, &self.unsaved.patience);
+        let (flight, retries) = (&self.unsaved.flight, &self.unsaved.retries);
         if flight.is_empty() && !self.is_blocked() {
             return self.idle_timer();
         }
-        let since = patience.waiting_since?;
+        let since = retries.waiting_since?;
         let round_trip = flight.round_trip.smoothed();
-        let may_probe = patience.tail_probes < TAIL_PROBES && patience.timeouts == 0;
+        let may_probe = retries.tail_probes < TAIL_PROBES && retries.timeouts == 0;
         let (wait, timer) = if flight.is_empty() {
             (self.backoff(), Timer::ClosedWindow)
         } else if flight.is_overtaken() {
             (round_trip / 2 + REORDERING_SLACK, Timer::Reordering)
         } else if may_probe && !self.connection.state.is_opening() {
             let lone = flight.travelling_bytes() < 2 * i64::from(self.connection.segment_size);
-            let slack = if lone && patience.tail_probes == 0 { PEER_ACK_DELAY } else { LEAST_PROBE_WAIT };
+            let slack = if lone && retries.tail_probes == 0 { PEER_ACK_DELAY } else { LEAST_PROBE_WAIT };
             (round_trip * 2 + slack, Timer::TailProbe)
         } else {
             (self.backoff(), Timer::Retransmission)
@@ -156,7 +156,7 @@ impl Stream<'_> {
     }
 
     fn idle_timer(&self) -> Option<(Moment, Timer)> {
-        let (options, patience) = (&self.socket.options, &self.unsaved.patience);
+        let (options, retries) = (&self.socket.options, &self.unsaved.retries);
         let last_active = self.connection.last_active;
         if self.socket.owner == Owner::Nobody && self.connection.state == State::FinWait2 {
             return Some((last_active.max(self.resumed) + ORPHAN_LIMIT, Timer::Orphan));
@@ -164,15 +164,15 @@ impl Stream<'_> {
         if !options.keep_alive || self.connection.state.is_opening() {
             return None;
         }
-        let (since, seconds) = match patience.keep_alives {
+        let (since, seconds) = match retries.keep_alives {
             0 => (last_active, options.keep_idle_seconds),
-            _ => (patience.waiting_since?, options.keep_interval_seconds),
+            _ => (retries.waiting_since?, options.keep_interval_seconds),
         };
         Some((since + Duration::from_secs(seconds.max(1).into()), Timer::KeepAlive))
     }
 
     fn backoff(&self) -> Duration {
-        let Patience { timeouts, silence, .. } = self.unsaved.patience;
+        let Retries { timeouts, silence, .. } = self.unsaved.retries;
         let has_data = !self.unsaved.flight.is_empty() && !self.connection.state.is_opening();
         let first = self.unsaved.flight.round_trip.timeout();
         let wait = if timeouts == 0 { first } else { first.max(BRISK_WAIT) };
@@ -190,16 +190,16 @@ impl Stream<'_> {
         self.unsaved.corked_until.take_if(|until| *until <= now);
         let Some((deadline, timer)) = self.timer().filter(|(deadline, _)| *deadline <= now) else { return };
 
-        let (flight, patience) = (&mut self.unsaved.flight, &mut self.unsaved.patience);
+        let (flight, retries) = (&mut self.unsaved.flight, &mut self.unsaved.retries);
         // Up to the deadline and not up to now: this machine may have been paused meanwhile.
-        patience.silence += patience.waiting_since.take().map_or(Duration::ZERO, |since| deadline - since);
+        retries.silence += retries.waiting_since.take().map_or(Duration::ZERO, |since| deadline - since);
         match timer {
             Timer::Reordering => {
                 flight.find_losses(1);
-                patience.waiting_since = (!flight.can_resend()).then_some(now);
+                retries.waiting_since = (!flight.can_resend()).then_some(now);
             }
             Timer::TailProbe => {
-                patience.tail_probes += 1;
+                retries.tail_probes += 1;
                 flight.probe_tail();
             }
             Timer::Retransmission => {
@@ -207,25 +207,25 @@ impl Stream<'_> {
                 self.count_timeout();
             }
             Timer::ClosedWindow => {
-                patience.probe = Probe::Due;
+                retries.probe = Probe::Due;
                 self.count_timeout();
             }
-            Timer::KeepAlive if patience.keep_alives >= self.socket.options.keep_count.max(1) => {
+            Timer::KeepAlive if retries.keep_alives >= self.socket.options.keep_count.max(1) => {
                 self.abort(Error::TimedOut);
             }
             Timer::KeepAlive => {
-                patience.keep_alives += 1;
-                patience.probe = Probe::Due;
+                retries.keep_alives += 1;
+                retries.probe = Probe::Due;
             }
             Timer::Orphan => self.ending = Some(Ending::Abandoned(Error::TimedOut)),
         }
     }
 
     fn count_timeout(&mut self) {
-        let patience = &mut self.unsaved.patience;
-        patience.timeouts = patience.timeouts.saturating_add(1);
+        let retries = &mut self.unsaved.retries;
+        retries.timeouts = retries.timeouts.saturating_add(1);
         let usual = if self.connection.state.is_opening() { HANDSHAKE_LIMIT } else { SILENCE_LIMIT };
-        if patience.silence >= self.socket.options.user_timeout.unwrap_or(usual) {
+        if retries.silence >= self.socket.options.user_timeout.unwrap_or(usual) {
             self.ending = Some(Ending::Abandoned(Error::TimedOut));
         }
     }

@@ -19,7 +19,7 @@ use super::{InodeId, Node};
 use crate::Kernel;
 use crate::call::Call;
 use crate::file::{Descriptors, Fd, Stat};
-use crate::task::{Pid, Powers, Tid};
+use crate::task::{CapabilitySet, Pid, Tid};
 
 /// The names in the root that lead here.
 pub(super) const MOUNTS: [&str; 2] = ["proc", "sys"];
@@ -283,7 +283,10 @@ fn require_same_user(cx: &Call, task: Task) -> Result<(), Errno> {
     let identity = super::Identity::effective(cx);
     let is_own =
         task.speaker(cx.kernel).is_none_or(|thread| thread.credentials.user.effective == identity.uid);
-    crate::call::require(task.pid == cx.pid || identity.has(Powers::SYS_PTRACE) || is_own, Errno::EACCES)
+    crate::call::require(
+        task.pid == cx.pid || identity.has(CapabilitySet::SYS_PTRACE) || is_own,
+        Errno::EACCES,
+    )
 }
 
 fn split(path: &str) -> (&str, &str) {
