@@ -17,7 +17,7 @@ use crate::operator::with_cluster;
 /// The shell's script sets it, and calls this program back.
 const VARIABLE: &str = "UNDERSTUDY_COMPLETE";
 /// A prompt must not hang for a cluster that is down.
-const PATIENCE: Duration = Duration::from_secs(1);
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub fn print_script(shell: Shell) -> Result<()> {
     let (shells, mut script) = (Shells::builtins(), Vec::new());
@@ -60,7 +60,9 @@ fn add_names(subcommand: &str, argument: Arg) -> Arg {
 
 fn fleet() -> Result<Fleet> {
     let home = Home::or_default(std::env::var_os("UNDERSTUDY_HOME").map(Into::into))?;
-    with_cluster(&home, async |cluster| tokio::time::timeout(PATIENCE, cluster.fleet(Scope::All)).await?)
+    with_cluster(&home, async |cluster| {
+        tokio::time::timeout(COMPLETION_TIMEOUT, cluster.fleet(Scope::All)).await?
+    })
 }
 
 pub fn write_manual(command: Command, folder: &Path) -> Result<()> {

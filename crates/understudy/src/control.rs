@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use control::home::Home;
-use control::placement::Patience;
+use control::placement::Timeouts;
 use wire::Role;
 
 use crate::daemon::{DaemonOptions, Setup};
@@ -29,13 +29,13 @@ pub struct Arguments {
 
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let Setup { cluster, credentials, machine, .. } = arguments.daemon.set_up(home, Role::Control)?;
-    let usual = Patience::default();
-    let patience = Patience {
+    let usual = Timeouts::default();
+    let timeouts = Timeouts {
         grace: arguments.grace.unwrap_or(usual.grace),
         settle: arguments.settle.unwrap_or(usual.settle),
         ..usual
     };
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
-    let Err(error) = runtime.block_on(control::daemon::run(cluster, credentials, machine.listen, patience));
+    let Err(error) = runtime.block_on(control::daemon::run(cluster, credentials, machine.listen, timeouts));
     Err(error)
 }

@@ -14,7 +14,7 @@ use wire::Role;
 
 use crate::daemon::{DaemonOptions, Setup};
 
-const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(2);
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_THREADS: u8 = 32;
 
 /// Run a gateway, which carries clients' packets to the services and back
@@ -69,7 +69,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
 
 /// A gateway that has just been killed keeps its ports for as long as the kernel takes to tidy up.
 fn await_predecessor(listen: SocketAddr) {
-    let deadline = Instant::now() + PREDECESSOR_PATIENCE;
+    let deadline = Instant::now() + PREDECESSOR_TIMEOUT;
     let try_ports = || UdpSocket::bind(listen).and_then(|_| TcpListener::bind(second_port(listen)));
     while try_ports().is_err_and(|error| error.kind() == ErrorKind::AddrInUse) && Instant::now() < deadline {
         thread::sleep(Duration::from_millis(10));

@@ -13,7 +13,7 @@ use crate::operator::{print_table, with_cluster};
 
 const ROLLBACK_WARNING: &str =
     "If either disk was rolled back, as from a snapshot or a backup, answered updates are lost.";
-const PATIENCE: Duration = Duration::from_secs(120);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Show what each copy of a holding service has, and go on from the best if told to
 #[derive(clap::Args)]
@@ -85,7 +85,7 @@ pub fn main(home: &Home, Arguments { name, accept_loss, trust_disks }: Arguments
         }
 
         let source = if trust_disks { "its disks".to_owned() } else { format!("the copy on {best}") };
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
         loop {
             let survey = cluster.survey(Scope::Service(name)).await?;
             let state = survey.fleet.health(survey.service(name)?).state(true);

@@ -17,7 +17,7 @@ use tokio::io::AsyncWriteExt;
 use crate::operator::progress_bar;
 
 const LAYERS_AT_ONCE: usize = 3;
-const PATIENCE: Duration = Duration::from_secs(30);
+const REGISTRY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Each blob is checked against its digest, here and again when the layout is read.
 pub fn pull(reference: &Reference, layout: &Path) -> Result<()> {
@@ -32,8 +32,8 @@ pub fn pull(reference: &Reference, layout: &Path) -> Result<()> {
             authority.map(|data| Certificate { encoding: CertificateEncoding::Pem, data }),
         ),
         platform_resolver: Some(Box::new(linux_amd64_resolver)),
-        connect_timeout: Some(PATIENCE),
-        read_timeout: Some(PATIENCE),
+        connect_timeout: Some(REGISTRY_TIMEOUT),
+        read_timeout: Some(REGISTRY_TIMEOUT),
         ..ClientConfig::default()
     };
     // It fails only if there is one already.

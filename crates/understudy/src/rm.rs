@@ -12,7 +12,7 @@ use wire::ServiceName;
 use crate::operator::with_cluster;
 
 /// A node that takes longer deletes its replica when it can.
-const PATIENCE: Duration = Duration::from_secs(10);
+const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// End services as `stop` does, and delete all that they kept
 #[derive(clap::Args)]
@@ -38,7 +38,7 @@ pub fn main(home: &Home, Arguments { names, force, grace }: Arguments) -> Result
         });
         let services = services.collect::<Result<Vec<_>>>()?;
         cluster.retire(&fleet, &services, if force { Duration::ZERO } else { grace.grace }).await?;
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + DELETION_TIMEOUT;
         for service in services {
             while Instant::now() < deadline && cluster.is_hosted(&fleet, service).await {
                 sleep(POLL).await;

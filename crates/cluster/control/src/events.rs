@@ -81,7 +81,7 @@ impl fmt::Display for Kind {
 }
 
 /// What was last seen and said.
-pub struct Chronicle {
+pub struct EventTracker {
     services: BTreeMap<ServiceId, Seen>,
     nodes: BTreeMap<NodeId, NodeState>,
     /// How many replicas each draining node had at its fullest.
@@ -99,13 +99,12 @@ struct Seen {
     run: u64,
 }
 
-impl Chronicle {
+impl EventTracker {
     /// How things are at first is no news.
     pub fn begin(fleet: &Fleet) -> Self {
-        let mut chronicle =
-            Self { services: BTreeMap::new(), nodes: BTreeMap::new(), drains: BTreeMap::new() };
-        chronicle.observe(fleet, Time::default());
-        chronicle
+        let mut tracker = Self { services: BTreeMap::new(), nodes: BTreeMap::new(), drains: BTreeMap::new() };
+        tracker.observe(fleet, Time::default());
+        tracker
     }
 
     /// Whether another look at the same fleet would find nothing.

@@ -26,7 +26,7 @@ use super::links::Header;
 use super::throttle::{Allowance, Throttle};
 
 /// Heartbeats end a copy from a failed source much sooner. This one may be at the back of a long queue.
-const PATIENCE: Duration = Duration::from_secs(20);
+const COPY_TIMEOUT: Duration = Duration::from_secs(20);
 const CHUNKS_AHEAD: usize = 8;
 const NICENESS: i32 = 10;
 
@@ -145,11 +145,12 @@ impl Copies {
         let (sender, pieces) = mpsc::sync_channel(CHUNKS_AHEAD);
         let (mut throttle, waker) = (Throttle::new(self.receiving.clone()), self.waker.clone());
         self.in_background(move || {
-            let mut piece = connection.receive_blocking(PATIENCE).map_err(Into::into).and_then(read_offer);
+            let mut piece =
+                connection.receive_blocking(COPY_TIMEOUT).map_err(Into::into).and_then(read_offer);
             while let (true, Ok(())) = (piece.is_ok(), sender.send(piece)) {
                 waker.wake()?;
                 let chunk =
-                    connection.receive_blocking(PATIENCE).inspect(|chunk| throttle.spend(chunk.len()));
+                    connection.receive_blocking(COPY_TIMEOUT).inspect(|chunk| throttle.spend(chunk.len()));
                 piece = chunk.map(Piece::Chunk).map_err(Into::into);
             }
             Ok(())
@@ -182,7 +183,7 @@ impl Copies {
             for chunk in &mut export {
                 throttle.spend(chunk.len());
                 connection.send(chunk.into());
-                turns.flush_blocking(&mut connection, PATIENCE)?;
+                turns.flush_blocking(&mut connection, COPY_TIMEOUT)?;
             }
             Ok(export.finish()?)
         })

@@ -16,7 +16,7 @@ use crate::https::{Connection, Failure};
 /// A primary that is well answers sooner, even with nothing to say.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(1);
 /// Less than the time for which a service keeps the session of an operator who is out of touch.
-const PATIENCE: Duration = Duration::from_secs(60);
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Whichever replica is a service's primary.
 pub struct Primary {
@@ -42,8 +42,8 @@ impl Primary {
             match self.attempt(limit, id, operation).await {
                 Ok(Outcome::Refused(reason)) | Err(Failure::Refused(reason)) => bail!("{name}: {reason}"),
                 Ok(outcome) => return Ok(outcome),
-                Err(cause) if began.elapsed() > PATIENCE => bail!(
-                    "{name} has not answered for {PATIENCE:?} ({cause}). What was asked of it has happened once \
+                Err(cause) if began.elapsed() > OPERATION_TIMEOUT => bail!(
+                    "{name} has not answered for {OPERATION_TIMEOUT:?} ({cause}). What was asked of it has happened once \
                      or not at all: see `understudy status {name}`"
                 ),
                 Err(_) => sleep(POLL).await,

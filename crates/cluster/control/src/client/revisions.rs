@@ -16,7 +16,7 @@ use crate::fleet::{Fleet, Scope, Service, SpecDigest};
 use crate::health::State;
 
 /// How long a primary may take, beyond the program's grace.
-const PATIENCE: Duration = Duration::from_secs(60);
+const UPDATE_TIMEOUT: Duration = Duration::from_secs(60);
 const LINES_SHOWN: usize = 15;
 
 impl Cluster {
@@ -69,7 +69,7 @@ impl Cluster {
                 if let Some(reason) = reason {
                     return Err(self.explain_failure(fleet, service, &change, reason, log_end).await);
                 }
-            } else if began.elapsed() > grace.saturating_add(PATIENCE) {
+            } else if began.elapsed() > grace.saturating_add(UPDATE_TIMEOUT) {
                 bail!(
                     "the change is recorded, and {name} will make it when it can: see `understudy status {name}`"
                 );

@@ -76,8 +76,8 @@ impl Cluster {
                     _ => fleet.services.values().flat_map(Service::holders).collect(),
                 };
                 if concerned.len() <= MAX_TO_ASK {
-                    let patience = |node| if fleet.is_alive(node) { ANSWER_TIMEOUT } else { BRIEF_TIMEOUT };
-                    let mut answers = self.ask(&fleet, concerned, patience).await;
+                    let timeout = |node| if fleet.is_alive(node) { ANSWER_TIMEOUT } else { BRIEF_TIMEOUT };
+                    let mut answers = self.ask(&fleet, concerned, timeout).await;
                     // Only what the nodes publish has their use of CPU.
                     for (node, holdings) in &mut answers {
                         for (service, report) in &mut holdings.reports {
@@ -128,11 +128,11 @@ impl Cluster {
         &self,
         fleet: &Fleet,
         nodes: BTreeSet<NodeId>,
-        patience: impl Fn(NodeId) -> Duration,
+        timeout: impl Fn(NodeId) -> Duration,
     ) -> BTreeMap<NodeId, Holdings> {
         let ask_one = async |&node: &NodeId| {
             let holdings = async { self.agent(fleet, node).await?.get("/v1/holdings").await };
-            Some((node, within(patience(node), holdings).await.ok()?))
+            Some((node, within(timeout(node), holdings).await.ok()?))
         };
         let mut answers: BTreeMap<_, _> =
             join_all(nodes.iter().map(ask_one)).await.into_iter().flatten().collect();

@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use super::revisions;
 use super::view::{Mirror, View};
-use crate::placement::{Patience, Timers, reconcile};
+use crate::placement::{Timeouts, Timers, reconcile};
 use crate::store::{self, keys};
 
 /// Lets the reports of one event gather, and bounds the controller's share of a core.
@@ -16,7 +16,7 @@ const BETWEEN_PASSES: Duration = Duration::from_millis(50);
 /// How often the timers are looked at when nothing changes. A pass that decides nothing writes nothing.
 const TICK: Duration = Duration::from_secs(1);
 
-pub async fn stand(view: &View, name: &str, patience: Patience) -> Result<Infallible> {
+pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infallible> {
     let (session, mut mirror) = (&view.session, view.mirror.clone());
     let is_elected = |mirror: &Mirror| mirror.controllers_lease == Some(session.lease());
     loop {
@@ -30,7 +30,7 @@ pub async fn stand(view: &View, name: &str, patience: Patience) -> Result<Infall
         }
 
         tracing::info!("elected controller");
-        let mut timers = Timers::new(patience, Instant::now());
+        let mut timers = Timers::new(timeouts, Instant::now());
         while is_elected(&mirror.borrow_and_update()) {
             let decided = view.change(Some(session.holds(keys::CONTROLLER)), |mirror, changes| {
                 timers.observe(&mirror.fleet, Instant::now());

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use wire::NodeId;
 
 use super::view::View;
-use crate::events::{Chronicle, Event, Kind, Time};
+use crate::events::{Event, EventTracker, Kind, Time};
 use crate::fleet::Fleet;
 
 /// Enough for the loss of a rack, and its rebuilding, in a fleet of thousands of services.
@@ -23,7 +23,7 @@ pub struct History(Mutex<Kept>);
 #[derive(Default)]
 struct Kept {
     /// It outlives a break with etcd, so what changed meanwhile is told afterwards.
-    chronicle: Option<Chronicle>,
+    tracker: Option<EventTracker>,
     events: VecDeque<Event>,
 }
 
@@ -56,15 +56,15 @@ impl History {
     }
 
     pub fn drains(&self) -> BTreeMap<NodeId, usize> {
-        self.kept().chronicle.as_ref().map(Chronicle::drains).cloned().unwrap_or_default()
+        self.kept().tracker.as_ref().map(EventTracker::drains).cloned().unwrap_or_default()
     }
 
     /// Returns whether there is nothing more to tell until the fleet changes.
     fn observe(&self, fleet: &Fleet) -> bool {
-        let Kept { chronicle, events } = &mut *self.kept();
-        let chronicle = chronicle.get_or_insert_with(|| Chronicle::begin(fleet));
-        chronicle.observe(fleet, next_time(events)).into_iter().for_each(|event| add(events, event));
-        chronicle.is_settled()
+        let Kept { tracker, events } = &mut *self.kept();
+        let tracker = tracker.get_or_insert_with(|| EventTracker::begin(fleet));
+        tracker.observe(fleet, next_time(events)).into_iter().for_each(|event| add(events, event));
+        tracker.is_settled()
     }
 
     fn kept(&self) -> MutexGuard<'_, Kept> {

@@ -27,7 +27,7 @@ pub use revisions::{Change, Revision, may_go};
 use wire::Credentials;
 
 use crate::home::{ClusterConfig, second_port};
-use crate::placement::Patience;
+use crate::placement::Timeouts;
 use crate::store::{self, Store, keys};
 use crate::versions::Versions;
 use crate::{https, membership};
@@ -39,7 +39,7 @@ pub async fn run(
     cluster: ClusterConfig,
     credentials: Credentials,
     listen: SocketAddr,
-    patience: Patience,
+    timeouts: Timeouts,
 ) -> Result<Infallible> {
     let (listener, door) = (https::bind(listen).await?, https::bind(second_port(listen)).await?);
     let current = Arc::new(Mutex::new(Weak::new()));
@@ -69,7 +69,7 @@ pub async fn run(
             outcome = feed => outcome,
             Err(error) = membership::follow_revocations(&session, credentials) => Err(error),
             outcome = history.follow(&view) => outcome,
-            outcome = controller::stand(&view, name.name(), patience) => outcome,
+            outcome = controller::stand(&view, name.name(), timeouts) => outcome,
         }
     });
     tokio::select! {

@@ -22,7 +22,7 @@ use crate::health::Health;
 pub use headroom::Headroom;
 use load::{Demand, Load, demand};
 pub use reconcile::reconcile;
-pub use timers::{Patience, Timers};
+pub use timers::{Timeouts, Timers};
 
 /// Why something can't be placed.
 #[derive(Debug, PartialEq, thiserror::Error)]

@@ -10,7 +10,7 @@ use super::{Need, Planner, others};
 use crate::fleet::Service;
 
 /// A move that is only for the sake of another.
-pub struct WayOut {
+pub struct EnablingMove {
     pub service: ServiceId,
     pub from: NodeId,
     pub to: NodeId,
@@ -22,10 +22,10 @@ impl Planner<'_> {
         &self,
         need: Need,
         movable: impl Iterator<Item = &'s Service>,
-    ) -> Option<WayOut> {
+    ) -> Option<EnablingMove> {
         // In a fleet that is simply full, this spares the search.
         let most_room = self.loads.values().filter(|load| load.is_open()).map(Load::room).max()?;
-        let way_out = |other: &Service, from: NodeId| {
+        let enabling_move = |other: &Service, from: NodeId| {
             let beside = others(&other.placement, from);
             let moving = self.need(other, &beside, from);
             if moving.demand.memory > most_room
@@ -35,9 +35,10 @@ impl Planner<'_> {
             }
             let racks_with = |node| self.fleet.racks_among(beside.iter().copied().chain([node]));
             let to = self.choose(moving, |load| racks_with(load.id) >= racks_with(from))?;
-            Some(WayOut { service: other.id, from, to })
+            Some(EnablingMove { service: other.id, from, to })
         };
         let mut movable = movable.filter(|other| other.id != need.service);
-        movable.find_map(|other| other.placement.members.into_iter().find_map(|from| way_out(other, from)))
+        movable
+            .find_map(|other| other.placement.members.into_iter().find_map(|from| enabling_move(other, from)))
     }
 }

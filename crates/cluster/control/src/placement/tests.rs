@@ -46,7 +46,7 @@ impl World {
         let now = Instant::now();
         Self {
             fleet,
-            timers: Timers::new(Patience::default(), now),
+            timers: Timers::new(Timeouts::default(), now),
             now,
             copies_made: 0,
             millicores: BTreeMap::new(),

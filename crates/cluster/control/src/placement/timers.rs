@@ -14,7 +14,7 @@ use crate::fleet::Fleet;
 const MAX_DOUBLINGS: u32 = 6;
 
 #[derive(Clone, Copy, Debug)]
-pub struct Patience {
+pub struct Timeouts {
     /// How long after a node is seen to be down its replicas are replaced. A node that is back
     /// sooner catches up by what changed, which costs far less than a copy.
     pub grace: Duration,
@@ -25,7 +25,7 @@ pub struct Patience {
     pub lag: Duration,
 }
 
-impl Default for Patience {
+impl Default for Timeouts {
     fn default() -> Self {
         Self { grace: Duration::from_secs(8), settle: Duration::from_secs(30), lag: Duration::from_secs(45) }
     }
@@ -33,15 +33,15 @@ impl Default for Patience {
 
 #[derive(Debug)]
 pub struct Timers {
-    patience: Patience,
+    timeouts: Timeouts,
     now: Instant,
-    nodes: BTreeMap<NodeId, Spell>,
+    nodes: BTreeMap<NodeId, NodePeriod>,
     lagging_since: BTreeMap<(ServiceId, NodeId), Instant>,
 }
 
 /// A stretch of time in which a node's state has not changed.
 #[derive(Debug)]
-struct Spell {
+struct NodePeriod {
     alive: bool,
     draining: bool,
     since: Instant,
@@ -49,21 +49,22 @@ struct Spell {
 }
 
 impl Timers {
-    pub fn new(patience: Patience, now: Instant) -> Self {
-        Self { patience, now, nodes: BTreeMap::new(), lagging_since: BTreeMap::new() }
+    pub fn new(timeouts: Timeouts, now: Instant) -> Self {
+        Self { timeouts, now, nodes: BTreeMap::new(), lagging_since: BTreeMap::new() }
     }
 
     pub fn observe(&mut self, fleet: &Fleet, now: Instant) {
         self.now = now;
         for node in fleet.nodes.keys() {
             let (alive, draining) = (fleet.is_alive(*node), fleet.draining.contains(node));
-            let spell = self.nodes.entry(*node).or_insert(Spell { alive, draining, since: now, losses: 0 });
-            let lasted = now - spell.since;
-            if (spell.alive, spell.draining) != (alive, draining) {
-                let losses = spell.losses + u32::from(!spell.alive && lasted >= self.patience.grace);
-                *spell = Spell { alive, draining, since: now, losses };
-            } else if alive && lasted >= self.patience.settle * (2 << MAX_DOUBLINGS) {
-                spell.losses = 0;
+            let period =
+                self.nodes.entry(*node).or_insert(NodePeriod { alive, draining, since: now, losses: 0 });
+            let lasted = now - period.since;
+            if (period.alive, period.draining) != (alive, draining) {
+                let losses = period.losses + u32::from(!period.alive && lasted >= self.timeouts.grace);
+                *period = NodePeriod { alive, draining, since: now, losses };
+            } else if alive && lasted >= self.timeouts.settle * (2 << MAX_DOUBLINGS) {
+                period.losses = 0;
             }
         }
 
@@ -86,15 +87,15 @@ impl Timers {
 
     /// Whether it is time to give up on a service's replica on `node`.
     pub(super) fn is_lost(&self, service: ServiceId, node: NodeId) -> bool {
-        let gone = |spell: &Spell| !spell.alive && self.now - spell.since >= self.patience.grace;
-        let stuck = |since: &Instant| self.now - *since >= self.patience.lag;
+        let gone = |period: &NodePeriod| !period.alive && self.now - period.since >= self.timeouts.grace;
+        let stuck = |since: &Instant| self.now - *since >= self.timeouts.lag;
         self.nodes.get(&node).is_some_and(gone) || self.lagging_since.get(&(service, node)).is_some_and(stuck)
     }
 
     pub(super) fn has_settled(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(|spell| {
-            let doublings = spell.losses.saturating_sub(1).min(MAX_DOUBLINGS);
-            spell.alive && self.now - spell.since >= self.patience.settle * (1 << doublings)
+        self.nodes.get(&node).is_some_and(|period| {
+            let doublings = period.losses.saturating_sub(1).min(MAX_DOUBLINGS);
+            period.alive && self.now - period.since >= self.timeouts.settle * (1 << doublings)
         })
     }
 }

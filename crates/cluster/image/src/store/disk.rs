@@ -24,7 +24,7 @@ const FREED_AT_ONCE: u64 = 512 << 10;
 /// Smaller writes, such as a vote, never wait for a turn.
 const LARGE_WRITE: usize = 16 << 10;
 /// How long the folder's last user may take to die.
-const LOCK_PATIENCE: Duration = Duration::from_secs(10);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const LONGEST_REST: Duration = Duration::from_millis(20);
 
 /// Carries one file's writes to the disk.
@@ -98,7 +98,7 @@ impl Disk {
                     }));
                 }
                 Err(TryLockError::Error(error)) => return Err(error),
-                Err(TryLockError::WouldBlock) if start.elapsed() > LOCK_PATIENCE => {
+                Err(TryLockError::WouldBlock) if start.elapsed() > LOCK_TIMEOUT => {
                     return Err(io::Error::other(format!("another process is using {}", path.display())));
                 }
                 Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),

@@ -10,14 +10,14 @@ use tokio::time::{Instant, sleep};
 use super::Agent;
 
 /// After this the remaining services fail over, as if the machine had crashed.
-const PATIENCE: Duration = Duration::from_secs(10);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Gateways may still be sending here, and the replicas pass that on to their successors.
 const LINGER: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// Returns once each service that had its primary here has it elsewhere.
 pub async fn hand_over(agent: &Agent) -> Result<()> {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + HANDOVER_TIMEOUT;
     let mut led = BTreeSet::new();
     agent.node.resign();
     loop {

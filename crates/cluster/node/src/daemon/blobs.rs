@@ -24,7 +24,7 @@ use super::Daemon;
 use super::hosted::Hosted;
 use crate::NodeAddress;
 
-const PATIENCE: Duration = Duration::from_secs(3);
+const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A fetch that has brought nothing for this long holds up no fetch from another source.
 const STALLED_AFTER: Duration = Duration::from_millis(300);
 const PIECE: u64 = 256 << 10;
@@ -136,7 +136,7 @@ impl Blobs {
         connection.send(postcard::to_stdvec(&(service, &fetch.blobs))?.into());
         let portion = self.portion(service)?;
         for blob in &fetch.blobs {
-            let is_public: bool = postcard::from_bytes(&connection.receive_blocking(PATIENCE)?)?;
+            let is_public: bool = postcard::from_bytes(&connection.receive_blocking(PEER_TIMEOUT)?)?;
             let mut incoming =
                 Incoming { connection: &mut connection, fetch, piece: Bytes::new(), ended: false };
             portion.ingest(&mut incoming, Some(*blob))?;
@@ -156,7 +156,7 @@ impl Blobs {
                 let mut piece = Vec::with_capacity(PIECE as usize);
                 let length = (&file).take(PIECE).read_to_end(&mut piece)?;
                 connection.send(piece.into());
-                turns.flush_blocking(connection, PATIENCE)?;
+                turns.flush_blocking(connection, PEER_TIMEOUT)?;
                 if length == 0 {
                     break;
                 }
@@ -193,12 +193,12 @@ pub(super) fn fetch_spec(daemon: &Daemon, service: ServiceId, from: NodeAddress)
     let mut connection =
         Connection::connect(&daemon.credentials, from.address, from.node.into(), Route::Daemon)?;
     connection.send(postcard::to_stdvec(&(service, Vec::<ContentHash>::new()))?.into());
-    Ok(serde_json::from_slice(&connection.receive_blocking(PATIENCE)?)?)
+    Ok(serde_json::from_slice(&connection.receive_blocking(PEER_TIMEOUT)?)?)
 }
 
 fn send_spec(daemon: &Daemon, connection: &mut Connection, service: ServiceId) -> Result<()> {
     connection.send(serde_json::to_vec(&daemon.hosted(service)?.assignment().spec)?.into());
-    Ok(connection.flush_blocking(PATIENCE)?)
+    Ok(connection.flush_blocking(PEER_TIMEOUT)?)
 }
 
 /// Answers one fetch, on a thread of its own.
@@ -237,7 +237,7 @@ pub(super) fn serve(daemon: Arc<Daemon>, socket: TcpStream) {
 
 fn read_request(daemon: &Daemon, socket: TcpStream) -> Result<(Connection, ServiceId, Vec<ContentHash>)> {
     let mut connection = Connection::accept(&daemon.credentials, socket, Route::Daemon, &[Role::Node])?;
-    let (service, blobs) = postcard::from_bytes(&connection.receive_blocking(PATIENCE)?)?;
+    let (service, blobs) = postcard::from_bytes(&connection.receive_blocking(PEER_TIMEOUT)?)?;
     let asker = connection.peer().and_then(|peer| peer.node());
     let is_placed = daemon.hosted(service)?.status().placement.nodes().any(|it| Some(it.node) == asker);
     ensure!(is_placed, "{asker:?} is no node of the service {service}");
@@ -255,7 +255,7 @@ struct Incoming<'a> {
 impl Read for Incoming<'_> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         if self.piece.is_empty() && !self.ended {
-            self.piece = self.connection.receive_blocking(PATIENCE).map_err(io::Error::other)?;
+            self.piece = self.connection.receive_blocking(PEER_TIMEOUT).map_err(io::Error::other)?;
             *self.fetch.last_progress.lock() = Instant::now();
             self.ended = self.piece.is_empty();
         }

@@ -12,7 +12,7 @@ use super::Node;
 use crate::Surviving;
 
 /// For a replica to load a salvaged image, and to hear from the others.
-const PATIENCE: Duration = Duration::from_secs(60);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 impl Node {
@@ -28,7 +28,7 @@ impl Node {
         let Some(salvage) = self.better_than(self.copy_in_use(service)?, service) else { return go_on() };
         let salvaged = Surviving { was_set_aside: false, ..salvage.surviving() };
         self.restart_from(salvage, service)?;
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
         loop {
             let outcome = self.copy_in_use(service).and_then(|copy| {
                 ensure!(copy >= Some(salvaged), "the salvaged copy did not load: see this node's log");

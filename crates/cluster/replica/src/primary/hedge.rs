@@ -29,7 +29,7 @@ enum Phase {
 
 /// What was committed when a backup began to be spared, and how much of it that backup had stored.
 #[derive(Clone, Copy, Default)]
-struct Spell {
+struct SparedSince {
     committed: u64,
     stored: u64,
 }
@@ -37,7 +37,7 @@ struct Spell {
 pub(super) struct Hedge {
     phase: Phase,
     loser: Option<NodeId>,
-    last_spell: Spell,
+    spared_since: SparedSince,
     /// How long a batch gathers. It grows only while the last is stored before the next is sent.
     gathering: Duration,
     usual_race: Duration,
@@ -52,7 +52,7 @@ impl Hedge {
         Self {
             phase: Phase::Race { from: last + 1 },
             loser,
-            last_spell: Spell::default(),
+            spared_since: SparedSince::default(),
             gathering: batches::SHORTEST,
             usual_race,
             proposed,
@@ -75,7 +75,8 @@ impl Hedge {
                 + (now - proposed).min(batches::LATEST_OVERDUE / batches::OVERDUE_FACTOR))
                 / 8;
             let loser = self.choose_loser(local, feeds);
-            self.last_spell = loser.map_or(self.last_spell, |feed| Spell { committed, stored: feed.stored });
+            self.spared_since =
+                loser.map_or(self.spared_since, |feed| SparedSince { committed, stored: feed.stored });
             self.loser = loser.map(|feed| feed.node);
             self.phase = Phase::Spare { since: now };
         }
@@ -123,8 +124,8 @@ impl Hedge {
 
     /// Such a backup gets no batches. Its progress would come in lumps, and it would be taken for stopped.
     fn is_crawling(&self, local: &Local, feed: &Feed) -> bool {
-        let made = local.consensus.committed() - self.last_spell.committed;
-        let taken = feed.stored.saturating_sub(self.last_spell.stored);
-        feed.reachable && feed.stored < self.last_spell.committed && 2 * taken < made
+        let made = local.consensus.committed() - self.spared_since.committed;
+        let taken = feed.stored.saturating_sub(self.spared_since.stored);
+        feed.reachable && feed.stored < self.spared_since.committed && 2 * taken < made
     }
 }
