@@ -2,7 +2,7 @@
 
 - **Problem.** The packaged command held benchmarks, campaigns and local clusters, and every operator's command asked whether it was in one.
 - **Choice.** Move them to `understudy-lab`, and let any cluster's folder name the network namespace from which it is reached.
-- **Result.** The package has none of them, and the commands are typed as before. The faulty disk is still in the replica's store.
+- **Result.** The package has none of them, and the commands are typed as before.
 
 **Reaching a local cluster.** Its networks have no way in, so an operator's command must enter the clients' namespace. The options were weighed, not measured:
 
@@ -15,6 +15,12 @@
 
 The forwarder of `run --publish` used to be put in the cluster's control group, so that `dev down` would end it. It now ends when its folder holds no cluster.
 
-**Not done: the faulty disk.** `node --disk-faults` still switches on some sixty lines in `image/src/store/disk.rs`. A feature for test builds would leave a release's
-`dev fault kill` unable to lose unsynced writes. A preloaded library, as for clocks, would keep the daemons the same as in production, and is the way to try.
-It must work inside a replica's jail, and the store's own tests need a faulty disk too.
+**The faulty disk** is a crate of its own, behind the two calls with which the store writes. Only `understudy-lab-replica` links it, which is the replica's
+`main` with that disk passed in, and `node --disk-faults` starts that one. A test reads the packaged executables' symbols. These too were weighed, not measured:
+
+| | |
+|---|---|
+| A feature for test builds | A release's `dev fault kill` could not lose unsynced writes. |
+| A preloaded library, as for clocks | It must guess which descriptors are the store's, and would miss in silence a write that goes round the C library. The store's own tests would need a second faulty disk. |
+| The lab's crate builds that executable | `cargo test -p understudy` would then try an old replica, with no sign of it. |
+| **The command's crate builds it, under a default feature** | One more executable to link. Local clusters run the packaged replica only with `dev up --plain-disks`, and in the benchmarks that ask for plain disks. |
