@@ -8,7 +8,7 @@ use state::Moment;
 
 use crate::delay::Passage;
 use crate::link::{Arrival, Quality};
-use crate::peers::{Peer, Peers};
+use crate::peers::{Cause, Peer, Peers};
 use crate::settings::heartbeats::{FEW_REPLICAS, QUIET_EPOCHS, SLOW_EVERY};
 
 /// One run of one replica process. Chosen at random.
@@ -158,6 +158,11 @@ impl Detector {
     /// Takes the verdicts that have changed.
     pub fn changes(&mut self) -> Vec<(Peer, Verdict)> {
         std::mem::take(&mut self.peers.changes)
+    }
+
+    /// Why it was last suspected.
+    pub fn cause(&self, peer: Peer) -> Option<Cause> {
+        self.peers.cause(peer)
     }
 
     fn watch_peers(&mut self) {

@@ -20,5 +20,5 @@ mod timeout;
 mod watchdog;
 
 pub use heartbeat::{Detector, Health, Heartbeat, Life, Verdict};
-pub use peers::Peer;
+pub use peers::{Cause, Peer};
 pub use watchdog::{Duty, Sample, ThreadState, Watchdog};

@@ -8,6 +8,8 @@
 //! here, or everywhere.
 
 use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
 
 use model::{NodeId, ServiceId};
 use state::Moment;
@@ -21,8 +23,31 @@ use crate::{Health, Verdict};
 /// The replica of a service on another node.
 pub type Peer = (ServiceId, NodeId);
 
+/// Why a replica is suspected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    Silent(Duration),
+    Lossy,
+    Slow,
+    /// By its own node.
+    Reported,
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Silent(span) => write!(out, "no heartbeat has spoken of it for {} ms", span.as_millis()),
+            Self::Lossy => write!(out, "its link loses heartbeats, and the other replica's doesn't"),
+            Self::Slow => write!(out, "its link delays heartbeats, and the other replica's doesn't"),
+            Self::Reported => write!(out, "its node says that its process is stopped, stuck or ending"),
+        }
+    }
+}
+
 #[derive(Default)]
 struct Watch {
+    /// Of the latest suspicion.
+    cause: Option<Cause>,
     /// `None` until the first heartbeat, or until its time is up.
     verdict: Option<Verdict>,
     last: Option<Health>,
@@ -78,10 +103,14 @@ impl Peers {
     }
 
     pub fn hear(&mut self, peer: Peer, mut health: Health) {
-        if health.primary && health.verdict.life().is_some() && self.is_alone_in_trouble(peer) {
+        let trouble = health.verdict.life().filter(|_| health.primary).and_then(|_| self.lone_trouble(peer));
+        if trouble.is_some() {
             health.verdict = Verdict::Suspected;
         }
         let Some(watch) = self.watches.get_mut(&peer) else { return };
+        if health.verdict == Verdict::Suspected {
+            watch.cause = trouble.or(Some(Cause::Reported));
+        }
         if let Some(last) = watch.last.replace(health).filter(|last| last.primary && health.primary) {
             self.timeouts.note_silence(self.awake, peer.1, last, self.awake - watch.heard);
         }
@@ -91,17 +120,22 @@ impl Peers {
         }
     }
 
-    fn is_alone_in_trouble(&mut self, (service, node): Peer) -> bool {
-        let Some(link) = self.links.get(&node).map(Link::quality) else { return false };
+    pub fn cause(&self, peer: Peer) -> Option<Cause> {
+        self.watches.get(&peer)?.cause
+    }
+
+    fn lone_trouble(&mut self, (service, node): Peer) -> Option<Cause> {
+        let link = self.links.get(&node)?.quality();
         let mut others = self
             .watches
             .iter()
             .filter(|((of, _), watch)| *of == service && watch.verdict.and_then(Verdict::life).is_some())
             .filter_map(|((_, other), _)| self.links.get(other).map(Link::quality));
         if link.loss == Grade::Bad {
-            return others.any(|other| other.loss == Grade::Good);
+            return others.any(|other| other.loss == Grade::Good).then_some(Cause::Lossy);
         }
-        link.delay == Grade::Bad && others.any(Quality::is_good) && self.may_flee((service, node))
+        (link.delay == Grade::Bad && others.any(Quality::is_good) && self.may_flee((service, node)))
+            .then_some(Cause::Slow)
     }
 
     /// A service that fills its primary's link will fill the next one's too, and must not be chased around.
@@ -121,6 +155,7 @@ impl Peers {
             if self.awake >= watch.heard + self.timeouts.after(peer.1, watch.last)
                 && watch.verdict.replace(Verdict::Suspected) != Some(Verdict::Suspected)
             {
+                watch.cause = Some(Cause::Silent(self.awake - watch.heard));
                 self.changes.push((*peer, Verdict::Suspected));
             }
         }
@@ -129,8 +164,6 @@ impl Peers {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::Life;
     use crate::delay::Passage;

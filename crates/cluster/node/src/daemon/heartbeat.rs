@@ -2,16 +2,17 @@
 //! all their shared replicas are. Gateways write here until they have learned a replica's own port.
 //!
 //! It has its own thread, which runs in real time, so that a machine that is only busy never falls silent.
+//! That thread waits for no lock and writes no log: whoever it waited for might itself be waiting for a core.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use detector::settings::heartbeats::INTERVAL;
-use detector::{Detector, Health, Heartbeat};
+use detector::{Cause, Detector, Health, Heartbeat, Peer, Verdict};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec};
 use rustix::time::{ClockId, clock_gettime};
 use state::Moment;
@@ -51,31 +52,65 @@ struct Heart {
     addresses: BTreeMap<NodeId, SocketAddr>,
     /// When the socket was last read. A beat that seems to have come earlier was timed by a clock that jumped.
     listened: Moment,
+    findings: mpsc::Sender<Finding>,
+}
+
+/// What another thread passes on, since that takes locks.
+enum Finding {
+    Verdict(Peer, Verdict, Option<Cause>),
+    /// How late the thread woke for a tick, and how long the tick then took.
+    LateTick(Duration, Duration),
 }
 
 pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
     let socket =
         tunnel::Socket::bind(daemon.config.listen, daemon.credentials.clone(), &[Role::Node, Role::Gateway])?;
     socket.time_arrivals()?;
+    let (findings, found) = mpsc::channel();
     let heart = Heart {
-        daemon,
+        findings,
+        daemon: daemon.clone(),
         socket,
         detector: Detector::new(tunnel::MAX_MESSAGE),
         addresses: BTreeMap::new(),
         listened: uptime(),
     };
+    thread::Builder::new().name("verdicts".into()).spawn(move || pass_on(&daemon, found))?;
     thread::Builder::new().name("heartbeat".into()).spawn(|| heart.run()).map(drop)
+}
+
+fn come_first() {
+    let be_least_nice = |_| rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20);
+    if let Err(error) = platform::run_in_real_time().or_else(be_least_nice) {
+        tracing::warn!("heartbeats run at ordinary priority: {error}");
+    }
+}
+
+fn pass_on(daemon: &Daemon, findings: mpsc::Receiver<Finding>) {
+    come_first();
+    for finding in findings {
+        match finding {
+            Finding::Verdict((service, node), verdict, cause) => {
+                let Ok(hosted) = daemon.hosted(service) else { continue };
+                hosted.judge_peer(node, verdict);
+                if let Some(cause) = cause {
+                    tracing::warn!(service = %hosted.original.name, "suspecting the replica on {node}: {cause}");
+                }
+            }
+            Finding::LateTick(woke, took) => {
+                tracing::warn!(
+                    "heartbeats were held up: their thread woke {woke:.0?} late, and took {took:.0?}"
+                )
+            }
+        }
+    }
 }
 
 impl Heart {
     fn run(mut self) {
-        let be_least_nice = |_| rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20);
-        if let Err(error) = platform::run_in_real_time().or_else(be_least_nice) {
-            tracing::warn!("heartbeats run at ordinary priority: {error}");
-        }
+        come_first();
+        self.beat(Detector::tick);
         loop {
-            self.beat(Detector::tick);
-            self.pass_verdicts();
             let next_tick = Instant::now() + INTERVAL;
             // Datagrams gather until then: waking for one costs far more than reading it.
             while Instant::now() < next_tick {
@@ -83,11 +118,17 @@ impl Heart {
                     self.beat(Detector::news);
                 }
             }
+            let woken = Instant::now();
             self.listen();
+            self.beat(Detector::tick);
+            self.pass_verdicts();
+            if next_tick.elapsed() > INTERVAL {
+                let _ = self.findings.send(Finding::LateTick(woken - next_tick, woken.elapsed()));
+            }
         }
     }
 
-    /// It waits for no lock, whose holder may itself be waiting for a core. The next beat is soon enough.
+    /// For what is locked, the next beat is soon enough.
     fn look_at_replicas(&mut self) {
         let Some(all_hosted) = self.daemon.replicas.try_lock() else { return };
         self.detector.host_only(|service| all_hosted.contains_key(&service));
@@ -128,14 +169,12 @@ impl Heart {
         self.daemon.tickets.tend(now, &mut self.socket, &self.daemon.gateways);
         self.socket.flush();
         self.daemon.count_rejections(self.socket.rejected() - rejected);
-        self.pass_verdicts();
     }
 
     fn pass_verdicts(&mut self) {
-        for ((service, node), verdict) in self.detector.changes() {
-            if let Ok(hosted) = self.daemon.hosted(service) {
-                hosted.judge_peer(node, verdict);
-            }
+        for (peer, verdict) in self.detector.changes() {
+            let cause = self.detector.cause(peer).filter(|_| verdict == Verdict::Suspected);
+            let _ = self.findings.send(Finding::Verdict(peer, verdict, cause));
         }
     }
 }
@@ -155,8 +194,12 @@ fn dispatch(
 ) -> Option<()> {
     if let Some(node) = sender.identity.node() {
         detector.hear(node, arrived, postcard::from_bytes(message).ok()?);
-    } else if let Ok(hosted) = daemon.hosted(Inbound::decode(message)?.service) {
-        hosted.forward(sender.identity.gateway()?, message);
+    } else {
+        let (gateway, service) = (sender.identity.gateway()?, Inbound::decode(message)?.service);
+        // If a lock is taken, this is a lost datagram, which the gateway sends again.
+        if let Some(hosted) = daemon.replicas.try_lock().and_then(|all| all.get(&service).cloned()) {
+            hosted.forward(gateway, message);
+        }
     }
     Some(())
 }

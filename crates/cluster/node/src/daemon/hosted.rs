@@ -23,7 +23,7 @@ pub(super) struct Hosted {
     pub service: ServiceId,
     /// As it first came. The latest placement, intent and spec are in the status.
     pub original: Assignment,
-    /// The heartbeat thread takes this lock, so nothing slow happens under it.
+    /// Verdicts wait for this lock, so nothing slow happens under it.
     status: Mutex<Status>,
     /// Signalled when the replica is ended, and when its process is gone.
     pub changed: Condvar,
@@ -177,7 +177,7 @@ impl Hosted {
     }
 
     pub fn forward(&self, from: GatewayId, message: &[u8]) {
-        if let Some(line) = self.line() {
+        if let Some(line) = self.status_if_free().and_then(|it| Some(it.process.as_ref()?.line.clone())) {
             line.offer(&Order::FromGateway(from, message.to_vec()), None);
         }
     }

@@ -59,7 +59,7 @@ struct Daemon {
     shared_times: OwnedFd,
     pacemaker: heartbeat::Pacemaker,
     _keeps_fault_logs_ready: Option<platform::FaultLog>,
-    /// The heartbeat thread takes this lock, so nothing slow happens under it.
+    /// Verdicts wait for this lock, so nothing slow happens under it.
     replicas: Mutex<BTreeMap<ServiceId, Arc<Hosted>>>,
     gateways: Mutex<Vec<GatewayAddress>>,
     tickets: tickets::Tickets,
