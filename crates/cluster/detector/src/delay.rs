@@ -1,15 +1,13 @@
-//! Whether another machine's heartbeats take longer to get here than they used to.
+//! Whether round trips to another machine take longer than they used to.
 //!
-//! A heartbeat says when it was sent. The two clocks are unrelated, so only changes in their difference mean
-//! anything: a machine that is far away, or that sends its heartbeats late, doesn't look slow.
+//! Only changes count: a machine that is far away, or that sends its heartbeats late, doesn't look slow.
 
 use std::time::Duration;
 
 use crate::link::Grade;
 use crate::settings::link::{DRIFT, LATE, SLOW};
-use crate::settings::timeout;
 
-/// By the sender's clock and by this machine's, each from an origin of its own.
+/// A round trip by this machine's clock, less the time that the other machine took to answer.
 #[derive(Clone, Copy)]
 pub(crate) struct Passage {
     pub sent: Duration,
@@ -20,7 +18,7 @@ const LAST_FOUR: u32 = 0b1111;
 
 #[derive(Default)]
 pub(crate) struct Delay {
-    /// The least of the recent differences between the clocks, in seconds.
+    /// The shortest of the recent ones, in seconds.
     usual_transit: Option<f64>,
     last_arrival: Duration,
     /// A bit for each heartbeat that was late, the latest's lowest.
@@ -32,9 +30,7 @@ impl Delay {
     pub fn note(&mut self, Passage { sent, arrived }: Passage) {
         let transit = arrived.as_secs_f64() - sent.as_secs_f64();
         let drift = DRIFT * arrived.saturating_sub(self.last_arrival).as_secs_f64();
-        // A longer delay is a machine that has started again, or has shown as silence already.
-        let usual = self.usual_transit.filter(|usual| transit - usual < timeout::LONGEST.as_secs_f64());
-        let usual = usual.map_or(transit, |usual| transit.min(usual + drift));
+        let usual = self.usual_transit.map_or(transit, |usual| transit.min(usual + drift));
         (self.usual_transit, self.last_arrival) = (Some(usual), arrived);
         self.late = (self.late << 1) | u32::from(transit - usual >= LATE.as_secs_f64());
         self.is_slow = self.late.count_ones() >= if self.is_slow { SLOW.1 } else { SLOW.0 };
@@ -71,16 +67,16 @@ mod tests {
     }
 
     #[test]
-    fn distance_drift_restarts_and_brief_delays_are_not_slowness() {
+    fn distance_drift_and_brief_delays_are_not_slowness() {
         assert_eq!(after(repeat_n(150, 100)), Grade::Good);
         assert_eq!(after((0..10_000).map(|heartbeat| heartbeat / 50)), Grade::Good);
-        assert_eq!(after(repeat_n(0, 50).chain(repeat_n(9000, 50))), Grade::Good);
         assert_eq!(after([0, 160, 120, 80, 40, 0, 0, 0, 0]), Grade::Good);
     }
 
     #[test]
     fn new_delay_or_jitter_is_slowness() {
         assert_eq!(after([0].into_iter().chain(repeat_n(40, 16))), Grade::Bad);
+        assert_eq!(after([0].into_iter().chain(repeat_n(1200, 16))), Grade::Bad);
         assert_eq!(after((0..32).map(|heartbeat| heartbeat * 7 % 30)), Grade::Bad);
     }
 

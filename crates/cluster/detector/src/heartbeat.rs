@@ -6,7 +6,7 @@ use model::{NodeId, ServiceId};
 use serde::{Deserialize, Serialize};
 use state::Moment;
 
-use crate::delay::Passage;
+use crate::echo::Stamp;
 use crate::link::{Arrival, Quality};
 use crate::peers::{Cause, Peer, Peers};
 use crate::settings::heartbeats::{FEW_REPLICAS, QUIET_EPOCHS, SLOW_EVERY};
@@ -58,8 +58,7 @@ impl Health {
 pub struct Heartbeat {
     /// Counts the heartbeats to one node, so that it can tell how many are lost.
     serial: u8,
-    /// By the sender's clock, so that the receiver can tell when heartbeats begin to take longer.
-    sent_ms: u64,
+    stamp: Stamp,
     /// How the receiver's own heartbeats get to the sender.
     reception: Quality,
     link_is_full: bool,
@@ -85,7 +84,7 @@ struct Hosted {
 }
 
 /// One node's. At each [`INTERVAL`](crate::settings::heartbeats::INTERVAL), hand in all that has arrived, and
-/// then `tick`. The clock should be the machine's, so that a daemon's restart doesn't look like a delay.
+/// then `tick`.
 pub struct Detector {
     replicas_per_heartbeat: usize,
     hosted: BTreeMap<ServiceId, Hosted>,
@@ -135,8 +134,7 @@ impl Detector {
         if heartbeat.link_is_full {
             self.peers.note_full_link();
         }
-        let sent = std::time::Duration::from_millis(heartbeat.sent_ms);
-        let passage = arrived.map(|arrived| Passage { sent, arrived: arrived - Moment(0) });
+        let passage = self.peers.note_stamp(from, heartbeat.stamp, arrived);
         self.peers
             .note_arrival(from, Arrival { serial: heartbeat.serial, passage, outward: heartbeat.reception });
         heartbeat.replicas.into_iter().for_each(|(service, health)| self.peers.hear((service, from), health));
@@ -189,13 +187,14 @@ impl Detector {
             }
         }
         self.serials.retain(|node, _| shared.contains_key(node));
-        let (sent_ms, mut heartbeats) = ((now - Moment(0)).as_millis() as u64, Vec::new());
+        let mut heartbeats = Vec::new();
         for (node, replicas) in shared {
             let (reception, serial) = (self.peers.reception_of(node), self.serials.entry(node).or_default());
             for replicas in replicas.chunks(self.replicas_per_heartbeat).map(<[_]>::to_vec) {
                 *serial = serial.wrapping_add(1);
+                let stamp = self.peers.stamp(now, node);
                 heartbeats
-                    .push((node, Heartbeat { serial: *serial, sent_ms, reception, link_is_full, replicas }));
+                    .push((node, Heartbeat { serial: *serial, stamp, reception, link_is_full, replicas }));
             }
         }
         heartbeats

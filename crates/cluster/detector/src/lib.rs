@@ -11,6 +11,7 @@
 #![forbid(unsafe_code)]
 
 mod delay;
+mod echo;
 mod heartbeat;
 mod link;
 mod loss;

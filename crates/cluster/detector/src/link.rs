@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::delay::{Delay, Passage};
+use crate::echo::Echoes;
 use crate::loss::Loss;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,7 +31,7 @@ impl Quality {
 #[derive(Clone, Copy)]
 pub(crate) struct Arrival {
     pub serial: u8,
-    /// `None` if the time of its arrival is not known.
+    /// `None` if it times no round trip.
     pub passage: Option<Passage>,
     /// How this node's own heartbeats reach the sender.
     pub outward: Quality,
@@ -41,6 +42,7 @@ pub(crate) struct Link {
     loss: Loss,
     delay: Delay,
     outward: Quality,
+    pub echoes: Echoes,
 }
 
 impl Link {

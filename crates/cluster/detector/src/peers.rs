@@ -6,6 +6,8 @@
 //! A primary whose machine loses or delays many packets, coming or going, is never silent for long, and yet its
 //! clients stall. It is suspected too, if the link to the service's other replica is good: else the fault may be
 //! here, or everywhere.
+//!
+//! A machine that is heard but doesn't hear is of no more use than a silent one, as a primary or to copy from.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -14,6 +16,8 @@ use std::time::Duration;
 use model::{NodeId, ServiceId};
 use state::Moment;
 
+use crate::delay::Passage;
+use crate::echo::Stamp;
 use crate::link::{Arrival, Grade, Link, Quality};
 use crate::settings::heartbeats::INTERVAL;
 use crate::settings::link::SETTLING_IN;
@@ -27,6 +31,7 @@ pub type Peer = (ServiceId, NodeId);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
     Silent(Duration),
+    Deaf,
     Lossy,
     Slow,
     /// By its own node.
@@ -37,6 +42,7 @@ impl fmt::Display for Cause {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Silent(span) => write!(out, "no heartbeat has spoken of it for {} ms", span.as_millis()),
+            Self::Deaf => write!(out, "its node is heard, but hears nothing from this one"),
             Self::Lossy => write!(out, "its link loses heartbeats, and the other replica's doesn't"),
             Self::Slow => write!(out, "its link delays heartbeats, and the other replica's doesn't"),
             Self::Reported => write!(out, "its node says that its process is stopped, stuck or ending"),
@@ -81,6 +87,14 @@ impl Peers {
             peers.into_iter().map(|peer| (peer, before.remove(&peer).unwrap_or_else(fresh))).collect();
     }
 
+    pub fn stamp(&mut self, now: Moment, to: NodeId) -> Stamp {
+        self.links.entry(to).or_default().echoes.stamp(now, self.awake)
+    }
+
+    pub fn note_stamp(&mut self, from: NodeId, stamp: Stamp, arrived: Option<Moment>) -> Option<Passage> {
+        self.links.entry(from).or_default().echoes.hear(stamp, arrived)
+    }
+
     /// Takes what a node's heartbeat shows of the link, before what it says of replicas.
     pub fn note_arrival(&mut self, node: NodeId, arrival: Arrival) {
         self.links.entry(node).or_default().note(arrival);
@@ -103,7 +117,12 @@ impl Peers {
     }
 
     pub fn hear(&mut self, peer: Peer, mut health: Health) {
-        let trouble = health.verdict.life().filter(|_| health.primary).and_then(|_| self.lone_trouble(peer));
+        let trouble = match self.links.get(&peer.1) {
+            _ if health.verdict.life().is_none() => None,
+            Some(link) if link.echoes.is_deaf() => Some(Cause::Deaf),
+            _ if health.primary => self.lone_trouble(peer),
+            _ => None,
+        };
         if trouble.is_some() {
             health.verdict = Verdict::Suspected;
         }
@@ -166,7 +185,7 @@ impl Peers {
 mod tests {
     use super::*;
     use crate::Life;
-    use crate::delay::Passage;
+
     const PRIMARY: Health = Health { verdict: Verdict::Alive(Life(1)), primary: true, quiet: false };
     const BACKUP: Health = Health { primary: false, ..PRIMARY };
 

@@ -42,11 +42,13 @@ pub mod link {
     pub const LOST: (u32, u32) = (4, 24);
     /// More than this in a row is an outage or a restart, which silence has shown already.
     pub const LONGEST_RUN: u8 = 5;
-    /// A heartbeat is late if it takes this much longer than usual.
+    /// A heartbeat is late if its round trip takes this much longer than usual.
     pub const LATE: Duration = ms(10);
+    /// An echo that the other node held for longer times nothing: its clock may run 1% apart from this one's.
+    pub const LONGEST_HOLD: Duration = ms(400);
     /// Of the last 32, this many late ones make a link slow, and it stays so down to that many.
     pub const SLOW: (u32, u32) = (16, 4);
-    /// The usual delay rises at this rate, to follow clocks that drift and routes that change for good.
+    /// The usual delay rises at this rate, to follow routes that change for good.
     pub const DRIFT: f64 = 0.001;
     /// A link that turns slow this soon after a service's arrival has been filled by that service.
     pub const SETTLING_IN: Duration = ms(3000);

@@ -65,7 +65,7 @@ impl World {
     /// The process has started or ended, or its role has changed.
     pub fn report(&mut self, index: usize, life: u32, has_primary: Option<bool>) {
         let machine = &mut self.machines[index];
-        let (now, daemon) = (machine.clock.read_steadily(self.now), &mut machine.daemon);
+        let (now, daemon) = (machine.clock.read(self.now), &mut machine.daemon);
         match has_primary {
             Some(has_primary) => daemon.watchdog.note_answer(now, Life(life), has_primary),
             None => daemon.watchdog.note_ended(Life(life)),
@@ -79,7 +79,7 @@ impl World {
     /// No hang lasts so long that its process would be killed.
     fn watch_process(&mut self, index: usize) {
         let machine = &mut self.machines[index];
-        let (now, daemon) = (machine.clock.read_steadily(self.now), &mut machine.daemon);
+        let (now, daemon) = (machine.clock.read(self.now), &mut machine.daemon);
         let has_run = |state| if state == ThreadState::Runnable { now - Moment(0) } else { Duration::ZERO };
         let duty =
             daemon.watchdog.advance(now, daemon.hang.map(|state| Sample { state, has_run: has_run(state) }));
@@ -94,14 +94,14 @@ impl World {
         let machine = &mut self.machines[index];
         machine.daemon.inbox.sort_by_key(|(arrival, ..)| *arrival);
         for (arrival, from, heartbeat) in machine.daemon.inbox.extract_if(.., |(at, ..)| *at <= self.now) {
-            machine.daemon.detector.hear(nodes[from], Some(machine.clock.read_steadily(arrival)), heartbeat);
+            machine.daemon.detector.hear(nodes[from], Some(machine.clock.read(arrival)), heartbeat);
         }
     }
 
     fn beat(&mut self, index: usize, make: fn(&mut Detector, Moment, bool) -> Vec<(NodeId, Heartbeat)>) {
         let nodes = self.machines.each_ref().map(|machine| machine.node);
         let machine = &mut self.machines[index];
-        let (now, daemon) = (machine.clock.read_steadily(self.now), &mut machine.daemon);
+        let (now, daemon) = (machine.clock.read(self.now), &mut machine.daemon);
         let health = |verdict| Health { verdict, primary: daemon.has_primary, quiet: false };
         let others = nodes.iter().copied().filter(|node| *node != machine.node);
         daemon.detector.host(SERVICE_ID, daemon.watchdog.verdict(now).map(health), others);

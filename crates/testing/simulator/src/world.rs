@@ -84,16 +84,6 @@ impl Clock {
         Moment(self.first_reading + (now.0 - self.booted.0) * self.rate() / 1000)
     }
 
-    /// For heartbeats, whose delays mean something only between clocks that agree to a thousandth, as those
-    /// of real machines do. Likewise a reboot, which can take no time here, moves it by far more than a second.
-    pub fn read_steadily(self, now: Moment) -> Moment {
-        let elapsed = now.0.saturating_sub(self.booted.0);
-        Moment(
-            ((self.first_reading << 20) + elapsed)
-                .saturating_add_signed(elapsed as i64 * self.drift_per_mille / 10_000),
-        )
-    }
-
     /// The true time at which the clock shows `reading`.
     pub fn when(self, reading: Moment) -> Moment {
         Moment(self.booted.0 + (reading.0.saturating_sub(self.first_reading) * 1000).div_ceil(self.rate()))

@@ -1,0 +1,113 @@
+//! Three detectors with clocks of their own, around one service whose primary is on the first.
+
+use std::time::Duration;
+
+use detector::settings::heartbeats::INTERVAL;
+use detector::{Cause, Detector, Health, Heartbeat, Life, Verdict};
+use model::{NodeId, ServiceId};
+use state::Moment;
+
+const SERVICE: ServiceId = ServiceId(1);
+
+struct Nodes {
+    now: Moment,
+    detectors: [Detector; 3],
+    /// What each clock showed at first, and how fast it runs.
+    clocks: [(Duration, f64); 3],
+    /// By sender and receiver. `None` is a cut.
+    delays: [[Option<Duration>; 3]; 3],
+    on_the_way: Vec<(Moment, usize, usize, Heartbeat)>,
+}
+
+fn node(index: usize) -> NodeId {
+    format!("n{index}").parse().unwrap()
+}
+
+impl Nodes {
+    fn new(rates: [f64; 3]) -> Self {
+        let mut nodes = Self {
+            now: Moment(0),
+            detectors: [(); 3].map(|()| Detector::new(1200)),
+            clocks: rates.map(|rate| (Duration::from_secs(1000), rate)),
+            delays: [[Some(Duration::from_micros(100)); 3]; 3],
+            on_the_way: Vec::new(),
+        };
+        assert_eq!(nodes.suspicions_within(5000), []);
+        nodes
+    }
+
+    fn read(&self, index: usize, at: Moment) -> Moment {
+        Moment(0) + self.clocks[index].0 + (at - Moment(0)).mul_f64(self.clocks[index].1)
+    }
+
+    /// Each is who suspects whom, and why.
+    fn suspicions_within(&mut self, milliseconds: u64) -> Vec<(usize, NodeId, Cause)> {
+        let (end, mut suspicions) = (self.now + Duration::from_millis(milliseconds), Vec::new());
+        while self.now < end {
+            self.now = self.now + INTERVAL;
+            let arrived = Vec::from_iter(self.on_the_way.extract_if(.., |(at, ..)| *at <= self.now));
+            for (at, from, to, heartbeat) in arrived {
+                let at = self.read(to, at);
+                self.detectors[to].hear(node(from), Some(at), heartbeat);
+            }
+            (0..3).for_each(|index| suspicions.extend(self.tick(index)));
+        }
+        suspicions.sort_by_key(|(observer, suspect, _)| (*observer, *suspect));
+        suspicions
+    }
+
+    fn tick(&mut self, index: usize) -> Vec<(usize, NodeId, Cause)> {
+        let (now, detector) = (self.read(index, self.now), &mut self.detectors[index]);
+        let health = Health { verdict: Verdict::Alive(Life(1)), primary: index == 0, quiet: false };
+        detector.host(SERVICE, Some(health), (0..3).filter(|other| *other != index).map(node));
+        for (to, heartbeat) in detector.tick(now, false) {
+            let to = (0..3).find(|other| node(*other) == to).unwrap();
+            self.on_the_way.extend(self.delays[index][to].map(|it| (self.now + it, index, to, heartbeat)));
+        }
+        let suspected = detector.changes().into_iter().filter(|(_, verdict)| *verdict == Verdict::Suspected);
+        suspected.map(|(peer, _)| (index, peer.1, detector.cause(peer).unwrap())).collect()
+    }
+}
+
+#[test]
+fn clocks_that_drift_apart_or_start_again_make_no_link_slow() {
+    for rates in [[0.995, 1.005, 1.005], [1.005, 0.995, 0.995]] {
+        let mut nodes = Nodes::new(rates);
+        assert_eq!(nodes.suspicions_within(60_000), []);
+        for first_reading in [999_500, 1_000_000, 0, 9_000_000] {
+            nodes.clocks[0].0 = Duration::from_millis(first_reading);
+            nodes.detectors[0] = Detector::new(1200);
+            assert_eq!(nodes.suspicions_within(5000), []);
+        }
+    }
+}
+
+#[test]
+fn a_primary_whose_packets_turn_late_either_way_is_suspected_whatever_the_clocks_do() {
+    for links in [[(0, 1), (0, 2)], [(1, 0), (2, 0)]] {
+        let mut nodes = Nodes::new([0.995, 1.005, 1.0]);
+        links.into_iter().for_each(|(from, to)| nodes.delays[from][to] = Some(Duration::from_millis(20)));
+        assert_eq!(nodes.suspicions_within(1200), [(1, node(0), Cause::Slow), (2, node(0), Cause::Slow)]);
+    }
+}
+
+#[test]
+fn a_node_that_is_heard_but_hears_nothing_is_suspected() {
+    for deaf in [0, 1] {
+        let mut nodes = Nodes::new([1.0; 3]);
+        (0..3).for_each(|from| nodes.delays[from][deaf] = None);
+        let mut suspicions = nodes.suspicions_within(1500);
+        suspicions.retain(|(observer, ..)| *observer != deaf);
+        assert_eq!(suspicions, [1 - deaf, 2].map(|observer| (observer, node(deaf), Cause::Deaf)));
+    }
+}
+
+#[test]
+fn the_first_heartbeat_after_a_partition_ends_the_suspicion() {
+    let mut nodes = Nodes::new([1.0; 3]);
+    let whole = std::mem::take(&mut nodes.delays);
+    assert_eq!(nodes.suspicions_within(5000).len(), 6);
+    nodes.delays = whole;
+    nodes.suspicions_within(80);
+    assert!(matches!(nodes.detectors[1].cause((SERVICE, node(0))), Some(Cause::Silent(_))));
+}
