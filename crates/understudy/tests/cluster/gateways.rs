@@ -44,6 +44,20 @@ fn kill_own_gateway(cluster: &TestCluster, machine: Machine) {
     await_value(|| cluster.lab.processes(machine).len(), |count| *count == 1);
 }
 
+/// Linux's usual one holds a core for 200 ms when the device comes up, and with it any node's heartbeats there.
+#[test]
+fn a_gateways_device_has_no_queueing_discipline() {
+    let (cluster, gateway) =
+        (TestCluster::with(Layout { nodes: 3, ..Layout::default() }), Machine::Gateway(1));
+    let show = |words: &str| {
+        let run = || Ok(Command::new("sh").args(["-c", words]).output()?.stdout);
+        String::from_utf8(cluster.lab.network(gateway).unwrap().within(run).unwrap()).unwrap()
+    };
+    let device = show("ip -oneline link show type tun");
+    assert!(device.contains("qdisc noqueue"), "{device}");
+    assert!(!fs::read_to_string(cluster.lab.log(gateway)).unwrap().contains("queueing"));
+}
+
 #[test]
 fn either_gateway_of_a_pair_may_be_killed_or_paused() {
     at_full_load(|| {

@@ -27,31 +27,37 @@ pub(super) struct Queue {
 pub(super) fn open(
     &Config { device: ref name, services, threads, offloads, .. }: &Config,
 ) -> anyhow::Result<Vec<Queue>> {
-    let builder = DeviceBuilder::new().name(name).mtu(MTU).tx_queue_len(QUEUE_LENGTH);
+    let builder = DeviceBuilder::new().name(name).mtu(MTU).tx_queue_len(QUEUE_LENGTH).inherit_enable_state();
     let device = builder.multi_queue(true).offload(offloads).build_sync().with_context(|| {
         format!("can't make the device {name}: a gateway needs CAP_NET_ADMIN and /dev/net/tun")
     })?;
     device.persist()?;
+    // The device's own rings are queue enough. Linux would add three for each of the 256 queues that it could
+    // have, and clear those 100 MB without leaving its core, for so long that a node there would be suspected.
+    if let Err(error) = iproute2("tc", &["qdisc", "replace", "dev", name, "root", "noqueue"]) {
+        tracing::warn!("{name} keeps the usual queueing discipline, which wastes memory: {error:#}");
+    }
+    device.enabled(true)?;
     let others = (1..threads.get()).map(|_| device.try_clone()).collect::<io::Result<Vec<_>>>()?;
     if !others.is_empty()
         && let Err(error) = steering::steer_device(&device)
     {
         tracing::warn!("threads will hand packets to each other, which is slower: allow CAP_BPF ({error})");
     }
-    let routed = Command::new("ip")
-        .args(["route", "replace", &services.trunc().to_string(), "dev", name])
-        .output()
-        .context("can't run `ip`: install iproute2")?;
-    ensure!(
-        routed.status.success(),
-        "can't route {services} to {name}: {}",
-        String::from_utf8_lossy(&routed.stderr).trim()
-    );
+    iproute2("ip", &["route", "replace", &services.trunc().to_string(), "dev", name])
+        .with_context(|| format!("can't route {services} to {name}"))?;
     let queue = |device: SyncDevice| {
         device.set_nonblocking(true)?;
         Ok(Queue { device, offloads, buffer: vec![0; offload::NOTE + (1 << 16)] })
     };
     [device].into_iter().chain(others).map(queue).collect()
+}
+
+fn iproute2(tool: &str, arguments: &[&str]) -> anyhow::Result<()> {
+    let output = Command::new(tool).args(arguments).output();
+    let output = output.with_context(|| format!("can't run `{tool}`: install iproute2"))?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(())
 }
 
 impl Queue {
