@@ -1,5 +1,6 @@
 //! Faults that are never repaired, or not for long: a machine that is lost for good, an input that makes
-//! every primary's sandbox fail, and work that takes seconds wherever it is done.
+//! every primary's sandbox fail, work that takes seconds wherever it is done, and a machine that goes deaf
+//! while another copies from it.
 
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use replica::Holding;
 use wire::Durability;
 
 use crate::Failure;
-use crate::faults::Fault;
+use crate::faults::{Fault, isolation};
 use crate::scenario::{LOOK, STALL_LIMIT};
 use crate::world::{Event, World};
 
@@ -26,6 +27,7 @@ impl World {
             0 => self.poison(),
             1..4 => self.lose_a_machine(),
             4 => self.be_slow(),
+            5 => self.deafen_a_source(),
             _ => Ok(()),
         }
     }
@@ -102,6 +104,25 @@ impl World {
             return Err(self.failure("a replica that was only slow was deposed"));
         }
         Ok(())
+    }
+
+    /// The other two must finish the copy between them.
+    fn deafen_a_source(&mut self) -> Result<(), Failure> {
+        let backup =
+            self.members().into_iter().find(|it| Some(*it) != self.primary()).expect("it has backups");
+        let paused = self.inflict(Fault::Pause(backup)).expect("a pause ends");
+        self.run_for(Duration::from_secs(4))?;
+        self.repair(paused);
+        for _ in 0..1000 {
+            if let Some(source) = self.machines[backup].process.as_ref().and_then(|it| it.copies_from()) {
+                let cut = self.inflict(isolation(source, true, false)).expect("a cut is repaired");
+                self.expect_service("the source of a copy went deaf")?;
+                self.repair(cut);
+                break;
+            }
+            self.run_for(Duration::from_micros(500))?;
+        }
+        self.await_protection()
     }
 
     fn poison(&mut self) -> Result<(), Failure> {

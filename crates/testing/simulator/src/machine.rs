@@ -50,6 +50,7 @@ pub struct Process {
     image: Option<EpochId>,
     /// The number of the copy that is under way, during which the image is torn.
     copy: Option<u64>,
+    source: usize,
     running: Option<Running>,
     /// From gateways, until the budget lets it in.
     gathered: Vec<Input>,
@@ -97,6 +98,10 @@ impl Machine {
 }
 
 impl Process {
+    pub fn copies_from(&self) -> Option<usize> {
+        self.copy.map(|_| self.source)
+    }
+
     fn plan(&mut self, now: Moment) -> Option<Plan> {
         let Running { program, budget, .. } = self.running.as_mut()?;
         let group = Group {
@@ -150,6 +155,7 @@ impl World {
             replica,
             image: Some(contents.image),
             copy: None,
+            source: index,
             running: None,
             gathered: Vec::new(),
             wake_at: None,
@@ -218,6 +224,14 @@ impl World {
                 }
             }
             Happening::Export { copy, source, whole } => self.export(index, copy, source, whole),
+            // No error ends a copy whose packets vanish.
+            Happening::Imported { copy, .. }
+                if process.copy == Some(copy)
+                    && (self.network.cut[index][process.source]
+                        || self.network.cut[process.source][index]) =>
+            {
+                self.happen_after(Duration::from_millis(200), index, happening);
+            }
             Happening::Imported { copy, outcome } => {
                 if process.copy.take_if(|current| *current == copy).is_some() {
                     process.image = outcome.as_ref().map_or(process.image, |(_, image)| *image);
@@ -355,6 +369,7 @@ impl World {
                 self.summary.copies += 1;
                 let copy = *process.copy.insert(self.summary.copies);
                 let source = self.index_of(source).unwrap_or(index);
+                process.source = source;
                 self.happen_after(self.setup.latency, index, Happening::Export { copy, source, whole });
             }
             Action::AbortCopy => process.copy = None,
