@@ -138,7 +138,7 @@ impl Replica {
             if granted && (last > own_last || self.rank(from) < my_rank) {
                 self.local.consensus.step_down(self.local.term());
                 (self.election.next_try, self.election.has_deferred) = (Some(now + DEFERENCE), true);
-            } else if last < own_last && self.election.tries < 3 {
+            } else if last < own_last {
                 self.election.next_try = Some(now);
             }
         }

@@ -335,6 +335,35 @@ fn a_busy_primary_that_must_leave_hands_over_though_every_successor_is_slow() {
     assert!(group.replicas[1..].iter().any(|replica| replica.status().handed_over));
 }
 
+/// Its epochs are so few that nothing is in flight when it would hand over.
+#[test]
+fn a_primary_does_not_hand_over_to_the_one_backup_that_is_late() {
+    for (resigns, primary) in [(false, 0), (true, 2)] {
+        let mut group = Group::new(Durability::Disk);
+        group.lateness[1] = Duration::from_millis(200);
+        for second in 0..10 {
+            if group.replicas[0].next_epoch().is_some() {
+                group.propose(false);
+            }
+            group.wait(Duration::from_millis(700));
+            if second == 3 {
+                let (members, preferred_primary) = ((0..3).map(node).collect(), Some(node(1)));
+                let desired = Desired { generation: 2, members, preferred_primary };
+                group.replicas[0].handle(group.now, Input::Desired(desired));
+                if resigns {
+                    group.replicas[0].handle(group.now, Input::Resign);
+                    group.wait(Duration::from_millis(500));
+                    break;
+                }
+            }
+        }
+        assert_eq!(group.replicas[primary].status().role, Role::Primary);
+        group.lateness[1] = Duration::ZERO;
+        group.wait(Duration::from_secs(3));
+        assert_eq!(group.replicas[1].status().role, Role::Primary);
+    }
+}
+
 #[test]
 fn in_memory_mode_only_an_fsync_and_what_follows_it_wait_for_two_disks() {
     let mut group = Group::new(Durability::Memory);

@@ -62,6 +62,8 @@ pub(super) struct Feed {
     goal: Option<(u64, Moment)>,
     keeps_up: bool,
     pub is_prompt: bool,
+    /// When it was last seen not to be.
+    pub slow_at: Option<Moment>,
     /// Whether it is likely to want the entries that it lacks. On a crawling link it is silent for a second or
     /// two at a time, and a copy would crawl too.
     pub is_expected: bool,
@@ -96,6 +98,7 @@ impl Feed {
             goal: None,
             keeps_up: false,
             is_prompt: true,
+            slow_at: None,
             is_expected: true,
             reachable: true,
             current_since: None,
@@ -185,6 +188,7 @@ impl Feed {
         let last = local.log().last().index;
         if let Some((goal, set)) = self.goal {
             self.is_prompt = now < set + PROMPT && (self.is_prompt || self.stored >= goal);
+            self.slow_at = if self.is_prompt { self.slow_at } else { Some(now) };
         }
         match self.goal {
             _ if self.stored >= last => (self.keeps_up, self.goal) = (true, None),

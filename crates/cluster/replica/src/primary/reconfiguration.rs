@@ -18,7 +18,7 @@ use crate::membership::{Member, Membership};
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(200);
 /// A primary that must leave doubles that after every second failure, so that slow successors will do too.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 2;
-/// The time between two tries, and how long a preferred node must have been current.
+/// The time between two tries, and how long a preferred node must have been current and prompt.
 const STEADY: Duration = Duration::from_millis(1000);
 /// Each try stalls clients, so one that is only for balance waits twice as long after each failure.
 const MAX_DOUBLINGS: u32 = 6;
@@ -56,7 +56,7 @@ impl Primary {
         }
         self.feeds.retain(|feed| feed.reachable || feed.belongs(local));
 
-        let (successor, not_before) = self.choose_successor(local)?;
+        let (successor, not_before) = self.choose_successor(now, local)?;
         if local.is_due(now, not_before.max(self.succession.not_before)) {
             let doublings = if must_leave(local) { self.succession.failures / 2 } else { 0 };
             let timeout = HANDOVER_TIMEOUT * (1 << doublings.min(MAX_TIMEOUT_DOUBLINGS));
@@ -99,18 +99,24 @@ impl Primary {
         Some(voters)
     }
 
-    /// Who should be primary instead of this replica, and from when.
-    fn choose_successor(&self, local: &Local) -> Option<(Member, Moment)> {
+    /// Who should be primary instead of this replica, and from when. A machine that is slower than the other
+    /// backup's would take long over the handover, and then be deposed for its slowness.
+    fn choose_successor(&self, now: Moment, local: &Local) -> Option<(Member, Moment)> {
         let membership = local.membership();
         let is_preferred = |member: &Member| Some(member.node) == local.preferred_primary();
         let fit_since = |voter: &Member| self.feed(voter.id).filter(|feed| !feed.backs_off)?.current_since;
-        let mut fit = membership.voters.iter().filter_map(|voter| Some((*voter, fit_since(voter)?)));
-        if !must_leave(local) {
-            let (preferred, since) = fit.find(|(voter, _)| is_preferred(voter) && !membership.is_joint())?;
-            return Some((preferred, since + STEADY));
-        }
+        let slow_at = |voter: &Member| self.feed(voter.id)?.slow_at.filter(|at| now < *at + STEADY);
+        let fit = membership.voters.iter().filter_map(|voter| Some((*voter, fit_since(voter)?)));
         let mut heirs: Vec<_> = fit.collect();
-        heirs.sort_by_key(|(voter, since)| (!is_preferred(voter), !local.wants(voter.node), *since));
+        if !must_leave(local) {
+            let (heir, since) =
+                heirs.iter().find(|(voter, _)| is_preferred(voter) && !membership.is_joint())?;
+            let slower_at = slow_at(heir).filter(|_| heirs.iter().any(|(other, _)| slow_at(other).is_none()));
+            return Some((*heir, slower_at.unwrap_or(*since).max(*since) + STEADY));
+        }
+        heirs.sort_by_key(|(voter, since)| {
+            (slow_at(voter).is_some(), !is_preferred(voter), !local.wants(voter.node), *since)
+        });
         // One whose disk or link is too slow for a handover must not keep this primary here.
         let (heir, _) = heirs[(self.succession.failures as usize).checked_rem(heirs.len())?];
         Some((heir, Moment::default()))
