@@ -50,7 +50,8 @@ impl Process {
                 (Action::SetMarker(marker), _) => self.disk.marker.set(marker),
                 (Action::Install { mark, basis }, part) => self.disk.install(mark, basis, part.image()),
                 (Action::Sync(id), _) => self.sync(now, id)?,
-                (Action::Retire, _) => self.retired = true,
+                // The daemon removes it when etcd says so. Until then it may be wanted again, and goes on as it is.
+                (Action::Retire, _) => tracing::debug!("dismissed"),
 
                 (Action::Deliver(_) | Action::Apply { .. } | Action::Settle(_), _) => {
                     bail!("the replica is mistaken about whether it is the primary")

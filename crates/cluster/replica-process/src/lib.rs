@@ -112,8 +112,6 @@ struct Process {
 
     replica: Replica,
     part: Part,
-    /// Whether the group has dismissed this replica.
-    retired: bool,
 
     links: Links,
     gateways: Gateways,
@@ -234,7 +232,6 @@ impl Process {
             orders_waiting: true,
             replica,
             part: Part::Backup(Box::new(image)),
-            retired: false,
             links: Links::new(
                 Own { node: name, life, service, credentials: credentials.clone(), uplink },
                 sockets,

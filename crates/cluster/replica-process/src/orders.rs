@@ -72,8 +72,7 @@ impl Process {
     }
 
     fn place(&mut self, now: Instant, placement: Placement) -> Result<()> {
-        let members: Vec<_> = placement.members.iter().map(|member| member.node).collect();
-        ensure!(!(self.retired && members.contains(&self.name)), "a dismissed replica is wanted again");
+        let members = placement.members.iter().map(|member| member.node).collect();
         let Placement { generation, preferred_primary, .. } = placement;
         self.tell(Input::Desired(Desired { generation, members, preferred_primary }));
         self.links.place(now, &placement);

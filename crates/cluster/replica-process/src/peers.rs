@@ -123,7 +123,7 @@ impl Process {
                 }
             }
             Ok(Progress::Whole(mark)) => {
-                tracing::info!(index = mark.index, "copied");
+                tracing::info!(index = mark.index, bytes = import.received, "copied");
                 self.trace.write(|| Event::Copied { term: mark.term, index: mark.index })?;
                 self.copies.import = None;
                 self.tell(Input::Copied(mark));
