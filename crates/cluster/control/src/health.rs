@@ -185,6 +185,12 @@ impl<'a> Health<'a> {
         }
     }
 
+    /// Whether all of `members` are waiting for a group, and none has ever seen the program run.
+    pub fn are_all_empty(&self, members: &[NodeId]) -> bool {
+        let waits = |node: &NodeId| self.replicas().any(|(from, it)| from == *node && it.holding.is_some());
+        members.iter().all(waits) && *self.program() == ProgramState::Starting
+    }
+
     /// What keeps each of `members` from being a current copy, or the primary from releasing output.
     pub fn troubles(&self, members: &[NodeId]) -> Vec<String> {
         let copies = self.copies();

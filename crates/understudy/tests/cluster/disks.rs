@@ -267,6 +267,7 @@ fn recover_goes_on_from_files_that_were_set_aside_if_nothing_else_is_left() {
     let shown = || String::from_utf8(cluster.command("recover kv").output().unwrap().stdout).unwrap();
     await_value(shown, |table| table.matches("set aside").count() == 2 && table.contains("nothing usable"));
     assert_eq!(cluster.status("kv").state, State::Holding);
+    await_value(|| cluster.ok("status"), |table| table.contains("see `understudy recover`"));
     cluster.ok("recover kv --accept-loss");
     cluster.await_state("kv", State::Protected);
     assert_eq!(redis("get kept"), "yes\n");
