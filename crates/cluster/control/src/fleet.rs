@@ -208,6 +208,9 @@ pub struct Service {
     pub connect_to: Vec<wire::Destination>,
     /// All that the program is shown, wherever it runs.
     pub cpu: CpuFeatures,
+    /// As in its spec. Nodes hold that with `cpu` in their place, and need them to check its digest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub asked_cpu: Option<Vec<String>>,
     /// Whether it has ever served.
     pub started: bool,
     /// Set while a replica should be replaced, and no node can take it: what rules the nodes out.

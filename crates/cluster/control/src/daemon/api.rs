@@ -156,6 +156,7 @@ fn place(
             reserve,
             connect_to: contents.connect_to.clone(),
             cpu,
+            asked_cpu: contents.program.cpu_features.clone(),
             started: false,
             no_room: None,
             placement,

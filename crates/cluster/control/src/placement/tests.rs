@@ -77,6 +77,7 @@ impl World {
                     reserve,
                     connect_to: Vec::new(),
                     cpu,
+                    asked_cpu: None,
                     started: false,
                     no_room: None,
                     intent: Default::default(),

@@ -130,6 +130,7 @@ pub fn remembered(assignment: Assignment) -> Option<Service> {
         reserve: 0,
         connect_to: assignment.spec.connect_to,
         cpu: Default::default(),
+        asked_cpu: None,
         started: generation > 1,
         no_room: None,
         intent: assignment.intent,
