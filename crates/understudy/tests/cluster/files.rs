@@ -150,6 +150,19 @@ fn the_primarys_full_or_damaged_disk_is_hidden_from_the_program() {
 }
 
 #[test]
+fn a_primary_whose_slow_disk_holds_up_the_programs_writes_hands_over() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let mut log = Log::start(&cluster, "");
+    let first = cluster.await_state("log", State::Protected).primary.unwrap();
+    cluster.lab.set_disk_fault(machine(first), Some(DiskFault::Slow(10_000))).unwrap();
+    log.each("append", 0..150);
+    assert!(log.longest_wait < PROMISED_STALL);
+    assert_ne!(cluster.status("log").primary, Some(first));
+    cluster.lab.set_disk_fault(machine(first), None).unwrap();
+    log.each("check", 0..150);
+}
+
+#[test]
 fn a_file_page_lost_from_the_cache_is_caught_before_the_program_reads_it() {
     let cluster = TestCluster::sabotaged(Bug::LoseFilePage);
     let mut log = Log::start(&cluster, "");

@@ -41,6 +41,18 @@ fn beside_a_dead_machine_the_other_replicas_and_their_daemons_may_restart() {
     assert_unharmed(load);
 }
 
+/// Each of these deaths comes too soon after the last for the daemon to start counting afresh.
+#[test]
+fn a_replica_that_the_group_needs_is_restarted_in_time_however_often_it_has_died() {
+    let (cluster, load, [_, backup]) = lose_a_machine(light_load());
+    for _ in 0..6 {
+        kill_process(cluster.lab.supervisor(backup, "jobs".parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+        load.wait_for_answers(50).unwrap();
+        cluster.await_state("jobs", State::Degraded);
+    }
+    assert_unharmed(load);
+}
+
 #[test]
 fn a_replica_whose_disk_was_rolled_back_under_it_loses_its_vote() {
     let (cluster, load, [_, backup]) = lose_a_machine(patient_load());

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::net::{TcpStream, UdpSocket};
+use std::io::Read;
+use std::net::{IpAddr, TcpStream, UdpSocket};
 use std::path::Path;
 
 use control::health::State;
@@ -10,6 +11,7 @@ use image::BlobStore;
 use lab::dev::Layout;
 use rand::rngs::StdRng;
 use rand::{Rng, RngCore, SeedableRng};
+use socket2::{Domain, Socket, Type};
 use wire::tls::Route;
 use wire::{Authority, Credentials, Identity, Role};
 
@@ -62,6 +64,14 @@ struct Siege<'a> {
     random: StdRng,
     /// Another cluster's.
     other: Authority,
+}
+
+/// The first datagram of a handshake with the door's replica.
+fn record_opening(door: &Door, credentials: &Credentials) -> Vec<u8> {
+    let (recorder, mut opening) = (UdpSocket::bind("127.0.0.1:0").unwrap(), vec![0; 1 << 16]);
+    Linker::knock(&Door { address: recorder.local_addr().unwrap(), ..*door }, credentials);
+    let length = recorder.recv(&mut opening).unwrap();
+    opening[..length].to_vec()
 }
 
 /// Each attack returns how many rejections it must cause.
@@ -133,14 +143,44 @@ impl Siege<'_> {
             (door.rejections(self.cluster), visitor::as_replica(&self.member_beside(door), self.service()));
         let mut knocks =
             Vec::from_iter(self.unwelcome(door).iter().chain([&member]).map(|it| Linker::knock(door, it)));
-        let socket = UdpSocket::bind("0.0.0.0:0").unwrap();
+        let (opening, (peers_port, sealed)) = (record_opening(door, &member), self.overhear(door));
+        // A replica tells its links apart by their ports, so what the second sends gets as far as the live one.
+        let [stranger, impostor] = [0, peers_port].map(|port| UdpSocket::bind(("0.0.0.0", port)).unwrap());
+        let mut attacks = knocks.len() as u64;
         for _ in 0..ROUNDS {
-            socket.send_to(&self.garbage(1400), door.address).unwrap();
+            let (garbage, oversized) = (self.garbage(1400), [sealed.clone(), vec![0; 8000]].concat());
+            let mutants = [self.mutate(&sealed), self.mutate(&opening)];
+            for datagram in [&sealed, &opening, &garbage, &oversized].into_iter().chain(&mutants) {
+                [&stranger, &impostor].iter().for_each(|it| _ = it.send_to(datagram, door.address).unwrap());
+                attacks += u64::from(!datagram.is_empty());
+            }
         }
-        let attacks = knocks.len() as u64 + ROUNDS;
         await_value(|| door.rejections(self.cluster), |now| *now >= counted + attacks);
         assert!(!knocks.iter_mut().any(Linker::has_mail), "{door:?} answered a stranger");
+        for socket in [stranger, impostor] {
+            socket.set_nonblocking(true).unwrap();
+            assert!(socket.recv(&mut [0]).is_err(), "{door:?} answered a recording");
+        }
         attacks
+    }
+
+    /// A datagram of a live link to the door's replica, and the port that it came from.
+    fn overhear(&self, door: &Door) -> (u16, Vec<u8>) {
+        let ipv4 = i32::from(0x0800_u16.to_be());
+        let open = || Ok(Socket::new(Domain::PACKET, Type::DGRAM, Some(ipv4.into()))?);
+        let mut tap = self.cluster.lab.network(door.machine).unwrap().within(open).unwrap();
+        let members = self.cluster.status("depot").members.map(|node| machine(node).address().octets());
+        let mut buffer = vec![0; 1 << 16];
+        loop {
+            let length = tap.read(&mut buffer).unwrap();
+            let Some((headers, payload)) = buffer[..length].split_first_chunk::<28>() else { continue };
+            let [from, to] = [20, 22].map(|at| u16::from_be_bytes([headers[at], headers[at + 1]]));
+            let is_for_it = door.address.ip() == IpAddr::from(*headers[16..].first_chunk::<4>().unwrap());
+            let is_of_a_member = members.iter().any(|member| *member == headers[12..16]);
+            if headers[9] == 17 && is_for_it && is_of_a_member && to >= 12_000 && payload.len() < 8000 {
+                return (from, payload.to_vec());
+            }
+        }
     }
 
     fn member_beside(&self, door: &Door) -> Credentials {
