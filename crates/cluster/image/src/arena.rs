@@ -5,12 +5,14 @@
 //! they are, and a background thread gives the rest of the slot's memory back to the host.
 //!
 //! Touching a hole through the mapping would fill it, and take memory that nothing accounts for. So the
-//! mapping is reached only through a [`Frame`], whose page is always there. No other process maps it.
+//! mapping is reached only through a [`Frame`], whose page is always there. A sandbox may map a slot too,
+//! privately, so that the host copies what it writes: see [`Pin`].
 
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::ptr;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering, fence};
@@ -21,7 +23,7 @@ use rustix::fs::{FallocateFlags, MemfdFlags};
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 
 use crate::bitmap::Bitmap;
-use crate::{GRANULE, GRANULE_PAGES, PAGE, Page};
+use crate::{GRANULE, GRANULE_PAGES, PAGE, Page, ZERO_PAGE};
 
 const SIZE: u64 = 1 << 40;
 const SLOTS: usize = (SIZE / GRANULE) as usize;
@@ -39,11 +41,11 @@ impl Place {
         Self((slot * GRANULE_PAGES as usize + page) as u32)
     }
 
-    fn slot(self) -> usize {
+    pub fn slot(self) -> usize {
         self.0 as usize / GRANULE_PAGES as usize
     }
 
-    fn page(self) -> usize {
+    pub fn page(self) -> usize {
         self.0 as usize % GRANULE_PAGES as usize
     }
 
@@ -75,13 +77,22 @@ struct Ledger {
     sweeper_runs: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Slot {
     frames: Bitmap,
+    /// Pages that have held a frame since they were last punched. All others are zeros.
+    used: Bitmap,
     attached: bool,
+    pins: u32,
 }
 
 impl Ledger {
+    fn claim(&mut self, place: Place) {
+        let slot = &mut self.slots[place.slot()];
+        slot.frames.set(place.page(), true);
+        slot.used.set(place.page(), true);
+    }
+
     fn attach_slot(&mut self) -> usize {
         let slot = self.free.pop_first().unwrap_or_else(|| {
             assert!(self.slots.len() < SLOTS, "the image's memfd is exhausted");
@@ -125,6 +136,11 @@ impl Arena {
         Ok(self.file.metadata()?.blocks() * 512)
     }
 
+    /// A descriptor through which nothing can be written, or mapped for writing.
+    pub fn read_only(&self) -> io::Result<File> {
+        File::open(format!("/proc/self/fd/{}", self.file.as_raw_fd()))
+    }
+
     pub fn charged_frames(&self) -> u64 {
         self.charged_frames.load(Ordering::Relaxed)
     }
@@ -151,8 +167,10 @@ impl Arena {
             .expect("a memfd can always be punched");
     }
 
-    fn claim(&self, place: Place) {
-        self.ledger().slots[place.slot()].frames.set(place.page(), true);
+    /// The pages of a slot that may not be zeros. Nothing for the spill slot, any page of which may be taken next.
+    pub fn used_pages(&self, slot: usize) -> Option<Bitmap> {
+        let ledger = self.ledger();
+        (ledger.spill != Some(slot)).then(|| ledger.slots[slot].used)
     }
 
     /// Claims a place in the spill slot, and fills it.
@@ -167,7 +185,7 @@ impl Arena {
             }
             Place::new(slot, 0)
         });
-        ledger.slots[place.slot()].frames.set(place.page(), true);
+        ledger.claim(place);
         drop(ledger);
         // SAFETY: the page is inside the mapping, and was claimed just now.
         unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), self.address(place), bytes.len()) };
@@ -210,11 +228,13 @@ impl Arena {
             let mut ledger = self.ledger();
             let Some(slot) = ledger.unswept.pop_first() else { break };
             // A detached slot gains no frames, so a page that is free now stays free.
-            let frames = ledger.slots[slot].frames;
+            let Slot { frames, pins, .. } = ledger.slots[slot];
             drop(ledger);
             frames.clear_runs().for_each(|pages| self.punch(slot, pages));
-            if frames.is_empty() {
-                self.ledger().free.insert(slot);
+            let mut ledger = self.ledger();
+            ledger.slots[slot].used = frames;
+            if frames.is_empty() && pins == 0 {
+                ledger.free.insert(slot);
             }
         }
         true
@@ -232,49 +252,91 @@ impl Drop for Arena {
 pub struct Home {
     arena: Arc<Arena>,
     slot: usize,
-    /// Pages that are not holes. Each has the right bytes, though its frame may be elsewhere.
-    present: Bitmap,
 }
 
 impl Home {
     pub fn new(arena: &Arc<Arena>) -> Option<Self> {
         let mut ledger = arena.ledger();
         let slot = (ledger.slots.len() - ledger.free.len() < HOME_SLOTS).then(|| ledger.attach_slot())?;
-        Some(Self { arena: Arc::clone(arena), slot, present: Bitmap::default() })
+        Some(Self { arena: Arc::clone(arena), slot })
     }
 
     pub fn place(&self, page: usize) -> Place {
         Place::new(self.slot, page)
     }
 
-    /// Fills the page from a frame or with zeros, if it is a hole.
-    pub fn fill(&mut self, page: usize, from: Option<&Frame>) {
-        if self.present.get(page) {
-            return;
+    pub fn slot(&self) -> usize {
+        self.slot
+    }
+
+    /// Whether a page whose frame is `old` can get a new one here. A frame that was pinned may have kept its
+    /// place, though it is no longer the page's.
+    pub fn has_room(&self, page: usize, old: Option<&Frame>) -> bool {
+        let slot = &self.arena.ledger().slots[self.slot];
+        slot.pins == 0 && (!slot.frames.get(page) || old.is_some_and(|old| old.place() == self.place(page)))
+    }
+
+    /// Gives a page that has room a frame with the bytes of its `old` one, or zeros.
+    pub fn take_in(&mut self, page: usize, old: Option<Arc<Frame>>) -> Frame {
+        let (place, to) = (self.place(page), self.arena.address(self.place(page)));
+        match old.as_deref() {
+            Some(old) if old.place() == place => {}
+            old => {
+                let from = old.map_or(&ZERO_PAGE, Frame::bytes);
+                // SAFETY: the page is inside the mapping, and is no frame's, so it is not the source either.
+                unsafe { ptr::copy_nonoverlapping(from.as_ptr(), to, from.len()) }
+            }
         }
-        self.present.set(page, true);
-        let to = self.arena.address(self.place(page));
-        match from {
-            // SAFETY: the page is inside the mapping, and as a hole it is no frame's.
-            None => unsafe { to.write_volatile(0) },
-            // SAFETY: as above, and so it is not the source either.
-            Some(frame) => unsafe { ptr::copy_nonoverlapping(frame.bytes().as_ptr(), to, PAGE as usize) },
+        self.release(page, old);
+        self.arena.ledger().claim(place);
+        Frame::at(&self.arena, place)
+    }
+
+    /// Lets go of a page's frame. If others still need it, it moves out, unless it is pinned.
+    pub fn release(&self, page: usize, frame: Option<Arc<Frame>>) {
+        if let Some(Err(shared)) = frame.map(Arc::try_unwrap)
+            && shared.place() == self.place(page)
+            && self.arena.ledger().slots[self.slot].pins == 0
+        {
+            shared.evict();
         }
     }
 
-    /// A frame for a page that is present, and is no other frame's place.
-    pub fn frame(&self, page: usize) -> Frame {
-        assert!(self.present.get(page));
-        self.arena.claim(self.place(page));
-        Frame::at(&self.arena, self.place(page))
-    }
-
-    /// Turns pages that hold no frame into holes.
+    /// Turns those of some pages that hold no frame into holes.
     pub fn punch(&mut self, pages: Range<usize>) {
-        let before = self.present;
-        pages.clone().for_each(|page| self.present.set(page, false));
-        if self.present != before {
-            self.arena.punch(self.slot, pages);
+        let Slot { frames, mut used, .. } = self.arena.ledger().slots[self.slot];
+        for run in frames.clear_runs().map(|run| run.start.max(pages.start)..run.end.min(pages.end)) {
+            if run.clone().any(|page| used.get(page)) {
+                run.clone().for_each(|page| used.set(page, false));
+                self.arena.punch(self.slot, run);
+            }
+        }
+        self.arena.ledger().slots[self.slot].used = used;
+    }
+}
+
+/// For a process that maps a slot which is not its own granule's home: no frame enters or leaves the slot.
+/// One may still be written or dropped, but only once that process has let go of it.
+pub struct Pin {
+    arena: Arc<Arena>,
+    slot: usize,
+}
+
+impl Pin {
+    pub(crate) fn new(arena: &Arc<Arena>, slot: usize) -> Self {
+        arena.ledger().slots[slot].pins += 1;
+        Self { arena: Arc::clone(arena), slot }
+    }
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        let mut ledger = self.arena.ledger();
+        let slot = &mut ledger.slots[self.slot];
+        slot.pins -= 1;
+        if slot.pins == 0 && !slot.attached {
+            ledger.unswept.insert(self.slot);
+            self.arena.wake_sweeper(&mut ledger);
         }
     }
 }
@@ -313,7 +375,7 @@ impl Frame {
     }
 
     /// Moves out of a home whose granule wants the place for other bytes.
-    pub fn evict(&self) {
+    fn evict(&self) {
         let old = self.place.swap(self.arena.spill(self.bytes()).0, Ordering::SeqCst);
         self.arena.vacate(Place(old));
     }

@@ -2,7 +2,8 @@
 //!
 //! Tables are shared copy-on-write, and so are the frames in them. A frame that sits in a home always
 //! belongs to that home's page; when the page is to change while others share the frame, the *frame*
-//! moves out. So hundreds of children cost their parent one copy of a page, not one each.
+//! moves out. So hundreds of children cost their parent one copy of a page, not one each. Only while a
+//! child sees the frame where it lies does the page move instead, until it is next written.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -120,6 +121,10 @@ impl Granule {
         &self.table
     }
 
+    pub fn is_at_home_in(&self, slot: usize) -> bool {
+        self.home.as_ref().is_some_and(|home| home.slot() == slot)
+    }
+
     /// An image at a lower index than this may have other bytes in the page.
     pub fn changed(&self, page: usize) -> u64 {
         self.table.entries.get(page).map_or(0, |entry| entry.changed).max(self.placed)
@@ -149,16 +154,14 @@ impl Granule {
         if self.home.is_none() && self.role == Role::Live {
             self.home = Home::new(arena);
         }
-        let place = self.home.as_ref().map(|home| home.place(page));
-        let owned = self.table_mut().entry(page).frame.as_mut().and_then(Arc::get_mut);
-        if !owned.is_some_and(|frame| place.is_none_or(|place| frame.place() == place)) {
+        let is_own = self.table_mut().entry(page).frame.as_mut().and_then(Arc::get_mut).is_some();
+        let old = self.table.frame(page).map(Arc::as_ref);
+        let is_settled = |home: &Home| is_own && old.is_some_and(|old| old.place() == home.place(page));
+        let goes_home = self.home.as_ref().is_some_and(|home| !is_settled(home) && home.has_room(page, old));
+        if goes_home || !is_own {
             let old = self.set(page, None, stamp);
-            let frame = match &mut self.home {
-                Some(home) => {
-                    home.fill(page, old.as_deref());
-                    release(old, home, page);
-                    home.frame(page)
-                }
+            let frame = match self.home.as_mut().filter(|_| goes_home) {
+                Some(home) => home.take_in(page, old),
                 None => Frame::spilled(arena, old.as_deref().map_or(&ZERO_PAGE, Frame::bytes)),
             };
             self.set(page, Some(Arc::new(frame)), stamp);
@@ -174,7 +177,7 @@ impl Granule {
             if self.table.frame(page).is_some() {
                 let old = self.set(page, None, 0);
                 if let Some(home) = &self.home {
-                    release(old, home, page);
+                    home.release(page, old);
                 }
             }
         }
@@ -194,15 +197,6 @@ impl Granule {
             self.table = copy;
         }
         Arc::get_mut(&mut self.table).expect("only this thread shares tables out")
-    }
-}
-
-/// Lets go of a page's frame, which moves out of the home if others still need it.
-fn release(frame: Option<Arc<Frame>>, home: &Home, page: usize) {
-    if let Some(Err(shared)) = frame.map(Arc::try_unwrap)
-        && shared.place() == home.place(page)
-    {
-        shared.evict();
     }
 }
 

@@ -35,12 +35,13 @@ pub mod snapshot;
 pub mod store;
 mod undo;
 
+pub use arena::Pin;
 pub use bitmap::Bitmap;
 pub use blobs::{BlobStore, BlobWriter, Pool, Portion};
 pub use epoch::{Encoding, blobs_needed};
 pub use error::Error;
 pub use export::Export;
-pub use image::{Image, Region};
+pub use image::{Image, Layout, Region};
 
 pub const PAGE: u64 = 4096;
 /// Objects get their place in the memfd in aligned pieces of this size.

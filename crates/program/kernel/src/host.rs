@@ -84,6 +84,10 @@ pub trait Processor {
     fn claim(&mut self, _space: SpaceId, _range: Range<GuestAddr>) {}
     /// Forgets the mappings in a range. Once this returns, no thread can reach them.
     fn unmap(&mut self, space: SpaceId, range: Range<GuestAddr>);
+    /// As `unmap`, for a range whose private memory is about to be zeroed.
+    fn discard(&mut self, space: SpaceId, range: Range<GuestAddr>) {
+        self.unmap(space, range);
+    }
     /// No thread is left in the space.
     fn drop_space(&mut self, space: SpaceId);
     /// Stops the thread if it runs, and forgets it. It traps no more.

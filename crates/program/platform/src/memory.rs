@@ -1,4 +1,4 @@
-//! A host process's mappings. They are a cache of the program's memory map, and hold nothing of their own.
+//! A host process's mappings, which are a cache of the program's memory map. See also `private`.
 
 use std::io;
 use std::ops::Range;
@@ -30,6 +30,14 @@ pub struct Mapping {
     pub traps_holes: bool,
 }
 
+impl Access {
+    pub(crate) fn protection(self) -> u64 {
+        let write = if self.write { libc::PROT_WRITE } else { 0 };
+        let execute = if self.execute { libc::PROT_EXEC } else { 0 };
+        (libc::PROT_READ | write | execute) as u64
+    }
+}
+
 impl Platform {
     pub fn lend(&mut self, file: BorrowedFd) -> Result<LentFile> {
         loop {
@@ -51,10 +59,7 @@ impl Platform {
     /// `is_running` says whether any of its threads may be.
     pub fn map(&mut self, id: ProcessId, mapping: &Mapping, is_running: bool) -> Result<()> {
         let Mapping { range, file, offset, access, traps_holes } = mapping;
-        let (start, length) = (range.start, length_of(range)?);
-        let write = if access.write { libc::PROT_WRITE } else { 0 };
-        let execute = if access.execute { libc::PROT_EXEC } else { 0 };
-        let protection = (libc::PROT_READ | write | execute) as u64;
+        let (start, length, protection) = (range.start, length_of(range)?, access.protection());
 
         // A running thread must not get at the pages before they are tracked.
         let is_tracked = access.write || *traps_holes;
@@ -73,10 +78,13 @@ impl Platform {
                 if access.write { userfault.set_protected(range, true) } else { Ok(()) }
             })?;
         }
-        if in_two_steps {
-            self.demand(id, "make memory accessible", libc::SYS_mprotect, &[start, length, protection])?;
-        }
-        Ok(())
+        if in_two_steps { self.set_access(id, range, *access) } else { Ok(()) }
+    }
+
+    /// All of the range must be mapped.
+    pub fn set_access(&mut self, id: ProcessId, range: &Range<u64>, access: Access) -> Result<()> {
+        let arguments = [range.start, length_of(range)?, access.protection()];
+        self.demand(id, "change the access to memory", libc::SYS_mprotect, &arguments).map(drop)
     }
 
     pub fn unmap(&mut self, id: ProcessId, range: Range<u64>) -> Result<()> {
@@ -93,9 +101,12 @@ impl Platform {
         self.track(id, |userfault| userfault.fill(address, bytes, protected))
     }
 
-    fn track(&mut self, id: ProcessId, request: impl Fn(&Userfault) -> io::Result<()>) -> Result<()> {
-        let tracker = self.process(id)?.tracker.as_ref().ok_or(Error::Corrupt("it named the template"))?;
-        let result = request(&tracker.userfault);
+    pub(crate) fn track(
+        &mut self,
+        id: ProcessId,
+        request: impl Fn(&Userfault) -> io::Result<()>,
+    ) -> Result<()> {
+        let result = request(&self.tracker(id)?.userfault);
         self.unless_dead(id, "track writes", result)
     }
 
@@ -113,7 +124,7 @@ impl Platform {
     }
 }
 
-fn length_of(range: &Range<u64>) -> Result<u64> {
+pub(crate) fn length_of(range: &Range<u64>) -> Result<u64> {
     let is_the_programs = range.start < range.end && range.end <= abi::USER_TOP.0;
     is_the_programs
         .then(|| range.end - range.start)

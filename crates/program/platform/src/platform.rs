@@ -202,7 +202,7 @@ impl Platform {
         let ours = rustix::process::pidfd_getfd(&self.process(id)?.pidfd, theirs.0, PidfdGetfdFlags::empty());
         self.take_back(theirs)?;
         let userfault = Userfault::new(ours.doing("hand over a userfaultfd")?, self.tracking)?;
-        self.process_mut(id)?.tracker = Some(Tracker::new(pid, userfault, self.tracking)?);
+        self.process_mut(id)?.tracker = Some(Tracker::new(pid, userfault)?);
         Ok(id)
     }
 

@@ -8,10 +8,12 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 
 use abi::USER_TOP;
 use linux_raw_sys::general::{PAGE_IS_WRITTEN, PM_SCAN_WP_MATCHING, page_region, pm_scan_arg};
 use rustix::process::Pid;
+use zerocopy::IntoBytes;
 
 use crate::carriers::CarrierId;
 use crate::error::{Doing, Error, Result};
@@ -44,13 +46,12 @@ impl Tracking {
 
 pub(crate) struct Tracker {
     pub userfault: Userfault,
-    pagemap: Option<File>,
+    pagemap: File,
 }
 
 impl Tracker {
-    pub fn new(process: Pid, userfault: Userfault, tracking: Tracking) -> Result<Self> {
-        let pagemap = (tracking == Tracking::Logged).then(|| open_pagemap(process)).transpose();
-        Ok(Self { userfault, pagemap: pagemap.doing("open a page map")? })
+    pub fn new(process: Pid, userfault: Userfault) -> Result<Self> {
+        Ok(Self { userfault, pagemap: open_pagemap(process).doing("open a page map")? })
     }
 }
 
@@ -82,18 +83,26 @@ impl Platform {
         range: Range<u64>,
         into: &mut Vec<Range<u64>>,
     ) -> Result<()> {
-        let pagemap = self.process(id)?.tracker.as_ref().and_then(|tracker| tracker.pagemap.as_ref());
-        let scanned = scan(pagemap.ok_or(Error::Lacks("scans of page maps"))?, range, into);
+        let scanned = scan(&self.tracker(id)?.pagemap, range, into);
         self.unless_dead(id, "scan for written pages", scanned)
     }
 
     /// A process that has died scans as clean, so call this after scans that matter.
     pub fn require_alive(&mut self, id: ProcessId) -> Result<()> {
-        let Some(pagemap) = self.process(id)?.tracker.as_ref().and_then(|it| it.pagemap.as_ref()) else {
-            return Ok(());
-        };
-        let read = std::os::unix::fs::FileExt::read_exact_at(pagemap, &mut [0; 8], 0);
-        self.unless_dead(id, "scan for written pages", read)
+        self.present_pages(id, 0..PAGE).map(drop)
+    }
+
+    /// Whether each page of a range is in the process's page tables.
+    pub fn present_pages(&mut self, id: ProcessId, range: Range<u64>) -> Result<Vec<bool>> {
+        let mut entries = vec![0u64; ((range.end - range.start) / PAGE) as usize];
+        let offset = range.start / PAGE * size_of::<u64>() as u64;
+        let read = self.tracker(id)?.pagemap.read_exact_at(entries.as_mut_bytes(), offset);
+        self.unless_dead(id, "read a page map", read)?;
+        Ok(entries.into_iter().map(|entry| entry >> 63 == 1).collect())
+    }
+
+    pub(crate) fn tracker(&self, id: ProcessId) -> Result<&Tracker> {
+        self.process(id)?.tracker.as_ref().ok_or(Error::Corrupt("it named the template"))
     }
 }
 

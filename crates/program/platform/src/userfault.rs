@@ -15,7 +15,9 @@ pub(crate) const USER_MODE_ONLY: u64 = 1;
 
 const API: libc::Ioctl = 0xc018_aa3f;
 const REGISTER: libc::Ioctl = 0xc020_aa00;
+const UNREGISTER: libc::Ioctl = 0x8010_aa01;
 const COPY: libc::Ioctl = 0xc028_aa03;
+const ZERO: libc::Ioctl = 0xc020_aa04;
 const WRITE_PROTECT: libc::Ioctl = 0xc018_aa06;
 
 const API_VERSION: u64 = 0xaa;
@@ -49,7 +51,21 @@ impl Userfault {
         self.request(REGISTER, [range.start, range.end - range.start, mode, 0, 0])
     }
 
-    /// Fills holes in the file that is mapped at an address, and maps the new pages.
+    pub fn unregister(&self, range: &Range<u64>) -> io::Result<()> {
+        self.request(UNREGISTER, [range.start, range.end - range.start, 0, 0, 0])
+    }
+
+    /// Lets pages be filled, and no more.
+    pub fn register_for_filling(&self, range: &Range<u64>) -> io::Result<()> {
+        self.request(REGISTER, [range.start, range.end - range.start, REGISTER_MISSING, 0, 0])
+    }
+
+    /// Maps the host's page of zeros, in a mapping of no file.
+    pub fn fill_with_zeros(&self, range: &Range<u64>) -> io::Result<()> {
+        self.request(ZERO, [range.start, range.end - range.start, COPY_DONT_WAKE, 0, 0])
+    }
+
+    /// Maps new pages. If the mapping is shared, they fill holes in its file.
     pub fn fill(&self, address: u64, bytes: &[u8], protected: bool) -> io::Result<()> {
         let mode = COPY_DONT_WAKE | if protected { COPY_PROTECTED } else { 0 };
         self.request(COPY, [address, bytes.as_ptr() as u64, bytes.len() as u64, mode, 0])

@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 
 use crate::carrier::Carrier;
 use crate::host::Host;
-use crate::protocol::Message;
+use crate::protocol::{Message, Writes};
 use crate::world::World;
 
 const SYSCALL: [u8; 2] = [0x0f, 0x05];
@@ -181,9 +181,9 @@ impl Host {
         for carrier in self.halt(|_, other| other == space) {
             rewind(&patches, carrier);
         }
-        patches
-            .pages()
-            .for_each(|page| self.tell_before_running(&Message::Unmap(space, page..page + PAGE_SIZE)));
+        patches.pages().for_each(|page| {
+            self.tell_before_running(&Message::Unmap(space, page..page + PAGE_SIZE, Writes::Kept))
+        });
     }
 }
 

@@ -66,6 +66,7 @@ pub enum Message<'a> {
     Unbind {
         space: SpaceId,
         is_spent: bool,
+        writes: Writes,
     },
     /// The carrier is about to run the program, for the first time since the last save.
     Runs(CarrierId),
@@ -74,7 +75,7 @@ pub enum Message<'a> {
     // Their mappings.
     /// Answered with `false` if the page would pass the memory limit.
     PageIn(PageIn),
-    Unmap(SpaceId, Range<u64>),
+    Unmap(SpaceId, Range<u64>, Writes),
     /// Shows a page of code at an address, to this space alone. It is no part of any object.
     Overlay(SpaceId, u64, #[serde(with = "serde_bytes")] &'a [u8]),
     MemoryError(u64),
@@ -130,6 +131,14 @@ pub enum Message<'a> {
     },
     /// The kernel can't go on.
     Failed(&'a str),
+}
+
+/// What becomes of the latest writes to private memory that is unmapped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Writes {
+    Kept,
+    /// The memory is zeroed or dropped next.
+    Lost,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use kernel::{Backing, Mapping, SpaceId, Stream};
 use model::ProgramSpec;
 use platform::{CarrierId, ProcessId};
 use rand::prelude::*;
-use runtime::protocol::{Message, PageIn, Record};
+use runtime::protocol::{Message, PageIn, Record, Writes};
 use state::{ContentHash, Kind, ObjectId, RecordKey, RecordSink as _, RecordSource, Sample};
 
 use crate::{Sandbox, Setup};
@@ -59,6 +59,10 @@ impl Attacker {
     fn object(&mut self) -> ObjectId {
         let known = self.objects.choose(&mut self.random).copied();
         known.filter(|_| !self.is_wild()).unwrap_or_else(|| ObjectId(self.random.random_range(0..50)))
+    }
+
+    fn writes(&mut self) -> Writes {
+        if self.random.random() { Writes::Kept } else { Writes::Lost }
     }
 
     fn backing(&mut self) -> Backing {
@@ -106,11 +110,16 @@ impl Attacker {
                     (self.range(), Protection::from_bits_truncate(self.random.random()));
                 let address = if self.is_wild() { self.offset() } else { range.start };
                 let range = GuestAddr(range.start)..GuestAddr(range.end);
-                let mapping = Mapping { range, protection, backing: self.backing(), offset: self.offset() };
+                let (space, is_private) = (self.space(), self.random.random::<bool>());
+                let (backing, offset) = match is_private {
+                    true => (Backing::Object(space.object()), range.start.0),
+                    false => (self.backing(), self.offset()),
+                };
+                let mapping = Mapping { range, protection, backing, offset };
                 let (is_write, has_company) = self.random.random();
-                Message::PageIn(PageIn { space: self.space(), address, is_write, mapping, has_company })
+                Message::PageIn(PageIn { space, address, is_write, mapping, has_company })
             }
-            24..27 => Message::Unmap(self.space(), self.range()),
+            24..27 => Message::Unmap(self.space(), self.range(), self.writes()),
             27 => Message::Overlay(self.space(), self.offset(), &noise[..PAGE as usize]),
             28..30 => Message::Record(Record {
                 key: self.key(),
@@ -141,7 +150,9 @@ impl Attacker {
             1 => Message::AddCarrier(process),
             2 => Message::RemoveProcess(process),
             3 => Message::Bind(process, self.space()),
-            4 => Message::Unbind { space: self.space(), is_spent: self.random.random() },
+            4 => {
+                Message::Unbind { space: self.space(), is_spent: self.random.random(), writes: self.writes() }
+            }
             5 => Message::Fetch(self.key()),
             6 => Message::Boot,
             _ => {

@@ -7,7 +7,6 @@
 #![forbid(unsafe_code)]
 
 mod archive;
-mod backlog;
 pub mod base;
 mod clock;
 mod cut;
@@ -84,7 +83,6 @@ pub struct Sandbox {
     request: Vec<u8>,
     answer: Vec<u8>,
     mailbox: Mailbox,
-    backlog: backlog::Backlog,
     parked: Option<Parked>,
     watch: Watch,
     /// Threads run from the first `run` on, unless paused, or stopping for a cut.
@@ -122,9 +120,7 @@ impl Sandbox {
 
     /// Takes an IP packet from outside. The kernel gets it when `run` is next called.
     pub fn deliver(&mut self, packet: &[u8]) {
-        if self.backlog.admits(packet) {
-            self.post(&Mail::Packet(packet));
-        }
+        self.post(&Mail::Packet(packet));
     }
 
     /// Resets every connection with the outside. Listeners stay.

@@ -190,7 +190,6 @@ impl Sandbox {
             memory: Memory::new(platform, image, live, most_memory),
             base: BaseFiles::new(&setup.program, setup.blobs.clone()),
             setup,
-            backlog: crate::backlog::Backlog::new(clock.now()),
             clock,
             records,
             format,

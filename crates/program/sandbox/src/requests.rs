@@ -7,7 +7,7 @@ use std::time::Duration;
 use kernel::Backing;
 use kernel::fs::Base as _;
 use platform::Core;
-use runtime::protocol::{MAX_TRANSFER, Message, Record};
+use runtime::protocol::{MAX_TRANSFER, Message, Record, Writes};
 use serde::Serialize;
 use state::RecordKey;
 use tcp::Mark;
@@ -113,7 +113,7 @@ impl Sandbox {
             Message::AddCarrier(process) => self.answer = encode(&memory.platform.add_carrier(process)?),
             Message::RemoveProcess(process) => memory.remove_process(process)?,
             Message::Bind(process, space) => memory.bind(process, space)?,
-            Message::Unbind { space, is_spent } => memory.unbind(space, is_spent)?,
+            Message::Unbind { space, is_spent, writes } => memory.unbind(space, is_spent, writes)?,
             Message::Runs(carrier) => memory.note_running(carrier),
             Message::Kick(carrier) => _ = memory.platform.kick(carrier),
 
@@ -121,7 +121,10 @@ impl Sandbox {
                 self.require_own(fault.mapping.backing)?;
                 self.answer = encode(&self.memory.page_in(&fault, &mut self.base)?);
             }
-            Message::Unmap(space, range) => {
+            Message::Unmap(space, range, writes) => {
+                if writes == Writes::Kept {
+                    memory.save_drafts(space, &range)?;
+                }
                 memory.unmap(space, range)?;
                 // Closing the middle of a window makes two of it.
                 memory.make_room()?;

@@ -215,14 +215,6 @@ impl Sandbox {
     pub(crate) fn prod(&mut self, now: Moment, core: Core) -> Result<(), Error> {
         self.mailbox.top_up(&mut self.memory.platform);
         let is_held = self.is_paused || self.is_stopping || !self.has_begun;
-        // While a backlog waits, either this wakes the kernel or it is awake, and then we come back within a tick.
-        if !is_held {
-            let has_finished =
-                self.is_asleep() && self.mailbox.deadline(&self.memory.platform) != Some(Moment(0));
-            for packet in self.backlog.take_due(now, has_finished) {
-                self.post(&Mail::Packet(&packet));
-            }
-        }
         let is_wanted = self.kernel_deadline().is_some_and(|at| at <= now);
         let saving = match () {
             () if self.is_stopping => Saving::Always,

@@ -3,6 +3,7 @@
 mod backup;
 mod files;
 mod import;
+mod layout;
 mod outbox;
 mod primary;
 mod scrub;
@@ -15,6 +16,7 @@ use state::{ContentHash, Kind, ObjectId, RecordKey, RecordSource};
 
 use self::files::FileVersions;
 use self::import::Import;
+pub use self::layout::Layout;
 use self::outbox::Outbox;
 pub use self::scrub::Region;
 use self::scrub::Scrub;
@@ -100,6 +102,10 @@ impl Image {
         }
         self.contents.frames(object, pages).for_each(|(page, _)| held.set((page - first) as usize, true));
         held
+    }
+
+    pub fn holds_page(&self, object: ObjectId, offset: u64) -> bool {
+        self.contents.frame(object, offset / PAGE).is_some()
     }
 
     /// Where the granules of a memory object start that have pages.

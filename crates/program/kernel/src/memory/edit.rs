@@ -140,7 +140,7 @@ impl Call<'_> {
     pub fn unmap(&mut self, range: &Range<GuestAddr>) {
         let parts = self.kernel.memory.parts(self.space, range);
         if !parts.is_empty() {
-            self.host.unmap(self.space, range.clone());
+            self.host.discard(self.space, range.clone());
         }
         for part in parts {
             if part.is_private_memory() {

@@ -14,7 +14,7 @@ use super::Host;
 use crate::carrier::Carrier;
 use crate::link;
 use crate::patches::Patches;
-use crate::protocol::Message;
+use crate::protocol::{Message, Writes};
 
 const MAX_SPARE: usize = 8;
 /// Emptying a process that has mapped more often than this takes longer than making another.
@@ -160,7 +160,8 @@ impl Host {
             spare.push(id)
         }
         self.scheduler.note_binding(id, None);
-        link::tell(&Message::Unbind { space, is_spent });
+        let writes = if is_needed { Writes::Kept } else { Writes::Lost };
+        link::tell(&Message::Unbind { space, is_spent, writes });
     }
 
     /// A process is ended only when none of its carriers holds the lock, or owes another a wake-up.

@@ -8,7 +8,7 @@ use platform::{Fpu, XsaveArea};
 
 use super::Host;
 use crate::imports::{understudy_guarded_copy, understudy_guarded_exchange};
-use crate::protocol::Message;
+use crate::protocol::{Message, Writes};
 
 impl Host {
     /// Lets `access` touch some bytes of a space, if that is the carrier's own. Says whether it met no fault.
@@ -29,6 +29,14 @@ impl Host {
         let fault = access().checked_sub(1);
         self.missed = fault.map(|address| (GuestAddr(address), is_write)).or(self.missed);
         fault.is_none()
+    }
+
+    fn close(&mut self, space: SpaceId, range: Range<GuestAddr>, writes: Writes) {
+        if self.processes.of_space.contains_key(&space) {
+            let range = range.start.0..range.end.0.min(USER_TOP.0);
+            self.unpatch(space, range.clone());
+            self.tell_before_running(&Message::Unmap(space, range, writes));
+        }
     }
 
     pub fn take_missed(&mut self) -> Option<(GuestAddr, bool)> {
@@ -81,11 +89,11 @@ impl Processor for Host {
     }
 
     fn unmap(&mut self, space: SpaceId, range: Range<GuestAddr>) {
-        if self.processes.of_space.contains_key(&space) {
-            let range = range.start.0..range.end.0.min(USER_TOP.0);
-            self.unpatch(space, range.clone());
-            self.tell_before_running(&Message::Unmap(space, range));
-        }
+        self.close(space, range, Writes::Kept);
+    }
+
+    fn discard(&mut self, space: SpaceId, range: Range<GuestAddr>) {
+        self.close(space, range, Writes::Lost);
     }
 
     fn drop_space(&mut self, space: SpaceId) {

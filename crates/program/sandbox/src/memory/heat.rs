@@ -40,6 +40,10 @@ impl Heat {
         });
     }
 
+    pub fn is_open(&self, page: u64) -> bool {
+        self.open.contains_key(&page)
+    }
+
     pub fn has_open_between(&self, low: u64, high: u64) -> bool {
         self.open.range(low..high).next().is_some()
     }

@@ -1,12 +1,14 @@
 //! The program's memory: the kernel's objects, as the image holds them and as host processes map them.
 //!
-//! A host process never maps the image. It maps `live` pages through `windows`, which are opened when it faults
-//! (`paging`). At a cut, the pages that it has written are compared with the image (`tracking`).
+//! A host process reaches them through `windows`, which are opened when it faults (`paging`). Its own memory is a
+//! `private` mapping of the image, and what it may share with others is `live` pages. It never writes the image:
+//! at a cut, the pages that it has written are compared with that (`tracking`).
 
 mod heat;
 mod live;
 mod objects;
 mod paging;
+mod private;
 mod scrub;
 mod tracking;
 mod warming;
@@ -19,6 +21,7 @@ use abi::USER_TOP;
 use image::Image;
 use kernel::SpaceId;
 use platform::{CarrierId, LentFile, Platform, ProcessId};
+use runtime::protocol::Writes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use state::{ContentHash, ObjectId};
 
@@ -37,6 +40,8 @@ struct Space {
     suspects: FxHashSet<u64>,
     lost: u64,
     heat: Heat,
+    /// At most how much its drafts take that the image doesn't count.
+    uncharged: u64,
 }
 
 pub(crate) struct Memory {
@@ -65,16 +70,17 @@ pub(crate) struct Memory {
 
     sweeps: Sweeps,
     cold_faults: warming::ColdFaults,
-    /// The objects that were made by `fork`, and how often each has faulted.
-    copies: FxHashMap<ObjectId, u32>,
+    /// Of all spaces together.
+    uncharged: u64,
     /// At most how much the live pages have grown since they were last measured.
     unmeasured: u64,
     /// Granules are evicted, and scrubbed, in turn.
     next_to_evict: GranuleName,
-    next_to_scrub: (ObjectId, u64),
+    next_to_scrub: scrub::Cursor,
     free_overlays: Vec<u64>,
     overlays_made: u64,
     lent_live: Option<LentFile>,
+    lent_image: Option<LentFile>,
     lent_blobs: FxHashMap<ContentHash, LentFile>,
     buffer: Vec<u8>,
 }
@@ -98,13 +104,14 @@ impl Memory {
             over_limit: FxHashMap::default(),
             sweeps: Sweeps::default(),
             cold_faults: Default::default(),
-            copies: FxHashMap::default(),
+            uncharged: 0,
             unmeasured: 0,
             next_to_evict: (ObjectId(0), 0),
-            next_to_scrub: (ObjectId(0), 0),
+            next_to_scrub: scrub::START,
             free_overlays: Vec::new(),
             overlays_made: 0,
             lent_live: None,
+            lent_image: None,
             lent_blobs: FxHashMap::default(),
             buffer: Vec::new(),
         }
@@ -122,19 +129,25 @@ impl Memory {
         if self.space_in.insert(process, space).is_some() || self.spaces.contains_key(&space) {
             return Err(Error::lie("it bound a space or a process twice"));
         }
-        self.spaces
-            .insert(space, Space { process, suspects: FxHashSet::default(), lost: 0, heat: Heat::default() });
+        self.spaces.insert(
+            space,
+            Space { process, suspects: FxHashSet::default(), lost: 0, heat: Heat::default(), uncharged: 0 },
+        );
         Ok(())
     }
 
     /// Takes a space's process from it. One that `is_spent` will be destroyed, and need not be emptied.
-    pub fn unbind(&mut self, space: SpaceId, is_spent: bool) -> Result<(), Error> {
+    pub fn unbind(&mut self, space: SpaceId, is_spent: bool, writes: Writes) -> Result<(), Error> {
+        if writes == Writes::Kept {
+            self.save_drafts(space, &EVERYWHERE)?;
+        }
         if is_spent {
             self.forget_windows(space, EVERYWHERE)?
         } else {
             self.unmap(space, EVERYWHERE)?
         }
-        if let Some(Space { process, suspects, lost, .. }) = self.spaces.remove(&space) {
+        if let Some(Space { process, suspects, lost, uncharged, .. }) = self.spaces.remove(&space) {
+            self.uncharged -= uncharged;
             self.space_in.remove(&process);
             self.suspects -= suspects.len() as u64 + lost;
         }
@@ -154,7 +167,7 @@ impl Memory {
 
     fn take_back_files(&mut self) -> Result<(), Error> {
         let blobs = self.lent_blobs.drain().map(|(_, file)| file);
-        for file in blobs.chain(self.lent_live.take()) {
+        for file in blobs.chain(self.lent_live.take()).chain(self.lent_image.take()) {
             self.platform.take_back(file)?;
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! The kernel's operations on objects. Each page is changed where its bytes are: live, or else in the image.
+//! The kernel's operations on objects. Each page is changed where its bytes are: in a process, live, or else in the image.
 
 use std::ops::Range;
 
@@ -9,29 +9,45 @@ use state::ObjectId;
 
 use super::Memory;
 use super::live::{granule_start, position};
+use super::windows::Window;
 use crate::Error;
 
 const ALL: Range<u64> = 0..OBJECT_LIMIT;
+
+/// Where the latest bytes of a page are.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Place {
+    Image,
+    /// At this offset in their memfd.
+    Live(u64),
+    /// In a window that may have drafts.
+    Process,
+}
+
+impl Place {
+    fn after(self, bytes: usize) -> Self {
+        if let Self::Live(offset) = self { Self::Live(offset + bytes as u64) } else { self }
+    }
+}
 
 impl Memory {
     /// No thread that can write the original is running.
     pub fn clone_object(&mut self, original: ObjectId, copy: ObjectId) -> Result<(), Error> {
         self.collect_from(SpaceId::owning(original))?;
         self.collect_dirty(original, ALL)?;
-        self.image.clone_object(original, copy)?;
-        self.copies.insert(copy, 0);
-        Ok(())
+        Ok(self.image.clone_object(original, copy)?)
     }
 
     pub fn drop_object(&mut self, object: ObjectId) -> Result<(), Error> {
         self.discard_live(object, ALL)?;
-        self.copies.remove(&object);
         self.over_limit.remove(&SpaceId::owning(object));
         Ok(self.image.drop_object(object)?)
     }
 
     pub fn zero(&mut self, object: ObjectId, bytes: Range<u64>) -> Result<(), Error> {
-        self.discard_live(object, bytes.start.min(OBJECT_LIMIT)..bytes.end.min(OBJECT_LIMIT))?;
+        let within = bytes.start.min(OBJECT_LIMIT)..bytes.end.min(OBJECT_LIMIT);
+        self.discard_drafts(object, &within)?;
+        self.discard_live(object, within)?;
         Ok(self.image.zero(object, bytes)?)
     }
 
@@ -39,10 +55,11 @@ impl Memory {
         let length =
             from.end.checked_sub(from.start).filter(|_| from.end <= OBJECT_LIMIT && to <= OBJECT_LIMIT);
         let onto = to..to + length.ok_or(image::Error::BadRange)?;
-        if [&from, &onto]
-            .into_iter()
-            .any(|range| self.windows.showing(object, range.clone()).next().is_some())
-        {
+        let is_mapped = |range: &Range<u64>| {
+            self.windows.showing(object, range.clone()).next().is_some()
+                || !self.private_windows(SpaceId::owning(object), range, Window::is_private).is_empty()
+        };
+        if is_mapped(&from) || is_mapped(&onto) {
             return Err(Error::lie("it moved pages that are mapped"));
         }
         self.collect_dirty(object, from.clone())?;
@@ -59,11 +76,16 @@ impl Memory {
         Ok(())
     }
 
-    pub fn read(&self, object: ObjectId, offset: u64, into: &mut [u8]) -> Result<(), Error> {
+    pub fn read(&mut self, object: ObjectId, offset: u64, into: &mut [u8]) -> Result<(), Error> {
         for (place, at, part) in self.runs(object, offset, into.len())? {
             match place {
-                Some(place) => self.live.memory.read_sparse(place, &mut into[part])?,
-                None => self.image.read(object, at, &mut into[part])?,
+                Place::Image => self.image.read(object, at, &mut into[part])?,
+                Place::Live(place) => self.live.memory.read_sparse(place, &mut into[part])?,
+                Place::Process => {
+                    let (process, range) =
+                        (self.process_of(SpaceId::owning(object))?, at..at + part.len() as u64);
+                    self.platform.read_memory(process, std::slice::from_ref(&range), &mut into[part])?;
+                }
             }
         }
         Ok(())
@@ -71,35 +93,45 @@ impl Memory {
 
     pub fn write(&mut self, object: ObjectId, offset: u64, bytes: &[u8]) -> Result<(), Error> {
         for (place, at, part) in self.runs(object, offset, bytes.len())? {
-            let Some(place) = place else {
-                self.image.write(object, at, &bytes[part])?;
-                continue;
-            };
-            let pages = (at - at % PAGE..at + part.len() as u64).step_by(PAGE as usize);
-            self.dirty.extend(pages.map(|page| (object, page)));
-            self.live.memory.write_unmapped(place, &bytes[part])?;
+            let (space, range) = (SpaceId::owning(object), at..at + part.len() as u64);
+            match place {
+                Place::Image => {
+                    let read_only = self.private_windows(space, &range, Window::is_private);
+                    read_only.into_iter().try_for_each(|window| self.unmap(space, window.range))?;
+                    self.image.write(object, at, &bytes[part])?;
+                }
+                Place::Live(place) => {
+                    self.dirty.extend(
+                        (at - at % PAGE..range.end).step_by(PAGE as usize).map(|page| (object, page)),
+                    );
+                    self.live.memory.write_unmapped(place, &bytes[part])?;
+                }
+                Place::Process => self.write_drafts(space, at, &bytes[part])?,
+            }
         }
         Ok(())
     }
 
-    /// Splits some bytes into runs that are all live, with their place in the memfd, or all in the image.
-    #[expect(clippy::type_complexity)]
+    /// Splits some bytes into runs that lie in one place each, with their offsets and their parts of the whole.
     fn runs(
         &self,
         object: ObjectId,
         offset: u64,
         length: usize,
-    ) -> Result<Vec<(Option<u64>, u64, Range<usize>)>, Error> {
+    ) -> Result<Vec<(Place, u64, Range<usize>)>, Error> {
         let end = offset
             .checked_add(length as u64)
             .filter(|end| *end <= OBJECT_LIMIT)
             .ok_or(image::Error::BadRange)?;
-        let mut runs: Vec<(Option<u64>, u64, Range<usize>)> = Vec::new();
+        let mut runs: Vec<(Place, u64, Range<usize>)> = Vec::new();
         for page in (offset - offset % PAGE..end).step_by(PAGE as usize) {
-            let at = page.max(offset);
-            let (place, until) = (self.live.place(object, at), (end.min(page + PAGE) - offset) as usize);
+            let (at, until) = (page.max(offset), (end.min(page + PAGE) - offset) as usize);
+            let place = match self.windows.at(SpaceId::owning(object), page) {
+                Some(window) if window.may_have_drafts() => Place::Process,
+                _ => self.live.place(object, at).map_or(Place::Image, Place::Live),
+            };
             match runs.last_mut() {
-                Some((last, _, part)) if last.map(|it| it + part.len() as u64) == place => part.end = until,
+                Some((last, _, part)) if last.after(part.len()) == place => part.end = until,
                 _ => runs.push((place, at, (at - offset) as usize..until)),
             }
         }
@@ -109,8 +141,10 @@ impl Memory {
     /// About how much of an object is in pages that were written, those since the last cut included.
     pub fn object_bytes(&self, object: ObjectId) -> u64 {
         let id = SpaceId::owning(object);
-        let is_new =
-            |&&page: &&u64| self.live.get(object, page).is_some_and(|it| !it.filled.get(position(page)));
+        let is_new = |&&page: &&u64| {
+            self.windows.at(id, page).is_some_and(Window::may_have_drafts)
+                && !self.image.holds_page(object, page)
+        };
         let new = self
             .spaces
             .get(&id)

@@ -1,4 +1,4 @@
-//! Page faults: opening windows on demand, and bringing pages from the image.
+//! Page faults: opening windows on demand, and bringing live pages from the image.
 
 use std::ops::Range;
 use std::os::fd::AsFd;
@@ -24,14 +24,12 @@ pub(super) const MAX_GRANULES: usize = 4 * MAX_WINDOWS;
 const MAX_LENT_BLOBS: usize = 256;
 /// A fault costs about as much as copying the first of these, so a small program gets that much at once. A large
 /// one gets only the page, since its neighbours may never be used. One that goes through memory in order gets
-/// up to the second, and so does a child that reads its parent's heap.
+/// up to the second.
 const SMALL_FILL: u64 = 8 * PAGE;
 const GREATEST_FILL: u64 = 64 * PAGE;
 const FEW_GRANULES: usize = 32;
-/// A child that has faulted this often is taken to be doing that.
-const MANY_FAULTS: u32 = 64;
-/// Pages that are only read take memory too, but don't count against the limit. So all live pages may take
-/// twice what the image does, which lets a child read everything, and this much more; or else the limit itself.
+/// Live pages that are only read, and drafts that are as they were, take memory but don't count against the limit.
+/// Each kind may take what the image does, and this much more.
 const ALLOWANCE: u64 = 256 << 20;
 
 /// The pages that the last few faults brought. A fault just beside them gets twice as many.
@@ -79,6 +77,10 @@ impl Memory {
             return Ok(false);
         }
         self.make_room()?;
+        if object == space.object() {
+            (offset == page).then_some(()).ok_or(Error::lie("it mapped private memory out of its place"))?;
+            return self.page_in_private(fault).map(|()| true);
+        }
         // Once a window has nothing more to get from the image, the host can fill its holes without us.
         // And a hole in a file is mapped read-only until it is first written.
         if let Some(window) = self
@@ -99,7 +101,7 @@ impl Memory {
     }
 
     fn must_trap_holes(&self, window: &Window) -> bool {
-        let Shows::Object(object, start) = window.shows else { return false };
+        let Shows::Shared(object, start) = window.shows else { return false };
         let pages =
             position(start)..position(start) + ((window.range.end - window.range.start) / PAGE) as usize;
         self.platform.tracking() == Tracking::Trapped
@@ -109,19 +111,23 @@ impl Memory {
                 .is_some_and(|it| pages.into_iter().any(|page| it.absent.get(page)))
     }
 
-    fn open_window(&mut self, fault: &PageIn, object: ObjectId, offset: u64) -> Result<Window, Error> {
-        let (Mapping { range, protection, .. }, page) =
-            (&fault.mapping, fault.address - fault.address % PAGE);
-        let into_granule = offset % GRANULE;
+    /// As much around a fault as is in its mapping, in the granule of `offset`, and in no window yet.
+    pub(super) fn room_for_window(&self, fault: &PageIn, offset: u64) -> Range<u64> {
+        let (range, page) = (&fault.mapping.range, fault.address - fault.address % PAGE);
+        let into_granule = position(offset) as u64 * PAGE;
         let around = range.start.0.max(page.saturating_sub(into_granule))
             ..range.end.0.min(page + GRANULE - into_granule);
-        let range = self.windows.gap(fault.space, page, around);
+        self.windows.gap(fault.space, page, around)
+    }
+
+    fn open_window(&mut self, fault: &PageIn, object: ObjectId, offset: u64) -> Result<Window, Error> {
+        let (protection, page) = (fault.mapping.protection, fault.address - fault.address % PAGE);
+        let range = self.room_for_window(fault, offset);
         let start = offset - (page - range.start);
         let place = self.live.get_or_add(&self.image, object, start)?.place(start);
         self.unmeasured += range.end - range.start;
         let is_writable = protection.contains(Protection::WRITE);
-        let mut window =
-            Window { range, shows: Shows::Object(object, start), is_writable, traps_holes: false };
+        let mut window = Window::new(range, Shows::Shared(object, start), is_writable);
         window.traps_holes = self.must_trap_holes(&window);
         let (file, execute) = (self.lent_live()?, protection.contains(Protection::EXECUTE));
         self.map(fault.space, window.clone(), (file, place), execute, fault.has_company)?;
@@ -153,16 +159,8 @@ impl Memory {
         page: u64,
         is_write: bool,
     ) -> Result<(), Error> {
-        let Shows::Object(object, start) = window.shows else { return Ok(()) };
-        let faults = self.copies.get_mut(&object).map_or(0, |faults| {
-            *faults = faults.saturating_add(1);
-            *faults
-        });
-        let least = match faults {
-            MANY_FAULTS.. => GREATEST_FILL,
-            0 if self.live.len() > FEW_GRANULES => PAGE,
-            _ => SMALL_FILL,
-        };
+        let Shows::Shared(object, start) = window.shows else { return Ok(()) };
+        let least = if self.live.len() > FEW_GRANULES { PAGE } else { SMALL_FILL };
         let around = self.sweeps.pages_for(page, least);
         let around = around.start.max(window.range.start)..around.end.min(window.range.end);
         let (process, offset_of) =
@@ -189,17 +187,36 @@ impl Memory {
             }
             self.unmeasured += length as u64;
         }
-        if is_write && window.is_writable && self.platform.tracking() == Tracking::Trapped {
-            let opened = if (least + 1..=self.most_unwatched).contains(&(around.end - around.start)) {
-                around
-            } else {
-                page..page + PAGE
-            };
-            self.platform.set_protected(process, opened.clone(), false)?;
-            opened.step_by(PAGE as usize).for_each(|page| self.suspect(space, page));
+        if is_write {
+            let is_sweep = around.end - around.start > least;
+            self.open_for_writing(space, window, page, is_sweep.then_some(around))?;
         }
         if pages.len() == 1 && is_absent(&page) && !self.image.is_file(object) {
             self.warm_up(object)?;
+        }
+        Ok(())
+    }
+
+    /// Where writes trap: lets one happen in a private window.
+    pub(super) fn let_write(&mut self, space: SpaceId, window: &Window, page: u64) -> Result<(), Error> {
+        let around = self.sweeps.pages_for(page, PAGE);
+        let around = around.start.max(window.range.start)..around.end.min(window.range.end);
+        self.open_for_writing(space, window, page, Some(around))
+    }
+
+    /// Where writes trap: lifts the protection of a page, or of the `sweep` that it is part of.
+    fn open_for_writing(
+        &mut self,
+        space: SpaceId,
+        window: &Window,
+        page: u64,
+        sweep: Option<Range<u64>>,
+    ) -> Result<(), Error> {
+        if window.is_writable && self.platform.tracking() == Tracking::Trapped {
+            let opened =
+                sweep.filter(|it| it.end - it.start <= self.most_unwatched).unwrap_or(page..page + PAGE);
+            self.platform.set_protected(self.process_of(space)?, opened.clone(), false)?;
+            opened.step_by(PAGE as usize).for_each(|page| self.suspect(space, page));
         }
         Ok(())
     }
@@ -221,7 +238,7 @@ impl Memory {
         self.make_room()?;
         let range = self.windows.gap(fault.space, page, range.start.0..range.end.0);
         let part = (self.lent_blob(blob, base)?, offset - (page - range.start));
-        let window = Window { range, shows: Shows::Blob, is_writable: false, traps_holes: false };
+        let window = Window::new(range, Shows::Blob, false);
         self.map(fault.space, window, part, protection.contains(Protection::EXECUTE), false)
     }
 
@@ -238,11 +255,11 @@ impl Memory {
         self.overlays_made = self.overlays_made.max(place + PAGE);
         self.live.memory.write_unmapped(place, code)?;
         let (range, file) = (address..address + PAGE, self.lent_live()?);
-        let window = Window { range, shows: Shows::Overlay(place), is_writable: false, traps_holes: false };
+        let window = Window::new(range, Shows::Overlay(place), false);
         self.map(space, window, (file, place), true, false)
     }
 
-    /// Threads may be running in the space.
+    /// Threads may be running in the space. Drafts that have not been saved are lost.
     pub fn unmap(&mut self, space: SpaceId, range: Range<u64>) -> Result<(), Error> {
         let range = range.start..range.end.min(EVERYWHERE.end);
         if !range.start.is_multiple_of(PAGE) || !range.end.is_multiple_of(PAGE) {
@@ -266,28 +283,35 @@ impl Memory {
     }
 
     fn unmap_everything(&mut self) -> Result<(), Error> {
-        Vec::from_iter(self.spaces.keys().copied())
-            .into_iter()
-            .try_for_each(|space| self.unmap(space, EVERYWHERE))
+        Vec::from_iter(self.spaces.keys().copied()).into_iter().try_for_each(|space| self.empty(space))
     }
 
-    /// Keeps windows and live pages within their bounds. Whatever is dropped is faulted in again.
+    /// Closes all of a space's windows, and loses nothing.
+    fn empty(&mut self, space: SpaceId) -> Result<(), Error> {
+        self.save_drafts(space, &EVERYWHERE)?;
+        self.uncharged -= self.spaces.get_mut(&space).map_or(0, |it| std::mem::take(&mut it.uncharged));
+        self.unmap(space, EVERYWHERE)
+    }
+
+    /// Keeps windows, drafts and live pages within their bounds. Whatever is dropped is faulted in again.
     pub fn make_room(&mut self) -> Result<(), Error> {
         if self.windows.len() >= MAX_WINDOWS
             && let Some((space, count)) = self.windows.fullest()
             && (count >= MAX_WINDOWS || self.windows.len() >= MAX_WINDOWS_IN_ALL)
         {
-            self.unmap(space, EVERYWHERE)?;
+            self.empty(space)?;
+        }
+        let allowed = |memory: &Self| memory.image.touched_bytes() + memory.unshipped_bytes() + ALLOWANCE;
+        while self.uncharged > allowed(self)
+            && let Some((&space, _)) = self.spaces.iter().max_by_key(|(_, space)| space.uncharged)
+        {
+            self.empty(space)?;
         }
         if self.unmeasured < ALLOWANCE / 8 && self.live.len() < MAX_GRANULES {
             return Ok(());
         }
         self.unmeasured = 0;
-        let allowed = |memory: &Self| {
-            let touched = memory.image.touched_bytes() + (memory.suspects + memory.dirty.len() as u64) * PAGE;
-            (2 * touched + ALLOWANCE).max(memory.page_limit)
-        };
-        let mut excess = self.live.memory.bytes_held()?.saturating_sub(allowed(self));
+        let mut excess = self.live.memory.bytes_held()?.saturating_sub(allowed(self).max(self.page_limit));
         while (excess > 0 || self.live.len() >= MAX_GRANULES)
             && let Some(name) =
                 self.live.first_from(self.next_to_evict).or(self.live.first_from((ObjectId(0), 0)))

@@ -1,51 +1,107 @@
-//! Comparing live pages with the image, whether or not they are thought to have been written.
+//! Comparing all that the program's processes map with the image, whether or not they are thought to have been written.
 
 use image::{GRANULE, PAGE};
+use kernel::SpaceId;
 use state::ObjectId;
 
 use super::Memory;
 use super::live::{granule_start, position};
 use crate::Error;
 
+/// Live pages come first.
+#[derive(Clone, Copy)]
+pub(super) enum Cursor {
+    Live(ObjectId, u64),
+    Private(SpaceId, u64),
+}
+
+pub(super) const START: Cursor = Cursor::Live(ObjectId(0), 0);
+/// As many pages as are read from a process at once.
+const BATCH: u64 = 16;
+
 impl Memory {
     /// Goes on from where the last call stopped. Call it just after `collect`. Gives how many pages differed,
     /// which are shipped, and whether the pass is complete.
     pub fn scrub(&mut self, mut budget: u64) -> Result<(u64, bool), Error> {
-        let (mut differences, mut live, mut held) = (0, [0; PAGE as usize], [0; PAGE as usize]);
+        let mut differences = 0;
         while budget > 0 {
-            let (object, offset) = self.next_to_scrub;
-            let Some(name) = self.live.first_from((object, granule_start(offset))) else {
-                return Ok((differences, true));
+            let (found, next) = match self.next_to_scrub {
+                Cursor::Live(object, offset) => self.scrub_live((object, offset), &mut budget)?,
+                Cursor::Private(space, address) => match self.scrub_private((space, address), &mut budget)? {
+                    Some(outcome) => outcome,
+                    None => return Ok((differences, true)),
+                },
             };
-            let (object, from) = self.next_to_scrub.max(name);
-            let slot = self.live.get(object, from).expect("it was just found").slot;
-            let (in_image, mut data) = (self.image.pages_held(object, name.1), 0);
-            self.next_to_scrub = (object, name.1 + GRANULE);
-            for offset in (from..name.1 + GRANULE).step_by(PAGE as usize) {
-                if budget == 0 {
-                    self.next_to_scrub = (object, offset);
-                    break;
-                }
-                // A hole can differ only from a page that the image holds.
-                let place = slot + offset % GRANULE;
-                if !in_image.get(position(offset)) {
-                    data = if data < place { self.live.memory.next_data(place)? } else { data };
-                    if data > place {
-                        continue;
-                    }
-                }
-                if self.read_live(object, offset, &mut live)? {
-                    self.image.read(object, offset, &mut held)?;
-                    differences += u64::from(live != held && self.ship_page(object, offset, &live)?);
-                    budget = budget.saturating_sub(PAGE);
-                }
-            }
+            (differences, self.next_to_scrub) = (differences + found, next);
             budget = budget.saturating_sub(PAGE);
         }
         Ok((differences, false))
     }
 
+    /// Compares at most the rest of a granule.
+    fn scrub_live(&mut self, from: (ObjectId, u64), budget: &mut u64) -> Result<(u64, Cursor), Error> {
+        let Some(name) = self.live.first_from((from.0, granule_start(from.1))) else {
+            return Ok((0, Cursor::Private(SpaceId(0), 0)));
+        };
+        let (object, from) = from.max(name);
+        let slot = self.live.get(object, from).expect("it was just found").slot;
+        let (in_image, mut data) = (self.image.pages_held(object, name.1), 0);
+        let (mut differences, mut live) = (0, [0; PAGE as usize]);
+        for offset in (from..name.1 + GRANULE).step_by(PAGE as usize) {
+            if *budget == 0 {
+                return Ok((differences, Cursor::Live(object, offset)));
+            }
+            // A hole can differ only from a page that the image holds.
+            let place = slot + offset % GRANULE;
+            if !in_image.get(position(offset)) {
+                data = if data < place { self.live.memory.next_data(place)? } else { data };
+                if data > place {
+                    continue;
+                }
+            }
+            if self.read_live(object, offset, &mut live)? {
+                differences += self.repair(object, offset, &live)?;
+                *budget = budget.saturating_sub(PAGE);
+            }
+        }
+        Ok((differences, Cursor::Live(object, name.1 + GRANULE)))
+    }
+
+    /// Compares at most the rest of a window. Gives nothing after the last.
+    fn scrub_private(
+        &mut self,
+        from: (SpaceId, u64),
+        budget: &mut u64,
+    ) -> Result<Option<(u64, Cursor)>, Error> {
+        let Some((space, window)) = self.windows.next_private(from) else { return Ok(None) };
+        let (object, range) = (space.object(), from.max((space, window.range.start)).1..window.range.end);
+        let present = self.platform.present_pages(self.process_of(space)?, range.clone())?;
+        let pages = range.clone().step_by(PAGE as usize).zip(present);
+        // Reading a hole could fill it.
+        let pages = pages.filter(|&(page, is_present)| is_present || self.image.holds_page(object, page));
+        let most = budget.div_ceil(PAGE) as usize;
+        let pages = Vec::from_iter(pages.map(|(page, _)| (object, page)).take(most));
+        let (mut differences, mut copies) = (0, vec![0; pages.len().min(BATCH as usize) * PAGE as usize]);
+        for batch in pages.chunks(BATCH as usize) {
+            let copies = &mut copies[..batch.len() * PAGE as usize];
+            self.read_drafts(batch, copies)?;
+            for (&(_, page), bytes) in batch.iter().zip(copies.as_chunks().0) {
+                differences += self.repair(object, page, bytes)?;
+            }
+        }
+        *budget = budget.saturating_sub(pages.len() as u64 * PAGE);
+        let end = pages.last().filter(|_| pages.len() == most).map_or(range.end, |(_, page)| page + PAGE);
+        Ok(Some((differences, Cursor::Private(space, end))))
+    }
+
+    /// Ships a page if it differs, and counts that.
+    fn repair(&mut self, object: ObjectId, offset: u64, bytes: &[u8; PAGE as usize]) -> Result<u64, Error> {
+        let mut held = [0; PAGE as usize];
+        self.image.read(object, offset, &mut held)?;
+        Ok(u64::from(*bytes != held && self.ship_page(object, offset, bytes)?))
+    }
+
     pub fn restart_scrub(&mut self) {
-        self.next_to_scrub = (ObjectId(0), 0);
+        self.next_to_scrub = START;
     }
 }

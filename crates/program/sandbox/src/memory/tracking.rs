@@ -1,4 +1,4 @@
-//! Finding the live pages that have been written, and bringing the image up to date with them.
+//! Finding the pages that have been written, and bringing the image up to date with them.
 
 use std::ops::Range;
 
@@ -19,7 +19,7 @@ const WIDEST_GAP: u64 = 256 * PAGE;
 const BATCH: usize = 16;
 
 /// A page of an object, by its offset.
-type PageName = (ObjectId, u64);
+pub(super) type PageName = (ObjectId, u64);
 
 impl Memory {
     /// The carrier may write pages from now until the next cut.
@@ -54,8 +54,9 @@ impl Memory {
         let id = self.space_in[&carrier.process()];
         // Faults on code are logged too. All others count: a window may have closed since, or may be writable by the
         // time that the host resolves the fault.
-        let may_be_written =
-            |page| windows.at(id, page).is_none_or(|window| matches!(window.shows, Shows::Object(..)));
+        let may_be_written = |page| {
+            windows.at(id, page).is_none_or(|window| !matches!(window.shows, Shows::Blob | Shows::Overlay(_)))
+        };
         let lost = self
             .platform
             .read_faults(carrier, |page| _ = may_be_written(page) && space.suspects.insert(page));
@@ -70,11 +71,18 @@ impl Memory {
 
     /// No scan can tell any more what was written through these windows, so every suspect counts.
     pub(super) fn note_closed(&mut self, id: SpaceId, closed: &[Window]) -> Result<(), Error> {
+        self.gather_suspects(id, closed)?;
+        let shared = closed.iter().filter(|window| !window.is_private());
+        self.dirty.extend(shared.flat_map(|window| suspects_in(&self.spaces[&id], window)));
+        Ok(())
+    }
+
+    /// For windows that can be written no more: makes suspects of all pages that were.
+    pub(super) fn gather_suspects(&mut self, id: SpaceId, windows: &[Window]) -> Result<(), Error> {
         self.platform.carriers_of(self.process_of(id)?).for_each(|carrier| self.read_fault_log(carrier));
-        for window in closed.iter().filter(|window| window.is_writable) {
+        for window in windows {
             let space = self.spaces.get_mut(&id).expect("it has a process");
             space.heat.forget(&window.range).into_iter().for_each(|page| self.suspect(id, page));
-            self.dirty.extend(suspects_in(&self.spaces[&id], window));
         }
         Ok(())
     }
@@ -96,7 +104,8 @@ impl Memory {
         }
         self.charged_suspects = 0;
         let dirty = Vec::from_iter(std::mem::take(&mut self.dirty));
-        self.ship(&dirty, None, |_| {})
+        self.ship(&dirty, None, |_| {})?;
+        self.make_room()
     }
 
     /// Ships what a space's threads have written, and watches those pages again. None of them may be running.
@@ -144,10 +153,15 @@ impl Memory {
             .into_iter()
             .filter_map(|at| Some((at, self.windows.at(id, at)?.writable_page(at)?)))
             .unzip();
-        let (mut addresses, mut cooled) = (addresses.into_iter(), Vec::new());
-        self.ship(&pages, Some(id), |has_changed| {
-            cooled.extend(addresses.next().filter(|at| heat.cools(*at, has_changed)))
-        })?;
+        let mut changes = Vec::with_capacity(pages.len());
+        self.ship(&pages, Some(id), |has_changed| changes.push(has_changed))?;
+        let mut cooled = Vec::new();
+        for ((at, (object, _)), has_changed) in addresses.into_iter().zip(pages).zip(changes) {
+            if !has_changed && object == id.object() && !heat.is_open(at) {
+                self.note_uncharged(id, self.image.growth_from_writing(object, at..at + PAGE));
+            }
+            cooled.extend(heat.cools(at, has_changed).then_some(at));
+        }
         self.spaces.get_mut(&id).expect("it has a process").heat = heat;
         cooled
             .into_iter()
@@ -186,34 +200,48 @@ impl Memory {
         self.ship(&dirty, None, |_| {})
     }
 
-    /// Compares live pages with the image, ships what differs, and reports for each whether anything did.
-    fn ship(
+    /// Compares live pages and the `writer`'s drafts with the image, ships what differs, and reports for each
+    /// whether anything did.
+    pub(super) fn ship(
         &mut self,
         pages: &[PageName],
         writer: Option<SpaceId>,
         mut report: impl FnMut(bool),
     ) -> Result<(), Error> {
-        let mut bytes = [0; PAGE as usize];
-        for batch in pages.chunks(BATCH) {
-            for &(object, offset) in batch {
-                self.live.place(object, offset).inspect(|&place| self.live.memory.prefetch(place));
-            }
+        let is_draft = |page: &PageName| writer.is_some_and(|it| it.object() == page.0);
+        let mut buffer = std::mem::take(&mut self.buffer);
+        buffer.resize(buffer.len().max(BATCH * PAGE as usize), 0);
+        for batch in
+            pages.chunk_by(|page, next| is_draft(page) == is_draft(next)).flat_map(|it| it.chunks(BATCH))
+        {
             self.image.prefetch(batch);
-            for &(object, offset) in batch {
+            let (copies, are_drafts) = (&mut buffer[..batch.len() * PAGE as usize], is_draft(&batch[0]));
+            if are_drafts {
+                self.read_drafts(batch, copies)?;
+            }
+            for (&(object, offset), bytes) in batch.iter().zip(copies.as_chunks_mut().0) {
                 let charged = self.image.touched_bytes();
                 // Any sooner, the bug would end most programs as they start.
                 let is_missed = self.image.index() > 200 && sabotage::strikes_now_and_then(Bug::MissWrite);
                 report(
                     !is_missed
-                        && self.read_live(object, offset, &mut bytes)?
-                        && self.ship_page(object, offset, &bytes)?,
+                        && (are_drafts || self.read_live(object, offset, bytes)?)
+                        && self.ship_page(object, offset, bytes)?,
                 );
                 if self.image.touched_bytes() > charged.max(self.page_limit) {
                     *self.over_limit.entry(writer.unwrap_or(SpaceId::owning(object))).or_default() += PAGE;
                 }
             }
         }
+        self.buffer = buffer;
         Ok(())
+    }
+
+    /// For some pages of one space's own object.
+    pub(super) fn read_drafts(&mut self, pages: &[PageName], into: &mut [u8]) -> Result<(), Error> {
+        let runs = pages.chunk_by(|page, next| page.1 + PAGE == next.1);
+        let runs = Vec::from_iter(runs.map(|run| run[0].1..run[run.len() - 1].1 + PAGE));
+        Ok(self.platform.read_memory(self.process_of(SpaceId::owning(pages[0].0))?, &runs, into)?)
     }
 
     /// Says whether the page is live.
@@ -255,9 +283,8 @@ impl Memory {
 }
 
 /// The pages that may have been written through a window.
-fn suspects_in(space: &super::Space, window: &Window) -> Vec<PageName> {
-    let Shows::Object(..) = window.shows else { return Vec::new() };
-    let pages = window.range.clone().step_by(PAGE as usize);
+pub(super) fn suspects_in(space: &super::Space, window: &Window) -> Vec<PageName> {
+    let pages = window.is_writable.then(|| window.range.clone().step_by(PAGE as usize)).into_iter().flatten();
     let suspects = pages.filter(|page| space.lost > 0 || space.suspects.contains(page));
     suspects.filter_map(|page| window.writable_page(page)).collect()
 }

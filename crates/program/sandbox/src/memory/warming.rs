@@ -1,7 +1,7 @@
-//! Bringing a large heap from the image in bulk.
+//! Bringing a large shared object from the image in bulk.
 //!
-//! After a promotion every page is absent, and one that is brought by its own fault costs tens of times what the
-//! copy does. A program that reads all over its heap would be too slow for its clients for many seconds.
+//! After a promotion every live page is absent, and one that is brought by its own fault costs tens of times what the
+//! copy does. A program that reads all over such an object would be too slow for its clients for many seconds.
 
 use std::num::NonZero;
 use std::time::{Duration, Instant};

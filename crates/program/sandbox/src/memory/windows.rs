@@ -1,35 +1,42 @@
 //! Which parts of the program's memory map are mapped on the host.
 //!
 //! A *window* is one host mapping. Windows are made when the program faults, and any of them may be
-//! dropped at any time. A window on an object lies within one granule.
+//! dropped at any time, once their drafts are saved. A window on an object lies within one granule.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
-use image::GRANULE;
+use image::{GRANULE, Pin};
 use kernel::SpaceId;
 use state::ObjectId;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone)]
 pub(super) struct Window {
     pub range: Range<u64>,
     pub shows: Shows,
     pub is_writable: bool,
     pub traps_holes: bool,
+    pub _pin: Option<Arc<Pin>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Shows {
-    /// With the offset at the window's start.
-    Object(ObjectId, u64),
+    /// The space's own object, whose offsets are the addresses. Beneath its drafts are zeros, or else the image.
+    Private {
+        object: ObjectId,
+        over_zeros: bool,
+    },
+    /// Live pages, with the offset at the window's start.
+    Shared(ObjectId, u64),
     Blob,
     /// One page, at this place among the live ones.
     Overlay(u64),
 }
 
 impl Shows {
-    fn object(self) -> Option<(ObjectId, u64)> {
-        if let Shows::Object(object, offset) = self { Some((object, offset)) } else { None }
+    fn shared(self) -> Option<(ObjectId, u64)> {
+        if let Shows::Shared(object, offset) = self { Some((object, offset)) } else { None }
     }
 
     pub fn overlay(self) -> Option<u64> {
@@ -38,15 +45,32 @@ impl Shows {
 }
 
 impl Window {
-    /// The object and offset that a write at an address would change.
-    pub fn writable_page(&self, address: u64) -> Option<(ObjectId, u64)> {
-        let (object, offset) = self.shows.object().filter(|_| self.is_writable)?;
-        Some((object, offset + (address - self.range.start)))
+    pub fn new(range: Range<u64>, shows: Shows, is_writable: bool) -> Self {
+        Self { range, shows, is_writable, traps_holes: false, _pin: None }
     }
 
-    fn part(&self, range: Range<u64>) -> Window {
-        let further = |(object, offset)| Shows::Object(object, offset + (range.start - self.range.start));
-        Window { shows: self.shows.object().map_or(self.shows, further), range, ..*self }
+    pub fn is_private(&self) -> bool {
+        matches!(self.shows, Shows::Private { .. })
+    }
+
+    pub fn may_have_drafts(&self) -> bool {
+        self.is_private() && self.is_writable
+    }
+
+    /// The object and offset that a write at an address would change.
+    pub fn writable_page(&self, address: u64) -> Option<(ObjectId, u64)> {
+        match self.shows {
+            Shows::Private { object, .. } if self.is_writable => Some((object, address)),
+            Shows::Shared(object, offset) if self.is_writable => {
+                Some((object, offset + (address - self.range.start)))
+            }
+            _ => None,
+        }
+    }
+
+    pub fn part(&self, range: Range<u64>) -> Window {
+        let further = |(object, offset)| Shows::Shared(object, offset + (range.start - self.range.start));
+        Window { shows: self.shows.shared().map_or(self.shows, further), range, ..self.clone() }
     }
 }
 
@@ -81,6 +105,12 @@ impl Windows {
         self.ending_above(space, range.start).take_while(|window| window.range.start < range.end)
     }
 
+    /// The first private window that ends after this place, in this space or a later one.
+    pub fn next_private(&self, (space, address): (SpaceId, u64)) -> Option<(SpaceId, &Window)> {
+        let mut later = self.by_address.range((space, address + 1)..);
+        later.find(|(_, window)| window.is_private()).map(|(&(space, _), window)| (space, window))
+    }
+
     /// The most of `range` around `address`, which is in no window, that is in no window.
     pub fn gap(&self, space: SpaceId, address: u64, range: Range<u64>) -> Range<u64> {
         let below = self.by_address.range((space, range.start)..=(space, address)).next_back();
@@ -91,7 +121,7 @@ impl Windows {
 
     pub fn insert(&mut self, space: SpaceId, window: Window) {
         let key = (space, window.range.end);
-        self.by_object.extend(window.shows.object().map(|shows| (shows, key)));
+        self.by_object.extend(window.shows.shared().map(|shows| (shows, key)));
         self.by_address.insert(key, window);
         *self.counts.entry(space).or_default() += 1;
     }
@@ -103,7 +133,7 @@ impl Windows {
             let key = (space, window.range.end);
             self.by_address.remove(&key);
             self.counts.entry(space).and_modify(|count| *count -= 1);
-            if let Some(shows) = window.shows.object() {
+            if let Some(shows) = window.shows.shared() {
                 self.by_object.remove(&(shows, key));
             }
             for rest in [window.range.start..range.start, range.end..window.range.end] {
@@ -119,7 +149,7 @@ impl Windows {
         removed
     }
 
-    /// Every place where some of these bytes of an object are mapped. Each lies within one window.
+    /// Every place where some of these bytes of an object are shared. Each lies within one window.
     pub fn showing(
         &self,
         object: ObjectId,
@@ -144,15 +174,12 @@ mod tests {
     #[test]
     fn an_object_is_found_in_every_space_that_maps_it_after_a_window_is_split() {
         let mut windows = Windows::default();
-        let window = |range, offset| Window {
-            range,
-            shows: Shows::Object(OBJECT, offset),
-            is_writable: false,
-            traps_holes: false,
-        };
+        let window = |range, offset| Window::new(range, Shows::Shared(OBJECT, offset), false);
         windows.insert(SpaceId(1), window(0x10000..0x18000, 0x1000));
         windows.insert(SpaceId(2), window(0x40000..0x42000, 0x3000));
-        assert_eq!(windows.remove(SpaceId(1), &(0x12000..0x13000)), [window(0x12000..0x13000, 0x3000)]);
+        let removed =
+            windows.remove(SpaceId(1), &(0x12000..0x13000)).into_iter().map(|it| (it.range, it.shows));
+        assert_eq!(Vec::from_iter(removed), [(0x12000..0x13000, Shows::Shared(OBJECT, 0x3000))]);
 
         let places: Vec<_> = windows.showing(OBJECT, 0x2000..0x6000).collect();
         let expected = [(1, 0x11000..0x12000), (2, 0x40000..0x42000), (1, 0x13000..0x15000)];

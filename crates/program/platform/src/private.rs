@@ -1,0 +1,116 @@
+//! Private mappings. The host copies a page when it is first written, and only the process has that copy.
+
+use std::io;
+use std::ops::Range;
+
+use crate::error::Result;
+use crate::layout::PAGE;
+use crate::memory::{Access, LentFile, length_of};
+use crate::platform::{Platform, ProcessId};
+use crate::tracking::Tracking;
+
+/// A read that faults has the host map the file's pages in an aligned block of this size.
+const FAULT_AROUND: u64 = 16 * PAGE;
+
+/// If it can be written, writes are tracked.
+#[derive(Clone, Debug)]
+pub struct PrivateMapping {
+    pub range: Range<u64>,
+    /// A file and an offset in it. Without them it starts as zeros.
+    pub source: Option<(LentFile, u64)>,
+    /// Runs of pages that start with other bytes, by their addresses, in order.
+    pub copies: Vec<(u64, Vec<u8>)>,
+    pub access: Access,
+}
+
+impl Platform {
+    /// The range must be free. `is_running` says whether any of the process's threads may be.
+    pub fn map_private(&mut self, id: ProcessId, mapping: &PrivateMapping, is_running: bool) -> Result<()> {
+        let PrivateMapping { range, source, copies, access } = mapping;
+        // Before Linux 6.4, a page that is not there can't be protected.
+        let needs_zeros = source.is_none() && access.write && self.tracking == Tracking::Trapped;
+        let is_filled = needs_zeros || !copies.is_empty();
+        // A running thread must not read the pages before they are right, nor write them before they are tracked.
+        let readable = Access { write: access.write && !is_running, ..*access };
+        let at_first = if is_running && is_filled { libc::PROT_NONE as u64 } else { readable.protection() };
+        let (kind, file, offset) = source.map_or((libc::MAP_ANONYMOUS, -1, 0), |(file, at)| (0, file.0, at));
+        let flags = (kind | libc::MAP_PRIVATE | libc::MAP_FIXED | libc::MAP_NORESERVE) as u64;
+        let arguments = [range.start, length_of(range)?, at_first, flags, file as u64, offset];
+        self.demand(id, "map memory", libc::SYS_mmap, &arguments)?;
+
+        if is_filled {
+            self.track(id, |userfault| {
+                userfault.register_for_filling(range)?;
+                copies.iter().try_for_each(|(address, bytes)| userfault.fill(*address, bytes, false))?;
+                gaps(range, copies)
+                    .filter(|_| needs_zeros)
+                    .try_for_each(|gap| userfault.fill_with_zeros(&gap))?;
+                userfault.unregister(range)
+            })?;
+            if is_running {
+                self.set_access(id, range, readable)?;
+            }
+        }
+        if source.is_some() && access.write {
+            // Once writes are tracked, each page that is read would be a fault of its own, and a suspect.
+            let blocks = gaps(range, copies).flat_map(|gap| {
+                let later =
+                    ((gap.start + 1).next_multiple_of(FAULT_AROUND)..gap.end).step_by(FAULT_AROUND as usize);
+                [gap.start].into_iter().chain(later)
+            });
+            let bytes = Vec::from_iter(blocks.map(|address| address..address + 1));
+            self.read_memory(id, &bytes, &mut vec![0; bytes.len()])?;
+        }
+        if access.write {
+            self.track(id, |userfault| {
+                userfault.register(range, false).and_then(|()| userfault.set_protected(range, true))
+            })?;
+        }
+        if readable == *access { Ok(()) } else { self.set_access(id, range, *access) }
+    }
+
+    /// Turns the pages of mappings that have no source back into zeros, which are not protected.
+    pub fn discard(&mut self, id: ProcessId, range: &Range<u64>) -> Result<()> {
+        let arguments = [range.start, length_of(range)?, libc::MADV_DONTNEED as u64];
+        self.demand(id, "free memory", libc::SYS_madvise, &arguments).map(drop)
+    }
+
+    /// Copies ranges that are mapped, one after another. The process may be running.
+    pub fn read_memory(&mut self, id: ProcessId, ranges: &[Range<u64>], into: &mut [u8]) -> Result<()> {
+        let ours = libc::iovec { iov_base: into.as_mut_ptr().cast(), iov_len: into.len() };
+        let (pid, theirs) = (self.process(id)?.pid.as_raw_pid(), Vec::from_iter(ranges.iter().map(vector)));
+        // SAFETY: only `into` is written. The other addresses are the process's.
+        let count = unsafe { libc::process_vm_readv(pid, &ours, 1, theirs.as_ptr(), theirs.len() as u64, 0) };
+        self.unless_dead(id, "read the program's memory", whole(count, into.len()))
+    }
+
+    /// The mapping must be writable. No fault log shows this write.
+    pub fn write_memory(&mut self, id: ProcessId, address: u64, bytes: &[u8]) -> Result<()> {
+        let ours = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
+        let (pid, theirs) =
+            (self.process(id)?.pid.as_raw_pid(), vector(&(address..address + bytes.len() as u64)));
+        // SAFETY: `bytes` is only read. The other addresses are the process's.
+        let count = unsafe { libc::process_vm_writev(pid, &ours, 1, &theirs, 1, 0) };
+        self.unless_dead(id, "write the program's memory", whole(count, bytes.len()))
+    }
+}
+
+fn gaps(range: &Range<u64>, copies: &[(u64, Vec<u8>)]) -> impl Iterator<Item = Range<u64>> {
+    let starts =
+        [range.start].into_iter().chain(copies.iter().map(|(address, bytes)| address + bytes.len() as u64));
+    let ends = copies.iter().map(|(address, _)| *address).chain([range.end]);
+    starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty())
+}
+
+fn vector(range: &Range<u64>) -> libc::iovec {
+    libc::iovec { iov_base: range.start as *mut _, iov_len: (range.end - range.start) as usize }
+}
+
+/// A transfer stops short if the host has no memory for a page, or has lost one.
+fn whole(count: isize, wanted: usize) -> io::Result<()> {
+    match usize::try_from(count) {
+        Ok(count) if count == wanted => Ok(()),
+        Ok(_) => Err(io::Error::from_raw_os_error(libc::EFAULT)),
+        Err(_) => Err(io::Error::last_os_error()),
+    }
+}

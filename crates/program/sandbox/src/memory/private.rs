@@ -1,0 +1,142 @@
+//! A space's own memory. Its process maps the image privately, so reading costs no copy, even after a promotion
+//! or a `fork`. The host copies a page when it is first written. That *draft* is kept for the next write,
+//! and is compared with the image whenever it has been written.
+
+use std::ops::Range;
+use std::os::fd::AsFd;
+
+use abi::Protection;
+use image::{Layout, PAGE};
+use kernel::SpaceId;
+use platform::{Access, LentFile, PrivateMapping, Tracking};
+use runtime::protocol::PageIn;
+use state::ObjectId;
+
+use super::Memory;
+use super::live::position;
+use super::tracking::suspects_in;
+use super::windows::{Shows, Window};
+use crate::Error;
+
+const READ_ONLY: Access = Access { write: false, execute: false };
+
+impl Memory {
+    pub(super) fn page_in_private(&mut self, fault: &PageIn) -> Result<(), Error> {
+        let (space, page) = (fault.space, fault.address - fault.address % PAGE);
+        match self.windows.at(space, page) {
+            Some(window) if fault.is_write && !window.is_writable => {
+                self.unmap(space, window.range.clone())?
+            }
+            Some(_) => {}
+            None => self.open_private(fault)?,
+        }
+        if let Some(window) = self.windows.at(space, page).filter(|_| fault.is_write) {
+            self.let_write(space, &window.clone(), page)?;
+        }
+        Ok(())
+    }
+
+    fn open_private(&mut self, fault: &PageIn) -> Result<(), Error> {
+        let (space, object, protection) = (fault.space, fault.space.object(), fault.mapping.protection);
+        let (process, range) = (self.process_of(space)?, self.room_for_window(fault, fault.address));
+        let Layout { offset, to_copy, pin } = self.image.lay_out(object, range.clone());
+        let pages =
+            Vec::from_iter(range.clone().step_by(PAGE as usize).filter(|&it| to_copy.get(position(it))));
+        let mut copies = Vec::new();
+        for run in pages.chunk_by(|page, next| page + PAGE == *next) {
+            let mut bytes = vec![0; run.len() * PAGE as usize];
+            self.image.read(object, run[0], &mut bytes)?;
+            copies.push((run[0], bytes));
+        }
+        let source = offset.map(|offset| self.lent_image().map(|file| (file, offset))).transpose()?;
+        let access = Access {
+            write: protection.contains(Protection::WRITE),
+            execute: protection.contains(Protection::EXECUTE),
+        };
+        let mapping = PrivateMapping { range: range.clone(), source, copies, access };
+        self.platform.map_private(process, &mapping, fault.has_company)?;
+        let shows = Shows::Private { object, over_zeros: source.is_none() };
+        self.windows
+            .insert(space, Window { _pin: pin.map(Into::into), ..Window::new(range, shows, access.write) });
+        self.note_uncharged(space, pages.len() as u64 * PAGE);
+        Ok(())
+    }
+
+    /// Ships the drafts in a range that is about to be unmapped. Threads may be running, and can write there no more.
+    pub fn save_drafts(&mut self, space: SpaceId, range: &Range<u64>) -> Result<(), Error> {
+        let windows = self.private_windows(space, range, Window::may_have_drafts);
+        if windows.is_empty() {
+            return Ok(());
+        }
+        let process = self.process_of(space)?;
+        runs_of(&windows).try_for_each(|run| self.platform.set_access(process, &run, READ_ONLY))?;
+        self.gather_suspects(space, &windows)?;
+        let pages =
+            Vec::from_iter(windows.iter().flat_map(|window| suspects_in(&self.spaces[&space], window)));
+        self.ship(&pages, Some(space), |_| {})
+    }
+
+    /// Has a space's threads see zeros in a range, once the image does.
+    pub(super) fn discard_drafts(&mut self, object: ObjectId, range: &Range<u64>) -> Result<(), Error> {
+        let space = SpaceId::owning(object);
+        let windows = self.private_windows(space, range, Window::is_private);
+        // Programs free and reuse such pages all the time, and need not pay for a new window.
+        let can_stay = |window: &Window| matches!(window.shows, Shows::Private { over_zeros: true, .. });
+        if !windows.is_empty() && !(range.start | range.end).is_multiple_of(PAGE) {
+            Err(Error::lie("it zeroed part of a private page"))
+        } else if self.platform.tracking() == Tracking::Logged && windows.iter().all(can_stay) {
+            runs_of(&windows).try_for_each(|run| Ok(self.platform.discard(self.process_of(space)?, &run)?))
+        } else {
+            runs_of(&windows).try_for_each(|run| self.unmap(space, run))
+        }
+    }
+
+    /// For the kernel, in a window that may have drafts. The program may be writing the same pages.
+    pub(super) fn write_drafts(&mut self, space: SpaceId, address: u64, bytes: &[u8]) -> Result<(), Error> {
+        let process = self.process_of(space)?;
+        let pages = address - address % PAGE..(address + bytes.len() as u64).next_multiple_of(PAGE);
+        if self.platform.tracking() == Tracking::Trapped {
+            for window in self.private_windows(space, &pages, Window::may_have_drafts) {
+                self.platform.set_protected(process, window.range, false)?;
+            }
+        }
+        pages.step_by(PAGE as usize).for_each(|page| self.suspect(space, page));
+        Ok(self.platform.write_memory(process, address, bytes)?)
+    }
+
+    /// The parts of some of a space's windows that lie in a range.
+    pub(super) fn private_windows(
+        &self,
+        space: SpaceId,
+        range: &Range<u64>,
+        wanted: fn(&Window) -> bool,
+    ) -> Vec<Window> {
+        let pages =
+            range.start - range.start % PAGE..range.end.min(image::OBJECT_LIMIT).next_multiple_of(PAGE);
+        let windows =
+            self.windows.overlapping(space, &pages).filter(|window| !range.is_empty() && wanted(window));
+        windows.map(|it| it.part(it.range.start.max(pages.start)..it.range.end.min(pages.end))).collect()
+    }
+
+    /// For drafts that the image has no page of its own for, and so doesn't count against the limit.
+    pub(super) fn note_uncharged(&mut self, space: SpaceId, bytes: u64) {
+        if let Some(space) = self.spaces.get_mut(&space) {
+            space.uncharged += bytes;
+            self.uncharged += bytes;
+        }
+    }
+
+    fn lent_image(&mut self) -> Result<LentFile, Error> {
+        if let Some(file) = self.lent_image {
+            return Ok(file);
+        }
+        let file = self.image.pages_file().map_err(image::Error::from)?;
+        Ok(*self.lent_image.insert(self.platform.lend(file.as_fd())?))
+    }
+}
+
+/// The ranges that windows cover without a gap.
+fn runs_of(windows: &[Window]) -> impl Iterator<Item = Range<u64>> {
+    let runs = windows.chunk_by(|window, next| window.range.end == next.range.start);
+    runs.map(|run| run[0].range.start..run[run.len() - 1].range.end)
+}
