@@ -387,6 +387,13 @@ impl Frame {
         unsafe { &*self.arena.address(self.place()).cast() }
     }
 
+    /// Starts to bring a byte into the processor's cache.
+    pub fn prefetch(&self, offset: usize) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: a prefetch has no effect that a program can see.
+        unsafe { _mm_prefetch(self.arena.address(self.place()).wrapping_add(offset).cast(), _MM_HINT_T0) }
+    }
+
     pub fn write(&mut self, offset: usize, bytes: &[u8]) {
         assert!(offset + bytes.len() <= PAGE as usize);
         let to = self.arena.address(self.place()).wrapping_add(offset);

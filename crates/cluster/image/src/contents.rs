@@ -6,6 +6,7 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use std::ops::Range;
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use state::ObjectId;
 
 use crate::arena::{Arena, Frame};
@@ -87,6 +88,17 @@ impl Contents {
     pub fn frame(&self, object: ObjectId, page: u64) -> Option<&Frame> {
         let (first, page) = locate(page);
         self.granules.get(&(object, first))?.table().frame(page).map(Arc::as_ref)
+    }
+
+    /// Starts fetching one byte of each of some pages. Finding a cold page takes several misses of the cache, one
+    /// after another, which overlap if each step is taken for many pages at once.
+    pub fn prefetch(&self, bytes: impl Iterator<Item = (ObjectId, u64, usize)>) {
+        let find =
+            |(object, page, at)| Some((self.granules.get(&(object, locate(page).0))?, locate(page).1, at));
+        let granules = SmallVec::<[_; 32]>::from_iter(bytes.filter_map(find));
+        let frames =
+            granules.iter().filter_map(|&(granule, page, at)| Some((granule.table().frame(page)?, at)));
+        SmallVec::<[_; 32]>::from_iter(frames).into_iter().for_each(|(frame, at)| frame.prefetch(at));
     }
 
     /// The pages in a range that have frames, in order.

@@ -63,10 +63,13 @@ pub fn changes(old: &[u8], new: &[u8], mut report: impl FnMut(Range<usize>)) {
 
     let common = old.len().min(new.len()) / WORD * WORD;
     let mut compare_words = |start: usize, old: &[u8], new: &[u8]| {
-        for (word, (old, new)) in old.as_chunks::<WORD>().0.iter().zip(new.as_chunks().0).enumerate() {
-            if old != new {
-                changed(start + word * WORD..start + (word + 1) * WORD);
-            }
+        let words = old.as_chunks::<WORD>().0.iter().zip(new.as_chunks().0).enumerate();
+        let mut differing = words.fold(0u32, |bits, (word, (old, new))| bits | u32::from(old != new) << word);
+        while differing != 0 {
+            let first = differing.trailing_zeros();
+            let end = first + (differing >> first).trailing_ones();
+            changed(start + first as usize * WORD..start + end as usize * WORD);
+            differing &= u32::MAX << end;
         }
     };
     let (old_blocks, old_rest) = old[..common].as_chunks();

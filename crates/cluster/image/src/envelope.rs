@@ -20,7 +20,12 @@ impl<const FIELDS: usize> Envelope<FIELDS> {
 
     /// A buffer with room for the header, to which the body is appended.
     pub fn begin(&self, capacity: usize) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(Self::HEADER + capacity + CHECKSUM);
+        self.begin_in(Vec::with_capacity(Self::HEADER + capacity + CHECKSUM))
+    }
+
+    /// As `begin`, in a buffer that has been used.
+    pub fn begin_in(&self, mut bytes: Vec<u8>) -> Vec<u8> {
+        bytes.clear();
         bytes.extend([self.0, VERSION]);
         bytes.resize(Self::HEADER, 0);
         bytes

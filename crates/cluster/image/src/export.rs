@@ -159,7 +159,7 @@ impl Export {
         } else if let Some((key, record)) = self.view.records.0.pop_first() {
             let changed = record.changed > self.since;
             chunk.push(if changed {
-                Item::Record { key, value: &record.value }
+                Item::Record { key, value: record.as_ref() }
             } else {
                 Item::UnchangedRecord { key }
             });

@@ -1,6 +1,6 @@
 //! Records as an image keeps them. The blobs that it needs are records too, of a reserved kind.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
@@ -8,11 +8,38 @@ use state::{ContentHash, Kind, RecordKey};
 
 const BLOB: Kind = Kind(255);
 
-#[derive(Clone)]
+/// Values change in length a little all the time, so each gets a multiple of this.
+const ROOM: usize = 16;
+
+#[derive(Clone, Default)]
 pub struct Record {
-    pub value: Arc<[u8]>,
+    /// It starts with the value, and is written in place unless an export shares it.
+    buffer: Arc<[u8]>,
+    len: usize,
     /// An image at a lower index than this may have another value.
     pub changed: u64,
+}
+
+impl AsRef<[u8]> for Record {
+    fn as_ref(&self) -> &[u8] {
+        &self.buffer[..self.len]
+    }
+}
+
+impl Record {
+    /// Cuts the value or pads it with zeros, and gives it for changing. Keeps the `total` of all lengths.
+    fn resize(&mut self, len: usize, stamp: u64, total: &mut u64) -> &mut [u8] {
+        let (room, kept) = (len.next_multiple_of(ROOM), len.min(self.len));
+        if !(len..=2 * room).contains(&self.buffer.len()) {
+            let old = std::mem::replace(&mut self.buffer, std::iter::repeat_n(0, room).collect());
+            Arc::make_mut(&mut self.buffer)[..kept].copy_from_slice(&old[..kept]);
+        }
+        *total = *total + len as u64 - self.len as u64;
+        (self.len, self.changed) = (len, stamp);
+        let value = &mut Arc::make_mut(&mut self.buffer)[..len];
+        value[kept..].fill(0);
+        value
+    }
 }
 
 #[derive(Clone, Default)]
@@ -20,18 +47,31 @@ pub struct Records(pub BTreeMap<RecordKey, Record>, u64);
 
 impl Records {
     pub fn get(&self, key: RecordKey) -> Option<&[u8]> {
-        self.0.get(&key).map(|record| &*record.value)
+        self.0.get(&key).map(Record::as_ref)
     }
 
-    /// Sets or deletes a record, and returns what it was.
-    pub fn set(&mut self, key: RecordKey, value: Option<Arc<[u8]>>, stamp: u64) -> Option<Arc<[u8]>> {
-        self.1 += value.as_ref().map_or(0, |value| value.len() as u64);
-        let old = match value {
-            Some(value) => self.0.insert(key, Record { value, changed: stamp }),
-            None => self.0.remove(&key),
-        };
-        self.1 -= old.as_ref().map_or(0, |record| record.value.len() as u64);
-        old.map(|record| record.value)
+    pub fn put(&mut self, key: RecordKey, value: &[u8], stamp: u64) {
+        self.resize(key, value.len(), stamp).copy_from_slice(value);
+    }
+
+    /// Makes the record if need be, cuts it or pads it with zeros, and gives it for changing.
+    pub fn resize(&mut self, key: RecordKey, len: usize, stamp: u64) -> &mut [u8] {
+        self.0.entry(key).or_default().resize(len, stamp, &mut self.1)
+    }
+
+    /// As `put`, if that changes anything. Then `note` is first shown what the record was.
+    pub fn change(&mut self, key: RecordKey, value: &[u8], stamp: u64, note: impl FnOnce(Option<&[u8]>)) {
+        let entry = self.0.entry(key);
+        match &entry {
+            Entry::Occupied(before) if before.get().as_ref() == value => return,
+            Entry::Occupied(before) => note(Some(before.get().as_ref())),
+            Entry::Vacant(_) => note(None),
+        }
+        entry.or_default().resize(value.len(), stamp, &mut self.1).copy_from_slice(value);
+    }
+
+    pub fn remove(&mut self, key: RecordKey) -> Option<Record> {
+        self.0.remove(&key).inspect(|record| self.1 -= record.len as u64)
     }
 
     /// The length of all values together.
@@ -40,12 +80,12 @@ impl Records {
     }
 
     /// The values are shared, not copied.
-    pub fn shares_of_kind(&self, kind: Kind) -> Vec<(RecordKey, Arc<[u8]>)> {
-        self.0.range(keys_of(kind)).map(|(key, record)| (*key, Arc::clone(&record.value))).collect()
+    pub fn shares_of_kind(&self, kind: Kind) -> Vec<(RecordKey, Record)> {
+        self.0.range(keys_of(kind)).map(|(key, record)| (*key, record.clone())).collect()
     }
 
     pub fn delete(&mut self, keys: impl RangeBounds<RecordKey>) {
-        self.0.extract_if(keys, |_, _| true).for_each(drop);
+        self.1 -= self.0.extract_if(keys, |_, _| true).map(|(_, record)| record.len as u64).sum::<u64>();
     }
 
     /// Marks records as changed, so that increments have them.
@@ -58,7 +98,7 @@ impl Records {
     }
 
     pub fn range(&self, keys: impl RangeBounds<RecordKey>) -> impl Iterator<Item = (RecordKey, &[u8])> {
-        self.0.range(keys).map(|(key, record)| (*key, &*record.value))
+        self.0.range(keys).map(|(key, record)| (*key, record.as_ref()))
     }
 
     pub fn of_kind(&self, kind: Kind) -> impl Iterator<Item = (RecordKey, &[u8])> {

@@ -1,7 +1,7 @@
 //! How to take back the epochs that are not yet committed.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::ops::Range;
 
 use state::{ObjectId, RecordKey};
 
@@ -9,69 +9,94 @@ use crate::Pages;
 use crate::contents::{Contents, Span};
 use crate::diff::Runs;
 
+/// An epoch that had room for more than this is not kept for the next.
+const LARGE: usize = 256 << 10;
+
 /// A step back. Freed pages are kept by sharing their frames, so none of these copies much.
 pub enum Undo {
     Create { object: ObjectId, family: ObjectId },
     Drop { object: ObjectId },
     Zero { object: ObjectId, pages: Pages },
     Replace { object: ObjectId, pages: Pages, with: Span },
-    Patch { object: ObjectId, page: u64, runs: Box<[u8]> },
-    Record { key: RecordKey, value: Option<Arc<[u8]>> },
+    Patch { object: ObjectId, page: u64, runs: Kept },
+    Record { key: RecordKey, value: Option<Kept> },
+}
+
+/// Some of an epoch's bytes. See [`UndoLog::keep`].
+pub struct Kept(Range<usize>);
+
+#[derive(Default)]
+struct Epoch {
+    steps: Vec<Undo>,
+    bytes: Vec<u8>,
 }
 
 #[derive(Default)]
 pub struct UndoLog {
-    steps: VecDeque<Undo>,
-    /// The index of each unsettled epoch, and how many steps it has.
-    epochs: VecDeque<(u64, usize)>,
-    /// How many steps the open epoch has.
-    open: usize,
+    /// With their indexes.
+    unsettled: VecDeque<(u64, Epoch)>,
+    open: Epoch,
+    spare: Epoch,
 }
 
 impl UndoLog {
     pub fn is_empty(&self) -> bool {
-        self.steps.is_empty() && self.epochs.is_empty()
+        self.open.steps.is_empty() && self.unsettled.is_empty()
+    }
+
+    /// For a step of the open epoch.
+    pub fn keep(&mut self, bytes: &[u8]) -> Kept {
+        self.open.bytes.extend_from_slice(bytes);
+        Kept(self.open.bytes.len() - bytes.len()..self.open.bytes.len())
     }
 
     pub fn push(&mut self, step: Undo) {
         if let (Undo::Zero { object, pages }, Some(Undo::Zero { object: last, pages: before })) =
-            (&step, self.steps.back_mut().filter(|_| self.open > 0))
+            (&step, self.open.steps.last_mut())
             && (*last, before.end) == (*object, pages.start)
         {
             before.end = pages.end;
             return;
         }
-        self.steps.push_back(step);
-        self.open += 1;
+        self.open.steps.push(step);
     }
 
     pub fn cut(&mut self, index: u64) {
-        self.epochs.push_back((index, std::mem::take(&mut self.open)));
+        let next = std::mem::take(&mut self.spare);
+        self.unsettled.push_back((index, std::mem::replace(&mut self.open, next)));
     }
 
     /// Forgets the epochs up to `index`, and returns the last of them.
     pub fn settle(&mut self, index: u64) -> Option<u64> {
         let mut last = None;
-        while let Some((epoch, steps)) = self.epochs.pop_front_if(|(epoch, _)| *epoch <= index) {
-            self.steps.drain(..steps);
-            last = Some(epoch);
-        }
-        if self.steps.capacity() > 4096.max(self.steps.len() * 8) {
-            self.steps.shrink_to_fit();
+        while let Some((settled, mut epoch)) = self.unsettled.pop_front_if(|(epoch, _)| *epoch <= index) {
+            if epoch.steps.capacity() * size_of::<Undo>() + epoch.bytes.capacity() <= LARGE {
+                epoch.steps.clear();
+                epoch.bytes.clear();
+                self.spare = epoch;
+            }
+            last = Some(settled);
         }
         last
     }
 
     /// Takes every step back, in the image or in a view of it.
     pub fn rewind(&self, contents: &mut Contents) {
-        for step in self.steps.iter().rev() {
-            match step {
-                Undo::Create { object, family } => _ = contents.objects.insert(*object, *family),
-                Undo::Drop { object } => contents.drop_object(*object),
-                Undo::Zero { object, pages } => contents.clear(*object, pages.clone()),
-                Undo::Replace { object, pages, with } => contents.replace(*object, pages.clone(), with),
-                Undo::Patch { object, page, runs } => contents.patch(*object, *page, Runs(runs)),
-                Undo::Record { key, value } => _ = contents.records.set(*key, value.clone(), contents.stamp),
+        for Epoch { steps, bytes } in self.unsettled.iter().map(|(_, epoch)| epoch).chain([&self.open]).rev()
+        {
+            let kept = |Kept(range): &Kept| &bytes[range.clone()];
+            for step in steps.iter().rev() {
+                match step {
+                    Undo::Create { object, family } => _ = contents.objects.insert(*object, *family),
+                    Undo::Drop { object } => contents.drop_object(*object),
+                    Undo::Zero { object, pages } => contents.clear(*object, pages.clone()),
+                    Undo::Replace { object, pages, with } => contents.replace(*object, pages.clone(), with),
+                    Undo::Patch { object, page, runs } => contents.patch(*object, *page, Runs(kept(runs))),
+                    Undo::Record { key, value: Some(value) } => {
+                        contents.records.put(*key, kept(value), contents.stamp)
+                    }
+                    Undo::Record { key, value: None } => _ = contents.records.remove(*key),
+                }
             }
         }
     }

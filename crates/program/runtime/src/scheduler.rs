@@ -22,6 +22,10 @@ use crate::link::status;
 const TIME_SLICE: Duration = Duration::from_millis(2);
 /// A wait that is worth another carrier.
 const LONG_WAIT: Duration = Duration::from_micros(300);
+/// A thread that runs for less spends most of that time under the kernel's lock, and on another core it finds
+/// nothing in the cache. So it takes this many times the wait to make another carrier pay.
+const BRIEF_BURST: Duration = Duration::from_micros(100);
+const BRIEF_DISCOUNT: u32 = 16;
 /// A thread that has run this long without blocking is computing, and no output is expected of it soon.
 const LONG_BURST: Duration = Duration::from_millis(1);
 /// A thread that unlocks goes on with its turn, and may have the lock again before the thread that it woke gets
@@ -41,6 +45,12 @@ struct Thread {
 impl Thread {
     fn expected_run(&self) -> Duration {
         self.usual_burst.max(self.burst)
+    }
+
+    /// How much it adds to the case for another carrier.
+    fn weight(&self) -> Duration {
+        let expected = self.expected_run();
+        if expected < BRIEF_BURST { expected / BRIEF_DISCOUNT } else { expected }
     }
 }
 
@@ -187,7 +197,7 @@ impl Scheduler {
             return;
         }
         let thread = &self.threads[&tid];
-        let (queue, expected) = (self.queues.entry(thread.space).or_default(), thread.expected_run());
+        let (queue, expected) = (self.queues.entry(thread.space).or_default(), thread.weight());
         if queue.threads.is_empty() {
             self.line.push_back(thread.space);
             queue.since = now;

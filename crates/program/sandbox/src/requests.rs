@@ -9,7 +9,7 @@ use kernel::fs::Base as _;
 use platform::Core;
 use runtime::protocol::{MAX_TRANSFER, Message, Record, Writes};
 use serde::Serialize;
-use state::RecordKey;
+use state::{ObjectId, RecordKey};
 use tcp::Mark;
 
 use crate::records::KERNEL_KINDS;
@@ -43,9 +43,13 @@ impl Sandbox {
         let mut began = None;
         let mut count = 0u32;
         while !request.is_empty() {
-            let (message, rest) =
+            let (mut message, rest) =
                 postcard::take_from_bytes(request).map_err(|_| Error::lie("a request is garbled"))?;
             request = rest;
+            let mut joined = Vec::new();
+            if let Message::Write(object, offset, bytes) = &mut message {
+                *bytes = join_writes((*object, *offset, bytes), &mut request, &mut joined);
+            }
             self.answer.clear();
             self.carry_out(message)?;
             self.check_growth()?;
@@ -249,6 +253,24 @@ impl Sandbox {
             bytes = &mut bytes[count..];
         }
     }
+}
+
+/// A log grows by many short writes, each of which would cost a copy of its page. Takes those that follow this one.
+fn join_writes<'a>(
+    first: (ObjectId, u64, &'a [u8]),
+    request: &mut &[u8],
+    joined: &'a mut Vec<u8>,
+) -> &'a [u8] {
+    let (object, offset, mut length) = (first.0, first.1, first.2.len());
+    while length < image::PAGE as usize
+        && let Ok((Message::Write(next, at, bytes), rest)) = postcard::take_from_bytes(request)
+        && (next, at) == (object, offset.wrapping_add(length as u64))
+    {
+        joined.extend_from_slice(if joined.is_empty() { first.2 } else { &[] });
+        joined.extend_from_slice(bytes);
+        (*request, length) = (rest, length + bytes.len());
+    }
+    if joined.is_empty() { first.2 } else { joined }
 }
 
 /// By this thread. A pause of the machine doesn't count.

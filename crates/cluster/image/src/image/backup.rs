@@ -9,6 +9,9 @@ use crate::epoch::{EPOCH, Op, is_valid};
 use crate::files::Base;
 use crate::{ALL_PAGES, Error, PAGE, envelope, packing};
 
+/// As many operations as have their pages fetched into the processor's cache at once.
+const AHEAD: usize = 32;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
     Memory,
@@ -32,7 +35,14 @@ impl Image {
         self.check(&ops)?;
         self.require_room_for_files()?;
 
-        ops.into_iter().try_for_each(|op| self.perform(op))?;
+        let mut ops = ops.into_iter();
+        while ops.len() > 0 {
+            self.contents.prefetch(ops.as_slice().iter().take(AHEAD).filter_map(|op| match op {
+                Op::Patch { object, page, runs } => Some((*object, *page, runs.iter().next()?.0)),
+                _ => None,
+            }));
+            ops.by_ref().take(AHEAD).try_for_each(|op| self.perform(op))?;
+        }
         self.files.settle_live();
         self.reach_by_epoch(index);
         self.settled = index;
@@ -108,14 +118,11 @@ impl Image {
             Op::Zero { object, pages } => contents.clear(object, pages),
             Op::Move { object, from, to } => contents.move_pages(object, from, to),
             Op::Patch { object, page, runs } => contents.patch(object, page, runs),
-            Op::PutRecord { key, value } => _ = contents.records.set(key, Some(value.into()), contents.stamp),
+            Op::PutRecord { key, value } => contents.records.put(key, value, contents.stamp),
             Op::PatchRecord { key, len, runs } => {
-                let mut value = contents.records.get(key).unwrap_or_default().to_vec();
-                value.resize(len.into(), 0);
-                runs.apply(&mut value);
-                contents.records.set(key, Some(value.into()), contents.stamp);
+                runs.apply(contents.records.resize(key, len.into(), contents.stamp))
             }
-            Op::DeleteRecord { key } => _ = contents.records.set(key, None, contents.stamp),
+            Op::DeleteRecord { key } => _ = contents.records.remove(key),
             Op::DeleteRecords { keys } => contents.records.delete(keys),
             Op::Check { region, checksum } => self.compare(region, checksum),
             Op::Packed { .. } => unreachable!("`check` refuses it"),

@@ -115,7 +115,7 @@ impl Import {
             }
             (Item::Record { key, value }, _) => {
                 self.reach_record(contents, key)?;
-                contents.records.set(key, Some(value.into()), contents.stamp);
+                contents.records.put(key, value, contents.stamp);
             }
             (Item::UnchangedRecord { key }, _) if contents.records.get(key).is_some() => {
                 self.reach_record(contents, key)?;

@@ -12,8 +12,8 @@ use crate::packing::Packer;
 use crate::undo::{Undo, UndoLog};
 use crate::{Page, Pages, ZERO_PAGE, records};
 
-/// Room for a typical epoch, so that it is allocated once.
-const USUAL_SIZE: usize = 8 << 10;
+/// A buffer with more room than this is not kept for the next epoch.
+const LARGE: usize = 256 << 10;
 
 pub struct Outbox {
     pub encoding: Encoding,
@@ -84,10 +84,11 @@ impl Outbox {
         if self.new_runs.is_empty() {
             return None;
         }
-        self.undo.push(match before {
-            Some(_) => Undo::Patch { object, page, runs: self.old_runs[..].into() },
+        let step = match before {
+            Some(_) => Undo::Patch { object, page, runs: self.undo.keep(&self.old_runs) },
             None => Undo::Zero { object, pages: page..page + 1 },
-        });
+        };
+        self.undo.push(step);
 
         if self.encoding == Encoding::WholePages {
             self.new_runs.clear();
@@ -132,10 +133,15 @@ impl Outbox {
             self.bytes.truncate(EPOCH.header_len());
             envelope::push(&mut self.bytes, &packed);
         }
-        let mut epoch =
-            EPOCH.seal(std::mem::replace(&mut self.bytes, EPOCH.begin(USUAL_SIZE)), [previous, index]);
+        let mut sealed = EPOCH.seal(std::mem::take(&mut self.bytes), [previous, index]);
         // The log keeps many epochs, and counts only their lengths.
-        epoch.shrink_to_fit();
+        if sealed.capacity() > LARGE {
+            self.bytes = EPOCH.begin(0);
+            sealed.shrink_to_fit();
+            return sealed;
+        }
+        let epoch = sealed.clone();
+        self.bytes = EPOCH.begin_in(sealed);
         epoch
     }
 }

@@ -166,13 +166,9 @@ impl Image {
         Ok(changes.map(|changes| self.contents.patch(object, name.1, changes)).is_some())
     }
 
-    /// Starts fetching the pages at these offsets. Finding a cold page takes four misses of the cache, one
-    /// after another, which overlap if each step is taken for all pages at once.
+    /// Starts fetching the pages at these offsets into the processor's cache.
     pub fn prefetch(&self, pages: &[(ObjectId, u64)]) {
-        let frames: Vec<_> =
-            pages.iter().filter_map(|(object, at)| self.contents.frame(*object, at / PAGE)).collect();
-        let pages: Vec<_> = frames.into_iter().map(Frame::bytes).collect();
-        std::hint::black_box(pages.into_iter().fold(0, |all, bytes| all | bytes[0]));
+        self.contents.prefetch(pages.iter().map(|&(object, offset)| (object, offset / PAGE, 0)));
     }
 
     /// Ends the open epoch. `index` must be above `self.index()`.
@@ -198,17 +194,17 @@ impl Image {
 
 impl RecordSink for Image {
     fn put(&mut self, key: RecordKey, value: &[u8]) {
-        let before = self.contents.records.get(key);
-        if before != Some(value) {
+        self.contents.records.change(key, value, self.contents.stamp, |before| {
             self.outbox.ship_record(key, before, value);
-            let value = self.contents.records.set(key, Some(value.into()), self.contents.stamp);
+            let value = before.map(|before| self.outbox.undo.keep(before));
             self.outbox.undo.push(Undo::Record { key, value });
-        }
+        });
     }
 
     fn delete(&mut self, key: RecordKey) {
-        if let value @ Some(_) = self.contents.records.set(key, None, self.contents.stamp) {
+        if let Some(before) = self.contents.records.remove(key) {
             self.outbox.push(Op::DeleteRecord { key });
+            let value = Some(self.outbox.undo.keep(before.as_ref()));
             self.outbox.undo.push(Undo::Record { key, value });
         }
     }
