@@ -33,7 +33,7 @@ pub enum Attention {
     /// Output waits, and the last running thread has just blocked: the best moment for a cut. Or the threads
     /// have stopped, as [`Sandbox::prepare_cut`] asked.
     Idle,
-    /// The epoch has grown past [`Sandbox::set_dirty_mark`]. Once in an epoch.
+    /// The epoch has grown past [`Sandbox::set_dirty_mark`], or perhaps past the memory limit. Once in an epoch.
     Dirty,
     /// There is room for another [`INPUT_PIECE`](crate::INPUT_PIECE), since the last [`Sandbox::give_input`].
     Input,
@@ -289,7 +289,8 @@ impl Sandbox {
             self.announced.output = true;
             return Some(if has_gone_idle { Attention::Idle } else { Attention::Output });
         }
-        if !self.announced.dirty && self.dirty_bytes() >= self.dirty_mark {
+        if !self.announced.dirty && (self.dirty_bytes() >= self.dirty_mark || self.memory.may_be_over_limit())
+        {
             self.announced.dirty = true;
             return Some(Attention::Dirty);
         }

@@ -105,7 +105,7 @@ fn waiting_program() -> (Running, Vec<Pid>) {
 
 fn host_processes_have_no_privileges_files_or_network() {
     let (running, processes) = waiting_program();
-    for pid in processes {
+    for &pid in &processes {
         assert!(field(pid, "Uid").split('\t').all(|user| user != "0"));
         assert_eq!([field(pid, "CapPrm"), field(pid, "CapEff")], ["0000000000000000"; 2]);
         assert_eq!([field(pid, "NoNewPrivs"), field(pid, "Seccomp")], ["1", "2"]);
@@ -117,10 +117,17 @@ fn host_processes_have_no_privileges_files_or_network() {
         for mapping in fs::read_to_string(about(pid, "maps")).unwrap().lines() {
             let [start, end] =
                 [0, 1].map(|it| u64::from_str_radix(mapping.split(['-', ' ']).nth(it).unwrap(), 16).unwrap());
-            let is_stack = end - start == 512 << 10
-                && mapping.split_whitespace().skip(1).eq(["rw-p", "00000000", "00:00", "0"]);
+            let is_anonymous = mapping.split_whitespace().skip(2).eq(["00000000", "00:00", "0"]);
+            let is_stack = end - start == 512 << 10 && is_anonymous && mapping.contains(" rw-p ");
+            // The others are copies of the template, so whatever they had kept of their supervisor, it would have too.
+            let is_programs = is_anonymous && end <= abi::USER_TOP.0 && pid != processes[0];
             let is_kernel = mapping.ends_with("/understudy") && !mapping.contains(" rw");
-            let is_ours = mapping.contains("/memfd:") || mapping.contains("/blobs/") || is_stack || is_kernel;
+            let is_ours = mapping.contains("/memfd:")
+                || mapping.contains("/blobs/")
+                || is_stack
+                || is_kernel
+                || is_programs;
+            assert!(!mapping.contains("understudy-image") || mapping.contains("p 0"), "{mapping}");
             assert!(is_ours || mapping.ends_with("[vsyscall]"), "{mapping}");
         }
         for descriptor in about(pid, "fd").read_dir().unwrap() {

@@ -62,3 +62,84 @@ impl Image {
         Layout { offset: Some(slot as u64 * GRANULE + bytes.start % GRANULE), to_copy, pin }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::{Page, ZERO_PAGE};
+
+    const PAGES: u64 = 12;
+
+    /// What a process would see.
+    struct Mapped {
+        object: ObjectId,
+        layout: Layout,
+        has_copy: Bitmap,
+    }
+
+    #[test]
+    fn a_mapping_stays_right_whatever_relatives_and_exports_do() {
+        for seed in 0..60 {
+            let (mut random, mut image) = (StdRng::seed_from_u64(seed), Image::new().unwrap());
+            let (file, mut mappings, mut exports) =
+                (image.pages_file().unwrap(), Vec::<Mapped>::new(), Vec::new());
+            image.create(ObjectId(0)).unwrap();
+            for step in 1..400 {
+                let object = image.objects().choose(&mut random).unwrap();
+                let page = random.random_range(0..PAGES);
+                match random.random_range(0..20) {
+                    0 => image.clone_object(object, ObjectId(step)).unwrap(),
+                    1 if image.objects().count() > 2 => {
+                        mappings.retain(|it| it.object != object);
+                        image.drop_object(object).unwrap();
+                    }
+                    2 | 3 => {
+                        mappings.retain(|it| it.object != object);
+                        image.zero(object, page * PAGE..(page + random.random_range(0..3)) * PAGE).unwrap();
+                    }
+                    4..8 => {
+                        let layout = image.lay_out(object, 0..PAGES * PAGE);
+                        mappings.retain(|it| it.object != object);
+                        mappings.push(Mapped { object, has_copy: layout.to_copy, layout });
+                    }
+                    8 => exports = vec![image.export(0)],
+                    9 | 10 => {
+                        image.cut(step);
+                        image.settle(step);
+                    }
+                    _ => {
+                        let own = mappings.iter_mut().filter(|it| it.object == object);
+                        own.for_each(|it| it.has_copy.set(page as usize, true));
+                        image
+                            .ship(object, page * PAGE, &[random.random_range(1..255); PAGE as usize])
+                            .unwrap();
+                    }
+                }
+                for Mapped { object, layout, has_copy } in &mappings {
+                    for page in (0..PAGES).filter(|&page| !has_copy.get(page as usize)) {
+                        let (mut seen, mut held): (Page, Page) = (ZERO_PAGE, ZERO_PAGE);
+                        layout.offset.inspect(|at| file.read_exact_at(&mut seen, at + page * PAGE).unwrap());
+                        image.read(*object, page * PAGE, &mut held).unwrap();
+                        assert!(seen == held, "seed {seed}, step {step}: page {page} of {object:?}");
+                    }
+                }
+            }
+            drop(exports);
+        }
+    }
+
+    #[test]
+    fn neither_a_parent_nor_its_child_needs_a_copy_of_a_page_that_they_share() {
+        let (mut image, parent, child) = (Image::new().unwrap(), ObjectId(1), ObjectId(2));
+        image.create(parent).unwrap();
+        image.write(parent, 0, &vec![1; GRANULE as usize]).unwrap();
+        image.clone_object(parent, child).unwrap();
+        let [own, shared] = [parent, child].map(|object| image.lay_out(object, 0..GRANULE));
+        assert!(own.offset.is_some() && own.offset == shared.offset);
+        assert!(own.to_copy.is_empty() && shared.to_copy.is_empty());
+    }
+}

@@ -34,6 +34,12 @@ impl Memory {
         (self.suspects + self.dirty.len() as u64) * PAGE
     }
 
+    /// Only a cut can tell. A program that is just within its limit must not be cut for every page.
+    pub fn may_be_over_limit(&self) -> bool {
+        const SLACK: u64 = 1 << 20;
+        self.unshipped_bytes() > self.page_limit.saturating_sub(self.image.touched_bytes()) + SLACK
+    }
+
     /// Reads the logs of the carriers that are awake, and in turn those of some that have been.
     pub fn glance(&mut self, cpus: usize) {
         for carrier in self.platform.awake_carriers(cpus) {
