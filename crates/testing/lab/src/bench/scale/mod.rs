@@ -2,7 +2,7 @@
 //! racks fail and nodes are drained. One connection to each service lasts through all of it.
 
 mod events;
-
+mod evidence;
 mod host;
 mod observer;
 mod plot;
@@ -94,6 +94,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         plot::draw(file, &summary.title(), &phases, &samples, &report)?;
     }
     println!("{}", if arguments.json { serde_json::to_string(&summary)? } else { summary.to_string() });
+    evidence::show(&fleet, &report)?;
     ensure!(report.ok, "clients saw violations:\n{report}");
     played
 }

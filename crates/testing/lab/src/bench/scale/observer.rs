@@ -27,8 +27,9 @@ pub struct Sample {
     pub unix_seconds: f64,
     pub status_ms: f64,
     pub unprotected: usize,
-    /// These three count from the start.
+    /// These count from the start.
     pub new_primaries: u64,
+    pub failovers: u64,
     pub moves: u64,
     pub copied_bytes: u64,
 }
@@ -76,7 +77,7 @@ async fn observe(
         tracker.note_services(&services);
         for (node, usage) in usages.read(&agents).await {
             for (service, counters) in usage.replicas {
-                tracker.note_copied((node, service), counters.copied_bytes);
+                tracker.note_counters((node, service), [counters.copied_bytes, counters.failovers]);
             }
         }
         samples.push(tracker.sample);
@@ -89,7 +90,7 @@ struct Tracker {
     sample: Sample,
     members: BTreeMap<ServiceName, [NodeId; COPIES]>,
     primaries: BTreeMap<ServiceName, NodeId>,
-    copied: BTreeMap<(NodeId, ServiceId), u64>,
+    counters: BTreeMap<(NodeId, ServiceId), [u64; 2]>,
 }
 
 impl Tracker {
@@ -106,8 +107,10 @@ impl Tracker {
     }
 
     /// A counter that has fallen belongs to a new process.
-    fn note_copied(&mut self, replica: (NodeId, ServiceId), bytes: u64) {
-        let before = self.copied.insert(replica, bytes).unwrap_or(0);
-        self.sample.copied_bytes += bytes.checked_sub(before).unwrap_or(bytes);
+    fn note_counters(&mut self, replica: (NodeId, ServiceId), now: [u64; 2]) {
+        let before = self.counters.insert(replica, now).unwrap_or_default();
+        let growth = |index: usize| now[index].checked_sub(before[index]).unwrap_or(now[index]);
+        self.sample.copied_bytes += growth(0);
+        self.sample.failovers += growth(1);
     }
 }

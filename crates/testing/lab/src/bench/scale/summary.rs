@@ -58,6 +58,8 @@ struct PhaseFigures {
     slowest_status_ms: f64,
     most_unprotected: usize,
     new_primaries: u64,
+    /// Those of them that were not handed the service.
+    failovers: u64,
     moves: u64,
     copied_bytes: u64,
 }
@@ -89,6 +91,7 @@ impl PhaseFigures {
             slowest_status_ms: greatest(within.clone().map(|sample| sample.status_ms)),
             most_unprotected: within.map(|sample| sample.unprotected).max().unwrap_or(0),
             new_primaries: last.new_primaries - first.new_primaries,
+            failovers: last.failovers - first.failovers,
             moves: last.moves - first.moves,
             copied_bytes: last.copied_bytes - first.copied_bytes,
         }
@@ -100,6 +103,8 @@ pub struct Summary {
     nodes: u16,
     services: usize,
     apply_seconds: f64,
+    /// From the first start until the load began.
+    early_failovers: u64,
     idle: Idle,
     phases: Vec<PhaseFigures>,
     clients: Figures,
@@ -118,7 +123,8 @@ impl Summary {
         let phases =
             phases.iter().zip(ends).map(|(phase, end)| PhaseFigures::new(phase, end, samples, report));
         let (services, clients) = (report.services.len(), report.total.clone());
-        Self { nodes, services, apply_seconds, idle, phases: phases.collect(), clients }
+        let early_failovers = samples.first().map_or(0, |sample| sample.failovers);
+        Self { nodes, services, apply_seconds, early_failovers, idle, phases: phases.collect(), clients }
     }
 
     pub fn title(&self) -> String {
@@ -131,14 +137,14 @@ impl fmt::Display for Summary {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let (Idle { node, slowest_status_ms }, clients) = (&self.idle, &self.clients);
         writeln!(out, "{}", self.title())?;
-        writeln!(out, "apply      {:.1} s", self.apply_seconds)?;
+        writeln!(out, "apply      {:.1} s, {} failovers", self.apply_seconds, self.early_failovers)?;
         writeln!(out, "status     {slowest_status_ms:.0} ms, the slowest of {STATUS_CALLS}")?;
         let (percent, received) = (node.cores * 100.0, node.received_bytes_per_second / 1e3);
         let memory = mebibytes(node.memory_bytes);
         writeln!(out, "idle node  {percent:.2}% of a core, {received:.1} kB/s received, {memory} MiB")?;
         writeln!(
             out,
-            "PHASE   SECONDS STALLED MEDIAN_MS LONGEST_MS STATUS_MS UNPROTECTED NEW_PRIMARIES MOVES COPIED_MIB"
+            "PHASE   SECONDS STALLED MEDIAN_MS LONGEST_MS STATUS_MS UNPROTECTED NEW_PRIMARIES FAILOVERS MOVES COPIED_MIB"
         )?;
         for phase in &self.phases {
             let PhaseFigures { name, seconds, stalled, most_unprotected, new_primaries, moves, .. } = phase;
@@ -148,8 +154,8 @@ impl fmt::Display for Summary {
                 "{name:7} {seconds:7.1} {stalled:7} {median:9.0} {longest:10.0} {:9.0} ",
                 phase.slowest_status_ms
             )?;
-            let copied = mebibytes(phase.copied_bytes);
-            writeln!(out, "{most_unprotected:11} {new_primaries:13} {moves:5} {copied:10}")?;
+            let (failovers, copied) = (phase.failovers, mebibytes(phase.copied_bytes));
+            writeln!(out, "{most_unprotected:11} {new_primaries:13} {failovers:9} {moves:5} {copied:10}")?;
         }
         writeln!(out, "latency    {}", clients.latency)?;
         let Figures { checked, wrong_answers, resets, longest_stall_ms, .. } = clients;
