@@ -33,7 +33,8 @@ const STICKY: Duration = Duration::from_millis(300);
 const DIRECT_RETRY: Duration = Duration::from_secs(1);
 /// The primary sends again what is dropped for want of a lease.
 const HELD_FOR: Duration = Duration::from_secs(2);
-/// Idle ACKs go with the service's next packet, or else at the next multiple of this, which one timer serves for all.
+/// Idle ACKs go with the service's next packet. If none has come after this long, they go at the next multiple of it,
+/// which one timer serves for all.
 const IDLE_ACKS_EVERY: Duration = Duration::from_millis(10);
 const MAX_HELD: usize = 4096;
 const MAX_EARLY_DATAGRAMS: usize = 256;
@@ -135,7 +136,7 @@ impl Forwarder {
         }
         if urgency == Urgency::Idle {
             let step = IDLE_ACKS_EVERY.as_nanos() as u64;
-            self.idle_acks_due.get_or_insert(Moment((now.0 + 1).next_multiple_of(step)));
+            self.idle_acks_due.get_or_insert(Moment((now.0 + step).next_multiple_of(step)));
             return self.idle_acks.push(packet);
         }
         self.send_idle_acks(now, shared);

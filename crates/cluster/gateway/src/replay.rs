@@ -3,10 +3,11 @@
 //! A client would send them again itself, but after waits that double, and so too late. Any client can fill this
 //! with what will never be acknowledged. So no packet causes a scan, and each flow has only its share of the room.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use ahash::HashMap;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use state::Moment;

@@ -219,7 +219,8 @@ fn an_ack_from_the_clients_timer_waits_a_moment_for_company() {
     assert!(sent_after(40, Some(ack(2))).is_empty());
     assert_eq!(sent_after(1, Some(ack(3))), [ack(2), ack(3)]);
     assert!(sent_after(40, Some(ack(4))).is_empty());
-    assert_eq!(sent_after(10, None), [ack(4)]);
+    assert!(sent_after(9, None).is_empty());
+    assert_eq!(sent_after(11, None), [ack(4)]);
 }
 
 #[test]

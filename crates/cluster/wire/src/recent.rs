@@ -1,7 +1,8 @@
 //! A map that strangers fill: it forgets what was not written for longest, and its hash is keyed.
 
-use std::collections::HashMap;
 use std::hash::Hash;
+
+use ahash::HashMap;
 
 /// Keeps at least the last `CAPACITY` keys that were written, and at most twice as many.
 pub struct Recent<K, V, const CAPACITY: usize> {
@@ -11,7 +12,7 @@ pub struct Recent<K, V, const CAPACITY: usize> {
 
 impl<K, V, const CAPACITY: usize> Default for Recent<K, V, CAPACITY> {
     fn default() -> Self {
-        Self { newer: HashMap::new(), older: HashMap::new() }
+        Self { newer: HashMap::default(), older: HashMap::default() }
     }
 }
 

@@ -63,7 +63,7 @@ fn iproute2(tool: &str, arguments: &[&str]) -> anyhow::Result<()> {
 impl Queue {
     /// Reads once. Returns how many packets that gave, which is none for what no client may send.
     pub fn read(&mut self, mut deliver: impl FnMut(Bytes)) -> io::Result<usize> {
-        let length = self.device.recv(&mut self.buffer)?;
+        let length = rustix::io::read(&self.device, &mut self.buffer)?;
         let (read, mut count) = (&self.buffer[..length.min(self.buffer.len())], 0);
         let mut deliver = |packet: Bytes| {
             // The host's own IPv6 chatter is no client's mistake.
@@ -81,14 +81,23 @@ impl Queue {
     }
 
     /// What the host refuses is lost, as on any link.
-    pub fn write(&self, train: &Train) {
+    pub fn write(&mut self, train: &Train) {
         let _ = match train.packets() {
-            [packet] if !self.offloads => self.device.send(packet),
-            [packet] => self.device.send_vectored(&[IoSlice::new(&[0; offload::NOTE]), IoSlice::new(packet)]),
+            [packet] if !self.offloads => rustix::io::write(&self.device, packet),
+            [packet] => {
+                // For one packet, a copy costs less than a write in pieces.
+                let whole = &mut self.buffer[..offload::NOTE + packet.len()];
+                whole[..offload::NOTE].fill(0);
+                whole[offload::NOTE..].copy_from_slice(packet);
+                rustix::io::write(&self.device, whole)
+            }
             packets => {
                 let head = train.head();
                 let payloads = packets.iter().map(|packet| IoSlice::new(&packet[offload::HEADERS..]));
-                self.device.send_vectored(&Vec::from_iter([IoSlice::new(&head)].into_iter().chain(payloads)))
+                rustix::io::writev(
+                    &self.device,
+                    &Vec::from_iter([IoSlice::new(&head)].into_iter().chain(payloads)),
+                )
             }
         };
     }

@@ -22,6 +22,8 @@ struct Struck {
     command_seconds: f64,
     failovers: usize,
     p99_before_ms: f64,
+    /// Of the requests that were due while the command ran, which for a drain is while images were copied.
+    p99_meanwhile_ms: f64,
     /// The longest that a request waited.
     longest_wait_ms: f64,
     /// The longest that a connection waited and got nothing.
@@ -48,7 +50,7 @@ impl Machine<'_> {
                 .and_then(|_| self.rig.order(&format!("drain {victim}")))?,
             None => self.rig.order(&format!("dev fault kill {victim}"))?,
         };
-        let command_seconds = struck.elapsed().as_secs_f64();
+        let ended = Instant::now();
         thread::sleep(AFTER);
         let report = checked(load)?;
 
@@ -65,9 +67,10 @@ impl Machine<'_> {
         self.arguments.rig.print(&Struck {
             test,
             rate: self.rate(),
-            command_seconds,
+            command_seconds: (ended - struck).as_secs_f64(),
             failovers: self.failovers_since(&services)?,
             p99_before_ms,
+            p99_meanwhile_ms: worst(&|service| p99_ms(&service.waits, struck..ended)),
             longest_wait_ms: worst(&|service| Latency::of(&since(service)).max_ms),
             longest_silence_ms: report.total.longest_stall_ms,
             seconds_to_recover: worst(&|service| seconds_to_recover(&service.waits, struck, p99_before_ms)),
@@ -98,6 +101,7 @@ impl fmt::Display for Struck {
         )?;
         write!(out, "  worst p99 {:.2} ms before, and within twice that ", self.p99_before_ms)?;
         writeln!(out, "after {:.1} s; {:.2} ms after the stall", self.seconds_to_recover, self.p99_after_ms)?;
-        write!(out, "  {failovers} services changed primary, and the command took {command_seconds:.1} s")
+        write!(out, "  {failovers} services changed primary, and the command took {command_seconds:.1} s, ")?;
+        write!(out, "with a worst p99 of {:.2} ms", self.p99_meanwhile_ms)
     }
 }
