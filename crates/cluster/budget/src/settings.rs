@@ -167,12 +167,20 @@ pub mod link {
     pub const FARTHEST: Duration = ms(700);
 }
 
-/// Copies of an image, whose rate the node's daemon grants.
+/// Copies of an image, which share the node's budget for rebuilds.
 pub mod copies {
     use super::*;
 
     /// Goes at full speed, so that a replica that was only briefly away is not kept waiting.
-    pub const FREE_BYTES: f64 = (4 << 20) as f64;
-    /// How often a waiting thread looks at its rate.
+    pub const FREE_BYTES: usize = 4 << 20;
+    /// A favoured copy goes on this long before its booking is over, so that it has booked again by then.
+    pub const LEAD: Duration = ms(2);
+    /// Any other copy sends a chunk this often, to stay alive.
+    pub const LONGEST_WAIT: Duration = ms(1000);
+    /// A chunk takes at least this many times as long as its thread has waited for a core.
+    pub const QUEUE_FACTOR: u32 = 4;
+    /// That slows a node's copies to no less than this many bytes a second, for about an eighth of a core.
+    pub const LEAST_RATE: f64 = 64e6;
+    /// How often a waiting thread looks whether it has become favoured.
     pub const RECHECK: Duration = ms(20);
 }

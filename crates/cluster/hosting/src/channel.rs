@@ -70,10 +70,10 @@ pub enum Order {
         from: NodeId,
         blob: ContentHash,
     },
-    /// This replica's share of the node's budget for rebuilds, in bytes a second.
-    CopyRates {
-        sending: u64,
-        receiving: u64,
+    /// Whether this replica's copies come first in the node's budget for rebuilds.
+    FavourCopies {
+        sending: bool,
+        receiving: bool,
     },
     /// The machine is about to stop.
     Resign,

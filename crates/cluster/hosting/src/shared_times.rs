@@ -17,6 +17,7 @@ struct Times {
     link_booked_until: AtomicU64,
     disk_booked_until: AtomicU64,
     light_busy_until: AtomicU64,
+    copies_booked_until: [AtomicU64; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -66,6 +67,11 @@ impl SharedTimes {
 
     pub fn disk_booked_until(self) -> SharedInstant {
         SharedInstant { nanos: &self.times.disk_booked_until, boot: self.boot }
+    }
+
+    /// Of the budget for rebuilds: for sending, and for receiving.
+    pub fn copies_booked_until(self) -> [SharedInstant; 2] {
+        self.times.copies_booked_until.each_ref().map(|nanos| SharedInstant { nanos, boot: self.boot })
     }
 
     /// Until when heavy replicas should give way, because a light one has clients.

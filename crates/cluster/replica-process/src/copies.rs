@@ -1,7 +1,7 @@
 //! Copies of the image, for replicas that are new or far behind.
 //!
-//! Each copy has its own connection, and a thread of low priority at both ends that keeps to the rate
-//! that the daemon has granted. So a live epoch never queues behind a copy.
+//! Each copy has its own connection, and a thread of low priority at both ends that keeps to the node's
+//! budget. So a live epoch never queues behind a copy.
 //!
 //! The receiver dials and sends a [`CopyRequest`]. The source answers with an [`Offer`], and then the chunks.
 
@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use hosting::channel::Copying;
+use hosting::shared_times::SharedTimes;
 use hosting::uplink::{Turns, Uplink};
 use image::Image;
 use mio::Waker;
@@ -116,19 +117,20 @@ pub(super) struct Copies {
 }
 
 impl Copies {
-    pub fn new(credentials: Credentials, service: ServiceId, uplink: Uplink, waker: Arc<Waker>) -> Self {
-        Self {
-            credentials,
-            route: Route::Replica(service),
-            uplink,
-            waker,
-            sending: Arc::default(),
-            receiving: Arc::default(),
-            import: None,
-        }
+    pub fn new(
+        credentials: Credentials,
+        service: ServiceId,
+        uplink: Uplink,
+        (times, rate): (SharedTimes, u64),
+        waker: Arc<Waker>,
+    ) -> Self {
+        let [sending, receiving] = times.copies_booked_until().map(|it| Arc::new(Allowance::new(it, rate)));
+        Self { credentials, route: Route::Replica(service), uplink, waker, sending, receiving, import: None }
     }
 
-    pub fn copying(&self, copies: u8) -> Copying {
+    /// `copies` is how many the service has meanwhile.
+    pub fn review(&self, copies: u8) -> Copying {
+        [&self.sending, &self.receiving].into_iter().for_each(|it| it.set_can_wait(copies > 1));
         let (sending, receiving) = (self.sending.is_in_use(), self.receiving.is_in_use());
         if sending || receiving { Copying { sending, receiving, copies } } else { Copying::default() }
     }
@@ -143,7 +145,7 @@ impl Copies {
             Connection::connect(&self.credentials, source.address, source.node.into(), self.route)?;
         connection.send(Header::Copy(CopyRequest { since }).encode());
         let (sender, pieces) = mpsc::sync_channel(CHUNKS_AHEAD);
-        let (mut throttle, waker) = (Throttle::new(self.receiving.clone()), self.waker.clone());
+        let (mut throttle, waker) = (Throttle::new(self.receiving.clone(), since == 0), self.waker.clone());
         self.in_background(move || {
             let mut piece =
                 connection.receive_blocking(COPY_TIMEOUT).map_err(Into::into).and_then(read_offer);
@@ -178,7 +180,8 @@ impl Copies {
         let mut export = image.export(request.since);
         let offer = Offer { mark, blobs: export.blobs(), bytes: image.touched_bytes() + image.file_bytes() };
         connection.send(postcard::to_stdvec(&offer)?.into());
-        let (mut throttle, mut turns) = (Throttle::new(self.sending.clone()), Turns::new(self.uplink));
+        let (mut throttle, mut turns) =
+            (Throttle::new(self.sending.clone(), request.since == 0), Turns::new(self.uplink));
         self.in_background(move || {
             for chunk in &mut export {
                 throttle.spend(chunk.len());

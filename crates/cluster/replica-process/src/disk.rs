@@ -79,6 +79,10 @@ impl Disk {
         self.store.install(stored(mark), basis, image);
     }
 
+    pub fn install_gently(&self, gently: bool) {
+        self.store.install_gently(gently);
+    }
+
     /// `rank` is this replica's place in an order that all agree on.
     pub fn is_due_a_checkpoint(&mut self, now: Instant, peer_is_writing: bool, rank: usize) -> bool {
         let need = self.store.checkpoint_need();

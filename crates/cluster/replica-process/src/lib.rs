@@ -244,7 +244,7 @@ impl Process {
             large_files: LargeFiles::new(blobs.clone(), waker.clone()),
             blob_gate: BlobGate::new(blobs.clone()),
             blobs,
-            copies: Copies::new(credentials, service, uplink, waker),
+            copies: Copies::new(credentials, service, uplink, (shared_times, config.rebuild_rate), waker),
             files_requests: Vec::new(),
             reporting: Reporting::default(),
             sharing,

@@ -50,9 +50,9 @@ impl Process {
             Order::Accept => file.into_iter().for_each(|socket| self.links.accept(socket.into())),
             Order::BlobsFetched { from } => self.blobs_fetched(from),
             Order::Stocked { from, blob } => self.links.send(from, Header::Stocked(blob)),
-            Order::CopyRates { sending, receiving } => {
-                self.copies.sending.set(sending);
-                self.copies.receiving.set(receiving);
+            Order::FavourCopies { sending, receiving } => {
+                self.copies.sending.set_favoured(sending);
+                self.copies.receiving.set_favoured(receiving);
             }
             Order::Resign => self.tell(Input::Resign),
             Order::Ping => {

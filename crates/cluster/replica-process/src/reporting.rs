@@ -1,6 +1,7 @@
 //! Tells the daemon how the replica is, whenever that changes.
 
 use std::collections::BTreeMap;
+use std::time::Instant;
 
 use anyhow::Result;
 use hosting::channel::{Copying, Notice};
@@ -59,7 +60,9 @@ impl Process {
         // Others estimate: of the live replicas, all but the one that is being copied to.
         let copies =
             if status.role == Role::Primary { status.current_voters() } else { self.links.count_alive() };
-        let copying = self.copies.copying(copies as u8);
+        let copying = self.copies.review(copies as u8);
+        let can_wait = status.role == Role::Learner && copies > 1;
+        self.disk.install_gently(can_wait && self.sharing.should_write_gently(Instant::now()));
         if std::mem::replace(&mut reporting.copying, copying) != copying {
             self.daemon.send(&Notice::Copying(copying))?;
         }

@@ -1,61 +1,160 @@
-//! Keeps copies to the rate that the daemon has granted.
+//! Keeps a node's copies to its budget for rebuilds, and lets them have all of it that live epochs can spare.
+//!
+//! The node has one time for each direction, up to which its budget is booked. A favoured copy books each chunk, and
+//! goes on when that has come up. Any other goes only while nothing is booked, or often enough to stay alive. So
+//! what one copy can't use, because its other end is slow, goes to the rest.
+//!
+//! A copy that has had to wait for a core books more, since primaries on this machine have had to wait too.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use budget::settings::copies::{FREE_BYTES, RECHECK};
+use budget::settings::copies::{FREE_BYTES, LEAD, LEAST_RATE, LONGEST_WAIT, QUEUE_FACTOR, RECHECK};
+use hosting::shared_times::SharedInstant;
 
-/// What all of a replica's copies in one direction may use together.
-#[derive(Default)]
+use super::sharing::RunQueue;
+
+/// What a replica's copies in one direction may use.
 pub(super) struct Allowance {
-    bytes_per_second: AtomicU64,
+    booked_until: SharedInstant,
+    bytes_per_second: f64,
+    is_favoured: AtomicBool,
+    /// Whether the service has two copies meanwhile, so that no client waits for this one.
+    can_wait: AtomicBool,
     users: AtomicU64,
 }
 
 impl Allowance {
-    pub fn set(&self, bytes_per_second: u64) {
-        self.bytes_per_second.store(bytes_per_second, Ordering::Relaxed);
+    pub fn new(booked_until: SharedInstant, bytes_per_second: u64) -> Self {
+        let (is_favoured, can_wait, users) = Default::default();
+        Self { booked_until, bytes_per_second: bytes_per_second.max(1) as f64, is_favoured, can_wait, users }
+    }
+
+    pub fn set_favoured(&self, is_favoured: bool) {
+        self.is_favoured.store(is_favoured, Ordering::Relaxed);
+    }
+
+    pub fn set_can_wait(&self, can_wait: bool) {
+        self.can_wait.store(can_wait, Ordering::Relaxed);
     }
 
     pub fn is_in_use(&self) -> bool {
         self.users.load(Ordering::Relaxed) > 0
+    }
+
+    /// How much longer a chunk that has been ready since `since` should wait before it is booked.
+    fn wait_for_room(&self, since: Instant, now: Instant) -> Duration {
+        if self.is_favoured.load(Ordering::Relaxed) {
+            return Duration::ZERO;
+        }
+        self.booked_until.get().min(since + LONGEST_WAIT).saturating_duration_since(now)
+    }
+
+    /// Books a chunk whose thread has waited `queued` for a core, and returns when the next may follow.
+    fn book(&self, now: Instant, bytes: usize, queued: Duration) -> Instant {
+        let at_rate = |rate: f64| Duration::from_secs_f64(bytes as f64 / rate);
+        let queued = if self.can_wait.load(Ordering::Relaxed) { queued } else { Duration::ZERO };
+        let length = (queued * QUEUE_FACTOR).min(at_rate(LEAST_RATE)).max(at_rate(self.bytes_per_second));
+        // Any replica can write this time, so it is believed only so far.
+        self.booked_until.update(|booked| booked.clamp(now, now + LONGEST_WAIT) + length) - LEAD
     }
 }
 
 /// One copy's use of an [`Allowance`].
 pub(super) struct Throttle {
     allowance: Arc<Allowance>,
-    credit: f64,
-    accrued_at: Instant,
+    free_bytes: usize,
+    /// An increment is for a replica that the group may soon need, so it doesn't yield its core.
+    is_whole: bool,
+    /// Of the thread that spends.
+    run_queue: Option<RunQueue>,
 }
 
 impl Throttle {
-    pub fn new(allowance: Arc<Allowance>) -> Self {
+    pub fn new(allowance: Arc<Allowance>, is_whole: bool) -> Self {
         allowance.users.fetch_add(1, Ordering::Relaxed);
-        Self { allowance, credit: FREE_BYTES, accrued_at: Instant::now() }
+        Self { allowance, free_bytes: FREE_BYTES, is_whole, run_queue: None }
     }
 
-    /// Sleeps until these bytes are within the rate.
+    /// Sleeps until these bytes are within the budget.
     pub fn spend(&mut self, bytes: usize) {
-        self.credit -= bytes as f64;
-        loop {
-            let Allowance { bytes_per_second, users } = &*self.allowance;
-            let rate =
-                (bytes_per_second.load(Ordering::Relaxed) / users.load(Ordering::Relaxed)).max(1) as f64;
-            let since = std::mem::replace(&mut self.accrued_at, Instant::now()).elapsed();
-            self.credit = (self.credit + rate * since.as_secs_f64()).min(FREE_BYTES);
-            if self.credit >= 0.0 {
-                return;
-            }
-            thread::sleep(Duration::from_secs_f64(-self.credit / rate).min(RECHECK));
+        if let Some(left) = self.free_bytes.checked_sub(bytes) {
+            return self.free_bytes = left;
         }
+        self.free_bytes = 0;
+        let since = Instant::now();
+        while let Some(wait) =
+            Some(self.allowance.wait_for_room(since, Instant::now())).filter(|it| !it.is_zero())
+        {
+            thread::sleep(wait.min(RECHECK));
+        }
+        let queued =
+            self.is_whole.then(|| self.run_queue.get_or_insert_with(RunQueue::of_this_thread).take_waited());
+        let next = self.allowance.book(Instant::now(), bytes, queued.unwrap_or_default());
+        thread::sleep(next.saturating_duration_since(Instant::now()));
     }
 }
 
 impl Drop for Throttle {
     fn drop(&mut self) {
         self.allowance.users.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsFd;
+
+    use hosting::shared_times::SharedTimes;
+
+    use super::*;
+
+    const RATE: u64 = 250_000_000;
+    const CHUNK: usize = 250_000;
+    const MS: Duration = Duration::from_millis(1);
+
+    /// A favoured copy, and another on the same node.
+    fn pair() -> [Allowance; 2] {
+        let times = SharedTimes::open(SharedTimes::create().unwrap().as_fd()).unwrap();
+        let pair = [(); 2].map(|()| Allowance::new(times.copies_booked_until()[0], RATE));
+        pair[0].set_favoured(true);
+        pair
+    }
+
+    /// How many chunks each gets in two seconds, if the favoured one's other end takes one in each `gap`.
+    fn chunks_with(gap: Duration) -> [u32; 2] {
+        let (pair, start) = (pair(), Instant::now());
+        let (mut ready, mut counts) = ([start; 2], [0; 2]);
+        for now in (0..20_000).map(|step| start + MS / 10 * step) {
+            for (index, gap) in [gap, Duration::ZERO].into_iter().enumerate() {
+                if now >= ready[index] && pair[index].wait_for_room(ready[index], now).is_zero() {
+                    ready[index] = pair[index].book(now, CHUNK, Duration::ZERO).max(now + gap);
+                    counts[index] += 1;
+                }
+            }
+        }
+        counts
+    }
+
+    #[test]
+    fn a_copy_that_is_not_favoured_gets_just_what_the_favoured_ones_leave() {
+        let [favoured, other] = chunks_with(Duration::ZERO);
+        assert!((1990..2010).contains(&favoured) && (1..4).contains(&other), "{favoured}, {other}");
+        let [favoured, other] = chunks_with(4 * MS);
+        assert!(favoured == 500 && (1490..1510).contains(&other), "{favoured}, {other}");
+    }
+
+    #[test]
+    fn a_copy_slows_while_cores_are_short_but_not_to_a_halt_nor_while_clients_wait_for_it() {
+        let booked = |can_wait, queued| {
+            let ([copy, _], now) = (pair(), Instant::now());
+            copy.set_can_wait(can_wait);
+            copy.book(now, CHUNK, queued) + LEAD - now
+        };
+        assert_eq!(booked(true, MS / 2), MS / 2 * QUEUE_FACTOR);
+        assert_eq!(booked(true, 1000 * MS), Duration::from_secs_f64(CHUNK as f64 / LEAST_RATE));
+        assert_eq!([booked(true, MS / 100), booked(false, 1000 * MS)], [MS; 2]);
     }
 }

@@ -139,6 +139,7 @@ struct Progress {
     log_size: AtomicU64,
     checkpoint_size: AtomicU64,
     checkpointing: AtomicBool,
+    installs_gently: AtomicBool,
 }
 
 impl Progress {
@@ -310,6 +311,11 @@ impl Store {
         self.send_records(None);
         let changes = Box::new(image.export(image.since_for(basis)));
         self.send(Job::Install(mark, changes));
+    }
+
+    /// Whether a whole image that is installed, or is being, should leave the disk to other stores' logs.
+    pub fn install_gently(&self, gently: bool) {
+        self.progress.installs_gently.store(gently, Ordering::Relaxed);
     }
 
     fn push(&mut self, record: Record) {

@@ -21,6 +21,8 @@ use crate::{BlobStore, Export};
 const LARGE_BATCH: u64 = 4 << 20;
 /// An increment counts only once it is whole, and a failover may be waiting for it. So it is flushed seldom.
 const INCREMENT_BATCH: u64 = 32 << 20;
+/// An image that is installed for much longer than this would have its replica replaced as one that lags.
+const GENTLE_FOR: Duration = Duration::from_secs(15);
 /// The event loop may write a small batch itself, once several flushes in a row have been quick.
 const SMALL_BATCH: u64 = 256 << 10;
 const QUICK: Duration = Duration::from_millis(10);
@@ -279,7 +281,11 @@ impl Writer {
     fn install_checkpoint(&mut self, mark: Mark, export: Export) -> io::Result<()> {
         self.abandon_checkpoint()?;
         let first_batch = self.log.next_batch();
-        let size = self.plan_checkpoint(mark, export, first_batch, || Pace::Hurried)()?;
+        let (progress, began) = (Arc::clone(&self.progress), Instant::now());
+        let is_gentle =
+            move || progress.installs_gently.load(Ordering::Relaxed) && began.elapsed() < GENTLE_FOR;
+        let pace = move || if is_gentle() { Pace::Gentle } else { Pace::Hurried };
+        let size = self.plan_checkpoint(mark, export, first_batch, pace)()?;
         self.adopt_checkpoint(size, first_batch)
     }
 

@@ -98,7 +98,7 @@ impl Node {
             markers: Markers::open(config.markers.as_deref(), name)?,
             jailer,
             blobs: blobs::Blobs::new(pool, uplink),
-            rebuilds: rebuilds::Rebuilds::new(config.rebuild_rate),
+            rebuilds: rebuilds::Rebuilds::default(),
             uplink,
             shared_times,
             pacemaker: heartbeat::Pacemaker::new()?,

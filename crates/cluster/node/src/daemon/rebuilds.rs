@@ -1,7 +1,6 @@
-//! Shares a node's bandwidth for rebuilds among its replicas, one budget each way.
+//! Chooses the copies that come first in a node's budget for rebuilds, each way.
 //!
-//! A few copies get nearly all of it, those of the services with the fewest current copies first, and
-//! then the oldest. The rest trickle, so that they stay alive and small ones still finish.
+//! They are those of the services with the fewest current copies, and then the oldest. The rest get what these leave.
 
 use std::sync::Arc;
 
@@ -10,21 +9,16 @@ use parking_lot::Mutex;
 
 use super::hosted::Hosted;
 
-/// More than one, since a copy may be held up by its other end.
+/// More than one, so that a small copy need not wait for the whole of a large one.
 const FAVOURED: usize = 3;
-const FAVOURED_WEIGHT: u64 = 64;
 
+#[derive(Default)]
 pub(super) struct Rebuilds {
-    rate: u64,
     /// Oldest first.
     active: Mutex<Vec<(Arc<Hosted>, Copying)>>,
 }
 
 impl Rebuilds {
-    pub fn new(rate: u64) -> Self {
-        Self { rate, active: Mutex::default() }
-    }
-
     pub fn update(&self, hosted: &Arc<Hosted>, copying: Copying) {
         let mut active = self.active.lock();
         match active.iter_mut().find(|(other, _)| Arc::ptr_eq(other, hosted)) {
@@ -32,27 +26,25 @@ impl Rebuilds {
             None => active.push((hosted.clone(), copying)),
         }
         active.retain(|(_, copying)| copying.sending || copying.receiving);
-        let shares = |wants: fn(&Copying) -> bool| {
-            share(self.rate, &active.iter().map(|(_, it)| wants(it).then_some(it.copies)).collect::<Vec<_>>())
+        let among = |wants: fn(&Copying) -> bool| {
+            favoured(&Vec::from_iter(active.iter().map(|(_, it)| wants(it).then_some(it.copies))))
         };
-        let rates = shares(|it| it.sending).into_iter().zip(shares(|it| it.receiving));
-        for ((hosted, _), (sending, receiving)) in active.iter().zip(rates) {
-            hosted.tell(&Order::CopyRates { sending, receiving });
+        let choices = among(|it| it.sending).into_iter().zip(among(|it| it.receiving));
+        for ((hosted, _), (sending, receiving)) in active.iter().zip(choices) {
+            hosted.tell(&Order::FavourCopies { sending, receiving });
         }
     }
 }
 
-/// Divides `rate` among those who state how many copies their service has.
-fn share(rate: u64, copies: &[Option<u8>]) -> Vec<u64> {
-    let mut order: Vec<usize> = (0..copies.len()).filter(|&place| copies[place].is_some()).collect();
-    order.sort_by_key(|&place| copies[place]);
-    let mut weights = vec![0; copies.len()];
-    for (rank, &place) in order.iter().enumerate() {
-        let favoured = rank < FAVOURED && copies[place] == copies[order[0]];
-        weights[place] = if favoured { FAVOURED_WEIGHT } else { 1 };
-    }
-    let total = weights.iter().sum::<u64>().max(1);
-    weights.into_iter().map(|weight| rate / total * weight).collect()
+/// Chooses among those who state how many copies their service has.
+fn favoured(copies: &[Option<u8>]) -> Vec<bool> {
+    let (fewest, mut chosen) = (copies.iter().flatten().min().copied(), 0);
+    let choose = |count: &Option<u8>| {
+        let is_most_exposed = count.is_some() && *count == fewest;
+        chosen += usize::from(is_most_exposed);
+        is_most_exposed && chosen <= FAVOURED
+    };
+    copies.iter().map(choose).collect()
 }
 
 #[cfg(test)]
@@ -60,12 +52,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_most_exposed_service_gets_nearly_all() {
-        assert_eq!(share(6600, &[Some(3), None, Some(2), Some(1)]), [100, 0, 100, 6400]);
+    fn the_most_exposed_service_goes_first() {
+        assert_eq!(favoured(&[Some(3), None, Some(2), Some(1)]), [false, false, false, true]);
     }
 
     #[test]
     fn among_equals_the_oldest_go_first() {
-        assert_eq!(share(1930, &[Some(2); 4]), [640, 640, 640, 10]);
+        assert_eq!(favoured(&[Some(2); 4]), [true, true, true, false]);
     }
 }

@@ -4,31 +4,18 @@
 //! so a light service needs cores that heavy ones stay off. And the lowest priority can starve a replica
 //! into a failover, while half of the cores only slows it.
 
-use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::FileExt;
-use std::time::Duration;
+use std::{fs, io};
 
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
+#[derive(Default)]
 pub(super) struct Cores {
     /// While it is confined: the cores that it had before.
     usual: Option<CpuSet>,
-    /// The scheduler's statistics of the replica's thread, and its time in the run queue as last read there.
-    statistics: Option<File>,
-    queued: Duration,
 }
 
 impl Cores {
-    pub fn new() -> Self {
-        Self {
-            usual: None,
-            statistics: File::open("/proc/thread-self/schedstat").ok(),
-            queued: Duration::ZERO,
-        }
-    }
-
     pub fn is_confined(&self) -> bool {
         self.usual.is_some()
     }
@@ -41,19 +28,6 @@ impl Cores {
             move_with_children(rustix::process::getpid(), &usual);
         }
         Ok(())
-    }
-
-    /// How long this thread has waited for a core since the last call.
-    pub fn take_queued(&mut self) -> Duration {
-        let before = self.queued;
-        self.queued = self.read_queued().unwrap_or(before);
-        self.queued.saturating_sub(before)
-    }
-
-    fn read_queued(&self) -> Option<Duration> {
-        let mut text = [0; 64];
-        let length = self.statistics.as_ref()?.read_at(&mut text, 0).ok()?;
-        Some(Duration::from_nanos(str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?))
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod cores;
 mod disk;
+mod run_queue;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,6 +17,7 @@ use image::store;
 
 use self::cores::Cores;
 use self::disk::DiskTurns;
+pub(super) use self::run_queue::RunQueue;
 
 pub(super) struct Sharing {
     /// Of the program, while this replica runs it.
@@ -26,6 +28,7 @@ pub(super) struct Sharing {
     heard_at: Option<Instant>,
     light_busy_until: SharedInstant,
     cores: Cores,
+    run_queue: RunQueue,
     disk: Arc<DiskTurns>,
 }
 
@@ -33,8 +36,9 @@ impl Sharing {
     pub fn new(shared_times: SharedTimes) -> Self {
         let (standing, told_at, heard_at) = Default::default();
         let disk = Arc::new(DiskTurns::new(shared_times.disk_booked_until()));
-        let (light_busy_until, cores) = (shared_times.light_busy_until(), Cores::new());
-        Self { standing, told_at, heard_at, light_busy_until, cores, disk }
+        let (light_busy_until, cores) = (shared_times.light_busy_until(), Cores::default());
+        let run_queue = RunQueue::of_this_thread();
+        Self { standing, told_at, heard_at, light_busy_until, cores, run_queue, disk }
     }
 
     pub fn disk_turns(&self) -> store::NextTurn {
@@ -45,7 +49,7 @@ impl Sharing {
     /// For a new primary, which needs all that it can get.
     pub fn start_afresh(&mut self) -> Result<()> {
         (self.standing, self.heard_at) = Default::default();
-        self.cores.take_queued();
+        self.run_queue.take_waited();
         self.give_way(false)
     }
 
@@ -62,7 +66,7 @@ impl Sharing {
 
     /// How long the replica's thread has waited for a core since the last call.
     pub fn take_queued(&mut self) -> Duration {
-        self.cores.take_queued()
+        self.run_queue.take_waited()
     }
 
     /// Acts on the program's standing. Returns whether the backups are due to hear that the service is heavy.
@@ -78,6 +82,11 @@ impl Sharing {
     fn give_way(&mut self, gives_way: bool) -> Result<()> {
         self.disk.set_taken(gives_way);
         Ok(self.cores.set_confined(gives_way)?)
+    }
+
+    /// Whether a new replica should leave the disk to others' logs. A heavy service's log would outrun it.
+    pub fn should_write_gently(&self, now: Instant) -> bool {
+        !self.is_heavy() && now < self.light_busy_until.get()
     }
 
     fn is_heavy(&self) -> bool {
