@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use control::health::State;
 use control::home::{default_port, second_port};
-use lab::dev::{Layout, Machine};
+use lab::dev::{self, Layout, Machine};
 use lab::load::{Load, Target};
 use rustix::process::{Pid, Signal, kill_process};
 use socket2::{Domain, Socket, Type};
@@ -17,7 +17,7 @@ use wire::Role;
 
 use crate::harness::{
     PATIENCE, PROMISED_STALL, TestCluster, assert_unharmed, at_full_load, await_flow, await_value,
-    reference_load,
+    light_load, reference_load,
 };
 use crate::moves::four_nodes;
 
@@ -75,6 +75,37 @@ fn either_gateway_of_a_pair_may_be_killed_or_paused() {
         }
         assert_unharmed(load);
     });
+}
+
+#[test]
+fn a_gateway_that_reaches_no_node_is_not_healthy() {
+    let cluster = TestCluster::start();
+    let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+    cluster.lab.partition(&[Machine::Gateway(1).into()], &[dev::Target::Nodes]).unwrap();
+    cluster.await_route_via(&[2]);
+    load.wait_for_answers(200).unwrap();
+    cluster.lab.heal_all().unwrap();
+    cluster.await_route_via(&[1, 2]);
+    load.wait_for_answers(200).unwrap();
+    assert_unharmed(load);
+}
+
+#[test]
+fn a_gateway_that_flaps_changes_no_primary_and_moves_nothing() {
+    let cluster = TestCluster::start();
+    let load = cluster.load(&cluster.run_many(4, "--heap 4M"), light_load());
+    let places = || Vec::from_iter(cluster.services().into_iter().map(|it| (it.term, it.members)));
+    await_value(|| cluster.services(), |all| all.iter().all(|it| it.state == State::Protected));
+    let before = places();
+    for (fault, cure) in [("kill", "restart"), ("pause", "resume")].repeat(3) {
+        cluster.ok(&format!("dev fault {fault} g1"));
+        cluster.await_route_via(&[2]);
+        cluster.ok(&format!("dev fault {cure} g1"));
+        cluster.await_route_via(&[1, 2]);
+    }
+    load.wait_for_answers(200).unwrap();
+    assert_eq!(places(), before);
+    assert_unharmed(load);
 }
 
 #[test]

@@ -1,4 +1,7 @@
 //! The gateway's sessions with the nodes' daemons: one for each node, on a thread that forwards nothing.
+//!
+//! When a primary is sought, this also probes a few nodes. A gateway that none answers is no way to any service, and
+//! tells routers so. One answer is enough, or lost nodes would take every gateway away from the services that are left.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
@@ -9,6 +12,7 @@ use std::sync::{Arc, PoisonError, RwLock};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Token};
+use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 use wire::Identity;
 use wire::tunnel::ticket::{Master, MasterId};
@@ -20,11 +24,14 @@ use crate::Update;
 const TUNNEL: Token = Token(1);
 /// Datagrams read before the questions for the nodes get their turn.
 const BURST: usize = 64;
-/// How often nodes that it has no session with are tried: while it starts, and later.
-const FIRST_ROUNDS: Duration = Duration::from_millis(50);
-const LATER_ROUNDS: Duration = Duration::from_secs(1);
+/// How often nodes that it has no session with are tried: while it starts or probes, and otherwise.
+const QUICK_ROUNDS: Duration = Duration::from_millis(50);
+const SLOW_ROUNDS: Duration = Duration::from_secs(1);
 /// When no more nodes have answered for this long, the rest are taken to be down.
 const STRAGGLERS: Duration = Duration::from_millis(500);
+const PROBES_IN_A_ROUND: usize = 4;
+/// After this many rounds with no answer, the gateway is cut off.
+const SILENT_ROUNDS: u32 = 10;
 
 /// A master is forgotten for good when it is dropped here, and only then may a session under it be.
 #[derive(Default)]
@@ -72,6 +79,9 @@ pub(super) struct Handshakes {
     nodes: Option<BTreeSet<SocketAddr>>,
     last_progress: Instant,
     next_round: Instant,
+    has_met_nodes: bool,
+    /// While it probes: in how many rounds no node has answered.
+    silent_rounds: Option<u32>,
     garbled: u64,
 }
 
@@ -83,7 +93,17 @@ impl Handshakes {
     ) -> io::Result<Self> {
         tunnel.register(inbox.poll.registry(), TUNNEL)?;
         let now = Instant::now();
-        Ok(Self { tunnel, inbox, common, nodes: None, last_progress: now, next_round: now, garbled: 0 })
+        Ok(Self {
+            tunnel,
+            inbox,
+            common,
+            nodes: None,
+            last_progress: now,
+            next_round: now,
+            has_met_nodes: false,
+            silent_rounds: Some(SILENT_ROUNDS),
+            garbled: 0,
+        })
     }
 
     pub fn run(mut self) -> anyhow::Result<Infallible> {
@@ -99,8 +119,14 @@ impl Handshakes {
                 self.last_progress = Instant::now();
             }
             self.common.rejected_handshakes.store(self.tunnel.rejected() + self.garbled, Ordering::Relaxed);
+            if self.tunnel.take_heard() {
+                self.silent_rounds = None;
+                self.common.reaches_nodes.store(self.has_met_nodes, Ordering::Relaxed);
+            }
             for (to, message) in self.inbox.packets.try_iter() {
                 self.tunnel.send(now, to, &message);
+                self.silent_rounds.get_or_insert(0);
+                self.next_round = self.next_round.min(now + QUICK_ROUNDS);
             }
             if now >= self.next_round {
                 self.greet_nodes(now);
@@ -130,11 +156,18 @@ impl Handshakes {
         self.common.masters.expire(now);
         if let Some(nodes) = &self.nodes {
             nodes.iter().for_each(|node| self.tunnel.prepare(now, *node));
-            if nodes.iter().all(|node| self.tunnel.is_open(*node)) || now > self.last_progress + STRAGGLERS {
-                self.common.has_met_nodes.store(true, Ordering::Relaxed);
+            self.has_met_nodes |=
+                nodes.iter().all(|node| self.tunnel.is_open(*node)) || now > self.last_progress + STRAGGLERS;
+            self.silent_rounds = self.silent_rounds.filter(|_| !nodes.is_empty());
+            if let Some(rounds) = &mut self.silent_rounds {
+                *rounds = rounds.saturating_add(1);
+                let some = nodes.iter().choose_multiple(&mut rand::rng(), PROBES_IN_A_ROUND);
+                some.into_iter().for_each(|node| self.tunnel.probe(*node));
             }
         }
-        let has_started = self.common.has_met_nodes.load(Ordering::Relaxed);
-        self.next_round = now + if has_started { LATER_ROUNDS } else { FIRST_ROUNDS };
+        let is_cut_off = self.silent_rounds.is_some_and(|rounds| rounds > SILENT_ROUNDS);
+        self.common.reaches_nodes.store(self.has_met_nodes && !is_cut_off, Ordering::Relaxed);
+        let is_at_ease = self.has_met_nodes && self.silent_rounds.is_none();
+        self.next_round = now + if is_at_ease { SLOW_ROUNDS } else { QUICK_ROUNDS };
     }
 }

@@ -101,7 +101,7 @@ struct Common {
     /// This takes messages for nodes' daemons.
     handshakes: Mailbox<(SocketAddr, Vec<u8>)>,
     masters: Masters,
-    has_met_nodes: AtomicBool,
+    reaches_nodes: AtomicBool,
     rejected_handshakes: AtomicU64,
 }
 
@@ -129,9 +129,10 @@ impl Handle {
         self.0.handshakes.request(Request::Update(update));
     }
 
-    /// Whether it has a table, and the keys for every node in it that answers. Until then it would stall clients.
+    /// Whether it has a table, and the keys for every node in it that answers. Until then it would stall clients,
+    /// and so it would while no node answers.
     pub fn is_ready(&self) -> bool {
-        self.0.has_met_nodes.load(Ordering::Relaxed)
+        self.0.reaches_nodes.load(Ordering::Relaxed)
     }
 
     /// Asks the forwarding threads, so an answer also shows that they are well.
@@ -163,10 +164,10 @@ impl Daemon {
         let mail = queues.iter().map(|_| Mailbox::new()).collect::<io::Result<Vec<_>>>()?;
         let ((shards, inboxes), (handshakes, inbox)): ((_, Vec<_>), _) =
             (mail.into_iter().unzip(), Mailbox::new()?);
-        let (masters, has_met_nodes, rejected_handshakes) = Default::default();
+        let (masters, reaches_nodes, rejected_handshakes) = Default::default();
         let services = config.services;
         let common =
-            Arc::new(Common { services, shards, handshakes, masters, has_met_nodes, rejected_handshakes });
+            Arc::new(Common { services, shards, handshakes, masters, reaches_nodes, rejected_handshakes });
 
         let mut shards = Vec::new();
         for (index, ((queue, socket), inbox)) in queues.into_iter().zip(sockets).zip(inboxes).enumerate() {

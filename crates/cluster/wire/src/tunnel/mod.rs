@@ -11,6 +11,8 @@
 //! | data | the receiver's session id, counter, sealed messages (each a length and bytes) |
 //! | unknown | the session id of a datagram that the sender could not place, because it has restarted |
 //!
+//! Data with one empty message is a probe, and is answered by data with none.
+//!
 //! Clients' packets take another kind of session, which [`ticket`] derives from these.
 
 mod admission;
@@ -47,6 +49,7 @@ const REPLY: u8 = 2;
 const DATA: u8 = 3;
 const UNKNOWN: u8 = 4;
 const CHALLENGE: u8 = 5;
+const PROBE: [u8; 2] = [0; 2];
 
 /// The least time between two handshakes with one peer. It doubles with each that is unanswered: a gateway that
 /// starts has thousands to make, and repeats of those that only wait their turn would keep it from finishing any.
@@ -174,6 +177,7 @@ pub struct Tunnel {
     datagrams: VecDeque<(SocketAddr, Vec<u8>)>,
     last_swept: Option<Instant>,
     rejected: u64,
+    has_heard: bool,
 }
 
 impl Tunnel {
@@ -191,6 +195,7 @@ impl Tunnel {
             datagrams: VecDeque::new(),
             last_swept: None,
             rejected: 0,
+            has_heard: false,
         })
     }
 
@@ -208,6 +213,19 @@ impl Tunnel {
         if !self.sessions_with(to).any(is_good) {
             self.renew(now, to);
         }
+    }
+
+    /// Asks a peer that it has a session with for a sign of life.
+    pub fn probe(&mut self, to: SocketAddr) {
+        let latest = self.peers.get(&to).and_then(|peer| peer.sessions.back());
+        if let Some(session) = latest.and_then(|id| self.sessions.get_mut(id)) {
+            self.datagrams.push_back((to, session.seal(&PROBE)));
+        }
+    }
+
+    /// Whether any peer has sent data since the last call.
+    pub fn take_heard(&mut self) -> bool {
+        std::mem::take(&mut self.has_heard)
     }
 
     /// Whether both ends are known to have a session.
@@ -305,17 +323,20 @@ impl Tunnel {
         let length = session.keys.read_message(counter, sealed, &mut batch).ok()?;
         session.window.admit(counter).then_some(())?;
         let (sender, translation) = (session.peer, session.protocol.translation);
-        session.heard = true;
+        (session.heard, self.has_heard) = (true, true);
+        let is_probe = batch[..length] == PROBE;
         self.masters.extend(session.master.take());
-        if !session.confirmed {
+        if !session.confirmed || is_probe {
             // Now the opener learns that this end has it too.
             self.datagrams.push_back((sender.address, session.seal(&[])));
+        }
+        if !session.confirmed {
             self.confirm(now, id);
         }
         self.peers.get_mut(&sender.address)?.last_used = now;
 
         let topic = Topic::Tunnelled { from: sender.identity.role(), to: self.handshaker.role() };
-        for message in unpack(&batch[..length]) {
+        for message in unpack(&batch[..length]).filter(|_| !is_probe) {
             match translation {
                 None => deliver(&sender, message?),
                 Some(translation) => {

@@ -63,6 +63,16 @@ impl Socket {
         self.tunnel.renew(now, to);
     }
 
+    /// See [`Tunnel::probe`].
+    pub fn probe(&mut self, to: SocketAddr) {
+        self.tunnel.probe(to);
+    }
+
+    /// See [`Tunnel::take_heard`].
+    pub fn take_heard(&mut self) -> bool {
+        self.tunnel.take_heard()
+    }
+
     /// See [`Tunnel::is_open`].
     pub fn is_open(&self, to: SocketAddr) -> bool {
         self.tunnel.is_open(to)
