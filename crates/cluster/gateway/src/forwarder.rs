@@ -135,15 +135,23 @@ impl Forwarder {
             self.ask_everyone(now, shared);
         }
         if urgency == Urgency::Idle {
-            let step = IDLE_ACKS_EVERY.as_nanos() as u64;
-            self.idle_acks_due.get_or_insert(Moment((now.0 + step).next_multiple_of(step)));
-            return self.idle_acks.push(packet);
+            return self.send_soon(now, packet);
         }
         self.send_idle_acks(now, shared);
+        if urgency == Urgency::Overdue {
+            // Nothing would show that it was lost, so it goes twice.
+            self.send_soon(now, packet.clone());
+        }
         self.send(now, shared, address, InboundBody::Packet(packet));
-        if urgency == Urgency::Awaited {
+        if urgency != Urgency::Plain {
             self.need(now);
         }
+    }
+
+    fn send_soon(&mut self, now: Moment, ack: Bytes) {
+        let step = IDLE_ACKS_EVERY.as_nanos() as u64;
+        self.idle_acks_due.get_or_insert(Moment((now.0 + step).next_multiple_of(step)));
+        self.idle_acks.push(ack);
     }
 
     fn send_idle_acks(&mut self, now: Moment, shared: &mut Shared) {

@@ -37,6 +37,8 @@ const LEAST_COST: usize = 1024;
 pub(crate) enum Urgency {
     /// Someone waits for it to get through. Of a bare ACK that shows only when it comes twice.
     Awaited,
+    /// A bare ACK that the service has drawn again by its timer, which doubles each time that this one is lost.
+    Overdue,
     Plain,
     /// It only acknowledges an answer, and can wait for company.
     Idle,
@@ -150,7 +152,13 @@ impl Replay {
                 self.acks.pop_first();
             }
             return match self.acks.insert(flow, (now, segment, packet.clone())) {
-                Some((_, before, _)) if before.ack == segment.ack => Urgency::Awaited,
+                Some((since, before, _)) if before.ack == segment.ack => {
+                    if now >= since + OVERDUE.start {
+                        Urgency::Overdue
+                    } else {
+                        Urgency::Awaited
+                    }
+                }
                 Some((since, ..)) if now >= since + ACK_BY_TIMER => Urgency::Idle,
                 _ => Urgency::Plain,
             };

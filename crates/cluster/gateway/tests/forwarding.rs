@@ -224,6 +224,20 @@ fn an_ack_from_the_clients_timer_waits_a_moment_for_company() {
 }
 
 #[test]
+fn an_ack_that_the_service_had_to_draw_again_is_sent_twice() {
+    let mut bench = Bench::new(1);
+    bench.stamp(1);
+    let ack = segment(CLIENT, SERVICE, ACK, 1, 7, b"");
+    for (wait, copies) in [(0, 1), (1, 1), (200, 2)] {
+        bench.now = bench.now + Duration::from_millis(wait);
+        bench.gateway.handle_client(bench.now, ack.clone());
+        bench.now = bench.now + Duration::from_millis(20);
+        bench.gateway.advance(bench.now);
+        assert_eq!(bench.sent_packets(replica(1)).len(), copies);
+    }
+}
+
+#[test]
 fn a_bare_ack_that_comes_twice_starts_a_search_for_the_primary() {
     for (acks, asks) in [([7, 13], false), ([7, 7], true)] {
         let mut bench = Bench::new(1);
