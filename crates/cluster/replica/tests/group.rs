@@ -27,6 +27,8 @@ struct Group {
     /// The source of each copy.
     copied_from: Vec<NodeId>,
     messages: usize,
+    /// Of the entries that were sent to each.
+    fed_bytes: [usize; 3],
     settled: u64,
 }
 
@@ -67,6 +69,7 @@ impl Group {
             slow_copies: false,
             copied_from: Vec::new(),
             messages: 0,
+            fed_bytes: [0; 3],
             settled: 0,
         };
         group.replicas[0].create(now).unwrap();
@@ -88,6 +91,8 @@ impl Group {
                             self.messages += 1;
                             let to = (0..3).find(|other| node(*other) == to).unwrap();
                             let message = Message::decode(message.encode().concat().into()).unwrap();
+                            self.fed_bytes[to] +=
+                                message.entries().iter().map(|it| it.bytes.len()).sum::<usize>();
                             if !self.cut_off[index] && !self.cut_off[to] {
                                 let arrival = self.now + self.lateness[index];
                                 let place = self.late.partition_point(|(at, ..)| *at <= arrival);
@@ -302,6 +307,19 @@ fn a_far_backup_that_is_silent_for_two_seconds_needs_no_copy() {
     group.cut_off[2] = false;
     group.wait(Duration::from_secs(4));
     assert_eq!((group.replicas[0].status().current_voters(), group.copied_from), (3, Vec::new()));
+}
+
+/// What is sent waits in the primary's memory.
+#[test]
+fn a_dead_backup_is_sent_no_more_than_a_window_however_far_the_log_moves_on() {
+    let mut group = Group::new(Durability::Disk);
+    group.cut_off[2] = true;
+    group.replicas[0].handle(group.now, Input::Suspected(node(2)));
+    for _ in 0..4000 {
+        group.replicas[0].propose(Epoch { payload: vec![7; 25_000], synced: false, output: Vec::new() });
+        group.wait(Duration::from_millis(1));
+    }
+    assert!(group.fed_bytes[2] as u64 <= Limits::default().window + 25_000, "{:?}", group.fed_bytes);
 }
 
 #[test]

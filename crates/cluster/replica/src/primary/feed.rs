@@ -280,9 +280,11 @@ impl Feed {
         let withhold_membership = log.membership_index() > leader_state.committed && !self.is_voter(local);
         let end = if withhold_membership { log.membership_index() - 1 } else { log.last().index };
         let previous = Position { term: log.term(self.next - 1)?, index: self.next - 1 };
-        let mut entries = Vec::new();
+        let (mut entries, window_start) = (Vec::new(), self.received.max(self.start));
+        // Entries that have left the log can't be counted, and must not make room in the window.
         while self.next <= end
-            && log.bytes_between(self.received.max(self.start), self.next - 1) < local.config.limits.window
+            && window_start >= log.base().index
+            && log.bytes_between(window_start, self.next - 1) < local.config.limits.window
             && log.bytes_between(previous.index, self.next - 1) < BATCH_BYTES
         {
             entries.extend(log.get(self.next).cloned());
