@@ -60,6 +60,30 @@ fn a_backup_that_must_copy_saves_only_what_it_missed() {
 }
 
 #[test]
+fn a_primary_that_goes_deaf_while_a_backup_copies_from_it_is_replaced_in_time() {
+    at_full_load(|| {
+        let scene = Scene::new(64 << 20);
+        let (cluster, [late, other]) = (&scene.cluster, scene.backups);
+        scene.strike("pause", late);
+        cluster.await_state("service", State::Degraded);
+        await_flow(&scene.load, 4);
+        // The other backup refuses it a copy, so it turns to the primary, which leaves it waiting.
+        for (machine, verdict) in [(other, "reject with tcp reset"), (scene.primary, "drop")] {
+            let rule = format!("ip saddr {} tcp dport 7400 {verdict};", late.address());
+            let chain = format!("add chain ip deaf in {{ type filter hook input priority 0; {rule} }}");
+            nft(cluster, machine, &format!("add table ip deaf; {chain}"));
+        }
+        scene.strike("resume", late);
+        let copying = format!("copying source={}", scene.primary);
+        await_value(|| fs::read_to_string(cluster.lab.log(late)).unwrap().contains(&copying), |it| *it);
+        nft(cluster, other, "delete table ip deaf");
+        cluster.lab.drop_packets(&[late.into(), other.into()], &[scene.primary.into()], 100).unwrap();
+        await_flow(&scene.load, 2);
+        assert_unharmed(scene.load);
+    });
+}
+
+#[test]
 fn a_backup_whose_packets_turn_200_ms_late_stays_fit_for_a_failover() {
     at_full_load(|| {
         let scene = Scene::new(16 << 20);
@@ -111,20 +135,18 @@ fn nft(cluster: &TestCluster, machine: Machine, script: &str) -> String {
 /// With one backup gone, a failover is no way out.
 #[test]
 fn a_primary_whose_packets_overtake_each_other_goes_on_serving_transfers() {
-    at_full_load(|| {
-        let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
-        let target = cluster.run_dispatch("service", "", "");
-        let load = cluster.load(&[target], Plan { rate: 1000, ..reference_load() });
-        let status = cluster.await_state("service", State::Protected);
-        let [primary, backup] =
-            [status.primary.unwrap(), status.backups[0]].map(|node| Machine::of(node).unwrap());
-        cluster.ok(&format!("dev fault kill {}", status.backups[1]));
-        await_flow(&load, 1);
-        let lag = Lag { delay_ms: 0, jitter_ms: 30, duplicate_percent: 30 };
-        let _lagging = cluster.lab.lag(primary, &[backup], lag).unwrap();
-        await_flow(&load, 2);
-        assert_unharmed(load);
-    });
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let target = cluster.run_dispatch("service", "", "");
+    let load = cluster.load(&[target], Plan { rate: 1000, ..reference_load() });
+    let status = cluster.await_state("service", State::Protected);
+    let [primary, backup] =
+        [status.primary.unwrap(), status.backups[0]].map(|node| Machine::of(node).unwrap());
+    cluster.ok(&format!("dev fault kill {}", status.backups[1]));
+    await_flow(&load, 1);
+    let lag = Lag { delay_ms: 0, jitter_ms: 30, duplicate_percent: 30 };
+    let _lagging = cluster.lab.lag(primary, &[backup], lag).unwrap();
+    await_flow(&load, 2);
+    assert_unharmed(load);
 }
 
 /// The end that dials hears the other all along, so no heartbeat tells it that the way is open again.
