@@ -40,7 +40,7 @@ pub use tcp::Mark;
 pub use crate::host::{Host, Machine, Objects, OutOfMemory, Processor, Stream};
 pub use crate::launch::{Launch, LaunchError};
 pub use crate::memory::{Backing, Mapping, SpaceId};
-pub use crate::run::{Next, Trap};
+pub use crate::run::{Next, Sleep, Trap};
 pub use crate::task::{ExitStatus, Pid, Tid};
 
 /// The version of Linux that programs are told they run on.

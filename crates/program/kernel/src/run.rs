@@ -6,11 +6,13 @@ use std::time::Duration;
 use abi::{Errno, GuestAddr, Registers, Signal};
 use linux_raw_sys::general::SA_RESTART;
 use rustc_hash::FxHashSet;
+use state::Moment;
 
+use crate::alarm::Alarm;
 use crate::call::{Call, Stop};
 use crate::signal::Fate;
 use crate::task::Life;
-use crate::wait::{OnSignal, Wait};
+use crate::wait::{Channel, OnSignal, Wait};
 use crate::{ExitStatus, Host, Kernel, SpaceId, Tid, calls};
 
 /// The length of the `syscall` instruction.
@@ -39,6 +41,15 @@ pub enum Next {
     Resume,
     /// It blocked, stopped or ended. If it is to run again, [`Kernel::poll_woken`] will say so.
     Leave,
+}
+
+/// Why a thread has left its CPU.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sleep {
+    OnFutex,
+    /// It waits for nothing, but lets others go first.
+    Yielding,
+    Other,
 }
 
 #[derive(Default)]
@@ -158,8 +169,13 @@ impl Kernel {
         calls.iter().chain(&timers).any(|call| call.id() as u64 == number)
     }
 
-    pub fn waits_on_futex(&self, tid: Tid) -> bool {
-        self.waits.is_on_futex(tid)
+    /// For a thread that has just got [`Next::Leave`].
+    pub fn sleep_of(&self, tid: Tid, now: Moment) -> Sleep {
+        match self.waits.channels_of(tid) {
+            Some([(Channel::Futex(..), _)]) => Sleep::OnFutex,
+            Some([]) if self.alarms.get(Alarm::Wake(tid)).is_some_and(|due| due <= now) => Sleep::Yielding,
+            _ => Sleep::Other,
+        }
     }
 
     /// A thread of the host's that has a signal to take. The host stops it and reports a trap.

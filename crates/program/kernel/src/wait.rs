@@ -158,8 +158,8 @@ impl Waits {
         self.calls.get(&tid).is_some_and(|call| call.ticket.is_some())
     }
 
-    pub fn is_on_futex(&self, tid: Tid) -> bool {
-        self.calls.get(&tid).is_some_and(|call| matches!(call.channels[..], [(Channel::Futex(..), _)]))
+    pub fn channels_of(&self, tid: Tid) -> Option<&[(Channel, u32)]> {
+        self.calls.get(&tid).map(|call| &call.channels[..])
     }
 
     pub fn has_unfinished(&self, tid: Tid) -> bool {

@@ -11,6 +11,10 @@ use platform::{CarrierId, Stop, XsaveArea, executable_base};
 
 use crate::lock::{futex_wait, futex_wake};
 
+/// Long enough for another carrier to wake on an idle core, and answer.
+const SPINS_BEFORE_SLEEP: u32 = 3000;
+const MOST_SKIPPED_WATCHES: u32 = 255;
+
 /// It starts as zeros. The cells are the carrier's own while it is in the program, and otherwise belong to
 /// the holder of the lock.
 #[repr(C)]
@@ -33,6 +37,8 @@ pub(crate) struct Carrier {
     pub was_trapped: Cell<bool>,
     /// How many saves there had been when the supervisor was last told that it runs.
     pub announced_at: Cell<u64>,
+    /// How many more times it goes straight to sleep, and how many that was when it last watched in vain.
+    skipped_watches: Cell<(u32, u32)>,
 }
 
 const _: () = assert!(size_of::<Carrier>() <= platform::Carrier::ROOM);
@@ -86,10 +92,24 @@ impl Carrier {
         }
     }
 
-    /// Returns when it has been summoned. Before it sleeps, it watches for that for `spins` turns.
-    pub fn sleep(&self, spins: u32) {
-        for _ in (0..spins).take_while(|_| self.shared.summons.load(Relaxed) == 0) {
+    /// Processes that answer each other need no help from the host if each watches for its summons. Where that
+    /// doesn't come soon, or they share a core, watching is a waste, so it is tried ever more seldom.
+    fn watch(&self) {
+        let is_summoned = |_| {
             std::hint::spin_loop();
+            self.shared.summons.load(Relaxed) != 0
+        };
+        self.skipped_watches.set(match self.skipped_watches.get() {
+            (0, last) if (0..SPINS_BEFORE_SLEEP).any(is_summoned) => (0, last / 2),
+            (0, last) => [(2 * last + 1).min(MOST_SKIPPED_WATCHES); 2].into(),
+            (left, last) => (left - 1, last),
+        });
+    }
+
+    /// Returns when it has been summoned.
+    pub fn sleep(&self, watches: bool) {
+        if watches {
+            self.watch();
         }
         self.shared.state.store(platform::Carrier::ASLEEP, SeqCst);
         while self.shared.summons.swap(0, SeqCst) == 0 {

@@ -76,7 +76,7 @@ extern "C" fn carrier_starts(carrier: &'static Carrier, stack_top: u64) {
     carrier.own_address.set(carrier.address());
     carrier.stack_top.set(stack_top);
     carrier.attention.set(&link::status().to_kernel.attention);
-    carrier.sleep(0);
+    carrier.sleep(false);
     enter(carrier);
 }
 

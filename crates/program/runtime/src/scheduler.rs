@@ -4,12 +4,15 @@
 //! the threads of its queue one after another, which needs no help from the host. Waking a second carrier
 //! costs as much as dozens of calls, so that is done only for threads that would otherwise wait long.
 //! At most `cpus` carriers are awake at once.
+//!
+//! Those queues are for threads that have been woken. One that has run for long without blocking is *computing*.
+//! It gives its CPU to woken threads, and takes turns with the others of its kind, in one queue for all spaces.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use kernel::{Next, SpaceId, Tid};
+use kernel::{Sleep, SpaceId, Tid};
 use platform::{CarrierId, ProcessId};
 use rustc_hash::FxHashMap;
 use state::Moment;
@@ -18,9 +21,9 @@ use crate::carrier::Carrier;
 use crate::host::Clock;
 use crate::link::status;
 
-/// How long a thread keeps its CPU while others wait for one.
+/// How long a thread keeps its CPU while others of its kind wait for one.
 const TIME_SLICE: Duration = Duration::from_millis(2);
-/// A wait that is worth another carrier.
+/// A wait that is worth another carrier, or another thread's CPU.
 const LONG_WAIT: Duration = Duration::from_micros(300);
 /// A thread that runs for less spends most of that time under the kernel's lock, and on another core it finds
 /// nothing in the cache. So it takes this many times the wait to make another carrier pay.
@@ -40,6 +43,8 @@ struct Thread {
     burst: Duration,
     /// Since when it has made no call but to sleep on a futex.
     contends_since: Option<Moment>,
+    /// Its sleep was only a way to let others go first.
+    has_yielded: bool,
 }
 
 impl Thread {
@@ -54,7 +59,7 @@ impl Thread {
     }
 }
 
-/// The threads of one space that are ready, each with how long it is expected to run.
+/// The woken threads of one space, each with how long it is expected to run.
 #[derive(Default)]
 struct Queue {
     threads: VecDeque<(Tid, Duration)>,
@@ -76,6 +81,8 @@ struct Cpu {
 struct Turn {
     tid: Tid,
     ends: Moment,
+    /// From then on, woken threads may end it.
+    is_safe_until: Moment,
     charged_until: Moment,
     /// How many calls it has made in this turn.
     calls: u32,
@@ -84,8 +91,11 @@ struct Turn {
 pub(crate) struct Scheduler {
     threads: FxHashMap<Tid, Thread>,
     queues: FxHashMap<SpaceId, Queue>,
-    /// The spaces that have threads ready, in the order in which they get CPUs.
+    /// The spaces that have woken threads, in the order in which they get CPUs.
     line: VecDeque<SpaceId>,
+    computing: VecDeque<(Tid, SpaceId)>,
+    /// When that queue last moved.
+    computing_since: Moment,
     cpus: Vec<Option<Cpu>>,
     /// How many of those may be in use.
     most: usize,
@@ -104,6 +114,8 @@ impl Scheduler {
             threads: FxHashMap::default(),
             queues: FxHashMap::default(),
             line: VecDeque::new(),
+            computing: VecDeque::new(),
+            computing_since: Moment(0),
             cpus: (0..cpus).map(|_| None).collect(),
             most: cpus as usize,
             own: (first, 0),
@@ -163,7 +175,7 @@ impl Scheduler {
     }
 
     pub fn has_ready_threads(&self) -> bool {
-        !self.line.is_empty()
+        !self.line.is_empty() || !self.computing.is_empty()
     }
 
     pub fn busy_until(&self) -> Moment {
@@ -185,7 +197,9 @@ impl Scheduler {
         let thread = self.threads.entry(tid).or_default();
         thread.space = space;
         let is_overdue = thread.contends_since.take_if(|since| now >= *since + LONG_CONTENTION).is_some();
-        self.busy_until = now + LONG_BURST;
+        if thread.burst < LONG_BURST {
+            self.busy_until = now + LONG_BURST;
+        }
         self.enqueue(tid, is_overdue, now);
         if is_overdue && self.own_space() == Some(space) {
             self.own_cpu().turn.iter_mut().for_each(|turn| turn.ends = Moment(0));
@@ -196,7 +210,14 @@ impl Scheduler {
         if self.benched.as_ref().is_some_and(|benched| benched.contains(&tid)) {
             return;
         }
-        let thread = &self.threads[&tid];
+        let thread = self.threads.get_mut(&tid).expect("it was admitted");
+        // What a thread yields for may be a computing one.
+        if std::mem::take(&mut thread.has_yielded) && !self.computing.is_empty() || thread.burst >= LONG_BURST {
+            if self.computing.is_empty() || thread.burst >= LONG_BURST {
+                self.computing_since = now;
+            }
+            return self.computing.push_back((tid, thread.space));
+        }
         let (queue, expected) = (self.queues.entry(thread.space).or_default(), thread.weight());
         if queue.threads.is_empty() {
             self.line.push_back(thread.space);
@@ -223,7 +244,8 @@ impl Scheduler {
 
     /// The first space that has threads ready, and no carrier to run them.
     pub fn unserved(&self) -> Option<SpaceId> {
-        self.line.iter().copied().find(|&space| self.awake().all(|cpu| cpu.space != Some(space)))
+        let mut spaces = self.line.iter().copied().chain(self.computing.front().map(|&(_, space)| space));
+        spaces.find(|&space| self.awake().all(|cpu| cpu.space != Some(space)))
     }
 
     fn is_full(&self) -> bool {
@@ -232,25 +254,63 @@ impl Scheduler {
 
     /// Gives the carrier its space's next thread, unless it is another space's turn for the CPU.
     pub fn begin_turn(&mut self, clock: &Clock) -> Option<Tid> {
-        let space = self.own_space().filter(|_| !self.line.is_empty())?;
+        let space = self.own_space().filter(|_| self.has_ready_threads())?;
         let now = clock.now();
-        if self.is_full() && now >= self.own_cpu().since + TIME_SLICE && self.unserved().is_some() {
-            let place = self.line.iter().position(|&other| other == space)?;
-            self.line.remove(place);
-            self.line.push_back(space);
-            return None;
-        }
-        let tid = self.dequeue(space, |_| true)?;
-        self.queues.entry(space).and_modify(|queue| queue.since = now);
-        self.own_cpu().turn = Some(Turn { tid, ends: now + TIME_SLICE, charged_until: now, calls: 0 });
+        self.prevent_starving(now);
+        let is_own_woken = self.queues.get(&space).is_some_and(|queue| !queue.threads.is_empty());
+        let tid = if is_own_woken { self.take_woken(space, now) } else { self.take_computing(space, now) }?;
+        let safe = LONG_BURST.saturating_sub(self.threads[&tid].burst).max(LONG_WAIT);
+        self.own_cpu().turn =
+            Some(Turn { tid, ends: now + TIME_SLICE, is_safe_until: now + safe, charged_until: now, calls: 0 });
         Some(tid)
     }
 
+    fn take_woken(&mut self, space: SpaceId, now: Moment) -> Option<Tid> {
+        if self.is_full() && now >= self.own_cpu().since + TIME_SLICE && self.kept_waiting(now).is_some() {
+            self.line.retain(|&other| other != space);
+            self.line.push_back(space);
+            return None;
+        }
+        self.queues.entry(space).and_modify(|queue| queue.since = now);
+        self.dequeue(space, |_| true)
+    }
+
+    fn take_computing(&mut self, space: SpaceId, now: Moment) -> Option<Tid> {
+        let is_full = self.is_full();
+        let is_next = |other| other == space || is_full && !self.has_free_carrier(other);
+        let place = self.computing.iter().position(|&(_, other)| is_next(other))?;
+        if self.computing[place].1 != space || is_full && self.kept_waiting(now).is_some() {
+            return None;
+        }
+        self.computing_since = now;
+        self.computing.remove(place).map(|(tid, _)| tid)
+    }
+
+    /// Woken threads that never run out would keep the computing ones waiting for ever. One of those joins them.
+    fn prevent_starving(&mut self, now: Moment) {
+        if now >= self.computing_since + TIME_SLICE
+            && !self.line.is_empty()
+            && let Some((tid, _)) = self.computing.pop_front()
+        {
+            self.computing_since = now;
+            self.threads.entry(tid).and_modify(|thread| thread.burst = Duration::ZERO);
+            self.enqueue(tid, false, now);
+        }
+    }
+
     pub fn must_give_way(&mut self, clock: &Clock) -> bool {
-        let Some(Turn { ends, .. }) = self.own_cpu().turn.filter(|_| !self.line.is_empty()) else {
-            return false;
-        };
-        ends == Moment(0) || self.is_full() && clock.now() >= ends
+        let Some(turn) = self.own_cpu().turn.filter(|_| self.has_ready_threads()) else { return false };
+        turn.ends == Moment(0)
+            || self.is_full()
+                && (clock.now() >= turn.ends
+                    || clock.now() >= turn.is_safe_until && self.kept_waiting(clock.now()).is_some())
+    }
+
+    /// Input has come, or a timer is due. A thread that computes doesn't hold up those that this wakes at all.
+    pub fn hurry(&mut self, now: Moment) {
+        if self.cpus[self.own.1].as_ref().is_some_and(|cpu| self.computes(cpu, now)) {
+            self.own_cpu().turn.iter_mut().for_each(|turn| turn.is_safe_until = now);
+        }
     }
 
     /// How long the carrier's thread has run since it was last charged.
@@ -272,17 +332,18 @@ impl Scheduler {
         Some((turn.tid, ran))
     }
 
-    pub fn end_turn(&mut self, next: Next, waits_on_futex: bool, now: Moment) {
+    /// Without a sleep, the thread waits for another turn.
+    pub fn end_turn(&mut self, sleep: Option<Sleep>, now: Moment) {
         let Some(Turn { tid, calls, .. }) = self.own_cpu().turn.take() else { return };
         let thread = self.threads.get_mut(&tid).expect("it was admitted");
-        if calls > u32::from(waits_on_futex) {
+        if calls > u32::from(sleep == Some(Sleep::OnFutex)) {
             thread.contends_since = None;
         }
-        if next == Next::Resume {
-            return self.enqueue(tid, false, now);
-        }
-        if waits_on_futex {
-            thread.contends_since.get_or_insert(now);
+        match sleep {
+            None => return self.enqueue(tid, false, now),
+            Some(Sleep::Yielding) => return thread.has_yielded = true,
+            Some(Sleep::OnFutex) => _ = thread.contends_since.get_or_insert(now),
+            Some(Sleep::Other) => {}
         }
         thread.usual_burst =
             (thread.usual_burst * 3 + std::mem::take(&mut thread.burst).min(LONG_BURST * 2)) / 4;
@@ -293,12 +354,14 @@ impl Scheduler {
         self.cpus.iter_mut().flatten().for_each(|cpu| _ = cpu.turn.take_if(|turn| turn.tid == tid));
         if let Some(thread) = self.threads.remove(&tid) {
             self.dequeue(thread.space, |other| other == tid);
+            self.computing.retain(|&(other, _)| other != tid);
         }
     }
 
     pub fn forget_space(&mut self, space: SpaceId) {
         self.queues.remove(&space);
         self.line.retain(|&other| other != space);
+        self.computing.retain(|&(_, other)| other != space);
     }
 
     pub fn note_binding(&mut self, process: ProcessId, space: Option<SpaceId>) {
@@ -311,19 +374,30 @@ impl Scheduler {
 
     /// A space that should get one more carrier now.
     pub fn wanting(&self, clock: &Clock) -> Option<SpaceId> {
-        if self.line.is_empty() || self.is_full() {
+        if !self.has_ready_threads() || self.is_full() {
             return None;
         }
-        self.line.iter().copied().find(|&space| self.expected_wait(space, clock.now()) >= LONG_WAIT)
+        let mut computing = self.computing.iter().map(|&(_, space)| space);
+        self.kept_waiting(clock.now()).or_else(|| computing.find(|&space| !self.has_free_carrier(space)))
+    }
+
+    /// Whether one is on its way to the queues.
+    fn has_free_carrier(&self, space: SpaceId) -> bool {
+        self.awake().any(|cpu| cpu.space == Some(space) && cpu.turn.is_none())
+    }
+
+    /// The first space whose woken threads would wait long for the carriers that it has.
+    fn kept_waiting(&self, now: Moment) -> Option<SpaceId> {
+        self.line.iter().copied().find(|&space| self.expected_wait(space, now) >= LONG_WAIT)
     }
 
     /// For the last thread in a queue, from when the queue last moved.
     fn expected_wait(&self, space: SpaceId, now: Moment) -> Duration {
         let queue = &self.queues[&space];
-        let until_free = |cpu: &Cpu| Some(self.threads.get(&cpu.turn?.tid)?.expected_run());
+        let until_free =
+            |cpu: &Cpu| Some(self.threads.get(&cpu.turn?.tid)?.usual_burst.max(self.burst_on(cpu, now)?));
         match self.awake().filter(|cpu| cpu.space == Some(space)).map(until_free).min() {
             None => Duration::MAX,
-            // That one is on its way to the queue.
             Some(None) => Duration::ZERO,
             Some(Some(first_free)) => {
                 let ahead = queue.backlog - queue.threads.back().map_or(Duration::ZERO, |last| last.1);
@@ -334,9 +408,16 @@ impl Scheduler {
 
     /// When a carrier must next look at the queues.
     pub fn deadline(&self) -> Option<Moment> {
-        let patience = if self.is_full() { TIME_SLICE } else { LONG_WAIT };
-        let first = self.line.iter().take(self.cpus.len() + 1).map(|space| self.queues[space].since).min()?;
-        self.is_anyone_awake().then(|| first + patience)
+        if !self.has_ready_threads() {
+            return None;
+        }
+        let turns = || self.awake().filter_map(|cpu| cpu.turn);
+        let woken = self.line.iter().take(self.cpus.len() + 1).map(|space| self.queues[space].since + LONG_WAIT);
+        match woken.min() {
+            Some(due) if self.is_full() => turns().map(|turn| turn.is_safe_until.max(due)).min().or(Some(due)),
+            Some(due) => self.is_anyone_awake().then_some(due),
+            None => turns().map(|turn| turn.ends).min(),
+        }
     }
 
     fn give_cpu(&mut self, carrier: CarrierId, space: Option<SpaceId>, since: Moment) -> usize {
@@ -364,13 +445,23 @@ impl Scheduler {
         self.own.1 = self.give_cpu(self.own.0, space, now);
     }
 
+    /// How long a CPU's thread has run since it last blocked.
+    fn burst_on(&self, cpu: &Cpu, now: Moment) -> Option<Duration> {
+        let turn = cpu.turn?;
+        Some(self.threads.get(&turn.tid)?.burst + (now - turn.charged_until))
+    }
+
+    fn computes(&self, cpu: &Cpu, now: Moment) -> bool {
+        self.burst_on(cpu, now).is_some_and(|burst| burst >= LONG_BURST)
+    }
+
+    pub fn all_compute(&self, now: Moment) -> bool {
+        self.awake().all(|cpu| self.computes(cpu, now))
+    }
+
     /// Says whether the last of the threads that served requests has just blocked, while others compute.
     pub fn note_lull(&mut self, now: Moment) -> bool {
-        let computes = |cpu: &Cpu| {
-            cpu.turn
-                .is_some_and(|turn| self.threads[&turn.tid].burst + (now - turn.charged_until) >= LONG_BURST)
-        };
-        let is_lull = self.busy_until > Moment(0) && self.awake().all(computes);
+        let is_lull = self.busy_until > Moment(0) && self.line.is_empty() && self.all_compute(now);
         if is_lull {
             self.busy_until = Moment(0);
         }

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use kernel::{Host as _, Kernel, Next, Tid};
+use kernel::{Kernel, Next, Tid};
 use state::{Moment, Saved as _};
 
 use crate::carrier::Carrier;
@@ -12,9 +12,6 @@ use crate::lock::Lock;
 use crate::protocol::{Boot, HOLD, LOOK, Message};
 use crate::saving::Outbox;
 use crate::{entry, logging};
-
-/// How long a carrier that has handed over to another watches for the favour to be returned.
-const SPINS_AFTER_HANDOVER: u32 = 400;
 
 /// More threads of other spaces than this, woken together, probably waited for the same thing.
 const HERD: usize = 8;
@@ -38,8 +35,9 @@ pub(crate) struct World {
 /// What a carrier does once it has let go of the lock.
 enum Step {
     Run,
+    /// Threads that are only computing wake no others, so there is no point in watching for a summons.
     Sleep {
-        spins: u32,
+        watches: bool,
     },
     /// A long call has paused, so that others can have the lock.
     Retry,
@@ -58,7 +56,7 @@ pub(crate) fn serve(carrier: &'static Carrier) {
         summoned.inspect(|other| other.summon());
         match step {
             Step::Run => return,
-            Step::Sleep { spins } => carrier.sleep(spins),
+            Step::Sleep { watches } => carrier.sleep(watches),
             Step::Retry if is_wanted => LOCK.stand_back(),
             Step::Retry => {}
         }
@@ -118,6 +116,7 @@ impl World {
                     self.end_turn(Next::Leave);
                     return Step::Retry;
                 }
+                self.announce_lull();
             } else if let Some(step) = self.retire(is_held) {
                 return step;
             }
@@ -136,7 +135,7 @@ impl World {
         if attention & LOOK != 0 {
             status().to_kernel.attention.fetch_and(!LOOK, SeqCst);
             self.read_mail();
-            self.host.now();
+            self.host.scheduler.hurry(self.host.clock.now());
         }
         // Reading the clock takes a host call, so a call that has had no need of it leaves timers to the supervisor.
         if let Some(now) = self.host.clock.last_reading()
@@ -175,8 +174,8 @@ impl World {
     pub fn end_turn(&mut self, next: Next) {
         let Some(tid) = self.host.scheduler.own_thread() else { return };
         self.charge(tid);
-        let is_contending = next == Next::Leave && self.kernel.waits_on_futex(tid);
-        self.host.scheduler.end_turn(next, is_contending, self.host.clock.now());
+        let now = self.host.clock.now();
+        self.host.scheduler.end_turn((next == Next::Leave).then(|| self.kernel.sleep_of(tid, now)), now);
     }
 
     pub fn charge(&mut self, tid: Tid) {
@@ -188,14 +187,15 @@ impl World {
     fn retire(&mut self, is_held: bool) -> Option<Step> {
         self.host.remove_spent();
         self.host.release_cpu();
-        let has_handed_over = !is_held && self.host.recruit();
+        if !is_held {
+            self.host.recruit();
+        }
         if self.host.scheduler.is_anyone_awake() {
-            if !is_held && self.host.scheduler.note_lull(self.host.clock.now()) {
-                self.publish();
-                link::tell(&Message::Lull);
-                link::flush();
+            if !is_held {
+                self.announce_lull();
             }
-            return Some(Step::Sleep { spins: if has_handed_over { SPINS_AFTER_HANDOVER } else { 0 } });
+            let watches = !is_held && !self.host.scheduler.all_compute(self.host.clock.now());
+            return Some(Step::Sleep { watches });
         }
         self.save_if_wanted();
         self.publish_sizes();
@@ -207,6 +207,15 @@ impl World {
         self.host.take_cpu_back();
         status().to_kernel.attention.fetch_or(LOOK, Relaxed);
         None
+    }
+
+    /// A lull is a good moment for a cut, and from then on no thread will notice a deadline by itself.
+    fn announce_lull(&mut self) {
+        if self.host.scheduler.note_lull(self.host.clock.now()) {
+            self.publish();
+            link::tell(&Message::Lull);
+            link::flush();
+        }
     }
 
     pub fn publish_sizes(&mut self) {

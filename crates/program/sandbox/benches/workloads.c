@@ -61,6 +61,24 @@ static void measure_handovers(void) {
     wait(NULL);
 }
 
+static void *spin(void *is_over) {
+    while (!__atomic_load_n((int *)is_over, __ATOMIC_RELAXED)) {}
+    return NULL;
+}
+
+static void measure_waking(void) {
+    enum { SPINNERS = 16 };
+    pthread_t spinners[SPINNERS];
+    int is_over = 0;
+    TIME("usleep(100)", 1000, usleep(100));
+    for (int i = 0; i < SPINNERS; i++) MUST(!pthread_create(&spinners[i], NULL, spin, &is_over));
+    usleep(100000);
+    TIME("usleep(100) beside 16 spinners", 300, usleep(100));
+    TIME("usleep(5000) beside them", 200, usleep(5000));
+    __atomic_store_n(&is_over, 1, __ATOMIC_RELAXED);
+    for (int i = 0; i < SPINNERS; i++) MUST(!pthread_join(spinners[i], NULL));
+}
+
 static void measure(void) {
     enum { PAGES = 1 << 15 };
     volatile char *memory = mmap(NULL, PAGES * 4096L * 3, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -69,6 +87,7 @@ static void measure(void) {
     TIME("a null system call", 200000, getppid());
     TIME("reading the clock", 1000000, microseconds());
     measure_handovers();
+    measure_waking();
     TIME("mapping a page, using it, unmapping", 20000, {
         char *page = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
         *page = 1;

@@ -186,7 +186,10 @@ impl Sandbox {
                 self.exit_status = exit.or(self.exit_status);
                 self.is_saved = true;
             }
-            Message::Lull => self.has_gone_idle = true,
+            Message::Lull => {
+                self.has_gone_idle = true;
+                self.watch.note_lull();
+            }
             Message::Parked { has_ready_threads } => {
                 self.parked = Some(Parked { has_ready_threads });
                 self.has_gone_idle = true;

@@ -70,6 +70,11 @@ impl Watch {
         self.glances = 0;
     }
 
+    /// The last kick has done its work, so the next need not wait.
+    pub fn note_lull(&mut self) {
+        self.next_kick = Moment(0);
+    }
+
     /// Fails once the kernel has been seen for too long to owe us something.
     fn look(&mut self, now: Moment, owes: bool) -> Result<(), Error> {
         if !owes {

@@ -14,6 +14,7 @@ mod racing;
 mod restoring;
 mod servers;
 mod syscalls;
+mod turns;
 
 use libtest_mimic::{Arguments, Trial};
 
@@ -47,6 +48,7 @@ fn main() {
         restoring::all(),
         servers::all(),
         syscalls::all(),
+        turns::all(),
     ];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit();
 }

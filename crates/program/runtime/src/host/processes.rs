@@ -81,18 +81,15 @@ impl Host {
         }
     }
 
-    /// Wakes carriers for the threads that need them. Says whether there were any.
-    pub fn recruit(&mut self) -> bool {
-        let mut any = false;
+    /// Wakes carriers for the threads that need them.
+    pub fn recruit(&mut self) {
         while let Some(space) = self.scheduler.wanting(&self.clock) {
             if let Some(process) = self.process_for(space) {
                 let asleep = self.processes.get_mut(process).asleep.pop();
                 let carrier = asleep.unwrap_or_else(|| link::ask(&Message::AddCarrier(process)));
                 self.scheduler.summon(carrier, space, self.clock.now());
             }
-            any = true;
         }
-        any
     }
 
     /// The carrier gives up its CPU, and can be summoned from now on.

@@ -1,0 +1,17 @@
+//! Threads that compute neither hold up those that have been woken, nor starve.
+
+use libtest_mimic::Trial;
+
+use crate::programs::{Running, cases_of, compile, folder, sandbox_with};
+
+pub fn all() -> Vec<Trial> {
+    let (program, mut trials) = (compile(&folder("sandbox/turns.c")), Vec::new());
+    for (case, cpus) in cases_of(&program).iter().flat_map(|case| ["1", "2"].map(|cpus| (case, cpus))) {
+        let mut command = sandbox_with(&["--cpus", cpus], &program);
+        command.arg(case);
+        trials.push(crate::trial(module_path!(), &format!("{case}::on_{cpus}"), move || {
+            Running::start(&mut command).finish().expect_success();
+        }));
+    }
+    trials
+}

@@ -1,0 +1,79 @@
+/* Who gets a CPU when there are too few. The cases count turns, and time nothing. */
+#include "check.h"
+
+#include <pthread.h>
+#include <sched.h>
+#include <sys/mman.h>
+
+enum { SPINNERS = 16, ROUNDS = 100 };
+
+struct spinner {
+    _Alignas(64) volatile long count;
+};
+
+static void *spin(void *spinner) {
+    for (;;) ((struct spinner *)spinner)->count++;
+}
+
+static struct spinner *start_spinners(int as_processes) {
+    struct spinner *all = mmap(NULL, SPINNERS * sizeof *all, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    for (int i = 0; i < SPINNERS; i++) {
+        if (as_processes) IN_CHILD(spin(&all[i]));
+        else CHECK_EQ(pthread_create(&(pthread_t){0}, NULL, spin, &all[i]), 0);
+    }
+    for (int i = 0; i < SPINNERS; i++)
+        while (all[i].count == 0) usleep(10000);
+    return all;
+}
+
+/* In most short sleeps, no more spinners may get to run than it takes to fill the CPUs twice. */
+static void sleep_among(struct spinner *all) {
+    int long_waits = 0, cpus = sysconf(_SC_NPROCESSORS_ONLN);
+    for (int round = 0; round < ROUNDS; round++) {
+        long before[SPINNERS];
+        int have_run = 0;
+        for (int i = 0; i < SPINNERS; i++) before[i] = all[i].count;
+        usleep(100);
+        for (int i = 0; i < SPINNERS; i++) have_run += all[i].count != before[i];
+        long_waits += have_run > 2 * cpus;
+    }
+    if (long_waits > ROUNDS / 2) FAIL("%d of %d sleeps waited for the spinners", long_waits, ROUNDS);
+}
+
+TEST(a_woken_thread_goes_before_computing_threads) { sleep_among(start_spinners(0)); }
+TEST(a_woken_thread_goes_before_computing_processes) { sleep_among(start_spinners(1)); }
+
+static void await_progress(struct spinner *all, void (*meanwhile)(void)) {
+    for (int round = 0; round < 3; round++)
+        for (int i = 0; i < SPINNERS; i++)
+            for (long before = all[i].count; all[i].count == before;) meanwhile();
+}
+
+static int there[2], back[2];
+
+static void pass_token(void) {
+    char token;
+    CHECK_EQ(write(there[1], "", 1), 1);
+    CHECK_EQ(read(back[0], &token, 1), 1);
+}
+
+static void *echo(void *unused) {
+    for (char token; read(there[0], &token, 1) == 1;) CHECK_EQ(write(back[1], &token, 1), 1);
+    return unused;
+}
+
+TEST(threads_that_keep_waking_each_other_starve_no_computing_one) {
+    struct spinner *all = start_spinners(1);
+    CHECK(!pipe(there) && !pipe(back));
+    CHECK_EQ(pthread_create(&(pthread_t){0}, NULL, echo, NULL), 0);
+    await_progress(all, pass_token);
+}
+
+static long yields;
+static void yield(void) { yields++, sched_yield(); }
+
+TEST(a_thread_that_yields_lets_computing_ones_go_first) {
+    struct spinner *all = start_spinners(0);
+    await_progress(all, yield);
+    if (sysconf(_SC_NPROCESSORS_ONLN) == 1) CHECK(yields < SPINNERS);
+}
