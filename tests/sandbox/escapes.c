@@ -1,7 +1,9 @@
 /* Attempts to get out of the sandbox. Each case passes if its attempts fail. */
 #include "escapes.h"
 
+#include <elf.h>
 #include <sys/stat.h>
+#include <ucontext.h>
 
 TEST(calls_of_the_32_bit_interfaces) {
     char *low = mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_32BIT, -1, 0);
@@ -58,4 +60,27 @@ TEST(pointers_at_the_kernel) {
     CHECK_EQ(outcome_of(IN_CHILD(*(volatile char *)kernel() = 0)), -SIGSEGV);
     for (FILE *maps = fopen("/proc/self/maps", "r"); fgets(line, sizeof line, maps);)
         CHECK(strtoul(line, NULL, 16) < (unsigned long)kernel() || strtoul(line, NULL, 16) >= (unsigned long)stub());
+}
+
+/* The kernel's signal handler, by its first instructions. */
+static void *signal_handler_in(char *kernel) {
+    Elf64_Phdr *segment = (Elf64_Phdr *)(kernel + ((Elf64_Ehdr *)kernel)->e_phoff);
+    while (segment->p_type != PT_LOAD || !(segment->p_flags & PF_X)) segment++;
+    return memmem(kernel + segment->p_vaddr, segment->p_filesz, "\x68\x02\x02\x00\x00\x9d\x48\x89\xe3\x48\x81\xcb", 12);
+}
+
+/* The host reports a hardware error in a signal frame, and a program can write those. */
+TEST(forging_a_memory_error) {
+    pid_t forger = IN_CHILD({
+        char *base = kernel(), vector_registers[4 * PAGE] = {0};
+        void *handler = signal_handler_in(base);
+        CHECK(handler);
+        siginfo_t error = {.si_signo = SIGBUS, .si_code = BUS_MCEERR_AR};
+        ucontext_t frame = {.uc_mcontext.fpregs = (fpregset_t)vector_registers};
+        frame.uc_mcontext.gregs[REG_RIP] = (greg_t)abort;
+        /* It has only ever had one carrier. */
+        __asm__ volatile("mov %0, %%rsp; jmp *%1"
+                         : : "r"(carrier_stack(base, 0) - 16 * PAGE + 8), "r"(handler), "S"(&error), "d"(&frame) : "memory");
+    });
+    CHECK_EQ(outcome_of(forger), -SIGBUS);
 }

@@ -33,3 +33,6 @@ static inline char *kernel(void) {
     }
     return (char *)(carrier & -(1ul << 20)) - (576 << 20);
 }
+
+/* The top of the stack on which the host builds the signal frames of one of this process's carriers. */
+static inline char *carrier_stack(char *kernel, int index) { return kernel + ((384ul + index + 1) << 20); }

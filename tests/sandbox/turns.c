@@ -4,8 +4,9 @@
 #include <pthread.h>
 #include <sched.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 
-enum { SPINNERS = 16, ROUNDS = 100 };
+enum { SPINNERS = 16, ROUNDS = 100, TURNS = 3 };
 
 struct spinner {
     _Alignas(64) volatile long count;
@@ -18,7 +19,7 @@ static void *spin(void *spinner) {
 static struct spinner *start_spinners(int as_processes) {
     struct spinner *all = mmap(NULL, SPINNERS * sizeof *all, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     for (int i = 0; i < SPINNERS; i++) {
-        if (as_processes) IN_CHILD(spin(&all[i]));
+        if (as_processes) IN_CHILD(prctl(PR_SET_PDEATHSIG, SIGKILL); spin(&all[i]));
         else CHECK_EQ(pthread_create(&(pthread_t){0}, NULL, spin, &all[i]), 0);
     }
     for (int i = 0; i < SPINNERS; i++)
@@ -44,7 +45,7 @@ TEST(a_woken_thread_goes_before_computing_threads) { sleep_among(start_spinners(
 TEST(a_woken_thread_goes_before_computing_processes) { sleep_among(start_spinners(1)); }
 
 static void await_progress(struct spinner *all, void (*meanwhile)(void)) {
-    for (int round = 0; round < 3; round++)
+    for (int round = 0; round < TURNS; round++)
         for (int i = 0; i < SPINNERS; i++)
             for (long before = all[i].count; all[i].count == before;) meanwhile();
 }
@@ -75,5 +76,5 @@ static void yield(void) { yields++, sched_yield(); }
 TEST(a_thread_that_yields_lets_computing_ones_go_first) {
     struct spinner *all = start_spinners(0);
     await_progress(all, yield);
-    if (sysconf(_SC_NPROCESSORS_ONLN) == 1) CHECK(yields < SPINNERS);
+    CHECK(yields <= 2 * TURNS * SPINNERS);
 }

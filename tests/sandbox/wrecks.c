@@ -63,6 +63,25 @@ TEST(scribbling_on_the_heap) { scribble(1 << 30, 256 << 10); }
 TEST(scribbling_on_requests) { scribble(640 << 20, 256); }
 TEST(scribbling_on_the_carriers) { scribble((576 << 20) + (64 << 10), 512); }
 
+static void *scribble_on_stack(void *top) {
+    enum { FRAME_AND_CALLS = 2 * PAGE };
+    for (unsigned long noise = attempt_of(10);;) {
+        noise = noise * 6364136223846793005 + 1442695040888963407;
+        ((volatile unsigned long *)top)[-1 - (long)((noise >> 33) % (FRAME_AND_CALLS / 8))] = noise;
+    }
+}
+
+/* Another thread changes the frames while the host and the kernel use them. Writable code is never patched. */
+TEST(scribbling_on_the_signal_frames) {
+    attempt_of(10);
+    long (*traps)(void) = mmap(NULL, PAGE, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    memcpy(traps, "\xb8\x6e\x00\x00\x00\x0f\x05\xc3", 8); /* getppid */
+    char *top = carrier_stack(kernel(), 0);
+    die_soon();
+    CHECK_EQ(pthread_create(&(pthread_t){0}, NULL, scribble_on_stack, top), 0);
+    for (;;) traps();
+}
+
 static void spin(void) {
     for (;;) __asm__ volatile("");
 }

@@ -169,6 +169,8 @@ pub struct Boot {
     pub xsave: XsaveLayout,
     pub most_processes: usize,
     pub patches_calls: bool,
+    /// A deliberate bug, in test builds.
+    pub patches_lose_register: bool,
     pub traces_calls: bool,
 }
 

@@ -212,7 +212,8 @@ impl Scheduler {
         }
         let thread = self.threads.get_mut(&tid).expect("it was admitted");
         // What a thread yields for may be a computing one.
-        if std::mem::take(&mut thread.has_yielded) && !self.computing.is_empty() || thread.burst >= LONG_BURST {
+        if std::mem::take(&mut thread.has_yielded) && !self.computing.is_empty() || thread.burst >= LONG_BURST
+        {
             if self.computing.is_empty() || thread.burst >= LONG_BURST {
                 self.computing_since = now;
             }
@@ -260,8 +261,13 @@ impl Scheduler {
         let is_own_woken = self.queues.get(&space).is_some_and(|queue| !queue.threads.is_empty());
         let tid = if is_own_woken { self.take_woken(space, now) } else { self.take_computing(space, now) }?;
         let safe = LONG_BURST.saturating_sub(self.threads[&tid].burst).max(LONG_WAIT);
-        self.own_cpu().turn =
-            Some(Turn { tid, ends: now + TIME_SLICE, is_safe_until: now + safe, charged_until: now, calls: 0 });
+        self.own_cpu().turn = Some(Turn {
+            tid,
+            ends: now + TIME_SLICE,
+            is_safe_until: now + safe,
+            charged_until: now,
+            calls: 0,
+        });
         Some(tid)
     }
 
@@ -412,9 +418,12 @@ impl Scheduler {
             return None;
         }
         let turns = || self.awake().filter_map(|cpu| cpu.turn);
-        let woken = self.line.iter().take(self.cpus.len() + 1).map(|space| self.queues[space].since + LONG_WAIT);
+        let woken =
+            self.line.iter().take(self.cpus.len() + 1).map(|space| self.queues[space].since + LONG_WAIT);
         match woken.min() {
-            Some(due) if self.is_full() => turns().map(|turn| turn.is_safe_until.max(due)).min().or(Some(due)),
+            Some(due) if self.is_full() => {
+                turns().map(|turn| turn.is_safe_until.max(due)).min().or(Some(due))
+            }
             Some(due) => self.is_anyone_awake().then_some(due),
             None => turns().map(|turn| turn.ends).min(),
         }

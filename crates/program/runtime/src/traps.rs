@@ -57,6 +57,8 @@ impl World {
         let is_step = stop == Stop::Call && self.host.scheduler.note_call(tid);
         if carrier.was_trapped.take() {
             self.count_trap(self.kernel.space_of(tid), &registers);
+        } else if sabotage::IS_POSSIBLE && self.host.patches_lose_register && stop == Stop::Call {
+            registers.r9 = 0;
         }
         match self.kernel.trap(&mut self.host, tid, &registers, trap) {
             Next::Resume if !is_step => {}

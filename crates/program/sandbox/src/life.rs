@@ -184,6 +184,7 @@ impl Sandbox {
             xsave: XsaveLayout::of_machine(),
             most_processes: platform.most_processes(),
             patches_calls: !setup.program.forbids_patches,
+            patches_lose_register: sabotage::is(sabotage::Bug::PatchLosesRegister),
             traces_calls: tracing::enabled!(target: "calls", tracing::Level::TRACE),
         };
         let sandbox = Self {

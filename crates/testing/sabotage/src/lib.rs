@@ -26,7 +26,12 @@ pub enum Bug {
     /// A replica whose process restarts keeps its vote, though its disk was rolled back.
     KeepVoteOnOldDisk,
     ClockGoesBack,
+    /// A system call that comes through a patched site forgets one of the program's registers.
+    PatchLosesRegister,
 }
+
+/// For the kernel's side of a sandbox, which has no environment, and is told of its bug by the supervisor.
+pub const IS_POSSIBLE: bool = cfg!(feature = "sabotage");
 
 #[cfg(not(feature = "sabotage"))]
 pub const fn is(_bug: Bug) -> bool {

@@ -21,6 +21,7 @@ pub fn all() -> Vec<Trial> {
         an_unsupported_call_fails_and_is_named_once,
         a_program_that_makes_no_calls_is_still_restored,
         more_processes_than_the_host_keeps_all_finish,
+        more_processes_than_can_lock_memory_all_finish,
         a_thread_that_keeps_taking_a_lock_does_not_starve_another,
         cpuid_shows_only_the_features_asked_for,
     ]
@@ -135,12 +136,31 @@ fn cpuid_shows_only_the_features_asked_for() {
 }
 
 fn more_processes_than_the_host_keeps_all_finish() {
+    // So few descriptors allow only 128 host processes.
+    run_400_processes("prlimit --nofile=512");
+}
+
+/// Each host process has a log of its faults, which counts as locked memory unless its owner is root.
+fn more_processes_than_can_lock_memory_all_finish() {
+    run_400_processes(
+        "prlimit --memlock=0 setpriv --reuid=64123 --regid=64123 --clear-groups \
+         --inh-caps=+dac_override --ambient-caps=+dac_override",
+    );
+}
+
+fn run_400_processes(limits: &str) {
     // Every child has run, and then sleeps, before the first may go on.
     let script = "cd /tmp; mkfifo ready go; exec 3<>ready 4<>go
         for ((i = 1; i <= 400; i++)); do (echo >&3; read -n1 <&4; echo $i) & read <&3; done > numbers
         printf '%400s' >&4; wait; sort -u numbers | wc -l";
-    // So few descriptors allow only 128 host processes.
-    let mut command = Command::new("prlimit");
-    command.args(["--nofile=512", env!("CARGO_BIN_EXE_understudy"), "sandbox", "--", "bash", "-c", script]);
+    let mut command = Command::new("env");
+    command.args(limits.split(' ')).args([
+        env!("CARGO_BIN_EXE_understudy"),
+        "sandbox",
+        "--",
+        "bash",
+        "-c",
+        script,
+    ]);
     assert_eq!(Running::start(command.stdin(Stdio::null())).finish().expect_success(), "400\n");
 }

@@ -17,6 +17,7 @@ pub fn all() -> Vec<Trial> {
         a_kill_from_outside_is_not_the_programs_exit,
         a_hardware_memory_error_is_not_the_programs_crash,
         host_processes_die_with_their_supervisor,
+        each_host_process_has_its_own_limit_on_mappings,
         stopping_host_processes_from_outside_only_costs_time,
     ];
     let escapes = compile(&folder("sandbox/escapes.c"));
@@ -168,6 +169,22 @@ fn host_processes_die_with_their_supervisor() {
     kill_process(running.pid(), Signal::KILL).unwrap();
     let is_dead = |pid| matches!(field(pid, "State").chars().next(), None | Some('Z' | 'X'));
     assert!(within_patience(|| processes.iter().copied().all(is_dead).then_some(())).is_some());
+}
+
+/// Together they have more than one process may. If that made them drop any, a server with many workers would thrash.
+fn each_host_process_has_its_own_limit_on_mappings() {
+    let script = "
+import mmap, os, signal
+pages = [mmap.mmap(-1, 4096) for _ in range(4200)]
+os.fork(), os.fork(), os.fork()
+sum(page[0] for page in pages)
+os.write(1, b'.')
+signal.pause()";
+    let mut running = Running::start(&mut sandbox(&["--", "python3", "-c", script]));
+    running.wait_for("the workers", |running| (running.stdout().len() == 8).then_some(()));
+    let mappings = |pid| fs::read_to_string(about(pid, "maps")).unwrap().lines().count();
+    let all: usize = host_processes(&running).into_iter().map(mappings).sum();
+    assert!(all >= 8 * 4200, "only {all} mappings are left");
 }
 
 fn stopping_host_processes_from_outside_only_costs_time() {

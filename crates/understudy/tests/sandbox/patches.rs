@@ -1,6 +1,7 @@
 //! Patched call sites, and the ways in which threads get their turns, change nothing that a program can rely on.
 
 use libtest_mimic::Trial;
+use sabotage::Bug;
 
 use crate::programs::{Running, cases_of, compile, folder, sandbox_with};
 
@@ -19,8 +20,22 @@ pub fn all() -> Vec<Trial> {
             Running::start(&mut command).finish().expect_success();
         }));
     }
-    trials.extend(crate::trials![a_program_can_have_more_children_than_there_are_host_processes]);
+    trials.extend(crate::trials![
+        a_patch_that_loses_a_register_is_caught,
+        a_program_can_have_more_children_than_there_are_host_processes
+    ]);
     trials
+}
+
+fn a_patch_that_loses_a_register_is_caught() {
+    let check = |options: &[&str]| {
+        let mut command = sandbox_with(options, &compile(&folder("sandbox/patches.c")));
+        command.env(sabotage::VARIABLE, format!("{:?}", Bug::PatchLosesRegister));
+        Running::start(command.arg("registers_survive_switches_and_signals")).finish()
+    };
+    let complaint = check(&[]).stderr;
+    assert!(complaint.contains("changes_across("), "{complaint}");
+    check(&["--no-patching"]).expect_success();
 }
 
 fn a_program_can_have_more_children_than_there_are_host_processes() {

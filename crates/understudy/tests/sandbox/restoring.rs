@@ -1,10 +1,11 @@
-//! A restored program is no nearer to any limit than it was before.
+//! A cut is a whole state, and a restored program is no nearer to any limit than it was before.
 
 use std::time::{Duration, Instant};
 
 use image::Image;
 use libtest_mimic::Trial;
-use sandbox::{ExitStatus, Sandbox};
+use operations::{Command, Event, MAX_PIECE, Operation, OperationId, Outcome, Request, SessionCall, Ticket};
+use sandbox::{ExitStatus, Sandbox, Signal};
 
 use crate::embedded::{self, run_for};
 use crate::programs::PATIENCE;
@@ -22,8 +23,68 @@ os.read(0, 1)
 more = bytes([2]) * (4 << 20)
 "#;
 
+/// A herd of readers, whom the next byte of input kills. It can't come before the full pipe has been emptied.
+const DIE_OF_INPUT: &str = r#"
+import fcntl, os
+silent, ready = os.pipe(), os.pipe()
+for _ in range(24):
+    if not os.fork():
+        os.write(ready[1], b".")
+        os.read(silent[0], 1)
+    os.read(ready[0], 1)
+fcntl.fcntl(0, fcntl.F_SETOWN, -os.getpgrp())
+fcntl.fcntl(0, fcntl.F_SETFL, os.O_ASYNC)
+os.read(0, 1 << 20)
+os.read(silent[0], 1)
+"#;
+
 pub fn all() -> Vec<Trial> {
-    crate::trials![pages_that_only_a_copy_has_twice_do_not_count]
+    crate::trials![
+        pages_that_only_a_copy_has_twice_do_not_count,
+        threads_that_a_save_wakes_do_not_tear_its_cut
+    ]
+}
+
+/// An operator's input that has had to wait for room is put in its pipe by a save.
+fn threads_that_a_save_wakes_do_not_tear_its_cut() {
+    const PIPE: u64 = 64 << 10;
+    let request = |operation| Request { ticket: Ticket(0), id: OperationId(1), operation };
+    let write = |offset, length| {
+        request(Operation::Session(SessionCall::Write { offset, bytes: vec![0; length], is_last: false }))
+    };
+    let blobs = tempfile::tempdir().unwrap();
+    let mut sandbox = embedded::start(embedded::setup(&["sleep", "1000"], &[], blobs.path()));
+    let arguments = ["/usr/bin/python3", "-c", DIE_OF_INPUT].map(String::from).into();
+    sandbox.operate(request(Operation::Exec(Command {
+        arguments,
+        workdir: "/".into(),
+        ..Command::default()
+    })));
+    (0..PIPE).step_by(MAX_PIECE).for_each(|offset| sandbox.operate(write(offset, MAX_PIECE)));
+    let ask_until = |sandbox: &mut Sandbox, request: Request, is_wanted: &dyn Fn(&Outcome) -> bool| {
+        let start = Instant::now();
+        loop {
+            assert!(start.elapsed() < PATIENCE);
+            sandbox.operate(request.clone());
+            let events = run_and_cut(sandbox).output.events;
+            if events.iter().any(|event| matches!(event, Event::Answer(_, outcome) if is_wanted(outcome))) {
+                return;
+            }
+        }
+    };
+    ask_until(&mut sandbox, write(PIPE, 1), &|outcome| *outcome == Outcome::Taken(Some(PIPE + 1)));
+
+    let mut sandbox = sandbox.replace_image(Ok).unwrap();
+    let killed = Some(ExitStatus::Killed(Signal::SIGIO).code());
+    let read = request(Operation::Session(SessionCall::Read { received: [0; 2] }));
+    ask_until(
+        &mut sandbox,
+        read,
+        &|outcome| matches!(outcome, Outcome::Output { exit, .. } if *exit == killed),
+    );
+    while !sandbox.is_asleep() {
+        run_and_cut(&mut sandbox);
+    }
 }
 
 fn pages_that_only_a_copy_has_twice_do_not_count() {
@@ -47,12 +108,16 @@ fn run_until(sandbox: &mut Sandbox, is_done: impl Fn(&sandbox::Cut) -> bool) {
     let start = Instant::now();
     loop {
         assert!(start.elapsed() < PATIENCE);
-        run_for(sandbox, Duration::from_millis(20)).unwrap();
-        let index = sandbox.image().index() + 1;
-        let cut = sandbox.cut(index).unwrap();
-        sandbox.image_mut().settle(index);
-        if is_done(&cut) {
+        if is_done(&run_and_cut(sandbox)) {
             return;
         }
     }
+}
+
+fn run_and_cut(sandbox: &mut Sandbox) -> sandbox::Cut {
+    run_for(sandbox, Duration::from_millis(20)).unwrap();
+    let index = sandbox.image().index() + 1;
+    let cut = sandbox.cut(index).unwrap();
+    sandbox.image_mut().settle(index);
+    cut
 }

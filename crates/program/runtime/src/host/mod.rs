@@ -36,6 +36,7 @@ pub(crate) struct Host {
     pub scheduler: Scheduler,
     pub processes: Processes,
     pub patches_calls: bool,
+    pub patches_lose_register: bool,
     /// Counted from one.
     pub saves: u64,
     pub page_limit: u64,
@@ -99,6 +100,7 @@ impl Host {
             machine: boot.machine,
             processes: Processes::new(first.id().process(), boot.most_processes),
             patches_calls: boot.patches_calls,
+            patches_lose_register: boot.patches_lose_register,
             saves: 1,
             floats: Floats::default(),
             xsave: boot.xsave,
