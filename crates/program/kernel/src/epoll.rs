@@ -26,6 +26,8 @@ use crate::wait::Channel;
 
 /// Like `fs.epoll.max_user_watches`.
 const MAX_INTERESTS: usize = 1 << 20;
+/// In one call, which can't pause once it has found some. So many take a few milliseconds.
+const MAX_REPORTED: usize = 1 << 16;
 /// How long a chain of epolls may be, and how many may watch one. These bound a notification's work.
 const DEEPEST_NESTING: usize = 5;
 const MAX_PARENTS: usize = 32;
@@ -238,7 +240,8 @@ impl Epoll {
         self.find(kernel, file, fd).map(|id| kernel.epolls.remove(id))
     }
 
-    /// Gives the program up to `most` events, and returns how many. It looks no further than a turn allows.
+    /// Gives the program up to `most` events, and returns how many. It passes over no more that aren't ready
+    /// than a turn allows.
     pub fn report(self, cx: &mut Call, to: UserPtr<Event>, most: usize) -> Result<usize, Errno> {
         let epolls = &cx.kernel.epolls;
         let turn = (self, epolls.turns.get(&self).copied().unwrap_or(0));
@@ -249,16 +252,17 @@ impl Epoll {
         let mut spent = SmallVec::<[InterestId; 32]>::new();
         let mut fired = SmallVec::<[InterestId; 4]>::new();
         let mut work = 0;
-        while events.len() < most
+        while events.len() < most.min(MAX_REPORTED)
             && work < TURN
             && let Some((&id, &place)) = in_turn.next()
         {
-            work += 2 * cost::POLL;
             let interest = &epolls.interests[id];
             let ready = interest.ready_events(cx.kernel, cx.tid);
             if ready != 0 {
                 events.push((place, Event { events: ready, data: interest.data }));
                 fired.extend((interest.events & EPOLLONESHOT != 0).then_some(id));
+            } else {
+                work += 2 * cost::POLL;
             }
             if ready == 0 || interest.events & (EPOLLET | EPOLLONESHOT) != 0 {
                 spent.push(id);

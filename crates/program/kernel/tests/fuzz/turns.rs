@@ -63,3 +63,17 @@ fn polling_and_closing_many_descriptors_take_turns() {
     expect_turns(caller, Sysno::close_range, &[3, u32::MAX.into()], 0);
     assert_eq!(caller.call(Sysno::dup, &[1]), 3);
 }
+
+#[test]
+fn an_epoll_reports_tens_of_thousands_at_once() {
+    const MANY: u64 = 20_000;
+    const ADD: u64 = 1;
+    let caller = &mut Caller::start();
+    let (epoll, counter) = (caller.call(Sysno::epoll_create1, &[]), caller.call(Sysno::eventfd2, &[1]));
+    let (readable, found) = (caller.put(SCRATCH, &[1, 0, 0, 0]), caller.map(16 * MANY));
+    for _ in 0..MANY {
+        let copy = caller.call(Sysno::dup, &[counter]);
+        assert_eq!(caller.call(Sysno::epoll_ctl, &[epoll, ADD, copy, readable]), 0);
+    }
+    assert_eq!(caller.call(Sysno::epoll_wait, &[epoll, found, MANY + 1]), MANY);
+}
