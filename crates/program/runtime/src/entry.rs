@@ -12,7 +12,7 @@ use abi::{Registers, Signal};
 use platform::layout::{ABOVE_STACK, EXECUTABLE, STACK_SLOT, THREAD_POINTER};
 use platform::{Context, Information, Stop, XsaveLayout, executable_base, is_in_stub};
 
-use crate::carrier::Carrier;
+use crate::carrier::{ABOVE_GS_BASE, Carrier};
 use crate::imports::{understudy_guarded_copy, understudy_guarded_end};
 use crate::protocol::Message;
 use crate::traps::{CPUID, answer_cpuid};
@@ -29,7 +29,7 @@ static XSAVE_EXTENT: AtomicUsize = AtomicUsize::new(0);
 std::arch::global_asm!(
     include_str!("entry.s"),
     REGISTERS = const offset_of!(Carrier, registers),
-    OWN_ADDRESS = const offset_of!(Carrier, own_address),
+    OWN_ADDRESS = const ABOVE_GS_BASE + offset_of!(Carrier, own_address),
     STACK_TOP = const offset_of!(Carrier, stack_top),
     FLOATS = const offset_of!(Carrier, floats),
     ATTENTION = const offset_of!(Carrier, attention),
@@ -95,7 +95,7 @@ extern "C" fn on_signal(carrier: &Carrier, information: &Information, context: &
     }
     // SAFETY: the platform has checked that these instructions exist.
     unsafe { asm!("rdfsbase {}", "rdgsbase {}", out(reg) registers.fs_base, out(reg) registers.gs_base) };
-    if registers.gs_base == carrier.address() {
+    if registers.gs_base == carrier.gs_base() {
         registers.gs_base = 0;
     }
     carrier.registers.set(registers);

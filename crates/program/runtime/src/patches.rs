@@ -16,7 +16,7 @@ use kernel::{Backing, Processor as _, SpaceId};
 use platform::{Stop, executable_base};
 use rustc_hash::FxHashMap;
 
-use crate::carrier::Carrier;
+use crate::carrier::{ABOVE_GS_BASE, Carrier};
 use crate::host::Host;
 use crate::protocol::{Message, Writes};
 use crate::world::World;
@@ -79,6 +79,7 @@ fn page_of(address: u64) -> u64 {
 /// The program may have set the gs base itself, so that is checked, in a way that keeps the flags.
 fn trampoline(address: u64, site: u64) -> Vec<u8> {
     const AFTER_RETURN_ADDRESS: u64 = 25;
+    const CALL_ENTRY: u32 = (ABOVE_GS_BASE + offset_of!(Carrier, call_entry)) as u32;
     let our_half = ((executable_base() >> 32) as u32).swap_bytes();
     let back = (site + SYSCALL.len() as u64).wrapping_sub(address + AFTER_RETURN_ADDRESS) as u32;
     let instructions: [(&[u8], Option<u32>); 7] = [
@@ -88,7 +89,7 @@ fn trampoline(address: u64, site: u64) -> Vec<u8> {
         (&[0xe3, 0x02], None),                          // jrcxz, over the next
         (&[0x0f, 0x0b], None),                          // ud2
         (&[0x48, 0x8d, 0x0d], Some(back)),              // lea rcx, [rip + back]
-        (&[0x65, 0xff, 0x24, 0x25], Some(offset_of!(Carrier, call_entry) as u32)), // jmp gs:[call_entry]
+        (&[0x65, 0xff, 0x24, 0x25], Some(CALL_ENTRY)),  // jmp gs:[call_entry]
     ];
     let bytes = instructions.into_iter().flat_map(|(code, operand)| {
         code.iter().copied().chain(operand.into_iter().flat_map(u32::to_le_bytes))

@@ -93,7 +93,7 @@ impl World {
         }
         registers.rflags = registers.rflags & PROGRAMS_FLAGS | PLAIN_FLAGS;
         let uses_patches = registers.gs_base == 0 && self.host.has_patches();
-        carrier.gs_base_on_host.set(if uses_patches { carrier.address() } else { registers.gs_base });
+        carrier.gs_base_on_host.set(if uses_patches { carrier.gs_base() } else { registers.gs_base });
         carrier.registers.set(registers);
         carrier.floats.set(self.host.floats_to_run(tid));
         true
