@@ -78,6 +78,7 @@ impl Kernel {
     /// Goes on from saved records. Every thread that was running is runnable again.
     pub fn restore(records: &dyn RecordSource) -> Result<Kernel, LoadError> {
         let mut kernel = Kernel::load(records)?;
+        kernel.tasks.rebuild_index();
         kernel.waits.rebuild_index();
         kernel.alarms.rebuild_index();
         kernel.epolls.rebuild_index();

@@ -158,7 +158,7 @@ impl Kernel {
     }
 
     pub fn add_run_time(&mut self, tid: Tid, ran: Duration) {
-        self.tasks.run_time[tid] += ran;
+        self.tasks.add_run_time(tid, ran);
     }
 
     /// Whether the caller's run time should be up to date for a call with this number.

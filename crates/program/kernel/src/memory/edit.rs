@@ -238,7 +238,7 @@ impl Call<'_> {
     pub fn replace_part(&mut self, part: &Area, new: Option<Area>) {
         let whole = *self.kernel.memory.area_at(self.space, part.start).expect("the part is mapped");
         if new.is_none_or(|new| new.start != part.start) {
-            self.kernel.memory.gaps.forget(self.space);
+            self.kernel.memory.gaps.note_freed(self.space, part.end);
         }
         let rest = [whole.part(&(whole.start..part.start)), whole.part(&(part.end..whole.end))];
         self.holding_file_of(whole, |cx| {

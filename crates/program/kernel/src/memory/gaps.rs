@@ -11,20 +11,29 @@ use super::{Memory, SpaceId};
 const LIBRARIES: Range<GuestAddr> = GuestAddr(0x6000_0000_0000)..GuestAddr(0x6100_0000_0000);
 const MARGIN: u64 = 32 << 20;
 
-/// What the last search in a space found out: that there is no gap of `len` bytes above `end`.
+const REMEMBERED_SEARCHES: usize = 8;
+
+/// What a search in a space found out: that there is no gap of `len` bytes above `end`.
 #[derive(Clone, Copy)]
 struct Searched {
     len: u64,
     end: GuestAddr,
 }
 
+/// The last search for each of a few lengths: a new thread asks for several in turn.
 #[derive(Default)]
-pub(super) struct Gaps(FxHashMap<SpaceId, Searched>);
+pub(super) struct Gaps(FxHashMap<SpaceId, Vec<Searched>>);
 
 impl Gaps {
-    /// For when addresses have become free.
     pub fn forget(&mut self, space: SpaceId) {
         self.0.remove(&space);
+    }
+
+    /// Addresses up to `end` have become free, and may have joined a gap above them that was too short.
+    pub fn note_freed(&mut self, space: SpaceId, end: GuestAddr) {
+        for searched in self.0.get_mut(&space).into_iter().flatten() {
+            searched.end = searched.end.max(end + searched.len);
+        }
     }
 }
 
@@ -60,13 +69,13 @@ impl Memory {
         bounds: Range<GuestAddr>,
         len: u64,
     ) -> Option<GuestAddr> {
-        let last = self.gaps.0.get(&space).filter(|last| last.len <= len);
-        let start = self.highest_gap(
-            space,
-            bounds.start..last.map_or(bounds.end, |last| last.end.min(bounds.end)),
-            len,
-        )?;
-        self.gaps.0.insert(space, Searched { len, end: start + len });
+        let shorter = self.gaps.0.get(&space).into_iter().flatten().filter(|searched| searched.len <= len);
+        let top = shorter.fold(bounds.end, |top, searched| top.min(searched.end));
+        let start = self.highest_gap(space, bounds.start..top, len)?;
+        let searches = self.gaps.0.entry(space).or_default();
+        searches.retain(|searched| searched.len != len);
+        searches.truncate(REMEMBERED_SEARCHES - 1);
+        searches.insert(0, Searched { len, end: start + len });
         Some(start)
     }
 }

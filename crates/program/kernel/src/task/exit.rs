@@ -90,8 +90,7 @@ impl Kernel {
         let thread = self.tasks.threads.remove(&tid).expect("the thread exists");
         self.tasks.members.remove(&(thread.pid, tid));
         self.tasks.registers.remove(&tid);
-        self.tasks.processes[thread.pid].past_run_time +=
-            self.tasks.run_time.remove(&tid).unwrap_or_default();
+        self.tasks.retire_run_time(thread.pid, tid);
         thread
     }
 

@@ -13,6 +13,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use abi::{Errno, GuestAddr, Registers, SigSet, SigStack, Signal};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use state::{Map, Moment, Single, Table, WeighedMap, Weight};
 
@@ -145,6 +146,10 @@ state::saved! {
         /// What the program has asked for and can't have, for its operator to read.
         unsupported: Single<BTreeSet<String>, 16>,
     }
+    derived {
+        /// The sum of `run_time` for each process that has threads.
+        living_run_time: FxHashMap<Pid, Duration>,
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -190,7 +195,28 @@ impl Tasks {
 
     pub fn process_run_time(&self, pid: Pid) -> Duration {
         let past = self.processes.get(&pid).map_or(Duration::ZERO, |process| process.past_run_time);
-        past + self.threads_of(pid).map(|tid| self.run_time[tid]).sum()
+        past + self.living_run_time.get(&pid).copied().unwrap_or_default()
+    }
+
+    pub fn add_run_time(&mut self, tid: Tid, ran: Duration) {
+        self.run_time[tid] += ran;
+        *self.living_run_time.entry(self.threads[tid].pid).or_default() += ran;
+    }
+
+    /// For a thread that has just been removed.
+    fn retire_run_time(&mut self, pid: Pid, tid: Tid) {
+        let ran = self.run_time.remove(&tid).unwrap_or_default();
+        self.processes[pid].past_run_time += ran;
+        self.living_run_time.entry(pid).and_modify(|sum| *sum -= ran);
+        if self.threads_of(pid).next().is_none() {
+            self.living_run_time.remove(&pid);
+        }
+    }
+
+    pub fn rebuild_index(&mut self) {
+        for (tid, thread) in self.threads.iter() {
+            *self.living_run_time.entry(thread.pid).or_default() += self.run_time[*tid];
+        }
     }
 
     /// Logs an unsupported call the first time that it is tried.

@@ -5,6 +5,7 @@ mod caller;
 mod fake_host;
 mod guided;
 mod operator;
+mod placement;
 mod turns;
 
 use std::collections::BTreeSet;
