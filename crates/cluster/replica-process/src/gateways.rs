@@ -95,8 +95,13 @@ impl Gateways {
         if std::mem::replace(&mut self.wakes, wanted) == wanted {
             return Ok(());
         }
-        let interest = if wanted { Interest::READABLE } else { Interest::PRIORITY };
-        registry.reregister(&mut SourceFd(&self.port.as_fd().as_raw_fd()), self.token, interest)
+        // Any interest at all would have each datagram wake us, if only to find nothing.
+        let socket = &mut SourceFd(&self.port.as_fd().as_raw_fd());
+        if wanted {
+            registry.register(socket, self.token, Interest::READABLE)
+        } else {
+            registry.deregister(socket)
+        }
     }
 
     pub fn rejected(&self) -> u64 {

@@ -8,7 +8,7 @@ use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use image::store::{BLOCK, Device, DirectWrites, Writes};
@@ -53,6 +53,7 @@ pub fn lose_unsynced_blobs(pool: &Path) -> io::Result<()> {
 #[derive(Default)]
 struct FaultyWrites {
     switch: PathBuf,
+    opened: OnceLock<File>,
     unsynced: Vec<(u64, Vec<u8>)>,
     beneath: DirectWrites,
 }
@@ -85,8 +86,14 @@ impl Writes for FaultyWrites {
 
 impl FaultyWrites {
     fn fault(&self) -> Fault {
-        let text = fs::read_to_string(&self.switch).unwrap_or_default();
-        let mut words = text.split_whitespace();
+        // Opening it each time would cost a benchmark as much as the write.
+        let switch = self
+            .opened
+            .get()
+            .or_else(|| File::open(&self.switch).ok().map(|it| self.opened.get_or_init(|| it)));
+        let mut text = [0; 32];
+        let length = switch.and_then(|it| it.read_at(&mut text, 0).ok()).unwrap_or(0);
+        let mut words = str::from_utf8(&text[..length]).unwrap_or_default().split_whitespace();
         match words.next() {
             Some("slow") => {
                 let delay = words.next().and_then(|delay| delay.parse().ok()).unwrap_or(DEFAULT_SLOWNESS_MS);
