@@ -84,7 +84,14 @@ impl Disk {
     }
 
     /// `rank` is this replica's place in an order that all agree on.
-    pub fn is_due_a_checkpoint(&mut self, now: Instant, peer_is_writing: bool, rank: usize) -> bool {
+    pub fn is_due_a_checkpoint(
+        &mut self,
+        now: Instant,
+        image: &Image,
+        peer_is_writing: bool,
+        rank: usize,
+    ) -> bool {
+        self.store.note_image(image);
         let need = self.store.checkpoint_need();
         self.turns.has_come(now, need == Need::Due, peer_is_writing, rank) || need == Need::Overdue
     }

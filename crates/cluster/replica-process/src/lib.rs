@@ -361,8 +361,12 @@ impl Process {
     }
 
     fn checkpoint_if_due(&mut self, now: Instant) {
-        if self.disk.is_due_a_checkpoint(now, self.links.is_a_peer_checkpointing(), self.links.rank())
-            && let Some(mark) = self.replica.checkpoint_mark()
+        if self.disk.is_due_a_checkpoint(
+            now,
+            self.part.image(),
+            self.links.is_a_peer_checkpointing(),
+            self.links.rank(),
+        ) && let Some(mark) = self.replica.checkpoint_mark()
         {
             self.disk.checkpoint(mark, self.part.image());
         }

@@ -5,6 +5,7 @@
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,7 @@ const SPARE: &str = "checkpoint.spare";
 const HEADER: Envelope<0> = Envelope(b'C');
 /// The most that the log's flush can find ahead of it, when there is no hurry.
 const GENTLE_STEP: usize = 256 << 10;
+const PAUSE: Duration = Duration::from_millis(10);
 const HURRIED_STEP: usize = 4 << 20;
 /// A smaller checkpoint gains too little from being written over an old one to pay for keeping that.
 const WORTH_A_SPARE: u64 = 16 << 20;
@@ -37,20 +39,21 @@ pub struct Header {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Pace {
+    Wait,
     Gentle,
     Hurried,
     Abandon,
 }
 
-/// Writes a checkpoint, asking for the pace at every step. Returns its size, or none if it was abandoned.
+/// Writes a checkpoint, asking at every step for the pace after so many bytes. Returns its size, or none if it was abandoned.
 pub fn write(
     disk: &Arc<Disk>,
     header: &Header,
     mut export: Export,
-    pace: impl Fn() -> Pace,
+    pace: impl Fn(u64) -> Pace,
 ) -> io::Result<Option<u64>> {
     let files = export.refer_to(&disk.pages).map_err(io::Error::other)?;
-    if !disk.pages.write_all(|| pace() == Pace::Abandon).map_err(io::Error::other)? {
+    if !disk.pages.write_all(|| pace(0) == Pace::Abandon).map_err(io::Error::other)? {
         return Ok(None);
     }
     let file = disk.retries.until_done(|| disk.create(SPARE))?;
@@ -59,15 +62,14 @@ pub fn write(
     envelope::push(&mut sealed, header);
     for piece in std::iter::once(HEADER.seal(sealed, [])).chain(&mut export) {
         snapshot::write_sized(&mut out.waiting, &piece)?;
-        match pace() {
-            Pace::Gentle => {
-                while out.waiting.len() >= GENTLE_STEP {
-                    gently(|| out.flush(GENTLE_STEP))?;
-                }
+        while out.waiting.len() >= GENTLE_STEP {
+            match pace(out.offset) {
+                Pace::Wait => std::thread::sleep(PAUSE),
+                Pace::Gentle => gently(|| out.flush(GENTLE_STEP))?,
+                Pace::Hurried if out.waiting.len() >= HURRIED_STEP => out.flush(HURRIED_STEP)?,
+                Pace::Hurried => break,
+                Pace::Abandon => return Ok(None),
             }
-            Pace::Hurried if out.waiting.len() >= HURRIED_STEP => out.flush(HURRIED_STEP)?,
-            Pace::Hurried => {}
-            Pace::Abandon => return Ok(None),
         }
     }
     export.finish().map_err(io::Error::other)?;

@@ -42,6 +42,8 @@ const SHORT_LOG: u64 = 1 << 20;
 /// A small and busy service is checkpointed only this often, unless its log gets long.
 const CHECKPOINT_GAP: Duration = Duration::from_secs(10);
 const LONG_LOG: u64 = 64 << 20;
+/// A primary's image grows before its log does, by at most this.
+const AHEAD_OF_LOG: u64 = 32 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -137,14 +139,26 @@ struct Progress {
     written: AtomicU64,
     /// Bytes of log since the last checkpoint began.
     log_size: AtomicU64,
+    /// How much of that has gone to make the image larger. A checkpoint would only write it again.
+    growth: AtomicU64,
     checkpoint_size: AtomicU64,
     checkpointing: AtomicBool,
     installs_gently: AtomicBool,
 }
 
 impl Progress {
+    /// What a checkpoint would save.
+    fn excess(&self) -> u64 {
+        self.log_size.load(Ordering::Relaxed).saturating_sub(self.growth.load(Ordering::Relaxed))
+    }
+
+    /// The excess that is worth a checkpoint.
+    fn worthwhile(&self, least: u64) -> u64 {
+        least.max((self.checkpoint_size.load(Ordering::Relaxed) + self.growth.load(Ordering::Relaxed)) / 2)
+    }
+
     fn log_exceeds(&self, least: u64) -> bool {
-        self.log_size.load(Ordering::Relaxed) > least.max(self.checkpoint_size.load(Ordering::Relaxed) / 2)
+        self.excess() > self.worthwhile(least)
     }
 }
 
@@ -164,6 +178,7 @@ pub struct Store {
     /// What `durable` last said.
     reported: Cell<Ticket>,
     last_checkpoint: Instant,
+    image_size: u64,
 }
 
 impl Store {
@@ -201,6 +216,7 @@ impl Store {
             ticket: Ticket::default(),
             reported: Cell::default(),
             last_checkpoint: Instant::now(),
+            image_size: recovered.image.touched_bytes(),
         };
         store.disk.pages.open(pages::OnDisk::new(&store.disk), move || wake_for_pages());
         Ok((store, recovered))
@@ -275,14 +291,25 @@ impl Store {
         self.taken - self.progress.written.load(Ordering::Relaxed)
     }
 
+    /// Call it before `checkpoint_need`.
+    pub fn note_image(&mut self, image: &Image) {
+        let Progress { growth, log_size, .. } = &*self.progress;
+        let (before, now) = (self.image_size, image.touched_bytes());
+        let most = log_size.load(Ordering::Relaxed) + AHEAD_OF_LOG;
+        growth.store(
+            (growth.load(Ordering::Relaxed) + now).saturating_sub(before).min(most),
+            Ordering::Relaxed,
+        );
+        self.image_size = now;
+    }
+
     /// Cheap: ask after every apply or settle.
     pub fn checkpoint_need(&self) -> Need {
         let is_due =
             || self.progress.log_exceeds(LONG_LOG) || self.last_checkpoint.elapsed() > CHECKPOINT_GAP;
-        let longest = LONG_LOG.max(self.progress.checkpoint_size.load(Ordering::Relaxed) / 2) * 3 / 2;
         if self.is_checkpointing() {
             Need::BeingMet
-        } else if self.progress.log_exceeds(longest) {
+        } else if self.progress.excess() > self.progress.worthwhile(LONG_LOG) * 3 / 2 {
             Need::Overdue
         } else if (self.progress.log_exceeds(SHORT_LOG) || self.disk.pages.is_wasteful()) && is_due() {
             Need::Due
@@ -300,6 +327,7 @@ impl Store {
     pub fn checkpoint(&mut self, mark: Mark, image: &Image) {
         if !self.progress.checkpointing.swap(true, Ordering::AcqRel) {
             self.last_checkpoint = Instant::now();
+            self.progress.growth.store(0, Ordering::Relaxed);
             self.send_records(None);
             self.send(Job::Checkpoint(mark, Box::new(image.export(0))));
         }
@@ -311,6 +339,8 @@ impl Store {
         self.send_records(None);
         let changes = Box::new(image.export(image.since_for(basis)));
         self.send(Job::Install(mark, changes));
+        self.progress.growth.store(0, Ordering::Relaxed);
+        self.image_size = image.touched_bytes();
     }
 
     /// Whether a whole image that is installed, or is being, should leave the disk to other stores' logs.

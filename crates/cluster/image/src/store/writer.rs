@@ -21,6 +21,12 @@ use crate::{BlobStore, Export};
 const LARGE_BATCH: u64 = 4 << 20;
 /// An increment counts only once it is whole, and a failover may be waiting for it. So it is flushed seldom.
 const INCREMENT_BATCH: u64 = 32 << 20;
+/// A checkpoint is written this many times as fast as the log grows, and no faster, so that its cost is spread
+/// thin. A service's three then take turns in three quarters of the time until the next is due.
+const CHECKPOINT_SPEED: u64 = 8;
+/// For a quiet service: bytes a second, and bytes that need not wait at all.
+const LEAST_RATE: f64 = 16e6;
+const HEAD_START: u64 = 4 << 20;
 /// An image that is installed for much longer than this would have its replica replaced as one that lags.
 const GENTLE_FOR: Duration = Duration::from_secs(15);
 /// The event loop may write a small batch itself, once several flushes in a row have been quick.
@@ -204,7 +210,7 @@ impl Writer {
     }
 
     /// Returns the work of saving a checkpoint after which the log goes on from `first_batch`.
-    fn plan_checkpoint<P: Fn() -> Pace>(
+    fn plan_checkpoint<P: Fn(u64) -> Pace>(
         &mut self,
         mark: Mark,
         export: Export,
@@ -229,8 +235,12 @@ impl Writer {
     fn start_checkpoint(&mut self, mark: Mark, export: Export) -> io::Result<()> {
         let abandon = Arc::new(AtomicBool::new(false));
         let (abandoned, progress) = (Arc::clone(&abandon), Arc::clone(&self.progress));
-        let pace = move || match abandoned.load(Ordering::Relaxed) {
+        let began = Instant::now();
+        let allowed =
+            move |log: u64| (log * CHECKPOINT_SPEED).max((began.elapsed().as_secs_f64() * LEAST_RATE) as u64);
+        let pace = move |written| match abandoned.load(Ordering::Relaxed) {
             true => Pace::Abandon,
+            false if written > HEAD_START + allowed(progress.log_size.load(Ordering::Relaxed)) => Pace::Wait,
             false if progress.log_exceeds(LONG_LOG) => Pace::Hurried,
             false => Pace::Gentle,
         };
@@ -284,7 +294,7 @@ impl Writer {
         let (progress, began) = (Arc::clone(&self.progress), Instant::now());
         let is_gentle =
             move || progress.installs_gently.load(Ordering::Relaxed) && began.elapsed() < GENTLE_FOR;
-        let pace = move || if is_gentle() { Pace::Gentle } else { Pace::Hurried };
+        let pace = move |_| if is_gentle() { Pace::Gentle } else { Pace::Hurried };
         let size = self.plan_checkpoint(mark, export, first_batch, pace)()?;
         self.adopt_checkpoint(size, first_batch)
     }
