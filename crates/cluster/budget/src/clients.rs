@@ -69,6 +69,13 @@ impl Clients {
         self.prompt_epochs == 0
     }
 
+    /// As `keep_coming`, and they have not stopped.
+    pub fn are_streaming(&self, now: Moment) -> bool {
+        self.keep_coming()
+            && now < self.period_ends + ACTIVE_FOR
+            && self.active[0].count_with(self.active[1]) > 0
+    }
+
     fn age(&mut self, now: Moment) {
         if now >= self.period_ends {
             let last = if now < self.period_ends + ACTIVE_FOR { self.active[0] } else { Set::default() };

@@ -108,7 +108,7 @@ impl Budget {
     }
 
     pub fn plan(&mut self, now: Moment, open: Open, group: Group) -> Plan {
-        let full_epoch = self.window.full_epoch();
+        let full_epoch = self.full_epoch(now);
         let is_full = open.dirty_bytes >= full_epoch;
         let wanted = self.interval.cut_at(now, open, &self.clients, self.window.epochs_in_flight());
         let cut_at = is_full.then_some(now).or(wanted);
@@ -125,6 +125,12 @@ impl Budget {
             dirty_mark: full_epoch.min(self.interval.dirty_mark()),
             review_at: cut_at.into_iter().chain([input_at]).filter(|at| now < *at).min(),
         }
+    }
+
+    /// Requests wait while an epoch is compared, however little of it has changed.
+    fn full_epoch(&self, now: Moment) -> u64 {
+        let beside_clients = self.clients.are_streaming(now).then_some(settings::clients::LARGEST_EPOCH);
+        self.window.full_epoch().min(beside_clients.unwrap_or(u64::MAX))
     }
 
     /// All the input that there was has been taken, as the plan allowed.

@@ -36,6 +36,8 @@ pub mod clients {
     pub const ACTIVE_FOR: Duration = ms(100);
     /// After an epoch with requests from half of the active clients, this many take their input as it comes.
     pub const PROMPT_EPOCHS: u8 = 2;
+    /// While requests keep coming, an epoch is full with this much in written pages, which takes a few ms to compare.
+    pub const LARGEST_EPOCH: u64 = 4 << 20;
 }
 
 /// The bytes that may be on their way to the backups.

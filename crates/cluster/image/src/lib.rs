@@ -41,7 +41,7 @@ pub use blobs::{BlobStore, BlobWriter, Pool, Portion};
 pub use epoch::{Encoding, blobs_needed};
 pub use error::Error;
 pub use export::Export;
-pub use image::{Image, Layout, Region};
+pub use image::{Changes, Image, Layout, Region};
 
 pub const PAGE: u64 = 4096;
 /// Objects get their place in the memfd in aligned pieces of this size.

@@ -50,7 +50,7 @@ pub use loader::{EntryPoints, executable_base};
 pub use memory::{Access, LentFile, Mapping};
 pub use platform::{Platform, ProcessId};
 pub use priority::run_in_real_time;
-pub use private::PrivateMapping;
+pub use private::{PrivateMapping, Reader};
 pub use shared::SharedMemory;
 pub use stub::{LABELS, is_in_stub};
 pub use tracking::Tracking;

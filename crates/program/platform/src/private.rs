@@ -3,6 +3,8 @@
 use std::io;
 use std::ops::Range;
 
+use rustix::process::Pid;
+
 use crate::error::Result;
 use crate::layout::PAGE;
 use crate::memory::{Access, LentFile, length_of};
@@ -21,6 +23,19 @@ pub struct PrivateMapping {
     /// Runs of pages that start with other bytes, by their addresses, in order.
     pub copies: Vec<(u64, Vec<u8>)>,
     pub access: Access,
+}
+
+/// Reads a host process's memory.
+pub struct Reader(Pid);
+
+impl Reader {
+    pub fn read(&self, ranges: &[Range<u64>], into: &mut [u8]) -> io::Result<()> {
+        let ours = libc::iovec { iov_base: into.as_mut_ptr().cast(), iov_len: into.len() };
+        let (pid, theirs) = (self.0.as_raw_pid(), Vec::from_iter(ranges.iter().map(vector)));
+        // SAFETY: only `into` is written. The other addresses are the process's.
+        let count = unsafe { libc::process_vm_readv(pid, &ours, 1, theirs.as_ptr(), theirs.len() as u64, 0) };
+        whole(count, into.len())
+    }
 }
 
 impl Platform {
@@ -77,11 +92,17 @@ impl Platform {
 
     /// Copies ranges that are mapped, one after another. The process may be running.
     pub fn read_memory(&mut self, id: ProcessId, ranges: &[Range<u64>], into: &mut [u8]) -> Result<()> {
-        let ours = libc::iovec { iov_base: into.as_mut_ptr().cast(), iov_len: into.len() };
-        let (pid, theirs) = (self.process(id)?.pid.as_raw_pid(), Vec::from_iter(ranges.iter().map(vector)));
-        // SAFETY: only `into` is written. The other addresses are the process's.
-        let count = unsafe { libc::process_vm_readv(pid, &ours, 1, theirs.as_ptr(), theirs.len() as u64, 0) };
-        self.unless_dead(id, "read the program's memory", whole(count, into.len()))
+        self.with_reader(id, |reader| reader.read(ranges, into))
+    }
+
+    /// As `read_memory`, for work that other threads share.
+    pub fn with_reader<T>(
+        &mut self,
+        id: ProcessId,
+        work: impl FnOnce(&Reader) -> io::Result<T>,
+    ) -> Result<T> {
+        let outcome = work(&Reader(self.process(id)?.pid));
+        self.unless_dead(id, "read the program's memory", outcome)
     }
 
     /// The mapping must be writable. No fault log shows this write.

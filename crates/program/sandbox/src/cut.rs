@@ -66,6 +66,9 @@ impl Sandbox {
         self.stop()?;
         self.read_figures();
         self.memory.collect()?;
+        if self.memory.is_near_limit() {
+            self.memory.ship_compared()?;
+        }
         if let Some(space) = self.memory.take_greediest() {
             self.post(&Mail::OutOfMemory(space));
         }
@@ -76,9 +79,11 @@ impl Sandbox {
         self.announced = Announced::default();
         self.go_on()?;
 
+        self.memory.ship_compared()?;
         finish(&mut self.memory.image, &cut.output);
         cut.epoch = self.memory.image.cut(index);
-        Ok(cut)
+        // What this ships was written since the threads went on, so it must be in the next epoch.
+        self.memory.make_room().map(|()| cut)
     }
 
     /// Gives the output so far without ending the epoch, for a caller that keeps no copy of the program.

@@ -1,6 +1,7 @@
 //! The image, and what can be asked of it in any role.
 
 mod backup;
+mod changes;
 mod files;
 mod import;
 mod layout;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 use state::{ContentHash, Kind, ObjectId, RecordKey, RecordSource};
 
+pub use self::changes::Changes;
 use self::files::FileVersions;
 use self::import::Import;
 pub use self::layout::Layout;

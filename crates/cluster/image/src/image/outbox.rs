@@ -22,9 +22,8 @@ pub struct Outbox {
     /// Such an epoch is not packed, so that backups can see what they need without unpacking any.
     names_blob: bool,
     packer: Packer,
-    /// Scratch space for the runs that lead forwards and back.
-    new_runs: Vec<u8>,
-    old_runs: Vec<u8>,
+    /// Scratch space.
+    runs: Vec<u8>,
 }
 
 impl Default for Outbox {
@@ -41,8 +40,7 @@ impl Outbox {
             bytes: EPOCH.begin(0),
             names_blob: false,
             packer: Packer::default(),
-            new_runs: vec![],
-            old_runs: vec![],
+            runs: Vec::new(),
         }
     }
 
@@ -63,48 +61,46 @@ impl Outbox {
     pub fn ship_page(&mut self, contents: &mut Contents, name: PageName, twin: Twin) {
         let (object, page) = name;
         let now = contents.frame(object, page).expect("an open page has a frame").bytes();
-        if self.ship_changes(name, twin.as_deref(), now).is_some() {
+        let mut runs = Vec::new();
+        diff::changes(twin.as_deref().unwrap_or(&ZERO_PAGE), now, |range| {
+            diff::push_run(&mut runs, now, range)
+        });
+        if !runs.is_empty() {
+            self.keep_runs(name, twin.as_deref(), Runs(&runs));
+            self.ship_runs(name, Runs(&runs), contents);
             let stamp = contents.stamp;
             let (granule, page, _) = contents.granule(object, page);
             granule.stamp(page, stamp);
         }
     }
 
-    /// Ships what differs between two versions of a page, if anything does. `None` stands for zeros.
-    pub fn ship_changes(&mut self, name: PageName, before: Option<&Page>, now: &Page) -> Option<Runs<'_>> {
-        let (object, page) = name;
-        self.new_runs.clear();
-        self.old_runs.clear();
-        diff::changes(before.unwrap_or(&ZERO_PAGE), now, |range| {
-            diff::push_run(&mut self.new_runs, now, range.clone());
-            if let Some(before) = before {
-                diff::push_run(&mut self.old_runs, before, range);
-            }
-        });
-        if self.new_runs.is_empty() {
-            return None;
-        }
-        let step = match before {
-            Some(_) => Undo::Patch { object, page, runs: self.undo.keep(&self.old_runs) },
-            None => Undo::Zero { object, pages: page..page + 1 },
+    /// Keeps what a page held where these runs go, for undoing them. `None` stands for zeros.
+    pub fn keep_runs(&mut self, (object, page): PageName, before: Option<&Page>, runs: Runs) {
+        let Some(before) = before else {
+            return self.undo.push(Undo::Zero { object, pages: page..page + 1 });
         };
-        self.undo.push(step);
+        self.runs.clear();
+        runs.iter().for_each(|(at, bytes)| diff::push_run(&mut self.runs, before, at..at + bytes.len()));
+        let runs = self.undo.keep(&self.runs);
+        self.undo.push(Undo::Patch { object, page, runs });
+    }
 
-        if self.encoding == Encoding::WholePages {
-            self.new_runs.clear();
-            diff::push_run(&mut self.new_runs, now, 0..now.len());
+    /// For runs that the page in `contents` has been given.
+    pub fn ship_runs(&mut self, (object, page): PageName, runs: Runs, contents: &Contents) {
+        if sabotage::strikes_now_and_then(Bug::SkipDirtyPage) {
+            return;
         }
-        if !sabotage::strikes_now_and_then(Bug::SkipDirtyPage) {
-            envelope::push(&mut self.bytes, &Op::Patch { object, page, runs: Runs(&self.new_runs) });
+        match (self.encoding == Encoding::WholePages).then(|| contents.frame(object, page)).flatten() {
+            Some(frame) => self.ship_whole((object, page), frame.bytes()),
+            None => self.push(Op::Patch { object, page, runs }),
         }
-        Some(Runs(&self.new_runs))
     }
 
     /// Ships a page that has not changed here, onto zeros.
     pub fn ship_whole(&mut self, (object, page): PageName, bytes: &Page) {
-        self.new_runs.clear();
-        diff::push_run(&mut self.new_runs, bytes, 0..bytes.len());
-        envelope::push(&mut self.bytes, &Op::Patch { object, page, runs: Runs(&self.new_runs) });
+        self.runs.clear();
+        diff::push_run(&mut self.runs, bytes, 0..bytes.len());
+        envelope::push(&mut self.bytes, &Op::Patch { object, page, runs: Runs(&self.runs) });
     }
 
     pub fn ship_record(&mut self, key: RecordKey, before: Option<&[u8]>, value: &[u8]) {
@@ -114,10 +110,10 @@ impl Outbox {
         self.names_blob |= records::as_blob(key, value).is_some();
         let patchable = self.encoding != Encoding::WholePages && value.len() <= diff::LONGEST;
         if let Some(before) = before.filter(|_| patchable) {
-            self.new_runs.clear();
-            diff::changes(before, value, |range| diff::push_run(&mut self.new_runs, value, range));
-            if self.new_runs.len() < value.len() {
-                let op = Op::PatchRecord { key, len: value.len() as u16, runs: Runs(&self.new_runs) };
+            self.runs.clear();
+            diff::changes(before, value, |range| diff::push_run(&mut self.runs, value, range));
+            if self.runs.len() < value.len() {
+                let op = Op::PatchRecord { key, len: value.len() as u16, runs: Runs(&self.runs) };
                 return envelope::push(&mut self.bytes, &op);
             }
         }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use state::{ContentHash, ObjectId, RecordKey, RecordSink};
 
-use super::{Image, pieces};
+use super::{Changes, Image, pieces};
 use crate::arena::Frame;
 use crate::epoch::{self, Op};
 use crate::open::{PageName, Twin};
@@ -148,7 +148,7 @@ impl Image {
     }
 
     /// Gives a page new bytes, just before a cut. That costs less than `write`, which has to keep a twin.
-    /// Says whether they may differ from the old ones.
+    /// Says whether they differ from the old ones.
     pub fn ship(&mut self, object: ObjectId, offset: u64, bytes: &Page) -> Result<bool, Error> {
         if self.is_file(object) {
             return self.write_file(object, offset, bytes);
@@ -157,13 +157,9 @@ impl Image {
         if offset > OBJECT_LIMIT - PAGE {
             return Err(Error::BadRange);
         }
-        let name = (object, offset / PAGE);
-        if self.open.contains_key(&name) {
-            return self.write(object, offset, bytes).map(|()| true);
-        }
-        let before = self.contents.frame(object, name.1).map(Frame::bytes);
-        let changes = self.outbox.ship_changes(name, before, bytes);
-        Ok(changes.map(|changes| self.contents.patch(object, name.1, changes)).is_some())
+        let mut changes = Changes::default();
+        let differs = self.compare_page(object, offset, bytes, &mut changes);
+        self.ship_changes(&changes).map(|()| differs)
     }
 
     /// Starts fetching the pages at these offsets into the processor's cache.

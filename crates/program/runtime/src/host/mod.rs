@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use state::{ContentHash, Moment, ObjectId};
 
 use self::cache::Cache;
-use self::objects::Shown;
+use self::objects::{Measure, Shown};
 pub(crate) use self::processes::Processes;
 use crate::carrier::Carrier;
 use crate::floats::Floats;
@@ -49,6 +49,7 @@ pub(crate) struct Host {
 
     cache: Cache,
     shown: FxHashMap<ObjectId, Shown>,
+    measure: Cell<Option<Measure>>,
     /// At most how much the writes that the supervisor has yet to hear of will add to the memory in use.
     untold_growth: u64,
     /// Where the kernel last faulted in the program's memory, and whether it was writing.
@@ -108,6 +109,7 @@ impl Host {
             newer_areas: FxHashSet::default(),
             cache: Cache::default(),
             shown: FxHashMap::default(),
+            measure: Cell::default(),
             untold_growth: 0,
             missed: None,
             must_flush: false,

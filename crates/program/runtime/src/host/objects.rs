@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use abi::{GuestAddr, PAGE_SIZE, Protection};
 use kernel::fs::Blob;
 use kernel::{Backing, Mapping, Objects, OutOfMemory, SpaceId};
+use platform::FAULTS_IN_A_TICK;
 use state::ObjectId;
 
 use super::{Host, cache};
@@ -14,6 +15,8 @@ use crate::link;
 use crate::protocol::{MAX_TRANSFER, Message, PageIn};
 
 const ALL: Range<u64> = 0..u64::MAX;
+/// A size serves until there have been faults enough to add this fraction of it.
+const PRECISION: u64 = 256;
 
 /// How an object has been mapped in a host process.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,6 +24,14 @@ pub(super) enum Shown {
     ReadOnly,
     /// It may change without our knowing, so it is not cached.
     Writable,
+}
+
+/// An object's size, as the supervisor last gave it. A collector may ask for its own thousands of times a second.
+#[derive(Clone, Copy)]
+pub(super) struct Measure {
+    object: ObjectId,
+    bytes: u64,
+    ticks: u64,
 }
 
 impl Host {
@@ -37,6 +48,7 @@ impl Host {
                 self.cache.forget(mapping.backing, ALL);
             }
         }
+        self.measure.take();
         self.processes.get_mut(self.scheduler.own_carrier().process()).page_ins += 1;
         let has_company = self.scheduler.others().any(|(.., other)| other == space);
         link::ask(&Message::PageIn(PageIn { space, address: address.0, is_write, mapping, has_company }))
@@ -44,6 +56,7 @@ impl Host {
 
     fn change(&mut self, object: ObjectId, message: &Message) {
         link::tell(message);
+        self.measure.set(self.measure.get().filter(|it| it.object != object));
         self.must_flush |= self.shown.contains_key(&object);
     }
 }
@@ -116,7 +129,15 @@ impl Objects for Host {
     }
 
     fn object_bytes(&self, object: ObjectId) -> u64 {
-        link::ask(&Message::Measure(object))
+        let ticks = link::status().from_kernel.ticks.load(Relaxed);
+        let is_fresh = |it: &Measure| {
+            it.object == object
+                && ticks.wrapping_sub(it.ticks) < it.bytes / PRECISION / (FAULTS_IN_A_TICK * PAGE_SIZE)
+        };
+        let measure = || Measure { object, ticks, bytes: link::ask(&Message::Measure(object)) };
+        let measure = self.measure.get().filter(is_fresh).unwrap_or_else(measure);
+        self.measure.set(Some(measure));
+        measure.bytes
     }
 
     fn memory_used(&self) -> u64 {

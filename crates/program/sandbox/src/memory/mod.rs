@@ -4,6 +4,7 @@
 //! `private` mapping of the image, and what it may share with others is `live` pages. It never writes the image:
 //! at a cut, the pages that it has written are compared with that (`tracking`).
 
+mod comparing;
 mod heat;
 mod live;
 mod objects;
@@ -18,7 +19,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use abi::USER_TOP;
-use image::Image;
+use image::{Changes, Image};
 use kernel::SpaceId;
 use platform::{CarrierId, LentFile, Platform, ProcessId};
 use runtime::protocol::Writes;
@@ -62,6 +63,8 @@ pub(crate) struct Memory {
     to_glance_at: VecDeque<CarrierId>,
     /// Live pages that may differ from the image, though no window may show that.
     dirty: BTreeSet<(ObjectId, u64)>,
+    /// What has been found in drafts, and is not yet in the image.
+    compared: Vec<(SpaceId, Changes)>,
     /// How many suspects there are in all, and how many of them the image has been charged for.
     suspects: u64,
     charged_suspects: u64,
@@ -99,6 +102,7 @@ impl Memory {
             stirred: FxHashSet::default(),
             to_glance_at: VecDeque::new(),
             dirty: BTreeSet::new(),
+            compared: Vec::new(),
             suspects: 0,
             charged_suspects: 0,
             over_limit: FxHashMap::default(),

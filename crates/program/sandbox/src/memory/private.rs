@@ -73,7 +73,7 @@ impl Memory {
         self.gather_suspects(space, &windows)?;
         let pages =
             Vec::from_iter(windows.iter().flat_map(|window| suspects_in(&self.spaces[&space], window)));
-        self.ship(&pages, Some(space), |_| {})
+        self.ship(&pages, Some(space))
     }
 
     /// Has a space's threads see zeros in a range, once the image does.

@@ -5,6 +5,7 @@ use kernel::SpaceId;
 use state::ObjectId;
 
 use super::Memory;
+use super::comparing::{BATCH, read_pages};
 use super::live::{granule_start, position};
 use crate::Error;
 
@@ -16,8 +17,6 @@ pub(super) enum Cursor {
 }
 
 pub(super) const START: Cursor = Cursor::Live(ObjectId(0), 0);
-/// As many pages as are read from a process at once.
-const BATCH: u64 = 16;
 
 impl Memory {
     /// Goes on from where the last call stopped. Call it just after `collect`. Gives how many pages differed,
@@ -25,6 +24,7 @@ impl Memory {
     pub fn scrub(&mut self, mut budget: u64) -> Result<(u64, bool), Error> {
         let mut differences = 0;
         while budget > 0 {
+            self.ship_compared()?;
             let (found, next) = match self.next_to_scrub {
                 Cursor::Live(object, offset) => self.scrub_live((object, offset), &mut budget)?,
                 Cursor::Private(space, address) => match self.scrub_private((space, address), &mut budget)? {
@@ -75,17 +75,18 @@ impl Memory {
     ) -> Result<Option<(u64, Cursor)>, Error> {
         let Some((space, window)) = self.windows.next_private(from) else { return Ok(None) };
         let (object, range) = (space.object(), from.max((space, window.range.start)).1..window.range.end);
-        let present = self.platform.present_pages(self.process_of(space)?, range.clone())?;
+        let process = self.process_of(space)?;
+        let present = self.platform.present_pages(process, range.clone())?;
         let pages = range.clone().step_by(PAGE as usize).zip(present);
         // Reading a hole could fill it.
         let pages = pages.filter(|&(page, is_present)| is_present || self.image.holds_page(object, page));
         let most = budget.div_ceil(PAGE) as usize;
         let pages = Vec::from_iter(pages.map(|(page, _)| (object, page)).take(most));
-        let (mut differences, mut copies) = (0, vec![0; pages.len().min(BATCH as usize) * PAGE as usize]);
-        for batch in pages.chunks(BATCH as usize) {
-            let copies = &mut copies[..batch.len() * PAGE as usize];
-            self.read_drafts(batch, copies)?;
-            for (&(_, page), bytes) in batch.iter().zip(copies.as_chunks().0) {
+        let (mut differences, mut copies) = (0, vec![0; pages.len().min(BATCH) * PAGE as usize]);
+        for batch in pages.chunks(BATCH) {
+            let copies =
+                self.platform.with_reader(process, |reader| read_pages(reader, batch, &mut copies))?;
+            for (&(_, page), bytes) in batch.iter().zip(copies) {
                 differences += self.repair(object, page, bytes)?;
             }
         }

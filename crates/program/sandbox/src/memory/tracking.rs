@@ -5,9 +5,9 @@ use std::ops::Range;
 use image::PAGE;
 use kernel::SpaceId;
 use platform::{CarrierId, Tracking};
-use sabotage::Bug;
 use state::ObjectId;
 
+use super::comparing::is_missed;
 use super::live::position;
 use super::windows::{Shows, Window};
 use super::{EVERYWHERE, Memory};
@@ -15,8 +15,8 @@ use crate::Error;
 
 /// Scanning across a gap of this size costs about as much as starting another scan.
 const WIDEST_GAP: u64 = 256 * PAGE;
-/// As many pages as are fetched into the processor's cache at once.
-const BATCH: usize = 16;
+/// How many logs of carriers that have stopped are read at a glance.
+const GLANCED: usize = 16;
 
 /// A page of an object, by its offset.
 pub(super) type PageName = (ObjectId, u64);
@@ -40,13 +40,19 @@ impl Memory {
         self.unshipped_bytes() > self.page_limit.saturating_sub(self.image.touched_bytes()) + SLACK
     }
 
+    /// Whether the comparison that `collect` has made can take the service past its limit.
+    pub fn is_near_limit(&self) -> bool {
+        let compared: u64 = self.compared.iter().map(|(_, changes)| changes.bytes_in_pages()).sum();
+        self.image.touched_bytes() + compared > self.page_limit
+    }
+
     /// Reads the logs of the carriers that are awake, and in turn those of some that have been.
     pub fn glance(&mut self, cpus: usize) {
         for carrier in self.platform.awake_carriers(cpus) {
             self.note_running(carrier);
             self.read_fault_log(carrier);
         }
-        for _ in 0..self.to_glance_at.len().min(BATCH) {
+        for _ in 0..self.to_glance_at.len().min(GLANCED) {
             self.read_fault_log(self.to_glance_at[0]);
             self.to_glance_at.rotate_left(1);
         }
@@ -93,7 +99,7 @@ impl Memory {
         Ok(())
     }
 
-    /// Brings the image up to date, just before a cut. No thread may be running.
+    /// Finds all that has changed, just before a cut, for `ship_compared`. No thread may be running.
     pub fn collect(&mut self) -> Result<(), Error> {
         let mut spaces =
             Vec::from_iter(self.stirred.drain().filter_map(|it| self.space_in.get(&it.process())).copied());
@@ -110,11 +116,10 @@ impl Memory {
         }
         self.charged_suspects = 0;
         let dirty = Vec::from_iter(std::mem::take(&mut self.dirty));
-        self.ship(&dirty, None, |_| {})?;
-        self.make_room()
+        self.compare(&dirty, None).map(drop)
     }
 
-    /// Ships what a space's threads have written, and watches those pages again. None of them may be running.
+    /// Compares what a space's threads have written, and watches those pages again. None of them may be running.
     pub(super) fn collect_from(&mut self, id: SpaceId) -> Result<(), Error> {
         let Ok(process) = self.process_of(id) else { return Ok(()) };
         self.platform.carriers_of(process).for_each(|carrier| self.read_fault_log(carrier));
@@ -159,8 +164,7 @@ impl Memory {
             .into_iter()
             .filter_map(|at| Some((at, self.windows.at(id, at)?.writable_page(at)?)))
             .unzip();
-        let mut changes = Vec::with_capacity(pages.len());
-        self.ship(&pages, Some(id), |has_changed| changes.push(has_changed))?;
+        let changes = self.compare(&pages, Some(id))?;
         let mut cooled = Vec::new();
         for ((at, (object, _)), has_changed) in addresses.into_iter().zip(pages).zip(changes) {
             if !has_changed && object == id.object() && !heat.is_open(at) {
@@ -177,7 +181,7 @@ impl Memory {
     pub(super) fn collect_dirty(&mut self, object: ObjectId, bytes: Range<u64>) -> Result<(), Error> {
         let dirty =
             Vec::from_iter(self.dirty.extract_if((object, bytes.start)..(object, bytes.end), |_| true));
-        self.ship(&dirty, None, |_| {})
+        self.ship(&dirty, None)
     }
 
     /// Has the image count all that has been written so far. Threads may be running, so it all stays suspect.
@@ -198,56 +202,47 @@ impl Memory {
                         .flat_map(|it| suspects_in(space, it))
                         .collect(),
                 };
-                self.ship(&pages, Some(id), |_| {})?;
+                self.ship(&pages, Some(id))?;
             }
             self.charged_suspects = self.suspects;
         }
         let dirty = Vec::from_iter(std::mem::take(&mut self.dirty));
-        self.ship(&dirty, None, |_| {})
+        self.ship(&dirty, None)
     }
 
-    /// Compares live pages and the `writer`'s drafts with the image, ships what differs, and reports for each
-    /// whether anything did.
-    pub(super) fn ship(
-        &mut self,
-        pages: &[PageName],
-        writer: Option<SpaceId>,
-        mut report: impl FnMut(bool),
-    ) -> Result<(), Error> {
-        let is_draft = |page: &PageName| writer.is_some_and(|it| it.object() == page.0);
-        let mut buffer = std::mem::take(&mut self.buffer);
-        buffer.resize(buffer.len().max(BATCH * PAGE as usize), 0);
-        for batch in
-            pages.chunk_by(|page, next| is_draft(page) == is_draft(next)).flat_map(|it| it.chunks(BATCH))
-        {
-            self.image.prefetch(batch);
-            let (copies, are_drafts) = (&mut buffer[..batch.len() * PAGE as usize], is_draft(&batch[0]));
-            if are_drafts {
-                self.read_drafts(batch, copies)?;
-            }
-            for (&(object, offset), bytes) in batch.iter().zip(copies.as_chunks_mut().0) {
-                let charged = self.image.touched_bytes();
-                // Any sooner, the bug would end most programs as they start.
-                let is_missed = self.image.index() > 200 && sabotage::strikes_now_and_then(Bug::MissWrite);
-                report(
-                    !is_missed
-                        && (are_drafts || self.read_live(object, offset, bytes)?)
-                        && self.ship_page(object, offset, bytes)?,
-                );
-                if self.image.touched_bytes() > charged.max(self.page_limit) {
-                    *self.over_limit.entry(writer.unwrap_or(SpaceId::owning(object))).or_default() += PAGE;
-                }
-            }
+    /// Brings the image up to date with live pages, and with the `writer`'s drafts.
+    pub(super) fn ship(&mut self, pages: &[PageName], writer: Option<SpaceId>) -> Result<(), Error> {
+        self.compare(pages, writer)?;
+        self.ship_compared()
+    }
+
+    /// As `ship`, but leaves the drafts for `ship_compared`. Says for each page whether it has changed.
+    fn compare(&mut self, pages: &[PageName], writer: Option<SpaceId>) -> Result<Vec<bool>, Error> {
+        let writer_of = |page: &PageName| writer.filter(|it| it.object() == page.0);
+        let drafts = Vec::from_iter(pages.iter().copied().filter(|page| writer_of(page).is_some()));
+        let verdicts = writer.filter(|_| !drafts.is_empty()).map(|space| self.compare_drafts(space, &drafts));
+        let mut verdicts = verdicts.transpose()?.into_iter().flatten();
+        let verdict = |page: &PageName| match writer_of(page) {
+            Some(_) => Ok(verdicts.next() == Some(true)),
+            None => self.ship_live(*page, writer.unwrap_or(SpaceId::owning(page.0))),
+        };
+        pages.iter().map(verdict).collect()
+    }
+
+    fn ship_live(&mut self, (object, offset): PageName, writer: SpaceId) -> Result<bool, Error> {
+        let (charged, mut bytes) = (self.image.touched_bytes(), [0; PAGE as usize]);
+        let has_changed = !is_missed(&self.image)
+            && self.read_live(object, offset, &mut bytes)?
+            && self.ship_page(object, offset, &bytes)?;
+        self.blame(writer, charged);
+        Ok(has_changed)
+    }
+
+    /// For whatever the image has grown past the limit since it took `charged` bytes.
+    pub(super) fn blame(&mut self, writer: SpaceId, charged: u64) {
+        if let excess @ 1.. = self.image.touched_bytes().saturating_sub(charged.max(self.page_limit)) {
+            *self.over_limit.entry(writer).or_default() += excess;
         }
-        self.buffer = buffer;
-        Ok(())
-    }
-
-    /// For some pages of one space's own object.
-    pub(super) fn read_drafts(&mut self, pages: &[PageName], into: &mut [u8]) -> Result<(), Error> {
-        let runs = pages.chunk_by(|page, next| page.1 + PAGE == next.1);
-        let runs = Vec::from_iter(runs.map(|run| run[0].1..run[run.len() - 1].1 + PAGE));
-        Ok(self.platform.read_memory(self.process_of(SpaceId::owning(pages[0].0))?, &runs, into)?)
     }
 
     /// Says whether the page is live.

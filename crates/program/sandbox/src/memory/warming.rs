@@ -3,13 +3,13 @@
 //! After a promotion every live page is absent, and one that is brought by its own fault costs tens of times what the
 //! copy does. A program that reads all over such an object would be too slow for its clients for many seconds.
 
-use std::num::NonZero;
 use std::time::{Duration, Instant};
 
 use image::{GRANULE, PAGE};
 use state::ObjectId;
 
 use super::Memory;
+use super::comparing::on_cores;
 use super::paging::MAX_GRANULES;
 use crate::Error;
 
@@ -19,7 +19,6 @@ const WITHIN: Duration = Duration::from_millis(250);
 /// For this long from then on, each such fault brings a batch.
 const HURRIED_FOR: Duration = Duration::from_secs(5);
 const GRANULES_IN_A_BATCH: usize = 128;
-const MOST_THREADS: usize = 8;
 
 /// Recent faults that have each brought a single page.
 #[derive(Default)]
@@ -83,12 +82,6 @@ impl Memory {
             }
             Ok(())
         };
-        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        std::thread::scope(|scope| {
-            let spawn = |_| std::thread::Builder::new().name("warmer".into()).spawn_scoped(scope, copy).ok();
-            let others = Vec::from_iter((1..cores.min(MOST_THREADS).min(batch.len())).filter_map(spawn));
-            copy()?;
-            others.into_iter().try_for_each(|thread| thread.join().expect("copying doesn't panic"))
-        })
+        on_cores(batch.len(), copy).map(drop)
     }
 }
