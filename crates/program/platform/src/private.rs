@@ -23,6 +23,8 @@ pub struct PrivateMapping {
     /// Runs of pages that start with other bytes, by their addresses, in order.
     pub copies: Vec<(u64, Vec<u8>)>,
     pub access: Access,
+    /// Whether most of its pages will be read. Once writes are tracked, each would be a fault of its own.
+    pub is_read_ahead: bool,
 }
 
 /// Reads a host process's memory.
@@ -41,7 +43,7 @@ impl Reader {
 impl Platform {
     /// The range must be free. `is_running` says whether any of the process's threads may be.
     pub fn map_private(&mut self, id: ProcessId, mapping: &PrivateMapping, is_running: bool) -> Result<()> {
-        let PrivateMapping { range, source, copies, access } = mapping;
+        let PrivateMapping { range, source, copies, access, is_read_ahead } = mapping;
         // Before Linux 6.4, a page that is not there can't be protected.
         let needs_zeros = source.is_none() && access.write && self.tracking == Tracking::Trapped;
         let is_filled = needs_zeros || !copies.is_empty();
@@ -66,8 +68,7 @@ impl Platform {
                 self.set_access(id, range, readable)?;
             }
         }
-        if source.is_some() && access.write {
-            // Once writes are tracked, each page that is read would be a fault of its own, and a suspect.
+        if source.is_some() && access.write && *is_read_ahead {
             let blocks = gaps(range, copies).flat_map(|gap| {
                 let later =
                     ((gap.start + 1).next_multiple_of(FAULT_AROUND)..gap.end).step_by(FAULT_AROUND as usize);

@@ -351,8 +351,9 @@ impl Scheduler {
             Some(Sleep::OnFutex) => _ = thread.contends_since.get_or_insert(now),
             Some(Sleep::Other) => {}
         }
-        thread.usual_burst =
-            (thread.usual_burst * 3 + std::mem::take(&mut thread.burst).min(LONG_BURST * 2)) / 4;
+        // One long burst may have been the host's doing.
+        let believed = (thread.usual_burst * 4).clamp(BRIEF_BURST, LONG_BURST * 2);
+        thread.usual_burst = (thread.usual_burst * 3 + std::mem::take(&mut thread.burst).min(believed)) / 4;
     }
 
     /// The thread is not running.
@@ -400,14 +401,18 @@ impl Scheduler {
     /// For the last thread in a queue, from when the queue last moved.
     fn expected_wait(&self, space: SpaceId, now: Moment) -> Duration {
         let queue = &self.queues[&space];
-        let until_free =
-            |cpu: &Cpu| Some(self.threads.get(&cpu.turn?.tid)?.usual_burst.max(self.burst_on(cpu, now)?));
+        let until_free = |cpu: &Cpu| {
+            let usual = self.threads.get(&cpu.turn?.tid)?.usual_burst;
+            let so_far = self.burst_on(cpu, now)?.max(now - queue.since);
+            // More likely than not, the host has only held it up.
+            Some(if usual < BRIEF_BURST && so_far < LONG_BURST { usual } else { usual.max(so_far) })
+        };
         match self.awake().filter(|cpu| cpu.space == Some(space)).map(until_free).min() {
             None => Duration::MAX,
             Some(None) => Duration::ZERO,
             Some(Some(first_free)) => {
                 let ahead = queue.backlog - queue.threads.back().map_or(Duration::ZERO, |last| last.1);
-                first_free.max(now - queue.since) + ahead
+                first_free + ahead
             }
         }
     }

@@ -18,6 +18,7 @@ use super::tracking::suspects_in;
 use super::windows::{Shows, Window};
 use crate::Error;
 
+const MANY_WINDOWS: usize = 48;
 const READ_ONLY: Access = Access { write: false, execute: false };
 
 impl Memory {
@@ -53,7 +54,9 @@ impl Memory {
             write: protection.contains(Protection::WRITE),
             execute: protection.contains(Protection::EXECUTE),
         };
-        let mapping = PrivateMapping { range: range.clone(), source, copies, access };
+        // A child that has got this far is going through its parent's heap, as a save does.
+        let is_read_ahead = pin.is_some() && self.windows.count(space) > MANY_WINDOWS;
+        let mapping = PrivateMapping { range: range.clone(), source, copies, access, is_read_ahead };
         self.platform.map_private(process, &mapping, fault.has_company)?;
         let shows = Shows::Private { object, over_zeros: source.is_none() };
         self.windows

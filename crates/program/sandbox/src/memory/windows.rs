@@ -88,6 +88,10 @@ impl Windows {
         self.by_address.len()
     }
 
+    pub fn count(&self, space: SpaceId) -> usize {
+        self.counts.get(&space).copied().unwrap_or(0)
+    }
+
     /// The space that has the most, and how many.
     pub fn fullest(&self) -> Option<(SpaceId, usize)> {
         self.counts.iter().map(|(&space, &count)| (space, count)).max_by_key(|&(_, count)| count)
