@@ -141,13 +141,13 @@ const CHECKS: &[Check] = &[
 pub fn main(home: &Home, Arguments { data }: Arguments) -> Result<()> {
     let usual = || home.data_folder(home.machine().ok().as_ref());
     let folders = Folders { home, data: std::path::absolute(data.unwrap_or_else(usual))? };
-    let mut failed = Vec::new();
+    let (mut out, mut failed) = (std::io::stdout(), Vec::new());
     for Check { name, attempt, is_vital, remedy } in CHECKS {
         match attempt(&folders) {
-            Ok(finding) => println!("ok     {name:16} {finding}"),
+            Ok(finding) => writeln!(out, "ok     {name:16} {finding}")?,
             Err(fault) => {
                 let verdict = if *is_vital { "FAILED" } else { "warn" };
-                println!("{verdict:6} {name:16} {fault:#}\n{:23} to mend it: {remedy}", "");
+                writeln!(out, "{verdict:6} {name:16} {fault:#}\n{:23} to mend it: {remedy}", "")?;
                 failed.extend(is_vital.then_some(*name));
             }
         }
@@ -159,7 +159,8 @@ pub fn main(home: &Home, Arguments { data }: Arguments) -> Result<()> {
 /// This uses all that a replica needs of the kernel: traps, write protection, and empty processes.
 fn run_a_program() -> Result<String> {
     let itself = std::env::current_exe()?;
-    let arguments = ["sandbox", "--restore-every", "10ms", "--", "sh", "-c", "sleep 0.05; echo restored"];
+    // Restored by the clock, a program on a slow machine would never get any further.
+    let arguments = ["sandbox", "--restore-every", "call", "--", "sh", "-c", "echo $(echo restored)"];
     let said = output_of(itself.to_str().context("this command's path is not text")?, &arguments)?;
     ensure!(said == "restored", "a program said {said:?}");
     Ok(format!(
@@ -228,9 +229,10 @@ fn check_expiry(home: &Home) -> Result<String> {
 fn output_of(program: &str, arguments: &[&str]) -> Result<String> {
     let output =
         Command::new(program).args(arguments).output().with_context(|| format!("can't run {program}"))?;
-    let first_line = |bytes| String::from_utf8_lossy(bytes).lines().next().unwrap_or_default().to_owned();
-    ensure!(output.status.success(), "{} ({})", first_line(&output.stderr), output.status);
-    Ok(first_line(&output.stdout))
+    let [said, complaints] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    // Warnings come before the cause.
+    ensure!(output.status.success(), "{} ({})", complaints.lines().last().unwrap_or_default(), output.status);
+    Ok(said.lines().next().unwrap_or_default().to_owned())
 }
 
 fn setting(name: &str) -> Result<u64> {

@@ -122,7 +122,8 @@ impl EventTracker {
             |subject: &str, kind, detail| events.push(Event { time, kind, subject: subject.into(), detail });
 
         for node in NodeStatus::all(fleet) {
-            if self.nodes.insert(node.name, node.state) != Some(node.state) {
+            // A node that joins is on record a moment before it is alive.
+            if self.nodes.insert(node.name, node.state).unwrap_or(NodeState::Down) != node.state {
                 let detail = format!("rack {}, replicas: {}", node.rack, node.replicas);
                 tell(node.name.as_str(), Kind::Node(node.state), detail);
             }

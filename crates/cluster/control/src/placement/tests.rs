@@ -5,6 +5,7 @@ use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use super::*;
+use crate::events::{EventTracker, Time};
 use crate::fleet::{Node, Reports, SpecDigest};
 use crate::health::tests::{node, report};
 use crate::versions::Versions;
@@ -383,4 +384,15 @@ fn the_fleet_says_whether_it_could_lose_a_rack() {
     world.obey();
     assert_eq!(shortfall(&world), "the services use 56.0 cores, and 48 would be left");
     assert!(shortfall(&World::new(4, 2).with_services(4)).contains("would have no majority"));
+}
+
+#[test]
+fn a_node_that_joins_is_not_announced_as_down() {
+    let mut fleet = World::new(1, 1).fleet;
+    let (mut tracker, reports) = (EventTracker::begin(&Fleet::default()), std::mem::take(&mut fleet.reports));
+    assert!(tracker.observe(&fleet, Time::default()).is_empty());
+    fleet.reports = reports;
+    assert_eq!(tracker.observe(&fleet, Time::default()).len(), 1);
+    fleet.reports.clear();
+    assert_eq!(tracker.observe(&fleet, Time::default()).len(), 1);
 }
