@@ -10,14 +10,13 @@ use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 use wire::{Credentials, Identity, Role};
 
+use crate::client::{CONNECT_TIMEOUT, POLL};
 use crate::home::ClusterConfig;
 use crate::https::{self, Connection, Failure};
 use crate::store::{self, Session, Store, keys};
 use crate::versions::Versions;
 
-const ASK_EVERY: Duration = Duration::from_millis(100);
 const FAILURES_FOR_A_WARNING: u32 = 50;
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// etcd takes in one member at a time, and a whole fleet may be asking.
 const ENROLMENT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -76,7 +75,7 @@ async fn join(
             },
             Err(error) => return Err(error.into()),
         }
-        sleep(ASK_EVERY).await;
+        sleep(POLL).await;
     }
 }
 

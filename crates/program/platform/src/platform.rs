@@ -166,11 +166,6 @@ impl Platform {
         self.executable.initialize(&self.memory, self.base)
     }
 
-    /// How much memory the kernel has taken.
-    pub fn kernel_bytes(&self) -> Result<u64> {
-        self.memory.bytes_held()
-    }
-
     /// Sets what the vDSO adds to [`host_clock`](crate::host_clock) for the monotonic clock, and to that for the wall clock.
     /// The sums wrap. No thread may be running.
     pub fn set_clock_offsets(&mut self, monotonic: u64, wall: u64) {

@@ -35,7 +35,7 @@ use crate::tokens::{Invitation, Token};
 
 /// How long one control daemon has before the next is tried beside it.
 const HEAD_START: Duration = Duration::from_millis(100);
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Long enough for etcd to elect a leader, and for the control daemons to find it.
 const RETRY_FOR: Duration = Duration::from_secs(10);

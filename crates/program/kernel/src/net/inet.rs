@@ -65,7 +65,6 @@ impl Inet {
         buffer: &mut Buffer,
         send: impl FnOnce(&mut tcp::Stack, &[u8]) -> tcp::Result<usize>,
     ) -> Outcome<usize> {
-        cx.kernel.net.transfers += 1;
         let len = match self.protocol {
             // With no room, one byte finds out why.
             Protocol::Tcp => cx.kernel.net.stack.send_room(self.id).clamp(1, STEP).min(buffer.remaining()),
@@ -203,7 +202,6 @@ impl Transport for Inet {
     }
 
     fn receive(&self, cx: &mut Call, buffer: &mut Buffer, flags: Flags) -> Outcome<Received> {
-        cx.kernel.net.transfers += 1;
         match self.protocol {
             Protocol::Tcp => self.receive_stream(cx, buffer, flags),
             Protocol::Udp => self.receive_datagram(cx, buffer, flags),

@@ -47,7 +47,6 @@ state::saved! {
     derived {
         /// Where bytes stop between the program and the stack.
         scratch: Vec<u8>,
-        transfers: u64,
         /// How many of the stack's sockets the program has open.
         open_sockets: u64,
     }
@@ -63,7 +62,6 @@ impl Network {
             unix: unix::Endpoints::default(),
             netlink_ports: Table::default(),
             scratch: Vec::new(),
-            transfers: 0,
             open_sockets: 0,
         }
     }
@@ -101,11 +99,6 @@ pub(crate) fn start(kernel: &mut Kernel, host: &mut dyn Host, launch: &Launch) {
 }
 
 impl Kernel {
-    /// Grows with each call that sends or receives by TCP or UDP, and so tells which threads serve clients.
-    pub fn network_transfers(&self) -> u64 {
-        self.net.transfers
-    }
-
     /// Takes one IP packet from outside.
     pub fn deliver(&mut self, now: Moment, packet: &[u8]) {
         self.with_stack(|stack| stack.receive(now, packet));

@@ -55,7 +55,7 @@ function drawFacts({ address, ports, command, primary, backups, term, memory, li
   const facts = {
     Address: address,
     Ports: ports?.join(", ") || "none",
-    Command: command && make("code", {}, command.join(" ")),
+    Command: command && make("code", {}, command.map((word) => (/^[^\s']+$/.test(word) ? word : JSON.stringify(word))).join(" ")),
     Primary: `${primary ?? "none"}, in term ${term}`,
     Backups: backups.join(", ") || "none",
     Memory: bytes(memory) + (limits ? ` of ${bytes(limits.memory)}` : ""),
