@@ -9,7 +9,7 @@ use crate::settings::link::{DRIFT, LATE, SLOW};
 
 /// A round trip by this machine's clock, less the time that the other machine took to answer.
 #[derive(Clone, Copy)]
-pub(crate) struct Passage {
+pub(crate) struct Transit {
     pub sent: Duration,
     pub arrived: Duration,
 }
@@ -27,7 +27,7 @@ pub(crate) struct Delay {
 }
 
 impl Delay {
-    pub fn note(&mut self, Passage { sent, arrived }: Passage) {
+    pub fn note(&mut self, Transit { sent, arrived }: Transit) {
         let transit = arrived.as_secs_f64() - sent.as_secs_f64();
         let drift = DRIFT * arrived.saturating_sub(self.last_arrival).as_secs_f64();
         let usual = self.usual_transit.map_or(transit, |usual| transit.min(usual + drift));
@@ -61,7 +61,7 @@ mod tests {
         let mut delay = Delay::default();
         for (transit, heartbeat) in transits.into_iter().zip(0..) {
             let sent = Duration::from_millis(40 * heartbeat);
-            delay.note(Passage { sent, arrived: sent + Duration::from_millis(transit) });
+            delay.note(Transit { sent, arrived: sent + Duration::from_millis(transit) });
         }
         delay.grade()
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use state::Moment;
 
-use crate::delay::Passage;
+use crate::delay::Transit;
 use crate::settings::heartbeats::{INTERVAL, SLOW_EVERY};
 use crate::settings::link::{LATE, LONGEST_HOLD};
 use crate::settings::timeout;
@@ -52,7 +52,7 @@ impl Echoes {
     }
 
     /// Returns the round trip that this heartbeat ends.
-    pub fn hear(&mut self, Stamp { sent, echo }: Stamp, arrived: Option<Moment>) -> Option<Passage> {
+    pub fn hear(&mut self, Stamp { sent, echo }: Stamp, arrived: Option<Moment>) -> Option<Transit> {
         (self.to_repeat, self.is_heard) = (Some((sent, arrived)), true);
         let Echo { of, held } = echo?;
         if self.last_echoed.replace(of) != Some(of) {
@@ -60,7 +60,7 @@ impl Echoes {
         }
         let (sent, arrived) = (Duration::from_micros(of.checked_add(held?.into())?), arrived? - Moment(0));
         // An echo from the future is of this machine's last boot, or was timed by a clock that jumped.
-        (sent < arrived + LATE).then(|| Passage { sent: sent.min(arrived), arrived })
+        (sent < arrived + LATE).then(|| Transit { sent: sent.min(arrived), arrived })
     }
 
     /// Whether the other node is heard, and has long heard nothing from this one.

@@ -13,24 +13,24 @@ use crate::settings::heartbeats::{FEW_REPLICAS, QUIET_EPOCHS, SLOW_EVERY};
 
 /// One run of one replica process. Chosen at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Life(pub u32);
+pub struct Incarnation(pub u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
-    Alive(Life),
+    Alive(Incarnation),
     /// Its machine is silent, or its process is stopped or stuck.
     Suspected,
     /// Its process has ended.
-    Gone(Life),
+    Gone(Incarnation),
     /// Alive, and late with its answers because it is working or waiting for a core.
-    Busy(Life),
+    Busy(Incarnation),
 }
 
 impl Verdict {
     /// Of a process that is alive, busy or not.
-    pub fn life(self) -> Option<Life> {
+    pub fn incarnation(self) -> Option<Incarnation> {
         match self {
-            Self::Alive(life) | Self::Busy(life) => Some(life),
+            Self::Alive(incarnation) | Self::Busy(incarnation) => Some(incarnation),
             Self::Suspected | Self::Gone(_) => None,
         }
     }
@@ -134,9 +134,9 @@ impl Detector {
         if heartbeat.link_is_full {
             self.peers.note_full_link();
         }
-        let passage = self.peers.note_stamp(from, heartbeat.stamp, arrived);
+        let transit = self.peers.note_stamp(from, heartbeat.stamp, arrived);
         self.peers
-            .note_arrival(from, Arrival { serial: heartbeat.serial, passage, outward: heartbeat.reception });
+            .note_arrival(from, Arrival { serial: heartbeat.serial, transit, outward: heartbeat.reception });
         heartbeat.replicas.into_iter().for_each(|(service, health)| self.peers.hear((service, from), health));
     }
 

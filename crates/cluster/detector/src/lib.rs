@@ -20,6 +20,6 @@ pub mod settings;
 mod timeout;
 mod watchdog;
 
-pub use heartbeat::{Detector, Health, Heartbeat, Life, Verdict};
+pub use heartbeat::{Detector, Health, Heartbeat, Incarnation, Verdict};
 pub use peers::{Cause, Peer};
 pub use watchdog::{Duty, Sample, ThreadState, Watchdog};

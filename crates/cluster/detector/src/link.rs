@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::delay::{Delay, Passage};
+use crate::delay::{Delay, Transit};
 use crate::echo::Echoes;
 use crate::loss::Loss;
 
@@ -32,7 +32,7 @@ impl Quality {
 pub(crate) struct Arrival {
     pub serial: u8,
     /// `None` if it times no round trip.
-    pub passage: Option<Passage>,
+    pub transit: Option<Transit>,
     /// How this node's own heartbeats reach the sender.
     pub outward: Quality,
 }
@@ -48,7 +48,7 @@ pub(crate) struct Link {
 impl Link {
     pub fn note(&mut self, arrival: Arrival) {
         self.loss.note(arrival.serial);
-        arrival.passage.into_iter().for_each(|passage| self.delay.note(passage));
+        arrival.transit.into_iter().for_each(|transit| self.delay.note(transit));
         self.outward = arrival.outward;
     }
 

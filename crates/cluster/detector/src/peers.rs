@@ -16,7 +16,7 @@ use std::time::Duration;
 use model::{NodeId, ServiceId};
 use state::Moment;
 
-use crate::delay::Passage;
+use crate::delay::Transit;
 use crate::echo::Stamp;
 use crate::link::{Arrival, Grade, Link, Quality};
 use crate::settings::heartbeats::INTERVAL;
@@ -61,7 +61,7 @@ struct Watch {
 }
 
 /// A service that is leaving a slow machine, or has just left it.
-struct Flight {
+struct Evacuation {
     from: NodeId,
     seen: Moment,
 }
@@ -74,7 +74,7 @@ pub(crate) struct Peers {
     last_tick: Option<Moment>,
     /// A clock that runs only while ticks come.
     awake: Moment,
-    flights: BTreeMap<ServiceId, Flight>,
+    evacuations: BTreeMap<ServiceId, Evacuation>,
     /// Verdicts that have changed, for the caller to take.
     pub changes: Vec<(Peer, Verdict)>,
 }
@@ -91,7 +91,7 @@ impl Peers {
         self.links.entry(to).or_default().echoes.stamp(now, self.awake)
     }
 
-    pub fn note_stamp(&mut self, from: NodeId, stamp: Stamp, arrived: Option<Moment>) -> Option<Passage> {
+    pub fn note_stamp(&mut self, from: NodeId, stamp: Stamp, arrived: Option<Moment>) -> Option<Transit> {
         self.links.entry(from).or_default().echoes.hear(stamp, arrived)
     }
 
@@ -118,7 +118,7 @@ impl Peers {
 
     pub fn hear(&mut self, peer: Peer, mut health: Health) {
         let trouble = match self.links.get(&peer.1) {
-            _ if health.verdict.life().is_none() => None,
+            _ if health.verdict.incarnation().is_none() => None,
             Some(link) if link.echoes.is_deaf() => Some(Cause::Deaf),
             _ if health.primary => self.lone_trouble(peer),
             _ => None,
@@ -148,7 +148,9 @@ impl Peers {
         let mut others = self
             .watches
             .iter()
-            .filter(|((of, _), watch)| *of == service && watch.verdict.and_then(Verdict::life).is_some())
+            .filter(|((of, _), watch)| {
+                *of == service && watch.verdict.and_then(Verdict::incarnation).is_some()
+            })
             .filter_map(|((_, other), _)| self.links.get(other).map(Link::quality));
         if link.loss == Grade::Bad {
             return others.any(|other| other.loss == Grade::Good).then_some(Cause::Lossy);
@@ -160,16 +162,17 @@ impl Peers {
     /// A service that fills its primary's link will fill the next one's too, and must not be chased around.
     /// So one that has brought its slowness along stays, for as long as that lasts.
     fn may_flee(&mut self, (service, node): Peer) -> bool {
-        let flight = self.flights.entry(service).or_insert(Flight { from: node, seen: self.awake });
-        flight.seen = self.awake;
-        flight.from == node
+        let evacuation =
+            self.evacuations.entry(service).or_insert(Evacuation { from: node, seen: self.awake });
+        evacuation.seen = self.awake;
+        evacuation.from == node
     }
 
     pub fn tick(&mut self, now: Moment) {
         let elapsed = self.last_tick.replace(now).map_or(INTERVAL, |last| now - last);
         self.awake = self.awake + elapsed.min(INTERVAL);
         self.timeouts.forget_old_lapses(self.awake);
-        self.flights.retain(|_, flight| self.awake < flight.seen + SETTLING_IN);
+        self.evacuations.retain(|_, evacuation| self.awake < evacuation.seen + SETTLING_IN);
         for (peer, watch) in &mut self.watches {
             if self.awake >= watch.heard + self.timeouts.after(peer.1, watch.last)
                 && watch.verdict.replace(Verdict::Suspected) != Some(Verdict::Suspected)
@@ -184,9 +187,9 @@ impl Peers {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Life;
+    use crate::Incarnation;
 
-    const PRIMARY: Health = Health { verdict: Verdict::Alive(Life(1)), primary: true, quiet: false };
+    const PRIMARY: Health = Health { verdict: Verdict::Alive(Incarnation(1)), primary: true, quiet: false };
     const BACKUP: Health = Health { primary: false, ..PRIMARY };
 
     fn peer() -> Peer {
@@ -195,8 +198,8 @@ mod tests {
 
     fn arrival(serial: u8, transit_ms: u64) -> Arrival {
         let sent = INTERVAL * serial.into();
-        let passage = Passage { sent, arrived: sent + Duration::from_millis(transit_ms) };
-        Arrival { serial, passage: Some(passage), outward: Quality::default() }
+        let transit = Transit { sent, arrived: sent + Duration::from_millis(transit_ms) };
+        Arrival { serial, transit: Some(transit), outward: Quality::default() }
     }
 
     fn after_hearing(health: Option<Health>) -> Peers {
@@ -332,7 +335,7 @@ mod tests {
     #[test]
     fn a_reported_failure_counts_at_once() {
         let mut peers = after_hearing(Some(PRIMARY));
-        peers.hear(peer(), Health { verdict: Verdict::Gone(Life(1)), ..BACKUP });
-        assert_eq!(peers.changes, [(peer(), Verdict::Gone(Life(1)))]);
+        peers.hear(peer(), Health { verdict: Verdict::Gone(Incarnation(1)), ..BACKUP });
+        assert_eq!(peers.changes, [(peer(), Verdict::Gone(Incarnation(1)))]);
     }
 }

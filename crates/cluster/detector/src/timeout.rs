@@ -55,9 +55,9 @@ fn skipped(health: Health) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Life, Verdict};
+    use crate::{Incarnation, Verdict};
 
-    const PRIMARY: Health = Health { verdict: Verdict::Alive(Life(1)), primary: true, quiet: false };
+    const PRIMARY: Health = Health { verdict: Verdict::Alive(Incarnation(1)), primary: true, quiet: false };
 
     fn nodes() -> [NodeId; 3] {
         ["n1", "n2", "n3"].map(|name| name.parse().unwrap())

@@ -9,7 +9,7 @@ use std::time::Duration;
 use state::Moment;
 
 use crate::settings::process::{BLOCKED, ENDLESS, KILLED, LOOK, PING, STARVED};
-use crate::{Life, Verdict};
+use crate::{Incarnation, Verdict};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ThreadState {
@@ -50,8 +50,8 @@ enum Phase {
     /// No process runs, or one is loading its image, which takes as long as it takes.
     #[default]
     Absent,
-    Answered(Life),
-    Asked(Life, Lateness),
+    Answered(Incarnation),
+    Asked(Incarnation, Lateness),
     /// It is being killed. Freeing a large image takes a while, and its peers need not wait for that.
     Ending,
 }
@@ -60,7 +60,7 @@ enum Phase {
 #[derive(Default)]
 pub struct Watchdog {
     phase: Phase,
-    last_life: Option<Life>,
+    last_incarnation: Option<Incarnation>,
     /// When to ping or to look.
     due: Moment,
     /// When an answer is, or was, expected.
@@ -70,18 +70,18 @@ pub struct Watchdog {
 
 impl Watchdog {
     /// The process has spoken. Pings keep to multiples of their period, so that more talk can't put one off.
-    pub fn note_answer(&mut self, now: Moment, life: Life, is_urgent: bool) {
+    pub fn note_answer(&mut self, now: Moment, incarnation: Incarnation, is_urgent: bool) {
         let period = if is_urgent { PING.0 } else { PING.1 }.as_nanos() as u64;
         let due = Moment((now.0 / period + 1) * period);
-        (self.phase, self.due, self.expected) = (Phase::Answered(life), due, due);
+        (self.phase, self.due, self.expected) = (Phase::Answered(incarnation), due, due);
     }
 
     pub fn note_ending(&mut self) {
         self.phase = Phase::Ending;
     }
 
-    pub fn note_ended(&mut self, life: Life) {
-        (self.phase, self.last_life) = (Phase::Absent, Some(life));
+    pub fn note_ended(&mut self, incarnation: Incarnation) {
+        (self.phase, self.last_incarnation) = (Phase::Absent, Some(incarnation));
     }
 
     pub fn owes_answer(&self) -> bool {
@@ -99,8 +99,8 @@ impl Watchdog {
         self.due = now + LOOK;
         let (late, sample) = match &mut self.phase {
             Phase::Asked(_, late) => (late, sample?),
-            Phase::Answered(life) => {
-                self.phase = Phase::Asked(*life, Lateness::default());
+            Phase::Answered(incarnation) => {
+                self.phase = Phase::Asked(*incarnation, Lateness::default());
                 return Some(Duty::Ping);
             }
             Phase::Absent | Phase::Ending => return None,
@@ -126,15 +126,17 @@ impl Watchdog {
     /// this is right even if whoever calls `advance` is short of a core too.
     pub fn verdict(&self, now: Moment) -> Option<Verdict> {
         Some(match self.phase {
-            Phase::Absent => Verdict::Gone(self.last_life?),
+            Phase::Absent => Verdict::Gone(self.last_incarnation?),
             Phase::Ending => Verdict::Suspected,
             Phase::Asked(_, late) if late.is_stopped || late.asleep >= BLOCKED || late.starved >= STARVED => {
                 Verdict::Suspected
             }
-            Phase::Answered(life) | Phase::Asked(life, _) if now >= self.expected + 2 * LOOK => {
-                Verdict::Busy(life)
+            Phase::Answered(incarnation) | Phase::Asked(incarnation, _)
+                if now >= self.expected + 2 * LOOK =>
+            {
+                Verdict::Busy(incarnation)
             }
-            Phase::Answered(life) | Phase::Asked(life, _) => Verdict::Alive(life),
+            Phase::Answered(incarnation) | Phase::Asked(incarnation, _) => Verdict::Alive(incarnation),
         })
     }
 }
@@ -143,20 +145,23 @@ impl Watchdog {
 mod tests {
     use super::*;
 
-    const LIFE: Life = Life(1);
+    const INCARNATION: Incarnation = Incarnation(1);
 
     /// A process that never answers its ping, and runs this much between looks. Returns the milliseconds until
     /// it is busy, suspected and killed, within ten minutes.
     fn fate(watchdog: &mut Watchdog, state: ThreadState, runs: Duration) -> [Option<u128>; 3] {
-        watchdog.note_answer(Moment(0), LIFE, true);
+        watchdog.note_answer(Moment(0), INCARNATION, true);
         let (pinged, mut fate) = (watchdog.deadline().unwrap(), [None; 3]);
         assert_eq!(watchdog.advance(pinged, None), Some(Duty::Ping));
         for look in 1..6000 {
             let now = pinged + LOOK * look;
             let duty = watchdog.advance(now, Some(Sample { state, has_run: runs * look }));
             let verdict = watchdog.verdict(now);
-            let events =
-                [verdict == Some(Verdict::Busy(LIFE)), verdict == Some(Verdict::Suspected), duty.is_some()];
+            let events = [
+                verdict == Some(Verdict::Busy(INCARNATION)),
+                verdict == Some(Verdict::Suspected),
+                duty.is_some(),
+            ];
             for (first, is_now) in fate.iter_mut().zip(events) {
                 *first = first.or(is_now.then_some((now - pinged).as_millis()));
             }
@@ -191,10 +196,10 @@ mod tests {
     #[test]
     fn a_watchdog_that_was_held_up_suspects_nobody() {
         let (mut watchdog, later) = (Watchdog::default(), Moment(0) + KILLED * 2);
-        watchdog.note_answer(Moment(0), LIFE, true);
+        watchdog.note_answer(Moment(0), INCARNATION, true);
         watchdog.advance(Moment(0) + PING.0, None);
         let sample = Sample { state: ThreadState::Asleep, has_run: Duration::ZERO };
         assert_eq!(watchdog.advance(later, Some(sample)), None);
-        assert_eq!(watchdog.verdict(later), Some(Verdict::Busy(LIFE)));
+        assert_eq!(watchdog.verdict(later), Some(Verdict::Busy(INCARNATION)));
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use detector::settings::heartbeats::INTERVAL;
-use detector::{Cause, Detector, Health, Heartbeat, Life, Verdict};
+use detector::{Cause, Detector, Health, Heartbeat, Incarnation, Verdict};
 use model::{NodeId, ServiceId};
 use state::Moment;
 
@@ -58,7 +58,7 @@ impl Nodes {
 
     fn tick(&mut self, index: usize) -> Vec<(usize, NodeId, Cause)> {
         let (now, detector) = (self.read(index, self.now), &mut self.detectors[index]);
-        let health = Health { verdict: Verdict::Alive(Life(1)), primary: index == 0, quiet: false };
+        let health = Health { verdict: Verdict::Alive(Incarnation(1)), primary: index == 0, quiet: false };
         detector.host(SERVICE, Some(health), (0..3).filter(|other| *other != index).map(node));
         for (to, heartbeat) in detector.tick(now, false) {
             let to = (0..3).find(|other| node(*other) == to).unwrap();

@@ -5,7 +5,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
-pub use detector::{Life, Verdict};
+pub use detector::{Incarnation, Verdict};
 use jail::Jail;
 use model::{Counters, GatewayAddress, Logs, NodeAddress, Placement, Report, Surviving};
 use operations::{Operation, OperationId, Outcome};
@@ -37,7 +37,7 @@ pub enum Order {
     Start {
         config: Config,
         service: ServiceId,
-        life: Life,
+        incarnation: Incarnation,
         jail: Jail,
         credentials: Delegation,
     },

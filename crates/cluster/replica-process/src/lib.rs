@@ -40,7 +40,7 @@ use anyhow::{Context, Result, bail};
 use budget::{Group, Path, Plan};
 use hosting::Config;
 use hosting::blob_requests::ThroughDaemon;
-use hosting::channel::{Channel, Life, Notice, Order};
+use hosting::channel::{Channel, Incarnation, Notice, Order};
 use hosting::damage::set_aside;
 use hosting::folder::{self, Folder};
 use hosting::marker::MarkerFile;
@@ -147,7 +147,7 @@ fn live(daemon: Arc<Channel>, device: Option<store::Device>) -> Result<()> {
     daemon.wait(Duration::MAX);
     let first = daemon.try_receive().context("only a node starts replicas: run `understudy node`")?;
     let mut process = match first {
-        Some((Order::Start { config, service, life, jail, credentials }, Some(shared_times))) => {
+        Some((Order::Start { config, service, incarnation, jail, credentials }, Some(shared_times))) => {
             let credentials =
                 credentials.into_credentials(Revoked::in_folder(&config.credentials).opened()?)?;
             daemon.wait(Duration::MAX);
@@ -158,7 +158,7 @@ fn live(daemon: Arc<Channel>, device: Option<store::Device>) -> Result<()> {
                 daemon,
                 &config,
                 service,
-                life,
+                incarnation,
                 shared_times,
                 (marker, device),
                 (&jail, credentials),
@@ -191,7 +191,7 @@ impl Process {
         daemon: Arc<Channel>,
         config: &Config,
         service: ServiceId,
-        life: Life,
+        incarnation: Incarnation,
         shared_times: SharedTimes,
         (marker, device): (MarkerFile, Option<store::Device>),
         (jail, credentials): (&Jail, Credentials),
@@ -233,7 +233,7 @@ impl Process {
             replica,
             part: Part::Backup(Box::new(image)),
             links: Links::new(
-                Own { node: name, life, service, credentials: credentials.clone(), uplink },
+                Own { node: name, incarnation, service, credentials: credentials.clone(), uplink },
                 sockets,
                 poll.registry(),
             )?,

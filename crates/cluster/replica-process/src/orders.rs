@@ -96,7 +96,11 @@ impl Process {
             Verdict::Busy(_) => self.tell(Input::Busy(node)),
             Verdict::Suspected => self.tell(Input::Suspected(node)),
             // Its successor has been quicker than the news.
-            Verdict::Gone(life) if self.links.life_of(node).is_some_and(|linked| linked != life) => return,
+            Verdict::Gone(incarnation)
+                if self.links.incarnation_of(node).is_some_and(|linked| linked != incarnation) =>
+            {
+                return;
+            }
             Verdict::Gone(_) => self.tell(Input::Gone(node)),
         }
         self.links.judge(now, node, verdict);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use detector::settings::heartbeats::INTERVAL;
-use detector::{Detector, Duty, Health, Heartbeat, Life, Sample, ThreadState, Verdict, Watchdog};
+use detector::{Detector, Duty, Health, Heartbeat, Incarnation, Sample, ThreadState, Verdict, Watchdog};
 use rand::Rng;
 use replica::Input;
 use state::Moment;
@@ -63,12 +63,12 @@ impl World {
     }
 
     /// The process has started or ended, or its role has changed.
-    pub fn report(&mut self, index: usize, life: u32, has_primary: Option<bool>) {
+    pub fn report(&mut self, index: usize, incarnation: u32, has_primary: Option<bool>) {
         let machine = &mut self.machines[index];
         let (now, daemon) = (machine.clock.read(self.now), &mut machine.daemon);
         match has_primary {
-            Some(has_primary) => daemon.watchdog.note_answer(now, Life(life), has_primary),
-            None => daemon.watchdog.note_ended(Life(life)),
+            Some(has_primary) => daemon.watchdog.note_answer(now, Incarnation(incarnation), has_primary),
+            None => daemon.watchdog.note_ended(Incarnation(incarnation)),
         }
         daemon.has_primary = has_primary == Some(true);
         if self.is_awake(index) {
@@ -84,7 +84,7 @@ impl World {
         let duty =
             daemon.watchdog.advance(now, daemon.hang.map(|state| Sample { state, has_run: has_run(state) }));
         if daemon.hang.is_none() && daemon.watchdog.owes_answer() {
-            daemon.watchdog.note_answer(now, Life(machine.life), daemon.has_primary);
+            daemon.watchdog.note_answer(now, Incarnation(machine.incarnation), daemon.has_primary);
         }
         self.oracle.require(!matches!(duty, Some(Duty::Kill(_))), "a process was killed for a short hang");
     }

@@ -41,7 +41,7 @@ pub struct Machine {
     pub clock: Clock,
     pub daemon: Daemon,
     /// Counts processes, so that events meant for an earlier one are dropped.
-    pub life: u32,
+    pub incarnation: u32,
 }
 
 pub struct Process {
@@ -88,7 +88,7 @@ impl Machine {
             was_wiped: false,
             clock: Clock::default(),
             daemon: Daemon::default(),
-            life: 0,
+            incarnation: 0,
         }
     }
 
@@ -147,7 +147,7 @@ impl World {
         let mut inputs = vec![Input::Gateways(self.edges.iter().map(|edge| edge.id).collect())];
         inputs.extend(machine.desired.clone().map(Input::Desired));
         machine.is_assigned = true;
-        machine.life += 1;
+        machine.incarnation += 1;
         let verdicts = self.machines.iter().zip(self.machines[index].daemon.verdicts);
         inputs.extend(verdicts.filter_map(|(other, verdict)| Some(daemon::input(other.node, verdict?))));
         inputs.into_iter().for_each(|input| replica.handle(now, input));
@@ -162,7 +162,7 @@ impl World {
             status: None,
         };
         self.machines[index].process = Some(process);
-        self.report(index, self.machines[index].life, Some(false));
+        self.report(index, self.machines[index].incarnation, Some(false));
         self.drive(index);
     }
 
@@ -172,15 +172,19 @@ impl World {
         machine.disk.persist(kept, index, &mut self.oracle);
         machine.disk.pending.clear();
         (machine.process, machine.disk.is_syncing) = (None, false);
-        let life = machine.life;
-        (machine.life, machine.daemon.hang, self.backlogs[index]) = (life + 1, None, None);
-        self.report(index, life, None);
+        let incarnation = machine.incarnation;
+        (machine.incarnation, machine.daemon.hang, self.backlogs[index]) = (incarnation + 1, None, None);
+        self.report(index, incarnation, None);
     }
 
     pub fn happen_after(&mut self, delay: Duration, index: usize, happening: Happening) {
         self.after(
             delay,
-            Event::Process { machine: index, life: self.machines[index].life, happening: happening.into() },
+            Event::Process {
+                machine: index,
+                incarnation: self.machines[index].incarnation,
+                happening: happening.into(),
+            },
         );
     }
 
@@ -286,7 +290,7 @@ impl World {
             return self.machines[index].process = Some(process);
         }
         if self.machines[index].daemon.has_primary != process.running.is_some() {
-            self.report(index, self.machines[index].life, Some(process.running.is_some()));
+            self.report(index, self.machines[index].incarnation, Some(process.running.is_some()));
         }
         if self.random.random_bool(0.01)
             && let (Some(mark), Some(image)) = (process.replica.checkpoint_mark(), process.whole_image())
@@ -296,7 +300,7 @@ impl World {
         self.start_sync(index);
         let wake = Event::Process {
             machine: index,
-            life: self.machines[index].life,
+            incarnation: self.machines[index].incarnation,
             happening: Happening::Wake.into(),
         };
         let review_at = process.plan(now).and_then(|plan| plan.review_at);

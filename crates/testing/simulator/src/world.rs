@@ -98,7 +98,7 @@ pub enum Event {
     Arrival(Datagram),
     Process {
         machine: usize,
-        life: u32,
+        incarnation: u32,
         happening: Box<Happening>,
     },
     FromClient(usize, Segment),
@@ -244,7 +244,9 @@ impl World {
         }
         match event {
             Event::Arrival(datagram) => self.arrive(datagram),
-            Event::Process { machine, life, happening } if life == self.machines[machine].life => {
+            Event::Process { machine, incarnation, happening }
+                if incarnation == self.machines[machine].incarnation =>
+            {
                 self.happen(machine, *happening)
             }
             Event::Process { .. } => {}

@@ -24,9 +24,9 @@ use super::hosted::Status;
 use crate::ReplicaRole;
 
 /// Lets other threads have news sent before the next tick.
-pub(super) struct Pacemaker(OwnedFd);
+pub(super) struct EarlyTick(OwnedFd);
 
-impl Pacemaker {
+impl EarlyTick {
     pub fn new() -> io::Result<Self> {
         Ok(Self(rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))
     }
@@ -44,7 +44,7 @@ impl Pacemaker {
     }
 }
 
-struct Heart {
+struct HeartbeatLoop {
     daemon: Arc<Daemon>,
     socket: tunnel::Socket,
     detector: Detector,
@@ -67,7 +67,7 @@ pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
         tunnel::Socket::bind(daemon.config.listen, daemon.credentials.clone(), &[Role::Node, Role::Gateway])?;
     socket.time_arrivals()?;
     let (findings, found) = mpsc::channel();
-    let heart = Heart {
+    let heart = HeartbeatLoop {
         findings,
         daemon: daemon.clone(),
         socket,
@@ -106,7 +106,7 @@ fn pass_on(daemon: &Daemon, findings: mpsc::Receiver<Finding>) {
     }
 }
 
-impl Heart {
+impl HeartbeatLoop {
     fn run(mut self) {
         come_first();
         self.beat(Detector::tick);
@@ -114,7 +114,7 @@ impl Heart {
             let next_tick = Instant::now() + INTERVAL;
             // Datagrams gather until then: waking for one costs far more than reading it.
             while Instant::now() < next_tick {
-                if self.daemon.pacemaker.wait(next_tick) {
+                if self.daemon.early_tick.wait(next_tick) {
                     self.beat(Detector::news);
                 }
             }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use detector::Watchdog;
-use hosting::channel::{Answer, Channel, Life, Order, Question, Verdict};
+use hosting::channel::{Answer, Channel, Incarnation, Order, Question, Verdict};
 use hosting::folder::{self, Folder};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::process::Signal;
@@ -46,7 +46,7 @@ pub(super) struct Status {
 }
 
 pub(super) struct Process {
-    pub life: Life,
+    pub incarnation: Incarnation,
     pub line: Arc<Line>,
     pub questions: HashMap<u64, mpsc::Sender<Result<Answer, String>>>,
 }
@@ -187,7 +187,7 @@ impl Hosted {
         let (id, (sender, receiver)) = (rand::random(), mpsc::channel());
         let unavailable = || format!("this replica of {} is not answering: try again", self.original.name);
         let mut status = self.status();
-        let is_alive = status.watchdog.verdict(uptime()).and_then(Verdict::life).is_some();
+        let is_alive = status.watchdog.verdict(uptime()).and_then(Verdict::incarnation).is_some();
         match &mut status.process {
             Some(process) if is_alive && process.line.offer(&Order::Ask { id, question }, file) => {
                 process.questions.insert(id, sender)

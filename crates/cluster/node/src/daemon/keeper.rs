@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use detector::{Duty, Health};
 use hosting::blob_requests;
-use hosting::channel::{Channel, Copying, Life, Notice, Order};
+use hosting::channel::{Channel, Copying, Incarnation, Notice, Order};
 use image::BlobWriter;
 use jail::Jail;
 use rustix::process::{Pid, PidfdFlags};
@@ -80,15 +80,15 @@ impl Keeper {
         let outcome = self.attend(&child, channel, &mut cell, found_group);
         let _ = child.kill();
         self.hosted.status().watchdog.note_ending();
-        self.daemon.pacemaker.beat_now();
+        self.daemon.early_tick.beat_now();
         let exit = child.wait();
         let ran_out_of_memory = cell.cgroup.ran_out_of_memory();
         drop(cell);
         self.daemon.rebuilds.update(&self.hosted, Copying::default());
 
         let mut status = self.hosted.status();
-        let life = status.process.take().map_or(Life(0), |process| process.life);
-        status.watchdog.note_ended(life);
+        let incarnation = status.process.take().map_or(Incarnation(0), |process| process.incarnation);
+        status.watchdog.note_ended(incarnation);
         status.counters = Counters::default();
         if status.ended {
             return Ok(());
@@ -128,7 +128,7 @@ impl Keeper {
         let report = if let Notice::Report(report) = notice { report } else { &status.report };
         let is_urgent = report.role == ReplicaRole::Primary && !status.is_quiet;
         if let Some(process) = &status.process {
-            status.watchdog.note_answer(uptime(), process.life, is_urgent);
+            status.watchdog.note_answer(uptime(), process.incarnation, is_urgent);
         }
     }
 
@@ -146,16 +146,21 @@ impl Keeper {
 
     /// Tells a new process all that the daemon knows. Returns `false` if it is no longer wanted.
     fn introduce(&self, line: &Arc<Line>, jail: &Jail, found_group: bool) -> Result<bool> {
-        let (life, credentials) =
-            (Life(rand::random()), self.daemon.credentials.delegate(self.hosted.service)?);
+        let (incarnation, credentials) =
+            (Incarnation(rand::random()), self.daemon.credentials.delegate(self.hosted.service)?);
         let marker = self.daemon.markers.lend(self.hosted.service).context("can't open its marker")?;
         let (gateways, mut status) = (self.daemon.gateways.lock(), self.hosted.status());
         if status.ended {
             return Ok(false);
         }
         let config = self.daemon.config.clone();
-        let start =
-            Order::Start { config, service: self.hosted.service, life, jail: jail.clone(), credentials };
+        let start = Order::Start {
+            config,
+            service: self.hosted.service,
+            incarnation,
+            jail: jail.clone(),
+            credentials,
+        };
         line.channel.try_send(&start, Some(self.daemon.shared_times.as_fd()))?;
         line.channel.try_send(&Order::Marker, Some(marker.as_fd()))?;
         line.tell(&Order::Gateways(gateways.clone()));
@@ -166,7 +171,7 @@ impl Keeper {
             line.tell(&Order::Found);
         }
         let (line, questions) = (line.clone(), HashMap::new());
-        status.process = Some(Process { life, line, questions });
+        status.process = Some(Process { incarnation, line, questions });
         Ok(true)
     }
 
@@ -236,7 +241,7 @@ impl Keeper {
 
     fn publish(&self, report: Report) {
         self.hosted.status().report = report.clone();
-        self.daemon.pacemaker.beat_now();
+        self.daemon.early_tick.beat_now();
         (self.daemon.on_report.lock())(&report);
     }
 }

@@ -57,7 +57,7 @@ struct Daemon {
     uplink: Uplink,
     /// For each replica process to map.
     shared_times: OwnedFd,
-    pacemaker: heartbeat::Pacemaker,
+    early_tick: heartbeat::EarlyTick,
     _keeps_fault_logs_ready: Option<platform::FaultLog>,
     /// Verdicts wait for this lock, so nothing slow happens under it.
     replicas: Mutex<BTreeMap<ServiceId, Arc<Hosted>>>,
@@ -101,7 +101,7 @@ impl Node {
             rebuilds: rebuilds::Rebuilds::default(),
             uplink,
             shared_times,
-            pacemaker: heartbeat::Pacemaker::new()?,
+            early_tick: heartbeat::EarlyTick::new()?,
             _keeps_fault_logs_ready,
             replicas: Mutex::default(),
             gateways: Mutex::new(folder::load(&folder.gateways()).unwrap_or_default()),

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use bytes::Bytes;
-use hosting::channel::Life;
+use hosting::channel::Incarnation;
 use image::Region;
 use model::Placement;
 use serde::{Deserialize, Serialize};
@@ -39,7 +39,7 @@ pub enum Header {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Greeting {
-    pub life: Life,
+    pub incarnation: Incarnation,
     pub placement: Placement,
     /// Of the sender's socket for links.
     pub port: u16,

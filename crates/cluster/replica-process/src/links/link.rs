@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use budget::settings::link::{CONTENDED_FOR, FAR, FARTHEST, LEVEL_WITHIN, TELLING_WAIT};
 use bytes::Bytes;
-use hosting::channel::Life;
+use hosting::channel::Incarnation;
 use hosting::uplink::{Standing, Turns, Uplink};
 use wire::quic::{self, Datagrams, Lane};
 
@@ -20,7 +20,7 @@ const SILENCE: Duration = Duration::from_millis(500);
 pub(super) struct Link {
     quic: quic::Link,
     pub side: Side,
-    pub life: Life,
+    pub incarnation: Incarnation,
     made_at: Instant,
     turns: Turns,
     /// Set while its backlog waits for a turn on the machine's link.
@@ -34,11 +34,11 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(now: Instant, quic: quic::Link, side: Side, life: Life, uplink: Uplink) -> Self {
+    pub fn new(now: Instant, quic: quic::Link, side: Side, incarnation: Incarnation, uplink: Uplink) -> Self {
         Self {
             quic,
             side,
-            life,
+            incarnation,
             made_at: now,
             turns: Turns::new(uplink),
             turn_at: None,

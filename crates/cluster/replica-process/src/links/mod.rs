@@ -16,7 +16,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use hosting::channel::{Life, Verdict};
+use hosting::channel::{Incarnation, Verdict};
 use hosting::uplink::Uplink;
 use mio::{Registry, Token};
 use model::{NodeAddress, Placement};
@@ -40,7 +40,7 @@ const MAX_ARRIVALS: usize = 32;
 /// Who this end is.
 pub(super) struct Own {
     pub node: NodeId,
-    pub life: Life,
+    pub incarnation: Incarnation,
     pub service: ServiceId,
     pub credentials: Credentials,
     pub uplink: Uplink,
@@ -93,12 +93,12 @@ impl Links {
     /// Takes the heartbeats' verdict on a peer.
     pub fn judge(&mut self, now: Instant, node: NodeId, verdict: Verdict) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
-        peer.suspected = verdict.life().is_none();
-        let known_life = std::mem::replace(&mut peer.known_life, verdict.life());
-        match verdict.life() {
+        peer.suspected = verdict.incarnation().is_none();
+        let known_incarnation = std::mem::replace(&mut peer.known_incarnation, verdict.incarnation());
+        match verdict.incarnation() {
             // A process that is busy now and then must get to finish its handshake.
-            Some(life) if known_life == Some(life) => {}
-            Some(life) => peer.note_alive(now, life, &mut self.sockets),
+            Some(incarnation) if known_incarnation == Some(incarnation) => {}
+            Some(incarnation) => peer.note_alive(now, incarnation, &mut self.sockets),
             // An election may follow, and an idle link doesn't show whether it still works.
             None => self.send_to_all(Header::Placement(self.placement.clone())),
         }
@@ -108,9 +108,9 @@ impl Links {
         self.peers.values().filter(|peer| !peer.suspected).count()
     }
 
-    /// The life of the process at the other end of a node's link.
-    pub fn life_of(&self, node: NodeId) -> Option<Life> {
-        Some(self.peers.get(&node)?.link.as_ref()?.life)
+    /// The incarnation of the process at the other end of a node's link.
+    pub fn incarnation_of(&self, node: NodeId) -> Option<Incarnation> {
+        Some(self.peers.get(&node)?.link.as_ref()?.incarnation)
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -267,7 +267,7 @@ impl Links {
     fn greet(&self, handshake: &mut Handshake, side: Side) -> Result<()> {
         handshake.side = side;
         let greeting = Greeting {
-            life: self.own.life,
+            incarnation: self.own.incarnation,
             placement: self.placement.clone(),
             port: self.sockets.port(side)?,
         };
@@ -350,7 +350,7 @@ impl Links {
         )?;
         peer.note_greeted(
             now,
-            Link::new(now, quic, handshake.side, greeting.life, self.own.uplink),
+            Link::new(now, quic, handshake.side, greeting.incarnation, self.own.uplink),
             &mut self.sockets,
         );
         Ok(Arrived::Placement(greeting.placement))

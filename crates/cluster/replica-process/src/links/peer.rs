@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
-use hosting::channel::Life;
+use hosting::channel::Incarnation;
 use wire::NodeId;
 use wire::quic::{self, Lane};
 
@@ -32,7 +32,7 @@ pub(super) struct Peer {
     pub handshake: Option<Handshake>,
     pub suspected: bool,
     /// The process that heartbeats last called alive, busy or not, unless they have since called it anything else.
-    pub known_life: Option<Life>,
+    pub known_incarnation: Option<Incarnation>,
     /// Whether this end is the one that dials.
     dials: bool,
     /// When the last dial has had its time.
@@ -48,7 +48,7 @@ impl Peer {
             link: None,
             handshake: None,
             suspected: false,
-            known_life: None,
+            known_incarnation: None,
             dials,
             dial_ends: now,
             dial_timeout: FIRST_DIAL_TIMEOUT,
@@ -89,8 +89,8 @@ impl Peer {
     }
 
     /// Heartbeats say that this process runs there now.
-    pub fn note_alive(&mut self, now: Instant, life: Life, sockets: &mut Sockets) {
-        if self.dials && self.link.as_ref().is_none_or(|link| link.life != life) {
+    pub fn note_alive(&mut self, now: Instant, incarnation: Incarnation, sockets: &mut Sockets) {
+        if self.dials && self.link.as_ref().is_none_or(|link| link.incarnation != incarnation) {
             self.hang_up(now, sockets);
             (self.dial_ends, self.dial_timeout) = (now, FIRST_DIAL_TIMEOUT);
         }
