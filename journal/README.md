@@ -76,6 +76,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [The replica's jail](jail.md). Have each replica confine itself before it hears anyone, with a key and base files for its one service.
 - [Where a service may connect to](egress.md). Gateways judge each SYN and datagram by `--connect-to`, with no table of connections, and refuse with ICMP.
 - [Trying it as a newcomer](first-use.md). Follow the README and the operator's guide on fresh machines, word for word.
+- [The package, under systemd](packaged.md). Run the guide's commands as they are written, under both versions of cgroups.
 
 ## Testing and measuring
 

@@ -10,8 +10,8 @@ The daemon starts the process in a new PID namespace, and the process does the r
 forking a daemon with thousands of threads, and would leave the UDP sockets without their large buffers, which take privilege.
 The first process of a namespace ignores the signals that it has no handler for: a test that aborts a replica hung until it got handlers.
 
-Under cgroups of version 1 it joins by writing itself to `tasks`, which avoids the lock that moving a whole process takes. The code for
-version 2 has not been run: the machine at hand has its memory controller in version 1.
+Under cgroups of version 1 it joins by writing itself to `tasks`, which avoids the lock that moving a whole process takes. Version 2 was
+tried by hand, [with the package](packaged.md), and no test in `make test` sees it unless the machine has it.
 
 ## Reaching the sandbox without root
 

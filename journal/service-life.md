@@ -41,7 +41,19 @@ Over half of its pages were zeros, so the file had 851 MiB, and took 2.3 to 2.6 
 | to the nodes' own disk, and synced at the end | 398 ms, at that sync |
 | the same, synced every 4 MiB, as now | 89 ms, and 125 ms before it |
 
-So the aim of 50 ms is shown only where the file doesn't share a disk with the replicas' logs. Its import took 13.5 s.
+There all three replicas' logs and the file shared one disk. Its import took 13.5 s.
+
+On four virtual machines of four AMD cores, with a round trip of 2 ms, the data was incompressible and the file had 2.0-2.1 GiB. An export took 11-15 s,
+under the same load. The longest wait of any request during each, with no change to the code for it:
+
+| the file is written | first build, ms | with a process's memory mapped privately, ms |
+|---|---|---|
+| on the operator's machine | 31, 41, 37 | 29, 33, 33, 33 |
+| on the disk of the backup that exports | 52, 46 | not run |
+
+A second with no export usually had 23-35 ms, and now and then up to 79. So the aim of 50 ms holds where the file doesn't share a disk with a log.
+Two of these files were imported into another cluster, in 34 s. A writer had been marking 5,000 values of 10 kB in turn, and each copy had exactly the
+last 5,000 marks before one moment, which lay within the export's first second.
 
 ## Import
 
