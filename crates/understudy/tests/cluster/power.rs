@@ -4,14 +4,16 @@ use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use control::health::State;
 use lab::dev::{Action, DiskFault, Layout, Machine, Target};
 use lab::load::{Plan, Protocol};
 use rand::prelude::*;
 
-use crate::harness::{TestCluster, UNDERSTUDY, assert_unharmed, await_value, light_load, machine};
+use crate::harness::{
+    PROMISED_STALL, TestCluster, UNDERSTUDY, assert_unharmed, await_value, light_load, machine,
+};
 
 const SITE: [Target; 3] = [Target::Nodes, Target::Etcd, Target::Control];
 const NODES: [Machine; 3] = [Machine::Node(1), Machine::Node(2), Machine::Node(3)];
@@ -68,6 +70,21 @@ fn in_disk_mode_a_power_cut_of_the_whole_site_is_only_a_stall() {
     for name in ["jobs", "kv"] {
         cluster.await_state(name, State::Protected);
     }
+}
+
+#[test]
+fn a_service_answers_in_time_once_all_its_machines_are_back() {
+    let cluster = three_nodes();
+    let load =
+        cluster.load(&[cluster.run_dispatch("jobs", "--durability disk", "--heap 200M")], patient_load());
+    await_value(|| cluster.status("jobs"), |it| it.state == State::Protected && it.memory > 180 << 20);
+    load.wait_for_answers(500).unwrap();
+    cluster.lab.fault(Action::Kill, &[Target::Nodes]).unwrap();
+    let back = Instant::now();
+    cluster.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
+    load.wait_for_answers(50).unwrap();
+    assert!(back.elapsed() < PROMISED_STALL, "{:?}", back.elapsed());
+    assert_unharmed(load);
 }
 
 /// This also shows that the local cluster's power cuts are real ones.
