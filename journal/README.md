@@ -45,6 +45,8 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [The fence, and gateways that can't reach the primary](fence.md). Each append and vote says how long leases may still run, so a new primary outwaits them without knowing the gateways.
 - [Noticing that a replica has failed](failure-detection.md). Send heartbeats between daemons that share a service, fast only for primaries, and count silence in the observer's own ticks.
 - [One detector, and slow is not dead](one-detector.md). Ask the host whether a late process is working, and never depose one that is.
+- [Heartbeats that echo each other](echoes.md). Time round trips by one clock, and suspect a node that hears nothing.
+- [Failovers that had no cause](needless-failovers.md). A gateway's start held a core inside Linux for 200 ms. Its device now has no queueing discipline.
 - [Keeping a vote through a restart](keeping-the-vote.md). A marker in memory vouches for the disk; a full disk or a failed sandbox ends no replica.
 - [Two stalls over 3 s](two-stalls.md). Keep the log for a late backup, and let old leases run out while the image loads.
 - [How long a failover stalls](failover-stall.md). Measure each fault at each size of heap, and delete a drained replica's files in small steps.

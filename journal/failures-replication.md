@@ -11,6 +11,7 @@ Seed numbers aren't given, because any change to the code changes what a seed do
 |---|---|---|---|
 | A killed primary sometimes cost 1.5 s, not 0.3 s | Its last append arrived after the news of its death, and restored the backups' trust | Messages within 200 ms of such news don't refute it | `the_last_messages_of_a_dead_primary_do_not_delay_the_election` |
 | Two voters split the vote for seconds on end (1 seed in 10,000) | After a split both waited the same fixed time, and the tie-break had been switched off by their earlier tries | A random pause after a split, and a fresh count of tries | |
+| Under 10% loss a client that only listens stalled (4 in 40,000 runs of that fault alone; now none in 100,000) | The tunnel lost its bare ACK four times in a row, while the service's timer doubled | The gateway sends such an ACK twice, in two datagrams | `an_ack_that_the_service_had_to_draw_again_is_sent_twice` |
 | A client stalled long after packet loss had ended | The tunnel lost its segment and the resends, and the client had backed off | The gateway sends overdue segments again | `a_segment_that_the_tunnel_lost_is_sent_again` |
 | The same, for data that the server pushed | The gateway confirmed packets on receipt, then dropped them for want of a lease | It confirms only what it lets out | |
 | The same, under a one-way partition | Grants came by one way while the client's bare ACKs left by a dead one | Only an answer ends a search, and ACKs from during it are sent again | |

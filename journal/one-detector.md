@@ -24,7 +24,7 @@ The two failovers that are left also came with no suspicion. I guess that the pr
 deaf 1,446 and 1,684 (1,079 and 1,363 before).
 
 Running the real detector there showed two things that it assumes. Clocks whose rates differ by over 0.1% make a link look slow for good, and so does a reboot that moves a clock back by
-under a second. Real machines do neither, and it costs only failovers, so the simulator's heartbeats now have such a clock, while its leases keep the worse one.
+under a second. Real machines do neither, and it costs only failovers, so the simulator's heartbeats now have such a clock, while its leases keep the worse one. That was against our rule, and [has been undone](echoes.md).
 
-**Open.** One seed in 15,000 stalled for over 3 s under 10% loss, with no failover. And the test of a jumping clock once saw its primary deposed, on a host with a load of over 100. A long gap between two readings of the socket
+**Open then.** One seed in 15,000 stalled for over 3 s under 10% loss, with no failover ([since mended](failures-replication.md)). And the test of a jumping clock once saw its primary deposed, on a host with a load of over 100. A long gap between two readings of the socket
 could let a jump of the wall clock pass for a heartbeat's wait, so such waits are now ignored; that this was the cause is not shown.
