@@ -2,7 +2,7 @@
 //!
 //! Its writable mappings are write-protected. The host lifts that at the first write to a page, without our help,
 //! and a scan finds such pages and protects them again. A scan costs by address range, so we scan only around the
-//! *suspects*: the pages that a carrier has faulted on, by its [`FaultLog`](crate::FaultLog).
+//! *suspects*: the pages that a carrier has faulted on, by its [`FaultLog`].
 
 use std::fs::File;
 use std::io;
