@@ -12,6 +12,7 @@
 **Under version 2** the daemon moves itself beneath its unit's group, and each jail gets `memory.max`, `memory.swap.max` and `cpu.max`. They outlast
 `daemon-reload`. The unit comes back after `restart` and after `SIGKILL`, and leaves no group behind. A replica whose limit was lowered to 1 MB was killed alone,
 and was restarted with the right reason in the log. The test with a hostile replica, and a limit set by `--cpus`, have run under version 1 only.
+Under version 2 that test's local cluster started its nodes, and then never became ready, for the reason [below](#not-mended).
 
 **Under load,** with 2 GB in Redis and 4,000 bursty requests a second: losing the primary's machine stalled clients for 1.05 s, and `systemctl restart` of the
 next primary's node for 0.55 s. No answer was wrong, and no connection was reset. A stopped gateway showed in `status` after 2.3 s.
@@ -28,8 +29,8 @@ next primary's node for 0.55 s. No answer was wrong, and no connection was reset
 
 ## Not mended
 
-On the emulated machines etcd once fell behind and stayed so. Each daemon gave up its TLS handshake after 1.5 s and began another, and those handshakes kept etcd's
-one core busy. Services went on, and failed over. A longer back-off would end that, and would delay every return to a healthy etcd.
+On the emulated machines etcd could fall behind and stay so. Each daemon gave up its TLS handshake after 1.5 s and began another, and those handshakes kept etcd's
+cores busy. Services went on, and failed over. A longer back-off would end that, and would delay every return to a healthy etcd.
 
 ## The page
 
