@@ -83,6 +83,8 @@ pub struct Plan {
     pub pauses: bool,
     /// Ask again when the open epoch has this many dirty bytes.
     pub dirty_mark: u64,
+    /// Pages that are written all the time are cheaper not to count, up to this many bytes of them.
+    pub most_unwatched: u64,
     pub review_at: Option<Moment>,
 }
 
@@ -123,6 +125,7 @@ impl Budget {
             takes_input: input_at <= now,
             pauses,
             dirty_mark: full_epoch.min(self.interval.dirty_mark()),
+            most_unwatched: full_epoch / 2,
             review_at: cut_at.into_iter().chain([input_at]).filter(|at| now < *at).min(),
         }
     }

@@ -205,6 +205,7 @@ impl Program {
             return Ok(Some(Attention::Output));
         }
         sandbox.set_dirty_mark(plan.dirty_mark);
+        sandbox.set_most_unwatched(plan.most_unwatched);
         sandbox.set_paused(plan.pauses || sandbox.image().is_backlogged());
         let deadline = deadline.into_iter().chain(self.ledger.restart_at).min();
         let attention = sandbox.run(deadline, interrupt)?;

@@ -10,6 +10,7 @@
 //! threads saves what has changed (`saving`), and waits for the supervisor over the `link`.
 
 mod carrier;
+mod contention;
 mod entry;
 mod floats;
 mod host;

@@ -18,16 +18,18 @@ impl Lock {
         Self(AtomicU32::new(FREE))
     }
 
-    pub fn take(&self) {
-        for _ in 0..SPINS {
+    /// Says whether it had to wait.
+    pub fn take(&self) -> bool {
+        for spins in 0..SPINS {
             if self.0.load(Relaxed) == FREE && self.0.compare_exchange(FREE, HELD, Acquire, Relaxed).is_ok() {
-                return;
+                return spins > 0;
             }
             std::hint::spin_loop();
         }
         while self.0.swap(CONTENDED, Acquire) != FREE {
             futex_wait(&self.0, CONTENDED);
         }
+        true
     }
 
     /// Says whether a sleeper was woken.

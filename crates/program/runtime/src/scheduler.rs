@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use state::Moment;
 
 use crate::carrier::Carrier;
+use crate::contention::Contention;
 use crate::host::Clock;
 use crate::link::status;
 
@@ -104,6 +105,7 @@ pub(crate) struct Scheduler {
     /// To be woken when the lock is free.
     summoned: Option<CarrierId>,
     busy_until: Moment,
+    pub contention: Contention,
     /// While stepping: the threads that have made their call.
     benched: Option<Vec<Tid>>,
 }
@@ -121,6 +123,7 @@ impl Scheduler {
             own: (first, 0),
             summoned: None,
             busy_until: Moment(0),
+            contention: Contention::default(),
             benched: None,
         };
         scheduler.give_cpu(first, None, Moment(0));
@@ -272,6 +275,10 @@ impl Scheduler {
     }
 
     fn take_woken(&mut self, space: SpaceId, now: Moment) -> Option<Tid> {
+        self.contention.review(now);
+        if self.needs_no_help(space, now) {
+            return None;
+        }
         if self.is_full() && now >= self.own_cpu().since + TIME_SLICE && self.kept_waiting(now).is_some() {
             self.line.retain(|&other| other != space);
             self.line.push_back(space);
@@ -395,7 +402,16 @@ impl Scheduler {
 
     /// The first space whose woken threads would wait long for the carriers that it has.
     fn kept_waiting(&self, now: Moment) -> Option<SpaceId> {
-        self.line.iter().copied().find(|&space| self.expected_wait(space, now) >= LONG_WAIT)
+        let is_kept =
+            |&space: &SpaceId| self.expected_wait(space, now) >= LONG_WAIT && !self.needs_no_help(space, now);
+        self.line.iter().copied().find(is_kept)
+    }
+
+    /// Whether a carrier is getting through a space's woken threads, and another would only be in its way.
+    fn needs_no_help(&self, space: SpaceId, now: Moment) -> bool {
+        let is_serving =
+            |cpu: &Cpu| cpu.space == Some(space) && cpu.turn.is_some() && !self.computes(cpu, now);
+        self.contention.is_high(now) && self.awake().any(is_serving)
     }
 
     /// For the last thread in a queue, from when the queue last moved.

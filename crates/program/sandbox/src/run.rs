@@ -145,7 +145,11 @@ impl Sandbox {
     pub fn set_dirty_mark(&mut self, bytes: u64) {
         self.announced.dirty &= bytes <= self.dirty_mark;
         self.dirty_mark = bytes;
-        self.memory.most_unwatched = bytes / 4;
+    }
+
+    /// How much the program may be able to write without a fault, and so without passing the mark.
+    pub fn set_most_unwatched(&mut self, bytes: u64) {
+        self.memory.most_unwatched = bytes;
     }
 
     /// Gives the news, if there is any, and otherwise waits once.

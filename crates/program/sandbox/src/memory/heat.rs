@@ -1,7 +1,7 @@
 //! Which pages are left unwatched, because most epochs write them.
 //!
 //! Watching a page costs a fault and a scan in each epoch that writes it. Leaving it *open* costs a comparison
-//! in every epoch, which is about an eighth of that. Stacks, and a server's own counters, are cheaper open.
+//! in every epoch, which is about a third of that. Stacks, and a server's own counters, are cheaper open.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,10 +9,10 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 
 /// A page opens when it is written twice within this many cuts, and is watched again after as many without a change.
-const BREAK_EVEN: u32 = 6;
+const BREAK_EVEN: u32 = 3;
 /// These don't count towards the size of an epoch.
-const MAX_OPEN: usize = 256;
-const MAX_REMEMBERED: usize = 2048;
+const MAX_OPEN: usize = 1024;
+const MAX_REMEMBERED: usize = 8192;
 
 /// One address space's. Pages are named by their addresses.
 #[derive(Default)]
