@@ -11,7 +11,8 @@ use state::Moment;
 use crate::Open;
 use crate::clients::Clients;
 use crate::settings::interval::{
-    COST_FACTOR, DOUBLES_EVERY, ESTIMATE_STEP, LONGEST, LONGEST_RUN, SHORTEST, SILENT, WORTH_SHIPPING,
+    COST_FACTOR, DOUBLES_EVERY, ESTIMATE_STEP, FEW_PACKETS, LONGEST, LONGEST_FOR_FEW, LONGEST_RUN, SHORTEST,
+    SILENT, WORTH_SHIPPING,
 };
 
 pub(crate) struct Interval {
@@ -28,6 +29,7 @@ pub(crate) struct Interval {
     output_since: Option<Moment>,
     dirty_since: Option<Moment>,
     last_pause: Duration,
+    last_packets: usize,
     /// A busy program runs until then, or cuts would starve it.
     runs_until: Moment,
 }
@@ -43,6 +45,7 @@ impl Interval {
             output_since: None,
             dirty_since: None,
             last_pause: Duration::ZERO,
+            last_packets: 0,
             runs_until: now,
         }
     }
@@ -99,7 +102,8 @@ impl Interval {
     }
 
     /// A cut began at `began`, and stopped the program for `pause`.
-    pub fn note_cut(&mut self, began: Moment, pause: Duration) {
+    pub fn note_cut(&mut self, began: Moment, pause: Duration, packets: usize) {
+        self.last_packets = packets;
         if self.intakes.take().is_some() {
             self.gathers_since = began;
         }
@@ -112,7 +116,9 @@ impl Interval {
     /// An epoch took this long from its cut to its commit, apart from its time on the wire.
     pub fn note_cost(&mut self, cost: Duration) {
         let step = self.length / ESTIMATE_STEP;
-        let moved = if cost * COST_FACTOR > self.length { self.length + step } else { self.length - step };
+        let least = if (1..FEW_PACKETS).contains(&self.last_packets) { LONGEST_FOR_FEW } else { SHORTEST };
+        let moved =
+            if least.max(cost * COST_FACTOR) > self.length { self.length + step } else { self.length - step };
         self.length = moved.clamp(SHORTEST, LONGEST);
     }
 }

@@ -157,7 +157,7 @@ impl Budget {
         let is_bulk = newly_dirty >= settings::usage::BULK || cut.dirty_bytes >= self.window.full_epoch();
         self.usage.note_cut(if is_bulk { newly_dirty } else { 0 }, cut.packets, cut.was_busy);
         self.clients.note_cut(cut.began);
-        self.interval.note_cut(cut.began, cut.pause);
+        self.interval.note_cut(cut.began, cut.pause, cut.packets);
         self.window.note_cut(&cut);
     }
 

@@ -12,6 +12,9 @@ pub mod interval {
 
     /// Epochs are this many times as far apart as one takes to cut, store and acknowledge.
     pub const COST_FACTOR: u32 = 3;
+    /// An epoch with fewer packets than this is mostly overhead, and may gather for this long whatever it costs.
+    pub const FEW_PACKETS: usize = 4;
+    pub const LONGEST_FOR_FEW: Duration = ms(4);
     pub const SHORTEST: Duration = Duration::from_micros(1500);
     /// Waiting longer would add more to a request's latency than it saves the machine.
     pub const LONGEST: Duration = ms(6);

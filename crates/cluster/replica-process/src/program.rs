@@ -289,7 +289,7 @@ impl Program {
     }
 
     pub fn cut(&mut self, index: u64, counters: &mut Counters) -> Result<Epoch> {
-        let open = self.open();
+        let (open, was_busy) = (self.open(), self.sandbox().is_some_and(|it| !it.is_asleep()));
         let (began, ledger) = (Instant::now(), &mut self.ledger);
         let mut disk = DiskUse::default();
         let (epoch, mark) = match &mut self.run {
@@ -330,7 +330,7 @@ impl Program {
             index,
             began: self.clock.moment(began),
             pause: began.elapsed(),
-            was_busy: open.is_busy,
+            was_busy,
             dirty_bytes: open.dirty_bytes,
             shipped_bytes: epoch.payload.len() as u64,
             still_dirty_bytes: self.open().dirty_bytes,

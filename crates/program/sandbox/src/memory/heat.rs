@@ -1,42 +1,58 @@
 //! Which pages are left unwatched, because most epochs write them.
 //!
-//! Watching a page costs a fault and a scan in each epoch that writes it. Leaving it *open* costs a comparison
-//! in every epoch, which is about a third of that. Stacks, and a server's own counters, are cheaper open.
+//! Watching a page costs a fault, a scan and a comparison in each epoch that writes it. Leaving it *open* costs a
+//! comparison in every epoch, which is nearly half of that. Busy stacks, and a server's own counters, are cheaper open.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-/// A page opens when it is written twice within this many cuts, and is watched again after as many without a change.
-const BREAK_EVEN: u32 = 3;
+/// A page opens when it has been written in this many of the last eight epochs, and is watched again at this few.
+const HOT: u32 = 4;
+const COLD: u32 = 1;
 /// These don't count towards the size of an epoch.
 const MAX_OPEN: usize = 1024;
-const MAX_REMEMBERED: usize = 8192;
+const MAX_REMEMBERED: usize = 4096;
+
+/// A bit for each of the last eight epochs in which a page was written, the latest lowest.
+type History = u8;
 
 /// One address space's. Pages are named by their addresses.
 #[derive(Default)]
 pub(super) struct Heat {
     cuts: u32,
     most_open: usize,
-    /// Each open page, with the cut at which it last changed.
-    open: BTreeMap<u64, u32>,
-    /// Pages that were written lately, and at which cut.
-    written: FxHashMap<u64, u32>,
+    open: BTreeMap<u64, History>,
+    /// Pages that were written lately, each as of the cut at which it last was.
+    written: FxHashMap<u64, (u32, History)>,
+}
+
+fn aged(history: History, cuts: u32) -> History {
+    history.checked_shl(cuts).unwrap_or(0)
 }
 
 impl Heat {
-    /// Opens the suspects that have been written lately, and takes all open pages out of the list.
+    /// Opens the suspects that are often written, and takes all open pages out of the list.
     pub fn begin_cut(&mut self, suspects: &mut Vec<u64>, most_open: usize, may_open: impl Fn(u64) -> bool) {
         self.most_open = most_open.min(MAX_OPEN);
         self.cuts = self.cuts.wrapping_add(1);
+        if self.written.len() >= MAX_REMEMBERED {
+            self.written
+                .retain(|_, (cut, history)| aged(*history, self.cuts.wrapping_sub(*cut)).count_ones() > COLD);
+        }
         suspects.retain(|&page| {
-            let is_hot =
-                self.written.get(&page).is_some_and(|&cut| self.cuts.wrapping_sub(cut) <= BREAK_EVEN);
-            if is_hot && self.open.len() < self.most_open && may_open(page) {
-                self.open.insert(page, self.cuts);
+            if self.open.contains_key(&page) {
+                return false;
             }
-            !self.open.contains_key(&page)
+            if self.written.len() >= MAX_REMEMBERED {
+                return true;
+            }
+            let (cut, history) = self.written.entry(page).or_default();
+            *history = aged(*history, self.cuts.wrapping_sub(std::mem::replace(cut, self.cuts))) | 1;
+            let opens = history.count_ones() >= HOT && self.open.len() < self.most_open && may_open(page);
+            self.open.extend(opens.then_some((page, *history >> 1)));
+            !opens
         });
     }
 
@@ -49,25 +65,16 @@ impl Heat {
     }
 
     /// Gives every page that the cut must compare.
-    pub fn with_written(&mut self, written: impl Iterator<Item = u64>) -> Vec<u64> {
-        let mut all = Vec::from_iter(written.filter(|page| !self.open.contains_key(page)));
-        if self.written.len() + all.len() > MAX_REMEMBERED {
-            self.written.retain(|_, cut| self.cuts.wrapping_sub(*cut) <= BREAK_EVEN);
-        }
-        self.written
-            .extend(all.iter().take(MAX_REMEMBERED / 2 / BREAK_EVEN as usize).map(|&page| (page, self.cuts)));
-        all.extend(self.open.keys());
-        all
+    pub fn with_written(&self, written: impl Iterator<Item = u64>) -> Vec<u64> {
+        written.filter(|page| !self.is_open(*page)).chain(self.open.keys().copied()).collect()
     }
 
     /// Takes the result of a comparison, and says whether the page must now be watched again.
     pub fn cools(&mut self, page: u64, has_changed: bool) -> bool {
-        let Some(changed) = self.open.get_mut(&page) else { return false };
-        if has_changed {
-            *changed = self.cuts;
-        }
-        let is_cold = self.cuts.wrapping_sub(*changed) >= BREAK_EVEN;
-        (is_cold || self.open.len() > self.most_open) && self.open.remove(&page).is_some()
+        let Some(history) = self.open.get_mut(&page) else { return false };
+        *history = aged(*history, 1) | History::from(has_changed);
+        (history.count_ones() <= COLD || self.open.len() > self.most_open)
+            && self.open.remove(&page).is_some()
     }
 
     /// For a range that has been unmapped. Gives the pages that were open.
@@ -80,21 +87,24 @@ impl Heat {
 mod tests {
     use super::*;
 
-    fn cut(heat: &mut Heat, mut suspects: Vec<u64>) -> Vec<u64> {
+    /// Gives the pages that are compared, of which only those that were written have changed.
+    fn cut(heat: &mut Heat, written: &[u64]) -> Vec<u64> {
+        let mut suspects = written.to_vec();
         heat.begin_cut(&mut suspects, MAX_OPEN, |_| true);
-        heat.with_written(suspects.into_iter())
+        let compared = heat.with_written(suspects.into_iter());
+        compared.iter().for_each(|page| _ = heat.cools(*page, written.contains(page)));
+        compared
     }
 
     #[test]
-    fn a_page_opens_when_it_is_written_again_soon_and_is_compared_until_it_cools() {
+    fn a_page_that_most_epochs_write_is_compared_in_all_until_it_cools() {
         let mut heat = Heat::default();
-        assert_eq!(cut(&mut heat, vec![1, 2]), [1, 2]);
-        assert_eq!(cut(&mut heat, vec![2, 3]), [3, 2]);
-        for unchanged in 1..=BREAK_EVEN {
-            assert_eq!(cut(&mut heat, vec![]), [2]);
-            assert_eq!(heat.cools(2, false), unchanged == BREAK_EVEN);
+        for epoch in 0..24 {
+            let written = if epoch % 4 == 0 { &[1, 2][..] } else { &[2] };
+            assert_eq!(cut(&mut heat, written), written);
         }
-        assert_eq!(cut(&mut heat, vec![1]), [1]);
-        assert!(cut(&mut heat, vec![]).is_empty());
+        assert!(heat.is_open(2) && !heat.is_open(1));
+        (COLD..History::BITS).for_each(|_| assert_eq!(cut(&mut heat, &[]), [2]));
+        assert!(cut(&mut heat, &[]).is_empty());
     }
 }
