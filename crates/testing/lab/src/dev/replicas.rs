@@ -24,7 +24,7 @@ impl Lab {
         // The others are the template, and processes that wait for a space. They map only the kernel.
         let holds_a_space = |pid: &&str| {
             let maps = fs::read_to_string(format!("/proc/{pid}/maps")).unwrap_or_default();
-            maps.contains("/memfd:live pages")
+            ["/blobs/", "/memfd:understudy-image", "/memfd:live pages"].iter().any(|it| maps.contains(it))
         };
         let pids = children.iter().flat_map(|children| children.split_whitespace()).filter(holds_a_space);
         pids.filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect()
