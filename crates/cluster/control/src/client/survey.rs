@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use axum::http::Method;
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 use wire::{NodeId, ServiceName};
 
 use super::{Cluster, persist, within};
@@ -22,6 +22,7 @@ use crate::home::replace_file;
 use crate::https::Failure;
 
 const MAX_TO_ASK: usize = 32;
+const MAX_SECOND_LOOKS: usize = MAX_TO_ASK / 4;
 /// A live node on a busy machine can take most of a second, and must not be shown as down for that.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// For a node whose lease has run out, and which has most likely died.
@@ -36,11 +37,24 @@ pub struct Survey {
 }
 
 impl Survey {
-    fn is_doubtful(&self) -> bool {
-        self.fleet.services.values().any(|service| {
+    fn doubtful(&self) -> impl Iterator<Item = &Service> {
+        self.fleet.services.values().filter(|service| {
             matches!(self.fleet.health(service).state(service.started), State::Degraded | State::Holding)
                 && service.holders().all(|node| self.fleet.is_alive(node))
         })
+    }
+
+    /// Takes over what a survey of one service has found.
+    fn amend(&mut self, Fleet { services, reports, .. }: Fleet) {
+        for (id, service) in services {
+            for (node, known) in &mut self.fleet.reports {
+                match reports.get(node).and_then(|newer| newer.get(&id)) {
+                    Some(report) => known.insert(id, report.clone()),
+                    None => known.remove(&id),
+                };
+            }
+            self.fleet.services.insert(id, service);
+        }
     }
 
     pub fn service(&self, name: ServiceName) -> Result<&Service> {
@@ -57,12 +71,19 @@ impl Cluster {
     /// In the milliseconds of a handover, replicas' reports don't add up to a primary and two backups.
     /// So a service that looks short of copies although all its nodes are there gets a second look.
     pub async fn survey(&self, scope: Scope) -> Result<Survey> {
-        let look = || persist(move || self.survey_once(scope));
-        let mut survey = look().await?;
+        let look = |scope| persist(move || self.survey_once(scope));
+        let mut survey = look(scope).await?;
         let deadline = Instant::now() + HANDOVER;
-        while survey.is_doubtful() && Instant::now() < deadline {
+        while survey.doubtful().next().is_some() && Instant::now() < deadline {
             sleep(HANDOVER / 20).await;
-            survey = look().await?;
+            if survey.fleet.nodes.len() <= MAX_TO_ASK || scope != Scope::All {
+                survey = look(scope).await?;
+                continue;
+            }
+            // While a large fleet is drained, each look at all of it would take long, and find another handover.
+            let some = survey.doubtful().take(MAX_SECOND_LOOKS).map(|it| look(Scope::Service(it.name)));
+            let Ok(looks) = timeout_at(deadline, join_all(some)).await else { break };
+            looks.into_iter().flatten().for_each(|newer| survey.amend(newer.fleet));
         }
         Ok(survey)
     }
