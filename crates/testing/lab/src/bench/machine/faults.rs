@@ -7,8 +7,8 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 
 use super::{Machine, Test, p99_ms, seconds_to_recover};
-use crate::bench::greatest;
 use crate::bench::service::checked;
+use crate::bench::{greatest, median};
 use crate::load::{Latency, Plan, ServiceReport};
 
 const BEFORE: Duration = Duration::from_secs(6);
@@ -22,8 +22,8 @@ struct Struck {
     command_seconds: f64,
     failovers: usize,
     p99_before_ms: f64,
-    /// Of the requests that were due while the command ran, which for a drain is while images were copied.
-    p99_meanwhile_ms: f64,
+    /// The median service's, before the command and while it ran. For a drain that is while images were copied.
+    median_p99_ms: [f64; 2],
     /// The longest that a request waited.
     longest_wait_ms: f64,
     /// The longest that a connection waited and got nothing.
@@ -70,7 +70,8 @@ impl Machine<'_> {
             command_seconds: (ended - struck).as_secs_f64(),
             failovers: self.failovers_since(&services)?,
             p99_before_ms,
-            p99_meanwhile_ms: worst(&|service| p99_ms(&service.waits, struck..ended)),
+            median_p99_ms: [struck - BEFORE..struck, struck..ended]
+                .map(|span| median(report.services.iter().map(|it| p99_ms(&it.waits, span.clone())))),
             longest_wait_ms: worst(&|service| Latency::of(&since(service)).max_ms),
             longest_silence_ms: report.total.longest_stall_ms,
             seconds_to_recover: worst(&|service| seconds_to_recover(&service.waits, struck, p99_before_ms)),
@@ -101,7 +102,11 @@ impl fmt::Display for Struck {
         )?;
         write!(out, "  worst p99 {:.2} ms before, and within twice that ", self.p99_before_ms)?;
         writeln!(out, "after {:.1} s; {:.2} ms after the stall", self.seconds_to_recover, self.p99_after_ms)?;
-        write!(out, "  {failovers} services changed primary, and the command took {command_seconds:.1} s, ")?;
-        write!(out, "with a worst p99 of {:.2} ms", self.p99_meanwhile_ms)
+        writeln!(out, "  {failovers} services changed primary, and the command took {command_seconds:.1} s")?;
+        let [before, meanwhile] = self.median_p99_ms;
+        write!(
+            out,
+            "  the median service's p99 was {before:.2} ms before it, and {meanwhile:.2} ms meanwhile"
+        )
     }
 }
