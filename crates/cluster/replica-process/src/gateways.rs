@@ -111,10 +111,15 @@ impl Gateways {
     /// Without a ticket the message is lost, as it would be on the way to a gateway that is down.
     pub fn send(&mut self, to: GatewayId, message: &Outbound) {
         let Some(master) = self.masters.get(&to).and_then(VecDeque::back) else { return };
-        let Some(session) = self.keys.get_mut(master).map(Key::session) else { return };
+        let Some(key) = self.keys.get_mut(master) else { return };
+        let (address, session) = (key.gateway.address, key.session());
         self.queued.extend((!session.has_queued()).then_some(*master));
         message.encode(&mut self.buffer);
         session.queue(&self.buffer);
+        // It is still in the processor's cache, and the gateway can start on it.
+        if session.has_full_train() {
+            self.port.send(address, &session.seal());
+        }
     }
 
     pub fn flush(&mut self) {

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use budget::{Budget, Group, Open, Plan, Standing};
-use bytes::Bytes;
 use image::{Encoding, Image};
 use model::{Counters, Exit, ProgramState};
 use replica::{Epoch, Start};
@@ -309,8 +308,7 @@ impl Program {
                     tracing::error!(cut.differences, "the scrub found and repaired unnoticed changes");
                     counters.differences += cut.differences;
                 }
-                let sandbox::Output { packets, follows_fsync, mark, .. } = cut.output;
-                let output = packets.into_iter().map(Bytes::from).collect();
+                let sandbox::Output { packets: output, follows_fsync, mark, .. } = cut.output;
                 (Epoch { payload: cut.epoch, synced: follows_fsync, output }, Some(mark))
             }
             Run::Stillborn(image) => {

@@ -1,16 +1,19 @@
 //! What the program has said in the open epoch.
 
+use bytes::{Bytes, BytesMut};
 use kernel::fs::DiskUse;
 use kernel::{ExitStatus, Stream};
 use tcp::Mark;
 
 /// What keeping an item takes, besides its bytes.
 const ITEM: u64 = 64;
+/// Packets share allocations of this size. One that is kept for long keeps the whole of its own.
+const PACKET_ROOM: usize = 16 << 10;
 
 /// It must be held until the state that it came from is committed.
 #[derive(Default)]
 pub struct Output {
-    pub packets: Vec<Vec<u8>>,
+    pub packets: Vec<Bytes>,
     /// For [`Sandbox::released`](crate::Sandbox::released), even if there are no packets.
     pub mark: Mark,
     pub console: Vec<(Stream, Vec<u8>)>,
@@ -25,6 +28,8 @@ pub struct Output {
     /// About how much memory all this takes, and how much of that the console's part.
     pub(crate) bytes: u64,
     pub(crate) console_bytes: u64,
+    /// For the next packets.
+    room: BytesMut,
 }
 
 impl Output {
@@ -34,7 +39,11 @@ impl Output {
 
     pub(crate) fn add_packet(&mut self, packet: &[u8]) {
         self.bytes += ITEM + packet.len() as u64;
-        self.packets.push(packet.to_vec());
+        if self.room.capacity() < packet.len() {
+            self.room = BytesMut::with_capacity(PACKET_ROOM);
+        }
+        self.room.extend_from_slice(packet);
+        self.packets.push(self.room.split().freeze());
     }
 
     pub(crate) fn add_console(&mut self, stream: Stream, bytes: &[u8]) {
@@ -54,6 +63,7 @@ impl Output {
 
     /// The mark stays, since it is right for a cut that has no new packets.
     pub(crate) fn take(&mut self) -> Self {
-        std::mem::replace(self, Self { mark: self.mark, disk: self.disk, ..Self::default() })
+        let room = std::mem::take(&mut self.room);
+        std::mem::replace(self, Self { mark: self.mark, disk: self.disk, room, ..Self::default() })
     }
 }

@@ -14,7 +14,7 @@ use super::MAX_DATAGRAM;
 use super::socket::{enlarge_buffers, internet_address};
 
 /// A train is one UDP datagram to Linux, and can be no longer.
-const LONGEST_TRAIN: usize = 65_507;
+pub(super) const LONGEST_TRAIN: usize = 65_507 / MAX_DATAGRAM * MAX_DATAGRAM;
 
 pub struct Port {
     socket: UdpSocket,
@@ -34,7 +34,7 @@ impl Port {
     /// Sends datagrams that lie end to end, all but the last of [`MAX_DATAGRAM`] bytes.
     /// A full buffer or a missing route is packet loss, which every user of the tunnel expects.
     pub fn send(&self, to: SocketAddr, datagrams: &[u8]) {
-        for train in datagrams.chunks(LONGEST_TRAIN / MAX_DATAGRAM * MAX_DATAGRAM) {
+        for train in datagrams.chunks(LONGEST_TRAIN) {
             // Linux refuses a train on a device that can't make checksums, or whose MTU is too small.
             let is_refused = |sent| matches!(sent, Err(Errno::EIO | Errno::EINVAL | Errno::EMSGSIZE));
             if train.len() <= MAX_DATAGRAM || is_refused(self.send_train(to, train)) {

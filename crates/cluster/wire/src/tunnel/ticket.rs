@@ -21,6 +21,7 @@ use std::time::Instant;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
+use super::port::LONGEST_TRAIN;
 use super::window::ReplayWindow;
 use super::{MAX_DATAGRAM, Sender, TAG, UNKNOWN, unpack};
 use crate::protocol::Translation;
@@ -142,6 +143,11 @@ impl Session {
         !self.queued.is_empty()
     }
 
+    /// Whether one call could send no more than is queued.
+    pub fn has_full_train(&self) -> bool {
+        self.queued.len() > LONGEST_TRAIN - MAX_DATAGRAM
+    }
+
     /// One that is empty or longer than [`MAX_MESSAGE`] is dropped.
     pub fn queue(&mut self, message: &[u8]) {
         let translated =
@@ -154,7 +160,8 @@ impl Session {
         if used == 0 || used + size_of::<u16>() + message.len() + TAG > MAX_DATAGRAM {
             // Datagrams of one length can pass through Linux as one.
             let start = self.queued.len().next_multiple_of(MAX_DATAGRAM);
-            self.queued.reserve(start + MAX_DATAGRAM - self.queued.len());
+            let room = if start == 0 { MAX_DATAGRAM } else { (start + 1).next_multiple_of(LONGEST_TRAIN) };
+            self.queued.reserve(room - self.queued.len());
             self.queued.resize(start + HEADER, 0);
         }
         self.queued.extend((message.len() as u16).to_le_bytes());
