@@ -236,7 +236,7 @@ impl Stream<'_> {
         if connection.received - connection.announced >= 2 * segment_size || peer_must_wait {
             self.ack_now();
         }
-        self.ack_soon();
+        self.ack_in(super::timers::UNREAD_ACK_DELAY);
         if self.buffers.is_readable(self.id, &self.socket.options) {
             self.news |= Ready::READ;
         }

@@ -269,8 +269,11 @@ impl Stream<'_> {
 
     /// A bare ACK costs an epoch, so it waits a little for an answer to ride on.
     fn ack_soon(&mut self) {
-        let internal = self.connection.route.is_internal();
-        self.ack_within(if internal { Duration::ZERO } else { timers::ACK_DELAY });
+        self.ack_in(timers::ACK_DELAY);
+    }
+
+    fn ack_in(&mut self, delay: Duration) {
+        self.ack_within(if self.connection.route.is_internal() { Duration::ZERO } else { delay });
     }
 
     pub fn ack_within(&mut self, delay: Duration) {

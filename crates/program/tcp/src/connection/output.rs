@@ -156,8 +156,11 @@ impl Stream<'_> {
         ((connection.edge - connection.received) >> shift).min(u16::MAX.into()) as u16
     }
 
-    /// After a read: tells the peer, if that at least doubles its window.
+    /// After a read: tells the peer, if that at least doubles its window, or if it has had no ACK for those bytes.
     pub fn reconsider_window(&mut self) {
+        if self.unsaved.arrivals > 0 {
+            self.ack_soon();
+        }
         let connection = &self.connection;
         let offered = connection.edge - connection.received;
         let expects_data = !connection.state.is_opening() && !connection.state.peer_has_finished();

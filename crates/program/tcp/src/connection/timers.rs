@@ -13,12 +13,14 @@ use crate::socket::Owner;
 use crate::{Error, Mark, State};
 
 pub(super) const ACK_DELAY: Duration = Duration::from_millis(5);
+/// A program that has yet to read a request is only behind, and a packet more would put the machine further behind.
+pub(super) const UNREAD_ACK_DELAY: Duration = Duration::from_millis(20);
 pub(super) const CORK_LIMIT: Duration = Duration::from_millis(200);
 
 const TAIL_PROBES: u8 = 2;
 const LEAST_PROBE_WAIT: Duration = Duration::from_millis(5);
-/// A peer may sit on the ACK of a lone segment: Linux does for 40 ms, and a gateway for 10 more.
-const PEER_ACK_DELAY: Duration = Duration::from_millis(60);
+/// A peer may sit on the ACK of a lone segment: Linux does for 40 ms, and a gateway for 20 more.
+const PEER_ACK_DELAY: Duration = Duration::from_millis(70);
 const REORDERING_SLACK: Duration = Duration::from_millis(1);
 
 /// Timeouts back off only after this many, so that a gateway's failure costs no more than it lasts.

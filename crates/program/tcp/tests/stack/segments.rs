@@ -25,9 +25,18 @@ fn a_request_and_its_answer_need_one_cut() {
 
 #[test]
 fn an_unanswered_request_is_acknowledged_after_a_short_delay() {
+    let (mut script, id) = Script::connected();
+    script.inject(". 1:4 ack 1");
+    script.read(id).unwrap();
+    assert!(script.wait_for_timer() <= Duration::from_millis(5));
+    script.expect(&[". 1 ack 4"]);
+}
+
+#[test]
+fn a_request_that_the_program_has_yet_to_read_waits_longer_for_its_answer() {
     let (mut script, _) = Script::connected();
     script.inject(". 1:4 ack 1");
-    assert!(script.wait_for_timer() <= Duration::from_millis(5));
+    assert_eq!(script.wait_for_timer(), Duration::from_millis(20));
     script.expect(&[". 1 ack 4"]);
 }
 
