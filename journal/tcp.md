@@ -27,7 +27,7 @@ silently if ours ever went back. Loss is found by order of transmission instead 
 
 **One ACK an epoch is too few.** It has room for three SACK blocks, and if it is lost the peer waits
 for a timer. A cut sends as many ACKs as the changed blocks need, and two after several segments.
-A bare ACK of a small request waits 5 ms for an answer to ride on.
+A bare ACK of a small request waits for an answer to ride on: 5 ms from when the program reads the request, and 20 ms at most.
 
 **Replay shaped the handshake.** Gateways replay whole finished connections. So there are no SYN
 cookies (a replayed ACK would open the connection again), a second SYN never replaces a half-open
