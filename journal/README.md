@@ -58,6 +58,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Clients on two machines with one address](one-address.md). Route output by who has seen the connection, and not by the client's address.
 - [What one client can make us keep](floods.md). SYN cookies that are good only once, early segments counted at their real size, and a replay list with no scans.
 - [One handshake for each node and gateway](tickets.md). Only daemons shake hands, and each replica gets keys derived from that.
+- [When a gateway is healthy](gateway-health.md). While it seeks a primary it probes a few nodes, and is unhealthy if none answers.
 - [What a packet costs a gateway](trains.md). Threads, trains of datagrams and turns by the clock; most of the cost is the one write for each answer.
 
 ## Sharing machines

@@ -37,6 +37,10 @@ other nodes, and checks the digest (`drains::once_handed_over::*`). And a copied
 
 The last was found by a test that waited for a copy that never began.
 
+**A release build faulted for ever** on the first touch of a new page that lay beside pages which only the image had. The supervisor filled that hole by reading a byte of it,
+and the optimizer dropped the read, which tests' builds keep. `bench scale` showed it twice in two runs with 192 services: one service took a whole core, and never answered again.
+The read is now volatile.
+
 ## Open
 
 - With Redis saving 200 MB, one connection is silent for 3.5 to 10.7 s in a third of the rounds, while requests are answered.

@@ -1,0 +1,17 @@
+# When a gateway is healthy
+
+- **Problem.** A gateway that its router could reach, and that could reach no node, stayed healthy and lost its share of the clients' packets.
+- **Choice.** While it seeks a primary, it probes four nodes every 50 ms. After ten rounds with no answer from any, it is unhealthy until one answers.
+- **Result.** Its clients move to another gateway within the promised stall. An idle gateway still sends nothing.
+
+| Option, by reasoning | Why not |
+|---|---|
+| Probe every node all the time | A node's idle traffic would grow with the number of gateways. |
+| Unhealthy when many services are late | With one service that is holding, every gateway would be withdrawn, and clients told that there is no route. |
+| Unhealthy when most nodes are silent | Losing four nodes of six would take all gateways from a service that lives on the other two. |
+| Unhealthy when its cores are full | Its share would go to the others, which are as busy, and then theirs. |
+
+A gateway that reaches some nodes but none of one service's is still healthy, and that service's clients there wait.
+
+Rounds are counted, and not time, so a gateway that was paused doesn't wake up unhealthy. The nodes are drawn at random, since neighbouring addresses fail together.
+A probe is a sealed, empty message that the tunnel itself answers. A new handshake would have needed no new message, but gives every replica on the node a new ticket.
