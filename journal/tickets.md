@@ -25,8 +25,11 @@ part of the derivation, and a gateway keeps a session for as long as its master.
 | 2 | 0.90% of a core, 2.8 MB | 0.07%, 1.1 MB | 17.7 kB/s |
 | 160 | 0.89%, 4.6 MB | 0.06%, 1.4 MB | 17.7 kB/s |
 
+With 200, in three pairs of runs with eight `sleep` services on three nodes: the daemon took 0.56-0.61% of a core against 0.61-0.65, and 4.2-4.5 MB against 2.8-2.9. A replica took 0.016-0.020%
+against 0.016, and 2.2 MB against 1.8. The node's traffic was 16.4-16.7 kB/s against 16.4-16.5.
+
 **Floods of openings.** Twenty a second are believed. Beyond that the sender gets a cookie, and each address that proves itself has the same allowance. With 50,000 replayed openings a second,
 Redis's p99 at 2,000 requests a second was 16.0 and 19.2 ms, against 15.0 and 18.9 without (20 s each, on a busy machine). An opening took 10 µs, with the sending of its cookie, where it took 413.
 
-**Not measured:** the restart among 2,400 services itself, which needs a whole machine. With 192 services on 24 nodes, the return of a rack with its gateway stalled clients for 0.2 s at most, in one run.
+**Among 2,400 services,** the return of a rack with its gateway stalled clients for 1.9, 2.2 and 1.7 s.
 A gateway is healthy once it has met every node in its table, or none has newly answered for 500 ms.

@@ -32,5 +32,30 @@ next request: a gateway that read 3,800 packets a second sent 2,000 datagrams.
 Now a busy thread only sleeps, for 500 µs. With two services at 8,000 a second that took 31 µs a request against 40-42 for the one-threaded gateway, and 0.18 context switches against 0.5. It adds up to 1 ms to a
 request, which a client that waits for each answer would feel, so it has since been limited to a thread with three busy services or more.
 
+## Measured again, on release builds
+
+| `bench gateways --gateways 1 --services 8`, 20 s, side by side | packets a second for each core |
+|---|---|
+| d2666eb | 87,800, 87,600, 89,200 |
+| after the changes below | 106,400, 108,700, 113,800 |
+
+That is 1.24 times, and not three. In a profile, 41% of the gateway's time was the switch and the client's kernel, inside its writes. That alone is more than a third of what d2666eb takes in all.
+Its own kernel had 36%, and our code 22%, in which no function passed 2%. Getting to three would take a way round Linux's forwarding, such as XDP, and clients on other machines to show it.
+
+Small changes, which together took the gateways of a full machine from 30.6 and 29.4 µs a request to 29.2 and 28.0 at 4,000 a second, and from 109 and 106 to 106 and 103 at 500:
+a quicker keyed hash, plain writes for lone packets, no search for local sockets, and idle ACKs that wait 10 to 20 ms for company. The last also woke primaries 3 to 5% less often.
+Later, and not measured apart: an epoch's packets share allocations, a full train leaves at once, and the ACK of an unread request waits up to 20 ms. On an overloaded machine, such ACKs had been one packet in eight.
+
+| Turn, on a full machine with disks in memory; two runs of 10 s | none | 500 µs | 1 ms |
+|---|---|---|---|
+| gateways' µs a request, at 500 a second | 113, 112 | 106, 103 | 88, 84 |
+| p50 there, ms | 2.1, 2.1 | 2.9, 2.6 | 3.4, 3.2 |
+| gateways' µs a request, at 4,000 a second | 36, 34 | 29, 28 | 26, 26 |
+
+So half a millisecond buys 3 to 6 µs of a request's 220, and the turn was left as it was.
+
+**One connection** carried 133 MB/s down and 169 up in its best run, and 103-119 and 117-149 in three more, all beside other benchmarks. **The aim of 200 is missed.** The primary's thread is still the limit:
+on the way down, a third of it is the links to the backups, a sixth the records of the socket's buffer, and a sixth the tunnel.
+
 **Unexplained.** In one run with the machine's load average at 250, four fault tests failed on stalls of 4 to 16 s, with no wrong answer or reset.
 They had turns by the clock for any number of services. Two of them passed with the same build a few minutes later, and all four with the present one. Lack of CPU is likely, but not shown.

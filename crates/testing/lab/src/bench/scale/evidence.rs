@@ -10,8 +10,9 @@ use crate::bench::fleet::Fleet;
 use crate::load::Report;
 
 const MOST_SHOWN: usize = 3;
-/// Before and after a stall.
-const MARGIN: Duration = Duration::from_secs(1);
+/// A quiet service's next request may come long after the cause.
+const BEFORE: Duration = Duration::from_secs(10);
+const AFTER: Duration = Duration::from_secs(1);
 
 pub fn show(fleet: &Fleet, report: &Report) -> Result<()> {
     let stalls = report.services.iter().flat_map(|it| it.stalls.iter().map(|stall| (it.target, stall)));
@@ -24,12 +25,17 @@ pub fn show(fleet: &Fleet, report: &Report) -> Result<()> {
         let time = |at| humantime::format_rfc3339_micros(at).to_string();
         eprintln!("{name} stalled from {} until {}", time(start), time(end));
 
-        let (span, mention) = (time(start - MARGIN)..time(end + MARGIN), format!("service={name}}}"));
+        let span = time(start - BEFORE)..time(end + AFTER);
+        // As replicas, the controller and the history of events name it.
+        let mentions =
+            [format!("service={name}}}"), format!("service={name} "), format!("subject=\"{name}\"")];
         let mut lines = Vec::new();
         for machine in fleet.layout().machines() {
             let log = fs::read_to_string(fleet.log(machine)).unwrap_or_default();
-            let about =
-                log.lines().filter(|line| line.contains(&mention)).filter_map(|it| it.split_once(' '));
+            let about = log
+                .lines()
+                .filter(|line| mentions.iter().any(|it| line.contains(it)))
+                .filter_map(|it| it.split_once(' '));
             let within = about.filter(|(at, _)| (span.start.as_str()..span.end.as_str()).contains(at));
             lines.extend(within.map(|(at, rest)| format!("{at} {machine} {rest}")));
         }
