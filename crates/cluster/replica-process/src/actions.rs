@@ -6,12 +6,12 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use hosting::trace::{Event, packet_hash};
 use replica::{Action, Input, Start, SyncId};
-use sandbox::NotStarted;
 use wire::traffic::{Outbound, OutboundBody};
 use wire::{GatewayId, Term};
 
-use super::program::Program;
-use super::{Part, Process};
+use super::Process;
+use super::peers::Header;
+use super::service::Role;
 
 impl Process {
     pub(super) fn act(&mut self) -> Result<()> {
@@ -19,41 +19,44 @@ impl Process {
         let mut unapplied = Vec::new();
         let mut now = Instant::now();
         loop {
-            let action = self.replica.poll(self.clock.moment(now));
+            let action = self.replica.next_action(now);
             if !action.as_ref().is_some_and(may_pass_unapplied) {
                 self.apply(now, &mut unapplied)?;
             }
             let Some(action) = action else { return Ok(()) };
             let is_brief = is_brief(&action);
-            match (action, &mut self.part) {
-                (Action::Send { to, message }, _) => self.links.send_message(to, &message),
+            match (action, &mut self.service.role) {
+                (Action::Send { to, message }, _) => self.peers.links.send_message(to, &message),
                 (Action::ToGateway { to, message }, _) => self.send_to_gateway(to, message)?,
-                (Action::Deliver(packet), Part::Primary(program, _)) => {
+                (Action::Deliver(packet), Role::Primary(program, _)) => {
                     self.counters.packets_in += 1;
                     program.deliver(now, &packet);
                 }
 
-                (Action::Apply { index, epoch }, Part::Backup(_)) => unapplied.push((index, epoch)),
-                (Action::Settle(index), Part::Primary(program, _)) => {
+                (Action::Apply { index, epoch }, Role::Backup(_)) => unapplied.push((index, epoch)),
+                (Action::Settle(index), Role::Primary(program, _)) => {
                     program.settle(now, index, &mut self.counters)
                 }
-                (Action::Promote { term, start }, _) => self.promote(term, start)?,
+                (Action::Promote { term, start }, Role::Backup(_)) => self.promote(term, start)?,
                 (Action::Demote, _) => self.demote(),
                 (Action::Copy { source, whole }, _) => {
                     self.counters.copies += 1;
-                    self.begin_import(source, whole);
+                    self.peers.begin_import(source, whole, &mut self.service, &mut self.replica);
                 }
-                (Action::AbortCopy, _) => self.abandon_import(),
+                (Action::AbortCopy, _) => self.peers.abandon_import(&mut self.service),
 
                 (Action::Append(entry), _) => self.disk.append(entry)?,
                 (Action::SetMeta(meta), _) => self.disk.set_meta(&meta),
                 (Action::SetMarker(marker), _) => self.disk.marker.set(marker),
-                (Action::Install { mark, basis }, part) => self.disk.install(mark, basis, part.image()),
+                (Action::Install { mark, basis }, _) => self.disk.install(mark, basis, self.service.image()),
                 (Action::Sync(id), _) => self.sync(now, id)?,
                 // The daemon removes it when etcd says so. Until then it may be wanted again, and goes on as it is.
                 (Action::Retire, _) => tracing::debug!("dismissed"),
 
-                (Action::Deliver(_) | Action::Apply { .. } | Action::Settle(_), _) => {
+                (
+                    Action::Deliver(_) | Action::Apply { .. } | Action::Settle(_) | Action::Promote { .. },
+                    _,
+                ) => {
                     bail!("the replica is mistaken about whether it is the primary")
                 }
             }
@@ -65,17 +68,21 @@ impl Process {
 
     fn sync(&mut self, now: Instant, id: SyncId) -> Result<()> {
         // An epoch's way through a backup is the longer one, so it starts first.
-        self.links.flush(now);
+        self.peers.links.flush(now);
         self.disk.sync(id, self.replica.is_idle_while_syncing());
-        self.hear_disk(Instant::now())
+        self.disk.tell_progress(Instant::now(), self.service.image(), &mut self.replica, &mut self.trace)
     }
 
     fn apply(&mut self, now: Instant, epochs: &mut Vec<(u64, Bytes)>) -> Result<()> {
-        if let (Part::Backup(image), false) = (&mut self.part, epochs.is_empty()) {
-            self.links.flush(now);
+        if let (Some(image), false) = (self.service.image_mut(), epochs.is_empty()) {
+            self.peers.links.flush(now);
             self.sharing.note_work(now);
             epochs.drain(..).try_for_each(|(index, epoch)| image.apply(index, &epoch))?;
-            self.report_differences();
+            for region in image.take_differences() {
+                tracing::error!(?region, "the scrub found that this image differs from the primary's");
+                self.counters.differences += 1;
+                self.peers.links.send_to_all(Header::Differs(region));
+            }
         }
         Ok(())
     }
@@ -92,38 +99,26 @@ impl Process {
     fn promote(&mut self, term: Term, start: Start) -> Result<()> {
         // The gateways and peers can start on the new term while the program is restored.
         self.flush();
-        let setup = match self.setup_for(self.part.image()) {
+        let setup = match self.service.running_setup() {
             Ok(setup) => setup,
             Err(error) => return self.give_up_program(&error),
         };
-        let Part::Backup(image) = std::mem::replace(&mut self.part, Part::Changing) else {
-            bail!("a primary was promoted");
-        };
         self.sharing.start_afresh()?;
         let began = Instant::now();
-        let mut program = match Program::promote(began, setup, &self.assignment, *image, start) {
-            Ok(program) => program,
-            Err(NotStarted { error, mut image }) => {
-                image.roll_back();
-                self.part = Part::Backup(image);
-                return self.give_up_program(&error.into());
-            }
-        };
-        if let Some(sandbox) = program.sandbox() {
-            sandbox.prepare_large_files(self.large_files.preparer());
+        if let Err(error) = self.service.promote(began, term, start, setup, self.peers.large_files.preparer())
+        {
+            return self.give_up_program(&error);
         }
-        program.upgrade_state(self.assignment.placement.state_version);
         let handed_over = self.replica.status().handed_over;
         self.counters.handovers += u64::from(handed_over);
         self.counters.failovers += u64::from(!handed_over && start != Start::Fresh);
         tracing::info!(%term, ?start, handed_over, took = ?began.elapsed(), "promoted");
-        self.part = Part::Primary(Box::new(program), term);
         Ok(())
     }
 
     /// A failed sandbox has committed nothing of its failure, and this copy of the image is as good as any.
     pub(super) fn outlive_sandbox(&mut self, error: anyhow::Error) -> Result<()> {
-        if !error.is::<sandbox::Error>() || !matches!(self.part, Part::Primary(..)) {
+        if !error.is::<sandbox::Error>() || self.service.program().is_none() {
             return Err(error);
         }
         self.give_up_program(&error)?;
@@ -134,21 +129,20 @@ impl Process {
         let error = format!("{error:#}");
         tracing::warn!("stepping down: {error}");
         self.trace.write(|| Event::Failed { error: error.clone() })?;
-        self.reporting.program_error = error;
-        self.tell(Input::ProgramFailed);
+        self.service.program_error = error;
+        self.replica.tell(Input::ProgramFailed);
         Ok(())
     }
 
     fn demote(&mut self) {
         // A successor need not wait for the program to be ended.
         self.flush();
-        self.part = match std::mem::replace(&mut self.part, Part::Changing) {
-            Part::Primary(program, term) => {
-                tracing::info!(%term, "demoted");
-                Part::Backup(Box::new(program.demote()))
-            }
-            backup => backup,
-        };
+        self.service.demote();
+    }
+
+    fn flush(&mut self) {
+        self.gateways.flush();
+        self.peers.links.flush(Instant::now());
     }
 }
 

@@ -3,18 +3,26 @@
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use anyhow::Result;
 use hosting::damage::{self, check_blobs, epoch_in, set_aside};
+use hosting::folder;
 use hosting::marker::MarkerFile;
+use hosting::trace::{Event, Trace};
 use image::store::{self, Need, Recovered, Store, StoreError, Ticket};
 use image::{BlobStore, Image};
 use mio::Waker;
-use replica::{Entry, Mark, Position, Saved, SyncId};
+use model::Assignment;
+use replica::{Entry, Input, Mark, Position, Saved, SyncId};
 use wire::Term;
 
 use super::checkpoint_turns::CheckpointTurns;
+use super::timed_replica::TimedReplica;
+
+/// The program is paused meanwhile, and a handover must still fit in the promised stall.
+const LONGEST_BACKLOG: Duration = Duration::from_secs(1);
 
 pub(super) struct Disk {
     folder: PathBuf,
@@ -24,6 +32,9 @@ pub(super) struct Disk {
     /// The last entry that was handed to the store.
     written: Position,
     syncs: VecDeque<(Ticket, SyncId, Position)>,
+    /// Whether files wait for a disk that takes no writes, or takes them too slowly.
+    is_hampered: bool,
+    backlogged_since: Option<Instant>,
 }
 
 impl Disk {
@@ -42,7 +53,7 @@ impl Disk {
                 Err(damage @ StoreError::Corrupt(_)) => return Err(set_aside(folder, damage.into())),
                 opened => opened?,
             };
-        super::exports::import(folder, &mut store, &mut image, &mut mark)?;
+        import(folder, &mut store, &mut image, &mut mark)?;
         check_blobs(blobs, &image, &entries).map_err(|damage| set_aside(folder, damage))?;
         let mark = Mark { index: mark.index, term: Term(mark.term), note: mark.note };
         let saved =
@@ -55,6 +66,8 @@ impl Disk {
                 written: Position::default(),
                 turns: CheckpointTurns::default(),
                 syncs: VecDeque::new(),
+                is_hampered: false,
+                backlogged_since: None,
             },
             image,
             saved,
@@ -136,18 +149,55 @@ impl Disk {
         self.store.trouble()
     }
 
-    /// The latest sync that has finished since the last call, and how far it went. An error ends the replica.
-    pub fn synced(&mut self) -> Result<Option<(SyncId, Position)>> {
+    /// Tells the replica whether the disk hampers it, and of the latest sync that has finished. An error ends the replica.
+    pub fn tell_progress(
+        &mut self,
+        now: Instant,
+        image: &Image,
+        replica: &mut TimedReplica,
+        trace: &mut Trace,
+    ) -> Result<()> {
+        self.backlogged_since = self.backlogged_since.or(Some(now)).filter(|_| image.is_backlogged());
+        let is_hampered = self
+            .backlogged_since
+            .is_some_and(|since| now >= since + LONGEST_BACKLOG || self.trouble().is_some());
+        if std::mem::replace(&mut self.is_hampered, is_hampered) != is_hampered {
+            replica.tell(Input::Hampered(is_hampered));
+        }
         let durable = self.store.durable()?;
         let finished = std::iter::from_fn(|| self.syncs.pop_front_if(|(ticket, ..)| *ticket <= durable));
-        Ok(finished.last().map(|(_, id, written)| (id, written)))
+        if let Some((_, sync, Position { term, index })) = finished.last() {
+            trace.write(|| Event::Saved { term, index })?;
+            replica.tell(Input::Synced(sync));
+        }
+        Ok(())
     }
+}
+
+/// If the daemon has left a snapshot beside a new store, that becomes its first checkpoint.
+fn import(folder: &Path, store: &mut Store, image: &mut Image, mark: &mut store::Mark) -> Result<()> {
+    let snapshot = folder.with_file_name(folder::IMPORT);
+    if !snapshot.exists() {
+        return Ok(());
+    }
+    if mark.index == 0 {
+        let assignment: Assignment = folder::load(&folder.with_file_name("assignment"))?;
+        image::snapshot::load_into(image, &snapshot)?;
+        let founders = Mark::of_import(image.index(), assignment.placement.members.iter().map(|it| it.node));
+        *mark = store::Mark { index: founders.index, term: founders.term.0, note: founders.note.clone() };
+        store.install(stored(founders), 0, image);
+        let ticket = store.sync();
+        while store.durable()? < ticket {
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+    Ok(fs::remove_file(snapshot)?)
 }
 
 fn entry(store::Entry { index, term, bytes }: store::Entry) -> Entry {
     Entry { index, term: Term(term), bytes }
 }
 
-pub(super) fn stored(mark: Mark) -> store::Mark {
+fn stored(mark: Mark) -> store::Mark {
     store::Mark { index: mark.index, term: mark.term.0, note: mark.note }
 }

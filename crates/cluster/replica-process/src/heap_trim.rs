@@ -2,8 +2,6 @@
 
 use std::time::{Duration, Instant};
 
-use super::Process;
-
 const FIRST_PERIOD: Duration = Duration::from_secs(3);
 /// Periods double while it stays quiet: each request takes back some of what was given, at a fault a page.
 const LONGEST_PERIOD: Duration = Duration::from_secs(48);
@@ -22,24 +20,14 @@ impl HeapTrim {
         Self { since: now, period: FIRST_PERIOD, turns: 0 }
     }
 
-    /// Whether to trim now.
-    fn note_turn(&mut self, now: Instant) -> bool {
+    pub fn trim_if_quiet(&mut self, now: Instant) {
         self.turns += 1;
         if now < self.since + self.period {
-            return false;
+            return;
         }
         let Self { period, turns, .. } = std::mem::replace(self, Self::new(now));
-        let is_quiet = turns <= QUIET_TURNS * period.as_secs();
-        if is_quiet {
+        if turns <= QUIET_TURNS * period.as_secs() {
             self.period = (2 * period).min(LONGEST_PERIOD);
-        }
-        is_quiet
-    }
-}
-
-impl Process {
-    pub(super) fn trim_heap_if_quiet(&mut self, now: Instant) {
-        if self.heap_trim.note_turn(now) {
             sandbox::release_free_memory();
         }
     }

@@ -1,38 +1,35 @@
 //! The replica process: one event loop that joins a [`Replica`], its image, its disk and its peers.
 //!
-//! A request's way: [`Gateways`] hands a client's packet to the replica, which asks for it to be
-//! delivered to the [`Program`]. The answer waits for the next cut. The replica sends that epoch over
-//! the [`Links`], and once it is committed, asks for the answer to go to a gateway.
+//! Each part of [`Process`] owns its state, and is lent what else it needs. A turn runs one way. The [`Daemon`],
+//! the [`Peers`], the [`Disk`] and the [`Gateways`] tell the replica what has come (this file). The replica answers
+//! with actions, which go to the [`Service`], the disk, the peers and the gateways ([`actions`]).
+//!
+//! A request's way: the gateways hand a client's packet to the replica, which asks for it to be
+//! delivered to the service's program. The answer waits for the next cut. The replica sends that epoch to
+//! the peers and the disk, and once it is committed, asks for the answer to go to a gateway.
 //!
 //! If the sandbox fails, the replica goes on as a backup. Any other error ends the process, and nothing is committed or released on the way out. The daemon starts another.
 
 #![forbid(unsafe_code)]
 
 mod actions;
-mod blobs;
 mod checkpoint_turns;
 mod clock;
-mod copies;
+mod daemon;
 mod disk;
-mod exports;
-mod files;
 mod gateways;
 mod heap_trim;
-mod large_files;
-mod links;
-mod operator;
-mod orders;
 mod peers;
 mod ports;
 mod program;
 mod records;
-mod reporting;
 mod scrub;
+mod service;
 mod sharing;
-mod throttle;
+mod timed_replica;
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -47,85 +44,42 @@ use hosting::marker::MarkerFile;
 use hosting::shared_times::SharedTimes;
 use hosting::trace::{Event, Trace, packet_hash};
 use hosting::uplink::Uplink;
-use image::{BlobStore, Image, store};
+use image::{BlobStore, store};
 use jail::Jail;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
 use model::{Assignment, Counters};
-use replica::{Input, Limits, Position, Replica, ReplicaId};
+use replica::{Holding, Input, Limits, Replica, ReplicaId};
 use sandbox::Attention;
 use state::Moment;
-use wire::{Credentials, NodeId, Revoked, ServiceId, Term};
+use wire::traffic::Inbound;
+use wire::{Credentials, Revoked, ServiceId};
 
-use self::blobs::BlobGate;
 use self::clock::Clock;
-use self::copies::Copies;
-pub use self::copies::Offer;
+use self::daemon::Daemon;
 use self::disk::Disk;
-use self::files::FilesRequest;
 use self::gateways::Gateways;
 use self::heap_trim::HeapTrim;
-use self::large_files::LargeFiles;
-pub use self::links::Header;
-use self::links::{Links, Own, Sockets};
-use self::program::Program;
-use self::reporting::Reporting;
+use self::peers::{Arrived, Own, Peers, Sockets};
+pub use self::peers::{Header, Offer};
+use self::service::{Role, Service};
 use self::sharing::Sharing;
+use self::timed_replica::TimedReplica;
 
 const WAKER: Token = Token(0);
 const DAEMON: Token = Token(1);
 const TUNNEL: Token = Token(2);
 const LINKS: Token = Token(3);
 
-/// Who has the image.
-enum Part {
-    Backup(Box<Image>),
-    Primary(Box<Program>, Term),
-    /// Only within a promotion or a demotion.
-    Changing,
-}
-
-impl Part {
-    fn program(&mut self) -> Option<&mut Program> {
-        if let Part::Primary(program, _) = self { Some(program) } else { None }
-    }
-
-    fn image(&self) -> &Image {
-        match self {
-            Part::Backup(image) => image,
-            Part::Primary(program, _) => program.image(),
-            Part::Changing => unreachable!("nothing looks at the image while it changes hands"),
-        }
-    }
-}
-
 struct Process {
-    name: NodeId,
-    assignment: Assignment,
-    clock: Clock,
-    assignment_file: std::path::PathBuf,
-    /// Whether the assignment's spec names files that have yet to come.
-    lacks_files: bool,
     poll: Poll,
-    daemon: Arc<Channel>,
-    orders_waiting: bool,
-
-    replica: Replica,
-    part: Part,
-
-    links: Links,
+    daemon: Daemon,
     gateways: Gateways,
+    replica: TimedReplica,
+    service: Service,
+    peers: Peers,
     disk: Disk,
-    /// Whether files wait for a disk that takes no writes, or takes them too slowly.
-    is_hampered: bool,
-    backlogged_since: Option<Instant>,
-    blobs: BlobStore,
-    blob_gate: BlobGate,
-    large_files: LargeFiles,
-    copies: Copies,
 
-    files_requests: Vec<FilesRequest>,
-    reporting: Reporting,
     sharing: Sharing,
     heap_trim: HeapTrim,
     counters: Counters,
@@ -171,7 +125,7 @@ fn live(daemon: Arc<Channel>, device: Option<store::Device>) -> Result<()> {
         }
         _ => bail!("no order to start"),
     };
-    let _span = tracing::info_span!("replica", service = %process.assignment.name).entered();
+    let _span = tracing::info_span!("replica", service = %process.service.assignment.name).entered();
     process.obey_daemon(Instant::now())?;
     let mut events = Events::with_capacity(64);
     loop {
@@ -225,35 +179,24 @@ impl Process {
             replica::Config { service, node: name, id, durability, limits: Limits::default() };
         let replica = Replica::new(Moment(0), replica_config, saved)
             .map_err(|damage| set_aside(&folder.store(service), damage.into()))?;
+        let own = Own { node: name, incarnation, service, credentials, uplink };
         Ok(Self {
-            name,
-            clock: Clock { zero: origin },
-            daemon,
-            orders_waiting: true,
-            replica,
-            part: Part::Backup(Box::new(image)),
-            links: Links::new(
-                Own { node: name, incarnation, service, credentials: credentials.clone(), uplink },
-                sockets,
-                poll.registry(),
-            )?,
+            daemon: Daemon::new(daemon),
             gateways,
+            replica: TimedReplica::new(replica, Clock { zero: origin }),
+            peers: Peers::new(
+                own,
+                (sockets, poll.registry()),
+                (shared_times, config.rebuild_rate),
+                &blobs,
+                waker,
+            )?,
+            service: Service::new(name, assignment, folder.assignment(service), blobs, image),
             disk,
-            is_hampered: false,
-            backlogged_since: None,
-            large_files: LargeFiles::new(blobs.clone(), waker.clone()),
-            blob_gate: BlobGate::new(blobs.clone()),
-            blobs,
-            copies: Copies::new(credentials, service, uplink, (shared_times, config.rebuild_rate), waker),
-            files_requests: Vec::new(),
-            reporting: Reporting::default(),
             sharing,
             heap_trim: HeapTrim::new(Instant::now()),
             counters: Counters::default(),
             trace,
-            assignment,
-            assignment_file: folder.assignment(service),
-            lacks_files: false,
             poll,
         })
     }
@@ -263,43 +206,100 @@ impl Process {
         let now = Instant::now();
         self.obey_daemon(now)?;
         self.hear_peers(now)?;
-        self.hear_disk(now)?;
+        self.disk.tell_progress(now, self.service.image(), &mut self.replica, &mut self.trace)?;
         self.act()?;
         // What a commit has just released need not wait for the next cut.
         self.gateways.flush();
-        self.serve_operators(now)?;
+
+        self.service.serve_operators(now, &self.daemon.channel)?;
         self.cut_if_due()?;
         self.take_input()?;
+
         self.advance_import()?;
-        self.announce_large_files();
-        let standing = self.part.program().map(|program| program.review(now, || self.sharing.take_queued()));
-        if self.sharing.review(now, standing.unwrap_or_default())? {
-            self.links.send_to_all(Header::Heavy);
-        }
-        self.links.heavy = self.sharing.gets_fewer_turns();
+        self.peers.announce_large_files(&self.replica);
+        self.review_sharing(now)?;
         self.checkpoint_if_due(now);
         self.gateways.flush();
-        self.links.finish_turn(Instant::now());
-        self.fetch_blobs()?;
-        self.serve_files()?;
-        self.trim_heap_if_quiet(now);
+        self.peers.links.finish_turn(Instant::now());
+
+        self.peers.fetch_blobs(&mut self.replica, &self.daemon.channel)?;
+        self.service.serve_files(&self.replica, &self.daemon.channel)?;
+        self.heap_trim.trim_if_quiet(now);
         self.report()
     }
 
-    fn hear_disk(&mut self, now: Instant) -> Result<()> {
-        /// The program is paused meanwhile, and a handover must still fit in the promised stall.
-        const LONGEST_BACKLOG: std::time::Duration = std::time::Duration::from_secs(1);
-        self.backlogged_since =
-            self.backlogged_since.or(Some(now)).filter(|_| self.part.image().is_backlogged());
-        let is_hampered = self
-            .backlogged_since
-            .is_some_and(|since| now >= since + LONGEST_BACKLOG || self.disk.trouble().is_some());
-        if std::mem::replace(&mut self.is_hampered, is_hampered) != is_hampered {
-            self.tell(Input::Hampered(is_hampered));
+    fn obey_daemon(&mut self, now: Instant) -> Result<()> {
+        while let Some((order, file)) = self.daemon.next_order()? {
+            self.obey(now, order, file)?;
         }
-        if let Some((sync, Position { term, index })) = self.disk.synced()? {
-            self.trace.write(|| Event::Saved { term, index })?;
-            self.tell(Input::Synced(sync));
+        Ok(())
+    }
+
+    fn obey(&mut self, now: Instant, order: Order, file: Option<OwnedFd>) -> Result<()> {
+        let Self { daemon, gateways, replica, service, peers, .. } = self;
+        match order {
+            Order::Start { .. } | Order::Marker | Order::TryJail(_) => bail!("told to start twice"),
+            Order::Found => replica.found(now, service.is_imported())?,
+            Order::Resign => replica.tell(Input::Resign),
+            Order::Reload => service.reload_assignment()?,
+            Order::Place(placement) => {
+                peers.place(now, &placement, replica);
+                service.place(placement);
+                peers.suspect_unplaced(replica);
+            }
+
+            Order::Gateways(all) => replica.tell(Input::Gateways(all.iter().map(|it| it.gateway).collect())),
+            Order::Tickets(tickets) => gateways.take_tickets(now, tickets),
+            Order::FromGateway(from, bytes) => {
+                if let Some(message) = Inbound::decode(&bytes) {
+                    replica.tell(Input::Gateway { from, message });
+                }
+            }
+
+            Order::Peer { node, verdict } => peers.judge(now, node, verdict, replica),
+            Order::Accept => file.into_iter().for_each(|socket| peers.links.accept(socket.into())),
+            Order::BlobsFetched { from } => peers.blobs_fetched(from, replica),
+            Order::Stocked { from, blob } => peers.links.send(from, Header::Stocked(blob)),
+            Order::FavourCopies { sending, receiving } => peers.favour_copies(sending, receiving),
+
+            Order::Ping => {
+                daemon.pong(&self.counters, peers.links.rejected + gateways.rejected(), replica, service)?
+            }
+            Order::Ask { id, question } => {
+                self.act()?;
+                if let Some(answer) = self.service.ask(id, question, file, &mut self.replica) {
+                    self.daemon.send(&answer)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn hear_peers(&mut self, now: Instant) -> Result<()> {
+        for arrival in self.peers.links.receive(now) {
+            match arrival {
+                Arrived::Message(from, frame) => {
+                    self.peers.hear(from, frame, &mut self.replica, &mut self.trace)
+                }
+                Arrived::Placement(placement) => {
+                    if placement.generation > self.service.assignment.placement.generation {
+                        self.daemon.send(&Notice::Learned(placement))?;
+                    }
+                }
+                Arrived::Copied(node, percent) => self.daemon.note_copied(node, percent),
+                Arrived::Stock(node, blob) => {
+                    if let Some(from) = self.peers.links.address_of(node) {
+                        self.daemon.send(&Notice::Stock { from, blob })?;
+                    }
+                }
+                Arrived::Stocked(node, blob) => self.peers.large_files.note_stocked(node, blob),
+                Arrived::Differs(node, region) => self.service.repair(node, region),
+                Arrived::Heavy => self.sharing.hear_heavy(now),
+                Arrived::CopyRequest(request, connection) => {
+                    self.act()?;
+                    self.peers.serve_copy(request, connection, &self.replica, self.service.image());
+                }
+            }
         }
         Ok(())
     }
@@ -310,15 +310,15 @@ impl Process {
             takes_epochs: self.replica.next_epoch().is_some(),
             interval: self.replica.epoch_spacing(),
         };
-        let (path, program) = (self.path(), self.part.program()?);
+        let (path, program) = (self.path(), self.service.program_mut()?);
         program.budget.path = path;
         Some(program.plan(Instant::now(), group))
     }
 
     fn path(&self) -> Path {
         Path {
-            round_trip: self.links.round_trip(),
-            bottleneck: self.sharing.bottleneck(self.links.is_contended()),
+            round_trip: self.peers.links.round_trip(),
+            bottleneck: self.sharing.bottleneck(self.peers.links.is_contended()),
         }
     }
 
@@ -334,15 +334,17 @@ impl Process {
         }
         let arrived = Instant::now();
         for (from, message) in messages {
-            self.replica.handle(self.clock.moment(arrived), Input::Gateway { from, message });
+            self.replica.tell_at(arrived, Input::Gateway { from, message });
         }
-        self.part.program().into_iter().for_each(|program| program.note_intake(arrived));
+        self.service.program_mut().into_iter().for_each(|program| program.note_intake(arrived));
         self.act()
     }
 
     fn cut_if_due(&mut self) -> Result<()> {
         let index = self.plan().filter(|plan| plan.cuts).and(self.replica.next_epoch());
-        let (Some(index), Part::Primary(program, term)) = (index, &mut self.part) else { return Ok(()) };
+        let (Some(index), Role::Primary(program, term)) = (index, &mut self.service.role) else {
+            return Ok(());
+        };
         if !program.prepare_cut() {
             return Ok(());
         }
@@ -356,26 +358,52 @@ impl Process {
         })?;
         self.replica.propose(epoch);
         self.act()?;
-        self.links.flush(Instant::now());
+        self.peers.links.flush(Instant::now());
+        Ok(())
+    }
+
+    fn advance_import(&mut self) -> Result<()> {
+        let Self { daemon, replica, service, peers, counters, trace, .. } = self;
+        if peers.advance_import(daemon.primary(), service, replica, counters, trace)? {
+            self.act()?;
+        }
+        Ok(())
+    }
+
+    fn review_sharing(&mut self, now: Instant) -> Result<()> {
+        let standing =
+            self.service.program_mut().map(|program| program.review(now, || self.sharing.take_queued()));
+        if self.sharing.review(now, standing.unwrap_or_default())? {
+            self.peers.links.send_to_all(Header::Heavy);
+        }
+        self.peers.links.heavy = self.sharing.gets_fewer_turns();
         Ok(())
     }
 
     fn checkpoint_if_due(&mut self, now: Instant) {
-        if self.disk.is_due_a_checkpoint(
-            now,
-            self.part.image(),
-            self.links.is_a_peer_checkpointing(),
-            self.links.rank(),
-        ) && let Some(mark) = self.replica.checkpoint_mark()
+        let (image, links) = (self.service.image(), &mut self.peers.links);
+        if self.disk.is_due_a_checkpoint(now, image, links.is_a_peer_checkpointing(), links.rank())
+            && let Some(mark) = self.replica.checkpoint_mark()
         {
-            self.disk.checkpoint(mark, self.part.image());
+            self.disk.checkpoint(mark, image);
         }
-        self.links.announce_checkpointing(self.disk.is_checkpointing());
+        links.announce_checkpointing(self.disk.is_checkpointing());
     }
 
-    fn flush(&mut self) {
-        self.gateways.flush();
-        self.links.flush(Instant::now());
+    /// Tells the budget, the copies, the disk and the daemon how the replica stands after this turn.
+    fn report(&mut self) -> Result<()> {
+        let status = self.replica.status();
+        if let Some(program) = self.service.program_mut()
+            && !matches!(status.holding, None | Some(Holding::CatchingUp))
+        {
+            program.budget.note_outage();
+        }
+        let throttled = self.sharing.standing.complaint().filter(|_| status.holding.is_none());
+        let (copying, copies) = self.peers.review_copies(&status);
+        let can_wait = status.role == replica::Role::Learner && copies > 1;
+        self.disk.install_gently(can_wait && self.sharing.should_write_gently(Instant::now()));
+        self.daemon.report_copying(copying)?;
+        self.daemon.report((&self.replica, &status), &self.service, &self.disk, throttled, &mut self.trace)
     }
 
     /// Sleeps, or runs the program, until there is something for the next turn.
@@ -385,15 +413,17 @@ impl Process {
         let takes_input = plan.is_none_or(|plan| plan.takes_input);
         self.gateways.wake_for_input(self.poll.registry(), takes_input)?;
         let busy = has_synced
-            || plan.is_some_and(|plan| plan.cuts) && !self.part.program().is_some_and(|it| it.is_stopping())
+            || plan.is_some_and(|plan| plan.cuts)
+                && !self.service.program().is_some_and(|it| it.is_stopping())
             || (takes_input && self.gateways.readable)
-            || self.links.is_readable()
-            || self.copies.is_busy();
-        let replica = self.replica.deadline().map(|at| self.clock.instant(at));
-        let primary = self.part.program().zip(plan);
+            || self.peers.is_busy();
+        let replica = self.replica.wake_at();
+        let primary = self.service.program_mut().zip(plan);
         let review = primary.as_ref().and_then(|(program, plan)| program.review_at(*plan));
-        let deadline =
-            [busy.then(Instant::now), replica, self.links.deadline(), review].into_iter().flatten().min();
+        let deadline = [busy.then(Instant::now), replica, self.peers.links.deadline(), review]
+            .into_iter()
+            .flatten()
+            .min();
         let attention = match primary {
             Some((program, plan)) => {
                 program.run(plan, deadline, self.poll.registry().as_fd(), &mut self.counters)?
@@ -412,16 +442,11 @@ impl Process {
         for event in events.iter() {
             match event.token() {
                 WAKER => {}
-                DAEMON => self.orders_waiting = true,
+                DAEMON => self.daemon.readable = true,
                 TUNNEL => self.gateways.readable = true,
-                link => self.links.mark_readable(link),
+                link => self.peers.links.mark_readable(link),
             }
         }
         Ok(())
-    }
-
-    /// Leases are measured from when a message is handled, so the clock is read after it has arrived.
-    fn tell(&mut self, input: Input) {
-        self.replica.handle(self.clock.now(), input);
     }
 }

@@ -1,15 +1,9 @@
-//! How fast a primary scrubs, and what becomes of the differences that are found.
+//! How fast a primary scrubs.
 //!
 //! Each cut that has a turn compares a slice of the live program with the image, and carries checksums of a slice
 //! of the image for the backups. A service that is too quiet for that gets cuts of its own.
 
 use std::time::{Duration, Instant};
-
-use image::Region;
-use wire::NodeId;
-
-use super::links::Header;
-use super::{Part, Process};
 
 /// Every page and record is compared this often, at least.
 const PASS: Duration = Duration::from_secs(300);
@@ -44,27 +38,6 @@ impl ScrubPace {
         self.last_slice = now;
         // After an outage, what is owed is forgiven rather than paid in one long pause.
         owed.clamp(SMALL_SLICE, (2 * LARGE_SLICE).max(pass / PASS.as_secs()))
-    }
-}
-
-impl Process {
-    /// On a backup, after applying epochs.
-    pub(super) fn report_differences(&mut self) {
-        let Part::Backup(image) = &mut self.part else { return };
-        for region in image.take_differences() {
-            tracing::error!(?region, "the scrub found that this image differs from the primary's");
-            self.counters.differences += 1;
-            self.links.send_to_all(Header::Differs(region));
-        }
-    }
-
-    /// If the request is lost, or this primary is, the next pass finds the region again.
-    pub(super) fn repair(&mut self, backup: NodeId, region: Region) {
-        if let Part::Primary(program, _) = &mut self.part {
-            tracing::warn!(%backup, ?region, "repairing");
-            program.sandbox().into_iter().for_each(|it| it.image_mut().repair(region.clone()));
-            program.want_epoch();
-        }
     }
 }
 

@@ -4,28 +4,28 @@ use std::io::Read;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use hosting::channel::Answer;
+use hosting::channel::{Answer, Channel};
 use hosting::folder;
 use model::{Assignment, Details, ServiceSpec};
 use operations::{Change, Operation, OperationId};
 use sandbox::Setup;
 
-use super::orders::reply;
-use super::{Part, Process, records};
+use super::Service;
+use super::questions::reply;
+use crate::records;
 
-impl Process {
+impl Service {
     /// The daemon has saved a new spec or intent, or has been sent files.
-    pub(super) fn reload_assignment(&mut self) -> Result<()> {
+    pub fn reload_assignment(&mut self) -> Result<()> {
         let Assignment { spec, intent, .. } = folder::load(&self.assignment_file)?;
         (self.assignment.spec, self.assignment.intent, self.lacks_files) = (spec, intent, false);
         Ok(())
     }
 
-    pub(super) fn serve_operators(&mut self, now: Instant) -> Result<()> {
-        let is_behind =
-            matches!(&self.part, Part::Primary(program, _) if program.is_behind(&self.assignment));
+    pub fn serve_operators(&mut self, now: Instant, daemon: &Channel) -> Result<()> {
+        let is_behind = self.program().is_some_and(|program| program.is_behind(&self.assignment));
         let news = (is_behind && !self.lacks_files).then(|| self.complete_setup(&self.assignment.spec));
-        let Part::Primary(program, _) = &mut self.part else { return Ok(()) };
+        let Some(program) = self.role.program_mut() else { return Ok(()) };
         match news {
             Some(Ok(setup)) => program.intend(&self.assignment, setup),
             // The program goes on as it is, until the operator has sent them.
@@ -37,15 +37,13 @@ impl Process {
         }
         program.advance_update(now)?;
         while let Some((question, outcome)) = program.next_answer() {
-            self.daemon.send(&reply(question, Ok(Answer::Outcome(outcome))))?;
+            daemon.send(&reply(question, Ok(Answer::Outcome(outcome))))?;
         }
         Ok(())
     }
 
     pub(super) fn operate(&mut self, question: u64, id: OperationId, operation: Operation) -> Result<()> {
-        let Part::Primary(program, _) = &mut self.part else {
-            anyhow::bail!("{} is not the primary", self.name)
-        };
+        let program = self.role.program_on(self.node)?;
         if let (Operation::CopyIn { listing, .. }, Some(sandbox)) = (&operation, program.sandbox()) {
             let mut bytes = Vec::new();
             self.blobs.open_blob(listing.hash)?.read_to_end(&mut bytes)?;
@@ -54,7 +52,7 @@ impl Process {
             ensure!(
                 operations::blobs_of(&changes).all(|it| self.blobs.contains(it)),
                 "{} lacks a file",
-                self.name
+                self.node
             );
             operations::blobs_of(&changes)
                 .chain([listing.hash])
@@ -64,18 +62,18 @@ impl Process {
     }
 
     pub(super) fn details(&self) -> Result<Details> {
-        ensure!(!self.part.image().is_torn(), "this replica is being copied to: ask another");
-        let records::Record { started, ports, .. } = records::record(self.part.image());
+        ensure!(!self.image().is_torn(), "this replica is being copied to: ask another");
+        let records::Record { started, ports, .. } = records::record(self.image());
         Ok(Details { started: Some(started).filter(|time| *time > 0), ports })
     }
 
     /// For the spec that the image's program runs, which the assignment may be ahead of or behind.
-    pub(super) fn setup_for(&self, image: &image::Image) -> Result<Setup> {
-        self.setup(records::spec(image).as_ref().unwrap_or(&self.assignment.spec))
+    pub fn running_setup(&self) -> Result<Setup> {
+        self.setup(records::spec(self.image()).as_ref().unwrap_or(&self.assignment.spec))
     }
 
     fn complete_setup(&self, spec: &ServiceSpec) -> Result<Setup> {
-        let (setup, running) = (self.setup(spec)?, records::spec(self.part.image()));
+        let (setup, running) = (self.setup(spec)?, records::spec(self.image()));
         let is_new = running.is_none_or(|running| running.program.listing != spec.program.listing);
         ensure!(!is_new || setup.program.blobs().all(|blob| self.blobs.contains(blob)), "one is missing");
         Ok(setup)

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use budget::settings::copies::{FREE_BYTES, LEAD, LEAST_RATE, LONGEST_WAIT, QUEUE_FACTOR, RECHECK};
 use hosting::shared_times::SharedInstant;
 
-use super::sharing::RunQueue;
+use crate::sharing::RunQueue;
 
 /// What a replica's copies in one direction may use.
 pub(super) struct Allowance {

@@ -10,12 +10,12 @@ use std::time::Duration;
 use anyhow::Result;
 use image::BlobStore;
 use mio::Waker;
+use replica::Replica;
 use sandbox::base::LargeFile;
 use state::ContentHash;
 use wire::NodeId;
 
-use super::Process;
-use super::links::Header;
+use super::links::{Header, Links};
 
 /// A backup is given as long as this rate takes, in bytes a second, and this much more.
 const SLOWEST_RATE: u64 = 30 << 20;
@@ -24,7 +24,7 @@ const GRACE: Duration = Duration::from_secs(2);
 /// Nothing is ever sent on it: the file's thread waits until every clone has been dropped.
 type Hold = mpsc::Sender<()>;
 
-pub(super) struct LargeFiles {
+pub(crate) struct LargeFiles {
     store: BlobStore,
     waker: Arc<Waker>,
     report_copied: mpsc::Sender<(ContentHash, Hold)>,
@@ -58,15 +58,13 @@ impl LargeFiles {
     pub fn note_stocked(&mut self, backup: NodeId, blob: ContentHash) {
         self.awaited.retain(|(node, awaited, _)| (*node, *awaited) != (backup, blob));
     }
-}
 
-impl Process {
-    pub(super) fn announce_large_files(&mut self) {
-        while let Ok((blob, hold)) = self.large_files.copied.try_recv() {
-            for backup in self.replica.status().members.iter().filter(|it| it.current && it.node != self.name)
-            {
-                self.links.send(backup.node, Header::Stock(blob));
-                self.large_files.awaited.push((backup.node, blob, hold.clone()));
+    /// Tells the backups of each file that has reached the store of this `node`.
+    pub fn announce(&mut self, node: NodeId, replica: &Replica, links: &mut Links) {
+        while let Ok((blob, hold)) = self.copied.try_recv() {
+            for backup in replica.status().members.iter().filter(|it| it.current && it.node != node) {
+                links.send(backup.node, Header::Stock(blob));
+                self.awaited.push((backup.node, blob, hold.clone()));
             }
         }
     }

@@ -10,7 +10,7 @@ use state::ContentHash;
 use wire::NodeId;
 use wire::tls::Connection;
 
-use crate::copies::CopyRequest;
+use crate::peers::copies::CopyRequest;
 
 /// Starts each frame. In `Message`, the rest of the frame is the payload.
 #[derive(Debug, Serialize, Deserialize)]

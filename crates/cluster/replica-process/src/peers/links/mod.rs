@@ -26,19 +26,19 @@ use wire::tls::{self, Connection, Route};
 use wire::{Credentials, NodeId, Role, ServiceId};
 
 use self::handshake::Handshake;
-pub(super) use self::header::Arrived;
+pub(crate) use self::header::Arrived;
 use self::header::Greeting;
 pub use self::header::Header;
 use self::link::Link;
 use self::peer::Peer;
 use self::sockets::Side;
-pub(super) use self::sockets::Sockets;
+pub(crate) use self::sockets::Sockets;
 
 /// Connections that have not said who they are. The oldest gives way, so strangers block nobody.
 const MAX_ARRIVALS: usize = 32;
 
 /// Who this end is.
-pub(super) struct Own {
+pub(crate) struct Own {
     pub node: NodeId,
     pub incarnation: Incarnation,
     pub service: ServiceId,
@@ -46,7 +46,7 @@ pub(super) struct Own {
     pub uplink: Uplink,
 }
 
-pub(super) struct Links {
+pub(crate) struct Links {
     own: Own,
     sockets: Sockets,
     registry: Registry,

@@ -2,15 +2,17 @@
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
+use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
-use hosting::channel::Answer;
+use hosting::channel::{Answer, Channel};
 use image::Export;
+use replica::Replica;
 use sandbox::Setup;
 
-use super::orders::reply;
-use super::{Part, Process};
+use super::Service;
+use super::questions::reply;
 
 pub(super) struct FilesRequest {
     id: u64,
@@ -20,34 +22,38 @@ pub(super) struct FilesRequest {
     asked_after: u64,
 }
 
-impl Process {
+impl Service {
     /// A silent program's writes may be in no epoch yet, so a primary first commits one.
     pub(super) fn request_files(&mut self, id: u64, path: String, into: File) {
-        self.files_requests.push(FilesRequest { id, path, into, asked_after: self.part.image().index() });
-        if let Part::Primary(program, _) = &mut self.part {
+        self.files_requests.push(FilesRequest { id, path, into, asked_after: self.image().index() });
+        if let Some(program) = self.program_mut() {
             program.want_epoch();
         }
     }
 
-    pub(super) fn serve_files(&mut self) -> Result<()> {
+    pub fn serve_files(&mut self, replica: &Replica, daemon: &Arc<Channel>) -> Result<()> {
         while let Some(request) = self.files_requests.first() {
-            let commits = matches!(self.part, Part::Primary(..)) && self.replica.status().holding.is_none();
-            if commits && self.part.image().settled_index() <= request.asked_after {
+            let commits = self.program().is_some() && replica.status().holding.is_none();
+            if commits && self.image().settled_index() <= request.asked_after {
                 break;
             }
             let request = self.files_requests.remove(0);
             let id = request.id;
-            if let Err(error) = self.start_archive(request) {
-                self.daemon.send(&reply(id, Err(error)))?;
+            if let Err(error) = self.start_archive(request, replica, daemon) {
+                daemon.send(&reply(id, Err(error)))?;
             }
         }
         Ok(())
     }
 
-    fn start_archive(&self, FilesRequest { id, path, into, .. }: FilesRequest) -> Result<()> {
-        ensure!(self.replica.mark().is_some(), "this replica is being copied to: ask another");
-        let image = self.part.image();
-        let (setup, export, daemon) = (self.setup_for(image)?, image.export(0), self.daemon.clone());
+    fn start_archive(
+        &self,
+        FilesRequest { id, path, into, .. }: FilesRequest,
+        replica: &Replica,
+        daemon: &Arc<Channel>,
+    ) -> Result<()> {
+        ensure!(replica.mark().is_some(), "this replica is being copied to: ask another");
+        let (setup, export, daemon) = (self.running_setup()?, self.image().export(0), daemon.clone());
         let work =
             move || daemon.send(&reply(id, archive(&setup, export, &path, into).map(|()| Answer::Done)));
         thread::Builder::new().name("files".into()).spawn(work)?;

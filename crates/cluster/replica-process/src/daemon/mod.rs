@@ -1,0 +1,36 @@
+//! The daemon's side: orders come from it, and reports go to it.
+
+mod reporting;
+
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use hosting::channel::{Channel, Notice, Order};
+
+use self::reporting::Reported;
+
+pub(crate) struct Daemon {
+    pub channel: Arc<Channel>,
+    pub readable: bool,
+    reported: Reported,
+}
+
+impl Daemon {
+    pub fn new(channel: Arc<Channel>) -> Self {
+        Self { channel, readable: true, reported: Reported::default() }
+    }
+
+    pub fn next_order(&mut self) -> Result<Option<(Order, Option<OwnedFd>)>> {
+        if !self.readable {
+            return Ok(None);
+        }
+        let order = self.channel.try_receive().context("the daemon has gone")?;
+        self.readable = order.is_some();
+        Ok(order)
+    }
+
+    pub fn send(&self, notice: &Notice) -> Result<()> {
+        Ok(self.channel.send(notice)?)
+    }
+}

@@ -1,0 +1,143 @@
+//! Tells the daemon how the replica is, whenever that changes.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use hosting::channel::{Copying, Notice};
+use hosting::trace::{Event, Trace};
+use model::{Counters, MemberReport, ReplicaRole, Report};
+use replica::{Holding, MemberStatus, Replica, Role, Status};
+use wire::NodeId;
+
+use super::Daemon;
+use crate::disk::Disk;
+use crate::records;
+use crate::service::Service;
+use crate::timed_replica::TimedReplica;
+
+#[derive(Default)]
+pub(super) struct Reported {
+    last: Option<Report>,
+    copying: Copying,
+    /// On a primary: how far each copy has come.
+    copied: BTreeMap<NodeId, u8>,
+    /// Follows the counter only at each ping, since a report is a write to etcd.
+    differences: u64,
+}
+
+impl Reported {
+    fn member(&self, &MemberStatus { node, voter, current, copying }: &MemberStatus) -> MemberReport {
+        let copied_percent = copying.then(|| self.copied.get(&node).copied().unwrap_or(0));
+        MemberReport { node, voter, current, copied_percent }
+    }
+}
+
+impl Daemon {
+    pub fn note_copied(&mut self, node: NodeId, percent: u8) {
+        self.reported.copied.insert(node, percent);
+    }
+
+    /// The primary, as last reported.
+    pub fn primary(&self) -> Option<NodeId> {
+        self.reported.last.as_ref()?.primary
+    }
+
+    pub fn report_copying(&mut self, copying: Copying) -> Result<()> {
+        if std::mem::replace(&mut self.reported.copying, copying) != copying {
+            self.send(&Notice::Copying(copying))?;
+        }
+        Ok(())
+    }
+
+    pub fn report(
+        &mut self,
+        (replica, status): (&Replica, &Status),
+        service: &Service,
+        disk: &Disk,
+        throttled: Option<String>,
+        trace: &mut Trace,
+    ) -> Result<()> {
+        let (reported, program) = (&mut self.reported, service.program());
+        reported.copied.retain(|node, _| status.members.iter().any(|it| it.node == *node && it.copying));
+        let report = Report {
+            service: service.assignment.service,
+            generation: status.generation,
+            role: match status.role {
+                Role::Waiting => ReplicaRole::Waiting,
+                Role::Learner => ReplicaRole::Learner,
+                Role::Backup => ReplicaRole::Backup,
+                Role::Primary => ReplicaRole::Primary,
+            },
+            term: status.term,
+            primary: status.primary,
+            members: status.members.iter().map(|member| reported.member(member)).collect(),
+            program: match program {
+                Some(program) => program.committed.state.clone(),
+                None => records::program_state(service.image()),
+            },
+            revision: match program {
+                Some(program) => program.committed.revision,
+                None => records::record(service.image()).revision_for(service.assignment.service),
+            },
+            unsupported_calls: program.map_or_else(Vec::new, |program| program.unsupported_calls()),
+            warming_up: program.is_some_and(|program| program.is_warming_up),
+            handed_over: status.handed_over,
+            disk_warnings: program.map_or(0, |program| program.committed.disk.warnings),
+            differences: reported.differences,
+            holding: status.holding.as_ref().map(|why| match why {
+                Holding::ProgramFails(_) => format!("on {}, {why}: {}", service.node, service.program_error),
+                _ => why.to_string(),
+            }),
+            disk_error: disk.trouble().map(|error| error.to_string()),
+            throttled,
+        };
+        if reported.last.as_ref() != Some(&report) {
+            tracing::debug!(?report);
+            trace.write(|| Event::Reported(report.clone()))?;
+            let known_error = reported.last.as_ref().and_then(|last| last.disk_error.as_ref());
+            if let Some(error) = report.disk_error.as_ref().filter(|error| Some(*error) != known_error) {
+                tracing::warn!("{error}: going on from memory, and trying again");
+            }
+            // A vote counts only from disk.
+            let votes = |it: &Report| {
+                matches!(it.role, ReplicaRole::Backup | ReplicaRole::Primary) && it.disk_error.is_none()
+            };
+            if votes(&report) && !reported.last.as_ref().is_some_and(votes) {
+                tracing::info!(term = %report.term, resumed = replica.is_resumed(), "has its vote");
+                disk.repaired();
+            }
+            self.channel.send(&Notice::Report(report.clone()))?;
+            reported.last = Some(report);
+        }
+        Ok(())
+    }
+
+    /// Answers a ping.
+    pub fn pong(
+        &mut self,
+        counted: &Counters,
+        rejected: u64,
+        replica: &TimedReplica,
+        service: &Service,
+    ) -> Result<()> {
+        let image = service.image();
+        // The kernel also counts what is allocated and not yet written.
+        let (memory, allocated) = match service.program() {
+            Some(program) => (program.memory_bytes(), program.committed.disk.bytes),
+            None => (image.touched_bytes(), 0),
+        };
+        let counters = Counters {
+            age: replica.clock.zero.elapsed(),
+            memory_bytes: memory + image.file_overhead(),
+            file_bytes: image.file_bytes().max(allocated),
+            file_limit: service.assignment.spec.program.disk_limit(),
+            uncommitted_bytes: replica.uncommitted_bytes(),
+            lag: replica.lag(),
+            rejected,
+            ..counted.clone()
+        };
+        self.reported.differences = counters.differences;
+        tracing::trace!(?counters);
+        self.send(&Notice::Pong(counters))
+    }
+}

@@ -1,0 +1,238 @@
+//! The peers' side: messages over the [`links`], [`copies`] of the image, and the base files that both need.
+
+mod blobs;
+mod copies;
+mod large_files;
+mod links;
+mod throttle;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use hosting::channel::{Channel, Copying, Notice, Verdict};
+use hosting::shared_times::SharedTimes;
+use hosting::trace::{Event, Trace};
+use image::{BlobStore, Image};
+use mio::{Registry, Waker};
+use model::{Counters, Placement};
+use replica::{Desired, Input, Message, Replica, Role, Status};
+use wire::NodeId;
+use wire::tls::Connection;
+
+use self::blobs::BlobGate;
+pub use self::copies::Offer;
+use self::copies::{Copies, CopyRequest, Progress};
+use self::large_files::LargeFiles;
+pub use self::links::Header;
+use self::links::Links;
+pub(crate) use self::links::{Arrived, Own, Sockets};
+use crate::service::Service;
+use crate::timed_replica::TimedReplica;
+
+/// The primary hears how far a copy has come in steps of this many percent.
+const PROGRESS_STEP: u8 = 5;
+
+pub(crate) struct Peers {
+    node: NodeId,
+    pub links: Links,
+    blob_gate: BlobGate,
+    pub large_files: LargeFiles,
+    copies: Copies,
+    /// On the receiver of a copy: what it last said.
+    told_percent: u8,
+}
+
+impl Peers {
+    pub fn new(
+        own: Own,
+        (sockets, registry): (Sockets, &Registry),
+        copy_rate: (SharedTimes, u64),
+        blobs: &BlobStore,
+        waker: Arc<Waker>,
+    ) -> Result<Self> {
+        Ok(Self {
+            node: own.node,
+            blob_gate: BlobGate::new(blobs.clone()),
+            large_files: LargeFiles::new(blobs.clone(), waker.clone()),
+            copies: Copies::new(own.credentials.clone(), own.service, own.uplink, copy_rate, waker),
+            links: Links::new(own, sockets, registry)?,
+            told_percent: 0,
+        })
+    }
+
+    /// Whether there is more to take in at once.
+    pub fn is_busy(&self) -> bool {
+        self.links.is_readable() || self.copies.is_busy()
+    }
+
+    pub fn place(&mut self, now: Instant, placement: &Placement, replica: &mut TimedReplica) {
+        let members = placement.members.iter().map(|member| member.node).collect();
+        let Placement { generation, preferred_primary, .. } = *placement;
+        replica.tell(Input::Desired(Desired { generation, members, preferred_primary }));
+        self.links.place(now, placement);
+    }
+
+    /// No heartbeats are expected from these, so no verdict would come.
+    pub fn suspect_unplaced(&self, replica: &mut TimedReplica) {
+        for node in replica.peers() {
+            if node != self.node && self.links.address_of(node).is_none() {
+                replica.tell(Input::Suspected(node));
+            }
+        }
+    }
+
+    pub fn judge(&mut self, now: Instant, node: NodeId, verdict: Verdict, replica: &mut TimedReplica) {
+        tracing::info!(%node, ?verdict, "heartbeats");
+        match verdict {
+            Verdict::Alive(_) => replica.tell(Input::Alive(node)),
+            Verdict::Busy(_) => replica.tell(Input::Busy(node)),
+            Verdict::Suspected => replica.tell(Input::Suspected(node)),
+            // Its successor has been quicker than the news.
+            Verdict::Gone(incarnation)
+                if self.links.incarnation_of(node).is_some_and(|linked| linked != incarnation) =>
+            {
+                return;
+            }
+            Verdict::Gone(_) => replica.tell(Input::Gone(node)),
+        }
+        self.links.judge(now, node, verdict);
+    }
+
+    pub fn hear(&mut self, from: NodeId, frame: Bytes, replica: &mut TimedReplica, trace: &mut Trace) {
+        match self.admit(from, frame, trace) {
+            Ok(Some(message)) => replica.tell(Input::Peer { from, message }),
+            Ok(None) => {}
+            Err(error) => {
+                tracing::warn!("rejected a message from {from}: {error}");
+                self.links.rejected += 1;
+            }
+        }
+    }
+
+    fn admit(&mut self, from: NodeId, frame: Bytes, trace: &mut Trace) -> Result<Option<Message>> {
+        let message = Message::decode(frame)?;
+        for entry in message.entries() {
+            trace.write(|| Event::Received { term: entry.term, index: entry.index })?;
+        }
+        self.blob_gate.admit(from, message)
+    }
+
+    pub fn announce_large_files(&mut self, replica: &Replica) {
+        self.large_files.announce(self.node, replica, &mut self.links);
+    }
+
+    pub fn fetch_blobs(&mut self, replica: &mut TimedReplica, daemon: &Channel) -> Result<()> {
+        for (source, blobs) in std::mem::take(&mut self.blob_gate.to_fetch) {
+            match self.links.address_of(source) {
+                Some(from) => daemon.send(&Notice::NeedBlobs { from, blobs })?,
+                None => self.blobs_fetched(source, replica),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn blobs_fetched(&mut self, from: NodeId, replica: &mut TimedReplica) {
+        if !self.blob_gate.fetched(from) {
+            self.copies
+                .import
+                .iter_mut()
+                .filter(|import| import.source == from)
+                .for_each(|import| import.fail());
+        }
+        while let Some(message) = self.blob_gate.next_ready(from) {
+            replica.tell(Input::Peer { from, message });
+        }
+    }
+
+    pub fn favour_copies(&self, sending: bool, receiving: bool) {
+        self.copies.sending.set_favoured(sending);
+        self.copies.receiving.set_favoured(receiving);
+    }
+
+    /// Returns what is being copied, and how many copies the service has meanwhile.
+    pub fn review_copies(&self, status: &Status) -> (Copying, usize) {
+        // Others estimate: of the live replicas, all but the one that is being copied to.
+        let copies =
+            if status.role == Role::Primary { status.current_voters() } else { self.links.count_alive() };
+        (self.copies.review(copies as u8), copies)
+    }
+
+    pub fn serve_copy(
+        &self,
+        request: CopyRequest,
+        connection: Box<Connection>,
+        replica: &Replica,
+        image: &Image,
+    ) {
+        let mark = replica.mark().context("this image is not fit to copy");
+        if let Err(error) = mark.and_then(|mark| self.copies.serve(connection, request, image, mark)) {
+            tracing::info!("refused a copy: {error}");
+        }
+    }
+
+    pub fn begin_import(
+        &mut self,
+        source: NodeId,
+        whole: bool,
+        service: &mut Service,
+        replica: &mut TimedReplica,
+    ) {
+        self.abandon_import(service);
+        let since = if whole { 0 } else { service.image().index() };
+        tracing::info!(%source, since, "copying");
+        let address = self.links.address_of(source).context("its address is unknown");
+        if let Err(error) = address.and_then(|address| self.copies.request(address, since)) {
+            self.fail_import(&error, service, replica);
+        }
+    }
+
+    pub fn abandon_import(&mut self, service: &mut Service) {
+        if let (Some(_), Some(image)) = (self.copies.import.take(), service.image_mut()) {
+            image.roll_back();
+        }
+    }
+
+    fn fail_import(&mut self, error: &anyhow::Error, service: &mut Service, replica: &mut TimedReplica) {
+        tracing::info!("the copy failed: {error:#}");
+        self.abandon_import(service);
+        replica.tell(Input::CopyFailed);
+    }
+
+    /// Imports one chunk, once the copy's base files are here. Returns whether anything came of it.
+    pub fn advance_import(
+        &mut self,
+        primary: Option<NodeId>,
+        service: &mut Service,
+        replica: &mut TimedReplica,
+        counters: &mut Counters,
+        trace: &mut Trace,
+    ) -> Result<bool> {
+        let (Some(import), Some(image)) = (&mut self.copies.import, service.image_mut()) else {
+            return Ok(false);
+        };
+        let (source, received) = (import.source, import.received);
+        let progress = import.advance(image, |blobs| self.blob_gate.has_all(source, blobs));
+        counters.copied_bytes += import.received - received;
+        match progress {
+            Ok(Progress::Waiting) => return Ok(false),
+            Ok(Progress::Percent(percent)) => {
+                let percent = percent - percent % PROGRESS_STEP;
+                if let Some(primary) = primary
+                    && std::mem::replace(&mut self.told_percent, percent) != percent
+                {
+                    self.links.send(primary, Header::Copied(percent));
+                }
+            }
+            Ok(Progress::Whole(mark)) => {
+                tracing::info!(index = mark.index, bytes = import.received, "copied");
+                trace.write(|| Event::Copied { term: mark.term, index: mark.index })?;
+                self.copies.import = None;
+                replica.tell(Input::Copied(mark));
+            }
+            Err(error) => self.fail_import(&error, service, replica),
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,146 @@
+//! The service as this node has it: its assignment, its image, and on a primary its program.
+
+mod exports;
+mod files;
+mod operator;
+mod questions;
+
+use std::path::PathBuf;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use image::{BlobStore, Image, Region};
+use model::{Assignment, Placement};
+use replica::Start;
+use sandbox::base::LargeFile;
+use sandbox::{NotStarted, Setup};
+use wire::{NodeId, Term};
+
+use self::files::FilesRequest;
+use crate::program::Program;
+use crate::records;
+
+/// Who has the image.
+pub(crate) enum Role {
+    Backup(Box<Image>),
+    Primary(Box<Program>, Term),
+    /// Only within a promotion or a demotion.
+    Changing,
+}
+
+impl Role {
+    fn program_mut(&mut self) -> Option<&mut Program> {
+        if let Role::Primary(program, _) = self { Some(program) } else { None }
+    }
+
+    fn program_on(&mut self, node: NodeId) -> Result<&mut Program> {
+        self.program_mut().with_context(|| format!("{node} is not the primary"))
+    }
+}
+
+pub(crate) struct Service {
+    pub node: NodeId,
+    pub assignment: Assignment,
+    assignment_file: PathBuf,
+    /// Whether the assignment's spec names files that have yet to come.
+    lacks_files: bool,
+    blobs: BlobStore,
+    pub role: Role,
+    /// Why the sandbox last failed here.
+    pub program_error: String,
+    files_requests: Vec<FilesRequest>,
+}
+
+impl Service {
+    pub fn new(
+        node: NodeId,
+        assignment: Assignment,
+        assignment_file: PathBuf,
+        blobs: BlobStore,
+        image: Image,
+    ) -> Self {
+        let (lacks_files, program_error, files_requests) = Default::default();
+        let role = Role::Backup(Box::new(image));
+        Self { node, assignment, assignment_file, lacks_files, blobs, role, program_error, files_requests }
+    }
+
+    pub fn image(&self) -> &Image {
+        match &self.role {
+            Role::Backup(image) => image,
+            Role::Primary(program, _) => program.image(),
+            Role::Changing => unreachable!("nothing looks at the image while it changes hands"),
+        }
+    }
+
+    /// On a backup. A primary's image is its program's to change.
+    pub fn image_mut(&mut self) -> Option<&mut Image> {
+        if let Role::Backup(image) = &mut self.role { Some(image) } else { None }
+    }
+
+    pub fn program(&self) -> Option<&Program> {
+        if let Role::Primary(program, _) = &self.role { Some(program) } else { None }
+    }
+
+    pub fn program_mut(&mut self) -> Option<&mut Program> {
+        self.role.program_mut()
+    }
+
+    /// Whether the image is still that of the service which it was exported from.
+    pub fn is_imported(&self) -> bool {
+        records::record(self.image()).is_of_another(self.assignment.service)
+    }
+
+    pub fn place(&mut self, placement: Placement) {
+        if let Some(program) = self.program_mut() {
+            program.upgrade_state(placement.state_version);
+        }
+        self.assignment.placement = placement;
+    }
+
+    /// Gives a backup's image to a program. If that fails, it stays a backup.
+    pub fn promote(
+        &mut self,
+        now: Instant,
+        term: Term,
+        start: Start,
+        setup: Setup,
+        prepare_large_file: impl Fn(LargeFile) + 'static,
+    ) -> Result<()> {
+        let Role::Backup(image) = std::mem::replace(&mut self.role, Role::Changing) else {
+            unreachable!("only a backup is promoted");
+        };
+        let mut program = match Program::promote(now, setup, &self.assignment, *image, start) {
+            Ok(program) => program,
+            Err(NotStarted { error, mut image }) => {
+                image.roll_back();
+                self.role = Role::Backup(image);
+                return Err(error.into());
+            }
+        };
+        if let Some(sandbox) = program.sandbox() {
+            sandbox.prepare_large_files(prepare_large_file);
+        }
+        program.upgrade_state(self.assignment.placement.state_version);
+        self.role = Role::Primary(Box::new(program), term);
+        Ok(())
+    }
+
+    pub fn demote(&mut self) {
+        self.role = match std::mem::replace(&mut self.role, Role::Changing) {
+            Role::Primary(program, term) => {
+                tracing::info!(%term, "demoted");
+                Role::Backup(Box::new(program.demote()))
+            }
+            backup => backup,
+        };
+    }
+
+    /// For a backup's scrub. If its request is lost, or this primary is, the next pass finds the region again.
+    pub fn repair(&mut self, backup: NodeId, region: Region) {
+        if let Some(program) = self.program_mut() {
+            tracing::warn!(%backup, ?region, "repairing");
+            program.sandbox().into_iter().for_each(|it| it.image_mut().repair(region.clone()));
+            program.want_epoch();
+        }
+    }
+}

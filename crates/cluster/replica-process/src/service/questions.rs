@@ -1,0 +1,75 @@
+//! Answers the daemon's questions.
+
+use std::os::fd::OwnedFd;
+
+use anyhow::{Context, Result, ensure};
+use hosting::channel::{Answer, MAX_LOG, Notice, Question};
+use model::Surviving;
+
+use super::Service;
+use crate::records;
+use crate::timed_replica::TimedReplica;
+
+impl Service {
+    /// `None` if the answer comes later.
+    pub fn ask(
+        &mut self,
+        id: u64,
+        question: Question,
+        file: Option<OwnedFd>,
+        replica: &mut TimedReplica,
+    ) -> Option<Notice> {
+        self.answer(id, question, file, replica).transpose().map(|answer| reply(id, answer))
+    }
+
+    fn answer(
+        &mut self,
+        id: u64,
+        question: Question,
+        file: Option<OwnedFd>,
+        replica: &mut TimedReplica,
+    ) -> Result<Option<Answer>> {
+        let image = self.image();
+        Ok(Some(match question {
+            Question::Logs { from } => {
+                ensure!(!image.is_torn(), "this replica is being copied to: ask another");
+                let end = self.program().map_or(u64::MAX, |program| program.committed.log_end);
+                Answer::Logs(records::read_log(image, from, end, MAX_LOG))
+            }
+            Question::Files { path } => {
+                self.request_files(id, path, file.context("nowhere to write")?.into());
+                return Ok(None);
+            }
+            Question::Operate(operation_id, operation) => {
+                self.operate(id, operation_id, operation)?;
+                return Ok(None);
+            }
+            Question::NextCommit => Answer::Index(self.next_commit()?),
+            Question::Export { from_index } => {
+                self.export(from_index, file.context("nowhere to write")?.into(), replica)?;
+                Answer::Done
+            }
+            Question::Details => Answer::Details(self.details()?),
+            Question::Surviving => {
+                let last = replica.last();
+                Answer::Surviving((last.index > 0).then_some(Surviving {
+                    term: last.term,
+                    index: last.index,
+                    was_set_aside: false,
+                }))
+            }
+            Question::TrustDisks => {
+                replica.trust_disks()?;
+                Answer::Done
+            }
+            Question::Recover => {
+                replica.recover()?;
+                Answer::Done
+            }
+        }))
+    }
+}
+
+pub(super) fn reply(id: u64, answer: Result<Answer>) -> Notice {
+    Notice::Answer { id, answer: answer.map_err(|error| format!("{error:#}")) }
+}

@@ -1,0 +1,67 @@
+//! The [`Replica`], which reads no clock, on the host's time.
+
+use std::ops::Deref;
+use std::time::{Instant, SystemTime};
+
+use anyhow::Result;
+use replica::{Action, Epoch, Input, Replica};
+
+use crate::clock::Clock;
+
+pub(crate) struct TimedReplica {
+    replica: Replica,
+    pub clock: Clock,
+}
+
+impl Deref for TimedReplica {
+    type Target = Replica;
+
+    fn deref(&self) -> &Replica {
+        &self.replica
+    }
+}
+
+impl TimedReplica {
+    pub fn new(replica: Replica, clock: Clock) -> Self {
+        Self { replica, clock }
+    }
+
+    /// Leases are measured from when a message is handled, so the clock is read after it has arrived.
+    pub fn tell(&mut self, input: Input) {
+        self.tell_at(Instant::now(), input);
+    }
+
+    pub fn tell_at(&mut self, now: Instant, input: Input) {
+        self.replica.handle(self.clock.moment(now), input);
+    }
+
+    pub fn propose(&mut self, epoch: Epoch) {
+        self.replica.propose(epoch);
+    }
+
+    pub fn next_action(&mut self, now: Instant) -> Option<Action> {
+        self.replica.poll(self.clock.moment(now))
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.replica.deadline().map(|at| self.clock.instant(at))
+    }
+
+    /// Starts a new service's group: from nothing, or from the image that `is_imported`.
+    pub fn found(&mut self, now: Instant, is_imported: bool) -> Result<()> {
+        if is_imported {
+            self.replica.recover(self.clock.moment(now), 0)?;
+        } else if let Err(refusal) = self.replica.create(self.clock.moment(now)) {
+            tracing::warn!("not founding a group: {refusal}");
+        }
+        Ok(())
+    }
+
+    pub fn trust_disks(&mut self) -> Result<()> {
+        Ok(self.replica.trust_disks(self.clock.now())?)
+    }
+
+    pub fn recover(&mut self) -> Result<()> {
+        Ok(self.replica.recover(self.clock.now(), SystemTime::UNIX_EPOCH.elapsed()?.as_secs())?)
+    }
+}
