@@ -1,4 +1,5 @@
-//! No write is lost while threads race on the same pages, across cuts and failovers, however writes are tracked.
+//! No write is lost while threads race on the same pages, or a family of processes shares them, across cuts and
+//! failovers, however writes are tracked.
 
 use std::time::{Duration, Instant};
 
@@ -12,14 +13,24 @@ use seccompiler::{BpfProgram, SeccompAction, SeccompFilter, TargetArch};
 use crate::embedded::{self, run_for};
 use crate::programs::{PATIENCE, compile, folder};
 
-const STEPS: &str = "6000";
+/// A program, and how many steps it takes.
+const RACING: (&str, &str) = ("sandbox/racing_memory.c", "6000");
+const FAMILY: (&str, &str) = ("sandbox/family_memory.c", "150");
 
 pub fn all() -> Vec<Trial> {
-    crate::trials![no_logged_write_is_lost, no_write_is_lost_on_a_host_that_refuses_fault_logs]
+    crate::trials![
+        no_logged_write_is_lost,
+        each_process_of_a_family_sees_only_its_own_writes,
+        no_write_is_lost_on_a_host_that_refuses_fault_logs,
+    ]
 }
 
 fn no_logged_write_is_lost() {
-    [1, 2, 4].into_iter().for_each(race);
+    [1, 2, 4].into_iter().for_each(|seed| race(RACING, seed));
+}
+
+fn each_process_of_a_family_sees_only_its_own_writes() {
+    race(FAMILY, 1);
 }
 
 fn no_write_is_lost_on_a_host_that_refuses_fault_logs() {
@@ -30,15 +41,16 @@ fn no_write_is_lost_on_a_host_that_refuses_fault_logs() {
     let on_such_a_host = std::thread::spawn(move || {
         seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
         assert!(!sandbox::can_track_without_traps().unwrap());
-        race(3);
+        race(RACING, 3);
+        race(FAMILY, 2);
     });
     on_such_a_host.join().unwrap();
 }
 
-fn race(seed: u64) {
+fn race((source, steps): (&str, &str), seed: u64) {
     let blobs = tempfile::tempdir().unwrap();
-    let program = compile(&folder("sandbox/racing_memory.c"));
-    let setup = embedded::setup(&["/race", &seed.to_string(), STEPS], &[(&program, "/race")], blobs.path());
+    let program = compile(&folder(source));
+    let setup = embedded::setup(&["/race", &seed.to_string(), steps], &[(&program, "/race")], blobs.path());
     let (mut sandbox, mut backup) = (embedded::start(setup), Image::new().unwrap());
     let (mut random, start, mut failovers) = (StdRng::seed_from_u64(seed), Instant::now(), 0);
     let exit = loop {
