@@ -128,6 +128,8 @@ impl Script {
         self.call("move the stub", libc::SYS_mremap, &[STUB_IN_FILE, 2 * PAGE, 2 * PAGE, fixed, STUB]);
         let (read, shared) = (libc::PROT_READ as u64, (libc::MAP_SHARED | libc::MAP_FIXED) as u64);
         self.call("map the board", libc::SYS_mmap, &[BOARD, BOARD_SIZE, read, shared, 0, 0]);
+        // One fault would make a whole huge page writable, and the fault log would name only one page of it.
+        self.call("refuse huge pages", libc::SYS_prctl, &[libc::PR_SET_THP_DISABLE as u64, 1]);
         let name = self.constant(b"understudy-stub\0");
         self.call("name the stub", libc::SYS_prctl, &[libc::PR_SET_NAME as u64, name]);
     }

@@ -14,6 +14,7 @@ use crate::programs::{Finished, Running, cases_of, compile, folder, sandbox, san
 pub fn all() -> Vec<Trial> {
     let mut trials = crate::trials![
         host_processes_have_no_privileges_files_or_network,
+        host_processes_get_no_huge_pages_whose_writes_would_be_missed,
         a_kill_from_outside_is_not_the_programs_exit,
         a_hardware_memory_error_is_not_the_programs_crash,
         host_processes_die_with_their_supervisor,
@@ -136,6 +137,11 @@ fn host_processes_have_no_privileges_files_or_network() {
             assert!(target.starts_with("/memfd:") || target.contains("/blobs/"), "{target}");
         }
     }
+}
+
+fn host_processes_get_no_huge_pages_whose_writes_would_be_missed() {
+    let (_running, processes) = waiting_program();
+    processes.into_iter().for_each(|pid| assert_eq!(field(pid, "THP_enabled"), "0"));
 }
 
 fn a_kill_from_outside_is_not_the_programs_exit() {
