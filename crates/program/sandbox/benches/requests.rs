@@ -110,7 +110,7 @@ fn cpu_microseconds() -> [f64; 2] {
     [of("/proc/thread-self".into()), threads.map(|it| of(it.unwrap().path().display().to_string())).sum()]
 }
 
-fn measure(name: &str, command: &str, connections: usize) {
+fn measure(name: &str, command: &str, (connections, busy): (usize, usize)) {
     let folder = tempfile::tempdir().unwrap();
     let blobs = BlobStore::open(&folder.path().join("blobs")).unwrap();
     let command = command.split(' ').map(String::from).collect();
@@ -127,6 +127,7 @@ fn measure(name: &str, command: &str, connections: usize) {
         is_redis: name == "redis",
     };
     (0..connections).for_each(|_| bench.connect());
+    bench.connections.truncate(busy);
     (0..BATCHES / 5).for_each(|_| _ = bench.batch());
 
     let (before, requests) = (cpu_microseconds(), (BATCH * BATCHES) as f64);
@@ -147,12 +148,12 @@ fn measure(name: &str, command: &str, connections: usize) {
     let kinds =
         changed.iter().map(|(kind, bytes)| (kind, bytes / (SAMPLED * BATCH))).filter(|(_, bytes)| *bytes > 0);
     let kinds = Vec::from_iter(kinds.map(|(kind, bytes)| format!("{kind}: {bytes}"))).join(", ");
-    println!("{name:<10}{connections:>12}{inside:>12.1}{supervisor:>12.1}{bytes:>8.0}  {kinds}");
+    println!("{name:<10}{connections:>6}{busy:>6}{inside:>12.1}{supervisor:>12.1}{bytes:>8.0}  {kinds}");
 }
 
 fn main() {
     println!(
-        "for a request, connections, µs inside, µs outside, bytes, and the changed bytes of each kind of record"
+        "server, connections, those in use; for a request: µs inside, µs outside, bytes, bytes by kind of record"
     );
     for (name, command) in [
         ("threaded", "/dispatch --mode workers"),
@@ -160,7 +161,9 @@ fn main() {
         ("redis", "redis-server --port 7000 --protected-mode no --save 99999 1"),
     ] {
         if std::env::args().skip(1).filter(|word| !word.starts_with('-')).all(|word| name.contains(&word)) {
-            [64, 1000].into_iter().for_each(|connections| measure(name, command, connections));
+            [(64, 64), (1000, 64), (1000, 1000)]
+                .into_iter()
+                .for_each(|connections| measure(name, command, connections));
         }
     }
 }
