@@ -86,7 +86,7 @@ struct Turn {
     is_safe_until: Moment,
     charged_until: Moment,
     /// How many calls it has made in this turn.
-    calls: u32,
+    calls: u64,
 }
 
 pub(crate) struct Scheduler {
@@ -191,7 +191,7 @@ impl Scheduler {
 
     /// Says whether this call is a step, after which the thread runs no more.
     pub fn note_call(&mut self, tid: Tid) -> bool {
-        self.own_cpu().turn.iter_mut().for_each(|turn| turn.calls = turn.calls.saturating_add(1));
+        self.own_cpu().turn.iter_mut().for_each(|turn| turn.calls += 1);
         self.benched.as_mut().map(|benched| benched.push(tid)).is_some()
     }
 
@@ -311,6 +311,14 @@ impl Scheduler {
         }
     }
 
+    /// Whether to ask, before the carrier's thread goes on, if others should run. That needs the time, which costs as
+    /// much as a call, and whatever changes the queues has read it.
+    pub fn is_time_to_reconsider(&mut self, clock: &Clock) -> bool {
+        const CALLS: u64 = 16;
+        clock.last_reading().is_some()
+            || self.own_cpu().turn.is_some_and(|turn| turn.calls.is_multiple_of(CALLS))
+    }
+
     pub fn must_give_way(&mut self, clock: &Clock) -> bool {
         let Some(turn) = self.own_cpu().turn.filter(|_| self.has_ready_threads()) else { return false };
         turn.ends == Moment(0)
@@ -349,7 +357,7 @@ impl Scheduler {
     pub fn end_turn(&mut self, sleep: Option<Sleep>, now: Moment) {
         let Some(Turn { tid, calls, .. }) = self.own_cpu().turn.take() else { return };
         let thread = self.threads.get_mut(&tid).expect("it was admitted");
-        if calls > u32::from(sleep == Some(Sleep::OnFutex)) {
+        if calls > u64::from(sleep == Some(Sleep::OnFutex)) {
             thread.contends_since = None;
         }
         match sleep {

@@ -106,10 +106,13 @@ impl World {
             let is_held = self.look_around();
             let scheduler = &mut self.host.scheduler;
             if let Some(tid) = scheduler.own_thread() {
-                if is_held || scheduler.must_give_way(&self.host.clock) {
+                let reconsiders = scheduler.is_time_to_reconsider(&self.host.clock);
+                if is_held || reconsiders && scheduler.must_give_way(&self.host.clock) {
                     self.end_turn(Next::Resume);
                 } else if self.prepare_to_run(tid, carrier) {
-                    self.host.recruit();
+                    if reconsiders {
+                        self.host.recruit();
+                    }
                     return Step::Run;
                 }
             } else if !is_held && let Some(tid) = self.host.begin_turn() {
