@@ -32,3 +32,16 @@ A `fork` used to add a record for each descriptor and change that of each open f
 references, and is copied when either side changes it.
 
 What is left is flat. `poll` still costs 60 ns for each descriptor, in about six look-ups of which each needs the one before.
+
+## With a thousand threads
+
+`cargo bench -p sandbox --bench requests` serves batches of eight requests in a real sandbox, and cuts after each. It found two costs that grew
+with the threads. `times` added up every thread's run time; each process now has a sum. And the search for free addresses remembered only its last
+length, while a new thread asks for several in turn, so it passed every mapping: 14% of the time while 1,000 threads started.
+
+A request now costs the same beside 936 idle connections as without them: 15 µs inside the sandbox for Redis, and 30 to 40 for the threaded server, on a busy
+machine. When all 1,000 are in use it costs up to twice that, since each one's pages are cold. The scheduler read the clock at every call while any thread
+waited; doing so at every 16th saved about 6%, which is near the noise.
+
+Of the threaded server's 1,450 bytes a request, 490 are changed bytes of records: 314 of send queues, 80 of vector registers, 38 of connections, and 20 each of
+registers and waits. The first two are the answer itself and what a call must preserve, so nothing was cut there.

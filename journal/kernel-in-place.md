@@ -57,5 +57,8 @@ for the place to be free. A site for which it isn't goes on trapping.
 
 ## Still open
 
-- A woken thread waits behind every computing thread's slice: beside 16 spinners on one CPU, `usleep(100)` takes 35 ms, against 1.6 on Linux.
-- Protection keys are not used, so a program that scribbles on the kernel may go unnoticed.
+- Protection keys are not used: no machine that we could test on had them. So a program that scribbles on the kernel may go unnoticed,
+  and [the threat model](../docs/threat-model.md#a-hostile-program) says what keeps an accident away.
+- A forked child that exits at once costs 98 context switches, which is two thirds of its time: 13 of its mappings fault, and each takes
+  six switches. Two of the six approve the control thread's call. A second filter could spare those, for about a seventh of the time and a
+  thinner wall, so it was not built. Three times Linux's cost needs a child that inherits its parent's host mappings.
