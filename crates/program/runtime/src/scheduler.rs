@@ -327,6 +327,12 @@ impl Scheduler {
                     || clock.now() >= turn.is_safe_until && self.kept_waiting(clock.now()).is_some())
     }
 
+    pub fn renew_turn(&mut self, now: Moment) {
+        if let Some(turn) = &mut self.own_cpu().turn {
+            (turn.ends, turn.is_safe_until) = (now + TIME_SLICE, now + TIME_SLICE);
+        }
+    }
+
     /// Input has come, or a timer is due. A thread that computes doesn't hold up those that this wakes at all.
     pub fn hurry(&mut self, now: Moment) {
         if self.cpus[self.own.1].as_ref().is_some_and(|cpu| self.computes(cpu, now)) {

@@ -49,7 +49,7 @@ impl Host {
             }
         }
         self.measure.take();
-        self.processes.get_mut(self.scheduler.own_carrier().process()).page_ins += 1;
+        self.count_page_in();
         let has_company = self.scheduler.others().any(|(.., other)| other == space);
         link::ask(&Message::PageIn(PageIn { space, address: address.0, is_write, mapping, has_company }))
     }

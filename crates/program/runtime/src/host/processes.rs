@@ -73,6 +73,17 @@ impl Host {
         Some(tid)
     }
 
+    /// While host processes are scarce, a thread that loses its CPU may lose all of its mappings too, and spend its
+    /// next turn on the same faults. So a turn then counts from the last of them.
+    pub fn count_page_in(&mut self) {
+        let are_scarce = self.processes.all.len() >= self.processes.most;
+        let process = self.processes.get_mut(self.scheduler.own_carrier().process());
+        process.page_ins += 1;
+        if are_scarce && process.page_ins <= MANY_PAGE_INS {
+            self.scheduler.renew_turn(self.clock.now());
+        }
+    }
+
     /// Call before the carrier touches the program's memory.
     pub fn announce_running(&mut self) {
         let carrier = self.scheduler.own_carrier();
