@@ -26,8 +26,8 @@ use crate::wait::Channel;
 
 /// Like `fs.epoll.max_user_watches`.
 const MAX_INTERESTS: usize = 1 << 20;
-/// In one call, which can't pause once it has found some. So many take a few milliseconds.
-const MAX_REPORTED: usize = 1 << 16;
+/// The work of a wait that has found events, and so can't pause. It takes a few milliseconds.
+const LONGEST_REPORT: u64 = 2 * cost::POLL * 100_000;
 /// How long a chain of epolls may be, and how many may watch one. These bound a notification's work.
 const DEEPEST_NESTING: usize = 5;
 const MAX_PARENTS: usize = 32;
@@ -240,8 +240,7 @@ impl Epoll {
         self.find(kernel, file, fd).map(|id| kernel.epolls.remove(id))
     }
 
-    /// Gives the program up to `most` events, and returns how many. It passes over no more that aren't ready
-    /// than a turn allows.
+    /// Gives the program up to `most` events, and returns how many. It gives up after a turn if it has found none.
     pub fn report(self, cx: &mut Call, to: UserPtr<Event>, most: usize) -> Result<usize, Errno> {
         let epolls = &cx.kernel.epolls;
         let turn = (self, epolls.turns.get(&self).copied().unwrap_or(0));
@@ -252,17 +251,16 @@ impl Epoll {
         let mut spent = SmallVec::<[InterestId; 32]>::new();
         let mut fired = SmallVec::<[InterestId; 4]>::new();
         let mut work = 0;
-        while events.len() < most.min(MAX_REPORTED)
-            && work < TURN
+        while events.len() < most
+            && work < if events.is_empty() { TURN } else { LONGEST_REPORT }
             && let Some((&id, &place)) = in_turn.next()
         {
+            work += 2 * cost::POLL;
             let interest = &epolls.interests[id];
             let ready = interest.ready_events(cx.kernel, cx.tid);
             if ready != 0 {
                 events.push((place, Event { events: ready, data: interest.data }));
                 fired.extend((interest.events & EPOLLONESHOT != 0).then_some(id));
-            } else {
-                work += 2 * cost::POLL;
             }
             if ready == 0 || interest.events & (EPOLLET | EPOLLONESHOT) != 0 {
                 spent.push(id);

@@ -1,5 +1,7 @@
 //! However much a call is asked to do, it does all of it, and little at a time.
 
+use kernel::Kernel;
+use state::{MemoryRecords, Saved};
 use syscalls::x86_64::Sysno;
 
 use crate::caller::{Caller, SCRATCH};
@@ -71,9 +73,15 @@ fn an_epoll_reports_tens_of_thousands_at_once() {
     let caller = &mut Caller::start();
     let (epoll, counter) = (caller.call(Sysno::epoll_create1, &[]), caller.call(Sysno::eventfd2, &[1]));
     let (readable, found) = (caller.put(SCRATCH, &[1, 0, 0, 0]), caller.map(16 * MANY));
-    for _ in 0..MANY {
-        let copy = caller.call(Sysno::dup, &[counter]);
+    let silent = caller.call(Sysno::eventfd2, &[0]);
+    for original in (0..MANY).flat_map(|_| [counter, silent]) {
+        let copy = caller.call(Sysno::dup, &[original]);
         assert_eq!(caller.call(Sysno::epoll_ctl, &[epoll, ADD, copy, readable]), 0);
     }
+    // A restored kernel has to look at those that aren't ready too.
+    let mut records = MemoryRecords::default();
+    caller.kernel.save_changes(&mut records);
+    caller.kernel = Kernel::restore(&records).unwrap();
+    caller.kernel.poll_runnable(&mut caller.host);
     assert_eq!(caller.call(Sysno::epoll_wait, &[epoll, found, MANY + 1]), MANY);
 }
