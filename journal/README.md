@@ -10,6 +10,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [The trap, and what it costs](trap.md). Raise a signal with seccomp, and wait for the supervisor in a seccomp notification.
 - [The kernel in the program's address space](kernel-in-place.md). Load a second copy of our executable into each process, run the kernel on the calling thread, and turn busy call sites into jumps.
 - [What the kernel itself costs](kernel-cost.md). Hash the tables that need no order, and keep descriptors in blocks that a `fork` shares.
+- [When a second carrier pays](second-carrier.md). Not for brief threads, nor while carriers mostly wait for the kernel's lock.
 - [The kernel as records](kernel-as-records.md). Keep state in tables that note each mutable borrow, and make a blocked call again from its start.
 - [The file system](file-system.md). Keep one tree, and copy each name into it from the base when it is first used.
 - [Millions of files, and thousands of connections](many-files.md). Keep inodes and names in buckets that are fetched on first touch.
@@ -31,8 +32,10 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [The program maps the image, and faults tell us what it writes](shared-mapping.md). Map the image shared and write-protected, and trap each first write.
 - [Finding writes](drafts.md). Let the host mark written pages in a private mapping, and scan only around the addresses in a log of faults.
 - [Live pages, with the image as their twin](live-pages.md). The program maps a cache of the image, a cut compares the pages that faulted, and a large heap is warmed in bulk.
+- [Private pages over the image](private-pages.md). Map the image privately, keep the host's copies of written pages, and compare them on several cores.
 - [The image](image-shared-frames.md). Use one mechanism for all four: pages with reference counts, in tables that are shared too.
 - [The disk log](disk-log.md). Write past the page cache, into segments that were filled beforehand and are reused.
+- [How fast to write a checkpoint](checkpoint-pace.md). Eight times as fast as the log grows, and not at all for an image that is only growing.
 - [One log for each replica, not one for the node](one-log-each.md). Keep a log for each replica, and have [the budget](budget.md) make epochs rarer where flushes are dear.
 - [From the cut to the client](commit-path.md). Send each epoch at once to one backup and in batches to the other, and let backups flush without a second thread.
 - [The bytes in an epoch](epoch-bytes.md). Compress each epoch alone, with LZ4.

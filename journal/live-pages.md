@@ -7,8 +7,7 @@
 - **Result.** A first write costs 13 to 15 µs, about half of it the host's finding memory, and a later one 3.5 to 5 µs with
   its share of the cut. The price is a second copy of every page that the primary touches, and cold pages after a promotion.
 
-The design that this replaces is in [drafts.md](drafts.md), and e1f5386 is its last commit. A third, in which the program has
-private pages that the supervisor compares in place, was not built, so there is no figure for it.
+[Private pages](private-pages.md) have since replaced this, but for shared memory. The design that this replaced is in [drafts.md](drafts.md), and e1f5386 is its last commit.
 
 ## Bounding an epoch
 

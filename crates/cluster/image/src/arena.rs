@@ -141,6 +141,21 @@ impl Arena {
         File::open(format!("/proc/self/fd/{}", self.file.as_raw_fd()))
     }
 
+    /// Gives back the holes that have been filled by being read through another process's mapping, if they take
+    /// more than `allowed`. Only for the thread that has the image.
+    pub fn free_strays(&self, allowed: u64) -> io::Result<()> {
+        let resident = self.resident_bytes()?;
+        if resident > self.charged_frames() * PAGE + allowed {
+            let used = Vec::from_iter(self.ledger().slots.iter().map(|slot| slot.used));
+            if resident > used.iter().map(Bitmap::count).sum::<usize>() as u64 * PAGE + allowed {
+                (0..)
+                    .zip(used)
+                    .for_each(|(slot, used)| used.clear_runs().for_each(|run| self.punch(slot, run)));
+            }
+        }
+        Ok(())
+    }
+
     pub fn charged_frames(&self) -> u64 {
         self.charged_frames.load(Ordering::Relaxed)
     }

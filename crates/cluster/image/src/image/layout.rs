@@ -13,7 +13,7 @@ use super::Image;
 use crate::arena::Pin;
 use crate::{Bitmap, GRANULE, GRANULE_PAGES, PAGE};
 
-/// Reading a hole through the mapping takes memory that nothing accounts for. So pages that have more than this
+/// Reading a hole through the mapping takes memory that doesn't count against the limit. So pages that have more than this
 /// many holes for each of them are copied.
 const HOLES_FOR_A_PAGE: usize = 2;
 
@@ -30,6 +30,11 @@ pub struct Layout {
 impl Image {
     pub fn pages_file(&self) -> io::Result<File> {
         self.contents.arena.read_only()
+    }
+
+    /// Keeps the memory that reading holes has taken within a bound.
+    pub fn free_filled_holes(&self, allowed: u64) -> io::Result<()> {
+        self.contents.arena.free_strays(allowed)
     }
 
     /// For whole pages within one granule of an object in memory.
@@ -65,6 +70,7 @@ impl Image {
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::AsRawFd;
     use std::os::unix::fs::FileExt;
 
     use rand::prelude::*;
@@ -130,6 +136,23 @@ mod tests {
             }
             drop(exports);
         }
+    }
+
+    #[test]
+    fn holes_that_a_mapping_has_filled_are_freed_and_pages_are_not() {
+        let (mut image, object) = (Image::new().unwrap(), ObjectId(1));
+        image.create(object).unwrap();
+        image.write(object, PAGE, b"kept").unwrap();
+        let file = image.pages_file().unwrap();
+        let memfd = File::options().write(true).open(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap();
+        memfd.write_all_at(&[0; 100 * PAGE as usize], 2 * PAGE).unwrap();
+        for (allowed, left) in [(100, 101), (99, 1)] {
+            image.free_filled_holes(allowed * PAGE).unwrap();
+            assert_eq!(image.resident_bytes().unwrap(), left * PAGE);
+        }
+        let mut bytes = [0; 4];
+        image.read(object, PAGE, &mut bytes).unwrap();
+        assert_eq!(&bytes, b"kept");
     }
 
     #[test]
