@@ -30,7 +30,7 @@ other nodes, and checks the digest (`drains::once_handed_over::*`). And a copied
 | A primary went deaf while a backup copied from it: 6.3 s | Nothing suspected a node that was heard | [echoes](echoes.md) | `lagging::*_goes_deaf_*` |
 | Clocks could drift apart by only 0.1% | Delays were timed between two clocks | [echoes](echoes.md) | the simulator |
 | A handover chose a machine that was 200 ms late, which was then deposed: 3.4 s | Any current backup would do | One that is slower than the other goes last, and gets no handover for balance | `a_primary_does_not_hand_over_to_*` |
-| A replica restarted when it was placed on a node that had not yet removed it (seed 1305) | It ended itself, for no need: a dismissal changes none of its state | It goes on | none |
+| A replica restarted when it was placed on a node that had not yet removed it (seed 1305) | It ended itself, for no need: a dismissal changes none of its state | It goes on | `drains::*_wanted_again_*` |
 | `status` didn't point to `recover` when every copy was lost (seed 1704) | Each replica only knew that it had no group | Control adds that up | `disks::recover_goes_on_*` |
 | A peer's spec was refused after `--cpu-features` | Nodes hold the features that were granted, and the digest has those that were asked for | The service's record keeps those too | `a_peer_is_believed_only_if_*` |
 | A primary queued up to 256 MB for a dead backup, which worked through it all on its return | Entries that left the log no longer counted against the window | They shut it | `a_dead_backup_is_sent_no_more_*` |

@@ -6,10 +6,13 @@ use std::thread;
 
 use control::fleet::Fleet;
 use control::health::State;
+use control::home::Home;
 use control::status::NodeState;
+use control::store::{self, Store, keys};
+use etcd_client::Txn;
 use lab::dev::{Action, DiskFault, Layout, Machine, Target};
 use lab::load::Plan;
-use wire::NodeId;
+use wire::{NodeId, Role};
 
 use crate::census;
 use crate::harness::{TestCluster, UNSAFE, assert_unharmed, at_full_load, await_value, light_load, machine};
@@ -100,6 +103,33 @@ fn a_successor_with_a_slow_disk_does_not_hold_up_a_drain() {
     cluster.lab.set_disk_fault(machine(successor), SLOW).unwrap();
     cluster.lab.heal_all().unwrap();
     await_success(drain.command);
+    assert_unharmed(load);
+}
+
+/// The controller is paused, so the test writes what it would if it changed its mind at just that moment.
+#[test]
+fn a_replica_that_is_wanted_again_just_after_its_dismissal_keeps_its_process() {
+    let cluster = TestCluster::start();
+    let load = cluster.load(&cluster.run_many(1, "--heap 4M"), light_load());
+    let Drain { mut command, source, target, controller, .. } = Drain::held_at(&cluster, Step::HandedOver);
+    command.kill().and_then(|()| command.wait()).unwrap();
+    let (process, mut service) =
+        (cluster.supervisor("s0", source), cluster.survey().services.pop_first().unwrap().1);
+    let placement = &mut service.placement;
+    placement.members = placement.members.map(|member| if member == target { source } else { member });
+    (placement.leaving, placement.hand_to) = ([target].into(), None);
+    placement.generation += 1;
+
+    let mut keys = Vec::from_iter(service.holders().map(|node| keys::assignment(node, service.id)));
+    keys.push(keys::SERVICES.key(service.id));
+    let credentials = Home::new(cluster.lab.folder(controller)).unwrap().credentials(Role::Control).unwrap();
+    cluster.as_operator(async |_| {
+        let member = (Machine::Etcd(1).address(), 2379).into();
+        let writes = Vec::from_iter(keys.iter().map(|key| store::put(key, &service)));
+        Ok(Store::new(&[member], &credentials).client(member).await?.txn(Txn::new().and_then(writes)).await?)
+    });
+    await_value(|| cluster.survey(), |fleet| fleet.health(&service).is_vouched_for(source));
+    assert_eq!(cluster.supervisor("s0", source), process);
     assert_unharmed(load);
 }
 
