@@ -41,6 +41,11 @@ The last was found by a test that waited for a copy that never began.
 and the optimizer dropped the read, which tests' builds keep. `bench scale` showed it twice in two runs with 192 services: one service took a whole core, and never answered again.
 The read is now volatile.
 
+**A backup that must copy** (`lagging::a_backup_that_must_copy_*`) now has its new primary about 1 s after the kill, where it took 1.7 to 2.3 s: with its window shut, it finds the old primary's order to copy
+as soon as it wakes. The stall stayed at 2.2 to 3.0 s, because the budget then held the program back behind the backup's slow disk. Two causes showed. A burst of the service's own counted
+as a contended link for a second, and so the link was blamed for the disk; it now counts for 50 ms (no test). And a new primary has no unloaded commit to learn the disk's time from, so its first one now stands in, up to 50 ms.
+With both, the stalls were 2.7, 1.0, 1.8 and 2.5 s, on a host that had also grown quieter. With only a version of the second they were 2.6, 3.2 and 2.7 s, and with only the first 1.2 to 3.1 s (six runs).
+
 ## Open
 
 - With Redis saving 200 MB, one connection is silent for 3.5 to 10.7 s in a third of the rounds, while requests are answered.

@@ -90,6 +90,9 @@ impl Window {
         let took = (now - flight.cut_at).max(Duration::from_micros(1));
         if flight.queued <= UNLOADED {
             self.unloaded = (now, took.min(LONGEST_UNLOADED));
+        } else if self.unloaded.1.is_zero() {
+            // A new primary begins with its clients' backlog, and may have no unloaded commit until that is gone.
+            self.unloaded = (now, took.min(COMMIT_TIME));
         }
         if flight.cut_at >= self.adjusted_at {
             self.adjust(now, flight.queued, took, path);
@@ -196,6 +199,17 @@ mod tests {
             window.commit_next(now, 1, NEAR);
         }
         assert_eq!(window.size, 4 << 20);
+    }
+
+    #[test]
+    fn nor_is_the_backlog_that_a_new_primary_begins_with() {
+        let Pipe { mut window, mut now, .. } = Pipe::new();
+        for _ in 0..4 {
+            window.note_cut(&cut(now, 1, window.size, window.size, 0));
+            now = now + 100 * MS;
+            window.commit_next(now, 1, NEAR);
+        }
+        assert!(window.size > 4 * USUAL);
     }
 
     #[test]

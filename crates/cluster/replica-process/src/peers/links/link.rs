@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use budget::settings::link::{CONTENDED_FOR, FAR, FARTHEST, LEVEL_WITHIN, TELLING_WAIT};
+use budget::settings::window::COMMIT_TIME;
 use bytes::Bytes;
 use hosting::channel::Incarnation;
 use hosting::uplink::{Standing, Turns, Uplink};
@@ -25,7 +26,10 @@ pub(super) struct Link {
     turns: Turns,
     /// Set while its backlog waits for a turn on the machine's link.
     turn_at: Option<Instant>,
-    /// Set for a while after it had to wait long for one.
+    /// Set for as long as a commit should take, after it had to wait long for one. A burst of its own also waits,
+    /// and if that counted for longer, the link would be blamed for a slow disk and the program starved.
+    waited_until: Option<Instant>,
+    /// Set for much longer.
     contended_until: Option<Instant>,
     packer: Packer,
     /// What was last said about checkpoints, by this end and by the peer.
@@ -42,6 +46,7 @@ impl Link {
             made_at: now,
             turns: Turns::new(uplink),
             turn_at: None,
+            waited_until: None,
             contended_until: None,
             packer: Packer::default(),
             told_checkpointing: false,
@@ -62,7 +67,7 @@ impl Link {
     }
 
     pub fn is_contended(&self) -> bool {
-        self.turn_at.or(self.contended_until).is_some()
+        self.turn_at.or(self.waited_until).is_some()
     }
 
     pub fn silent_since(&self) -> Option<Instant> {
@@ -100,8 +105,10 @@ impl Link {
         let standing = Standing { heavy, behind: self.backlog() > 2 * least + LEVEL_WITHIN };
         self.turn_at =
             self.turns.take(now, self.quic.backlog(), standing, |limit| self.quic.hand_over(now, limit))?;
+        self.waited_until.take_if(|until| now >= *until);
         self.contended_until.take_if(|until| now >= *until);
         if self.turn_at.is_some_and(|at| at >= now + TELLING_WAIT) {
+            self.waited_until = Some(now + COMMIT_TIME);
             self.contended_until = Some(now + CONTENDED_FOR);
         }
         Ok(())
