@@ -9,6 +9,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 
 - [The trap, and what it costs](trap.md). Raise a signal with seccomp, and wait for the supervisor in a seccomp notification.
 - [The kernel in the program's address space](kernel-in-place.md). Load a second copy of our executable into each process, run the kernel on the calling thread, and turn busy call sites into jumps.
+- [Who gets a CPU, and how a carrier waits](turns.md). Woken threads go before computing ones, and a carrier watches for its summons before it sleeps.
 - [What the kernel itself costs](kernel-cost.md). Hash the tables that need no order, and keep descriptors in blocks that a `fork` shares.
 - [When a second carrier pays](second-carrier.md). Not for brief threads, nor while carriers mostly wait for the kernel's lock.
 - [The kernel as records](kernel-as-records.md). Keep state in tables that note each mutable borrow, and make a blocked call again from its start.
@@ -111,5 +112,6 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Failures found by the failover tests](failures-failover.md). Copy large system files on another thread, before the call that opens them returns.
 - [What the tests of power cuts and disks found](failures-durability.md). What bugs put in by hand showed of the tests, and what reading found beside them.
 - [What real programs found](failures-programs.md). Run Go, Redis's own suite and Debian's servers, and mend what they meet.
+- [What other people's tests found in the new sandbox](failures-conformance.md). An `epoll_wait` that reported too little, and a fault that only a release build repeated.
 - [Failures found by reading](failures-review.md). State that was missing from an epoch, and a machine's faults that passed for the program's.
 - [What an independent check of the second design found](failures-second-design.md). No wrong answer, three long stalls mended, and those that remain.

@@ -62,3 +62,5 @@ for the place to be free. A site for which it isn't goes on trapping.
 - A forked child that exits at once costs 98 context switches, which is two thirds of its time: 13 of its mappings fault, and each takes
   six switches. Two of the six approve the control thread's call. A second filter could spare those, for about a seventh of the time and a
   thinner wall, so it was not built. Three times Linux's cost needs a child that inherits its parent's host mappings.
+- On a crowded Zen 5, one run gave the stock servers 52 to 61% of their native rates, with a mean of 56%. MariaDB alone fell from 19,000-21,000 queries a second
+  to 11,000-18,000 at about the time of "Map a process's own memory privately over the image". The cause is not known.
