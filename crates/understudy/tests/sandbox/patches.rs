@@ -1,5 +1,7 @@
 //! Patched call sites, and the ways in which threads get their turns, change nothing that a program can rely on.
 
+use std::process::Command;
+
 use libtest_mimic::Trial;
 use sabotage::Bug;
 
@@ -22,7 +24,8 @@ pub fn all() -> Vec<Trial> {
     }
     trials.extend(crate::trials![
         a_patch_that_loses_a_register_is_caught,
-        a_program_can_have_more_children_than_there_are_host_processes
+        a_program_can_have_more_children_than_there_are_host_processes,
+        more_children_than_host_processes_get_on_when_all_are_ready,
     ]);
     trials
 }
@@ -41,4 +44,12 @@ fn a_patch_that_loses_a_register_is_caught() {
 fn a_program_can_have_more_children_than_there_are_host_processes() {
     let mut command = sandbox_with(&["--memory", "1G"], &compile(&folder("sandbox/many_children.c")));
     Running::start(command.arg("all_keep_their_memory")).finish().expect_success();
+}
+
+fn more_children_than_host_processes_get_on_when_all_are_ready() {
+    let sandbox = sandbox_with(&[], &compile(&folder("sandbox/many_children.c")));
+    // So few descriptors allow only 16 host processes.
+    let mut limited = Command::new("prlimit");
+    limited.arg("--nofile=128").arg(sandbox.get_program()).args(sandbox.get_args());
+    Running::start(limited.arg("all_get_on_when_ready_at_once")).finish().expect_success();
 }
