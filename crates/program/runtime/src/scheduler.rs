@@ -252,6 +252,11 @@ impl Scheduler {
         spaces.find(|&space| self.awake().all(|cpu| cpu.space != Some(space)))
     }
 
+    /// The spaces whose threads wait for a CPU, some of them more than once.
+    pub fn ready_spaces(&self) -> impl Iterator<Item = SpaceId> {
+        self.line.iter().copied().chain(self.computing.iter().map(|&(_, space)| space))
+    }
+
     fn is_full(&self) -> bool {
         self.awake().count() >= self.most
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use kernel::{SpaceId, Tid};
 use platform::{CarrierId, ProcessId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Host;
 use crate::carrier::Carrier;
@@ -130,19 +130,28 @@ impl Host {
 
     fn make_spare(&mut self) -> ProcessId {
         self.remove_spent();
-        let processes = &mut self.processes;
-        let in_turn = processes.all.range(processes.last_taken..).skip(1).chain(&processes.all);
-        let mut idle = in_turn.filter(|(id, it)| it.space.is_some() && !self.scheduler.is_awake_in(**id));
-        if processes.all.len() >= processes.most
-            && let Some((&id, &Process { space: Some(space), .. })) = idle.next()
+        if self.processes.all.len() >= self.processes.most
+            && let Some((id, space)) = self.process_to_take()
         {
-            processes.last_taken = id;
+            self.processes.last_taken = id;
             self.unbind(space, true);
             return id;
         }
         let first: CarrierId = link::ask(&Message::AddProcess);
-        processes.all.insert(first.process(), Process { asleep: vec![first], ..Process::default() });
+        self.processes.all.insert(first.process(), Process { asleep: vec![first], ..Process::default() });
         first.process()
+    }
+
+    /// Spaces that are ready run in turn. If they gave way in turn too, each would spend all of its turns on
+    /// faults. So among those it is always the same few processes that are taken, and the other spaces get on.
+    fn process_to_take(&self) -> Option<(ProcessId, SpaceId)> {
+        let Processes { all, last_taken, .. } = &self.processes;
+        let asleep = |(&id, process): (&ProcessId, &Process)| {
+            Some((id, process.space.filter(|_| !self.scheduler.is_awake_in(id))?))
+        };
+        let ready = FxHashSet::from_iter(self.scheduler.ready_spaces());
+        let mut in_turn = all.range(last_taken..).skip(1).chain(all).filter_map(asleep);
+        in_turn.find(|(_, space)| !ready.contains(space)).or_else(|| all.iter().find_map(asleep))
     }
 
     fn bind(&mut self, process: ProcessId, space: SpaceId) {
