@@ -8,9 +8,9 @@ use std::time::Duration;
 use state::Moment;
 
 /// The share of entries that wait is averaged over about this many.
-const ENTRIES: u32 = 32;
+const ENTRIES: u32 = 256;
 const ALL: u32 = 1 << 16;
-const TOO_MANY: u32 = ALL / 3;
+const TOO_MANY: u32 = ALL / 2;
 /// After this long, more carriers are tried again.
 const BELIEVED_FOR: Duration = Duration::from_millis(200);
 
@@ -21,13 +21,14 @@ pub(crate) struct Contention {
 }
 
 impl Contention {
+    /// While several carriers are awake.
     pub fn note_entry(&mut self, has_waited: bool) {
         self.share = self.share - self.share / ENTRIES + u32::from(has_waited) * (ALL / ENTRIES);
     }
 
     pub fn review(&mut self, now: Moment) {
         if self.share > TOO_MANY {
-            self.high_until = now + BELIEVED_FOR;
+            (self.high_until, self.share) = (now + BELIEVED_FOR, TOO_MANY * 3 / 4);
         }
     }
 

@@ -105,7 +105,7 @@ pub(crate) struct Scheduler {
     /// To be woken when the lock is free.
     summoned: Option<CarrierId>,
     busy_until: Moment,
-    pub contention: Contention,
+    contention: Contention,
     /// While stepping: the threads that have made their call.
     benched: Option<Vec<Tid>>,
 }
@@ -140,6 +140,12 @@ impl Scheduler {
         if self.own.0 != carrier || self.cpus[self.own.1].as_ref().is_none_or(|cpu| cpu.carrier != carrier) {
             let place = self.cpus.iter().position(|cpu| cpu.as_ref().is_some_and(|it| it.carrier == carrier));
             self.own = (carrier, place.expect("a carrier is given a CPU before it is summoned"));
+        }
+    }
+
+    pub fn note_entry(&mut self, has_waited: bool) {
+        if self.awake().nth(1).is_some() {
+            self.contention.note_entry(has_waited);
         }
     }
 

@@ -50,7 +50,7 @@ pub(crate) fn serve(carrier: &'static Carrier) {
         let world = &raw mut WORLD;
         // SAFETY: we hold the lock, and the reference ends before we release it.
         let world = unsafe { &mut *world }.get_or_insert_with(|| World::boot(carrier));
-        world.host.scheduler.contention.note_entry(has_waited);
+        world.host.scheduler.note_entry(has_waited);
         let step = world.step(carrier);
         let summoned = world.host.scheduler.take_summoned();
         let is_wanted = LOCK.release();
