@@ -21,6 +21,8 @@ struct Route {
     is_lost: bool,
     /// A SYN takes no route from a connection that is there, until the service has answered it.
     opener: Option<Opener>,
+    /// What the service's last packet acknowledged, if that was a SYN-ACK and its way was no mere guess.
+    handshake: Option<TcpSeqNumber>,
 }
 
 #[derive(Clone, Copy)]
@@ -51,6 +53,8 @@ impl Routes {
                 (route.carrier, route.is_lost) = (Some(opener.link), false);
             }
             carrier = route.carrier.filter(|_| !route.is_lost);
+            let is_known = carrier.is_some() || route.opener.is_some();
+            route.handshake = headers.tcp.filter(|it| it.syn && is_known).and_then(|it| it.ack);
             let is_elsewhere = |opener: &&mut Opener| carrier.is_some_and(|link| link != opener.link);
             if let Some(opener) = route.opener.as_mut().filter(is_elsewhere) {
                 refused = (!std::mem::replace(&mut opener.is_refused, true)).then_some(*opener);
@@ -67,9 +71,11 @@ impl Routes {
         let flow = headers.inbound_flow();
         match headers.tcp {
             // This is how a machine answers a segment for a connection that it doesn't have. That is
-            // news only if it is the machine that had the connection.
+            // news only if it is the machine that had the connection. One that has given up a handshake may say
+            // so through any gateway, and can't use that port again until it is believed.
             Some(segment) if segment.reset && segment.ack.is_none() => {
-                return self.flows.get(&flow).is_some_and(|route| route.carrier == Some(link));
+                let is_news = |it: &Route| it.carrier == Some(link) || it.handshake == Some(segment.start);
+                return self.flows.get(&flow).is_some_and(is_news);
             }
             Some(segment) if segment.opens() => {
                 let opener = Opener { link, syn: segment.start, is_refused: false };
@@ -77,7 +83,7 @@ impl Routes {
             }
             _ => {
                 let route = self.flows.entry(flow, Route::default);
-                (route.carrier, route.is_lost) = (Some(link), false);
+                (route.carrier, route.is_lost, route.handshake) = (Some(link), false, None);
             }
         }
         *self.hosts.entry(*flow.client.ip(), || link) = link;
@@ -102,5 +108,52 @@ impl Routes {
             route.opener.take_if(|opener| opener.link == lost);
             true
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddrV4;
+
+    use wire::packet::Segment;
+
+    use super::*;
+
+    const CLIENT: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 0, 0, 1), 40_000);
+    const SERVICE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 200, 0, 1), 80);
+    const OWN: LinkId = LinkId(0);
+    const OTHER: LinkId = LinkId(1);
+
+    fn from_client(flag: char, seq: i32, ack: Option<i32>) -> Headers {
+        let (start, ack, syn, reset) = (TcpSeqNumber(seq), ack.map(TcpSeqNumber), flag == 'S', flag == 'R');
+        let segment = Segment { start, end: start + usize::from(syn), ack, syn, fin: false, reset };
+        Headers { source: CLIENT, destination: SERVICE, tcp: Some(segment) }
+    }
+
+    fn syn_ack(ack: i32) -> Headers {
+        Headers { source: SERVICE, destination: CLIENT, ..from_client('S', 0, Some(ack)) }
+    }
+
+    #[test]
+    fn a_handshake_can_be_reset_through_any_gateway_until_it_is_complete() {
+        let mut routes = Routes::default();
+        routes.heard(&from_client('S', 100, None), OWN);
+        routes.choose(&syn_ack(101));
+        assert!(routes.heard(&from_client('R', 101, None), OTHER));
+        assert!(!routes.heard(&from_client('R', 102, None), OTHER));
+
+        routes.heard(&from_client('.', 101, Some(1)), OWN);
+        assert!(!routes.heard(&from_client('R', 101, None), OTHER));
+    }
+
+    #[test]
+    fn a_new_primary_believes_the_reset_of_a_handshake_only_once_its_port_is_used_again() {
+        let mut routes = Routes::default();
+        routes.choose(&syn_ack(101));
+        assert!(!routes.heard(&from_client('R', 101, None), OWN));
+
+        routes.heard(&from_client('S', 5000, None), OWN);
+        routes.choose(&syn_ack(101));
+        assert!(routes.heard(&from_client('R', 101, None), OWN));
     }
 }
