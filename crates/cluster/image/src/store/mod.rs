@@ -44,6 +44,8 @@ const CHECKPOINT_GAP: Duration = Duration::from_secs(10);
 const LONG_LOG: u64 = 64 << 20;
 /// A primary's image grows before its log does, by at most this.
 const AHEAD_OF_LOG: u64 = 32 << 20;
+/// A restart holds the whole log in memory before it applies any, so no more of it than this is excused as growth.
+const MOST_GROWTH: u64 = 256 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -295,7 +297,7 @@ impl Store {
     pub fn note_image(&mut self, image: &Image) {
         let Progress { growth, log_size, .. } = &*self.progress;
         let (before, now) = (self.image_size, image.touched_bytes());
-        let most = log_size.load(Ordering::Relaxed) + AHEAD_OF_LOG;
+        let most = MOST_GROWTH.min(log_size.load(Ordering::Relaxed) + AHEAD_OF_LOG);
         growth.store(
             (growth.load(Ordering::Relaxed) + now).saturating_sub(before).min(most),
             Ordering::Relaxed,
