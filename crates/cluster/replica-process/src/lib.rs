@@ -22,8 +22,6 @@ mod heap_trim;
 mod peers;
 mod ports;
 mod program;
-mod records;
-mod scrub;
 mod service;
 mod sharing;
 mod timed_replica;

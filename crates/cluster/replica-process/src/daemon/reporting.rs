@@ -11,7 +11,7 @@ use wire::NodeId;
 
 use super::Daemon;
 use crate::disk::Disk;
-use crate::records;
+use crate::program::records;
 use crate::service::Service;
 use crate::timed_replica::TimedReplica;
 

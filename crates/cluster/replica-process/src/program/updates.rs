@@ -13,8 +13,8 @@ use operations::{Listing, Operation, OperationId, Outcome};
 use sandbox::{Setup, Signal};
 
 use super::operator::Requester;
+use super::records;
 use super::{FIRST_RESTART_DELAY, Ledger, Program, Run};
-use crate::records;
 
 /// A revision whose files are all on this node.
 pub(super) struct Update {

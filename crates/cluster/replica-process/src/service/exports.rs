@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use replica::Replica;
 
 use super::Service;
-use crate::records;
+use crate::program::records;
 
 const NICENESS: i32 = 19;
 

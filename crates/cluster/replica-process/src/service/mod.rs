@@ -18,7 +18,7 @@ use wire::{NodeId, Term};
 
 use self::files::FilesRequest;
 use crate::program::Program;
-use crate::records;
+use crate::program::records;
 
 /// Who has the image.
 pub(crate) enum Role {

@@ -12,7 +12,7 @@ use sandbox::Setup;
 
 use super::Service;
 use super::questions::reply;
-use crate::records;
+use crate::program::records;
 
 impl Service {
     /// The daemon has saved a new spec or intent, or has been sent files.

@@ -7,7 +7,7 @@ use hosting::channel::{Answer, MAX_LOG, Notice, Question};
 use model::Surviving;
 
 use super::Service;
-use crate::records;
+use crate::program::records;
 use crate::timed_replica::TimedReplica;
 
 impl Service {

@@ -5,7 +5,7 @@
 //! at a cut, the pages that it has written are compared with that (`tracking`).
 
 mod comparing;
-mod heat;
+mod hot_pages;
 mod live;
 mod objects;
 mod paging;
@@ -26,7 +26,7 @@ use runtime::protocol::Writes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use state::{ContentHash, ObjectId};
 
-use self::heat::Heat;
+use self::hot_pages::HotPages;
 use self::live::{GranuleName, Live};
 use self::paging::Sweeps;
 use self::windows::Windows;
@@ -40,7 +40,7 @@ struct Space {
     /// The pages that may have been written since the last cut, and how many more whose addresses were lost.
     suspects: FxHashSet<u64>,
     lost: u64,
-    heat: Heat,
+    hot: HotPages,
     /// At most how much its drafts take that the image doesn't count.
     uncharged: u64,
 }
@@ -135,7 +135,13 @@ impl Memory {
         }
         self.spaces.insert(
             space,
-            Space { process, suspects: FxHashSet::default(), lost: 0, heat: Heat::default(), uncharged: 0 },
+            Space {
+                process,
+                suspects: FxHashSet::default(),
+                lost: 0,
+                hot: HotPages::default(),
+                uncharged: 0,
+            },
         );
         Ok(())
     }

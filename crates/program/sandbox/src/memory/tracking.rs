@@ -94,7 +94,7 @@ impl Memory {
         self.platform.carriers_of(self.process_of(id)?).for_each(|carrier| self.read_fault_log(carrier));
         for window in windows {
             let space = self.spaces.get_mut(&id).expect("it has a process");
-            space.heat.forget(&window.range).into_iter().for_each(|page| self.suspect(id, page));
+            space.hot.forget(&window.range).into_iter().for_each(|page| self.suspect(id, page));
         }
         Ok(())
     }
@@ -128,8 +128,8 @@ impl Memory {
         space.suspects.shrink_to(256);
         self.suspects -= suspects.len() as u64 + lost;
         suspects.sort_unstable();
-        let mut heat = std::mem::take(&mut space.heat);
-        heat.begin_cut(&mut suspects, (self.most_unwatched / PAGE) as usize, |page| {
+        let mut hot = std::mem::take(&mut space.hot);
+        hot.begin_cut(&mut suspects, (self.most_unwatched / PAGE) as usize, |page| {
             self.windows.at(id, page).is_some_and(|window| window.is_writable)
         });
 
@@ -147,7 +147,7 @@ impl Memory {
             Tracking::Logged if lost > 0 => self.platform.take_written(process, EVERYWHERE, &mut written)?,
             Tracking::Logged => {
                 for near in suspects
-                    .chunk_by(|page, next| next - page <= WIDEST_GAP && !heat.has_open_between(*page, *next))
+                    .chunk_by(|page, next| next - page <= WIDEST_GAP && !hot.has_open_between(*page, *next))
                 {
                     self.platform.take_written(
                         process,
@@ -159,7 +159,7 @@ impl Memory {
         }
         self.platform.require_alive(process)?;
 
-        let addresses = heat.with_written(written.into_iter().flat_map(|range| range.step_by(PAGE as usize)));
+        let addresses = hot.with_written(written.into_iter().flat_map(|range| range.step_by(PAGE as usize)));
         let (addresses, pages): (Vec<u64>, Vec<PageName>) = addresses
             .into_iter()
             .filter_map(|at| Some((at, self.windows.at(id, at)?.writable_page(at)?)))
@@ -167,12 +167,12 @@ impl Memory {
         let changes = self.compare(&pages, Some(id))?;
         let mut cooled = Vec::new();
         for ((at, (object, _)), has_changed) in addresses.into_iter().zip(pages).zip(changes) {
-            if !has_changed && object == id.object() && !heat.is_open(at) {
+            if !has_changed && object == id.object() && !hot.is_open(at) {
                 self.note_uncharged(id, self.image.growth_from_writing(object, at..at + PAGE));
             }
-            cooled.extend(heat.cools(at, has_changed).then_some(at));
+            cooled.extend(hot.cools(at, has_changed).then_some(at));
         }
-        self.spaces.get_mut(&id).expect("it has a process").heat = heat;
+        self.spaces.get_mut(&id).expect("it has a process").hot = hot;
         cooled
             .into_iter()
             .try_for_each(|page| Ok(self.platform.set_protected(process, page..page + PAGE, true)?))

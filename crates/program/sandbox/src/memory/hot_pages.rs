@@ -20,7 +20,7 @@ type History = u8;
 
 /// One address space's. Pages are named by their addresses.
 #[derive(Default)]
-pub(super) struct Heat {
+pub(super) struct HotPages {
     cuts: u32,
     most_open: usize,
     open: BTreeMap<u64, History>,
@@ -32,7 +32,7 @@ fn aged(history: History, cuts: u32) -> History {
     history.checked_shl(cuts).unwrap_or(0)
 }
 
-impl Heat {
+impl HotPages {
     /// Opens the suspects that are often written, and takes all open pages out of the list.
     pub fn begin_cut(&mut self, suspects: &mut Vec<u64>, most_open: usize, may_open: impl Fn(u64) -> bool) {
         self.most_open = most_open.min(MAX_OPEN);
@@ -88,23 +88,23 @@ mod tests {
     use super::*;
 
     /// Gives the pages that are compared, of which only those that were written have changed.
-    fn cut(heat: &mut Heat, written: &[u64]) -> Vec<u64> {
+    fn cut(hot: &mut HotPages, written: &[u64]) -> Vec<u64> {
         let mut suspects = written.to_vec();
-        heat.begin_cut(&mut suspects, MAX_OPEN, |_| true);
-        let compared = heat.with_written(suspects.into_iter());
-        compared.iter().for_each(|page| _ = heat.cools(*page, written.contains(page)));
+        hot.begin_cut(&mut suspects, MAX_OPEN, |_| true);
+        let compared = hot.with_written(suspects.into_iter());
+        compared.iter().for_each(|page| _ = hot.cools(*page, written.contains(page)));
         compared
     }
 
     #[test]
     fn a_page_that_most_epochs_write_is_compared_in_all_until_it_cools() {
-        let mut heat = Heat::default();
+        let mut hot = HotPages::default();
         for epoch in 0..24 {
             let written = if epoch % 4 == 0 { &[1, 2][..] } else { &[2] };
-            assert_eq!(cut(&mut heat, written), written);
+            assert_eq!(cut(&mut hot, written), written);
         }
-        assert!(heat.is_open(2) && !heat.is_open(1));
-        (COLD..History::BITS).for_each(|_| assert_eq!(cut(&mut heat, &[]), [2]));
-        assert!(cut(&mut heat, &[]).is_empty());
+        assert!(hot.is_open(2) && !hot.is_open(1));
+        (COLD..History::BITS).for_each(|_| assert_eq!(cut(&mut hot, &[]), [2]));
+        assert!(cut(&mut hot, &[]).is_empty());
     }
 }

@@ -20,7 +20,7 @@ const MAX_TIMES_IN_A_CHUNK: usize = 128;
 const TIME_GRAIN_MS: u64 = 10;
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Record {
+pub(crate) struct Record {
     /// Another than the replica's own in an image that has just been imported.
     pub service: Option<ServiceId>,
     /// Of the latest intent that has been carried out.
@@ -41,35 +41,35 @@ impl Record {
     }
 }
 
-pub(super) fn record(records: &dyn RecordSource) -> Record {
+pub(crate) fn record(records: &dyn RecordSource) -> Record {
     let saved = records.records(RECORD.kind).next();
     saved.and_then(|(_, bytes)| postcard::from_bytes(bytes).ok()).unwrap_or_default()
 }
 
-pub(super) fn set_record(records: &mut dyn RecordSink, record: &Record) {
+pub(crate) fn set_record(records: &mut dyn RecordSink, record: &Record) {
     records.put(RECORD, &postcard::to_stdvec(record).expect("plain data serializes"));
 }
 
 /// What the program runs. It is JSON, as everywhere else, so that a spec can gain fields.
-pub(super) fn spec(records: &dyn RecordSource) -> Option<ServiceSpec> {
+pub(crate) fn spec(records: &dyn RecordSource) -> Option<ServiceSpec> {
     serde_json::from_slice(records.records(SPEC.kind).next()?.1).ok()
 }
 
-pub(super) fn set_spec(records: &mut dyn RecordSink, spec: &ServiceSpec) {
+pub(crate) fn set_spec(records: &mut dyn RecordSink, spec: &ServiceSpec) {
     records.put(SPEC, &serde_json::to_vec(spec).expect("plain data serializes"));
 }
 
-pub(super) fn program_state(records: &dyn RecordSource) -> ProgramState {
+pub(crate) fn program_state(records: &dyn RecordSource) -> ProgramState {
     let saved = records.records(PROGRAM.kind).next();
     saved.and_then(|(_, bytes)| postcard::from_bytes(bytes).ok()).unwrap_or_default()
 }
 
-pub(super) fn set_program_state(records: &mut dyn RecordSink, state: &ProgramState) {
+pub(crate) fn set_program_state(records: &mut dyn RecordSink, state: &ProgramState) {
     records.put(PROGRAM, &postcard::to_stdvec(state).expect("plain data serializes"));
 }
 
 /// The end of the log, where a primary writes.
-pub(super) struct LogTail {
+pub(crate) struct LogTail {
     chunk: u64,
     bytes: Vec<u8>,
     times: Vec<(u64, u64)>,
@@ -120,7 +120,7 @@ impl LogTail {
 }
 
 /// At most `limit` bytes of the log that lie in `from..end`, starting later if `from` is no longer kept.
-pub(super) fn read_log(records: &dyn RecordSource, from: u64, end: u64, limit: usize) -> Logs {
+pub(crate) fn read_log(records: &dyn RecordSource, from: u64, end: u64, limit: usize) -> Logs {
     let mut logs = Logs { next: from, ..Logs::default() };
     for (key, bytes) in records.records(LOG) {
         let start = key.id * CHUNK;

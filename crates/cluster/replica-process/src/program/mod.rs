@@ -1,6 +1,8 @@
 //! The program, on a primary: runs it, cuts its epochs, and restarts it if its policy says so.
 
 mod operator;
+pub mod records;
+mod scrub;
 mod updates;
 
 use std::collections::VecDeque;
@@ -17,9 +19,9 @@ use state::StateVersion;
 use wire::packet::Headers;
 use wire::{RestartPolicy, ServiceSpec};
 
+use self::records::LogTail;
+use self::scrub::ScrubPace;
 use super::clock::Clock;
-use super::records::{self, LogTail};
-use super::scrub::ScrubPace;
 
 const FIRST_RESTART_DELAY: Duration = Duration::from_millis(100);
 const LONGEST_RESTART_DELAY: Duration = Duration::from_secs(30);
