@@ -1,4 +1,4 @@
-//! The service's clock. It runs with the host's, and goes on across a restore as if it had never stopped.
+//! The service's clock. It runs with the host's, and goes on across a restore.
 
 use std::time::{Duration, Instant, SystemTime};
 
@@ -9,6 +9,10 @@ use state::Moment;
 
 /// Some programs take a reading of zero to mean that there is none.
 const AT_LAUNCH: Moment = Moment(60_000_000_000);
+
+/// A longer time away can't be told from a machine whose clock is ahead, and would end every timeout at once. So
+/// the rest passes only by the wall clock, as on a machine that was suspended.
+const LONGEST_STEP: Duration = Duration::from_secs(30);
 
 /// What a cut saves. No thread runs during a cut, so the program has seen no later time.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -38,7 +42,8 @@ impl Clock {
             return Self::set_to(Moment(saved.now.0.saturating_sub(10_000_000_000)), saved.boot_time);
         }
         let by_wall_clock = Moment(0) + wall_clock().saturating_sub(saved.boot_time);
-        Self::set_to(saved.now.max(by_wall_clock), saved.boot_time)
+        let away = saved.now.max(by_wall_clock) - saved.now;
+        Self::set_to(saved.now + away.min(LONGEST_STEP), saved.boot_time + away.saturating_sub(LONGEST_STEP))
     }
 
     fn set_to(now: Moment, boot_time: Duration) -> Self {
@@ -84,9 +89,12 @@ mod tests {
     }
 
     #[test]
-    fn the_clock_counts_the_time_that_the_service_was_away() {
+    fn a_long_time_away_passes_whole_only_by_the_wall_clock() {
         let here = Clock::start().reading();
-        let long_ago = Reading { boot_time: here.boot_time - 2 * HOUR, ..here };
-        assert!(Clock::resume(long_ago).now() > here.now + HOUR);
+        let after = |away| Clock::resume(Reading { boot_time: here.boot_time - away, ..here });
+        assert!(after(LONGEST_STEP / 2).now() >= here.now + LONGEST_STEP / 2);
+        let late = after(2 * HOUR);
+        assert!((here.now + LONGEST_STEP..here.now + 2 * LONGEST_STEP).contains(&late.now()));
+        assert!((late.boot_time + (late.now() - Moment(0))).abs_diff(wall_clock()) < LONGEST_STEP);
     }
 }
