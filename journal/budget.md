@@ -40,8 +40,21 @@ Both are with the kernel still in the replica's process, on a machine that other
   The backups switched 1.6 times for a request, against 4.2. The worst p99 was 328 ms, on 0.74 cores a service, most of it the program's calls.
 - Applying epochs is a third of the backups' time, nearly all of it cache misses, and it follows the acknowledgement. The second backup now applies 40 ms at a time. Doing so on the first too was not built.
 
+## A sweep on a full machine
+
+Eight threaded servers of 200 MB, single runs of 10 s; p99 in ms, and cores a service:
+
+| Interval | Zen 5, 4,000/s | Zen 3, 4,000/s | Zen 3, 500/s |
+|---|---|---|---|
+| **by cost, as above** | 10.2; 0.65 | 19.5; 0.79 | 7.4; 0.47 |
+| at most 3 ms | | 24.3; 0.83 | 6.6; 0.48 |
+| 4 ms | 11.6; 0.60 | 24.1; 0.80 | 8.3; 0.43 |
+| 5 ms | 10.9; 0.54 | | |
+
+So shorter epochs lose in queues what they gain, and the rule stays. Twice the cost in place of three times was no better. An epoch of under four packets may now gather for 4 ms,
+which took 500 a second from 0.45 cores to 0.29 on Zen 5 with the same p99, together with this: the gateways' socket had stayed in `epoll` for urgent data, and Linux woke us for every datagram all the same.
+
 ## Open
 
-- The interval's factor and bounds come from a model (`budget/tests/service.rs`) and from the limit on flushes, not from a sweep on a full machine.
 - One run in about 25 of `dispatch_sends_not_even_an_ack_while_both_backups_are_paused` waited 60 s for its second load to start, while the service was `protected`.
   We have not found why. Reading the code then showed that output could wait for the next event if the moment to take input passed between two plans. That is mended, but should have cost a second at most.

@@ -2,7 +2,7 @@
 
 - **Problem.** With [live pages](live-pages.md), a promoted backup and a forked child had to copy every page that they read. A failover at 2 GB stalled for 2.1 s, and a full machine for 17 s.
 - **Choice.** A process maps the image privately. The host copies a page when it is written, and that draft is kept, and compared with the image at each cut that follows a write.
-- **Result.** A crash at 2 GB stalls for 0.4 s. A child reads its parent's heap with no copy. Steady work costs about what it did.
+- **Result.** A crash at 2 GB stalls for 0.4 s, and a full machine for 1.1 to 2.1. A child reads its parent's heap with no copy. Steady work costs about what it did.
 
 The design that lost was whole at "Fill a hole with a read that a release build can't drop". It remains for memory that processes share, where nothing else will do.
 
