@@ -46,6 +46,19 @@ as soon as it wakes. The stall stayed at 2.2 to 3.0 s, because the budget then h
 as a contended link for a second, and so the link was blamed for the disk; it now counts for 50 ms (no test). And a new primary has no unloaded commit to learn the disk's time from, so its first one now stands in, up to 50 ms.
 With both, the stalls were 2.7, 1.0, 1.8 and 2.5 s, on a host that had also grown quieter. With only a version of the second they were 2.6, 3.2 and 2.7 s, and with only the first 1.2 to 3.1 s (six runs).
 
+## The second check
+
+At c286135, by someone who wrote none of it: 303 rounds with 5,924 faults and 2,880 failovers, two of them without cause, and 30 faults on separate machines, whose longest stall was 2.3 s.
+No wrong answer, lost update, early release or zombie output. Rounds by worst stall: 44 under 1 s, 192 under 2, 26 under 3, 34 under 10, and 7 longer.
+
+| Found | Cause | Mend |
+|---|---|---|
+| Lost writes, where huge pages are given unasked | one logged fault brought 512 pages | host processes refuse huge pages; tested |
+| A `connect` that hung after an abandoned handshake | its reset came through another gateway | it is believed until the handshake is complete; tested |
+| Connections closed and reset, in 8 rounds | a failover to a machine whose clock was an hour ahead ended the program's own timeouts | at most 30 s pass on the monotonic clock; tested in `clock.rs` |
+| 47 stalls over 3 s | 12 power cuts, 11 floods of a forking server, 6 ends held by a saving child, 2 herds of Python threads, 2 backlogs, 1 relaying gateway, 13 not diagnosed | open |
+| No pointer to `recover` with one member gone and two empty | it waits to hear from all three | open |
+
 ## Open
 
 - With Redis saving 200 MB, one connection is silent for 3.5 to 10.7 s in a third of the rounds, while requests are answered.
