@@ -55,7 +55,7 @@ No wrong answer, lost update, early release or zombie output. Rounds by worst st
 |---|---|---|
 | Lost writes, where huge pages are given unasked | one logged fault brought 512 pages | host processes refuse huge pages; tested |
 | A `connect` that hung after an abandoned handshake | its reset came through another gateway | it is believed until the handshake is complete; tested |
-| Connections closed and reset, in 8 rounds | a failover to a machine whose clock was an hour ahead ended the program's own timeouts | at most 30 s pass on the monotonic clock; tested in `clock.rs` |
+| Connections closed and reset, in 8 rounds | a failover to a machine whose clock was an hour ahead ended the program's own timeouts | at most 30 s pass on the monotonic clock; tested in `clock.rs`, and three of those seeds now pass |
 | 47 stalls over 3 s | 12 power cuts, 11 floods of a forking server, 6 ends held by a saving child, 2 herds of Python threads, 2 backlogs, 1 relaying gateway, 13 not diagnosed | open |
 | No pointer to `recover` with one member gone and two empty | it waits to hear from all three | open |
 
