@@ -83,6 +83,29 @@ fn a_primary_that_goes_deaf_while_a_backup_copies_from_it_is_replaced_in_time() 
     });
 }
 
+/// The other backup is too slow to be the copy's source, and every commit waits for it.
+#[test]
+#[ignore = "a known open failure: see `stall` in docs/promises.md"]
+fn a_primary_that_goes_deaf_during_a_copy_beside_a_slow_disk_is_replaced_in_time() {
+    at_full_load(|| {
+        let scene = Scene::new(64 << 20);
+        let (cluster, [late, other]) = (&scene.cluster, scene.backups);
+        scene.strike("pause", late);
+        cluster.await_state("service", State::Degraded);
+        cluster.ok("exec service -- dd if=/dev/urandom of=/tmp/large bs=1M count=40");
+        cluster.lab.set_disk_fault(other, Some(DiskFault::Slow(120))).unwrap();
+        await_flow(&scene.load, 2);
+        scene.strike("resume", late);
+        await_value(
+            || fs::read_to_string(cluster.lab.log(late)).unwrap().contains("copying source="),
+            |it| *it,
+        );
+        cluster.lab.drop_packets(&[late.into(), other.into()], &[scene.primary.into()], 100).unwrap();
+        await_flow(&scene.load, 2);
+        assert_unharmed(scene.load);
+    });
+}
+
 #[test]
 fn a_backup_whose_packets_turn_200_ms_late_stays_fit_for_a_failover() {
     at_full_load(|| {
