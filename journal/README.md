@@ -19,6 +19,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Pipes and sockets in a kernel that can't sleep](pipes-and-sockets.md). Let a sleeping call keep its file, decide about blocking in one place, and collect descriptors in flight by trial deletion.
 - [epoll](epoll.md). Keep an unsaved set of candidates, and save only edges that are not yet reported.
 - [A TCP for held output](tcp.md). Write our own TCP, which makes segments only at the cut, saves only what it has promised, and starts timers at release.
+- [Receive buffers that grow as they are read](growing-buffers.md). Start at 64 kB, so that an overload's backlog stays with the clients.
 - [Running programs as their packages expect](ordinary-programs.md). Show the folders of `/var` and `/run` without their files, and add capabilities and a locked shadow file.
 - [Redis's save, Java's collector, and a thousand threads](background-work.md). Give a saving child a counted share of the supervisor, and another core.
 - [Long calls](long-calls.md). A call counts its work, pauses after 256 kB's worth, and is made again from its saved progress, as a blocked call is.

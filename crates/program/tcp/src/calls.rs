@@ -159,7 +159,7 @@ impl Stack {
         if count > 0 {
             let passed_over = self.saved.buffers.passed_over(id, self.options(id));
             self.saved.buffers.consume_incoming(id, passed_over + count);
-            self.drive(id, now, |stream, _| stream.reconsider_window());
+            self.drive(id, now, |stream, _| stream.note_read(count));
             self.loop_back(now);
         }
     }

@@ -34,6 +34,6 @@ mod udp;
 
 pub use error::{Error, Result};
 pub use network::{Counters, Mark};
-pub use options::{MAX_BUFFER, Options};
+pub use options::{GROWING_BUFFER, MAX_BUFFER, Options};
 pub use socket::{Family, Info, Protocol, Ready, Received, SocketId, State};
 pub use stack::{Config, Stack};

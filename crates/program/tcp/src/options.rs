@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// The most that a socket buffers in each direction.
 pub const MAX_BUFFER: u32 = 8 << 20;
+/// A receive buffer whose size the program has not chosen, and which may grow to this. Chosen sizes are doubled, so none is odd.
+pub const GROWING_BUFFER: u32 = (4 << 20) + 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Options {
@@ -27,7 +29,7 @@ pub struct Options {
     pub user_timeout: Option<Duration>,
     /// As `getsockopt` reports it, so already doubled. At most [`MAX_BUFFER`] of it is used.
     pub send_buffer: u32,
-    /// As `send_buffer`.
+    /// As `send_buffer`, or [`GROWING_BUFFER`].
     pub receive_buffer: u32,
     /// How many bytes make a connection readable (`SO_RCVLOWAT`).
     pub receive_low_water: u32,
@@ -56,7 +58,7 @@ impl Default for Options {
             user_timeout: None,
             // Held output stretches the round trip to tens of milliseconds. Empty buffers cost nothing.
             send_buffer: 4 << 20,
-            receive_buffer: 4 << 20,
+            receive_buffer: GROWING_BUFFER,
             receive_low_water: 1,
             max_segment: None,
             defer_accept_seconds: 0,

@@ -75,7 +75,7 @@ pub(super) fn get(stack: &mut Stack, socket: &Inet, option: OptionName) -> Optio
         (SOL_SOCKET, SO_ERROR) => stack.take_error(socket.id).map_or(0, |error| error.errno().into()),
         (SOL_SOCKET, SO_ACCEPTCONN) => (stack.info(socket.id).state == State::Listen).into(),
         (SOL_SOCKET, SO_SNDBUF) => options.send_buffer,
-        (SOL_SOCKET, SO_RCVBUF) => options.receive_buffer,
+        (SOL_SOCKET, SO_RCVBUF) => options.receive_buffer & !1,
         (SOL_SOCKET, SO_RCVLOWAT) => options.receive_low_water,
         (SOL_SOCKET, SO_LINGER) => {
             let linger = options.linger.map_or([0, 0], |timeout| [1, timeout.as_secs() as u32]);

@@ -3,6 +3,7 @@
 //! Positions in either direction are *offsets* from the initial sequence number, so they never wrap.
 //! The SYN is at 0 and the first byte at 1.
 
+mod autotuning;
 mod congestion;
 mod flight;
 mod input;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use state::Moment;
 
+use self::autotuning::Autotuning;
 use self::flight::Flight;
 use self::reassembly::Reassembly;
 use self::timers::Retries;
@@ -171,6 +173,7 @@ pub(crate) struct Unsaved {
     flight: Flight,
     reassembly: Reassembly,
     retries: Retries,
+    autotuning: Autotuning,
     ack_due: AckDue,
     /// Segments with data since our last ACK.
     arrivals: usize,
@@ -183,10 +186,12 @@ pub(crate) struct Unsaved {
 impl Unsaved {
     pub fn new(id: SocketId, connection: &Connection, buffers: &Buffers) -> Self {
         let owes_ack = connection.announced < connection.received;
+        let window = (connection.edge - connection.received).max(0) as usize;
         Self {
             flight: Flight::presuming_lost(connection.acked..connection.sent, connection.segment_size),
             reassembly: Reassembly::of(buffers.early(id)),
             retries: Retries::default(),
+            autotuning: Autotuning::new(buffers.incoming(id).len() + window),
             ack_due: if owes_ack { AckDue::Now } else { AckDue::Never },
             arrivals: 0,
             corked_until: None,

@@ -137,7 +137,7 @@ impl Stream<'_> {
 
     /// The window that the buffer has room for, unless that is too small to be worth offering.
     fn free_window(&self) -> i64 {
-        let limit = self.buffers.limit(self.socket.options.receive_buffer);
+        let limit = self.receive_limit();
         let free = limit.saturating_sub(self.buffers.incoming(self.id).len());
         let worthwhile = free >= usize::from(self.connection.segment_size).min(limit / 2);
         if worthwhile { (free as i64).min(i64::from(u16::MAX) << self.window_shift()) } else { 0 }

@@ -186,6 +186,62 @@ fn a_full_buffer_closes_our_window_and_a_read_opens_it() {
     assert_eq!(script.own_window, 4096 >> 7);
 }
 
+/// Sends all that the window takes, and returns how much that was.
+fn fill_window(script: &mut Script, sent: &mut usize) -> usize {
+    script.inject(". 0 ack 1");
+    script.wait_ms(5);
+    script.cut();
+    let window = usize::from(script.own_window) << 7;
+    for start in (*sent..*sent + window).step_by(32_000) {
+        script.inject(&format!(". {}:{} ack 1", start + 1, (start + 32_000).min(*sent + window) + 1));
+    }
+    *sent += window;
+    window
+}
+
+#[test]
+fn the_receive_buffer_grows_for_a_reader_that_keeps_up_and_a_takeover_keeps_its_size() {
+    let ((mut script, id), mut sent) = (Script::connected(), 0);
+    let mut round = |script: &mut Script| {
+        let window = fill_window(script, &mut sent);
+        while script.read(id).is_ok() {}
+        window >> 10
+    };
+    assert_eq!([(); 6].map(|()| round(&mut script)), [64, 128, 384, 1152, 3456, 4096]);
+    script.cut();
+    script.take_over();
+    assert_eq!([(); 2].map(|()| round(&mut script)), [4096, 4096]);
+}
+
+#[test]
+fn the_receive_buffer_stays_small_for_a_reader_that_is_behind_or_has_little_to_read() {
+    let ((mut script, id), mut sent) = (Script::connected(), 0);
+    for _ in 0..20 {
+        fill_window(&mut script, &mut sent);
+        assert_eq!(script.stack.info(id).unread, 64 << 10);
+        script.stack.consume(script.now, id, 16 << 10);
+    }
+    let (mut script, id) = Script::connected();
+    for start in (1..1_000_000).step_by(1000) {
+        script.inject(&format!(". {start}:{} ack 1", start + 1000));
+        script.read(id).unwrap();
+        script.wait_ms(10);
+        script.cut();
+        assert_eq!(usize::from(script.own_window) << 7, 64 << 10);
+    }
+}
+
+#[test]
+fn a_chosen_size_or_a_low_water_mark_makes_room_before_anything_is_read() {
+    let choices: [fn(&mut tcp::Options); 2] =
+        [|options| options.receive_buffer = 1 << 20, |options| options.receive_low_water = 512 << 10];
+    for choose in choices {
+        let (mut script, id) = Script::connected();
+        script.set(id, choose);
+        assert_eq!(fill_window(&mut script, &mut 0), 1 << 20);
+    }
+}
+
 #[test]
 fn keep_alive_ends_a_connection_only_when_its_probes_go_unanswered() {
     let (mut script, id) = Script::connected();

@@ -1,0 +1,23 @@
+# Receive buffers that grow as they are read
+
+- **Problem.** Each connection could buffer 4 MB. Under overload the backlog lay there, as replicated state, and each request had come as a packet of its own.
+- **Choice.** Start at 64 kB. Grow to twice what the program reads in a round trip, and only while it keeps up.
+- **Result.** Offered twice the most, a machine answers 92% of that most, where it answered 67%.
+
+A program that is behind now closes its windows, so the backlog waits in its clients' own send buffers. They pack it into full segments, and send one only when the program has made room.
+In a profile of the overload, the gateways' share of the measured cores' work fell from 15% to 8%.
+
+| `bench machine --test overload --services 4 --heap 50M`, on four cores with logs in memory, one run of 20 s | answered | of the most | the quiet service's p99 |
+|---|---|---|---|
+| 4 MB | 47,951 | 67% | 18 ms |
+| growing | 78,742 | 92% | 11 ms |
+
+**The rule.** Linux measures the peer's round trip from the receiving end, which takes timestamps. We send none, and our round trip also has the time for which a window is held. So the period is the
+connection's own estimate plus 250 ms. That is generous, so a second condition does the real work: a buffer grows only on a read that leaves it three quarters empty.
+Two simpler rules were reasoned away, and not built. Doubling after each buffer's worth lets a quiet connection reach 4 MB in time, just before the overload.
+Growing when the peer reaches our window's edge never fires on a long path, where the edge has moved on by the time its bytes arrive.
+
+**Nothing new is saved.** After a takeover the size is what the connection has promised: its unread bytes and its window. A size that the program has chosen with `SO_RCVBUF` is fixed, as on Linux, and
+`SO_RCVLOWAT` makes room for itself. Chosen sizes are doubled, so an odd one stands for "not chosen". Sockets in an older snapshot keep their 4 MB.
+
+Connections within a service keep large buffers, since their bytes are shipped on whichever side they wait.
