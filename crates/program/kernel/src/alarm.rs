@@ -1,6 +1,7 @@
 //! Every deadline of a thread or timer, in one table.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use state::{Key, Map, Moment};
 
@@ -66,12 +67,29 @@ impl Alarms {
         }
     }
 
+    pub fn bring_forward(&mut self, alarm: Alarm, by: Duration) {
+        self.set(alarm, self.get(alarm).map(|due| Moment(0) + (due - Moment(0)).saturating_sub(by)));
+    }
+
     pub fn earliest(&self) -> Option<Moment> {
         self.in_order.first().map(|&(due, _)| due)
     }
 }
 
 impl Kernel {
+    /// [`Host::boot_time`](crate::Host::boot_time) has grown by `step`, as if someone had set the wall clock.
+    /// Deadlines that are times of day come that much sooner, and the others stay.
+    pub fn step_wall_clock(&mut self, step: Duration, now: Moment) {
+        for (_, alarm) in self.alarms.in_order.clone() {
+            match alarm {
+                // A call that is made again works out its deadline anew.
+                Alarm::Wake(tid) => drop(self.wake(tid, false)),
+                Alarm::Timer(pid, timer) => self.step_timer(pid, timer, step, now),
+                Alarm::TimerFile(id) => self.step_timer_file(id, step),
+            }
+        }
+    }
+
     /// A timer that sets itself again must choose a time after `now`.
     pub(crate) fn ring_alarms(&mut self, now: Moment) {
         while let Some(&(_, alarm)) = self.alarms.in_order.first().filter(|(due, _)| *due <= now) {

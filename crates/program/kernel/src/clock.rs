@@ -1,5 +1,5 @@
-//! The clocks that a program can name. All but the CPU clocks are the host's one clock, or a fixed
-//! distance from it.
+//! The clocks that a program can name. All but the CPU clocks are the host's one clock, or a
+//! distance from it that only a restore changes.
 
 use std::time::Duration;
 

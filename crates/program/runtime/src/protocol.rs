@@ -1,6 +1,7 @@
 //! What the kernel and its supervisor say to each other. Both are of one build, so none of it has a version.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use abi::Signal;
 use kernel::fs::{Blob, DiskUse};
@@ -165,7 +166,9 @@ pub struct Boot {
     /// Without one, the kernel goes on from the saved records.
     pub launch: Option<Launch>,
     pub machine: Machine,
-    pub boot_time: std::time::Duration,
+    pub boot_time: Duration,
+    /// How much later that is than when the records were saved.
+    pub clock_step: Duration,
     pub xsave: XsaveLayout,
     pub most_processes: usize,
     pub patches_calls: bool,

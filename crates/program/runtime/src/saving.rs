@@ -1,6 +1,7 @@
 //! Handing the supervisor the kernel's state and output, and taking the state back.
 
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use kernel::{Host as _, Kernel, Objects as _};
 use state::{Fetch, Kind, RecordKey, RecordSink, RecordSource, Sample, Saved};
@@ -80,7 +81,7 @@ impl RecordSink for ToSupervisor {
 }
 
 /// Goes on from the supervisor's records, and sends again whatever peers may have missed.
-pub(crate) fn restore(host: &mut Host) -> Kernel {
+pub(crate) fn restore(host: &mut Host, clock_step: Duration) -> Kernel {
     let runs = std::iter::repeat_with(|| link::ask_for_bytes(&Message::Records, <[u8]>::to_vec));
     let runs: Vec<Vec<u8>> = runs.take_while(|run| !run.is_empty()).collect();
     let mut records = Fetched(Vec::new());
@@ -96,6 +97,9 @@ pub(crate) fn restore(host: &mut Host) -> Kernel {
             kernel.forgive_pages(host.memory_used());
             host.clock.forget();
             kernel.resume_after_takeover(host.now());
+            if !clock_step.is_zero() {
+                kernel.step_wall_clock(clock_step, host.now());
+            }
             kernel
         }
         Err(error) => link::fail(&Message::Failed(&error.to_string())),

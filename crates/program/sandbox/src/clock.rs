@@ -11,7 +11,7 @@ use state::Moment;
 const AT_LAUNCH: Moment = Moment(60_000_000_000);
 
 /// A longer time away can't be told from a machine whose clock is ahead, and would end every timeout at once. So
-/// the rest passes only by the wall clock, as on a machine that was suspended.
+/// the rest passes only by the wall clock, as if someone had set that. `CLOCK_BOOTTIME` doesn't show it either.
 const LONGEST_STEP: Duration = Duration::from_secs(30);
 
 /// What a cut saves. No thread runs during a cut, so the program has seen no later time.
@@ -44,6 +44,11 @@ impl Clock {
         let by_wall_clock = Moment(0) + wall_clock().saturating_sub(saved.boot_time);
         let away = saved.now.max(by_wall_clock) - saved.now;
         Self::set_to(saved.now + away.min(LONGEST_STEP), saved.boot_time + away.saturating_sub(LONGEST_STEP))
+    }
+
+    /// How much further the wall clock has gone than the monotonic one.
+    pub fn step_since(self, saved: Reading) -> Duration {
+        self.boot_time.saturating_sub(saved.boot_time)
     }
 
     fn set_to(now: Moment, boot_time: Duration) -> Self {

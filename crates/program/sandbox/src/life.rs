@@ -181,6 +181,7 @@ impl Sandbox {
             launch,
             machine,
             boot_time: clock.boot_time,
+            clock_step: clock.step_since(*records.clock),
             xsave: XsaveLayout::of_machine(),
             most_processes: platform.most_processes(),
             patches_calls: !setup.program.forbids_patches,

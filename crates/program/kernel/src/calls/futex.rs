@@ -55,11 +55,11 @@ fn deadline(cx: &mut Call, timeout: UserPtr<TimeSpec>, clock: Option<Clock>) -> 
     if !cx.progress.resumed
         && let Some(timeout) = cx.read_unless_null(timeout)?
     {
-        let timeout = timeout.to_duration()?;
-        cx.progress.deadline =
-            Some(clock.map_or_else(|| cx.now() + timeout, |clock| cx.moment_at(clock, timeout)));
+        cx.progress.deadline = Some(clock.map_or_else(|| cx.now(), |_| Moment(0)) + timeout.to_duration()?);
     }
-    Ok(cx.progress.deadline)
+    // What is kept is a reading of that clock, since the wall clock may be stepped meanwhile.
+    let clock = clock.unwrap_or(Clock::Monotonic);
+    Ok(cx.progress.deadline.map(|reading| cx.moment_at(clock, reading - Moment(0))))
 }
 
 fn wait(cx: &mut Call, word: GuestAddr, expected: u32, bits: u32, deadline: Option<Moment>) -> Outcome {

@@ -104,6 +104,8 @@ fn clock_nanosleep(
 ) -> Outcome {
     let (clock, is_absolute) = (cx.clock(clock)?, flags & TIMER_ABSTIME != 0);
     require(clock != Clock::Thread(cx.tid), Errno::EINVAL)?;
+    // clock_settime(2): a step of the wall clock doesn't shorten a span.
+    let clock = if clock == Clock::Wall && !is_absolute { Clock::Monotonic } else { clock };
     // The call's note is the reading that it waits for, in nanoseconds.
     if !cx.progress.resumed {
         let from = if is_absolute { Duration::ZERO } else { cx.read_clock(clock) };

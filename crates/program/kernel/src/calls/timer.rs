@@ -142,6 +142,8 @@ fn timer_settime(
         new.remaining = new.remaining.map(|reading| reading.saturating_sub(cx.read_clock(clock)));
     }
     let before = replace(cx, id, new)?;
+    cx.kernel.signals.timers[(cx.pid, id)].follows_wall_clock =
+        clock == Clock::Wall && flags & TIMER_ABSTIME != 0;
     cx.write_unless_null(old, &before.export())?;
     Ok(0)
 }

@@ -50,6 +50,15 @@ impl Timer {
     }
 }
 
+impl Kernel {
+    /// The wall clock has jumped ahead by `step`.
+    pub(crate) fn step_timer_file(&mut self, id: u64, step: Duration) {
+        if self.events.timers[id].follows_wall_clock {
+            self.alarms.bring_forward(Alarm::TimerFile(id), step);
+        }
+    }
+}
+
 impl TimerFile {
     pub fn create(kernel: &mut Kernel, on_wall_clock: bool) -> TimerFile {
         let id = kernel.fresh_id();

@@ -25,6 +25,8 @@ pub(crate) struct Timer {
     interval: Duration,
     /// When it next expires: on its CPU clock, or else on the monotonic one.
     due: Option<Duration>,
+    /// It was set for a time of day.
+    pub follows_wall_clock: bool,
     /// Expirations since its pending signal was sent, and before the last one was taken.
     missed: u32,
     pub overrun: u32,
@@ -47,7 +49,8 @@ pub(crate) struct Setting {
 
 impl Timer {
     pub fn new(clock: Clock, expiry: Option<Expiry>) -> Timer {
-        Timer { clock, expiry, interval: Duration::ZERO, due: None, missed: 0, overrun: 0 }
+        let interval = Duration::ZERO;
+        Timer { clock, expiry, interval, due: None, follows_wall_clock: false, missed: 0, overrun: 0 }
     }
 }
 
@@ -119,6 +122,16 @@ impl Kernel {
         let span = left.map(|left| if timer.clock.is_cpu() { self.await_run_time(pid, left) } else { left });
         self.alarms.set(Alarm::Timer(pid, id), span.map(|span| now + span));
         self.signals.timers[(pid, id)] = timer;
+    }
+
+    /// For a timer that was set for a time of day, `step` has passed besides what the monotonic clock shows.
+    pub(crate) fn step_timer(&mut self, pid: Pid, id: i32, step: Duration, now: Moment) {
+        if self.signals.timers[(pid, id)].follows_wall_clock {
+            self.expire_timer(pid, id, now + step);
+            let due = &mut self.signals.timers[(pid, id)].due;
+            *due = due.map(|due| due.saturating_sub(step));
+            self.alarms.bring_forward(Alarm::Timer(pid, id), step);
+        }
     }
 
     /// When to look at a CPU clock again, which could reach its mark in `soonest`. Run time is only counted at

@@ -18,6 +18,7 @@ type Pages = BTreeMap<u64, Box<[u8; PAGE as usize]>>;
 /// Its base holds one file, `/program`.
 pub struct FakeHost {
     pub now: Moment,
+    pub boot_time: Duration,
     pub program: Vec<u8>,
     pub running: Vec<Tid>,
     /// The bytes that have been read from and written to objects.
@@ -39,6 +40,7 @@ impl FakeHost {
         };
         FakeHost {
             now: Moment(1),
+            boot_time: Duration::from_secs(1_800_000_000),
             program,
             running: Vec::new(),
             copied: 0,
@@ -175,7 +177,7 @@ impl Host for FakeHost {
     }
 
     fn boot_time(&self) -> Duration {
-        Duration::from_secs(1_800_000_000)
+        self.boot_time
     }
 
     fn fill_random(&mut self, bytes: &mut [u8]) {

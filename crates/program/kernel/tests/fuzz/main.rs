@@ -2,6 +2,7 @@
 
 mod arguments;
 mod caller;
+mod clock_steps;
 mod fake_host;
 mod guided;
 mod operator;
