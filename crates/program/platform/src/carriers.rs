@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cpu::ARCH_SET_CPUID;
 use crate::error::{Doing, Error, Result};
-use crate::fault_log::{FaultLog, tick_on_faults};
+use crate::fault_log::{FaultLog, LARGE_RING, SMALL_RING, tick_on_faults};
 use crate::frame::{Context, KICK};
 use crate::layout::{self, ABOVE_STACK, CARRIER_SIZE, CARRIERS, MAX_CPUS, STACK_SIZE, STACK_SLOT, STACKS};
 use crate::platform::{Platform, ProcessId};
@@ -91,11 +91,19 @@ impl Platform {
             self.demand(process, "start a thread", libc::SYS_clone, &[flags as u64, self.base + frame])?;
         self.set_trapping(process, false)?;
         let thread = Pid::from_raw(thread as i32).ok_or(Error::Corrupt("a thread has no id"))?;
-        let watch = || Ok((FaultLog::open(thread)?, tick_on_faults(thread)?));
+        let ring = self.next_ring();
+        let watch = || Ok((FaultLog::open(thread, ring)?, tick_on_faults(thread)?));
         let watched: std::io::Result<_> = (self.tracking == Tracking::Logged).then(watch).transpose();
         let (fault_log, _ticks) = watched.doing("log page faults")?.unzip();
         self.process_mut(process)?.carriers.push(HostThread { id: thread, fault_log, _ticks });
         Ok(id)
+    }
+
+    /// Most programs have few processes, and each of them may write much.
+    fn next_ring(&self) -> u64 {
+        let logs = self.processes.iter().flatten().flat_map(|it| &it.carriers).flat_map(|it| &it.fault_log);
+        let large = logs.filter(|log| log.ring == LARGE_RING).count();
+        if large < self.allowance.large_logs { LARGE_RING } else { SMALL_RING }
     }
 
     /// Has `rdtsc` fault in the control thread, and `cpuid` if need be, for a carrier to inherit. It doesn't stay

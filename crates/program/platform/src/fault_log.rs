@@ -19,8 +19,9 @@ use crate::layout::PAGE;
 
 /// A program can pass the size that its epoch may have by about twice as many pages.
 pub const FAULTS_IN_A_TICK: u64 = 16;
-const RING: u64 = 16 * PAGE;
-const MAPPED: usize = (PAGE + RING) as usize;
+/// A small ring holds 256 faults. An overrun costs a scan of the whole process, and loses nothing.
+pub(crate) const LARGE_RING: u64 = 16 * PAGE;
+pub(crate) const SMALL_RING: u64 = PAGE;
 const RECORD: u64 = size_of::<Record>() as u64;
 
 #[repr(C)]
@@ -31,8 +32,36 @@ struct Record {
 
 pub struct FaultLog {
     start: NonNull<perf_event_mmap_page>,
+    pub(crate) ring: u64,
     /// How many bytes of records have been read, ever.
     tail: u64,
+}
+
+/// How many logs a sandbox can surely have. They count as locked memory, of which large ones get a quarter.
+#[derive(Clone, Copy)]
+pub(crate) struct Allowance {
+    pub large_logs: usize,
+    pub processes: usize,
+}
+
+impl Allowance {
+    pub fn under(limit: Option<u64>) -> Self {
+        // The host allows each user this much more for each core, unless it is set otherwise.
+        const FOR_A_CORE: u64 = 512 << 10;
+        let limit = limit.filter(|_| !rustix::process::geteuid().is_root()).unwrap_or(u64::MAX);
+        let cores = rustix::thread::sched_getaffinity(None).map_or(1, |cores| cores.count());
+        Self::of(limit.saturating_add(FOR_A_CORE * u64::from(cores)))
+    }
+
+    fn of(bytes: u64) -> Self {
+        // For processes that run on several carriers.
+        const SPARE: u64 = 32;
+        let quarter = bytes / 4;
+        Self {
+            large_logs: (quarter / (PAGE + LARGE_RING)) as usize,
+            processes: (3 * quarter / (PAGE + SMALL_RING)).saturating_sub(SPARE).max(SPARE) as usize,
+        }
+    }
 }
 
 /// So many faults were recorded that some addresses are gone.
@@ -49,26 +78,16 @@ impl FaultLog {
     /// The first log on a machine takes the host many milliseconds to set up. A node holds one of these
     /// so that no takeover has to wait for that.
     pub fn of_this_thread() -> io::Result<Self> {
-        Self::open(rustix::thread::gettid())
+        Self::open(rustix::thread::gettid(), LARGE_RING)
     }
 
-    /// How many processes can surely have their logs, under this limit on locked memory.
-    pub(crate) fn most(limit: Option<u64>) -> usize {
-        // The host allows each user this much more for each core, unless it is set otherwise.
-        const FOR_A_CORE: u64 = 512 << 10;
-        // For processes that run on several carriers.
-        const SPARE: u64 = 32;
-        let Some(limit) = limit.filter(|_| !rustix::process::geteuid().is_root()) else { return usize::MAX };
-        let cores = rustix::thread::sched_getaffinity(None).map_or(1, |cores| cores.count());
-        ((limit + FOR_A_CORE * u64::from(cores)) / MAPPED as u64).saturating_sub(SPARE).max(SPARE) as usize
-    }
-
-    pub(crate) fn open(thread: Pid) -> io::Result<Self> {
+    pub(crate) fn open(thread: Pid, ring: u64) -> io::Result<Self> {
         let file = open_event(thread, 1, |event| event.sample_type = PERF_SAMPLE_ADDR.into())?;
+        let length = (PAGE + ring) as usize;
         // SAFETY: the host chooses the address, so the mapping replaces nothing. It keeps the event alive.
         let start =
-            unsafe { rustix::mm::mmap(ptr::null_mut(), MAPPED, ProtFlags::READ, MapFlags::SHARED, file, 0)? };
-        Ok(Self { start: NonNull::new(start.cast()).expect("mmap never returns null"), tail: 0 })
+            unsafe { rustix::mm::mmap(ptr::null_mut(), length, ProtFlags::READ, MapFlags::SHARED, file, 0)? };
+        Ok(Self { start: NonNull::new(start.cast()).expect("mmap never returns null"), ring, tail: 0 })
     }
 
     /// Reports each fault since the last call. The thread may be running.
@@ -76,12 +95,12 @@ impl FaultLog {
         let (from, to) = (self.tail, self.head());
         self.tail = to;
         // One more record may be half written.
-        let fits = |head: u64| head - from < RING - RECORD;
+        let fits = |head: u64| head - from < self.ring - RECORD;
         let mut is_whole = fits(to);
         for position in (from..to).step_by(RECORD as usize).take_while(|_| fits(to)) {
             // SAFETY: the position is aligned and inside the ring, and any bytes are a valid record.
             let Record { header, address } = unsafe {
-                let within = PAGE + position % RING / RECORD * RECORD;
+                let within = PAGE + position % self.ring / RECORD * RECORD;
                 self.start.byte_add(within as usize).cast::<Record>().read_volatile()
             };
             is_whole &= position % RECORD == 0 && header.type_ == PERF_RECORD_SAMPLE;
@@ -132,7 +151,7 @@ fn open_event(thread: Pid, period: u64, adjust: impl FnOnce(&mut perf_event_attr
 impl Drop for FaultLog {
     fn drop(&mut self) {
         // SAFETY: this is the mapping that `open` made, and nothing refers to it.
-        let _ = unsafe { rustix::mm::munmap(self.start.as_ptr().cast(), MAPPED) };
+        let _ = unsafe { rustix::mm::munmap(self.start.as_ptr().cast(), (PAGE + self.ring) as usize) };
     }
 }
 
@@ -143,6 +162,13 @@ mod tests {
     /// Large enough for the allocator to map it afresh.
     fn untouched_memory() -> Vec<u8> {
         vec![0; 64 << 20]
+    }
+
+    #[test]
+    fn the_usual_limit_on_locked_memory_allows_hundreds_of_processes() {
+        let Allowance { large_logs, processes } = Allowance::of(8 << 20);
+        assert!(large_logs >= 16 && processes >= 700);
+        assert!(large_logs as u64 * (PAGE + LARGE_RING) + processes as u64 * (PAGE + SMALL_RING) <= 8 << 20);
     }
 
     #[test]

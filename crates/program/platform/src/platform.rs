@@ -16,7 +16,7 @@ use crate::channel::Channel;
 use crate::cpu::CpuFeatures;
 use crate::error::{Doing, Error, Result};
 use crate::events::Watcher;
-use crate::fault_log::FaultLog;
+use crate::fault_log::{Allowance, FaultLog};
 use crate::layout::{self, BOARD_SIZE, CHANNEL, HEAP, MAX_CPUS, MAX_PROCESSES};
 use crate::listener::{HostCall, Listener, Notification, Ticket};
 use crate::loader::{EntryPoints, Executable};
@@ -75,7 +75,7 @@ pub struct Platform {
     pub(crate) early: Option<Notification>,
     /// The processes whose control threads are not parked, least recently used first.
     pub(crate) awake: VecDeque<ProcessId>,
-    most_processes: usize,
+    pub(crate) allowance: Allowance,
     pub(crate) tracking: Tracking,
     pub(crate) traps_cpuid: bool,
     /// While one exists, the host need not set up for the next.
@@ -117,7 +117,7 @@ impl Platform {
             controls: FxHashMap::default(),
             early: None,
             awake: VecDeque::new(),
-            most_processes: make_room_for_processes(),
+            allowance: make_room_for_processes(),
             tracking,
             traps_cpuid,
             _proof_of_logging,
@@ -175,7 +175,7 @@ impl Platform {
 
     /// How many processes may exist at once.
     pub fn most_processes(&self) -> usize {
-        self.most_processes
+        self.allowance.processes
     }
 
     /// Makes a process with no memory of the program's, and no carriers.
@@ -216,7 +216,7 @@ impl Platform {
 
     fn free_place(&mut self) -> Result<ProcessId> {
         if self.processes.iter().flatten().filter(|process| !process.is_destroyed).count()
-            > self.most_processes
+            > self.most_processes()
         {
             return Err(Error::Corrupt("it wants too many processes"));
         }
@@ -334,13 +334,15 @@ fn reap(pidfd: OwnedFd) {
 }
 
 /// Raises our limits on descriptors and locked memory as far as they go, and says how many processes that allows.
-fn make_room_for_processes() -> usize {
+fn make_room_for_processes() -> Allowance {
     let most = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
     let locked = getrlimit(Resource::Memlock).maximum;
     let _ = setrlimit(Resource::Memlock, Rlimit { current: locked, maximum: locked });
     // A process takes four descriptors, and half are left for other uses. The template takes one place.
-    (most.unwrap_or(u64::MAX) as usize / 8).min(MAX_PROCESSES - 1).min(FaultLog::most(locked))
+    let processes = (most.unwrap_or(u64::MAX) as usize / 8).min(MAX_PROCESSES - 1);
+    let logs = Allowance::under(locked);
+    Allowance { processes: processes.min(logs.processes), ..logs }
 }
 
 fn check_release(release: &str) -> Result<()> {

@@ -17,7 +17,7 @@ use zerocopy::IntoBytes;
 
 use crate::carriers::CarrierId;
 use crate::error::{Doing, Error, Result};
-use crate::fault_log::FaultLog;
+use crate::fault_log::{FaultLog, SMALL_RING};
 use crate::layout::PAGE;
 use crate::platform::{Platform, ProcessId};
 use crate::userfault::Userfault;
@@ -37,7 +37,7 @@ impl Tracking {
     /// The best that this host allows for a process.
     pub(crate) fn best_for(process: Pid) -> (Self, Option<FaultLog>) {
         let scans = open_pagemap(process).and_then(|pagemap| scan(&pagemap, 0..PAGE, &mut Vec::new()));
-        match scans.and_then(|()| FaultLog::open(process)) {
+        match scans.and_then(|()| FaultLog::open(process, SMALL_RING)) {
             Ok(log) => (Self::Logged, Some(log)),
             Err(_) => (Self::Trapped, None),
         }
