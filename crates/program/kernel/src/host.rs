@@ -54,6 +54,10 @@ pub trait Objects {
     ) -> Result<u32, OutOfMemory>;
     /// The bytes of one object that are in pages that were written.
     fn object_bytes(&self, object: ObjectId) -> u64;
+    /// As `object_bytes`, or what that was before pages were last freed. It may be much cheaper.
+    fn recent_object_bytes(&self, object: ObjectId) -> u64 {
+        self.object_bytes(object)
+    }
     /// The bytes that count against [`Machine::memory_limit`].
     fn memory_used(&self) -> u64;
 }

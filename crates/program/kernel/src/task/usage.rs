@@ -1,6 +1,7 @@
 //! What a process has used, besides time.
 
 use serde::{Deserialize, Serialize};
+use state::ObjectId;
 
 use super::Pid;
 use crate::call::Call;
@@ -37,17 +38,20 @@ impl Transfers {
 
 impl Kernel {
     pub(crate) fn size_of(&self, host: &dyn Host, pid: Pid) -> Size {
+        self.size_by(pid, |object| host.object_bytes(object))
+    }
+
+    fn size_by(&self, pid: Pid, resident: impl Fn(ObjectId) -> u64) -> Size {
         let space = self.tasks.leader(pid).map(|thread| thread.space);
         space.map_or(Size::default(), |space| Size {
             mapped: self.memory.spaces[space].mapped_bytes,
-            resident: host.object_bytes(space.object()),
+            resident: resident(space.object()),
         })
     }
 
     pub(crate) fn peak_of(&self, host: &dyn Host, pid: Pid) -> Size {
-        let (now, noted) =
-            (self.size_of(host, pid), self.tasks.processes.get(&pid).map(|process| process.peak));
-        let noted = noted.unwrap_or_default();
+        let now = self.size_by(pid, |object| host.recent_object_bytes(object));
+        let noted = self.tasks.processes.get(&pid).map(|process| process.peak).unwrap_or_default();
         Size { mapped: now.mapped.max(noted.mapped), resident: now.resident.max(noted.resident) }
     }
 }

@@ -32,6 +32,8 @@ pub(super) struct Measure {
     object: ObjectId,
     bytes: u64,
     ticks: u64,
+    /// Whether some of it has been freed since.
+    has_shrunk: bool,
 }
 
 impl Host {
@@ -104,7 +106,10 @@ impl Objects for Host {
 
     fn zero_object(&mut self, object: ObjectId, bytes: Range<u64>) {
         self.cache.forget(Backing::Object(object), bytes.clone());
+        let measure = self.measure.get();
         self.change(object, &Message::Zero(object, bytes));
+        self.measure
+            .set(measure.map(|it| Measure { has_shrunk: it.has_shrunk || it.object == object, ..it }));
     }
 
     fn move_pages(&mut self, object: ObjectId, from: Range<u64>, to: u64) {
@@ -129,12 +134,18 @@ impl Objects for Host {
     }
 
     fn object_bytes(&self, object: ObjectId) -> u64 {
+        self.measure.set(self.measure.get().filter(|it| !it.has_shrunk));
+        self.recent_object_bytes(object)
+    }
+
+    fn recent_object_bytes(&self, object: ObjectId) -> u64 {
         let ticks = link::status().from_kernel.ticks.load(Relaxed);
         let is_fresh = |it: &Measure| {
             it.object == object
                 && ticks.wrapping_sub(it.ticks) < it.bytes / PRECISION / (FAULTS_IN_A_TICK * PAGE_SIZE)
         };
-        let measure = || Measure { object, ticks, bytes: link::ask(&Message::Measure(object)) };
+        let measure =
+            || Measure { object, ticks, has_shrunk: false, bytes: link::ask(&Message::Measure(object)) };
         let measure = self.measure.get().filter(is_fresh).unwrap_or_else(measure);
         self.measure.set(Some(measure));
         measure.bytes
