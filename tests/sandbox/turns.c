@@ -78,3 +78,49 @@ TEST(a_thread_that_yields_lets_computing_ones_go_first) {
     await_progress(all, yield);
     CHECK(yields <= 2 * TURNS * SPINNERS);
 }
+
+static long nanoseconds(clockid_t clock) {
+    struct timespec now;
+    CHECK_EQ(clock_gettime(clock, &now), 0);
+    return now.tv_sec * 1000000000 + now.tv_nsec;
+}
+
+/* It is ready again at once, and never runs for long enough to count as computing. */
+static void *poll_for_ever(void *polls) {
+    for (;; __atomic_add_fetch((long *)polls, 1, __ATOMIC_RELAXED)) {
+        for (long end = nanoseconds(CLOCK_MONOTONIC) + 150000; nanoseconds(CLOCK_MONOTONIC) < end;) {}
+        usleep(100);
+    }
+}
+
+enum { POLLERS = 200 };
+
+static volatile long *start_pollers(void) {
+    static volatile long polls;
+    for (int i = 0; i < POLLERS; i++) CHECK_EQ(pthread_create(&(pthread_t){0}, NULL, poll_for_ever, (long *)&polls), 0);
+    while (polls < POLLERS) usleep(10000);
+    return &polls;
+}
+
+/* As a compiler's does, in a busy server. It is owed a third of the time at least. */
+TEST(a_computing_thread_has_a_share_however_many_are_woken) {
+    volatile long *polls = start_pollers();
+    long own = nanoseconds(CLOCK_THREAD_CPUTIME_ID), all = nanoseconds(CLOCK_PROCESS_CPUTIME_ID);
+    for (long end = *polls + 20 * POLLERS; *polls < end;) {}
+    own = nanoseconds(CLOCK_THREAD_CPUTIME_ID) - own, all = nanoseconds(CLOCK_PROCESS_CPUTIME_ID) - all;
+    if (own < all / 8) FAIL("it had %ld ns of %ld", own, all);
+}
+
+/* As Python's threads do, while they wait for its one lock. */
+TEST(threads_that_keep_timing_out_hold_up_no_others) {
+    volatile long *polls = start_pollers();
+    int long_waits = 0;
+    CHECK(!pipe(there) && !pipe(back));
+    CHECK_EQ(pthread_create(&(pthread_t){0}, NULL, echo, NULL), 0);
+    for (int round = 0; round < ROUNDS; round++) {
+        long before = *polls;
+        pass_token();
+        long_waits += *polls - before > POLLERS / 2;
+    }
+    if (long_waits > ROUNDS / 2) FAIL("%d of %d answers waited for the pollers", long_waits, ROUNDS);
+}

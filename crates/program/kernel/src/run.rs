@@ -143,6 +143,11 @@ impl Kernel {
             && [accept, accept4, read, recvfrom, flock].iter().any(|call| call.id() as u64 == number)
     }
 
+    /// Whether a thread that has been woken was in a call, and nothing that it waited for has happened.
+    pub fn has_timed_out(&self, tid: Tid) -> bool {
+        self.waits.has_timed_out(tid)
+    }
+
     fn is_stopped(&self, tid: Tid) -> bool {
         self.tasks.processes[self.tasks.threads[tid].pid].life == Life::Stopped
     }

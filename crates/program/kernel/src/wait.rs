@@ -166,6 +166,10 @@ impl Waits {
         self.calls.get(&tid).is_some()
     }
 
+    pub fn has_timed_out(&self, tid: Tid) -> bool {
+        self.calls.get(&tid).is_some_and(|call| !call.progress.woken)
+    }
+
     pub fn is_at_rendezvous(&self, tid: Tid) -> bool {
         let is_one = |channel| {
             matches!(channel, Channel::FifoOpening(_) | Channel::Semaphore(..) | Channel::Receiving(_))

@@ -21,8 +21,10 @@ mod logging;
 mod mail;
 mod patches;
 pub mod protocol;
+mod queue;
 mod saving;
 mod scheduler;
+mod share;
 mod traps;
 mod world;
 

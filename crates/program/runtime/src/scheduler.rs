@@ -7,6 +7,7 @@
 //!
 //! Those queues are for threads that have been woken. One that has run for long without blocking is *computing*.
 //! It gives its CPU to woken threads, and takes turns with the others of its kind, in one queue for all spaces.
+//! Together they have a [`Share`] that woken threads can't take.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,9 +22,11 @@ use crate::carrier::Carrier;
 use crate::contention::Contention;
 use crate::host::Clock;
 use crate::link::status;
+use crate::queue::{Place, Queue};
+use crate::share::Share;
 
 /// How long a thread keeps its CPU while others of its kind wait for one.
-const TIME_SLICE: Duration = Duration::from_millis(2);
+pub(crate) const TIME_SLICE: Duration = Duration::from_millis(2);
 /// A wait that is worth another carrier, or another thread's CPU.
 const LONG_WAIT: Duration = Duration::from_micros(300);
 /// A thread that runs for less spends most of that time under the kernel's lock, and on another core it finds
@@ -44,6 +47,8 @@ struct Thread {
     burst: Duration,
     /// Since when it has made no call but to sleep on a futex.
     contends_since: Option<Moment>,
+    /// Whether it has been woken in vain since then. If not, it only waits.
+    has_lost: bool,
     /// Its sleep was only a way to let others go first.
     has_yielded: bool,
 }
@@ -58,15 +63,6 @@ impl Thread {
         let expected = self.expected_run();
         if expected < BRIEF_BURST { expected / BRIEF_DISCOUNT } else { expected }
     }
-}
-
-/// The woken threads of one space, each with how long it is expected to run.
-#[derive(Default)]
-struct Queue {
-    threads: VecDeque<(Tid, Duration)>,
-    backlog: Duration,
-    /// When it last moved.
-    since: Moment,
 }
 
 /// A carrier that is awake.
@@ -85,6 +81,8 @@ struct Turn {
     /// From then on, woken threads may end it.
     is_safe_until: Moment,
     charged_until: Moment,
+    /// Whether it comes out of the computing threads' share.
+    is_shared: bool,
     /// How many calls it has made in this turn.
     calls: u64,
 }
@@ -95,8 +93,7 @@ pub(crate) struct Scheduler {
     /// The spaces that have woken threads, in the order in which they get CPUs.
     line: VecDeque<SpaceId>,
     computing: VecDeque<(Tid, SpaceId)>,
-    /// When that queue last moved.
-    computing_since: Moment,
+    share: Share,
     cpus: Vec<Option<Cpu>>,
     /// How many of those may be in use.
     most: usize,
@@ -117,7 +114,7 @@ impl Scheduler {
             queues: FxHashMap::default(),
             line: VecDeque::new(),
             computing: VecDeque::new(),
-            computing_since: Moment(0),
+            share: Share::default(),
             cpus: (0..cpus).map(|_| None).collect(),
             most: cpus as usize,
             own: (first, 0),
@@ -202,20 +199,27 @@ impl Scheduler {
     }
 
     /// Lines up a thread that has been asleep.
-    pub fn admit(&mut self, tid: Tid, space: SpaceId, now: Moment) {
+    pub fn admit(&mut self, tid: Tid, space: SpaceId, has_timed_out: bool, now: Moment) {
         let thread = self.threads.entry(tid).or_default();
         thread.space = space;
-        let is_overdue = thread.contends_since.take_if(|since| now >= *since + LONG_CONTENTION).is_some();
+        thread.contends_since.take_if(|_| has_timed_out);
+        let is_overdue = |since: &mut Moment| thread.has_lost && now >= *since + LONG_CONTENTION;
+        let is_overdue = thread.contends_since.take_if(is_overdue).is_some();
         if thread.burst < LONG_BURST {
             self.busy_until = now + LONG_BURST;
         }
-        self.enqueue(tid, is_overdue, now);
+        let place = match () {
+            () if is_overdue => Place::First,
+            () if has_timed_out && !thread.has_yielded => Place::AmongTimedOut,
+            () => Place::Last,
+        };
+        self.enqueue(tid, place, now);
         if is_overdue && self.own_space() == Some(space) {
             self.own_cpu().turn.iter_mut().for_each(|turn| turn.ends = Moment(0));
         }
     }
 
-    fn enqueue(&mut self, tid: Tid, goes_first: bool, now: Moment) {
+    fn enqueue(&mut self, tid: Tid, place: Place, now: Moment) {
         if self.benched.as_ref().is_some_and(|benched| benched.contains(&tid)) {
             return;
         }
@@ -223,30 +227,20 @@ impl Scheduler {
         // What a thread yields for may be a computing one.
         if std::mem::take(&mut thread.has_yielded) && !self.computing.is_empty() || thread.burst >= LONG_BURST
         {
-            if self.computing.is_empty() || thread.burst >= LONG_BURST {
-                self.computing_since = now;
-            }
             return self.computing.push_back((tid, thread.space));
         }
         let (queue, expected) = (self.queues.entry(thread.space).or_default(), thread.weight());
-        if queue.threads.is_empty() {
+        if queue.is_empty() {
             self.line.push_back(thread.space);
             queue.since = now;
         }
-        queue.backlog += expected;
-        if goes_first {
-            queue.threads.push_front((tid, expected))
-        } else {
-            queue.threads.push_back((tid, expected))
-        }
+        queue.push(tid, expected, place);
     }
 
     fn dequeue(&mut self, space: SpaceId, wanted: impl Fn(Tid) -> bool) -> Option<Tid> {
         let queue = self.queues.get_mut(&space)?;
-        let (tid, expected) =
-            queue.threads.remove(queue.threads.iter().position(|&(tid, _)| wanted(tid))?)?;
-        queue.backlog -= expected;
-        if queue.threads.is_empty() {
+        let tid = queue.take(wanted)?;
+        if queue.is_empty() {
             self.line.remove(self.line.iter().position(|&other| other == space)?);
         }
         Some(tid)
@@ -271,15 +265,16 @@ impl Scheduler {
     pub fn begin_turn(&mut self, clock: &Clock) -> Option<Tid> {
         let space = self.own_space().filter(|_| self.has_ready_threads())?;
         let now = clock.now();
-        self.prevent_starving(now);
-        let is_own_woken = self.queues.get(&space).is_some_and(|queue| !queue.threads.is_empty());
-        let tid = if is_own_woken { self.take_woken(space, now) } else { self.take_computing(space, now) }?;
-        let safe = LONG_BURST.saturating_sub(self.threads[&tid].burst).max(LONG_WAIT);
+        let due = self.share.due().filter(|_| self.is_full() && self.next_computing(space).is_some());
+        let is_shared = due.is_some() || self.queues.get(&space).is_none_or(Queue::is_empty);
+        let tid = if is_shared { self.take_computing(space, now) } else { self.take_woken(space, now) }?;
+        let safe = due.unwrap_or(LONG_BURST.saturating_sub(self.threads[&tid].burst)).max(LONG_WAIT);
         self.own_cpu().turn = Some(Turn {
             tid,
             ends: now + TIME_SLICE,
             is_safe_until: now + safe,
             charged_until: now,
+            is_shared,
             calls: 0,
         });
         Some(tid)
@@ -299,27 +294,19 @@ impl Scheduler {
         self.dequeue(space, |_| true)
     }
 
-    fn take_computing(&mut self, space: SpaceId, now: Moment) -> Option<Tid> {
+    /// The place of the computing thread that a carrier in this space must run, or make way for.
+    fn next_computing(&self, space: SpaceId) -> Option<usize> {
         let is_full = self.is_full();
         let is_next = |other| other == space || is_full && !self.has_free_carrier(other);
-        let place = self.computing.iter().position(|&(_, other)| is_next(other))?;
-        if self.computing[place].1 != space || is_full && self.kept_waiting(now).is_some() {
-            return None;
-        }
-        self.computing_since = now;
-        self.computing.remove(place).map(|(tid, _)| tid)
+        self.computing.iter().position(|&(_, other)| is_next(other))
     }
 
-    /// Woken threads that never run out would keep the computing ones waiting for ever. One of those joins them.
-    fn prevent_starving(&mut self, now: Moment) {
-        if now >= self.computing_since + TIME_SLICE
-            && !self.line.is_empty()
-            && let Some((tid, _)) = self.computing.pop_front()
-        {
-            self.computing_since = now;
-            self.threads.entry(tid).and_modify(|thread| thread.burst = Duration::ZERO);
-            self.enqueue(tid, false, now);
+    fn take_computing(&mut self, space: SpaceId, now: Moment) -> Option<Tid> {
+        let place = self.next_computing(space).filter(|&place| self.computing[place].1 == space)?;
+        if self.is_full() && self.share.due().is_none() && self.kept_waiting(now).is_some() {
+            return None;
         }
+        self.computing.remove(place).map(|(tid, _)| tid)
     }
 
     /// Whether to ask, before the carrier's thread goes on, if others should run. That needs the time, which costs as
@@ -344,9 +331,12 @@ impl Scheduler {
         }
     }
 
-    /// Input has come, or a timer is due. A thread that computes doesn't hold up those that this wakes at all.
+    /// Input has come, or a timer is due. A thread that computes doesn't hold up those that this wakes at all,
+    /// unless its share is due.
     pub fn hurry(&mut self, now: Moment) {
-        if self.cpus[self.own.1].as_ref().is_some_and(|cpu| self.computes(cpu, now)) {
+        if self.share.due().is_none()
+            && self.cpus[self.own.1].as_ref().is_some_and(|cpu| self.computes(cpu, now))
+        {
             self.own_cpu().turn.iter_mut().for_each(|turn| turn.is_safe_until = now);
         }
     }
@@ -367,7 +357,19 @@ impl Scheduler {
         let turn = self.cpus[place].as_mut()?.turn.as_mut()?;
         let ran = now - std::mem::replace(&mut turn.charged_until, now);
         self.threads.get_mut(&turn.tid)?.burst += ran;
+        if turn.is_shared {
+            self.share.repay(ran);
+        } else if !self.computing.is_empty() {
+            self.share.borrow(ran);
+        }
         Some((turn.tid, ran))
+    }
+
+    /// Ends a turn only because all threads are held. The thread may have a lock, and goes on first.
+    pub fn suspend_turn(&mut self, now: Moment) {
+        if let Some(turn) = self.own_cpu().turn.take() {
+            self.enqueue(turn.tid, Place::First, now);
+        }
     }
 
     /// Without a sleep, the thread waits for another turn.
@@ -377,8 +379,9 @@ impl Scheduler {
         if calls > u64::from(sleep == Some(Sleep::OnFutex)) {
             thread.contends_since = None;
         }
+        thread.has_lost = thread.contends_since.is_some();
         match sleep {
-            None => return self.enqueue(tid, false, now),
+            None => return self.enqueue(tid, Place::Last, now),
             Some(Sleep::Yielding) => return thread.has_yielded = true,
             Some(Sleep::OnFutex) => _ = thread.contends_since.get_or_insert(now),
             Some(Sleep::Other) => {}
@@ -417,7 +420,9 @@ impl Scheduler {
             return None;
         }
         let mut computing = self.computing.iter().map(|&(_, space)| space);
-        self.kept_waiting(clock.now()).or_else(|| computing.find(|&space| !self.has_free_carrier(space)))
+        let mut computing = || computing.find(|&space| !self.has_free_carrier(space));
+        let woken = || self.kept_waiting(clock.now());
+        if self.share.due().is_some() { computing().or_else(woken) } else { woken().or_else(computing) }
     }
 
     /// Whether one is on its way to the queues.
@@ -451,10 +456,7 @@ impl Scheduler {
         match self.awake().filter(|cpu| cpu.space == Some(space)).map(until_free).min() {
             None => Duration::MAX,
             Some(None) => Duration::ZERO,
-            Some(Some(first_free)) => {
-                let ahead = queue.backlog - queue.threads.back().map_or(Duration::ZERO, |last| last.1);
-                first_free + ahead
-            }
+            Some(Some(first_free)) => first_free + queue.before_last(),
         }
     }
 

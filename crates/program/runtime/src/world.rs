@@ -107,7 +107,10 @@ impl World {
             let scheduler = &mut self.host.scheduler;
             if let Some(tid) = scheduler.own_thread() {
                 let reconsiders = scheduler.is_time_to_reconsider(&self.host.clock);
-                if is_held || reconsiders && scheduler.must_give_way(&self.host.clock) {
+                if is_held {
+                    self.charge(tid);
+                    self.host.scheduler.suspend_turn(self.host.clock.now());
+                } else if reconsiders && scheduler.must_give_way(&self.host.clock) {
                     self.end_turn(Next::Resume);
                 } else if self.prepare_to_run(tid, carrier) {
                     if reconsiders {
@@ -162,7 +165,12 @@ impl World {
                 elsewhere += usize::from(may_be_in_herd);
                 let resumes_here = may_be_in_herd && elsewhere > HERD || self.kernel.is_at_rendezvous(tid);
                 if !resumes_here || self.kernel.resume(&mut self.host, tid) == Next::Resume {
-                    self.host.scheduler.admit(tid, space, self.host.clock.now());
+                    self.host.scheduler.admit(
+                        tid,
+                        space,
+                        self.kernel.has_timed_out(tid),
+                        self.host.clock.now(),
+                    );
                 }
             }
             let Some(tid) = self.kernel.poll_interrupt() else { break };
