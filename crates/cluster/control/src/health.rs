@@ -185,10 +185,11 @@ impl<'a> Health<'a> {
         }
     }
 
-    /// Whether all of `members` are waiting for a group, and none has ever seen the program run.
-    pub fn are_all_empty(&self, members: &[NodeId]) -> bool {
-        let waits = |node: &NodeId| self.replicas().any(|(from, it)| from == *node && it.holding.is_some());
-        members.iter().all(waits) && *self.program() == ProgramState::Starting
+    /// Whether most of `members` are waiting for a group, and no replica that answers has ever seen the program run.
+    /// A member that is silent may have a copy, but could not go on alone.
+    pub fn are_most_empty(&self, members: &[NodeId]) -> bool {
+        let waits = |node: &&NodeId| self.replicas().any(|(from, it)| from == **node && it.holding.is_some());
+        members.iter().filter(waits).count() > members.len() / 2 && *self.program() == ProgramState::Starting
     }
 
     /// What keeps each of `members` from being a current copy, or the primary from releasing output.
@@ -279,6 +280,15 @@ pub(crate) mod tests {
         assert_eq!(judge(&views[..2]).0, State::Degraded);
         assert_eq!(judge(&views[..1]).0, State::Holding);
         assert_eq!(judge(&[]).0, State::Holding);
+    }
+
+    #[test]
+    fn two_empty_replicas_need_recovery_though_the_third_is_silent() {
+        let members = [1, 2, 3].map(node);
+        let replica = model::Report { holding: Some("no group".into()), ..model::Report::default() };
+        let empty = Report { replica, ..Report::default() };
+        let with = |count| Health::from_iter(members.into_iter().take(count).map(|node| (node, &empty)));
+        assert_eq!([1, 2, 3].map(|count| with(count).are_most_empty(&members)), [false, true, true]);
     }
 
     #[test]

@@ -118,8 +118,8 @@ impl ServiceStatus {
         backups.sort_by_key(|node| natural_order(node.as_str()));
 
         let mut reasons = health.troubles(&members);
-        if service.started && health.are_all_empty(&members) {
-            reasons.push("no replica has a usable copy: see `understudy recover`".to_owned());
+        if service.started && health.are_most_empty(&members) {
+            reasons.push("no replica that answers has a usable copy: see `understudy recover`".to_owned());
         }
         reasons.extend(service.no_room.iter().map(|why| format!("no room for another replica ({why})")));
         if racks < COPIES {

@@ -15,11 +15,14 @@ use crate::contents::Contents;
 use crate::envelope::{self, Envelope};
 use crate::files::{FileItem, Files, FilesExport, PageFile};
 use crate::granule::{Granule, Table};
+use crate::resume::{Basis, Reach, ResumePoint};
 use crate::{ALL_PAGES, Error, GRANULE_PAGES, Image, PAGE, Page, Pages, ZERO_PAGE};
 
 /// The header is `since`, the index reached, the checksum of the chunk before (0 for the first), and flags.
 pub const CHUNK: Envelope<4> = Envelope(b'X');
 pub const LAST: u64 = 1;
+/// The export goes on from a [`ResumePoint`].
+pub const RESUMED: u64 = 2;
 
 const CHUNK_SIZE: usize = 256 << 10;
 /// How many pages are looked at in a step, and how many steps a chunk may take though it stays small.
@@ -67,7 +70,7 @@ pub struct Export {
     view: Contents,
     files: FilesExport,
     failure: Option<Error>,
-    since: u64,
+    basis: Basis,
     index: u64,
     blobs: Vec<ContentHash>,
     /// The object under way, and its next page.
@@ -85,7 +88,7 @@ impl Export {
             view,
             files: FilesExport::new(files),
             failure: None,
-            since,
+            basis: Basis { since, resumed: None },
             index,
             position: None,
             previous_checksum: 0,
@@ -101,6 +104,12 @@ impl Export {
     /// Every blob that the receiver will then need.
     pub fn blobs(&self) -> Vec<ContentHash> {
         self.blobs.clone()
+    }
+
+    /// Leaves out what the receiver has from an import that was cut short, if this export is late enough for that.
+    /// The two must be of one history and since the same index. No chunk may have been taken.
+    pub fn resume(&mut self, point: ResumePoint) {
+        self.basis.resumed = Some(point).filter(|point| point.leads_to(self.index));
     }
 
     /// Call it after the last chunk.
@@ -125,7 +134,7 @@ impl Export {
     }
 
     pub(crate) fn since(&self) -> u64 {
-        self.since
+        self.basis.since
     }
 
     /// Whether this is no increment, or one with over half of the pages. It looks at each page's stamp.
@@ -134,17 +143,17 @@ impl Export {
         for granule in self.view.granules.values() {
             pages += granule.table().frame_count();
             changed +=
-                granule.table().frames().filter(|(page, _)| granule.changed(*page) > self.since).count();
+                granule.table().frames().filter(|(page, _)| granule.changed(*page) > self.since()).count();
         }
         // A checkpoint has 1/256 of a page for each page of a file, and an increment all of each that changed.
         let files = &self.files.files;
-        self.since == 0
-            || changed as u64 + files.changed_since(self.since) > (pages as u64 + files.blocks() / 256) / 2
+        self.since() == 0
+            || changed as u64 + files.changed_since(self.since()) > (pages as u64 + files.blocks() / 256) / 2
     }
 
     /// The same state, with what has not changed too. No chunk may have been taken.
     pub(crate) fn whole(self) -> Self {
-        Self { since: 0, ..self }
+        Self { basis: Basis { since: 0, resumed: None }, ..self }
     }
 
     /// Adds a little to the chunk, or returns false if nothing is left.
@@ -157,14 +166,14 @@ impl Export {
             self.relatives.enter(family);
             self.position = Some((object, 0));
         } else if let Some((key, record)) = self.view.records.0.pop_first() {
-            let changed = record.changed > self.since;
+            let changed = record.changed > self.since();
             chunk.push(if changed {
                 Item::Record { key, value: record.as_ref() }
             } else {
                 Item::UnchangedRecord { key }
             });
         } else {
-            let stepped = self.files.step(self.since, |item| chunk.push(Item::OfFile(item)));
+            let stepped = self.files.step(self.basis, |item| chunk.push(Item::OfFile(item)));
             return stepped.map_err(|error| self.failure = Some(error)).unwrap_or(false);
         }
         true
@@ -182,7 +191,8 @@ impl Export {
             return first;
         }
         let end = start + STEP_PAGES;
-        chunk.pages(entry.get(), start..end, self.since, self.relatives.earlier(first));
+        let since = self.basis.through(Reach::Memory(object, end - 1));
+        chunk.pages(entry.get(), start..end, since, self.relatives.earlier(first));
         if end == first + GRANULE_PAGES {
             self.relatives.remember(object, first, entry.remove().table());
         }
@@ -210,8 +220,8 @@ impl Iterator for Export {
             return None;
         }
 
-        let flags = if self.finished { LAST } else { 0 };
-        let mut bytes = CHUNK.seal(chunk.bytes, [self.since, self.index, self.previous_checksum, flags]);
+        let flags = if self.finished { LAST } else { 0 } | self.basis.resumed.map_or(0, |_| RESUMED);
+        let mut bytes = CHUNK.seal(chunk.bytes, [self.since(), self.index, self.previous_checksum, flags]);
         self.previous_checksum = envelope::checksum(&bytes);
         if bytes.len() < CHUNK_SIZE / 2 {
             bytes.shrink_to_fit();

@@ -31,6 +31,7 @@ pub mod listing;
 mod open;
 mod packing;
 mod records;
+mod resume;
 pub mod snapshot;
 pub mod store;
 mod undo;
@@ -42,6 +43,7 @@ pub use epoch::{Encoding, blobs_needed};
 pub use error::Error;
 pub use export::Export;
 pub use image::{Changes, Image, Layout, Region};
+pub use resume::ResumePoint;
 
 pub const PAGE: u64 = 4096;
 /// Objects get their place in the memfd in aligned pieces of this size.

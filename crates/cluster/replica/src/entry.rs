@@ -134,6 +134,11 @@ pub struct Mark {
 }
 
 impl Mark {
+    /// Whether the two images are of one history, so that their indexes can be compared.
+    pub fn shares_history_with(&self, other: &Self) -> bool {
+        Timeline::of(self.term) == Timeline::of(other.term)
+    }
+
     /// For an image that comes from another group. Nobody holds its seats, so only
     /// [`Replica::recover`](crate::Replica::recover) can go on from it.
     pub fn of_import(index: u64, nodes: impl Iterator<Item = wire::NodeId>) -> Self {

@@ -10,6 +10,7 @@ use state::ObjectId;
 
 use super::{Base, Block, Files, PageFile, padded, trimmed};
 use crate::epoch::is_valid;
+use crate::resume::{Basis, Reach};
 use crate::{ALL_PAGES, Error, PAGE, Pages, ZERO_PAGE};
 
 /// How many pages are looked at in a step.
@@ -45,7 +46,7 @@ impl FilesExport {
     }
 
     /// Gives `push` a few items, or returns false if nothing is left.
-    pub fn step(&mut self, since: u64, mut push: impl FnMut(FileItem)) -> Result<bool, Error> {
+    pub fn step(&mut self, basis: Basis, mut push: impl FnMut(FileItem)) -> Result<bool, Error> {
         let Some((file, mut next)) = self.position.filter(|(_, page)| *page < ALL_PAGES.end) else {
             let later = (self.position.map_or(Unbounded, |(file, _)| Excluded(file)), Unbounded);
             let Some(file) = self.files.ids(later).next() else { return Ok(false) };
@@ -54,6 +55,7 @@ impl FilesExport {
             return Ok(true);
         };
         let slots = Vec::from_iter(self.files.slots(file, next..ALL_PAGES.end).take(STEP_PAGES));
+        let since = basis.through(Reach::File(file, slots.last().map_or(next, |(page, ..)| *page)));
         let place = |block: &Block| self.stored_in.as_ref().and_then(|here| block.place_in(here));
         let runs = slots.chunk_by(|(page, block, changed), (next_page, next, next_changed)| {
             (page + 1, place(block).map(|it| it + 1), *changed > since)
@@ -92,6 +94,11 @@ pub struct FilesImport {
 }
 
 impl FilesImport {
+    /// The file whose pages are coming.
+    pub fn file(&self) -> Option<ObjectId> {
+        self.last
+    }
+
     /// Gives nothing if the item doesn't fit.
     pub fn take(
         &mut self,

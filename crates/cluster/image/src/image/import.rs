@@ -1,7 +1,7 @@
 //! Receiving an export.
 //!
 //! The image keeps a view of itself from before the import, so one that is cut short leaves no trace,
-//! and can start over from any source.
+//! and can start over from any source. What it had received may be kept aside, for the next to go on from.
 
 use std::ops::Bound::{self, Excluded, Unbounded};
 
@@ -10,9 +10,10 @@ use state::{ObjectId, RecordKey};
 use super::{FileVersions, Image};
 use crate::contents::Contents;
 use crate::epoch::is_valid;
-use crate::export::{CHUNK, Item, LAST};
-use crate::files::FilesImport;
+use crate::export::{CHUNK, Item, LAST, RESUMED};
+use crate::files::{FileItem, Files, FilesImport};
 use crate::granule::Role;
+use crate::resume::{Reach, ResumePoint};
 use crate::{ALL_PAGES, Error, PAGE, envelope};
 
 const MISFIT: Error = Error::Damaged("an item doesn't fit the image");
@@ -23,6 +24,18 @@ pub struct Import {
     last_object: Option<ObjectId>,
     last_record: Option<RecordKey>,
     files: FilesImport,
+    since: u64,
+    index: u64,
+    resumed: Option<ResumePoint>,
+    reach: Option<Reach>,
+}
+
+/// The torn state that an import had reached. It lasts only while the image stays as it was before that.
+pub struct Suspended {
+    contents: Contents,
+    files: Files,
+    since: u64,
+    point: ResumePoint,
 }
 
 impl Image {
@@ -35,6 +48,21 @@ impl Image {
     /// Whether an import is unfinished. If so, what the image shows is no state that the service ever had.
     pub fn is_torn(&self) -> bool {
         self.import.is_some()
+    }
+
+    /// Leaves the image as it was before an unfinished import, and keeps aside what that has brought.
+    pub fn suspend_import(&mut self) {
+        let Some(Import { before, since, index, resumed, reach, .. }) = self.import.take() else { return };
+        let contents = std::mem::replace(&mut self.contents, before.share(Role::Live));
+        let files = self.files.live.clone();
+        self.files.roll_back();
+        self.suspended =
+            ResumePoint::after(resumed, index, reach).map(|point| Box::new(Suspended { contents, files, since, point }));
+    }
+
+    /// For [`Export::resume`](crate::Export::resume), if an import since that index was suspended.
+    pub fn resume_point(&self, since: u64) -> Option<ResumePoint> {
+        self.suspended.as_ref().filter(|it| it.since == since).map(|it| it.point)
     }
 
     /// Goes on to a later index, when it is known that no epoch came between.
@@ -50,17 +78,30 @@ impl Image {
         }
     }
 
+    fn begin_import(&mut self, since: u64, index: u64, resumes: bool) -> Result<(), Error> {
+        self.require_no_changes()?;
+        self.abandon_import();
+        let suspended = self.suspended.take().filter(|it| resumes && it.since == since && it.point.leads_to(index));
+        if resumes && suspended.is_none() {
+            return Err(Error::Damaged("it goes on from an import that is gone"));
+        }
+        let (before, resumed) = (self.contents.share(Role::View), suspended.as_ref().map(|it| it.point));
+        if let Some(suspended) = suspended {
+            (self.contents, self.files.live) = (suspended.contents, suspended.files);
+        }
+        let (previous_checksum, last_object, last_record, files, reach) = Default::default();
+        self.import =
+            Some(Import { before, previous_checksum, last_object, last_record, files, since, index, resumed, reach });
+        Ok(())
+    }
+
     fn import_chunk(&mut self, chunk: &[u8]) -> Result<Option<u64>, Error> {
         let ([since, index, previous_checksum, flags], body) = CHUNK.unseal(chunk)?;
         if index == u64::MAX || since > 0 && !(since..=index).contains(&self.index) {
             return Err(Error::OutOfOrder { from: since, to: index, at: self.index });
         }
         if previous_checksum == 0 {
-            self.require_no_changes()?;
-            self.abandon_import();
-            let before = self.contents.share(Role::View);
-            let (last_object, last_record, files) = Default::default();
-            self.import = Some(Import { before, previous_checksum, last_object, last_record, files });
+            self.begin_import(since, index, flags & RESUMED != 0)?;
         }
         let import = self.import.as_mut().filter(|import| import.previous_checksum == previous_checksum);
         let import = import.ok_or(Error::Damaged("a chunk is missing or out of order"))?;
@@ -70,6 +111,9 @@ impl Image {
         for item in envelope::items(body) {
             match item? {
                 Item::OfFile(item) => {
+                    if let (FileItem::Page { page, .. }, Some(file)) = (&item, import.files.file()) {
+                        import.reach = Some(Reach::File(file, *page));
+                    }
                     let FileVersions { live, page_file, .. } = &mut self.files;
                     import.files.take(live, page_file, item, self.contents.stamp).ok_or(MISFIT)?;
                 }
@@ -112,6 +156,7 @@ impl Import {
                 if ALL_PAGES.contains(&page) && bytes.len() == PAGE as usize =>
             {
                 contents.own(object, page).write(0, bytes);
+                self.reach = Some(Reach::Memory(object, page));
             }
             (Item::Record { key, value }, _) => {
                 self.reach_record(contents, key)?;

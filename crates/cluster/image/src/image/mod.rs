@@ -17,7 +17,7 @@ use state::{ContentHash, Kind, ObjectId, RecordKey, RecordSource};
 
 pub use self::changes::Changes;
 use self::files::FileVersions;
-use self::import::Import;
+use self::import::{Import, Suspended};
 pub use self::layout::Layout;
 use self::outbox::Outbox;
 pub use self::scrub::Region;
@@ -40,6 +40,7 @@ pub struct Image {
     open: OpenPages,
     outbox: Outbox,
     import: Option<Import>,
+    suspended: Option<Box<Suspended>>,
     scrub: Scrub,
 }
 
@@ -59,6 +60,7 @@ impl Image {
             open: OpenPages::default(),
             outbox: Outbox::default(),
             import: None,
+            suspended: None,
             scrub: Scrub::default(),
         })
     }
@@ -213,7 +215,7 @@ impl Image {
         }
     }
 
-    /// Returns to the last settled state, abandoning unsettled epochs or an unfinished import.
+    /// Returns to the last settled state, abandoning unsettled epochs, or an import that is unfinished or suspended.
     pub fn roll_back(&mut self) {
         self.abandon_import();
         self.reach(self.settled);
@@ -236,7 +238,7 @@ impl Image {
     }
 
     fn reach(&mut self, index: u64) {
-        self.index = index;
+        (self.index, self.suspended) = (index, None);
         self.contents.stamp = index + 1;
     }
 

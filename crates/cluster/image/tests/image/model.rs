@@ -44,6 +44,14 @@ impl Model {
 
     #[track_caller]
     pub fn assert_matches(&self, image: &Image) {
+        self.assert_holds(image);
+        let listed: u64 = image.objects().map(|object| image.object_bytes(object)).sum();
+        assert!(image.touched_bytes() <= listed, "pages that are gone are still charged");
+    }
+
+    /// The image may have a suspended import besides.
+    #[track_caller]
+    pub fn assert_holds(&self, image: &Image) {
         assert!(
             image.objects().count() == self.objects.len()
                 && self.objects.keys().all(|it| image.contains(*it)),
@@ -59,8 +67,6 @@ impl Model {
         }
         assert!(image.records(KIND).eq(self.records.iter().map(|(key, value)| (*key, &value[..]))));
         assert_eq!(image.blobs().collect::<BTreeSet<_>>(), self.blobs);
-        let listed: u64 = image.objects().map(|object| image.object_bytes(object)).sum();
-        assert!(image.touched_bytes() <= listed, "pages that are gone are still charged");
     }
 }
 
@@ -145,6 +151,34 @@ impl Primary {
             52..70 => self.load(object, offset - offset % PAGE),
             _ => self.store(object, offset),
         }
+    }
+
+    /// Adds an object in memory, a clone of it and a file, each with this many random bytes.
+    pub fn fill(&mut self, bytes: u64) {
+        let [memory, clone, file] = [0, 1, 2].map(|number| ObjectId((self.image.index() << 20) + number));
+        self.image.create(memory).unwrap();
+        self.image.create_file(file, None).unwrap();
+        for object in [memory, file] {
+            self.model.objects.insert(object, BTreeMap::new());
+            (0..bytes).step_by(PAGE as usize).for_each(|offset| self.randomize(object, offset));
+        }
+        self.image.clone_object(memory, clone).unwrap();
+        self.model.objects.insert(clone, self.model.objects[&memory].clone());
+    }
+
+    /// Rewrites a few of each object's pages, wherever they are.
+    pub fn scribble(&mut self) {
+        for (object, pages) in self.model.objects.clone() {
+            let chosen = Vec::from_iter((0..3).filter_map(|_| pages.keys().choose(&mut self.random)));
+            chosen.into_iter().for_each(|offset| self.randomize(object, *offset));
+        }
+    }
+
+    fn randomize(&mut self, object: ObjectId, offset: u64) {
+        let mut page = [0; PAGE as usize];
+        self.random.fill_bytes(&mut page);
+        self.image.write(object, offset, &page).unwrap();
+        self.model.objects.get_mut(&object).unwrap().insert(offset, Rc::new(page));
     }
 
     fn create(&mut self, object: ObjectId) {

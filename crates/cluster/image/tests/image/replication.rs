@@ -117,6 +117,74 @@ fn every_image_is_always_some_state_of_the_primary() {
     }
 }
 
+/// A primary with enough pages for many chunks: in memory, shared with a clone, and in a file.
+fn large_primary(seed: u64) -> Primary {
+    let mut primary = Primary::new(seed);
+    primary.fill(3 << 20);
+    primary
+}
+
+#[test]
+fn a_copy_that_keeps_losing_its_source_ends_with_the_last_ones_state() {
+    for seed in crate::seeds(40) {
+        println!("seed {seed}");
+        let (mut primary, mut receiver) = (large_primary(seed), Image::new().unwrap());
+        let mut random = StdRng::seed_from_u64(!seed);
+        let mut go_on = |primary: &mut Primary, since| {
+            for _ in 0..random.random_range(1..20) {
+                primary.scribble();
+                primary.epoch();
+            }
+            primary.image.settle(u64::MAX);
+            (primary.image.export(since), primary.model.clone())
+        };
+        let (mut since, mut before) = (0, Model::default());
+        if seed % 2 == 1 {
+            let (export, model) = go_on(&mut primary, 0);
+            (since, before) = (export.index(), model);
+            copy(export, &mut receiver);
+            primary.fill(2 << 20);
+        }
+        let mut sources = Vec::from_iter((0..8).map(|_| go_on(&mut primary, since)));
+        // Now and then a source is behind the one before it.
+        sources.swap(seed as usize % 8, seed as usize / 5 % 8);
+        for (number, (mut export, model)) in sources.into_iter().enumerate() {
+            receiver.resume_point(since).into_iter().for_each(|point| export.resume(point));
+            let chunks = if number == 7 { usize::MAX } else { primary.random.random_range(0..9) };
+            if export.take(chunks).any(|chunk| receiver.import(&chunk).unwrap().is_some()) {
+                model.assert_matches(&receiver);
+                break;
+            }
+            receiver.suspend_import();
+            before.assert_holds(&receiver);
+        }
+        assert!(receiver.index() > since);
+    }
+}
+
+#[test]
+fn a_copy_that_goes_on_from_another_source_is_not_sent_again_what_it_has() {
+    let mut primary = large_primary(0);
+    primary.epoch();
+    primary.image.settle(u64::MAX);
+    let chunks = primary.image.export(0).count();
+    for received in [chunks / 4, chunks - 2] {
+        let mut receiver = Image::new().unwrap();
+        primary.image.export(0).take(received).for_each(|chunk| _ = receiver.import(&chunk).unwrap());
+        receiver.suspend_import();
+        let resumed = || {
+            let mut export = primary.image.export(0);
+            export.resume(receiver.resume_point(0).unwrap());
+            export
+        };
+        let (rest, mut stale) = (Vec::from_iter(resumed()), resumed());
+        assert!(rest.len() <= chunks - received + 1, "{} after {received} of {chunks}", rest.len());
+        rest.iter().for_each(|chunk| _ = receiver.import(chunk).unwrap());
+        primary.model.assert_matches(&receiver);
+        assert!(receiver.import(&stale.next().unwrap()).is_err());
+    }
+}
+
 #[test]
 fn an_export_drained_by_another_thread_is_of_one_instant() {
     let (mut image, object, size) = (Image::new().unwrap(), ObjectId(1), 16 << 20);

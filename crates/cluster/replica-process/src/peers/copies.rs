@@ -14,7 +14,7 @@ use bytes::Bytes;
 use hosting::channel::Copying;
 use hosting::shared_times::SharedTimes;
 use hosting::uplink::{Turns, Uplink};
-use image::Image;
+use image::{Image, ResumePoint};
 use mio::Waker;
 use model::NodeAddress;
 use replica::Mark;
@@ -35,6 +35,8 @@ const NICENESS: i32 = 10;
 pub struct CopyRequest {
     /// The index of the receiver's image, or 0 for everything.
     pub since: u64,
+    /// What it has from an earlier copy that lost its source, and that copy's mark.
+    pub resume: Option<(ResumePoint, Mark)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -114,6 +116,8 @@ pub(super) struct Copies {
     pub sending: Arc<Allowance>,
     pub receiving: Arc<Allowance>,
     pub import: Option<Import>,
+    /// The mark of the last import that was ended with some of its chunks in the image.
+    unfinished: Option<Mark>,
 }
 
 impl Copies {
@@ -125,7 +129,7 @@ impl Copies {
         waker: Arc<Waker>,
     ) -> Self {
         let [sending, receiving] = times.copies_booked_until().map(|it| Arc::new(Allowance::new(it, rate)));
-        Self { credentials, route: Route::Replica(service), uplink, waker, sending, receiving, import: None }
+        Self { credentials, route: Route::Replica(service), uplink, waker, sending, receiving, import: None, unfinished: None }
     }
 
     /// `copies` is how many the service has meanwhile.
@@ -140,10 +144,19 @@ impl Copies {
         self.import.as_ref().is_some_and(|import| import.is_busy)
     }
 
-    pub fn request(&mut self, source: NodeAddress, since: u64) -> Result<()> {
+    /// Ends the import, if there is one. The image is as it was before, and the next import goes on from this one.
+    pub fn suspend_import(&mut self, image: &mut Image) {
+        if let Some(import) = self.import.take().filter(|_| image.is_torn()) {
+            self.unfinished = import.offer.map(|offer| offer.mark);
+            image.suspend_import();
+        }
+    }
+
+    pub fn request(&mut self, source: NodeAddress, since: u64, image: &Image) -> Result<()> {
+        let resume = image.resume_point(since).zip(self.unfinished.clone());
         let mut connection =
             Connection::connect(&self.credentials, source.address, source.node.into(), self.route)?;
-        connection.send(Header::Copy(CopyRequest { since }).encode());
+        connection.send(Header::Copy(CopyRequest { since, resume }).encode());
         let (sender, pieces) = mpsc::sync_channel(CHUNKS_AHEAD);
         let (mut throttle, waker) = (Throttle::new(self.receiving.clone(), since == 0), self.waker.clone());
         self.in_background(move || {
@@ -178,6 +191,9 @@ impl Copies {
     ) -> Result<()> {
         ensure!(request.since <= image.settled_index(), "the receiver's image is ahead of this one");
         let mut export = image.export(request.since);
+        if let Some((point, _)) = request.resume.filter(|(_, earlier)| earlier.shares_history_with(&mark)) {
+            export.resume(point);
+        }
         let offer = Offer { mark, blobs: export.blobs(), bytes: image.touched_bytes() + image.file_bytes() };
         connection.send(postcard::to_stdvec(&offer)?.into());
         let (mut throttle, mut turns) =

@@ -183,14 +183,15 @@ impl Peers {
         let since = if whole { 0 } else { service.image().index() };
         tracing::info!(%source, since, "copying");
         let address = self.links.address_of(source).context("its address is unknown");
-        if let Err(error) = address.and_then(|address| self.copies.request(address, since)) {
+        if let Err(error) = address.and_then(|address| self.copies.request(address, since, service.image())) {
             self.fail_import(&error, service, replica);
         }
     }
 
     pub fn abandon_import(&mut self, service: &mut Service) {
-        if let (Some(_), Some(image)) = (self.copies.import.take(), service.image_mut()) {
-            image.roll_back();
+        match service.image_mut() {
+            Some(image) => self.copies.suspend_import(image),
+            None => self.copies.import = None,
         }
     }
 

@@ -106,9 +106,11 @@ impl Service {
         setup: Setup,
         prepare_large_file: impl Fn(LargeFile) + 'static,
     ) -> Result<()> {
-        let Role::Backup(image) = std::mem::replace(&mut self.role, Role::Changing) else {
+        let Role::Backup(mut image) = std::mem::replace(&mut self.role, Role::Changing) else {
             unreachable!("only a backup is promoted");
         };
+        // What a copy has left would count against the program's memory.
+        image.roll_back();
         let mut program = match Program::promote(now, setup, &self.assignment, *image, start) {
             Ok(program) => program,
             Err(NotStarted { error, mut image }) => {
