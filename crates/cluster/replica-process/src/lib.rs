@@ -214,6 +214,7 @@ impl Process {
         self.take_input()?;
 
         self.advance_import()?;
+        self.peers.send_far_copies();
         self.peers.announce_large_files(&self.replica);
         self.review_sharing(now)?;
         self.checkpoint_if_due(now);
@@ -296,6 +297,10 @@ impl Process {
                 Arrived::CopyRequest(request, connection) => {
                     self.act()?;
                     self.peers.serve_copy(request, connection, &self.replica, self.service.image());
+                }
+                Arrived::FarCopy(from, id, step, frame) => {
+                    self.act()?;
+                    self.peers.hear_far_copy((from, id), step, frame, &self.replica, self.service.image());
                 }
             }
         }

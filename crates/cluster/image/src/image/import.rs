@@ -56,8 +56,8 @@ impl Image {
         let contents = std::mem::replace(&mut self.contents, before.share(Role::Live));
         let files = self.files.live.clone();
         self.files.roll_back();
-        self.suspended =
-            ResumePoint::after(resumed, index, reach).map(|point| Box::new(Suspended { contents, files, since, point }));
+        self.suspended = ResumePoint::after(resumed, index, reach)
+            .map(|point| Box::new(Suspended { contents, files, since, point }));
     }
 
     /// For [`Export::resume`](crate::Export::resume), if an import since that index was suspended.
@@ -81,7 +81,8 @@ impl Image {
     fn begin_import(&mut self, since: u64, index: u64, resumes: bool) -> Result<(), Error> {
         self.require_no_changes()?;
         self.abandon_import();
-        let suspended = self.suspended.take().filter(|it| resumes && it.since == since && it.point.leads_to(index));
+        let suspended =
+            self.suspended.take().filter(|it| resumes && it.since == since && it.point.leads_to(index));
         if resumes && suspended.is_none() {
             return Err(Error::Damaged("it goes on from an import that is gone"));
         }
@@ -90,8 +91,17 @@ impl Image {
             (self.contents, self.files.live) = (suspended.contents, suspended.files);
         }
         let (previous_checksum, last_object, last_record, files, reach) = Default::default();
-        self.import =
-            Some(Import { before, previous_checksum, last_object, last_record, files, since, index, resumed, reach });
+        self.import = Some(Import {
+            before,
+            previous_checksum,
+            last_object,
+            last_record,
+            files,
+            since,
+            index,
+            resumed,
+            reach,
+        });
         Ok(())
     }
 

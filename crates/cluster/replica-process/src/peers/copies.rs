@@ -4,17 +4,19 @@
 //! budget. So a live epoch never queues behind a copy.
 //!
 //! The receiver dials and sends a [`CopyRequest`]. The source answers with an [`Offer`], and then the chunks.
+//! If the dial shows that the source is far away, an increment takes [another way](super::far_copies).
 
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use budget::settings::link::FAR;
 use bytes::Bytes;
 use hosting::channel::Copying;
 use hosting::shared_times::SharedTimes;
 use hosting::uplink::{Turns, Uplink};
-use image::{Image, ResumePoint};
+use image::{Export, Image, ResumePoint};
 use mio::Waker;
 use model::NodeAddress;
 use replica::Mark;
@@ -23,15 +25,16 @@ use state::ContentHash;
 use wire::tls::{Connection, Route};
 use wire::{Credentials, NodeId, ServiceId};
 
-use super::links::Header;
+use super::far_copies::{Incoming, Outgoing, Step, Transfer};
+use super::links::{Header, Links};
 use super::throttle::{Allowance, Throttle};
 
 /// Heartbeats end a copy from a failed source much sooner. This one may be at the back of a long queue.
-const COPY_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const COPY_TIMEOUT: Duration = Duration::from_secs(20);
 const CHUNKS_AHEAD: usize = 8;
 const NICENESS: i32 = 10;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CopyRequest {
     /// The index of the receiver's image, or 0 for everything.
     pub since: u64,
@@ -48,14 +51,36 @@ pub struct Offer {
 }
 
 enum Piece {
-    Offer(Offer),
-    Chunk(Bytes),
+    Frame(Bytes),
+    /// The connection has been given up, and this should be asked over the link.
+    Far(CopyRequest),
+}
+
+enum Way {
+    Connection(mpsc::Receiver<Result<Piece>>),
+    Link(Incoming),
+}
+
+impl Way {
+    fn next_frame(&mut self, source: NodeId, links: &mut Links) -> Result<Option<Bytes>> {
+        match self {
+            Self::Link(incoming) => incoming.next(links),
+            Self::Connection(pieces) => match pieces.try_recv().ok().transpose()? {
+                None => Ok(None),
+                Some(Piece::Frame(frame)) => Ok(Some(frame)),
+                Some(Piece::Far(request)) => {
+                    *self = Self::Link(Incoming::request(links, source, request)?);
+                    Ok(None)
+                }
+            },
+        }
+    }
 }
 
 /// A copy on its way in. Dropping it ends its thread.
 pub(super) struct Import {
     pub source: NodeId,
-    pieces: mpsc::Receiver<Result<Piece>>,
+    way: Way,
     offer: Option<Offer>,
     pub received: u64,
     blobs_lost: bool,
@@ -73,14 +98,15 @@ impl Import {
     pub fn advance(
         &mut self,
         image: &mut Image,
+        links: &mut Links,
         has_blobs: impl FnOnce(&[ContentHash]) -> bool,
     ) -> Result<Progress> {
         self.is_busy = false;
         ensure!(!self.blobs_lost, "its base files could not be fetched");
         if self.offer.is_none()
-            && let Some(Piece::Offer(offer)) = self.pieces.try_recv().ok().transpose()?
+            && let Some(offer) = self.way.next_frame(self.source, links)?
         {
-            self.offer = Some(offer);
+            self.offer = Some(postcard::from_bytes(&offer)?);
         }
         let Some(offer) = self.offer.as_mut().filter(|offer| has_blobs(&offer.blobs)) else {
             return Ok(Progress::Waiting);
@@ -89,7 +115,7 @@ impl Import {
         if image.is_backlogged() {
             return Ok(Progress::Waiting);
         }
-        let Some(Piece::Chunk(chunk)) = self.pieces.try_recv().ok().transpose()? else {
+        let Some(chunk) = self.way.next_frame(self.source, links)? else {
             return Ok(Progress::Waiting);
         };
         self.is_busy = true;
@@ -118,6 +144,7 @@ pub(super) struct Copies {
     pub import: Option<Import>,
     /// The mark of the last import that was ended with some of its chunks in the image.
     unfinished: Option<Mark>,
+    far_exports: Vec<Outgoing>,
 }
 
 impl Copies {
@@ -129,7 +156,17 @@ impl Copies {
         waker: Arc<Waker>,
     ) -> Self {
         let [sending, receiving] = times.copies_booked_until().map(|it| Arc::new(Allowance::new(it, rate)));
-        Self { credentials, route: Route::Replica(service), uplink, waker, sending, receiving, import: None, unfinished: None }
+        Self {
+            credentials,
+            route: Route::Replica(service),
+            uplink,
+            waker,
+            sending,
+            receiving,
+            import: None,
+            unfinished: None,
+            far_exports: Vec::new(),
+        }
     }
 
     /// `copies` is how many the service has meanwhile.
@@ -145,34 +182,45 @@ impl Copies {
     }
 
     /// Ends the import, if there is one. The image is as it was before, and the next import goes on from this one.
-    pub fn suspend_import(&mut self, image: &mut Image) {
-        if let Some(import) = self.import.take().filter(|_| image.is_torn()) {
+    pub fn suspend_import(&mut self, image: Option<&mut Image>, links: &mut Links) {
+        let Some(import) = self.import.take() else { return };
+        if let Way::Link(incoming) = &import.way {
+            incoming.transfer.end(links);
+        }
+        if let Some(image) = image.filter(|image| image.is_torn()) {
             self.unfinished = import.offer.map(|offer| offer.mark);
             image.suspend_import();
         }
     }
 
     pub fn request(&mut self, source: NodeAddress, since: u64, image: &Image) -> Result<()> {
-        let resume = image.resume_point(since).zip(self.unfinished.clone());
+        let request = CopyRequest { since, resume: image.resume_point(since).zip(self.unfinished.clone()) };
+        let dialled = Instant::now();
         let mut connection =
             Connection::connect(&self.credentials, source.address, source.node.into(), self.route)?;
-        connection.send(Header::Copy(CopyRequest { since, resume }).encode());
+        connection.send(Header::Copy(request.clone()).encode());
         let (sender, pieces) = mpsc::sync_channel(CHUNKS_AHEAD);
         let (mut throttle, waker) = (Throttle::new(self.receiving.clone(), since == 0), self.waker.clone());
         self.in_background(move || {
-            let mut piece =
-                connection.receive_blocking(COPY_TIMEOUT).map_err(Into::into).and_then(read_offer);
-            while let (true, Ok(())) = (piece.is_ok(), sender.send(piece)) {
+            let mut piece = match connection.flush_blocking(COPY_TIMEOUT) {
+                Ok(()) if since > 0 && dialled.elapsed() >= FAR => Ok(Piece::Far(request)),
+                connected => {
+                    connected.and_then(|()| connection.receive_blocking(COPY_TIMEOUT)).map(Piece::Frame)
+                }
+            };
+            while let (true, Ok(())) =
+                (matches!(piece, Ok(Piece::Frame(_))), sender.send(piece.map_err(Into::into)))
+            {
                 waker.wake()?;
                 let chunk =
                     connection.receive_blocking(COPY_TIMEOUT).inspect(|chunk| throttle.spend(chunk.len()));
-                piece = chunk.map(Piece::Chunk).map_err(Into::into);
+                piece = chunk.map(Piece::Frame);
             }
             Ok(())
         })?;
         self.import = Some(Import {
             source: source.node,
-            pieces,
+            way: Way::Connection(pieces),
             offer: None,
             received: 0,
             blobs_lost: false,
@@ -189,13 +237,8 @@ impl Copies {
         image: &Image,
         mark: Mark,
     ) -> Result<()> {
-        ensure!(request.since <= image.settled_index(), "the receiver's image is ahead of this one");
-        let mut export = image.export(request.since);
-        if let Some((point, _)) = request.resume.filter(|(_, earlier)| earlier.shares_history_with(&mark)) {
-            export.resume(point);
-        }
-        let offer = Offer { mark, blobs: export.blobs(), bytes: image.touched_bytes() + image.file_bytes() };
-        connection.send(postcard::to_stdvec(&offer)?.into());
+        let (offer, mut export) = prepare(&request, image, mark)?;
+        connection.send(offer);
         let (mut throttle, mut turns) =
             (Throttle::new(self.sending.clone(), request.since == 0), Turns::new(self.uplink));
         self.in_background(move || {
@@ -206,6 +249,44 @@ impl Copies {
             }
             Ok(export.finish()?)
         })
+    }
+
+    /// As `serve`, over a link. A peer has one copy at a time.
+    pub fn serve_far(
+        &mut self,
+        transfer: Transfer,
+        request: CopyRequest,
+        image: &Image,
+        mark: Mark,
+    ) -> Result<()> {
+        let (offer, mut export) = prepare(&request, image, mark)?;
+        let (sender, frames) = mpsc::sync_channel(CHUNKS_AHEAD);
+        self.far_exports.retain(|export| export.transfer.peer != transfer.peer);
+        self.far_exports.push(Outgoing::new(transfer, frames));
+        let (mut throttle, waker) = (Throttle::new(self.sending.clone(), false), self.waker.clone());
+        self.in_background(move || {
+            for frame in std::iter::once(offer).chain(export.by_ref().map(Bytes::from)) {
+                throttle.spend(frame.len());
+                sender.send(frame)?;
+                waker.wake()?;
+            }
+            Ok(export.finish()?)
+        })
+    }
+
+    /// Any step but a request.
+    pub fn hear_far(&mut self, from: NodeId, id: u64, step: &Step, frame: Bytes) {
+        let is_meant = |transfer: Transfer| (transfer.peer, transfer.id) == (from, id);
+        self.far_exports.retain_mut(|export| !is_meant(export.transfer) || export.hear(step));
+        if let Some(Import { way: Way::Link(incoming), .. }) = &mut self.import
+            && is_meant(incoming.transfer)
+        {
+            incoming.hear(step, frame);
+        }
+    }
+
+    pub fn send_far(&mut self, links: &mut Links) {
+        self.far_exports.retain_mut(|export| export.send(links));
     }
 
     fn in_background(&self, work: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
@@ -221,6 +302,15 @@ impl Copies {
     }
 }
 
-fn read_offer(frame: Bytes) -> Result<Piece> {
-    Ok(Piece::Offer(postcard::from_bytes(&frame)?))
+/// The encoded offer, and the chunks that follow it.
+fn prepare(request: &CopyRequest, image: &Image, mark: Mark) -> Result<(Bytes, Export)> {
+    ensure!(request.since <= image.settled_index(), "the receiver's image is ahead of this one");
+    let mut export = image.export(request.since);
+    if let Some((point, _)) =
+        request.resume.as_ref().filter(|(_, earlier)| earlier.shares_history_with(&mark))
+    {
+        export.resume(*point);
+    }
+    let offer = Offer { mark, blobs: export.blobs(), bytes: image.touched_bytes() + image.file_bytes() };
+    Ok((postcard::to_stdvec(&offer)?.into(), export))
 }

@@ -111,7 +111,9 @@ impl Outgoing {
         let Transfer { peer, id, .. } = self.transfer;
         while self.room > 0 {
             match self.frames.try_recv() {
-                Ok(frame) => links.send_parts(peer, Lane::Bulk, vec![Header::FarCopy(id, Step::Frame).encode(), frame]),
+                Ok(frame) => {
+                    links.send_parts(peer, Lane::Bulk, vec![Header::FarCopy(id, Step::Frame).encode(), frame])
+                }
                 Err(TryRecvError::Empty) => break,
                 Err(TryRecvError::Disconnected) => {
                     self.transfer.end(links);

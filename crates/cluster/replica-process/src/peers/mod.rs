@@ -2,6 +2,7 @@
 
 mod blobs;
 mod copies;
+mod far_copies;
 mod large_files;
 mod links;
 mod throttle;
@@ -24,6 +25,7 @@ use wire::tls::Connection;
 use self::blobs::BlobGate;
 pub use self::copies::Offer;
 use self::copies::{Copies, CopyRequest, Progress};
+use self::far_copies::{Step, Transfer};
 use self::large_files::LargeFiles;
 pub use self::links::Header;
 use self::links::Links;
@@ -172,6 +174,27 @@ impl Peers {
         }
     }
 
+    pub fn hear_far_copy(
+        &mut self,
+        (from, id): (NodeId, u64),
+        step: Step,
+        frame: Bytes,
+        replica: &Replica,
+        image: &Image,
+    ) {
+        let Step::Request(request) = step else { return self.copies.hear_far(from, id, &step, frame) };
+        let Ok(transfer) = Transfer::new(&self.links, from, id) else { return };
+        let mark = replica.mark().context("this image is not fit to copy");
+        if let Err(error) = mark.and_then(|mark| self.copies.serve_far(transfer, request, image, mark)) {
+            tracing::info!("refused a copy: {error}");
+            transfer.end(&mut self.links);
+        }
+    }
+
+    pub fn send_far_copies(&mut self) {
+        self.copies.send_far(&mut self.links);
+    }
+
     pub fn begin_import(
         &mut self,
         source: NodeId,
@@ -189,10 +212,7 @@ impl Peers {
     }
 
     pub fn abandon_import(&mut self, service: &mut Service) {
-        match service.image_mut() {
-            Some(image) => self.copies.suspend_import(image),
-            None => self.copies.import = None,
-        }
+        self.copies.suspend_import(service.image_mut(), &mut self.links);
     }
 
     fn fail_import(&mut self, error: &anyhow::Error, service: &mut Service, replica: &mut TimedReplica) {
@@ -214,7 +234,7 @@ impl Peers {
             return Ok(false);
         };
         let (source, received) = (import.source, import.received);
-        let progress = import.advance(image, |blobs| self.blob_gate.has_all(source, blobs));
+        let progress = import.advance(image, &mut self.links, |blobs| self.blob_gate.has_all(source, blobs));
         counters.copied_bytes += import.received - received;
         match progress {
             Ok(Progress::Waiting) => return Ok(false),

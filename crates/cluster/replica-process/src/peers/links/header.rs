@@ -11,6 +11,7 @@ use wire::NodeId;
 use wire::tls::Connection;
 
 use crate::peers::copies::CopyRequest;
+use crate::peers::far_copies::Step;
 
 /// Starts each frame. In `Message`, the rest of the frame is the payload.
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,6 +36,8 @@ pub enum Header {
     Heavy,
     /// To the primary: the sender's image differs from its checksum.
     Differs(Region),
+    /// Of the copy with this number, which goes over the link itself.
+    FarCopy(u64, Step),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -65,4 +68,5 @@ pub(crate) enum Arrived {
     Stock(NodeId, ContentHash),
     Stocked(NodeId, ContentHash),
     CopyRequest(CopyRequest, Box<Connection>),
+    FarCopy(NodeId, u64, Step, Bytes),
 }

@@ -22,7 +22,7 @@ pub(super) struct Link {
     quic: quic::Link,
     pub side: Side,
     pub incarnation: Incarnation,
-    made_at: Instant,
+    pub made_at: Instant,
     turns: Turns,
     /// Set while its backlog waits for a turn on the machine's link.
     turn_at: Option<Instant>,

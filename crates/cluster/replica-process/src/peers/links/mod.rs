@@ -16,6 +16,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
 use hosting::channel::{Incarnation, Verdict};
 use hosting::uplink::Uplink;
 use mio::{Registry, Token};
@@ -113,6 +114,11 @@ impl Links {
         Some(self.peers.get(&node)?.link.as_ref()?.incarnation)
     }
 
+    /// Tells a node's link from any that replaces it.
+    pub fn made_at(&self, node: NodeId) -> Option<Instant> {
+        Some(self.peers.get(&node)?.link.as_ref()?.made_at)
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
         self.peers.values().filter_map(Peer::deadline).min()
     }
@@ -136,7 +142,13 @@ impl Links {
     }
 
     pub fn send(&mut self, to: NodeId, header: Header) {
-        self.peers.get_mut(&to).into_iter().for_each(|peer| peer.send(Lane::Urgent, vec![header.encode()]));
+        self.send_parts(to, Lane::Urgent, vec![header.encode()]);
+    }
+
+    pub fn send_parts(&mut self, to: NodeId, lane: Lane, parts: Vec<Bytes>) {
+        if let Some(peer) = self.peers.get_mut(&to) {
+            peer.send(lane, parts);
+        }
     }
 
     pub fn send_to_all(&mut self, header: Header) {

@@ -132,6 +132,7 @@ impl Peer {
                 (Header::Checkpointing(is_writing), _) => link.peer_is_checkpointing = is_writing,
                 (Header::Copied(percent), _) => arrived.push(Arrived::Copied(node, percent)),
                 (Header::Differs(region), _) => arrived.push(Arrived::Differs(node, region)),
+                (Header::FarCopy(id, step), frame) => arrived.push(Arrived::FarCopy(node, id, step, frame)),
                 (Header::Heavy, _) => arrived.push(Arrived::Heavy),
                 (Header::Link(_) | Header::Copy(_), _) => bail!("{node} sent an opening frame on its link"),
             }
