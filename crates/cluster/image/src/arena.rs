@@ -10,7 +10,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -305,6 +305,24 @@ impl Home {
         self.release(page, old);
         self.arena.ledger().claim(place);
         Frame::at(&self.arena, place)
+    }
+
+    /// Gives frames with these bytes to pages in a row that have none, if they have room. Writing them through the
+    /// file takes half as long as through the mapping, where each would fault and be zeroed first.
+    pub fn fill(&mut self, first: usize, pages: &[&Page]) -> Option<Vec<Frame>> {
+        let (numbers, len) = (first..first + pages.len(), pages.len() * PAGE as usize);
+        assert!(numbers.end <= GRANULE_PAGES as usize);
+        numbers.clone().all(|page| self.has_room(page, None)).then_some(())?;
+        numbers.clone().for_each(|page| self.arena.ledger().claim(self.place(page)));
+        let frames = Vec::from_iter(numbers.map(|page| Frame::at(&self.arena, self.place(page))));
+        let slices = Vec::from_iter(pages.iter().map(|page| IoSlice::new(*page)));
+        let written = rustix::io::pwritev(&self.arena.file, &slices, self.place(first).file_offset());
+        (written == Ok(len)).then_some(())?;
+        // SAFETY: the pages are inside the mapping and are there, and this advice changes no contents.
+        let _ = unsafe {
+            rustix::mm::madvise(self.arena.address(self.place(first)).cast(), len, Advice::LinuxPopulateRead)
+        };
+        Some(frames)
     }
 
     /// Lets go of a page's frame. If others still need it, it moves out, unless it is pinned.

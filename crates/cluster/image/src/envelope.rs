@@ -49,8 +49,13 @@ impl<const FIELDS: usize> Envelope<FIELDS> {
         if sealed[1] != VERSION {
             return Err(Error::Version(sealed[1]));
         }
-        let (fields, _) = sealed[2..].as_chunks();
-        Ok((std::array::from_fn(|field| u64::from_le_bytes(fields[field])), &sealed[Self::HEADER..]))
+        Ok((self.peek(sealed).expect("it is long enough"), &sealed[Self::HEADER..]))
+    }
+
+    /// The header, which may be damaged.
+    pub fn peek(&self, bytes: &[u8]) -> Option<[u64; FIELDS]> {
+        let (fields, _) = bytes.get(2..Self::HEADER)?.as_chunks();
+        Some(std::array::from_fn(|field| u64::from_le_bytes(fields[field])))
     }
 }
 

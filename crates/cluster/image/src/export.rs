@@ -29,6 +29,11 @@ const CHUNK_SIZE: usize = 256 << 10;
 const STEP_PAGES: u64 = 16;
 const CHUNK_STEPS: usize = 2048;
 
+/// Whether a chunk says that it is the last, or is too short to say.
+pub fn is_last(chunk: &[u8]) -> bool {
+    CHUNK.peek(chunk).is_none_or(|[.., flags]| flags & LAST != 0)
+}
+
 /// Stored checkpoints depend on the order of these, and of their fields.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Item<'a> {

@@ -9,8 +9,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use crate::ZERO_PAGE;
 use crate::arena::{Arena, Frame, Home};
+use crate::{Page, ZERO_PAGE};
 
 #[derive(Clone, Default)]
 struct Entry {
@@ -169,6 +169,22 @@ impl Granule {
         let entry = self.table_mut().entry(page);
         entry.changed = stamp;
         entry.frame.as_mut().and_then(Arc::get_mut).expect("the page has just got a frame of its own")
+    }
+
+    /// Writes whole pages in a row, in the live image.
+    pub fn write_pages(&mut self, arena: &Arc<Arena>, first: usize, pages: &[&Page], stamp: u64) {
+        if self.home.is_none() {
+            self.home = Home::new(arena);
+        }
+        let are_new = self.table.frames_in(first..first + pages.len()).next().is_none();
+        match self.home.as_mut().filter(|_| are_new).and_then(|home| home.fill(first, pages)) {
+            Some(frames) => {
+                (first..).zip(frames).for_each(|(page, it)| _ = self.set(page, Some(Arc::new(it)), stamp))
+            }
+            None => {
+                (first..).zip(pages).for_each(|(page, bytes)| self.own(arena, page, stamp).write(0, *bytes))
+            }
+        }
     }
 
     /// Zeroes pages.

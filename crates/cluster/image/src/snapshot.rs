@@ -3,10 +3,15 @@
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
+use std::sync::mpsc;
+use std::thread;
 
+use crate::export::is_last;
 use crate::{Error, Export, Image};
 
 const MAGIC: &[u8] = b"understudy snapshot\n";
+/// Enough to keep the image busy during one large read.
+const CHUNKS_AHEAD: usize = 32;
 
 pub fn write(path: &Path, export: Export) -> Result<(), Error> {
     let written = File::create(path).map_err(Error::from).and_then(|mut file| write_to(&mut file, export));
@@ -48,14 +53,25 @@ pub(crate) fn write_sized(to: &mut impl Write, bytes: &[u8]) -> io::Result<()> {
     to.write_all(bytes)
 }
 
-pub(crate) fn read_chunks(from: &mut impl Read, image: &mut Image) -> Result<(), Error> {
-    loop {
-        let chunk = read_sized(from).inspect_err(|_| image.abandon_import())?;
-        if image.import(&chunk)?.is_some() {
-            return Ok(());
+/// Another thread reads, so that the disk and the image don't wait for each other.
+pub(crate) fn read_chunks(from: &mut (impl Read + Send), image: &mut Image) -> Result<(), Error> {
+    thread::scope(|scope| {
+        let (sender, chunks) = mpsc::sync_channel(CHUNKS_AHEAD);
+        thread::Builder::new().name("read-ahead".into()).spawn_scoped(scope, move || {
+            let mut chunk = read_sized(from);
+            while let (true, Ok(())) = (chunk.as_ref().is_ok_and(|it| !is_last(it)), sender.send(chunk)) {
+                chunk = read_sized(from);
+            }
+        })?;
+        for chunk in chunks {
+            let chunk = chunk.inspect_err(|_| image.abandon_import())?;
+            if image.import(&chunk)?.is_some() {
+                return Ok(());
+            }
+            image.await_disk()?;
         }
-        image.await_disk()?;
-    }
+        unreachable!("the last chunk ends the import, one way or the other")
+    })
 }
 
 /// Reads a length, and then that many bytes.

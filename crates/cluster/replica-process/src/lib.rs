@@ -173,6 +173,7 @@ impl Process {
             store::Options { blobs: Some(blobs.clone()), next_turn: Some(sharing.disk_turns()), device };
         let (disk, image, saved) =
             Disk::open(&folder.store(service), marker, options, &blobs, waker.clone())?;
+        tracing::info!(service = %assignment.name, entries = saved.entries.len(), took = ?origin.elapsed(), "loaded");
         let replica_config =
             replica::Config { service, node: name, id, durability, limits: Limits::default() };
         let replica = Replica::new(Moment(0), replica_config, saved)

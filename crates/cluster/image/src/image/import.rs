@@ -14,7 +14,7 @@ use crate::export::{CHUNK, Item, LAST, RESUMED};
 use crate::files::{FileItem, Files, FilesImport};
 use crate::granule::Role;
 use crate::resume::{Reach, ResumePoint};
-use crate::{ALL_PAGES, Error, PAGE, envelope};
+use crate::{ALL_PAGES, Error, GRANULE_PAGES, Page, envelope};
 
 const MISFIT: Error = Error::Damaged("an item doesn't fit the image");
 
@@ -118,8 +118,18 @@ impl Image {
         import.previous_checksum = envelope::checksum(chunk);
 
         self.contents.stamp = index.max(1);
-        for item in envelope::items(body) {
+        let mut items = envelope::items(body).peekable();
+        while let Some(item) = items.next() {
             match item? {
+                Item::Page { page: first, bytes } if ALL_PAGES.contains(&first) => {
+                    let mut pages = vec![bytes];
+                    for next in (first + 1..).take_while(|next| next % GRANULE_PAGES != 0) {
+                        let follows = |item: &_| matches!(item, Ok(Item::Page { page, .. }) if *page == next);
+                        let Some(Ok(Item::Page { bytes, .. })) = items.next_if(follows) else { break };
+                        pages.push(bytes);
+                    }
+                    import.take_pages(&mut self.contents, first, pages).ok_or(MISFIT)?;
+                }
                 Item::OfFile(item) => {
                     if let (FileItem::Page { page, .. }, Some(file)) = (&item, import.files.file()) {
                         import.reach = Some(Reach::File(file, *page));
@@ -162,12 +172,6 @@ impl Import {
             (Item::Share { pages, with }, Some(object)) if is_valid(&pages) && with < object => {
                 contents.replace(object, pages.clone(), &contents.span(with, pages));
             }
-            (Item::Page { page, bytes }, Some(object))
-                if ALL_PAGES.contains(&page) && bytes.len() == PAGE as usize =>
-            {
-                contents.own(object, page).write(0, bytes);
-                self.reach = Some(Reach::Memory(object, page));
-            }
             (Item::Record { key, value }, _) => {
                 self.reach_record(contents, key)?;
                 contents.records.put(key, value, contents.stamp);
@@ -178,6 +182,17 @@ impl Import {
             _ => return Err(MISFIT),
         }
         Ok(())
+    }
+
+    /// They follow each other in one granule.
+    fn take_pages(&mut self, contents: &mut Contents, first: u64, pages: Vec<&[u8]>) -> Option<()> {
+        let pages: Vec<&Page> =
+            pages.into_iter().map(|bytes| bytes.try_into().ok()).collect::<Option<_>>()?;
+        let (object, stamp) = (self.last_object?, contents.stamp);
+        let (granule, position, arena) = contents.granule(object, first);
+        granule.write_pages(arena, position, &pages, stamp);
+        self.reach = Some(Reach::Memory(object, first + pages.len() as u64 - 1));
+        Some(())
     }
 
     fn reach_record(&mut self, contents: &mut Contents, key: RecordKey) -> Result<(), Error> {

@@ -2,14 +2,14 @@
 //!
 //! A new one is written over the one before last, and then the two files swap names.
 
-use std::fs::File;
-use std::io::{self, BufReader, ErrorKind};
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::disk::{Disk, DiskFile, forget_cached, gently};
+use super::disk::{Disk, DiskFile, gently};
+use super::reader::Reader;
 use super::{Mark, StoreError};
 use crate::envelope::{self, Envelope};
 use crate::files::Files;
@@ -108,26 +108,31 @@ impl Output<'_> {
     }
 }
 
-/// Loads the checkpoint, if there is one, into an empty image. Returns its header and size.
-pub fn load(disk: &Disk, image: &mut Image) -> Result<(Header, u64), StoreError> {
-    let file = match File::open(disk.path(NAME)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok((Header::default(), 0)),
-        file => file?,
+/// The checkpoint's header, and the rest of it, if there is one.
+pub fn open(disk: &Disk) -> Result<(Header, Option<Reader>), StoreError> {
+    let mut reader = match Reader::open(&disk.path(NAME)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok((Header::default(), None)),
+        reader => reader?,
     };
-    let mut reader = BufReader::new(&file);
-    let loaded = snapshot::read_sized(&mut reader).and_then(|sealed| {
+    let header = snapshot::read_sized(&mut reader).and_then(|sealed| {
         let (_, body) = HEADER.unseal(&sealed)?;
-        let header = envelope::items(body).next().unwrap_or(Err(Error::Damaged("it has no header")))?;
-        snapshot::read_chunks(&mut reader, image)?;
-        image.settled_files().check_first(CHECKED_AT_ONCE).map(|()| header)
+        envelope::items(body).next().unwrap_or(Err(Error::Damaged("it has no header")))
     });
-    forget_cached(&file)?;
-    match loaded {
-        Ok(header) => {
-            keep_places(disk, image.settled_files(), true);
-            Ok((header, file.metadata()?.len()))
-        }
-        Err(Error::Io(error)) => Err(error.into()),
-        Err(error) => Err(StoreError::Corrupt(format!("{}: {error}", disk.path(NAME).display()))),
+    Ok((header.map_err(|error| unreadable(disk, error))?, Some(reader)))
+}
+
+/// Loads that rest into an empty image, and returns the checkpoint's size.
+pub fn load(disk: &Disk, mut rest: Reader, image: &mut Image) -> Result<u64, StoreError> {
+    snapshot::read_chunks(&mut rest, image)
+        .and_then(|()| image.settled_files().check_first(CHECKED_AT_ONCE))
+        .map_err(|error| unreadable(disk, error))?;
+    keep_places(disk, image.settled_files(), true);
+    Ok(rest.size())
+}
+
+fn unreadable(disk: &Disk, error: Error) -> StoreError {
+    match error {
+        Error::Io(error) => error.into(),
+        error => StoreError::Corrupt(format!("{}: {error}", disk.path(NAME).display())),
     }
 }

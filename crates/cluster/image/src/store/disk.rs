@@ -123,11 +123,7 @@ impl Disk {
 
     pub fn reopen(self: &Arc<Self>, name: &str) -> io::Result<DiskFile> {
         let file = OpenOptions::new().read(true).write(true).open(self.path(name))?;
-        match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
-            // This file system has only cached writes.
-            Ok(()) | Err(Errno::INVAL) => {}
-            Err(error) => return Err(error.into()),
-        }
+        bypass_cache(&file)?;
         Ok(DiskFile {
             disk: Arc::clone(self),
             file,
@@ -179,6 +175,14 @@ pub fn delete_gently(folder: &Path) -> io::Result<()> {
         }
     }
     fs::remove_dir_all(folder)
+}
+
+pub fn bypass_cache(file: &File) -> io::Result<()> {
+    match rustix::fs::fcntl_setfl(file, OFlags::DIRECT) {
+        // This file system can't.
+        Ok(()) | Err(Errno::INVAL) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
 }
 
 pub fn forget_cached(file: &File) -> io::Result<()> {
@@ -276,7 +280,7 @@ impl DiskFile {
 }
 
 /// Whole, aligned blocks of `buffer` that have room for `len` bytes.
-fn blocks_for(buffer: &mut Vec<u8>, len: usize) -> &mut [u8] {
+pub fn blocks_for(buffer: &mut Vec<u8>, len: usize) -> &mut [u8] {
     let padded = len.next_multiple_of(BLOCK);
     buffer.resize(buffer.len().max(padded + BLOCK), 0);
     let start = buffer.as_ptr().align_offset(BLOCK);

@@ -11,6 +11,7 @@ mod checkpoint;
 mod disk;
 mod log;
 mod pages;
+mod reader;
 mod recovery;
 mod retry;
 mod writer;

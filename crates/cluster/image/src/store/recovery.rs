@@ -1,16 +1,18 @@
 //! Reading a folder back: its checkpoint, and then its log up to the last whole batch.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Read};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::thread;
 
 use bytes::Bytes;
 
-use super::disk::{BLOCK, Disk, forget_cached};
+use super::disk::{BLOCK, Disk};
 use super::log::{Log, Record, SEGMENT_PREFIX, Salt, Segment, segment_name};
+use super::reader::Reader;
 use super::retry::Retries;
 use super::{EpochIn, Mark, Progress, Recovered, StoreError, checkpoint};
 use crate::envelope::{self, Envelope};
@@ -66,9 +68,14 @@ fn read(disk: &Arc<Disk>, epoch_in: EpochIn) -> Result<Found, StoreError> {
     };
 
     let mut image = Image::with_page_file(Arc::clone(&disk.pages))?;
-    let (header, checkpoint_size) = checkpoint::load(disk, &mut image)?;
+    let (header, rest) = checkpoint::open(disk)?;
     let mut scan = Scan { disk, salt, first: header.first_batch, begun: 0, batches: BTreeMap::new() };
-    let segments = files.into_iter().map(|file| scan.segment(file)).collect::<Result<Vec<_>, _>>()?;
+    let (checkpoint_size, segments) = thread::scope(|scope| {
+        let scanning =
+            thread::Builder::new().name("store-scan".into()).spawn_scoped(scope, || scan.segments(files))?;
+        let size = rest.map_or(Ok(0), |rest| checkpoint::load(disk, rest, &mut image))?;
+        Ok::<_, StoreError>((size, scanning.join().expect("scanning doesn't panic")?))
+    })?;
 
     let recovered = Recovered { meta: header.meta, image, mark: header.mark, entries: Vec::new() };
     let mut replay = Replay { recovered, epoch_in, since: 0, chunks: Vec::new() };
@@ -140,13 +147,15 @@ struct Scan<'a> {
 }
 
 impl Scan<'_> {
-    fn segment(&mut self, file: u64) -> Result<Segment, StoreError> {
+    fn segments(&mut self, files: Vec<u64>) -> Result<Vec<Segment>, StoreError> {
+        let mut bytes = Vec::new();
+        files.into_iter().map(|file| self.segment(file, &mut bytes)).collect()
+    }
+
+    fn segment(&mut self, file: u64, bytes: &mut Vec<u8>) -> Result<Segment, StoreError> {
         let name = segment_name(file);
-        let (mut opened, mut bytes) = (File::open(self.disk.path(&name))?, Vec::new());
-        // After a failed sync, the page cache may hold what the disk does not.
-        forget_cached(&opened)?;
-        opened.read_to_end(&mut bytes)?;
-        forget_cached(&opened)?;
+        bytes.clear();
+        Reader::open(&self.disk.path(&name))?.read_to_end(bytes)?;
 
         let size = bytes.len().next_multiple_of(BLOCK) as u64;
         let mut segment = Segment { file, size, first_batch: u64::MAX, ..Segment::default() };
