@@ -110,6 +110,7 @@ impl Budget {
     }
 
     pub fn plan(&mut self, now: Moment, open: Open, group: Group) -> Plan {
+        self.window.note_path(self.path);
         let full_epoch = self.full_epoch(now);
         let is_full = open.dirty_bytes >= full_epoch;
         let wanted = self.interval.cut_at(now, open, &self.clients, self.window.epochs_in_flight());

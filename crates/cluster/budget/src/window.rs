@@ -29,7 +29,11 @@ pub(crate) struct Window {
     size: u64,
     flights: VecDeque<Flight>,
     in_flight: u64,
-    adjusted_at: Moment,
+    /// Until the first commit, the size is a guess.
+    adjusted_at: Option<Moment>,
+    /// The most bytes a second that a commit has shown since then. A slow disk commits many epochs at once, and
+    /// only the last of them shows what it can take.
+    best_rate: f64,
     /// When the last unloaded commit was, and how long it took.
     unloaded: (Moment, Duration),
     /// What part of the dirty bytes has lately been shipped. It rises at once, and falls slowly.
@@ -43,7 +47,8 @@ impl Window {
             size: USUAL,
             flights: VecDeque::new(),
             in_flight: 0,
-            adjusted_at: now,
+            adjusted_at: None,
+            best_rate: 0.0,
             unloaded: (now, Duration::ZERO),
             density: 1.0,
             still_dirty: 0,
@@ -52,6 +57,12 @@ impl Window {
 
     pub fn epochs_in_flight(&self) -> usize {
         self.flights.len()
+    }
+
+    pub fn note_path(&mut self, path: Path) {
+        if self.adjusted_at.is_none() {
+            self.size = first_size(path.round_trip, path);
+        }
     }
 
     pub fn has_room(&self) -> bool {
@@ -90,20 +101,27 @@ impl Window {
         let took = (now - flight.cut_at).max(Duration::from_micros(1));
         if flight.queued <= UNLOADED {
             self.unloaded = (now, took.min(LONGEST_UNLOADED));
-        } else if self.unloaded.1.is_zero() {
-            // A new primary begins with its clients' backlog, and may have no unloaded commit until that is gone.
-            self.unloaded = (now, took.min(COMMIT_TIME));
         }
-        if flight.cut_at >= self.adjusted_at {
-            self.adjust(now, flight.queued, took, path);
+        self.best_rate = self.best_rate.max(flight.queued as f64 / took.as_secs_f64());
+        let is_last = self.flights.front().is_none_or(|next| next.index > index);
+        if is_last && self.adjusted_at.is_none_or(|at| flight.cut_at >= at) {
+            let is_first = self.adjusted_at.is_none();
+            self.adjust(now, took, path);
+            if is_first && flight.queued <= USUAL / EPOCHS {
+                self.size = self.size.max(first_size(took.min(LONGEST_UNLOADED), path));
+            }
         }
         Some(took)
     }
 
     /// The size changes once in a round trip, and by at most a factor of two, so one hiccup costs little.
-    fn adjust(&mut self, now: Moment, queued: u64, took: Duration, path: Path) {
-        let aim = COMMIT_TIME + 2 * self.least_commit(now, path);
-        let fitting = (queued as f64 * aim.div_duration_f64(took)) as u64;
+    fn adjust(&mut self, now: Moment, took: Duration, path: Path) {
+        // A busy service has no unloaded commit. But no smaller window would be tried, so this one will do.
+        if path.bottleneck == Bottleneck::Backups && self.size <= USUAL && took > self.aim(now, path) {
+            self.unloaded = (now, took.min(LONGEST_UNLOADED));
+        }
+        let aim = self.aim(now, path);
+        let fitting = (std::mem::take(&mut self.best_rate) * aim.as_secs_f64()) as u64;
         let least = if took > aim { self.size / 2 } else { self.size / 16 * 15 };
         let (smallest, largest) = match path.bottleneck {
             Bottleneck::Link => (SMALLEST, LARGEST),
@@ -111,7 +129,11 @@ impl Window {
             Bottleneck::Neighbours => (SMALLEST, USUAL),
         };
         self.size = fitting.clamp(least, self.size * 2).clamp(smallest, largest);
-        self.adjusted_at = now;
+        self.adjusted_at = Some(now);
+    }
+
+    fn aim(&self, now: Moment, path: Path) -> Duration {
+        COMMIT_TIME + 2 * self.least_commit(now, path)
     }
 
     fn least_commit(&self, now: Moment, path: Path) -> Duration {
@@ -119,6 +141,13 @@ impl Window {
         let is_telling = path.bottleneck == Bottleneck::Backups && now < at + UNLOADED_TRUSTED_FOR;
         if is_telling { took.max(path.round_trip) } else { path.round_trip }
     }
+}
+
+/// A new primary begins with its clients' backlog, and can't wait for the window to open step by step. So a path on
+/// which any commit takes `least` is at first taken to carry as much in a second as a short one.
+fn first_size(least: Duration, path: Path) -> u64 {
+    let least = if path.bottleneck == Bottleneck::Backups { least } else { Duration::ZERO };
+    LARGEST.min(USUAL + (USUAL as f64 * least.div_duration_f64(COMMIT_TIME)) as u64)
 }
 
 #[cfg(test)]
@@ -181,7 +210,35 @@ mod tests {
     #[test]
     fn a_long_round_trip_is_not_taken_for_a_queue() {
         let (longest, achieved) = Pipe::new().run(10e6, 200 * MS, NEAR);
-        assert!(longest < 350 * MS && achieved > 3e6, "{longest:?}, {achieved}");
+        assert!(longest < 800 * MS && achieved > 7e6, "{longest:?}, {achieved}");
+    }
+
+    #[test]
+    fn a_backup_that_takes_few_bytes_a_second_is_not_given_ever_more() {
+        let mut pipe = Pipe::new();
+        for _ in 0..3 {
+            let (longest, achieved) = pipe.run(10e6, MS, NEAR);
+            assert!(longest < 500 * MS && achieved > 9.5e6, "{longest:?}, {achieved}");
+        }
+    }
+
+    /// Each flush takes 120 ms, and commits all that was cut before it began.
+    #[test]
+    fn a_disk_that_commits_in_lumps_is_kept_full_though_no_commit_is_unloaded() {
+        let Pipe { mut window, mut now, mut last_index, .. } = Pipe::new();
+        let (start, mut flushing, mut bytes) = (now, 0, 0);
+        while now < start + 20_000 * MS {
+            while window.has_room() {
+                let size = window.full_epoch();
+                (last_index, bytes) = (last_index + 1, bytes + size);
+                window.note_cut(&cut(now, last_index, size, size, 0));
+                flushing = flushing.max(1);
+            }
+            now = now + 120 * MS;
+            let flushed = std::mem::replace(&mut flushing, last_index);
+            while window.commit_next(now, flushed, NEAR).is_some() {}
+        }
+        assert!(bytes / 20 > 15_000_000, "{} bytes a second", bytes / 20);
     }
 
     #[test]

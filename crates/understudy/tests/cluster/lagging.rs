@@ -85,7 +85,6 @@ fn a_primary_that_goes_deaf_while_a_backup_copies_from_it_is_replaced_in_time() 
 
 /// The other backup is too slow to be the copy's source, and every commit waits for it.
 #[test]
-#[ignore = "a known open failure: see `stall` in docs/promises.md"]
 fn a_primary_that_goes_deaf_during_a_copy_beside_a_slow_disk_is_replaced_in_time() {
     at_full_load(|| {
         let scene = Scene::new(64 << 20);

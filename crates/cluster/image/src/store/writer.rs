@@ -151,7 +151,13 @@ impl Writer {
                 self.flush(wake)?;
             }
             match job {
-                Job::Write(records, ticket) => self.gather(records, ticket),
+                Job::Write(records, ticket) => {
+                    self.gather(records, ticket);
+                    // A large entry sets out ahead of its sync, which must not then wait for the next batch too.
+                    if self.gathered.is_empty() {
+                        self.flush(wake)?;
+                    }
+                }
                 Job::Blob(blob) => self.make_durable(blob)?,
                 Job::Checkpoint(mark, export) => self.start_checkpoint(mark, *export)?,
                 Job::Install(mark, export) => self.install(mark, *export, wake)?,
