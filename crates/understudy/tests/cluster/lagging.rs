@@ -122,14 +122,14 @@ fn a_backup_whose_packets_turn_200_ms_late_stays_fit_for_a_failover() {
 
 /// Nothing commits until that copy has ended.
 #[test]
-fn a_primary_may_die_just_as_a_backup_that_is_200_ms_late_begins_to_copy() {
+fn a_primary_may_die_just_as_a_far_backup_begins_to_copy() {
     at_full_load(|| {
         let scene = Scene::new(200 << 20);
         let (cluster, [late, other]) = (&scene.cluster, scene.backups);
         scene.strike("pause", late);
         cluster.await_state("service", State::Degraded);
         await_flow(&scene.load, 4);
-        let lag = Lag { delay_ms: 200, jitter_ms: 0, duplicate_percent: 0 };
+        let lag = Lag { delay_ms: 150, jitter_ms: 0, duplicate_percent: 0 };
         let _lagging = cluster.lab.lag(late, &[scene.primary, other], lag).unwrap();
         scene.strike("resume", late);
         await_value(

@@ -109,6 +109,31 @@ fn a_replica_that_was_briefly_away_is_sent_only_what_changed() {
 }
 
 #[test]
+fn a_copy_whose_source_is_lost_goes_on_from_another() {
+    const HEAP: u64 = 96 << 20;
+    let cluster = TestCluster::with(Layout { nodes: 3, rebuild_rate: Some(20_000_000), ..Layout::default() });
+    let target = cluster.run_dispatch("depot", "", &format!("--heap {HEAP}"));
+    let status = await_value(
+        || cluster.status("depot"),
+        |now| now.state == State::Protected && now.memory > HEAP / 10 * 9,
+    );
+    let load = cluster.load(&[target], Plan { rate: 100, max_stall: None, ..light_load() });
+    let empty = machine(status.backups[0]);
+    cluster.ok(&format!("dev fault wipe {empty}"));
+    await_value(|| cluster.bytes_received(empty), |bytes| *bytes > HEAP / 2);
+    let log = || fs::read_to_string(cluster.lab.log(empty)).unwrap();
+    let source = log().rsplit("copying source=").next().unwrap()[..2].to_owned();
+
+    cluster.ok(&format!("dev fault isolate {source}"));
+    await_value(log, |log| log.contains(" copied "));
+    let received = cluster.bytes_received(empty);
+    assert!(received < HEAP / 10 * 14, "{received} bytes");
+    cluster.ok(&format!("dev fault heal {source}"));
+    cluster.await_state("depot", State::Protected);
+    assert_unharmed(load);
+}
+
+#[test]
 fn rebuilds_that_crowd_a_thin_link_keep_to_their_budget_and_depose_nobody() {
     const SERVICES: usize = 6;
     const HEAP: u64 = 32 << 20;

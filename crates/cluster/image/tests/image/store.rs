@@ -3,10 +3,10 @@
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
-use std::sync::mpsc;
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
-use image::store::{Entry, Mark, Need, Options, Recovered, Store, StoreError, Ticket};
+use image::store::{DirectWrites, Entry, Mark, Need, Options, Recovered, Store, StoreError, Ticket, Writes};
 use image::{BlobStore, Image};
 use rand::prelude::*;
 use state::{ContentHash, ObjectId};
@@ -468,4 +468,43 @@ fn a_folder_of_an_unknown_format_is_not_taken_for_damaged() {
     format.extend(xxhash_rust::xxh3::xxh3_64(&format).to_le_bytes());
     fs::write(machine.folder().join("format"), format).unwrap();
     assert!(matches!(machine.start_with(None), Err(StoreError::Version(0xff))));
+}
+
+/// A disk that says when a flush has begun, and ends it when it is told to.
+struct Gated(mpsc::Sender<()>, Arc<Mutex<mpsc::Receiver<()>>>, DirectWrites);
+
+impl Writes for Gated {
+    fn write(&mut self, file: &fs::File, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+        // Neither the folder's format nor a new segment's zeros.
+        if bytes.contains(&7) && bytes.len() > 1000 {
+            let _ = self.0.send(());
+            let _ = self.1.lock().unwrap().recv();
+        }
+        self.2.write(file, offset, bytes)
+    }
+
+    fn sync(&mut self, file: &fs::File) -> std::io::Result<()> {
+        self.2.sync(file)
+    }
+}
+
+#[test]
+fn the_sync_of_a_large_entry_does_not_wait_for_the_flush_after_its_own() {
+    let (folder, (begin, begun), (end, ends)) = (TempDir::new().unwrap(), mpsc::channel(), mpsc::channel());
+    let ends = Arc::new(Mutex::new(ends));
+    let device = move || Box::new(Gated(begin.clone(), ends.clone(), DirectWrites::default())) as _;
+    let options = Options { device: Some(Arc::new(device)), ..Options::default() };
+    let (mut store, _) = Store::open(folder.path(), options, |_| None, || {}).unwrap();
+    let entry = |index, len| Entry { index, term: 1, bytes: vec![7; len].into() };
+
+    store.append(entry(1, 1 << 20));
+    begun.recv().unwrap();
+    let ticket = store.sync();
+    store.append(entry(2, 2000));
+    store.sync();
+    end.send(()).unwrap();
+    begun.recv().unwrap();
+    let durable = store.durable().unwrap();
+    drop(end);
+    assert_eq!(durable, ticket);
 }
