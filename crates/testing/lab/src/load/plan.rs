@@ -140,6 +140,9 @@ pub struct Plan {
     /// Record every answer in this file, as lines of JSON
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
+    /// Give each second of the timeline a histogram, so that any stretch's percentiles can be worked out
+    #[arg(long)]
+    pub histograms: bool,
     /// Decides the order of keys and operations
     #[arg(long, default_value_t = 0)]
     pub seed: u64,

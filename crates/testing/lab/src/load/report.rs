@@ -1,5 +1,6 @@
 //! What the clients saw: gathered for each service, and then summed up.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
@@ -14,6 +15,7 @@ const LISTED_STALL: Duration = Duration::from_millis(50);
 /// Further violations of one kind on one service are only counted.
 const LISTED_VIOLATIONS: u64 = 20;
 const VIOLATIONS_IN_TEXT: usize = 10;
+const BUCKETS_A_DOUBLING: f64 = 8.0;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -83,12 +85,15 @@ pub struct Stall {
     pub length_ms: f64,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Second {
     pub unix_second: u64,
     pub answers: u64,
     pub mean_ms: f64,
     pub max_ms: f64,
+    /// If the plan asks for it. Bucket N counts the latencies from 2^(N/8) µs.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub histogram: BTreeMap<u8, u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,6 +155,7 @@ pub(super) struct Tally {
     send_lags: Spread,
     warm_up: Duration,
     keep_waits: bool,
+    histograms: bool,
     max_stall: Option<Duration>,
     measured_from: Option<Instant>,
     measured_for: Duration,
@@ -172,6 +178,7 @@ impl Tally {
             send_lags: Spread::new(),
             warm_up: plan.warm_up,
             keep_waits: plan.keep_waits,
+            histograms: plan.histograms,
             max_stall: plan.max_stall,
             measured_from: None,
             measured_for: Duration::ZERO,
@@ -207,18 +214,17 @@ impl Tally {
         self.latencies.record(latency);
         self.report.waits.extend(self.keep_waits.then(|| Wait { due: now - latency, answered: now }));
         let (unix_second, latency_ms) = (unix_time(now).as_secs(), milliseconds(latency));
-        match self.report.timeline.last_mut() {
-            Some(second) if second.unix_second == unix_second => {
-                second.answers += 1;
-                second.mean_ms += (latency_ms - second.mean_ms) / second.answers as f64;
-                second.max_ms = second.max_ms.max(latency_ms);
-            }
-            _ => self.report.timeline.push(Second {
-                unix_second,
-                answers: 1,
-                mean_ms: latency_ms,
-                max_ms: latency_ms,
-            }),
+        let timeline = &mut self.report.timeline;
+        if timeline.last().is_none_or(|second| second.unix_second != unix_second) {
+            timeline.push(Second { unix_second, ..Second::default() });
+        }
+        let second = timeline.last_mut().expect("it has this second");
+        second.answers += 1;
+        second.mean_ms += (latency_ms - second.mean_ms) / second.answers as f64;
+        second.max_ms = second.max_ms.max(latency_ms);
+        if self.histograms {
+            let bucket = (latency.as_micros() as f64).log2() * BUCKETS_A_DOUBLING;
+            *second.histogram.entry(bucket as u8).or_default() += 1;
         }
     }
 

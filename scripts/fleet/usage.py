@@ -1,0 +1,54 @@
+"""What a machine is using, as counts that only grow."""
+
+import contextlib
+import os
+import time
+from collections import Counter
+from pathlib import Path
+
+TICK = os.sysconf("SC_CLK_TCK")
+
+
+class Meter:
+    def __init__(self):
+        self.seen, self.seconds = {}, Counter()
+
+    def read(self):
+        self.count_processes()
+        times = [int(it) / TICK for it in Path("/proc/stat").read_text().split()[1:9]]
+        disks = [it.read_text().split() for it in Path("/sys/block").glob("*/stat") if (it.parent / "device").exists()]
+        memory = dict(line.split()[:2] for line in Path("/proc/meminfo").read_text().splitlines())
+        return {
+            "time": time.time(),
+            # Idle time is exact, where the busy times are sampled.
+            "idle": times[3] + times[4],
+            "stolen": times[7],
+            "written": sum(int(it[6]) for it in disks) * 512,
+            "memory": (int(memory["MemTotal:"]) - int(memory["MemAvailable:"])) << 10,
+            "seconds": dict(self.seconds),
+        }
+
+    def count_processes(self):
+        processes = {}
+        for folder in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                name, rest = (folder / "stat").read_text().split("(", 1)[1].rsplit(")", 1)
+                fields = rest.split()
+                processes[folder.name] = (name, fields[1], (int(fields[11]) + int(fields[12])) / TICK)
+        # A replica is a child of its node's daemon, and only a primary has children of its own.
+        daemons = {pid for pid, (name, _, _) in processes.items() if name == "understudy"}
+        parents = {parent for _, parent, _ in processes.values()}
+
+        def kind(pid):
+            name, parent, _ = processes[pid]
+            if pid in daemons and parent not in daemons:
+                return "daemons"
+            if parent in daemons:
+                return "primaries" if pid in parents else "backups"
+            if parent in processes and kind(parent) in ("primaries", "programs"):
+                return "programs"
+            return {"understudy-lab": "load", "dispatch": "programs", "etcd": "etcd"}.get(name, "others")
+
+        for pid, (_, _, seconds) in processes.items():
+            self.seconds[kind(pid)] += max(seconds - self.seen.get(pid, 0), 0)
+        self.seen = {pid: seconds for pid, (_, _, seconds) in processes.items()}
