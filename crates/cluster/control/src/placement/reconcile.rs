@@ -57,11 +57,11 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
             cases[index].0.no_room = Some(pass.why_nowhere(&cases[index].0, member));
         }
     }
-    if !urgent_moves_wait && let Some(fair_share) = pass.fair_share() {
-        for (service, health) in cases.iter_mut().filter(|(service, health)| is_at_rest(service, health)) {
-            pass.balance(service, health, fair_share);
-        }
-    }
+    let fair_share = pass.fair_share().filter(|_| !urgent_moves_wait);
+    let mut at_rest = Vec::from_iter(cases.iter_mut().filter(|(it, health)| is_at_rest(it, health)));
+    // Any replica evens out a count as well as another, and a small one is the cheapest to copy.
+    at_rest.sort_by_cached_key(|(it, health)| (fleet.racks_among(it.placement.members), health.memory()));
+    at_rest.into_iter().for_each(|(service, health)| pass.balance(service, health, fair_share));
 
     cases.into_iter().chain(stuck).filter_map(|(service, _)| next_generation(fleet, service)).collect()
 }
@@ -155,13 +155,15 @@ impl Pass<'_> {
     }
 
     /// Makes at most one change for the better: to more racks, off a full node, off a hot one, or towards even load.
-    fn balance(&mut self, service: &mut Service, health: &Health, fair_share: i32) {
+    /// With no `fair_share` it copies nothing. A handover needn't wait for repairs, and is needed most after failovers.
+    fn balance(&mut self, service: &mut Service, health: &Health, fair_share: Option<i32>) {
         let (mut members, timers) = (service.placement.members, self.timers);
         // The fullest node gives first, and among equals a backup, whose move no client notices.
         let replicas_on = |node| self.planner.loads.get(&node).map_or(0, |load| load.replicas);
         members.sort_by_cached_key(|node| (Reverse(replicas_on(*node)), health.primary() == Some(*node)));
         let is_free = members.iter().all(|node| self.is_free(*node, BALANCING_COPIES_AT_ONCE));
-        if is_free
+        let fair_share = fair_share.filter(|_| is_free);
+        if let Some(fair_share) = fair_share
             && members
                 .into_iter()
                 .any(|member| self.try_balancing_move(service, member, fair_share) == Outcome::Moved)
@@ -170,7 +172,7 @@ impl Pass<'_> {
         }
         let Some(primary) = health.primary() else { return };
         let millicores = health.millicores();
-        let is_fit = |load: &Load| timers.has_settled(load.id) && load.stays_cool(millicores);
+        let is_fit = |load: &Load| timers.may_lead(load.id) && load.stays_cool(millicores);
         let heir = self.planner.least_busy(&members, is_fit).filter(|heir| *heir != primary);
         let loads = &mut self.planner.loads;
         let Some(source) = loads.get(&primary) else { return };
@@ -188,13 +190,13 @@ impl Pass<'_> {
                 }
             }
             // No backup's node has the cores, so the replica goes to one that has.
-            None if is_a_cause_of_heat && is_free => {
+            None if is_a_cause_of_heat && fair_share.is_some() => {
                 let (fleet, beside) = (self.planner.fleet, others(&service.placement, primary));
                 let keeps_racks = |load: &Load| {
                     fleet.racks_among(beside.iter().copied().chain([load.id])) >= fleet.racks_among(members)
                 };
                 self.try_move(service, primary, BALANCING_COPIES_AT_ONCE, |load| {
-                    is_fit(load) && keeps_racks(load)
+                    timers.has_settled(load.id) && is_fit(load) && keeps_racks(load)
                 });
             }
             _ => {}

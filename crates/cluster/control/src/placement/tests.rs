@@ -20,8 +20,12 @@ struct World {
     copies_made: usize,
     /// What each busy service uses.
     millicores: BTreeMap<ServiceId, u64>,
+    /// What each large one holds.
+    memory: BTreeMap<ServiceId, u64>,
     /// What new services need.
     cpu: CpuFeatures,
+    /// A node that is up, but whose primaries fail over at once.
+    unfit: Option<NodeId>,
 }
 
 impl World {
@@ -51,7 +55,9 @@ impl World {
             now,
             copies_made: 0,
             millicores: BTreeMap::new(),
+            memory: BTreeMap::new(),
             cpu: ["sse2"].into_iter().collect(),
+            unfit: None,
         }
     }
 
@@ -116,9 +122,13 @@ impl World {
             let Placement { members, hand_to, .. } = service.placement;
             let current: Vec<_> = members.into_iter().filter(|node| self.fleet.is_alive(*node)).collect();
             let incumbent = self.fleet.health(service).primary();
-            let primary = hand_to.into_iter().chain(incumbent).chain(members).find(|n| current.contains(n));
+            let stays = incumbent.filter(|node| Some(*node) != self.unfit);
+            let heirs = members.into_iter().filter(|node| Some(*node) != self.unfit);
+            let primary = hand_to.into_iter().chain(stays).chain(heirs).find(|n| current.contains(n));
             for node in &current {
                 let mut report = report(*node, 1, primary.unwrap(), &members, &current);
+                report.replica.handed_over = primary == hand_to;
+                report.memory = self.memory.get(&service.id).copied().unwrap_or(0);
                 report.millicores = self.millicores.get(&service.id).copied();
                 reports.get_mut(node).unwrap().insert(service.id, report);
             }
@@ -207,6 +217,49 @@ fn a_rack_that_flaps_causes_no_storm() {
     };
     assert_eq!(flap(6, 8), [0; 6]);
     assert_eq!(flap(20, 50)[2..], [0; 4]);
+}
+
+#[test]
+fn a_node_that_primaries_have_failed_over_from_gets_none_back_until_it_has_settled_again() {
+    let mut world = World::new(12, 4).with_services(96);
+    world.pass(60);
+    let primaries = |world: &World| Planner::new(&world.fleet).loads[&node(1)].primaries;
+    world.unfit = Some(node(1));
+    for _ in 0..25 {
+        world.pass(1);
+        assert_eq!(primaries(&world), 0);
+    }
+    world.unfit = None;
+    world.pass(20);
+    assert!(primaries(&world) >= 7);
+}
+
+#[test]
+fn even_a_new_controller_evens_out_primaries_while_repairs_wait_for_their_turn() {
+    let mut world = World::new(8, 8).with_services(64);
+    world.pass(60);
+    world.set_rack("r1", false);
+    world.timers = Timers::new(Timeouts::default(), world.now);
+    world.obey();
+    world.decide();
+    world.now += Timeouts::default().grace;
+    let decided = world.decide();
+    assert!(decided.iter().filter(|it| !it.placement.leaving.is_empty()).count() < 20, "no repair waits");
+    assert!(decided.iter().any(|it| it.placement.leaving.is_empty() && it.placement.hand_to.is_some()));
+}
+
+#[test]
+fn a_node_that_joins_is_filled_with_small_replicas() {
+    let mut world = World::new(12, 12);
+    world.fleet.draining.insert(node(1));
+    world = world.with_services(48);
+    world.memory = (0..12).map(|id| (ServiceId(id), GIB / 2)).collect();
+    world.pass(60);
+    world.fleet.draining.clear();
+    world.pass(120);
+    let moved = world.fleet.services.values().filter(|it| it.placement.members.contains(&node(1)));
+    let large = Vec::from_iter(moved.map(|it| world.memory.contains_key(&it.id)));
+    assert!(large.len() >= 10 && !large.contains(&true), "{large:?}");
 }
 
 #[test]

@@ -18,8 +18,8 @@ pub struct Timeouts {
     /// How long after a node is seen to be down its replicas are replaced. A node that is back
     /// sooner catches up by what changed, which costs far less than a copy.
     pub grace: Duration,
-    /// How long a node must have been up before load is moved to it for balance alone. This doubles
-    /// each time that the node is lost, so a rack that flaps is left alone.
+    /// How long a node must have been up, and have lost no primary by a failover, before load is moved to it for
+    /// balance alone. This doubles each time that the node is lost, so a rack that flaps is left alone.
     pub settle: Duration,
     /// How long a replica on a live node may be neither current nor receiving a copy.
     pub lag: Duration,
@@ -35,8 +35,11 @@ impl Default for Timeouts {
 pub struct Timers {
     timeouts: Timeouts,
     now: Instant,
+    first_look: Option<Instant>,
     nodes: BTreeMap<NodeId, NodePeriod>,
     lagging_since: BTreeMap<(ServiceId, NodeId), Instant>,
+    /// Each service's last known primary, which it keeps through an election.
+    primaries: BTreeMap<ServiceId, NodeId>,
 }
 
 /// A stretch of time in which a node's state has not changed.
@@ -46,31 +49,47 @@ struct NodePeriod {
     draining: bool,
     since: Instant,
     losses: u32,
+    /// When a service last failed over from it. Whatever drove that one away would meet the next too.
+    deposed: Option<Instant>,
 }
 
 impl Timers {
     pub fn new(timeouts: Timeouts, now: Instant) -> Self {
-        Self { timeouts, now, nodes: BTreeMap::new(), lagging_since: BTreeMap::new() }
+        let (first_look, nodes, lagging_since, primaries) = Default::default();
+        Self { timeouts, now, first_look, nodes, lagging_since, primaries }
     }
 
     pub fn observe(&mut self, fleet: &Fleet, now: Instant) {
-        self.now = now;
+        (self.now, self.first_look) = (now, self.first_look.or(Some(now)));
         for node in fleet.nodes.keys() {
             let (alive, draining) = (fleet.is_alive(*node), fleet.draining.contains(node));
-            let period =
-                self.nodes.entry(*node).or_insert(NodePeriod { alive, draining, since: now, losses: 0 });
+            let period = self.nodes.entry(*node).or_insert(NodePeriod {
+                alive,
+                draining,
+                since: now,
+                losses: 0,
+                deposed: None,
+            });
             let lasted = now - period.since;
             if (period.alive, period.draining) != (alive, draining) {
                 let losses = period.losses + u32::from(!period.alive && lasted >= self.timeouts.grace);
-                *period = NodePeriod { alive, draining, since: now, losses };
+                *period = NodePeriod { alive, draining, since: now, losses, deposed: None };
             } else if alive && lasted >= self.timeouts.settle * (2 << MAX_DOUBLINGS) {
                 period.losses = 0;
             }
         }
 
         let earlier = std::mem::take(&mut self.lagging_since);
+        self.primaries.retain(|service, _| fleet.services.contains_key(service));
         for service in fleet.services.values() {
             let health = fleet.health(service);
+            if let Some(primary) = health.primary()
+                && let Some(last) = self.primaries.insert(service.id, primary)
+                && last != primary
+                && !health.was_handed_over()
+            {
+                self.nodes.entry(last).and_modify(|period| period.deposed = Some(now));
+            }
             for member in service.placement.members {
                 let progressing =
                     health.member(member).is_some_and(|it| it.current || it.copied_percent.is_some());
@@ -92,10 +111,19 @@ impl Timers {
         self.nodes.get(&node).is_some_and(gone) || self.lagging_since.get(&(service, node)).is_some_and(stuck)
     }
 
+    /// Whether it may be handed a primary for balance. A new controller trusts the nodes that it finds up with that much:
+    /// the last one may have gone with a rack, whose primaries have landed unevenly.
+    pub(super) fn may_lead(&self, node: NodeId) -> bool {
+        let is_as_found =
+            |it: &NodePeriod| it.alive && Some(it.since) == self.first_look && it.deposed.is_none();
+        self.has_settled(node) || self.nodes.get(&node).is_some_and(is_as_found)
+    }
+
     pub(super) fn has_settled(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|period| {
             let doublings = period.losses.saturating_sub(1).min(MAX_DOUBLINGS);
-            period.alive && self.now - period.since >= self.timeouts.settle * (1 << doublings)
+            let since = period.deposed.unwrap_or(period.since);
+            period.alive && self.now - since >= self.timeouts.settle * (1 << doublings)
         })
     }
 }
