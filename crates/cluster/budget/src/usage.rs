@@ -49,6 +49,12 @@ pub struct Standing {
 }
 
 impl Standing {
+    /// Whether it takes all that it can get of its machine's link or cores. A light program that only waits for
+    /// its backups does not: a bad link would make it wait too.
+    pub fn presses_machine(&self) -> bool {
+        self.is_overloaded || self.is_heavy && self.throttled_by.is_some()
+    }
+
     /// Why the program gets less than it asks for, if it does.
     pub fn complaint(&self) -> Option<String> {
         const OVERLOAD: &str =

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use crate::link::Grade;
-use crate::settings::link::{DRIFT, LATE, SLOW};
+use crate::settings::link::{DRIFT, LATE, LATE_WHEN_PRESSED, SLOW};
 
 /// A round trip by this machine's clock, less the time that the other machine took to answer.
 #[derive(Clone, Copy)]
@@ -23,6 +23,8 @@ pub(crate) struct Delay {
     last_arrival: Duration,
     /// A bit for each heartbeat that was late, the latest's lowest.
     late: u32,
+    /// Those of them that no pressure would excuse.
+    very_late: u32,
     is_slow: bool,
 }
 
@@ -32,13 +34,25 @@ impl Delay {
         let drift = DRIFT * arrived.saturating_sub(self.last_arrival).as_secs_f64();
         let usual = self.usual_transit.map_or(transit, |usual| transit.min(usual + drift));
         (self.usual_transit, self.last_arrival) = (Some(usual), arrived);
-        self.late = (self.late << 1) | u32::from(transit - usual >= LATE.as_secs_f64());
+        for (bits, limit) in [(&mut self.late, LATE), (&mut self.very_late, LATE_WHEN_PRESSED)] {
+            *bits = (*bits << 1) | u32::from(transit - usual >= limit.as_secs_f64());
+        }
+        self.judge();
+    }
+
+    /// One of the two machines is pressed.
+    pub fn excuse(&mut self) {
+        self.late = self.very_late;
+        self.judge();
+    }
+
+    fn judge(&mut self) {
         self.is_slow = self.late.count_ones() >= if self.is_slow { SLOW.1 } else { SLOW.0 };
     }
 
     /// Forgets which heartbeats were late, but not what is usual: a delay that lasts must show again.
     pub fn forgive(&mut self) {
-        (self.late, self.is_slow) = (0, false);
+        (self.late, self.very_late, self.is_slow) = (0, 0, false);
     }
 
     pub fn grade(&self) -> Grade {

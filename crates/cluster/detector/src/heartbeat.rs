@@ -10,6 +10,7 @@ use crate::echo::Stamp;
 use crate::link::{Arrival, Quality};
 use crate::peers::{Cause, Peer, Peers};
 use crate::settings::heartbeats::{FEW_REPLICAS, QUIET_EPOCHS, SLOW_EVERY};
+use crate::settings::link::PRESSURE_COUNTS_FOR;
 
 /// One run of one replica process. Chosen at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +63,7 @@ pub struct Heartbeat {
     /// How the receiver's own heartbeats get to the sender.
     reception: Quality,
     link_is_full: bool,
+    is_pressed: bool,
     replicas: Vec<(ServiceId, Health)>,
 }
 
@@ -91,6 +93,7 @@ pub struct Detector {
     placements_changed: bool,
     serials: BTreeMap<NodeId, u8>,
     ticks: u32,
+    pressed_until: Option<Moment>,
     peers: Peers,
 }
 
@@ -104,6 +107,7 @@ impl Detector {
             placements_changed,
             serials,
             ticks,
+            pressed_until: None,
             peers,
         }
     }
@@ -128,6 +132,11 @@ impl Detector {
         self.placements_changed |= self.hosted.len() != count;
     }
 
+    /// This machine has bulk to move, or too few cores for its services.
+    pub fn note_pressure(&mut self, now: Moment) {
+        self.pressed_until = Some(now + PRESSURE_COUNTS_FOR);
+    }
+
     /// `arrived` is when it reached this machine, if that is known.
     pub fn hear(&mut self, from: NodeId, arrived: Option<Moment>, heartbeat: Heartbeat) {
         self.watch_peers();
@@ -137,6 +146,9 @@ impl Detector {
         let transit = self.peers.note_stamp(from, heartbeat.stamp, arrived);
         self.peers
             .note_arrival(from, Arrival { serial: heartbeat.serial, transit, outward: heartbeat.reception });
+        if heartbeat.is_pressed || self.pressed_until.is_some() {
+            self.peers.note_pressure(from);
+        }
         heartbeat.replicas.into_iter().for_each(|(service, health)| self.peers.hear((service, from), health));
     }
 
@@ -144,6 +156,7 @@ impl Detector {
     pub fn tick(&mut self, now: Moment, link_is_full: bool) -> Vec<(NodeId, Heartbeat)> {
         self.watch_peers();
         self.peers.tick(now);
+        self.pressed_until.take_if(|until| now >= *until);
         self.ticks = (self.ticks + 1) % SLOW_EVERY;
         self.heartbeats(now, if self.ticks == 1 { Scope::All } else { Scope::Urgent }, link_is_full)
     }
@@ -187,14 +200,16 @@ impl Detector {
             }
         }
         self.serials.retain(|node, _| shared.contains_key(node));
-        let mut heartbeats = Vec::new();
+        let (mut heartbeats, is_pressed) = (Vec::new(), self.pressed_until.is_some());
         for (node, replicas) in shared {
             let (reception, serial) = (self.peers.reception_of(node), self.serials.entry(node).or_default());
             for replicas in replicas.chunks(self.replicas_per_heartbeat).map(<[_]>::to_vec) {
                 *serial = serial.wrapping_add(1);
                 let stamp = self.peers.stamp(now, node);
-                heartbeats
-                    .push((node, Heartbeat { serial: *serial, stamp, reception, link_is_full, replicas }));
+                heartbeats.push((
+                    node,
+                    Heartbeat { serial: *serial, stamp, reception, link_is_full, is_pressed, replicas },
+                ));
             }
         }
         heartbeats

@@ -57,6 +57,10 @@ impl Link {
         self.delay.forgive();
     }
 
+    pub fn excuse_delay(&mut self) {
+        self.delay.excuse();
+    }
+
     pub fn inward(&self) -> Quality {
         Quality { loss: self.loss.grade(), delay: self.delay.grade() }
     }

@@ -5,7 +5,7 @@
 //!
 //! A primary whose machine loses or delays many packets, coming or going, is never silent for long, and yet its
 //! clients stall. It is suspected too, if the link to the service's other replica is good: else the fault may be
-//! here, or everywhere.
+//! here, or everywhere. Nor does a slight delay count while either machine is pressed by its own work.
 //!
 //! A machine that is heard but doesn't hear is of no more use than a silent one, as a primary or to copy from.
 
@@ -114,6 +114,11 @@ impl Peers {
     /// have met its traffic, and are no evidence against anyone. Silence still is.
     pub fn note_full_link(&mut self) {
         self.links.values_mut().for_each(Link::forgive);
+    }
+
+    /// That node, or this one, is pressed.
+    pub fn note_pressure(&mut self, node: NodeId) {
+        self.links.entry(node).and_modify(Link::excuse_delay);
     }
 
     pub fn hear(&mut self, peer: Peer, mut health: Health) {

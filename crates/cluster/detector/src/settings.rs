@@ -44,6 +44,11 @@ pub mod link {
     pub const LONGEST_RUN: u8 = 5;
     /// A heartbeat is late if its round trip takes this much longer than usual.
     pub const LATE: Duration = ms(10);
+    /// While either machine is *pressed*, by its own heavy traffic or for want of cores, only this much counts as
+    /// late. Less may be a queue that its work has made, and that would follow a service wherever it went.
+    pub const LATE_WHEN_PRESSED: Duration = ms(200);
+    /// A machine counts as pressed for this long afterwards, since that comes and goes, and its queues take time to empty.
+    pub const PRESSURE_COUNTS_FOR: Duration = ms(3000);
     /// An echo that the other node held for longer times nothing: its clock may run 1% apart from this one's.
     pub const LONGEST_HOLD: Duration = ms(400);
     /// Of the last 32, this many late ones make a link slow, and it stays so down to that many.

@@ -17,6 +17,7 @@ struct Nodes {
     /// By sender and receiver. `None` is a cut.
     delays: [[Option<Duration>; 3]; 3],
     on_the_way: Vec<(Moment, usize, usize, Heartbeat)>,
+    pressed: Option<usize>,
 }
 
 fn node(index: usize) -> NodeId {
@@ -31,6 +32,7 @@ impl Nodes {
             clocks: rates.map(|rate| (Duration::from_secs(1000), rate)),
             delays: [[Some(Duration::from_micros(100)); 3]; 3],
             on_the_way: Vec::new(),
+            pressed: None,
         };
         assert_eq!(nodes.suspicions_within(5000), []);
         nodes
@@ -60,6 +62,9 @@ impl Nodes {
         let (now, detector) = (self.read(index, self.now), &mut self.detectors[index]);
         let health = Health { verdict: Verdict::Alive(Incarnation(1)), primary: index == 0, quiet: false };
         detector.host(SERVICE, Some(health), (0..3).filter(|other| *other != index).map(node));
+        if self.pressed == Some(index) {
+            detector.note_pressure(now);
+        }
         for (to, heartbeat) in detector.tick(now, false) {
             let to = (0..3).find(|other| node(*other) == to).unwrap();
             self.on_the_way.extend(self.delays[index][to].map(|it| (self.now + it, index, to, heartbeat)));
@@ -89,6 +94,27 @@ fn a_primary_whose_packets_turn_late_either_way_is_suspected_whatever_the_clocks
         links.into_iter().for_each(|(from, to)| nodes.delays[from][to] = Some(Duration::from_millis(20)));
         assert_eq!(nodes.suspicions_within(1200), [(1, node(0), Cause::Slow), (2, node(0), Cause::Slow)]);
     }
+}
+
+#[test]
+fn a_primary_whose_own_work_may_have_made_a_short_queue_is_suspected_only_if_that_outlasts_the_work() {
+    let mut nodes = Nodes::new([1.0; 3]);
+    nodes.pressed = Some(0);
+    nodes.delays[0] = [Some(Duration::from_millis(100)); 3];
+    assert_eq!(nodes.suspicions_within(20_000), []);
+    nodes.pressed = None;
+    assert_eq!(nodes.suspicions_within(4500), [(1, node(0), Cause::Slow), (2, node(0), Cause::Slow)]);
+}
+
+#[test]
+fn no_work_excuses_a_long_delay() {
+    let mut nodes = Nodes::new([1.0; 3]);
+    nodes.pressed = Some(0);
+    // In two steps, since one would also be a silence.
+    nodes.delays[0] = [Some(Duration::from_millis(120)); 3];
+    assert_eq!(nodes.suspicions_within(2000), []);
+    nodes.delays[0] = [Some(Duration::from_millis(240)); 3];
+    assert_eq!(nodes.suspicions_within(1500), [(1, node(0), Cause::Slow), (2, node(0), Cause::Slow)]);
 }
 
 #[test]

@@ -31,6 +31,9 @@ pub struct Report {
     pub disk_error: Option<String>,
     /// Why the program is being slowed down.
     pub throttled: Option<String>,
+    /// Whether that is because it wants more of its machine's link or cores than there is.
+    #[serde(default)]
+    pub presses_machine: bool,
     /// The system calls that the program has tried and that the sandbox lacks. Only a primary fills this in.
     pub unsupported_calls: Vec<String>,
     /// On a primary: whether the program has been busy ever since it was started, and so may not listen yet.

@@ -402,12 +402,12 @@ impl Process {
         {
             program.budget.note_outage();
         }
-        let throttled = self.sharing.standing.complaint().filter(|_| status.holding.is_none());
+        let standing = if status.holding.is_none() { self.sharing.standing } else { Default::default() };
         let (copying, copies) = self.peers.review_copies(&status);
         let can_wait = status.role == replica::Role::Learner && copies > 1;
         self.disk.install_gently(can_wait && self.sharing.should_write_gently(Instant::now()));
         self.daemon.report_copying(copying)?;
-        self.daemon.report((&self.replica, &status), &self.service, &self.disk, throttled, &mut self.trace)
+        self.daemon.report((&self.replica, &status), &self.service, &self.disk, standing, &mut self.trace)
     }
 
     /// Sleeps, or runs the program, until there is something for the next turn.

@@ -133,8 +133,14 @@ impl HeartbeatLoop {
         let Some(all_hosted) = self.daemon.replicas.try_lock() else { return };
         self.detector.host_only(|service| all_hosted.contains_key(&service));
         let now = uptime();
+        if self.daemon.rebuilds.are_under_way() {
+            self.detector.note_pressure(now);
+        }
         for (service, hosted) in all_hosted.iter() {
             let Some(status) = hosted.status_if_free() else { continue };
+            if status.report.presses_machine {
+                self.detector.note_pressure(now);
+            }
             let peers = Vec::from_iter(status.placement.nodes().filter(|peer| peer.node != self.daemon.name));
             self.addresses.extend(peers.iter().map(|peer| (peer.node, peer.address)));
             self.detector.host(*service, health(now, &status), peers.iter().map(|peer| peer.node));

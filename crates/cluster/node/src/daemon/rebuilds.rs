@@ -19,6 +19,11 @@ pub(super) struct Rebuilds {
 }
 
 impl Rebuilds {
+    /// It waits for no lock, and says no if that is taken.
+    pub fn are_under_way(&self) -> bool {
+        self.active.try_lock().is_some_and(|active| !active.is_empty())
+    }
+
     pub fn update(&self, hosted: &Arc<Hosted>, copying: Copying) {
         let mut active = self.active.lock();
         match active.iter_mut().find(|(other, _)| Arc::ptr_eq(other, hosted)) {

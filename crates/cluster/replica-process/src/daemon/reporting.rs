@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use budget::Standing;
 use hosting::channel::{Copying, Notice};
 use hosting::trace::{Event, Trace};
 use model::{Counters, MemberReport, ReplicaRole, Report};
@@ -54,7 +55,7 @@ impl Daemon {
         (replica, status): (&Replica, &Status),
         service: &Service,
         disk: &Disk,
-        throttled: Option<String>,
+        standing: Standing,
         trace: &mut Trace,
     ) -> Result<()> {
         let (reported, program) = (&mut self.reported, service.program());
@@ -89,7 +90,8 @@ impl Daemon {
                 _ => why.to_string(),
             }),
             disk_error: disk.trouble().map(|error| error.to_string()),
-            throttled,
+            throttled: standing.complaint(),
+            presses_machine: standing.presses_machine(),
         };
         if reported.last.as_ref() != Some(&report) {
             tracing::debug!(?report);
