@@ -99,10 +99,15 @@ impl Shard {
                 (from_clients || from_replicas || from_threads, self.moderation.is_busy(began));
             match (has_more, is_busy) {
                 (true, _) => {}
-                (false, true) => thread::sleep(began + TURN - now()),
+                (false, true) => {
+                    thread::sleep(began + TURN - now());
+                    // Looking costs less than asking first.
+                    (from_clients, from_replicas, from_threads) = (true, true, true);
+                    continue;
+                }
                 (false, false) => self.set_timer()?,
             }
-            let timeout = (has_more || is_busy).then_some(Duration::ZERO);
+            let timeout = has_more.then_some(Duration::ZERO);
             match self.inbox.poll.poll(&mut events, timeout) {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
                 _ => {}
