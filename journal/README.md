@@ -36,6 +36,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Live pages, with the image as their twin](live-pages.md). The program maps a cache of the image, a cut compares the pages that faulted, and a large heap is warmed in bulk.
 - [Private pages over the image](private-pages.md). Map the image privately, keep the host's copies of written pages, and compare them on several cores.
 - [The image](image-shared-frames.md). Use one mechanism for all four: pages with reference counts, in tables that are shared too.
+- [Finding a record without a search](finding-records.md). One array, with short values in place, and a table of hints before the tree.
 - [The disk log](disk-log.md). Write past the page cache, into segments that were filled beforehand and are reused.
 - [How fast to write a checkpoint](checkpoint-pace.md). Eight times as fast as the log grows, and not at all for an image that is only growing.
 - [One log for each replica, not one for the node](one-log-each.md). Keep a log for each replica, and have [the budget](budget.md) make epochs rarer where flushes are dear.

@@ -170,7 +170,7 @@ impl Export {
             chunk.push(Item::Object { object, family });
             self.relatives.enter(family);
             self.position = Some((object, 0));
-        } else if let Some((key, record)) = self.view.records.0.pop_first() {
+        } else if let Some((key, record)) = self.view.records.pop_first() {
             let changed = record.changed > self.since();
             chunk.push(if changed {
                 Item::Record { key, value: record.as_ref() }

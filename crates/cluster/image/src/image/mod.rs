@@ -123,7 +123,7 @@ impl Image {
         let Contents { records, objects, .. } = &self.contents;
         records.bytes()
             + self.files.live.len() as u64 * ENTRY as u64
-            + ((records.0.len() + objects.len()) * ENTRY) as u64
+            + (records.len() * crate::records::SLOT_BYTES + objects.len() * ENTRY) as u64
     }
 
     pub fn record(&self, key: RecordKey) -> Option<&[u8]> {
