@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use rustix::process::Pid;
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::layout::PAGE;
 use crate::memory::{Access, LentFile, length_of};
 use crate::platform::{Platform, ProcessId};
@@ -43,10 +43,8 @@ impl Reader {
 impl Platform {
     /// The range must be free. `is_running` says whether any of the process's threads may be.
     pub fn map_private(&mut self, id: ProcessId, mapping: &PrivateMapping, is_running: bool) -> Result<()> {
-        let PrivateMapping { range, source, copies, access, is_read_ahead } = mapping;
-        // Before Linux 6.4, a page that is not there can't be protected.
-        let needs_zeros = source.is_none() && access.write && self.tracking == Tracking::Trapped;
-        let is_filled = needs_zeros || !copies.is_empty();
+        let PrivateMapping { range, source, copies, access, .. } = mapping;
+        let is_filled = self.needs_zeros(mapping) || !copies.is_empty();
         // A running thread must not read the pages before they are right, nor write them before they are tracked.
         let readable = Access { write: access.write && !is_running, ..*access };
         let at_first = if is_running && is_filled { libc::PROT_NONE as u64 } else { readable.protection() };
@@ -55,7 +53,35 @@ impl Platform {
         let arguments = [range.start, length_of(range)?, at_first, flags, file as u64, offset];
         self.demand(id, "map memory", libc::SYS_mmap, &arguments)?;
 
-        if is_filled {
+        self.fill_private(id, mapping)?;
+        if is_filled && is_running {
+            self.set_access(id, range, readable)?;
+        }
+        self.track_private(id, mapping)?;
+        if readable == *access { Ok(()) } else { self.set_access(id, range, *access) }
+    }
+
+    /// As `map_private`, where the process has just such a mapping already, and its pages have been discarded.
+    /// None of its threads may be running, and writes must be [`Tracking::Logged`].
+    pub fn renew_private(&mut self, id: ProcessId, mapping: &PrivateMapping) -> Result<()> {
+        if !mapping.access.write {
+            return self.fill_private(id, mapping);
+        }
+        // It is still registered.
+        self.track(id, |userfault| {
+            mapping.copies.iter().try_for_each(|(address, bytes)| userfault.fill(*address, bytes, false))?;
+            userfault.set_protected(&mapping.range, true)
+        })
+    }
+
+    /// Before Linux 6.4, a page that is not there can't be protected.
+    fn needs_zeros(&self, mapping: &PrivateMapping) -> bool {
+        mapping.source.is_none() && mapping.access.write && self.tracking == Tracking::Trapped
+    }
+
+    fn fill_private(&mut self, id: ProcessId, mapping: &PrivateMapping) -> Result<()> {
+        let (PrivateMapping { range, copies, .. }, needs_zeros) = (mapping, self.needs_zeros(mapping));
+        if needs_zeros || !copies.is_empty() {
             self.track(id, |userfault| {
                 userfault.register_for_filling(range)?;
                 copies.iter().try_for_each(|(address, bytes)| userfault.fill(*address, bytes, false))?;
@@ -64,10 +90,12 @@ impl Platform {
                     .try_for_each(|gap| userfault.fill_with_zeros(&gap))?;
                 userfault.unregister(range)
             })?;
-            if is_running {
-                self.set_access(id, range, readable)?;
-            }
         }
+        Ok(())
+    }
+
+    fn track_private(&mut self, id: ProcessId, mapping: &PrivateMapping) -> Result<()> {
+        let PrivateMapping { range, source, copies, access, is_read_ahead } = mapping;
         if source.is_some() && access.write && *is_read_ahead {
             let blocks = gaps(range, copies).flat_map(|gap| {
                 let later =
@@ -82,13 +110,22 @@ impl Platform {
                 userfault.register(range, false).and_then(|()| userfault.set_protected(range, true))
             })?;
         }
-        if readable == *access { Ok(()) } else { self.set_access(id, range, *access) }
+        Ok(())
     }
 
     /// Turns the pages of mappings that have no source back into zeros, which are not protected.
     pub fn discard(&mut self, id: ProcessId, range: &Range<u64>) -> Result<()> {
         let arguments = [range.start, length_of(range)?, libc::MADV_DONTNEED as u64];
         self.demand(id, "free memory", libc::SYS_madvise, &arguments).map(drop)
+    }
+
+    /// Frees the process's own pages in a range that may have gaps. Mappings with a source show that again.
+    pub fn discard_any(&mut self, id: ProcessId, range: &Range<u64>) -> Result<()> {
+        match self.discard(id, range) {
+            // madvise(2) acts on what is mapped, and reports the gaps afterwards.
+            Err(Error::Host { cause, .. }) if cause.raw_os_error() == Some(libc::ENOMEM) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// Copies ranges that are mapped, one after another. The process may be running.

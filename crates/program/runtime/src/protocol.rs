@@ -12,6 +12,8 @@ use state::{Moment, ObjectId, RecordKey};
 
 /// The most bytes of an object, or of randomness, in one message.
 pub const MAX_TRANSFER: usize = 256 << 10;
+/// A process whose space has ended keeps its mappings for the next, if they are no more than this.
+pub const MAX_LEFTOVERS: usize = 128;
 
 /// In `attention`: there is mail, or a deadline has come. The kernel clears it.
 pub const LOOK: u32 = 1;
@@ -62,7 +64,8 @@ pub enum Message<'a> {
     /// Answered with a [`CarrierId`].
     AddCarrier(ProcessId),
     RemoveProcess(ProcessId),
-    Bind(ProcessId, SpaceId),
+    /// With the space's mappings at the places where the process's last space had windows.
+    Bind(ProcessId, SpaceId, Vec<Mapping>),
     /// Another space may then have the process, unless that is spent.
     Unbind {
         space: SpaceId,

@@ -114,11 +114,11 @@ impl World {
                     self.end_turn(Next::Resume);
                 } else if self.prepare_to_run(tid, carrier) {
                     if reconsiders {
-                        self.host.recruit();
+                        self.host.recruit(&self.kernel);
                     }
                     return Step::Run;
                 }
-            } else if !is_held && let Some(tid) = self.host.begin_turn() {
+            } else if !is_held && let Some(tid) = self.host.begin_turn(&self.kernel) {
                 if self.kernel.resume(&mut self.host, tid) == Next::Leave {
                     self.end_turn(Next::Leave);
                     return Step::Retry;
@@ -200,7 +200,7 @@ impl World {
         self.host.remove_spent();
         self.host.release_cpu();
         if !is_held {
-            self.host.recruit();
+            self.host.recruit(&self.kernel);
         }
         if self.host.scheduler.is_anyone_awake() {
             if !is_held {

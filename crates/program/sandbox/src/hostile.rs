@@ -56,6 +56,15 @@ impl Attacker {
         if self.is_wild() { one..other } else { one.min(other)..one.max(other).saturating_add(PAGE) }
     }
 
+    fn mapping(&mut self, space: SpaceId) -> Mapping {
+        let (range, protection) = (self.range(), Protection::from_bits_truncate(self.random.random()));
+        let (backing, offset) = match self.random.random() {
+            true => (Backing::Object(space.object()), range.start),
+            false => (self.backing(), self.offset()),
+        };
+        Mapping { range: GuestAddr(range.start)..GuestAddr(range.end), protection, backing, offset }
+    }
+
     fn object(&mut self) -> ObjectId {
         let known = self.objects.choose(&mut self.random).copied();
         known.filter(|_| !self.is_wild()).unwrap_or_else(|| ObjectId(self.random.random_range(0..50)))
@@ -106,16 +115,9 @@ impl Attacker {
             }
             14 => Message::Fits(self.object(), self.range()),
             15..24 => {
-                let (range, protection) =
-                    (self.range(), Protection::from_bits_truncate(self.random.random()));
-                let address = if self.is_wild() { self.offset() } else { range.start };
-                let range = GuestAddr(range.start)..GuestAddr(range.end);
-                let (space, is_private) = (self.space(), self.random.random::<bool>());
-                let (backing, offset) = match is_private {
-                    true => (Backing::Object(space.object()), range.start.0),
-                    false => (self.backing(), self.offset()),
-                };
-                let mapping = Mapping { range, protection, backing, offset };
+                let space = self.space();
+                let mapping = self.mapping(space);
+                let address = if self.is_wild() { self.offset() } else { mapping.range.start.0 };
                 let (is_write, has_company) = self.random.random();
                 Message::PageIn(PageIn { space, address, is_write, mapping, has_company })
             }
@@ -149,7 +151,10 @@ impl Attacker {
             0 => Message::AddProcess,
             1 => Message::AddCarrier(process),
             2 => Message::RemoveProcess(process),
-            3 => Message::Bind(process, self.space()),
+            3 => {
+                let space = self.space();
+                Message::Bind(process, space, Vec::from_iter((0..8).map(|_| self.mapping(space))))
+            }
             4 => {
                 Message::Unbind { space: self.space(), is_spent: self.random.random(), writes: self.writes() }
             }
@@ -201,9 +206,11 @@ fn attack(seed: u64, setup: &Setup, secret: ContentHash) -> usize {
     let noise = Vec::from_iter((&mut random).random_iter().take(4 * PAGE as usize));
     let calm = *[10, 100, 2000].choose(&mut random).unwrap();
     let mut attacker = Attacker { random, calm, objects: Vec::new(), blobs: Vec::new(), secret, noise };
-    for opening in
-        [Message::AddProcess, Message::Create(ObjectId(1000)), Message::Bind(ProcessId(2), SpaceId(1000))]
-    {
+    for opening in [
+        Message::AddProcess,
+        Message::Create(ObjectId(1000)),
+        Message::Bind(ProcessId(2), SpaceId(1000), Vec::new()),
+    ] {
         sandbox.serve(&postcard::to_stdvec(&opening).unwrap()).unwrap();
     }
     let served = (0..500).take_while(|_| {

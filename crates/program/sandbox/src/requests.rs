@@ -116,7 +116,7 @@ impl Sandbox {
             }
             Message::AddCarrier(process) => self.answer = encode(&memory.platform.add_carrier(process)?),
             Message::RemoveProcess(process) => memory.remove_process(process)?,
-            Message::Bind(process, space) => memory.bind(process, space)?,
+            Message::Bind(process, space, mappings) => memory.bind(process, space, &mappings)?,
             Message::Unbind { space, is_spent, writes } => memory.unbind(space, is_spent, writes)?,
             Message::Runs(carrier) => memory.note_running(carrier),
             Message::Kick(carrier) => _ = memory.platform.kick(carrier),

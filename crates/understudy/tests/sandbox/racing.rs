@@ -16,11 +16,13 @@ use crate::programs::{PATIENCE, compile, folder};
 /// A program, and how many steps it takes.
 const RACING: (&str, &str) = ("sandbox/racing_memory.c", "6000");
 const FAMILY: (&str, &str) = ("sandbox/family_memory.c", "150");
+const SIBLINGS: (&str, &str) = ("sandbox/siblings.c", "1500");
 
 pub fn all() -> Vec<Trial> {
     crate::trials![
         no_logged_write_is_lost,
         each_process_of_a_family_sees_only_its_own_writes,
+        a_child_sees_nothing_of_the_one_whose_host_process_it_gets,
         no_write_is_lost_on_a_host_that_refuses_fault_logs,
     ]
 }
@@ -31,6 +33,10 @@ fn no_logged_write_is_lost() {
 
 fn each_process_of_a_family_sees_only_its_own_writes() {
     race(FAMILY, 1);
+}
+
+fn a_child_sees_nothing_of_the_one_whose_host_process_it_gets() {
+    race(SIBLINGS, 1);
 }
 
 fn no_write_is_lost_on_a_host_that_refuses_fault_logs() {

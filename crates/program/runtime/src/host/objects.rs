@@ -39,6 +39,15 @@ pub(super) struct Measure {
 impl Host {
     /// Has the supervisor map a page of the carrier's own space. Says whether there was room.
     pub fn page_in(&mut self, space: SpaceId, address: GuestAddr, is_write: bool, mapping: Mapping) -> bool {
+        self.note_shown(&mapping);
+        self.measure.take();
+        self.count_page_in(&mapping);
+        let has_company = self.scheduler.others().any(|(.., other)| other == space);
+        link::ask(&Message::PageIn(PageIn { space, address: address.0, is_write, mapping, has_company }))
+    }
+
+    /// Call before the supervisor may open a window in the mapping.
+    pub(super) fn note_shown(&mut self, mapping: &Mapping) {
         if let Backing::Object(object) = mapping.backing {
             let how = if mapping.protection.contains(Protection::WRITE) {
                 Shown::Writable
@@ -50,10 +59,6 @@ impl Host {
                 self.cache.forget(mapping.backing, ALL);
             }
         }
-        self.measure.take();
-        self.count_page_in();
-        let has_company = self.scheduler.others().any(|(.., other)| other == space);
-        link::ask(&Message::PageIn(PageIn { space, address: address.0, is_write, mapping, has_company }))
     }
 
     fn change(&mut self, object: ObjectId, message: &Message) {

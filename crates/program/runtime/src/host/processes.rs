@@ -1,12 +1,13 @@
 //! Host processes, which spaces borrow when they have a thread to run, and their carriers.
 //!
-//! A host process holds nothing that can't be made again. So one whose space has ended is kept for the next,
-//! which saves most of the cost of a `fork`, and an idle space gives its own up when there are too many.
+//! A host process holds nothing that can't be made again. So one whose space has ended is kept for the next, with
+//! its mappings, which saves most of the cost of a `fork`. And an idle space gives its own up when there are too many.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
 
-use kernel::{SpaceId, Tid};
+use abi::GuestAddr;
+use kernel::{Backing, Kernel, Mapping, SpaceId, Tid};
 use platform::{CarrierId, ProcessId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -14,7 +15,7 @@ use super::Host;
 use crate::carrier::Carrier;
 use crate::link;
 use crate::patches::Patches;
-use crate::protocol::{Message, Writes};
+use crate::protocol::{MAX_LEFTOVERS, Message, Writes};
 
 const MAX_SPARE: usize = 8;
 /// Emptying a process that has mapped more often than this takes longer than making another.
@@ -27,6 +28,8 @@ pub(crate) struct Process {
     pub patches: Patches,
     /// For its space.
     pub page_ins: u64,
+    /// Where the mappings start that it has windows in, or that its last space had.
+    shown: BTreeSet<GuestAddr>,
 }
 
 pub(crate) struct Processes {
@@ -60,13 +63,13 @@ impl Processes {
 
 impl Host {
     /// Gives the carrier a thread, if there is one that it can run.
-    pub fn begin_turn(&mut self) -> Option<Tid> {
+    pub fn begin_turn(&mut self, kernel: &Kernel) -> Option<Tid> {
         if self.scheduler.own_space().is_none()
             && self.processes.spare.contains(&self.scheduler.own_carrier().process())
             && let Some(space) =
                 self.scheduler.unserved().filter(|it| !self.processes.of_space.contains_key(it))
         {
-            self.bind(self.scheduler.own_carrier().process(), space);
+            self.bind(kernel, self.scheduler.own_carrier().process(), space);
         }
         let tid = self.scheduler.begin_turn(&self.clock)?;
         self.announce_running();
@@ -75,10 +78,13 @@ impl Host {
 
     /// While host processes are scarce, a thread that loses its CPU may lose all of its mappings too, and spend its
     /// next turn on the same faults. So a turn then counts from the last of them.
-    pub fn count_page_in(&mut self) {
+    pub fn count_page_in(&mut self, mapping: &Mapping) {
         let are_scarce = self.processes.all.len() >= self.processes.most;
         let process = self.processes.get_mut(self.scheduler.own_carrier().process());
         process.page_ins += 1;
+        if process.shown.len() < MAX_LEFTOVERS {
+            process.shown.insert(mapping.range.start);
+        }
         if are_scarce && process.page_ins <= MANY_PAGE_INS {
             self.scheduler.renew_turn(self.clock.now());
         }
@@ -93,9 +99,9 @@ impl Host {
     }
 
     /// Wakes carriers for the threads that need them.
-    pub fn recruit(&mut self) {
+    pub fn recruit(&mut self, kernel: &Kernel) {
         while let Some(space) = self.scheduler.wanting(&self.clock) {
-            if let Some(process) = self.process_for(space) {
+            if let Some(process) = self.process_for(kernel, space) {
                 let asleep = self.processes.get_mut(process).asleep.pop();
                 let carrier = asleep.unwrap_or_else(|| link::ask(&Message::AddCarrier(process)));
                 self.scheduler.summon(carrier, space, self.clock.now());
@@ -119,12 +125,12 @@ impl Host {
     }
 
     /// Gives nothing if the space has just got a process in which a carrier is awake already.
-    fn process_for(&mut self, space: SpaceId) -> Option<ProcessId> {
+    fn process_for(&mut self, kernel: &Kernel, space: SpaceId) -> Option<ProcessId> {
         if let Some(&process) = self.processes.of_space.get(&space) {
             return Some(process);
         }
         let process = self.processes.spare.last().copied().unwrap_or_else(|| self.make_spare());
-        self.bind(process, space);
+        self.bind(kernel, process, space);
         (!self.scheduler.is_awake_in(process)).then_some(process)
     }
 
@@ -154,12 +160,19 @@ impl Host {
         in_turn.find(|(_, space)| !ready.contains(space)).or_else(|| all.iter().find_map(asleep))
     }
 
-    fn bind(&mut self, process: ProcessId, space: SpaceId) {
+    fn bind(&mut self, kernel: &Kernel, process: ProcessId, space: SpaceId) {
         self.processes.spare.retain(|&spare| spare != process);
         self.processes.get_mut(process).space = Some(space);
         self.processes.of_space.insert(space, process);
         self.scheduler.note_binding(process, Some(space));
-        self.tell_before_running(&Message::Bind(process, space));
+        let shown = &mut self.processes.get_mut(process).shown;
+        let may_be_left =
+            |it: &Mapping| !matches!(it.backing, Backing::Object(object) if object != space.object());
+        let mappings = shown.iter().filter_map(|&start| kernel.mapping_at(space, start));
+        let mappings = Vec::from_iter(mappings.filter(may_be_left));
+        *shown = mappings.iter().map(|mapping| mapping.range.start).collect();
+        mappings.iter().for_each(|mapping| self.note_shown(mapping));
+        self.tell_before_running(&Message::Bind(process, space, mappings));
         // Carriers are announced for the space that they are in.
         self.saves += 1;
     }
@@ -170,7 +183,9 @@ impl Host {
         let Processes { all, spare, spent, .. } = &mut self.processes;
         let process = all.get_mut(&id).expect("the process exists");
         let is_spent = !is_needed && (process.page_ins > MANY_PAGE_INS || spare.len() >= MAX_SPARE);
-        *process = Process { asleep: std::mem::take(&mut process.asleep), ..Process::default() };
+        let Process { asleep, shown, .. } = std::mem::take(process);
+        *process =
+            Process { asleep, shown: if is_needed { BTreeSet::new() } else { shown }, ..Process::default() };
         if is_spent {
             spent.push(id)
         } else {

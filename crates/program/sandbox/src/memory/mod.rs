@@ -6,6 +6,7 @@
 
 mod comparing;
 mod hot_pages;
+mod leftovers;
 mod live;
 mod objects;
 mod paging;
@@ -20,13 +21,14 @@ use std::ops::Range;
 
 use abi::USER_TOP;
 use image::{Changes, Image};
-use kernel::SpaceId;
+use kernel::{Mapping, SpaceId};
 use platform::{CarrierId, LentFile, Platform, ProcessId};
 use runtime::protocol::Writes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use state::{ContentHash, ObjectId};
 
 use self::hot_pages::HotPages;
+use self::leftovers::Leftover;
 use self::live::{GranuleName, Live};
 use self::paging::Sweeps;
 use self::windows::Windows;
@@ -57,6 +59,8 @@ pub(crate) struct Memory {
     windows: Windows,
     spaces: FxHashMap<SpaceId, Space>,
     space_in: FxHashMap<ProcessId, SpaceId>,
+    /// Of processes that have no space, in the order of their addresses.
+    leftovers: FxHashMap<ProcessId, Vec<Leftover>>,
 
     /// The carriers that have run since the last cut.
     stirred: FxHashSet<CarrierId>,
@@ -99,6 +103,7 @@ impl Memory {
             windows: Windows::default(),
             spaces: FxHashMap::default(),
             space_in: FxHashMap::default(),
+            leftovers: FxHashMap::default(),
             stirred: FxHashSet::default(),
             to_glance_at: VecDeque::new(),
             dirty: BTreeSet::new(),
@@ -128,8 +133,8 @@ impl Memory {
         Ok((self.platform, self.image))
     }
 
-    /// Gives a space an empty process.
-    pub fn bind(&mut self, process: ProcessId, space: SpaceId) -> Result<(), Error> {
+    /// Gives a space a process that has none. What is left over there may be of use for some `mappings`.
+    pub fn bind(&mut self, process: ProcessId, space: SpaceId, mappings: &[Mapping]) -> Result<(), Error> {
         if self.space_in.insert(process, space).is_some() || self.spaces.contains_key(&space) {
             return Err(Error::lie("it bound a space or a process twice"));
         }
@@ -143,7 +148,7 @@ impl Memory {
                 uncharged: 0,
             },
         );
-        Ok(())
+        self.take_leftovers(process, space, mappings)
     }
 
     /// Takes a space's process from it. One that `is_spent` will be destroyed, and need not be emptied.
@@ -153,6 +158,8 @@ impl Memory {
         }
         if is_spent {
             self.forget_windows(space, EVERYWHERE)?
+        } else if writes == Writes::Lost {
+            self.leave_windows(space)?
         } else {
             self.unmap(space, EVERYWHERE)?
         }
@@ -168,6 +175,7 @@ impl Memory {
         if self.space_in.contains_key(&process) {
             return Err(Error::lie("it ended a process that is in use"));
         }
+        self.leftovers.remove(&process);
         Ok(self.platform.destroy_process(process)?)
     }
 

@@ -12,7 +12,7 @@ use runtime::protocol::PageIn;
 use state::{ContentHash, ObjectId};
 
 use super::live::{OVERLAYS, granule_start, position};
-use super::windows::{Shows, Window};
+use super::windows::{Origin, Shows, Window};
 use super::{EVERYWHERE, Memory};
 use crate::Error;
 use crate::base::BaseFiles;
@@ -238,7 +238,8 @@ impl Memory {
         self.make_room()?;
         let range = self.windows.gap(fault.space, page, range.start.0..range.end.0);
         let part = (self.lent_blob(blob, base)?, offset - (page - range.start));
-        let window = Window::new(range, Shows::Blob, false);
+        let origin = Some(Origin::in_blob(blob, &fault.mapping));
+        let window = Window { origin, ..Window::new(range, Shows::Blob, false) };
         self.map(fault.space, window, part, protection.contains(Protection::EXECUTE), false)
     }
 

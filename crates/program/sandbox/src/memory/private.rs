@@ -15,7 +15,7 @@ use state::ObjectId;
 use super::Memory;
 use super::live::position;
 use super::tracking::suspects_in;
-use super::windows::{Shows, Window};
+use super::windows::{Origin, Shows, Window};
 use crate::Error;
 
 const MANY_WINDOWS: usize = 48;
@@ -38,9 +38,29 @@ impl Memory {
     }
 
     fn open_private(&mut self, fault: &PageIn) -> Result<(), Error> {
-        let (space, object, protection) = (fault.space, fault.space.object(), fault.mapping.protection);
+        let (space, protection) = (fault.space, fault.mapping.protection);
         let (process, range) = (self.process_of(space)?, self.room_for_window(fault, fault.address));
-        let Layout { offset, to_copy, pin } = self.image.lay_out(object, range.clone());
+        let access = Access {
+            write: protection.contains(Protection::WRITE),
+            execute: protection.contains(Protection::EXECUTE),
+        };
+        let layout = self.image.lay_out(space.object(), range.clone());
+        let (mapping, window) = self.plan_private(space, range, layout, access)?;
+        self.platform.map_private(process, &mapping, fault.has_company)?;
+        self.windows.insert(space, window);
+        Ok(())
+    }
+
+    /// For a window that is about to be opened.
+    pub(super) fn plan_private(
+        &mut self,
+        space: SpaceId,
+        range: Range<u64>,
+        layout: Layout,
+        access: Access,
+    ) -> Result<(PrivateMapping, Window), Error> {
+        let (object, origin) = (space.object(), Some(Origin::in_image(&layout, &range, access)));
+        let Layout { offset, to_copy, pin } = layout;
         let pages =
             Vec::from_iter(range.clone().step_by(PAGE as usize).filter(|&it| to_copy.get(position(it))));
         let mut copies = Vec::new();
@@ -50,19 +70,12 @@ impl Memory {
             copies.push((run[0], bytes));
         }
         let source = offset.map(|offset| self.lent_image().map(|file| (file, offset))).transpose()?;
-        let access = Access {
-            write: protection.contains(Protection::WRITE),
-            execute: protection.contains(Protection::EXECUTE),
-        };
         // A child that has got this far is going through its parent's heap, as a save does.
         let is_read_ahead = pin.is_some() && self.windows.count(space) > MANY_WINDOWS;
         let mapping = PrivateMapping { range: range.clone(), source, copies, access, is_read_ahead };
-        self.platform.map_private(process, &mapping, fault.has_company)?;
         let shows = Shows::Private { object, over_zeros: source.is_none() };
-        self.windows
-            .insert(space, Window { _pin: pin.map(Into::into), ..Window::new(range, shows, access.write) });
         self.note_uncharged(space, pages.len() as u64 * PAGE);
-        Ok(())
+        Ok((mapping, Window { _pin: pin.map(Into::into), origin, ..Window::new(range, shows, access.write) }))
     }
 
     /// Ships the drafts in a range that is about to be unmapped. Threads may be running, and can write there no more.

@@ -7,9 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use image::{GRANULE, Pin};
-use kernel::SpaceId;
-use state::ObjectId;
+use abi::Protection;
+use image::{GRANULE, Layout, Pin};
+use kernel::{Mapping, SpaceId};
+use platform::Access;
+use state::{ContentHash, ObjectId};
 
 #[derive(Clone)]
 pub(super) struct Window {
@@ -18,6 +20,34 @@ pub(super) struct Window {
     pub is_writable: bool,
     pub traps_holes: bool,
     pub _pin: Option<Arc<Pin>>,
+    /// Only those that have one can be left over for another space.
+    pub origin: Option<Origin>,
+}
+
+/// What the host has mapped. Every part of a window has the same.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Origin {
+    /// Without one it is the image, or zeros.
+    blob: Option<ContentHash>,
+    /// An offset in the file less its address, wrapping. Zeros have none.
+    shift: Option<u64>,
+    is_executable: bool,
+}
+
+impl Origin {
+    pub fn in_blob(blob: ContentHash, mapping: &Mapping) -> Self {
+        let shift = Some(mapping.offset.wrapping_sub(mapping.range.start.0));
+        Self { blob: Some(blob), shift, is_executable: mapping.protection.contains(Protection::EXECUTE) }
+    }
+
+    pub fn in_image(layout: &Layout, range: &Range<u64>, access: Access) -> Self {
+        let shift = layout.offset.map(|offset| offset.wrapping_sub(range.start));
+        Self { blob: None, shift, is_executable: access.execute }
+    }
+
+    pub fn is_private(self) -> bool {
+        self.blob.is_none()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +76,7 @@ impl Shows {
 
 impl Window {
     pub fn new(range: Range<u64>, shows: Shows, is_writable: bool) -> Self {
-        Self { range, shows, is_writable, traps_holes: false, _pin: None }
+        Self { range, shows, is_writable, traps_holes: false, _pin: None, origin: None }
     }
 
     pub fn is_private(&self) -> bool {

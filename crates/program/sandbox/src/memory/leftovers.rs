@@ -1,0 +1,112 @@
+//! Host mappings that outlive their space.
+//!
+//! The children of one parent mostly use the same windows, and opening those is most of what a `fork` costs. So when
+//! a space ends, its process keeps them, without their drafts. The next space there takes over each that is exactly
+//! what it would have got by a fault, and the others are unmapped before it runs.
+
+use std::ops::Range;
+
+use abi::{GuestAddr, Protection};
+use kernel::{Backing, Mapping, SpaceId};
+use platform::{Access, ProcessId, Tracking};
+use runtime::protocol::MAX_LEFTOVERS;
+
+use super::windows::{Origin, Shows, Window};
+use super::{EVERYWHERE, Memory};
+use crate::Error;
+
+/// The space may never touch a window. Copying more pages than this for it costs more than its fault would.
+const MOST_COPIES: usize = 16;
+
+/// Nothing may touch it, since its pages may be anyone's by now.
+pub(super) struct Leftover {
+    range: Range<u64>,
+    origin: Origin,
+    is_writable: bool,
+}
+
+impl Memory {
+    /// Closes all windows of a space that has ended.
+    pub(super) fn leave_windows(&mut self, space: SpaceId) -> Result<(), Error> {
+        if self.windows.count(space) > MAX_LEFTOVERS || self.platform.tracking() != Tracking::Logged {
+            return self.unmap(space, EVERYWHERE);
+        }
+        let process = self.process_of(space)?;
+        let windows = Vec::from_iter(self.windows.overlapping(space, &EVERYWHERE).cloned());
+        for span in spans(&windows, |window| window.origin.is_none().then_some(&window.range)) {
+            self.unmap(space, span)?;
+        }
+        for span in spans(&windows, |window| window.is_private().then_some(&window.range)) {
+            self.platform.discard_any(process, &span)?;
+        }
+        let leftovers = windows.into_iter().filter_map(|Window { range, origin, is_writable, .. }| {
+            Some(Leftover { range, origin: origin?, is_writable })
+        });
+        self.leftovers.insert(process, leftovers.collect());
+        self.forget_windows(space, EVERYWHERE)
+    }
+
+    /// For a space that has just got the process, and has these among its mappings.
+    pub(super) fn take_leftovers(
+        &mut self,
+        process: ProcessId,
+        space: SpaceId,
+        mappings: &[Mapping],
+    ) -> Result<(), Error> {
+        let mut verdicts = Vec::new();
+        for leftover in self.leftovers.remove(&process).unwrap_or_default() {
+            let (start, end) = (GuestAddr(leftover.range.start), GuestAddr(leftover.range.end));
+            let mapping = mappings.iter().take(MAX_LEFTOVERS).find(|it| it.range.contains(&start));
+            let is_taken = match mapping.filter(|it| end <= it.range.end) {
+                Some(mapping) => self.take_leftover(process, space, &leftover, mapping)?,
+                None => false,
+            };
+            verdicts.push((leftover.range, is_taken));
+        }
+        let unwanted = spans(&verdicts, |(range, is_taken)| (!is_taken).then_some(range));
+        unwanted.into_iter().try_for_each(|span| Ok(self.platform.unmap(process, span)?))
+    }
+
+    fn take_leftover(
+        &mut self,
+        process: ProcessId,
+        space: SpaceId,
+        Leftover { range, origin, is_writable }: &Leftover,
+        mapping: &Mapping,
+    ) -> Result<bool, Error> {
+        let access = Access {
+            write: mapping.protection.contains(Protection::WRITE),
+            execute: mapping.protection.contains(Protection::EXECUTE),
+        };
+        if mapping.protection.is_empty() || access.write != *is_writable {
+            return Ok(false);
+        }
+        match mapping.backing {
+            Backing::Blob(blob) if *origin == Origin::in_blob(blob, mapping) => {
+                let window = Window::new(range.clone(), Shows::Blob, false);
+                self.windows.insert(space, Window { origin: Some(*origin), ..window });
+            }
+            Backing::Object(object) if object == space.object() && origin.is_private() => {
+                if !self.image.contains(object) {
+                    return Ok(false);
+                }
+                let layout = self.image.lay_out(object, range.clone());
+                if *origin != Origin::in_image(&layout, range, access) || layout.to_copy.count() > MOST_COPIES
+                {
+                    return Ok(false);
+                }
+                let (on_host, window) = self.plan_private(space, range.clone(), layout, access)?;
+                self.platform.renew_private(process, &on_host)?;
+                self.windows.insert(space, window);
+            }
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+}
+
+/// The ranges from the first to the last of each run of chosen items. They may have gaps.
+fn spans<T>(items: &[T], chosen: impl Fn(&T) -> Option<&Range<u64>>) -> Vec<Range<u64>> {
+    let runs = items.chunk_by(|item, next| chosen(item).is_some() == chosen(next).is_some());
+    runs.filter_map(|run| Some(chosen(run.first()?)?.start..chosen(run.last()?)?.end)).collect()
+}
