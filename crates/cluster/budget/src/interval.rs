@@ -2,7 +2,8 @@
 //!
 //! An epoch costs the primary, a backup and two disks about the same however little it holds. So the interval
 //! is a multiple of the time that this has lately taken: the busier the machines or the slower their disks,
-//! the more requests share an epoch. Input waits for the interval's end too, and is then served in one run.
+//! the more requests share an epoch, and on an idle machine the multiple is smaller.
+//! Input waits for the interval's end too, and is then served in one run.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use state::Moment;
 use crate::Open;
 use crate::clients::Clients;
 use crate::settings::interval::{
-    COST_FACTOR, DOUBLES_EVERY, ESTIMATE_STEP, FEW_PACKETS, LONGEST, LONGEST_FOR_FEW, LONGEST_RUN, SHORTEST,
+    COST_FACTOR, DOUBLES_EVERY, ESTIMATE_STEP, FEW_PACKETS, IDLE_COST_FACTOR, IDLE_SHARES, LONGEST, LONGEST_FOR_FEW, LONGEST_RUN, SHORTEST,
     SILENT, WORTH_SHIPPING,
 };
 
@@ -114,11 +115,13 @@ impl Interval {
     }
 
     /// An epoch took this long from its cut to its commit, apart from its time on the wire.
-    pub fn note_cost(&mut self, cost: Duration) {
+    pub fn note_cost(&mut self, cost: Duration, idle_share: f64) {
+        let idleness = ((idle_share - IDLE_SHARES.start) / (IDLE_SHARES.end - IDLE_SHARES.start)).clamp(0.0, 1.0);
+        let factor = f64::from(COST_FACTOR) * (1.0 - idleness) + IDLE_COST_FACTOR * idleness;
         let step = self.length / ESTIMATE_STEP;
         let least = if (1..FEW_PACKETS).contains(&self.last_packets) { LONGEST_FOR_FEW } else { SHORTEST };
         let moved =
-            if least.max(cost * COST_FACTOR) > self.length { self.length + step } else { self.length - step };
+            if least.max(cost.mul_f64(factor)) > self.length { self.length + step } else { self.length - step };
         self.length = moved.clamp(SHORTEST, LONGEST);
     }
 }

@@ -57,6 +57,8 @@ pub struct Path {
     /// To the nearest backup. Nothing makes a commit quicker than that.
     pub round_trip: Duration,
     pub bottleneck: Bottleneck,
+    /// The part of the primary's machine that has nothing to do.
+    pub idle_share: f64,
 }
 
 /// An epoch that was just cut.
@@ -165,7 +167,7 @@ impl Budget {
     /// Every epoch up to `index` is committed.
     pub fn note_commit(&mut self, now: Moment, index: u64) {
         while let Some(took) = self.window.commit_next(now, index, self.path) {
-            self.interval.note_cost(took.saturating_sub(self.path.round_trip));
+            self.interval.note_cost(took.saturating_sub(self.path.round_trip), self.path.idle_share);
         }
     }
 

@@ -12,6 +12,11 @@ pub mod interval {
 
     /// Epochs are this many times as far apart as one takes to cut, store and acknowledge.
     pub const COST_FACTOR: u32 = 3;
+    /// Cores that would be idle may as well make latency shorter. So as their share goes through this range, that
+    /// factor falls to this one.
+    pub const IDLE_SHARES: std::ops::Range<f64> = 0.5..0.75;
+    pub const IDLE_COST_FACTOR: f64 = 1.5;
+    pub const IDLE_MEASURED_OVER: Duration = ms(500);
     /// An epoch with fewer packets than this is mostly overhead, and may gather for this long whatever it costs.
     pub const FEW_PACKETS: usize = 4;
     pub const LONGEST_FOR_FEW: Duration = ms(4);

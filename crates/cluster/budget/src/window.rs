@@ -159,7 +159,7 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
-    const NEAR: Path = Path { round_trip: Duration::ZERO, bottleneck: Bottleneck::Backups };
+    const NEAR: Path = Path { round_trip: Duration::ZERO, bottleneck: Bottleneck::Backups, idle_share: 0.0 };
 
     fn cut(began: Moment, index: u64, dirty_bytes: u64, shipped_bytes: u64, still_dirty_bytes: u64) -> Cut {
         Cut { index, began, dirty_bytes, shipped_bytes, still_dirty_bytes, ..Cut::default() }

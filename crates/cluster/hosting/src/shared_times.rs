@@ -1,6 +1,6 @@
 //! A few numbers in memory that all of a machine's replicas share, by which they keep out of each other's way.
 //!
-//! They are all times, and none is a lock: a replica that dies or is stopped holds nobody up.
+//! None is a lock: a replica that dies or is stopped holds nobody up.
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
@@ -11,13 +11,14 @@ use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 use rustix::time::ClockId;
 
-/// In nanoseconds since the machine's boot.
+/// Instants are in nanoseconds since the machine's boot.
 #[repr(C)]
 struct Times {
     link_booked_until: AtomicU64,
     disk_booked_until: AtomicU64,
     light_busy_until: AtomicU64,
     copies_booked_until: [AtomicU64; 2],
+    idle_percent: AtomicU64,
 }
 
 #[derive(Clone, Copy)]
@@ -72,6 +73,15 @@ impl SharedTimes {
     /// Of the budget for rebuilds: for sending, and for receiving.
     pub fn copies_booked_until(self) -> [SharedInstant; 2] {
         self.times.copies_booked_until.each_ref().map(|nanos| SharedInstant { nanos, boot: self.boot })
+    }
+
+    /// The part of their time in which the machine's cores have lately had nothing to do.
+    pub fn idle_share(self) -> f64 {
+        self.times.idle_percent.load(Ordering::Relaxed).min(100) as f64 / 100.0
+    }
+
+    pub fn set_idle_share(self, share: f64) {
+        self.times.idle_percent.store((share * 100.0) as u64, Ordering::Relaxed);
     }
 
     /// Until when heavy replicas should give way, because a light one has clients.

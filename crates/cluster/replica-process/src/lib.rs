@@ -323,6 +323,7 @@ impl Process {
         Path {
             round_trip: self.peers.links.round_trip(),
             bottleneck: self.sharing.bottleneck(self.peers.links.is_contended()),
+            idle_share: self.sharing.machine.idle_share(),
         }
     }
 

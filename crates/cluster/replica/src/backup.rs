@@ -1,5 +1,6 @@
 //! Following a primary: taking its entries, acknowledging them, and deciding whether to trust it still.
 
+use budget::settings::batches;
 use detector::settings::replica::{ISOLATED, UNANSWERED};
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody};
@@ -29,6 +30,7 @@ pub(crate) struct Following {
     gap: Option<u32>,
     pub ack_due: bool,
     acknowledged: u64,
+    applies_at: Moment,
 }
 
 impl Following {
@@ -46,6 +48,7 @@ impl Following {
             gap: None,
             ack_due: false,
             acknowledged: 0,
+            applies_at: Moment(0),
         }
     }
 
@@ -142,7 +145,16 @@ impl Replica {
         }
         // New entries are acknowledged when they are stored, and not before as well.
         following.ack_due |= is_check || !matches!(outcome, Some(Ok(())));
-        self.commit_matched(leader_state.committed);
+        // While epochs keep coming, they are applied in batches: each then finds much of what it changes in the cache.
+        let (log, committed) = (self.local.log(), self.local.consensus.committed());
+        if following.ack_due
+            || now >= following.applies_at
+            || log.membership_index() > committed
+            || log.bytes_between(committed, log.last().index) >= batches::FULL
+        {
+            following.applies_at = now + batches::LONGEST;
+            self.commit_matched(leader_state.committed);
+        }
     }
 
     fn append(&mut self, mut previous: Position, mut entries: Vec<Entry>) -> Result<(), Gap> {

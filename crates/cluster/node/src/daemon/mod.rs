@@ -5,6 +5,7 @@ mod blobs;
 mod cpu_time;
 mod heartbeat;
 mod hosted;
+mod idle_cores;
 mod jailer;
 mod keeper;
 mod listener;
@@ -90,7 +91,9 @@ impl Node {
             tracing::warn!("every first write to a page will trap, which is slower: see `understudy doctor`");
         }
         let shared_times = SharedTimes::create()?;
-        let uplink = Uplink::new(SharedTimes::open(shared_times.as_fd())?, config.link_mbit);
+        let shared = SharedTimes::open(shared_times.as_fd())?;
+        let uplink = Uplink::new(shared, config.link_mbit);
+        idle_cores::start(shared)?;
         let daemon = Arc::new(Daemon {
             name,
             credentials,

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use budget::settings::sharing::{BELIEVED_FOR, REMINDER};
 use budget::{Bottleneck, Standing};
-use hosting::shared_times::{SharedInstant, SharedTimes};
+use hosting::shared_times::SharedTimes;
 use image::store;
 
 use self::cores::Cores;
@@ -26,7 +26,7 @@ pub(super) struct Sharing {
     told_at: Option<Instant>,
     /// On a backup: when it last heard that.
     heard_at: Option<Instant>,
-    light_busy_until: SharedInstant,
+    pub machine: SharedTimes,
     cores: Cores,
     run_queue: RunQueue,
     disk: Arc<DiskTurns>,
@@ -36,9 +36,8 @@ impl Sharing {
     pub fn new(shared_times: SharedTimes) -> Self {
         let (standing, told_at, heard_at) = Default::default();
         let disk = Arc::new(DiskTurns::new(shared_times.disk_booked_until()));
-        let (light_busy_until, cores) = (shared_times.light_busy_until(), Cores::default());
-        let run_queue = RunQueue::of_this_thread();
-        Self { standing, told_at, heard_at, light_busy_until, cores, run_queue, disk }
+        let (cores, run_queue) = (Cores::default(), RunQueue::of_this_thread());
+        Self { standing, told_at, heard_at, machine: shared_times, cores, run_queue, disk }
     }
 
     pub fn disk_turns(&self) -> store::NextTurn {
@@ -59,8 +58,8 @@ impl Sharing {
 
     /// A client may be waiting for what this replica does.
     pub fn note_work(&self, now: Instant) {
-        if !self.is_heavy() && self.light_busy_until.get() + REMINDER < now + BELIEVED_FOR {
-            self.light_busy_until.update(|_| now + BELIEVED_FOR);
+        if !self.is_heavy() && self.machine.light_busy_until().get() + REMINDER < now + BELIEVED_FOR {
+            self.machine.light_busy_until().update(|_| now + BELIEVED_FOR);
         }
     }
 
@@ -73,7 +72,7 @@ impl Sharing {
     pub fn review(&mut self, now: Instant, standing: Standing) -> Result<bool> {
         self.standing = standing;
         self.heard_at.take_if(|at| now >= *at + BELIEVED_FOR);
-        self.give_way(self.is_heavy() && now < self.light_busy_until.get())?;
+        self.give_way(self.is_heavy() && now < self.machine.light_busy_until().get())?;
         let is_due = standing.is_heavy && self.told_at.is_none_or(|at| now >= at + REMINDER);
         self.told_at = is_due.then_some(now).or(self.told_at);
         Ok(is_due)
@@ -86,7 +85,7 @@ impl Sharing {
 
     /// Whether a new replica should leave the disk to others' logs. A heavy service's log would outrun it.
     pub fn should_write_gently(&self, now: Instant) -> bool {
-        !self.is_heavy() && now < self.light_busy_until.get()
+        !self.is_heavy() && now < self.machine.light_busy_until().get()
     }
 
     fn is_heavy(&self) -> bool {
