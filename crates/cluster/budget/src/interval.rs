@@ -79,7 +79,7 @@ impl Interval {
         match self.intakes {
             None => self.gathers_until(clients).unwrap_or(self.last_cut),
             // It would only keep the program from finishing the answers that it has begun.
-            Some((_, last)) if open.is_busy && open.has_output => last + self.grace(),
+            Some((_, last)) if open.is_busy && (open.has_output || clients.keep_coming()) => last + self.grace(),
             _ => self.last_cut,
         }
     }

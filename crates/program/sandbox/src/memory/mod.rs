@@ -11,6 +11,7 @@ mod live;
 mod objects;
 mod paging;
 mod private;
+mod runs;
 mod scrub;
 mod tracking;
 mod warming;

@@ -29,7 +29,11 @@ impl Memory {
                 self.unmap(space, window.range.clone())?
             }
             Some(_) => {}
-            None => self.open_private(fault)?,
+            None => {
+                if !self.open_run(fault)? {
+                    self.open_private(fault)?
+                }
+            }
         }
         if let Some(window) = self.windows.at(space, page).filter(|_| fault.is_write) {
             self.let_write(space, &window.clone(), page)?;
@@ -142,7 +146,7 @@ impl Memory {
         }
     }
 
-    fn lent_image(&mut self) -> Result<LentFile, Error> {
+    pub(super) fn lent_image(&mut self) -> Result<LentFile, Error> {
         if let Some(file) = self.lent_image {
             return Ok(file);
         }
