@@ -12,8 +12,8 @@ use state::Moment;
 use crate::Open;
 use crate::clients::Clients;
 use crate::settings::interval::{
-    COST_FACTOR, DOUBLES_EVERY, ESTIMATE_STEP, FEW_PACKETS, IDLE_COST_FACTOR, IDLE_SHARES, LONGEST, LONGEST_FOR_FEW, LONGEST_RUN, SHORTEST,
-    SILENT, WORTH_SHIPPING,
+    COST_FACTOR, DOUBLES_EVERY, ESTIMATE_STEP, FEW_PACKETS, IDLE_COST_FACTOR, IDLE_SHARES, LONGEST,
+    LONGEST_FOR_FEW, LONGEST_RUN, SHORTEST, SILENT, WORTH_SHIPPING,
 };
 
 pub(crate) struct Interval {
@@ -78,8 +78,10 @@ impl Interval {
     pub fn input_at(&self, open: Open, clients: &Clients) -> Moment {
         match self.intakes {
             None => self.gathers_until(clients).unwrap_or(self.last_cut),
-            // It would only keep the program from finishing the answers that it has begun.
-            Some((_, last)) if open.is_busy && (open.has_output || clients.keep_coming()) => last + self.grace(),
+            // It would only keep the program from finishing the answers that it has begun, and wake us again.
+            Some((_, last)) if open.is_busy && (open.has_output || clients.keep_coming()) => {
+                last + self.grace()
+            }
             _ => self.last_cut,
         }
     }
@@ -116,12 +118,12 @@ impl Interval {
 
     /// An epoch took this long from its cut to its commit, apart from its time on the wire.
     pub fn note_cost(&mut self, cost: Duration, idle_share: f64) {
-        let idleness = ((idle_share - IDLE_SHARES.start) / (IDLE_SHARES.end - IDLE_SHARES.start)).clamp(0.0, 1.0);
+        let idleness =
+            ((idle_share - IDLE_SHARES.start) / (IDLE_SHARES.end - IDLE_SHARES.start)).clamp(0.0, 1.0);
         let factor = f64::from(COST_FACTOR) * (1.0 - idleness) + IDLE_COST_FACTOR * idleness;
         let step = self.length / ESTIMATE_STEP;
-        let least = if (1..FEW_PACKETS).contains(&self.last_packets) { LONGEST_FOR_FEW } else { SHORTEST };
-        let moved =
-            if least.max(cost.mul_f64(factor)) > self.length { self.length + step } else { self.length - step };
-        self.length = moved.clamp(SHORTEST, LONGEST);
+        let is_for_few = (1..FEW_PACKETS).contains(&self.last_packets);
+        let aim = if is_for_few { LONGEST_FOR_FEW } else { cost.mul_f64(factor).clamp(SHORTEST, LONGEST) };
+        self.length = aim.clamp(self.length - step, self.length + step);
     }
 }

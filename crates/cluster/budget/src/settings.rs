@@ -19,10 +19,10 @@ pub mod interval {
     pub const IDLE_MEASURED_OVER: Duration = ms(500);
     /// An epoch with fewer packets than this is mostly overhead, and may gather for this long whatever it costs.
     pub const FEW_PACKETS: usize = 4;
-    pub const LONGEST_FOR_FEW: Duration = ms(4);
+    pub const LONGEST_FOR_FEW: Duration = ms(6);
     pub const SHORTEST: Duration = Duration::from_micros(1500);
     /// Waiting longer would add more to a request's latency than it saves the machine.
-    pub const LONGEST: Duration = ms(6);
+    pub const LONGEST: Duration = Duration::from_micros(4500);
     /// Each commit moves the estimate of their median by this fraction of itself.
     pub const ESTIMATE_STEP: u32 = 16;
     /// Each time that this many more epochs are in flight, the shortest interval doubles. So a long path

@@ -35,9 +35,14 @@ fn client(number: u16) -> SocketAddrV4 {
     SocketAddrV4::new(Ipv4Addr::new(10, 1, 0, 1), 40_000 + 2 * number)
 }
 
-/// The second second of a program that takes one step over each request.
 fn serve(clients: Clients, commit_time: Duration) -> Second {
+    serve_with_idle_share(0.0, clients, commit_time)
+}
+
+/// The second second of a program that takes one step over each request.
+fn serve_with_idle_share(idle_share: f64, clients: Clients, commit_time: Duration) -> Second {
     let (mut now, mut budget, mut second) = (Moment(0), Budget::new(Moment(0), None), Second::default());
+    budget.path.idle_share = idle_share;
     let (mut arrived, mut unanswered, mut answered) = (Vec::new(), VecDeque::new(), Vec::new());
     let (mut in_flight, mut index) = (VecDeque::<(Moment, u64, Vec<(u16, Moment)>)>::new(), 0);
     if let Clients::Closed(count) = clients {
@@ -89,6 +94,14 @@ fn the_dearer_an_epoch_the_fewer_there_are_up_to_a_limit() {
     let [quick, slow, crawling] = [500, 1500, 20_000].map(|us| serve(Clients::Open(250 * US), us * US));
     assert!(slow.epochs < quick.epochs / 2, "{quick:?} {slow:?}");
     assert!(crawling.slowest < 20 * MS + LONGEST + MS, "{crawling:?}");
+}
+
+#[test]
+fn idle_cores_are_spent_on_shorter_waits() {
+    let [full, half_full, empty] =
+        [0.0, 0.5, 0.9].map(|idle| serve_with_idle_share(idle, Clients::Open(250 * US), 1200 * US));
+    assert_eq!(full.epochs, half_full.epochs);
+    assert!(empty.slowest + MS < full.slowest, "{empty:?} {full:?}");
 }
 
 #[test]

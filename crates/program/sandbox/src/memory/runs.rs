@@ -36,7 +36,8 @@ impl Memory {
         let [write, execute] = [Protection::WRITE, Protection::EXECUTE].map(|it| protection.contains(it));
         let access = Access { write, execute };
         let source = Some((self.lent_image()?, place - (own - first)));
-        let mapping = PrivateMapping { range: range.clone(), source, copies: Vec::new(), access, is_read_ahead: false };
+        let mapping =
+            PrivateMapping { range: range.clone(), source, copies: Vec::new(), access, is_read_ahead: false };
         self.platform.map_private(self.process_of(space)?, &mapping, fault.has_company)?;
         for start in range.step_by(GRANULE as usize) {
             let shows = Shows::Private { object, over_zeros: false };
