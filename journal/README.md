@@ -34,6 +34,8 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [The program maps the image, and faults tell us what it writes](shared-mapping.md). Map the image shared and write-protected, and trap each first write.
 - [Finding writes](drafts.md). Let the host mark written pages in a private mapping, and scan only around the addresses in a log of faults.
 - [Live pages, with the image as their twin](live-pages.md). The program maps a cache of the image, a cut compares the pages that faulted, and a large heap is warmed in bulk.
+- [Spending idle cores on latency](idle-cores.md). The emptier a machine, the shorter its epochs; and what else was tried for the full one.
+- [A promoted program's first requests](cold-start.md). Map a heap in runs of up to 32 MB.
 - [Private pages over the image](private-pages.md). Map the image privately, keep the host's copies of written pages, and compare them on several cores.
 - [The image](image-shared-frames.md). Use one mechanism for all four: pages with reference counts, in tables that are shared too.
 - [Finding a record without a search](finding-records.md). One array, with short values in place, and a table of hints before the tree.

@@ -179,6 +179,9 @@ impl<'a> Machine<'a> {
             disk_flush_ms,
             disk_bytes_per_second,
         })?;
+        if setup == Setup::Protected && arguments.test != [Test::Fill] {
+            rig.disk.await_calm(disk_flush_ms)?;
+        }
         Ok(Self { arguments, rig, targets })
     }
 

@@ -13,6 +13,8 @@ use crate::bench::median;
 use crate::dev::build_library;
 
 const PROBES: usize = 50;
+const CALM_FOR: Duration = Duration::from_secs(5);
+const LONGEST_UNREST: Duration = Duration::from_secs(20);
 const PAGE: usize = 4096;
 const LARGE_WRITES: usize = 256;
 const LARGE_WRITE: usize = 1 << 20;
@@ -50,6 +52,18 @@ impl Disk {
             Ok(start.elapsed().as_secs_f64() * 1e3)
         };
         Ok(median((0..PROBES).map(probe).collect::<Result<Vec<_>>>()?.into_iter()))
+    }
+
+    /// After gigabytes of writes, some disks are slow for seconds. That is the fill's cost, and not the load's.
+    pub fn await_calm(&self, usual_flush_ms: f64) -> Result<()> {
+        let (start, mut calm_since) = (Instant::now(), Instant::now());
+        while calm_since.elapsed() < CALM_FOR && start.elapsed() < LONGEST_UNREST {
+            if self.flush_ms()? > 2.0 * usual_flush_ms + 0.1 {
+                calm_since = Instant::now();
+            }
+            std::thread::sleep(CALM_FOR / 20);
+        }
+        Ok(())
     }
 
     pub fn bytes_per_second(&self) -> Result<f64> {

@@ -1,0 +1,13 @@
+# A promoted program's first requests
+
+- **Problem.** After a kill at 2 GB clients heard nothing for 300 ms, but some waited for 600. The new primary barely kept up with the load while its heap was unmapped.
+- **Choice.** Map up to 32 MB at once, where granules follow each other in the image as they do in the heap.
+- **Result.** The longest wait fell from 561 and 601 ms to 319.
+
+Each first touch of 2 MB was a request to the supervisor, and two or three host calls through the control thread. That is 65 µs of work, but about 300 of waiting, with the kernel's lock held.
+Keys are spread over the heap, so nearly each of the first thousand requests paid it.
+
+An image's granules mostly lie in order, since a copy and a growing heap both fill them so. A run costs about 20 µs for each granule, for checking that its pages are in place and for write-protecting them.
+A heap that grew downwards or at random gets single windows, as before.
+
+Not built: a successor that maps its heap before a handover. It would need the kernel's memory map while it is still a backup, and every epoch that moves a page would have to undo some of it.
