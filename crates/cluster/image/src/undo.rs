@@ -8,6 +8,7 @@ use state::{ObjectId, RecordKey};
 use crate::Pages;
 use crate::contents::{Contents, Span};
 use crate::diff::Runs;
+use crate::records::Record;
 
 /// An epoch that had room for more than this is not kept for the next.
 const LARGE: usize = 256 << 10;
@@ -20,6 +21,7 @@ pub enum Undo {
     Replace { object: ObjectId, pages: Pages, with: Span },
     Patch { object: ObjectId, page: u64, runs: Kept },
     Record { key: RecordKey, value: Option<Kept> },
+    Restore { key: RecordKey, record: Box<Record> },
 }
 
 /// Some of an epoch's bytes. See [`UndoLog::keep`].
@@ -94,6 +96,9 @@ impl UndoLog {
                     Undo::Patch { object, page, runs } => contents.patch(*object, *page, Runs(kept(runs))),
                     Undo::Record { key, value: Some(value) } => {
                         contents.records.put(*key, kept(value), contents.stamp)
+                    }
+                    Undo::Restore { key, record } => {
+                        contents.records.put(*key, (**record).as_ref(), contents.stamp)
                     }
                     Undo::Record { key, value: None } => _ = contents.records.remove(*key),
                 }

@@ -7,13 +7,14 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::time::Instant;
 
 use anyhow::Result;
+use bytes::BytesMut;
 use hosting::Config;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use model::GatewayAddress;
 use wire::traffic::{Inbound, Outbound};
 use wire::tunnel::ticket::{self, MasterId, Session, Ticket};
-use wire::tunnel::{KEY_LIFETIME, Port, SESSIONS_PER_PEER};
+use wire::tunnel::{KEY_LIFETIME, MAX_DATAGRAM, Port, SESSIONS_PER_PEER};
 use wire::{GatewayId, Role};
 
 /// Datagrams read before the program and the links get their turn.
@@ -135,7 +136,11 @@ impl Gateways {
         while self.readable && count < BURST {
             let train = self.port.receive();
             self.readable = train.is_some();
-            for datagram in train.into_iter().flat_map(|(_, datagrams)| datagrams) {
+            let Some((_, datagrams)) = train else { break };
+            // A train's packets share one allocation.
+            let mut room =
+                BytesMut::with_capacity(if datagrams.len() > 1 { datagrams.len() * MAX_DATAGRAM } else { 0 });
+            for datagram in datagrams {
                 count += 1;
                 if let Some(key) = ticket::read_unknown(datagram).and_then(|id| self.keys.get_mut(&id)) {
                     self.stale
@@ -145,7 +150,7 @@ impl Gateways {
                 let opened = ticket::named_by(datagram).and_then(|(master, _)| {
                     let key = self.keys.get_mut(&master)?;
                     let gateway = key.gateway.gateway;
-                    key.session().open(datagram, |bytes| match Inbound::decode(bytes) {
+                    key.session().open(datagram, |bytes| match Inbound::decode_within(bytes, &mut room) {
                         Some(message) => messages.push((gateway, message)),
                         None => self.rejected += 1,
                     })

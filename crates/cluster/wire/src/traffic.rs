@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
 use crate::packet::{Flow, Headers};
@@ -152,6 +152,23 @@ macro_rules! encodings {
 
 encodings!(Inbound, Outbound);
 
+impl Inbound {
+    /// As `decode`, but a packet takes its memory from what is left of `room`, and keeps all of that allocation.
+    pub fn decode_within(bytes: &[u8], room: &mut BytesMut) -> Option<Self> {
+        /// The first of [`InboundBody`]'s kinds.
+        #[derive(Deserialize)]
+        enum Borrowed<'a> {
+            Packet(&'a [u8]),
+        }
+        let Ok((service, term, stamp, admitted, Borrowed::Packet(packet))) = postcard::from_bytes(bytes)
+        else {
+            return Self::decode(bytes);
+        };
+        room.extend_from_slice(packet);
+        Some(Self { service, term, stamp, admitted, body: InboundBody::Packet(room.split().freeze()) })
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -171,6 +188,7 @@ mod tests {
             let message = Inbound { service, term, stamp, admitted, body };
             message.encode(&mut buffer);
             assert!(buffer.len() <= MAX_MESSAGE);
+            assert_eq!(Inbound::decode_within(&buffer, &mut BytesMut::new()).as_ref(), Some(&message));
             assert_eq!(Inbound::decode(&buffer), Some(message));
         }
         for body in [OutboundBody::Packet { serial: u64::MAX, packet }, OutboundBody::Locate(clients)] {

@@ -200,8 +200,7 @@ impl RecordSink for Image {
     fn delete(&mut self, key: RecordKey) {
         if let Some(before) = self.contents.records.remove(key) {
             self.outbox.push(Op::DeleteRecord { key });
-            let value = Some(self.outbox.undo.keep(before.as_ref()));
-            self.outbox.undo.push(Undo::Record { key, value });
+            self.outbox.undo.push(Undo::Restore { key, record: Box::new(before) });
         }
     }
 }
