@@ -68,6 +68,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [One handshake for each node and gateway](tickets.md). Only daemons shake hands, and each replica gets keys derived from that.
 - [When a gateway is healthy](gateway-health.md). While it seeks a primary it probes a few nodes, and is unhealthy if none answers.
 - [What a packet costs a gateway](trains.md). Threads, trains of datagrams and turns by the clock; most of the cost is the one write for each answer.
+- [How much of a gateway's work can be avoided](gateway-floor.md). Little: each design was bounded by skipping its work outright, and none was worth its price.
 
 ## Sharing machines
 
