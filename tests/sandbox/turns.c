@@ -124,3 +124,27 @@ TEST(threads_that_keep_timing_out_hold_up_no_others) {
     }
     if (long_waits > ROUNDS / 2) FAIL("%d of %d answers waited for the pollers", long_waits, ROUNDS);
 }
+
+/* As the children of a forking server do, when their idle connections all close. */
+TEST(a_busy_process_passes_idle_ones_that_wake_together) {
+    enum { IDLE = 100 };
+    long *woken = mmap(NULL, sizeof *woken, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    int gate[2];
+    char token;
+    CHECK(!pipe(gate) && !pipe(back));
+    for (int i = 0; i < IDLE; i++) {
+        IN_CHILD({
+            prctl(PR_SET_PDEATHSIG, SIGKILL);
+            close(gate[1]);
+            CHECK_EQ(write(back[1], "", 1), 1);
+            CHECK_EQ(read(gate[0], &token, 1), 0);
+            __atomic_add_fetch(woken, 1, __ATOMIC_RELAXED);
+            spin(&(struct spinner){0});
+        });
+        CHECK_EQ(read(back[0], &token, 1), 1);
+    }
+    usleep(500000);
+    close(gate[1]);
+    usleep(1000);
+    CHECK(__atomic_load_n(woken, __ATOMIC_RELAXED) < IDLE * 3 / 4);
+}

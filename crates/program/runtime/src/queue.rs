@@ -31,6 +31,8 @@ pub(crate) struct Queue {
     backlog: Duration,
     /// When it last moved.
     pub since: Moment,
+    /// Of the threads that have joined since it was last empty.
+    pub shortest_sleep: Duration,
 }
 
 impl Queue {

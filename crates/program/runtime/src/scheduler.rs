@@ -8,6 +8,9 @@
 //! Those queues are for threads that have been woken. One that has run for long without blocking is *computing*.
 //! It gives its CPU to woken threads, and takes turns with the others of its kind, in one queue for all spaces.
 //! Together they have a [`Share`] that woken threads can't take.
+//!
+//! Spaces get CPUs in the order in which they came, and so do computing threads. But every other turn goes to the one
+//! that slept most briefly, so that a thousand idle processes which wake together hold up no busy one.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
@@ -49,6 +52,9 @@ struct Thread {
     contends_since: Option<Moment>,
     /// Whether it has been woken in vain since then. If not, it only waits.
     has_lost: bool,
+    /// When it last blocked, and for how long, unless it only yielded.
+    blocked_at: Moment,
+    last_sleep: Option<Duration>,
     /// Its sleep was only a way to let others go first.
     has_yielded: bool,
 }
@@ -94,6 +100,9 @@ pub(crate) struct Scheduler {
     line: VecDeque<SpaceId>,
     computing: VecDeque<(Tid, SpaceId)>,
     share: Share,
+    /// Whether the next space, and the next computing thread, are chosen by how they slept.
+    is_space_by_sleep: bool,
+    is_computing_by_sleep: bool,
     cpus: Vec<Option<Cpu>>,
     /// How many of those may be in use.
     most: usize,
@@ -115,6 +124,8 @@ impl Scheduler {
             line: VecDeque::new(),
             computing: VecDeque::new(),
             share: Share::default(),
+            is_space_by_sleep: false,
+            is_computing_by_sleep: false,
             cpus: (0..cpus).map(|_| None).collect(),
             most: cpus as usize,
             own: (first, 0),
@@ -202,6 +213,7 @@ impl Scheduler {
     pub fn admit(&mut self, tid: Tid, space: SpaceId, has_timed_out: bool, now: Moment) {
         let thread = self.threads.entry(tid).or_default();
         thread.space = space;
+        thread.last_sleep = (!thread.has_yielded).then(|| now - thread.blocked_at);
         thread.contends_since.take_if(|_| has_timed_out);
         let is_overdue = |since: &mut Moment| thread.has_lost && now >= *since + LONG_CONTENTION;
         let is_overdue = thread.contends_since.take_if(is_overdue).is_some();
@@ -232,8 +244,9 @@ impl Scheduler {
         let (queue, expected) = (self.queues.entry(thread.space).or_default(), thread.weight());
         if queue.is_empty() {
             self.line.push_back(thread.space);
-            queue.since = now;
+            (queue.since, queue.shortest_sleep) = (now, Duration::MAX);
         }
+        queue.shortest_sleep = queue.shortest_sleep.min(thread.last_sleep.unwrap_or(Duration::MAX));
         queue.push(tid, expected, place);
     }
 
@@ -306,7 +319,20 @@ impl Scheduler {
         if self.is_full() && self.share.due().is_none() && self.kept_waiting(now).is_some() {
             return None;
         }
-        self.computing.remove(place).map(|(tid, _)| tid)
+        let (tid, _) = self.computing.remove(place)?;
+        self.is_computing_by_sleep ^= true;
+        if self.is_computing_by_sleep {
+            // One that goes on computing loses its lead.
+            let sleep = |(place, (tid, _)): (usize, &(Tid, _))| {
+                let thread = self.threads.get(tid)?;
+                Some((thread.last_sleep? + thread.burst, place))
+            };
+            let briefest = self.computing.iter().enumerate().filter_map(sleep).min();
+            if let Some(next) = briefest.and_then(|(_, place)| self.computing.remove(place)) {
+                self.computing.push_front(next);
+            }
+        }
+        Some(tid)
     }
 
     /// Whether to ask, before the carrier's thread goes on, if others should run. That needs the time, which costs as
@@ -386,6 +412,7 @@ impl Scheduler {
             Some(Sleep::OnFutex) => _ = thread.contends_since.get_or_insert(now),
             Some(Sleep::Other) => {}
         }
+        thread.blocked_at = now;
         // One long burst may have been the host's doing.
         let believed = (thread.usual_burst * 4).clamp(BRIEF_BURST, LONG_BURST * 2);
         thread.usual_burst = (thread.usual_burst * 3 + std::mem::take(&mut thread.burst).min(believed)) / 4;
@@ -421,7 +448,10 @@ impl Scheduler {
         }
         let mut computing = self.computing.iter().map(|&(_, space)| space);
         let mut computing = || computing.find(|&space| !self.has_free_carrier(space));
-        let woken = || self.kept_waiting(clock.now());
+        let woken = || match self.is_space_by_sleep {
+            true => self.all_kept_waiting(clock.now()).min_by_key(|space| self.queues[space].shortest_sleep),
+            false => self.kept_waiting(clock.now()),
+        };
         if self.share.due().is_some() { computing().or_else(woken) } else { woken().or_else(computing) }
     }
 
@@ -432,9 +462,14 @@ impl Scheduler {
 
     /// The first space whose woken threads would wait long for the carriers that it has.
     fn kept_waiting(&self, now: Moment) -> Option<SpaceId> {
-        let is_kept =
-            |&space: &SpaceId| self.expected_wait(space, now) >= LONG_WAIT && !self.needs_no_help(space, now);
-        self.line.iter().copied().find(is_kept)
+        self.all_kept_waiting(now).next()
+    }
+
+    fn all_kept_waiting(&self, now: Moment) -> impl Iterator<Item = SpaceId> {
+        let is_kept = move |&space: &SpaceId| {
+            self.expected_wait(space, now) >= LONG_WAIT && !self.needs_no_help(space, now)
+        };
+        self.line.iter().copied().filter(is_kept)
     }
 
     /// Whether a carrier is getting through a space's woken threads, and another would only be in its way.
@@ -486,6 +521,8 @@ impl Scheduler {
 
     pub fn summon(&mut self, carrier: CarrierId, space: SpaceId, now: Moment) {
         self.give_cpu(carrier, Some(space), now);
+        // A CPU that goes to a computing thread must not use up either kind of turn.
+        self.is_space_by_sleep ^= self.queues.get(&space).is_some_and(|queue| !queue.is_empty());
         self.summoned.replace(carrier).inspect(|&earlier| Carrier::of(earlier).summon());
     }
 
