@@ -84,6 +84,11 @@ impl Turns {
         Ok(None)
     }
 
+    /// Whether the turns that it owes come up at less than this many bytes a second.
+    pub fn is_slower_than(&self, now: Instant, rate: f64) -> bool {
+        self.debts.back().is_some_and(|(due, _)| (*due - now).as_secs_f64() * rate > self.debt as f64)
+    }
+
     /// For a copy, on a thread of its own: waits until the socket has taken everything.
     pub fn flush_blocking(
         &mut self,

@@ -23,6 +23,7 @@ use rustix::fs::{FallocateFlags, MemfdFlags};
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 
 use crate::bitmap::Bitmap;
+use crate::diff::Runs;
 use crate::{GRANULE, GRANULE_PAGES, PAGE, Page, ZERO_PAGE};
 
 const SIZE: u64 = 1 << 40;
@@ -385,7 +386,8 @@ impl Drop for Home {
 
 /// One page's bytes. They never change while the frame is shared, though they may move.
 ///
-/// Only the thread that has the image moves or writes a frame. Others use [`Frame::read_from_afar`].
+/// Only the thread that has the image moves or writes a frame, or one to which it has lent the frame's granule: no
+/// two granules of an object share a frame. Others use [`Frame::read_from_afar`].
 pub struct Frame {
     arena: Arc<Arena>,
     place: AtomicU32,
@@ -434,6 +436,10 @@ impl Frame {
         unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), to, bytes.len()) };
     }
 
+    pub fn patch(&mut self, runs: Runs) {
+        runs.iter().for_each(|(offset, bytes)| self.write(offset, bytes));
+    }
+
     /// Copies frames out, on a thread that doesn't have the image, which may be evicting them meanwhile.
     pub fn read_from_afar(frames: &[&Frame], into: &mut [Page]) {
         let Some(arena) = frames.first().map(|frame| &frame.arena) else { return };
@@ -471,14 +477,13 @@ impl Frame {
         self.charges.load(Ordering::Relaxed) == 1
     }
 
-    /// Only the thread that has the image counts, so plain loads and stores will do.
+    /// Only one thread at a time counts a frame's, so plain loads and stores will do.
     fn add_charges(&self, change: i32) {
         let before = self.charges.load(Ordering::Relaxed);
         let after = before.wrapping_add_signed(change);
         self.charges.store(after, Ordering::Relaxed);
         if before == 0 || after == 0 {
-            let total = self.arena.charged_frames().wrapping_add_signed(change.into());
-            self.arena.charged_frames.store(total, Ordering::Relaxed);
+            self.arena.charged_frames.fetch_add(i64::from(change).cast_unsigned(), Ordering::Relaxed);
         }
     }
 }

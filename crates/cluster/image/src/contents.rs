@@ -125,6 +125,31 @@ impl Contents {
         (self.granules.entry((object, first)).or_insert_with(empty), page, &self.arena)
     }
 
+    /// Lends the granules with these first pages, which must rise. One that is new stays only if it gains a frame.
+    pub fn with_granules<T>(
+        &mut self,
+        object: ObjectId,
+        firsts: &[u64],
+        work: impl FnOnce(&mut [(u64, &mut Granule)]) -> T,
+    ) -> T {
+        let span = firsts.first().zip(firsts.last()).map_or(0..0, |(first, last)| *first..last + 1);
+        let mut all = self.granules.range_mut(overlapping(object, &span)).peekable();
+        let (mut lent, mut new) = (Vec::with_capacity(firsts.len()), Vec::new());
+        for &first in firsts {
+            while all.next_if(|((_, other), _)| *other < first).is_some() {}
+            match all.next_if(|((_, other), _)| *other == first) {
+                Some((_, granule)) => lent.push((first, granule)),
+                None => new.push((first, Granule::new(Arc::default(), 0, self.role))),
+            }
+        }
+        lent.extend(new.iter_mut().map(|(first, granule)| (*first, granule)));
+        lent.sort_by_key(|(first, _)| *first);
+        let outcome = work(&mut lent);
+        new.retain(|(_, granule)| granule.table().frame_count() > 0);
+        self.granules.extend(new.into_iter().map(|(first, granule)| ((object, first), granule)));
+        outcome
+    }
+
     /// A frame for the page that nothing else shares.
     pub fn own(&mut self, object: ObjectId, page: u64) -> &mut Frame {
         let stamp = self.stamp;
@@ -133,8 +158,7 @@ impl Contents {
     }
 
     pub fn patch(&mut self, object: ObjectId, page: u64, runs: Runs) {
-        let frame = self.own(object, page);
-        runs.iter().for_each(|(offset, bytes)| frame.write(offset, bytes));
+        self.own(object, page).patch(runs);
     }
 
     /// Gives a page other bytes, in a frame at no home. In the live image the page must be cleared next.

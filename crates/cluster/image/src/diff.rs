@@ -43,8 +43,7 @@ impl<'a> Runs<'a> {
 
 /// Appends the run that holds `from[range]`.
 pub fn push_run(runs: &mut Vec<u8>, from: &[u8], range: Range<usize>) {
-    runs.extend((range.start as u16).to_le_bytes());
-    runs.extend((range.len() as u16).to_le_bytes());
+    runs.extend_from_slice([range.start, range.len()].map(|it| (it as u16).to_le_bytes()).as_flattened());
     runs.extend_from_slice(&from[range]);
 }
 
@@ -81,7 +80,7 @@ pub fn changes(old: &[u8], new: &[u8], mut report: impl FnMut(Range<usize>)) {
     }
     compare_words(old_blocks.len() * BLOCK, old_rest, new_rest);
 
-    if old.get(common..new.len()) != Some(&new[common..]) {
+    if common < new.len() && old.get(common..new.len()) != Some(&new[common..]) {
         changed(common..new.len());
     }
     if !run.is_empty() {

@@ -5,10 +5,11 @@ use std::ops::Range;
 
 use state::{ObjectId, RecordKey};
 
-use crate::Pages;
 use crate::contents::{Contents, Span};
 use crate::diff::Runs;
 use crate::records::Record;
+use crate::epoch::Op;
+use crate::{Pages, envelope};
 
 /// An epoch that had room for more than this is not kept for the next.
 const LARGE: usize = 256 << 10;
@@ -22,6 +23,7 @@ pub enum Undo {
     Patch { object: ObjectId, page: u64, runs: Kept },
     Record { key: RecordKey, value: Option<Kept> },
     Restore { key: RecordKey, record: Box<Record> },
+    Patches { ops: Vec<u8> },
 }
 
 /// Some of an epoch's bytes. See [`UndoLog::keep`].
@@ -63,6 +65,11 @@ impl UndoLog {
         self.open.steps.push(step);
     }
 
+    /// They are encoded as in an epoch, each for another page.
+    pub fn push_patches(&mut self, ops: Vec<u8>) {
+        self.open.steps.extend((!ops.is_empty()).then_some(Undo::Patches { ops }));
+    }
+
     pub fn cut(&mut self, index: u64) {
         let next = std::mem::take(&mut self.spare);
         self.unsettled.push_back((index, std::mem::replace(&mut self.open, next)));
@@ -94,6 +101,10 @@ impl UndoLog {
                     Undo::Zero { object, pages } => contents.clear(*object, pages.clone()),
                     Undo::Replace { object, pages, with } => contents.replace(*object, pages.clone(), with),
                     Undo::Patch { object, page, runs } => contents.patch(*object, *page, Runs(kept(runs))),
+                    Undo::Patches { ops } => envelope::items(ops).for_each(|op| match op {
+                        Ok(Op::Patch { object, page, runs }) => contents.patch(object, page, runs),
+                        _ => unreachable!("they are our own patches"),
+                    }),
                     Undo::Record { key, value: Some(value) } => {
                         contents.records.put(*key, kept(value), contents.stamp)
                     }

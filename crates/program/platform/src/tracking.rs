@@ -112,7 +112,9 @@ fn open_pagemap(process: Pid) -> io::Result<File> {
 
 /// Appends the written pages in a range, and has the host watch them again.
 fn scan(pagemap: &File, mut range: Range<u64>, written: &mut Vec<Range<u64>>) -> io::Result<()> {
-    let mut regions = [page_region { start: 0, end: 0, categories: 0 }; 32];
+    // Each request ends with a flush of the TLB, on every core that runs the process.
+    let most = ((range.end - range.start) / PAGE).div_ceil(2).clamp(2, 512) as usize;
+    let mut regions = vec![page_region { start: 0, end: 0, categories: 0 }; most];
     while !range.is_empty() {
         // The host has a much faster way for exactly this request.
         let mut request = pm_scan_arg {

@@ -84,7 +84,11 @@ extern "C" fn carrier_starts(carrier: &'static Carrier, stack_top: u64) {
 extern "C" fn on_signal(carrier: &Carrier, information: &Information, context: &mut Context) -> bool {
     let (mut stop, mut registers) = (context.stop(information), context.registers());
     if stop == Stop::Tick {
-        link::status().from_kernel.ticks.fetch_add(1, Relaxed);
+        // Threads that fault side by side would otherwise queue for the lock, only to find that they may go on.
+        let ticks = link::status().from_kernel.ticks.fetch_add(1, Relaxed);
+        if ticks < link::status().to_kernel.tick_limit.load(Relaxed) {
+            return false;
+        }
         stop = Stop::Kicked;
     }
     let is_on_its_way = is_in_kernel(registers.rip) || is_in_stub(registers.rip) && stop == Stop::Kicked;

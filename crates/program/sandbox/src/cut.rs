@@ -32,6 +32,11 @@ impl Sandbox {
         self.memory.image.dirty_bytes() + self.memory.unshipped_bytes() + records + self.output.console_bytes
     }
 
+    /// How much of that is in pages that have been compared already, and that the cut is likely to be spared.
+    pub fn bytes_ahead(&self) -> u64 {
+        self.memory.bytes_ahead()
+    }
+
     /// Has the threads stop, and says whether they have. If not, `run` returns when they have. A caller that
     /// cuts only then never waits for the sandbox.
     pub fn prepare_cut(&mut self) -> bool {
@@ -66,9 +71,6 @@ impl Sandbox {
         self.stop()?;
         self.read_figures();
         self.memory.collect()?;
-        if self.memory.is_near_limit() {
-            self.memory.ship_compared()?;
-        }
         if let Some(space) = self.memory.take_greediest() {
             self.post(&Mail::OutOfMemory(space));
         }
@@ -79,7 +81,6 @@ impl Sandbox {
         self.announced = Announced::default();
         self.go_on()?;
 
-        self.memory.ship_compared()?;
         finish(&mut self.memory.image, &cut.output);
         cut.epoch = self.memory.image.cut(index);
         // What this ships was written since the threads went on, so it must be in the next epoch.

@@ -1,13 +1,13 @@
 //! The image, and what can be asked of it in any role.
 
 mod backup;
-mod changes;
 mod files;
 mod import;
 mod layout;
 mod outbox;
 mod primary;
 mod scrub;
+mod shipping;
 
 use std::io;
 use std::ops::Range;
@@ -15,7 +15,6 @@ use std::sync::Arc;
 
 use state::{ContentHash, Kind, ObjectId, RecordKey, RecordSource};
 
-pub use self::changes::Changes;
 use self::files::FileVersions;
 use self::import::{Import, Suspended};
 pub use self::layout::Layout;

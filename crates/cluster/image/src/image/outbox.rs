@@ -52,6 +52,11 @@ impl Outbox {
         envelope::push(&mut self.bytes, &op);
     }
 
+    /// For operations that are already encoded.
+    pub fn append(&mut self, ops: &[u8]) {
+        self.bytes.extend_from_slice(ops);
+    }
+
     /// Keeps what some pages hold now, for undoing a change to all of them.
     pub fn keep(&mut self, contents: &Contents, object: ObjectId, pages: Pages) {
         self.undo.push(Undo::Replace { object, pages: pages.clone(), with: contents.span(object, pages) });
@@ -75,7 +80,7 @@ impl Outbox {
     }
 
     /// Keeps what a page held where these runs go, for undoing them. `None` stands for zeros.
-    pub fn keep_runs(&mut self, (object, page): PageName, before: Option<&Page>, runs: Runs) {
+    fn keep_runs(&mut self, (object, page): PageName, before: Option<&Page>, runs: Runs) {
         let Some(before) = before else {
             return self.undo.push(Undo::Zero { object, pages: page..page + 1 });
         };
@@ -86,7 +91,7 @@ impl Outbox {
     }
 
     /// For runs that the page in `contents` has been given.
-    pub fn ship_runs(&mut self, (object, page): PageName, runs: Runs, contents: &Contents) {
+    fn ship_runs(&mut self, (object, page): PageName, runs: Runs, contents: &Contents) {
         if sabotage::strikes_now_and_then(Bug::SkipDirtyPage) {
             return;
         }

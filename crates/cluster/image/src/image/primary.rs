@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use state::{ContentHash, ObjectId, RecordKey, RecordSink};
 
-use super::{Changes, Image, pieces};
+use super::{Image, pieces};
 use crate::arena::Frame;
 use crate::epoch::{self, Op};
 use crate::open::{PageName, Twin};
 use crate::undo::Undo;
-use crate::{ALL_PAGES, Encoding, Error, OBJECT_LIMIT, PAGE, Page, Pages, ZERO_PAGE, records};
+use crate::{ALL_PAGES, Encoding, Error, OBJECT_LIMIT, PAGE, Pages, ZERO_PAGE, records};
 
 /// Objects.
 impl Image {
@@ -121,7 +121,7 @@ impl Image {
     }
 
     /// Ships and closes open pages, because their frames are about to be shared.
-    fn close_pages(&mut self, object: ObjectId, pages: &Pages) {
+    pub(super) fn close_pages(&mut self, object: ObjectId, pages: &Pages) {
         for (name, twin) in self.take_twins(object, pages) {
             self.outbox.ship_page(&mut self.contents, name, twin);
         }
@@ -145,26 +145,6 @@ impl Image {
     /// About how large the next epoch would be, if every open page had changed entirely.
     pub fn dirty_bytes(&self) -> u64 {
         self.outbox.len() as u64 + self.open.len() as u64 * PAGE + self.files.written_bytes()
-    }
-
-    /// Gives a page new bytes, just before a cut. That costs less than `write`, which has to keep a twin.
-    /// Says whether they differ from the old ones.
-    pub fn ship(&mut self, object: ObjectId, offset: u64, bytes: &Page) -> Result<bool, Error> {
-        if self.is_file(object) {
-            return self.write_file(object, offset, bytes);
-        }
-        self.require(object)?;
-        if offset > OBJECT_LIMIT - PAGE {
-            return Err(Error::BadRange);
-        }
-        let mut changes = Changes::default();
-        let differs = self.compare_page(object, offset, bytes, &mut changes);
-        self.ship_changes(&changes).map(|()| differs)
-    }
-
-    /// Starts fetching the pages at these offsets into the processor's cache.
-    pub fn prefetch(&self, pages: &[(ObjectId, u64)]) {
-        self.contents.prefetch(pages.iter().map(|&(object, offset)| (object, offset / PAGE, 0)));
     }
 
     /// Ends the open epoch. `index` must be above `self.index()`.

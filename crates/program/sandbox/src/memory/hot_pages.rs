@@ -64,9 +64,12 @@ impl HotPages {
         self.open.range(low..high).next().is_some()
     }
 
-    /// Gives every page that the cut must compare.
+    /// Gives every page that the cut must compare, in order.
     pub fn with_written(&self, written: impl Iterator<Item = u64>) -> Vec<u64> {
-        written.filter(|page| !self.is_open(*page)).chain(self.open.keys().copied()).collect()
+        let mut pages = Vec::from_iter(written.chain(self.open.keys().copied()));
+        pages.sort();
+        pages.dedup();
+        pages
     }
 
     /// Takes the result of a comparison, and says whether the page must now be watched again.

@@ -4,6 +4,7 @@
 //! `private` mapping of the image, and what it may share with others is `live` pages. It never writes the image:
 //! at a cut, the pages that it has written are compared with that (`tracking`).
 
+mod ahead;
 mod comparing;
 mod hot_pages;
 mod leftovers;
@@ -21,7 +22,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use abi::USER_TOP;
-use image::{Changes, Image};
+use image::Image;
 use kernel::{Mapping, SpaceId};
 use platform::{CarrierId, LentFile, Platform, ProcessId};
 use runtime::protocol::Writes;
@@ -68,11 +69,12 @@ pub(crate) struct Memory {
     to_glance_at: VecDeque<CarrierId>,
     /// Live pages that may differ from the image, though no window may show that.
     dirty: BTreeSet<(ObjectId, u64)>,
-    /// What has been found in drafts, and is not yet in the image.
-    compared: Vec<(SpaceId, Changes)>,
     /// How many suspects there are in all, and how many of them the image has been charged for.
     suspects: u64,
     charged_suspects: u64,
+    /// The suspects that the logs have named since pages were last shipped `ahead`, and how many have been.
+    fresh: Vec<(SpaceId, u64)>,
+    pages_ahead: u64,
     /// The spaces whose pages were charged while the service was past its limit, and for how much.
     over_limit: FxHashMap<SpaceId, u64>,
 
@@ -108,9 +110,10 @@ impl Memory {
             stirred: FxHashSet::default(),
             to_glance_at: VecDeque::new(),
             dirty: BTreeSet::new(),
-            compared: Vec::new(),
             suspects: 0,
             charged_suspects: 0,
+            fresh: Vec::new(),
+            pages_ahead: 0,
             over_limit: FxHashMap::default(),
             sweeps: Sweeps::default(),
             cold_faults: Default::default(),

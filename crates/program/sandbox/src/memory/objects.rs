@@ -34,7 +34,6 @@ impl Memory {
     /// No thread that can write the original is running.
     pub fn clone_object(&mut self, original: ObjectId, copy: ObjectId) -> Result<(), Error> {
         self.collect_from(SpaceId::owning(original))?;
-        self.ship_compared()?;
         self.collect_dirty(original, ALL)?;
         Ok(self.image.clone_object(original, copy)?)
     }

@@ -5,9 +5,12 @@ use kernel::SpaceId;
 use state::ObjectId;
 
 use super::Memory;
-use super::comparing::{BATCH, read_pages};
+use super::comparing::read_pages;
 use super::live::{granule_start, position};
 use crate::Error;
+
+/// As many pages as are read at once.
+const BATCH: usize = 16;
 
 /// Live pages come first.
 #[derive(Clone, Copy)]
@@ -24,7 +27,6 @@ impl Memory {
     pub fn scrub(&mut self, mut budget: u64) -> Result<(u64, bool), Error> {
         let mut differences = 0;
         while budget > 0 {
-            self.ship_compared()?;
             let (found, next) = match self.next_to_scrub {
                 Cursor::Live(object, offset) => self.scrub_live((object, offset), &mut budget)?,
                 Cursor::Private(space, address) => match self.scrub_private((space, address), &mut budget)? {
@@ -81,17 +83,17 @@ impl Memory {
         // Reading a hole could fill it.
         let pages = pages.filter(|&(page, is_present)| is_present || self.image.holds_page(object, page));
         let most = budget.div_ceil(PAGE) as usize;
-        let pages = Vec::from_iter(pages.map(|(page, _)| (object, page)).take(most));
-        let (mut differences, mut copies) = (0, vec![0; pages.len().min(BATCH) * PAGE as usize]);
+        let pages = Vec::from_iter(pages.map(|(page, _)| page).take(most));
+        let (mut differences, mut copies) = (0, vec![[0; PAGE as usize]; pages.len().min(BATCH)]);
         for batch in pages.chunks(BATCH) {
-            let copies =
-                self.platform.with_reader(process, |reader| read_pages(reader, batch, &mut copies))?;
-            for (&(_, page), bytes) in batch.iter().zip(copies) {
+            self.platform
+                .with_reader(process, |reader| read_pages(reader, batch, &mut copies[..batch.len()]))?;
+            for (&page, bytes) in batch.iter().zip(&copies) {
                 differences += self.repair(object, page, bytes)?;
             }
         }
         *budget = budget.saturating_sub(pages.len() as u64 * PAGE);
-        let end = pages.last().filter(|_| pages.len() == most).map_or(range.end, |(_, page)| page + PAGE);
+        let end = pages.last().filter(|_| pages.len() == most).map_or(range.end, |page| page + PAGE);
         Ok(Some((differences, Cursor::Private(space, end))))
     }
 

@@ -4,12 +4,13 @@ use std::ops::Range;
 
 use image::PAGE;
 use kernel::SpaceId;
-use platform::{CarrierId, Tracking};
+use platform::{CarrierId, ProcessId, Tracking};
 use state::ObjectId;
 
 use super::comparing::is_missed;
+use super::hot_pages::HotPages;
 use super::live::position;
-use super::windows::{Shows, Window};
+use super::windows::Window;
 use super::{EVERYWHERE, Memory};
 use crate::Error;
 
@@ -40,12 +41,6 @@ impl Memory {
         self.unshipped_bytes() > self.page_limit.saturating_sub(self.image.touched_bytes()) + SLACK
     }
 
-    /// Whether the comparison that `collect` has made can take the service past its limit.
-    pub fn is_near_limit(&self) -> bool {
-        let compared: u64 = self.compared.iter().map(|(_, changes)| changes.bytes_in_pages()).sum();
-        self.image.touched_bytes() + compared > self.page_limit
-    }
-
     /// Reads the logs of the carriers that are awake, and in turn those of some that have been.
     pub fn glance(&mut self, cpus: usize) {
         for carrier in self.platform.awake_carriers(cpus) {
@@ -66,12 +61,11 @@ impl Memory {
         let id = self.space_in[&carrier.process()];
         // Faults on code are logged too. All others count: a window may have closed since, or may be writable by the
         // time that the host resolves the fault.
-        let may_be_written = |page| {
-            windows.at(id, page).is_none_or(|window| !matches!(window.shows, Shows::Blob | Shows::Overlay(_)))
-        };
-        let lost = self
-            .platform
-            .read_faults(carrier, |page| _ = may_be_written(page) && space.suspects.insert(page));
+        let lost = self.platform.read_faults(carrier, |page| {
+            if !windows.is_code(id, page) && space.suspects.insert(page) {
+                self.fresh.push((id, page));
+            }
+        });
         space.lost += lost;
         self.suspects += space.suspects.len() as u64 - before + lost;
     }
@@ -99,7 +93,7 @@ impl Memory {
         Ok(())
     }
 
-    /// Finds all that has changed, just before a cut, for `ship_compared`. No thread may be running.
+    /// Ships all that has changed, just before a cut. No thread may be running.
     pub fn collect(&mut self) -> Result<(), Error> {
         let mut spaces =
             Vec::from_iter(self.stirred.drain().filter_map(|it| self.space_in.get(&it.process())).copied());
@@ -114,9 +108,10 @@ impl Memory {
                 .into_iter()
                 .try_for_each(|space| self.collect_from(space))?;
         }
-        self.charged_suspects = 0;
+        (self.charged_suspects, self.pages_ahead) = (0, 0);
+        self.fresh.clear();
         let dirty = Vec::from_iter(std::mem::take(&mut self.dirty));
-        self.compare(&dirty, None).map(drop)
+        self.ship(&dirty, None)
     }
 
     /// Compares what a space's threads have written, and watches those pages again. None of them may be running.
@@ -133,49 +128,68 @@ impl Memory {
             self.windows.at(id, page).is_some_and(|window| window.is_writable)
         });
 
-        let mut written = Vec::new();
-        match self.platform.tracking() {
+        let written = match self.platform.tracking() {
             Tracking::Trapped => {
-                for &page in suspects
-                    .iter()
-                    .filter(|&&page| self.windows.at(id, page).is_some_and(|it| it.is_writable))
-                {
-                    self.platform.set_protected(process, page..page + PAGE, true)?;
-                    written.push(page..page + PAGE);
-                }
+                suspects.retain(|&page| self.windows.at(id, page).is_some_and(|it| it.is_writable));
+                self.protect(process, &suspects)?;
+                suspects
             }
-            Tracking::Logged if lost > 0 => self.platform.take_written(process, EVERYWHERE, &mut written)?,
-            Tracking::Logged => {
-                for near in suspects
-                    .chunk_by(|page, next| next - page <= WIDEST_GAP && !hot.has_open_between(*page, *next))
-                {
-                    self.platform.take_written(
-                        process,
-                        near[0]..near[near.len() - 1] + PAGE,
-                        &mut written,
-                    )?;
-                }
-            }
-        }
+            Tracking::Logged if lost > 0 => self.scan(process, [EVERYWHERE].into_iter())?,
+            Tracking::Logged => self.scan_around(process, &suspects, &hot)?,
+        };
         self.platform.require_alive(process)?;
 
-        let addresses = hot.with_written(written.into_iter().flat_map(|range| range.step_by(PAGE as usize)));
-        let (addresses, pages): (Vec<u64>, Vec<PageName>) = addresses
-            .into_iter()
-            .filter_map(|at| Some((at, self.windows.at(id, at)?.writable_page(at)?)))
-            .unzip();
-        let changes = self.compare(&pages, Some(id))?;
-        let mut cooled = Vec::new();
-        for ((at, (object, _)), has_changed) in addresses.into_iter().zip(pages).zip(changes) {
+        let mut cooled = self.ship_written(id, hot.with_written(written.into_iter()), &hot)?;
+        cooled.retain(|&(page, has_changed)| hot.cools(page, has_changed));
+        self.spaces.get_mut(&id).expect("it has a process").hot = hot;
+        self.protect(process, &Vec::from_iter(cooled.into_iter().map(|(page, _)| page)))
+    }
+
+    fn protect(&mut self, process: ProcessId, pages: &[u64]) -> Result<(), Error> {
+        pages
+            .iter()
+            .try_for_each(|&page| Ok(self.platform.set_protected(process, page..page + PAGE, true)?))
+    }
+
+    /// As `scan`, around suspects that are in order. Open pages stay so.
+    pub(super) fn scan_around(
+        &mut self,
+        process: ProcessId,
+        suspects: &[u64],
+        hot: &HotPages,
+    ) -> Result<Vec<u64>, Error> {
+        let near =
+            suspects.chunk_by(|page, next| next - page <= WIDEST_GAP && !hot.has_open_between(*page, *next));
+        self.scan(process, near.map(|near| near[0]..near[near.len() - 1] + PAGE))
+    }
+
+    /// Gives the pages that have been written in some ranges, and protects them again.
+    fn scan(
+        &mut self,
+        process: ProcessId,
+        mut ranges: impl Iterator<Item = Range<u64>>,
+    ) -> Result<Vec<u64>, Error> {
+        let mut written = Vec::new();
+        ranges.try_for_each(|range| self.platform.take_written(process, range, &mut written))?;
+        Ok(written.into_iter().flat_map(|range| range.step_by(PAGE as usize)).collect())
+    }
+
+    /// Ships the pages at some rising addresses, as far as they can be written, and says which have changed.
+    pub(super) fn ship_written(
+        &mut self,
+        id: SpaceId,
+        addresses: Vec<u64>,
+        hot: &HotPages,
+    ) -> Result<Vec<(u64, bool)>, Error> {
+        let (addresses, pages): (Vec<u64>, Vec<PageName>) =
+            self.windows.writable_pages(id, addresses).unzip();
+        let verdicts = Vec::from_iter(addresses.into_iter().zip(self.compare(&pages, Some(id))?));
+        for (&(at, has_changed), (object, _)) in verdicts.iter().zip(pages) {
             if !has_changed && object == id.object() && !hot.is_open(at) {
                 self.note_uncharged(id, self.image.growth_from_writing(object, at..at + PAGE));
             }
-            cooled.extend(hot.cools(at, has_changed).then_some(at));
         }
-        self.spaces.get_mut(&id).expect("it has a process").hot = hot;
-        cooled
-            .into_iter()
-            .try_for_each(|page| Ok(self.platform.set_protected(process, page..page + PAGE, true)?))
+        Ok(verdicts)
     }
 
     pub(super) fn collect_dirty(&mut self, object: ObjectId, bytes: Range<u64>) -> Result<(), Error> {
@@ -212,15 +226,17 @@ impl Memory {
 
     /// Brings the image up to date with live pages, and with the `writer`'s drafts.
     pub(super) fn ship(&mut self, pages: &[PageName], writer: Option<SpaceId>) -> Result<(), Error> {
-        self.compare(pages, writer)?;
-        self.ship_compared()
+        let mut pages = pages.to_vec();
+        pages.sort_unstable();
+        pages.dedup();
+        self.compare(&pages, writer).map(drop)
     }
 
-    /// As `ship`, but leaves the drafts for `ship_compared`. Says for each page whether it has changed.
+    /// As `ship`, for drafts that are in order. Says for each page whether it has changed.
     fn compare(&mut self, pages: &[PageName], writer: Option<SpaceId>) -> Result<Vec<bool>, Error> {
         let writer_of = |page: &PageName| writer.filter(|it| it.object() == page.0);
-        let drafts = Vec::from_iter(pages.iter().copied().filter(|page| writer_of(page).is_some()));
-        let verdicts = writer.filter(|_| !drafts.is_empty()).map(|space| self.compare_drafts(space, &drafts));
+        let drafts = Vec::from_iter(pages.iter().filter(|page| writer_of(page).is_some()).map(|page| page.1));
+        let verdicts = writer.filter(|_| !drafts.is_empty()).map(|space| self.ship_drafts(space, &drafts));
         let mut verdicts = verdicts.transpose()?.into_iter().flatten();
         let verdict = |page: &PageName| match writer_of(page) {
             Some(_) => Ok(verdicts.next() == Some(true)),

@@ -5,11 +5,11 @@
 
 use std::time::{Duration, Instant};
 
-use image::{GRANULE, PAGE};
+use image::{GRANULE, PAGE, on_cores};
 use state::ObjectId;
 
 use super::Memory;
-use super::comparing::on_cores;
+use super::live::Granule;
 use super::paging::MAX_GRANULES;
 use crate::Error;
 
@@ -69,10 +69,9 @@ impl Memory {
     fn copy_absent_pages(&self, object: ObjectId, batch: &[u64]) -> Result<(), image::Error> {
         let (image, memory) = (&self.image, &self.live.memory);
         let granules = batch.iter().filter_map(|&start| Some((start, self.live.get(object, start)?)));
-        let remaining = std::sync::Mutex::new(Vec::from_iter(granules));
-        let copy = || {
+        let copy = |granules: &mut dyn Iterator<Item = (u64, &Granule)>| {
             let mut bytes = [0; PAGE as usize];
-            while let Some((start, granule)) = remaining.lock().ok().and_then(|mut it| it.pop()) {
+            for (start, granule) in granules {
                 for offset in (start..start + GRANULE).step_by(PAGE as usize) {
                     if granule.absent.get(super::live::position(offset)) {
                         image.read(object, offset, &mut bytes)?;
@@ -82,6 +81,6 @@ impl Memory {
             }
             Ok(())
         };
-        on_cores(batch.len(), copy).map(drop)
+        on_cores(batch.len(), Vec::from_iter(granules).into_iter(), copy).into_iter().collect()
     }
 }

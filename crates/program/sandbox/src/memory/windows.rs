@@ -109,6 +109,8 @@ pub(super) struct Windows {
     /// By where they end, so that the first key above an address finds its window.
     by_address: BTreeMap<(SpaceId, u64), Window>,
     by_object: BTreeSet<((ObjectId, u64), (SpaceId, u64))>,
+    /// Where those on code start, by where they end. They are few, and every fault is looked for among them.
+    code: BTreeMap<(SpaceId, u64), u64>,
     /// How many each space has, of those that have any.
     counts: BTreeMap<SpaceId, usize>,
 }
@@ -135,6 +137,26 @@ impl Windows {
         self.ending_above(space, address).next().filter(|window| window.range.start <= address)
     }
 
+    pub fn is_code(&self, space: SpaceId, address: u64) -> bool {
+        self.code
+            .range((space, address + 1)..)
+            .next()
+            .is_some_and(|(key, &start)| key.0 == space && start <= address)
+    }
+
+    /// Those of some rising addresses that can be written, each with the object and offset that this would change.
+    pub fn writable_pages(
+        &self,
+        space: SpaceId,
+        addresses: Vec<u64>,
+    ) -> impl Iterator<Item = (u64, (ObjectId, u64))> {
+        let mut last: Option<&Window> = None;
+        addresses.into_iter().filter_map(move |at| {
+            last = last.filter(|window| window.range.contains(&at)).or_else(|| self.at(space, at));
+            Some((at, last?.writable_page(at)?))
+        })
+    }
+
     pub fn overlapping(&self, space: SpaceId, range: &Range<u64>) -> impl Iterator<Item = &Window> {
         self.ending_above(space, range.start).take_while(|window| window.range.start < range.end)
     }
@@ -156,6 +178,9 @@ impl Windows {
     pub fn insert(&mut self, space: SpaceId, window: Window) {
         let key = (space, window.range.end);
         self.by_object.extend(window.shows.shared().map(|shows| (shows, key)));
+        if matches!(window.shows, Shows::Blob | Shows::Overlay(_)) {
+            self.code.insert(key, window.range.start);
+        }
         self.by_address.insert(key, window);
         *self.counts.entry(space).or_default() += 1;
     }
@@ -166,6 +191,7 @@ impl Windows {
         for window in &mut removed {
             let key = (space, window.range.end);
             self.by_address.remove(&key);
+            self.code.remove(&key);
             self.counts.entry(space).and_modify(|count| *count -= 1);
             if let Some(shows) = window.shows.shared() {
                 self.by_object.remove(&(shows, key));

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use budget::settings::link::{CONTENDED_FOR, FAR, FARTHEST, LEVEL_WITHIN, TELLING_WAIT};
+use budget::settings::link::{CONTENDED_FOR, FAR, FARTHEST, LEVEL_WITHIN, TELLING_WAIT, WORTH_PACKING};
 use budget::settings::window::COMMIT_TIME;
 use bytes::Bytes;
 use hosting::channel::Incarnation;
@@ -29,7 +29,7 @@ pub(super) struct Link {
     /// Set for as long as a commit should take, after it had to wait long for one. A burst of its own also waits,
     /// and if that counted for longer, the link would be blamed for a slow disk and the program starved.
     waited_until: Option<Instant>,
-    /// Set for much longer.
+    /// Set for much longer, if its turns came so slowly that compressing would have been quicker.
     contended_until: Option<Instant>,
     packer: Packer,
     /// What was last said about checkpoints, by this end and by the peer.
@@ -109,7 +109,9 @@ impl Link {
         self.contended_until.take_if(|until| now >= *until);
         if self.turn_at.is_some_and(|at| at >= now + TELLING_WAIT) {
             self.waited_until = Some(now + COMMIT_TIME);
-            self.contended_until = Some(now + CONTENDED_FOR);
+            if self.turns.is_slower_than(now, WORTH_PACKING) {
+                self.contended_until = Some(now + CONTENDED_FOR);
+            }
         }
         Ok(())
     }
