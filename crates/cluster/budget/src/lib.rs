@@ -38,8 +38,6 @@ pub struct Open {
     /// Whether anything waits to be released: packets, log lines or an exit.
     pub has_output: bool,
     pub dirty_bytes: u64,
-    /// Those of them that have been compared while the program ran.
-    pub bytes_ahead: u64,
     /// Whether a thread of the program runs, or is ready to.
     pub is_busy: bool,
 }
@@ -115,7 +113,7 @@ impl Budget {
 
     pub fn plan(&mut self, now: Moment, open: Open, group: Group) -> Plan {
         self.window.note_path(self.path);
-        let full_epoch = self.full_epoch(now, open);
+        let full_epoch = self.full_epoch(now);
         let is_full = open.dirty_bytes >= full_epoch;
         let wanted = self.interval.cut_at(now, open, &self.clients, self.window.epochs_in_flight());
         let cut_at = is_full.then_some(now).or(wanted);
@@ -136,9 +134,8 @@ impl Budget {
     }
 
     /// Requests wait while an epoch is compared, however little of it has changed.
-    fn full_epoch(&self, now: Moment, open: Open) -> u64 {
-        let beside_clients =
-            self.clients.are_streaming(now).then_some(open.bytes_ahead + settings::clients::LARGEST_EPOCH);
+    fn full_epoch(&self, now: Moment) -> u64 {
+        let beside_clients = self.clients.are_streaming(now).then_some(settings::clients::LARGEST_EPOCH);
         self.window.full_epoch().min(beside_clients.unwrap_or(u64::MAX))
     }
 

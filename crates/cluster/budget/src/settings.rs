@@ -44,8 +44,8 @@ pub mod clients {
     pub const ACTIVE_FOR: Duration = ms(100);
     /// After an epoch with requests from half of the active clients, this many take their input as it comes.
     pub const PROMPT_EPOCHS: u8 = 2;
-    /// While requests keep coming, an epoch is full with this much in changes, and in pages that are yet to be compared.
-    pub const LARGEST_EPOCH: u64 = 8 << 20;
+    /// While requests keep coming, an epoch is full with this much in written pages, which takes a few ms to compare.
+    pub const LARGEST_EPOCH: u64 = 16 << 20;
 }
 
 /// The bytes that may be on their way to the backups.
@@ -66,8 +66,6 @@ pub mod window {
     /// A newly dirtied page counts for at least this fraction of its size, however little of it has changed.
     /// It takes memory until it is committed, and the next such page may change entirely.
     pub const LEAST_DENSITY: u64 = 16;
-    /// This much in written pages is compared while the program runs. It takes long enough to pay for a second scan.
-    pub const WORTH_COMPARING_AHEAD: u64 = 2 << 20;
     /// With no more than this on its way, a commit takes what a far backup or a slow disk makes any commit take.
     pub const UNLOADED: u64 = 128 << 10;
     /// Such a commit may have met a hiccup, and a busy program has no other to correct it.

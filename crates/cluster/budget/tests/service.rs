@@ -12,7 +12,7 @@ const US: Duration = Duration::from_micros(1);
 const MS: Duration = Duration::from_millis(1);
 const STEP: Duration = Duration::from_micros(10);
 const WILLING: Group = Group { takes_epochs: true, interval: Duration::ZERO };
-const ANSWERED: Open = Open { has_output: true, dirty_bytes: 0, bytes_ahead: 0, is_busy: false };
+const ANSWERED: Open = Open { has_output: true, dirty_bytes: 0, is_busy: false };
 
 #[derive(Clone, Copy)]
 enum Clients {
@@ -65,7 +65,7 @@ fn serve_with_idle_share(idle_share: f64, clients: Clients, commit_time: Duratio
             }
         }
         answered.extend(unanswered.pop_front());
-        let open = Open { has_output: !answered.is_empty(), is_busy: !unanswered.is_empty(), ..ANSWERED };
+        let open = Open { has_output: !answered.is_empty(), dirty_bytes: 0, is_busy: !unanswered.is_empty() };
         let plan = budget.plan(now, open, WILLING);
         if plan.cuts {
             (index, second.epochs) = (index + 1, second.epochs + 1);

@@ -32,11 +32,6 @@ impl Sandbox {
         self.memory.image.dirty_bytes() + self.memory.unshipped_bytes() + records + self.output.console_bytes
     }
 
-    /// How much of that is in pages that have been compared already, and that the cut is likely to be spared.
-    pub fn bytes_ahead(&self) -> u64 {
-        self.memory.bytes_ahead()
-    }
-
     /// Has the threads stop, and says whether they have. If not, `run` returns when they have. A caller that
     /// cuts only then never waits for the sandbox.
     pub fn prepare_cut(&mut self) -> bool {

@@ -96,7 +96,6 @@ pub struct Sandbox {
     output: Output,
     announced: Announced,
     dirty_mark: u64,
-    ahead_mark: u64,
     awaits_room: bool,
     last_released: Mark,
     exit_status: Option<ExitStatus>,

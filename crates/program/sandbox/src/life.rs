@@ -214,7 +214,6 @@ impl Sandbox {
             output: Default::default(),
             announced: Default::default(),
             dirty_mark: u64::MAX,
-            ahead_mark: u64::MAX,
             awaits_room: false,
             last_released: Default::default(),
             exit_status: None,

@@ -33,8 +33,7 @@ pub enum Attention {
     /// Output waits, and the last running thread has just blocked: the best moment for a cut. Or the threads
     /// have stopped, as [`Sandbox::prepare_cut`] asked.
     Idle,
-    /// The epoch has grown past [`Sandbox::set_dirty_mark`], or perhaps past the memory limit. Once in an epoch,
-    /// and whenever [`Sandbox::bytes_ahead`] has grown.
+    /// The epoch has grown past [`Sandbox::set_dirty_mark`], or perhaps past the memory limit. Once in an epoch.
     Dirty,
     /// There is room for another [`INPUT_PIECE`](crate::INPUT_PIECE), since the last [`Sandbox::give_input`].
     Input,
@@ -148,11 +147,6 @@ impl Sandbox {
         self.dirty_mark = bytes;
     }
 
-    /// Has written pages compared beside the running program, whenever there are this many bytes of them.
-    pub fn set_ahead_mark(&mut self, bytes: u64) {
-        self.ahead_mark = bytes;
-    }
-
     /// How much the program may be able to write without a fault, and so without passing the mark.
     pub fn set_most_unwatched(&mut self, bytes: u64) {
         self.memory.most_unwatched = bytes;
@@ -166,10 +160,6 @@ impl Sandbox {
     ) -> Result<Option<Attention>, Error> {
         if let Some(news) = self.news() {
             return Ok(Some(news));
-        }
-        if self.memory.fresh_bytes() >= self.ahead_mark && self.parked.is_none() && !self.is_stopping {
-            self.memory.ship_ahead()?;
-            return Ok(Some(Attention::Dirty));
         }
         let woken = self.wait(deadline, interrupt)?;
         let is_due = deadline.is_some_and(|deadline| deadline <= self.clock.now());

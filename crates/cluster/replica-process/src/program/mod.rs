@@ -206,7 +206,6 @@ impl Program {
             return Ok(Some(Attention::Output));
         }
         sandbox.set_dirty_mark(plan.dirty_mark);
-        sandbox.set_ahead_mark(budget::settings::window::WORTH_COMPARING_AHEAD);
         sandbox.set_most_unwatched(plan.most_unwatched);
         sandbox.set_paused(plan.pauses || sandbox.image().is_backlogged());
         let deadline = deadline.into_iter().chain(self.ledger.restart_at).min();
@@ -265,7 +264,6 @@ impl Program {
         Open {
             has_output: self.ledger.changed || sandbox.has_output(),
             dirty_bytes: sandbox.dirty_bytes(),
-            bytes_ahead: sandbox.bytes_ahead(),
             is_busy: self.has_input || !sandbox.is_idle(),
         }
     }

@@ -4,7 +4,6 @@
 //! `private` mapping of the image, and what it may share with others is `live` pages. It never writes the image:
 //! at a cut, the pages that it has written are compared with that (`tracking`).
 
-mod ahead;
 mod comparing;
 mod hot_pages;
 mod leftovers;
@@ -72,9 +71,6 @@ pub(crate) struct Memory {
     /// How many suspects there are in all, and how many of them the image has been charged for.
     suspects: u64,
     charged_suspects: u64,
-    /// The suspects that the logs have named since pages were last shipped `ahead`, and how many have been.
-    fresh: Vec<(SpaceId, u64)>,
-    pages_ahead: u64,
     /// The spaces whose pages were charged while the service was past its limit, and for how much.
     over_limit: FxHashMap<SpaceId, u64>,
 
@@ -112,8 +108,6 @@ impl Memory {
             dirty: BTreeSet::new(),
             suspects: 0,
             charged_suspects: 0,
-            fresh: Vec::new(),
-            pages_ahead: 0,
             over_limit: FxHashMap::default(),
             sweeps: Sweeps::default(),
             cold_faults: Default::default(),

@@ -61,11 +61,9 @@ impl Memory {
         let id = self.space_in[&carrier.process()];
         // Faults on code are logged too. All others count: a window may have closed since, or may be writable by the
         // time that the host resolves the fault.
-        let lost = self.platform.read_faults(carrier, |page| {
-            if !windows.is_code(id, page) && space.suspects.insert(page) {
-                self.fresh.push((id, page));
-            }
-        });
+        let lost = self
+            .platform
+            .read_faults(carrier, |page| _ = !windows.is_code(id, page) && space.suspects.insert(page));
         space.lost += lost;
         self.suspects += space.suspects.len() as u64 - before + lost;
     }
@@ -108,8 +106,7 @@ impl Memory {
                 .into_iter()
                 .try_for_each(|space| self.collect_from(space))?;
         }
-        (self.charged_suspects, self.pages_ahead) = (0, 0);
-        self.fresh.clear();
+        self.charged_suspects = 0;
         let dirty = Vec::from_iter(std::mem::take(&mut self.dirty));
         self.ship(&dirty, None)
     }
@@ -152,7 +149,7 @@ impl Memory {
     }
 
     /// As `scan`, around suspects that are in order. Open pages stay so.
-    pub(super) fn scan_around(
+    fn scan_around(
         &mut self,
         process: ProcessId,
         suspects: &[u64],
@@ -175,7 +172,7 @@ impl Memory {
     }
 
     /// Ships the pages at some rising addresses, as far as they can be written, and says which have changed.
-    pub(super) fn ship_written(
+    fn ship_written(
         &mut self,
         id: SpaceId,
         addresses: Vec<u64>,
