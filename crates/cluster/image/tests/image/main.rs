@@ -7,6 +7,7 @@ mod hostile;
 mod model;
 mod replication;
 mod scrub;
+mod shipping;
 mod store;
 
 /// The seeds for a random test that ordinarily has `count`.
