@@ -66,7 +66,8 @@ fn race((source, steps): (&str, &str), seed: u64) {
         run_for(&mut sandbox, Duration::from_micros(random.random_range(0..longest))).unwrap();
         let index = sandbox.image().index() + 1;
         let cut = sandbox.cut(index).unwrap();
-        if index > 1 && random.random_ratio(1, 60) {
+        // A fast machine may be done before chance has brought one.
+        if index > 1 && random.random_ratio(1, 60) || index >= 20 && failovers == 0 {
             // That epoch is lost, the backup becomes the primary, and the primary its backup.
             let exchange = |mut demoted: Image| {
                 demoted.roll_back();
