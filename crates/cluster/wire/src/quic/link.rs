@@ -85,6 +85,8 @@ pub struct Link {
     streams: Option<[StreamId; 2]>,
     outgoing: [Outgoing; 2],
     incoming: Incoming,
+    /// Where they are put together.
+    datagrams: Vec<u8>,
     has_news: bool,
     /// Whether something but an acknowledgement may be waiting to be sent.
     has_work: bool,
@@ -131,6 +133,7 @@ impl Link {
             streams: None,
             outgoing: Default::default(),
             incoming: Incoming::default(),
+            datagrams: Vec::new(),
             has_news: false,
             has_work: true,
             unanswered: None,
@@ -278,7 +281,7 @@ impl Link {
     }
 
     /// Sends what is due. With `only_frames`, acknowledgements go only along with something else.
-    pub fn transmit(&mut self, now: Instant, socket: &mut Socket, only_frames: bool) {
+    pub fn transmit(&mut self, now: Instant, socket: &Socket, only_frames: bool) {
         let probes = self.probe_at().is_some_and(|at| at <= now);
         let acknowledges =
             self.unanswered.is_some_and(|(since, bytes)| now >= since + ACK_DELAY || bytes >= ACK_BYTES);
@@ -299,25 +302,26 @@ impl Link {
         }
         if is_due || probes || (acknowledges && !only_frames) {
             self.unanswered = None;
-            send_all(now, connection, socket);
+            send_all(now, connection, socket, &mut self.datagrams);
         }
         self.quic_deadline = connection.poll_timeout();
     }
 
     /// Tells the peer, if one datagram will do.
-    pub fn close(mut self, now: Instant, socket: &mut Socket) {
+    pub fn close(mut self, now: Instant, socket: &Socket) {
         if let Some((_, connection)) = &mut self.connection {
             connection.close(now, 0u32.into(), Bytes::new());
-            send_all(now, connection, socket);
+            send_all(now, connection, socket, &mut self.datagrams);
         }
     }
 }
 
-fn send_all(now: Instant, connection: &mut Connection, socket: &mut Socket) {
+fn send_all(now: Instant, connection: &mut Connection, socket: &Socket, buffer: &mut Vec<u8>) {
     loop {
         let run_length = socket.run_length(connection.current_mtu());
-        let Some(transmit) = connection.poll_transmit(now, run_length, &mut socket.outgoing) else { return };
-        socket.send(transmit);
+        let Some(transmit) = connection.poll_transmit(now, run_length, buffer) else { return };
+        socket.send(transmit, buffer);
+        buffer.clear();
     }
 }
 

@@ -20,7 +20,6 @@ pub struct Socket {
     socket: UdpSocket,
     offload: UdpSocketState,
     incoming: Vec<u8>,
-    pub(super) outgoing: Vec<u8>,
 }
 
 /// Datagrams from one sender, all of one size but the last.
@@ -47,7 +46,7 @@ impl Socket {
         sockopt::set_socket_send_buffer_size_force(&socket, SOCKET_BUFFER)
             .or_else(|_| sockopt::set_socket_send_buffer_size(&socket, SOCKET_BUFFER))?;
         let offload = UdpSocketState::new((&socket).into())?;
-        Ok(Self { socket, offload, incoming: vec![0; RUNS_AT_ONCE << u16::BITS], outgoing: Vec::new() })
+        Ok(Self { socket, offload, incoming: vec![0; RUNS_AT_ONCE << u16::BITS] })
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
@@ -79,13 +78,10 @@ impl Socket {
         (LONGEST_RUN / usize::from(size)).clamp(1, self.offload.max_gso_segments())
     }
 
-    /// Sends what has been put in `outgoing`.
-    pub(super) fn send(&mut self, transmit: quinn_proto::Transmit) {
+    pub(super) fn send(&self, transmit: quinn_proto::Transmit, bytes: &[u8]) {
         let quinn_proto::Transmit { destination, size, segment_size, .. } = transmit;
-        let run =
-            Transmit { destination, ecn: None, contents: &self.outgoing[..size], segment_size, src_ip: None };
+        let run = Transmit { destination, ecn: None, contents: &bytes[..size], segment_size, src_ip: None };
         // A full buffer or a missing route is packet loss.
         let _ = self.offload.try_send((&self.socket).into(), &run);
-        self.outgoing.clear();
     }
 }

@@ -52,9 +52,9 @@ impl Linker {
         )
     }
 
-    fn connect(mut socket: Socket, credentials: &Credentials, introduction: Introduction) -> Self {
+    fn connect(socket: Socket, credentials: &Credentials, introduction: Introduction) -> Self {
         let mut link = Link::connect(Instant::now(), credentials, introduction).unwrap();
-        link.transmit(Instant::now(), &mut socket, false);
+        link.transmit(Instant::now(), &socket, false);
         Self { socket, link }
     }
 
@@ -69,7 +69,7 @@ impl Linker {
                 return false;
             }
             self.link.hand_over(now, usize::MAX).unwrap();
-            self.link.transmit(now, &mut self.socket, false);
+            self.link.transmit(now, &self.socket, false);
             thread::sleep(Duration::from_micros(100));
         }
         true

@@ -100,11 +100,18 @@ impl Link {
         }
     }
 
-    /// Lets as much of the backlog go as its turns allow. `least` is the smallest backlog of any link.
-    pub fn take_turns(&mut self, now: Instant, least: usize, heavy: bool) -> Result<(), quic::Error> {
-        let standing = Standing { heavy, behind: self.backlog() > 2 * least + LEVEL_WITHIN };
+    /// Lets up to `most` of the backlog go, as far as its turns allow. `least` is the smallest backlog of any link.
+    pub fn take_turns(
+        &mut self,
+        now: Instant,
+        most: usize,
+        least: usize,
+        heavy: bool,
+    ) -> Result<usize, quic::Error> {
+        let backlog = self.backlog();
+        let standing = Standing { heavy, behind: backlog > 2 * least + LEVEL_WITHIN };
         self.turn_at =
-            self.turns.take(now, self.quic.backlog(), standing, |limit| self.quic.hand_over(now, limit))?;
+            self.turns.take(now, backlog.min(most), standing, |limit| self.quic.hand_over(now, limit))?;
         self.waited_until.take_if(|until| now >= *until);
         self.contended_until.take_if(|until| now >= *until);
         if self.turn_at.is_some_and(|at| at >= now + TELLING_WAIT) {
@@ -113,10 +120,10 @@ impl Link {
                 self.contended_until = Some(now + CONTENDED_FOR);
             }
         }
-        Ok(())
+        Ok(backlog - self.backlog())
     }
 
-    pub fn transmit(&mut self, now: Instant, sockets: &mut Sockets, only_frames: bool) {
+    pub fn transmit(&mut self, now: Instant, sockets: &Sockets, only_frames: bool) {
         self.quic.transmit(now, sockets.get(self.side), only_frames);
     }
 

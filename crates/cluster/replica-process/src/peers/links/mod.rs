@@ -38,6 +38,9 @@ pub(crate) use self::sockets::Sockets;
 /// Connections that have not said who they are. The oldest gives way, so strangers block nobody.
 const MAX_ARRIVALS: usize = 32;
 
+/// Encrypting and sending this many bytes takes twice as long as starting a thread.
+const WORTH_A_THREAD: usize = 192 << 10;
+
 /// Who this end is.
 pub(crate) struct Own {
     pub node: NodeId,
@@ -199,11 +202,31 @@ impl Links {
 
     fn transmit(&mut self, now: Instant, only_frames: bool) {
         let least = self.links().map(Link::backlog).min().unwrap_or(0);
-        for peer in self.peers.values_mut() {
-            let Some(link) = &mut peer.link else { continue };
-            let taken = link.take_turns(now, least, self.heavy);
-            link.transmit(now, &mut self.sockets, only_frames);
-            if let Err(cause) = taken.map_err(Into::into).and_then(|()| peer.check_silence(now)) {
+        // Links take their turns by rounds, so that each has as much to send as the others.
+        let mut bulky = 0;
+        loop {
+            let mut eager = 0;
+            for peer in self.peers.values_mut() {
+                let Some(link) = &mut peer.link else { continue };
+                match link.take_turns(now, WORTH_A_THREAD, least, self.heavy) {
+                    Ok(taken) => eager += usize::from(taken == WORTH_A_THREAD),
+                    Err(cause) => {
+                        peer.hang_up(now, &mut self.sockets);
+                        self.rejected += u64::from(is_rejection(&cause.into()));
+                    }
+                }
+            }
+            bulky = bulky.max(eager);
+            if eager == 0 {
+                break;
+            }
+        }
+        let (links, sockets) = (self.peers.values_mut().filter_map(|peer| peer.link.as_mut()), &self.sockets);
+        image::on_cores(bulky, links, |links| {
+            links.for_each(|link| link.transmit(now, sockets, only_frames))
+        });
+        for peer in self.peers.values_mut().filter(|peer| peer.link.is_some()) {
+            if let Err(cause) = peer.check_silence(now) {
                 peer.hang_up(now, &mut self.sockets);
                 self.rejected += u64::from(is_rejection(&cause));
             }

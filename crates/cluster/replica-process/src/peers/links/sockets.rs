@@ -47,8 +47,8 @@ impl Sockets {
         self.sockets[side as usize].port()
     }
 
-    pub(super) fn get(&mut self, side: Side) -> &mut Socket {
-        &mut self.sockets[side as usize]
+    pub(super) fn get(&self, side: Side) -> &Socket {
+        &self.sockets[side as usize]
     }
 
     pub(super) fn mark_readable(&mut self, token: Token) {
