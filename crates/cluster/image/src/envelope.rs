@@ -1,9 +1,9 @@
 //! What epochs and export chunks are wrapped in: a kind, a version, a fixed header and a checksum.
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Error;
+use crate::checksum;
 
 const VERSION: u8 = 1;
 pub const CHECKSUM: usize = 8;
@@ -33,14 +33,14 @@ impl<const FIELDS: usize> Envelope<FIELDS> {
 
     pub fn seal(&self, mut bytes: Vec<u8>, header: [u64; FIELDS]) -> Vec<u8> {
         bytes[2..Self::HEADER].copy_from_slice(header.map(u64::to_le_bytes).as_flattened());
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes.extend(checksum::of(&bytes).to_le_bytes());
         bytes
     }
 
     /// Returns the header and the body.
     pub fn unseal<'a>(&self, bytes: &'a [u8]) -> Result<([u64; FIELDS], &'a [u8]), Error> {
         let sealed = &bytes[..bytes.len().saturating_sub(CHECKSUM)];
-        if sealed.len() < Self::HEADER || xxh3_64(sealed) != checksum(bytes) {
+        if sealed.len() < Self::HEADER || checksum::of(sealed) != checksum(bytes) {
             return Err(Error::Damaged("wrong checksum"));
         }
         if sealed[0] != self.0 {

@@ -176,7 +176,8 @@ impl Granule {
         if self.home.is_none() {
             self.home = Home::new(arena);
         }
-        let are_new = self.table.frames_in(first..first + pages.len()).next().is_none();
+        // For one page, a fault is cheaper than two calls.
+        let are_new = pages.len() > 1 && self.table.frames_in(first..first + pages.len()).next().is_none();
         match self.home.as_mut().filter(|_| are_new).and_then(|home| home.fill(first, pages)) {
             Some(frames) => {
                 (first..).zip(frames).for_each(|(page, it)| _ = self.set(page, Some(Arc::new(it)), stamp))

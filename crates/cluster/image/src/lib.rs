@@ -18,6 +18,7 @@ mod arena;
 mod bitmap;
 mod blobs;
 pub mod bundle;
+mod checksum;
 mod contents;
 mod cores;
 mod diff;

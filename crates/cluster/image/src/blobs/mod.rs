@@ -107,7 +107,7 @@ fn boot_id() -> io::Result<String> {
 
 /// A whole second before 2004, which any file system can store and no write can give.
 fn stamp_of(boot_id: &str) -> SystemTime {
-    SystemTime::UNIX_EPOCH + Duration::from_secs(xxhash_rust::xxh3::xxh3_64(boot_id.as_bytes()) % (1 << 30))
+    SystemTime::UNIX_EPOCH + Duration::from_secs(crate::checksum::of(boot_id.as_bytes()) % (1 << 30))
 }
 
 fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -14,9 +14,9 @@ use std::time::Duration;
 
 use rustix::fs::Advice;
 use state::ContentHash;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::space::Space;
+use crate::checksum;
 use crate::{BlobStore, Error, PAGE, Page};
 
 /// This many dirty blocks stay in memory: most of them will be overwritten or deleted soon.
@@ -135,7 +135,7 @@ impl PageFile {
     }
 
     pub fn add(self: &Arc<Self>, bytes: Arc<Page>) -> Arc<Block> {
-        let checksum = xxh3_64(&*bytes);
+        let checksum = checksum::of(&*bytes);
         let mut state = self.state();
         let serial = state.next_serial;
         let block = Arc::new(Block { file: Arc::clone(self), checksum, location: (DIRTY | serial).into() });
@@ -312,7 +312,7 @@ impl Block {
     }
 
     pub(super) fn require_intact(blocks: &[&Block], pages: &[Page]) -> io::Result<()> {
-        let is_intact = blocks.iter().zip(pages).all(|(block, bytes)| block.checksum == xxh3_64(bytes));
+        let is_intact = blocks.iter().zip(pages).all(|(block, bytes)| block.checksum == checksum::of(bytes));
         is_intact.then_some(()).ok_or_else(|| io::Error::other("it is not what was written"))
     }
 }

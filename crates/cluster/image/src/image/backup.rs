@@ -7,7 +7,7 @@ use state::ObjectId;
 use super::Image;
 use crate::epoch::{EPOCH, Op, is_valid};
 use crate::files::Base;
-use crate::{ALL_PAGES, Error, PAGE, envelope, packing};
+use crate::{ALL_PAGES, Error, GRANULE_PAGES, PAGE, ZERO_PAGE, envelope, packing};
 
 /// As many operations as have their pages fetched into the processor's cache at once.
 const AHEAD: usize = 32;
@@ -41,12 +41,38 @@ impl Image {
                 Op::Patch { object, page, runs } => Some((*object, *page, runs.iter().next()?.0)),
                 _ => None,
             }));
-            ops.by_ref().take(AHEAD).try_for_each(|op| self.perform(op))?;
+            let added = self.add_new_pages(ops.as_slice());
+            match added {
+                0 => ops.by_ref().take(AHEAD).try_for_each(|op| self.perform(op))?,
+                _ => ops.by_ref().take(added).for_each(drop),
+            }
         }
         self.files.settle_live();
         self.reach_by_epoch(index);
         self.settled = index;
         Ok(())
+    }
+
+    /// Performs the first few operations at once, if they fill pages in a row that were zeros. Says how many.
+    fn add_new_pages(&mut self, ops: &[Op]) -> usize {
+        let Some(&Op::Patch { object, page: first, .. }) = ops.first() else { return 0 };
+        let in_a_row = (first..(first + 1).next_multiple_of(GRANULE_PAGES)).zip(ops).take(AHEAD);
+        let pages = Vec::from_iter(in_a_row.map_while(|(next, op)| match *op {
+            Op::Patch { object: other, page, runs } if (other, page) == (object, next) => {
+                (!self.is_file(object) && !self.holds_page(object, page * PAGE)).then(|| {
+                    let mut bytes = ZERO_PAGE;
+                    runs.apply(&mut bytes);
+                    bytes
+                })
+            }
+            _ => None,
+        }));
+        if !pages.is_empty() {
+            let stamp = self.contents.stamp;
+            let (granule, page, arena) = self.contents.granule(object, first);
+            granule.write_pages(arena, page, &Vec::from_iter(&pages), stamp);
+        }
+        pages.len()
     }
 
     /// Finds any operation that could not be performed in its turn.

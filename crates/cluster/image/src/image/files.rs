@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use state::{ContentHash, ObjectId};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Image, pieces};
+use crate::checksum;
 use crate::diff::{self, Runs};
 use crate::epoch::Op;
 use crate::files::{Base, Files, PageFile, padded, trimmed};
@@ -116,7 +116,7 @@ impl FileVersions {
         let cached = block.and_then(|block| block.cached());
         // A page that is overwritten whole with other bytes isn't fetched from the disk.
         let is_replaced =
-            || bytes.len() == PAGE as usize && block.is_some_and(|it| it.checksum() != xxh3_64(bytes));
+            || bytes.len() == PAGE as usize && block.is_some_and(|it| it.checksum() != checksum::of(bytes));
         let old = match cached.is_some() || is_replaced() {
             true => cached.clone(),
             false => Some(self.page(file, page)?),

@@ -53,8 +53,10 @@ impl Outbox {
     }
 
     /// For operations that are already encoded.
-    pub fn append(&mut self, ops: &[u8]) {
-        self.bytes.extend_from_slice(ops);
+    pub fn append<'a>(&mut self, parts: impl Iterator<Item = &'a [u8]> + Clone) {
+        // With room for the records that follow, so that a large epoch is not moved again.
+        self.bytes.reserve(parts.clone().map(<[u8]>::len).sum::<usize>() / 16 * 17);
+        parts.for_each(|ops| self.bytes.extend_from_slice(ops));
     }
 
     /// Keeps what some pages hold now, for undoing a change to all of them.

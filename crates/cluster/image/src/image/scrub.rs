@@ -8,9 +8,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use state::{Kind, MemoryRecords, ObjectId, RecordKey, RecordSink};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::Image;
+use crate::checksum;
 use crate::epoch::{Op, is_valid};
 use crate::files::trimmed;
 use crate::{ALL_PAGES, PAGE, Pages, ZERO_PAGE};
@@ -205,7 +205,8 @@ impl Image {
             Region::Pages { object, pages } => {
                 let pages = self.contents.frames(*object, pages.clone()).map(|(page, it)| (page, it.bytes()));
                 let sums = pages.filter(|(_, bytes)| **bytes != ZERO_PAGE);
-                sums.map(|(page, bytes)| xxh3_64(bytes).wrapping_mul(2 * page + 1)).fold(0, u64::wrapping_add)
+                sums.map(|(page, bytes)| checksum::of(bytes).wrapping_mul(2 * page + 1))
+                    .fold(0, u64::wrapping_add)
             }
             Region::File { file, pages } => {
                 let slots = self.files.live.slots(*file, pages.clone());
@@ -216,7 +217,7 @@ impl Image {
             Region::Records { keys } => {
                 self.contents.records.range(keys.clone()).fold(0, |sum, (key, value)| {
                     let name = [key.kind.0.into(), key.id, key.part].map(u64::to_le_bytes);
-                    xxh3_64_with_seed(value, xxh3_64_with_seed(name.as_flattened(), sum))
+                    checksum::seeded(value, checksum::seeded(name.as_flattened(), sum))
                 })
             }
         }

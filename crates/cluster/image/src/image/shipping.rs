@@ -88,9 +88,9 @@ impl Image {
                 (shipper, outcome)
             })
         });
+        self.outbox.append(shipped.iter().map(|(shipper, _)| &shipper.ops[..]));
         let mut outcome = Ok(());
-        for (Shipper { ops, undo, new_pages, .. }, own_outcome) in shipped {
-            self.outbox.append(&ops);
+        for (Shipper { undo, new_pages, .. }, own_outcome) in shipped {
             for run in new_pages.chunk_by(|page, next| page + 1 == *next) {
                 self.outbox.undo.push(Undo::Zero { object, pages: run[0]..run[run.len() - 1] + 1 });
             }
@@ -157,13 +157,22 @@ impl<'a> Shipper<'a> {
                 .filter_map(|(at, &place)| granules[place].1.table().frame(position(*at)));
             SmallVec::<[_; BATCH]>::from_iter(frames).into_iter().for_each(|frame| frame.prefetch(0));
             read(batch, &mut copies[..batch.len()])?;
+            let known = self.new_pages.len();
             for (index, has_changed) in have_changed.iter_mut().enumerate() {
                 *has_changed = self.ship(granules[places[index]].1, batch[index], &copies[index]);
+            }
+            for run in
+                self.new_pages[known..].chunk_by(|page, next| page + 1 == *next && position(next * PAGE) > 0)
+            {
+                let index = batch.partition_point(|offset| offset / PAGE < run[0]);
+                let pages = SmallVec::<[_; BATCH]>::from_iter(&copies[index..index + run.len()]);
+                granules[places[index]].1.write_pages(self.arena, position(batch[index]), &pages, self.stamp);
             }
         }
         Ok(())
     }
 
+    /// A new page is left for the caller to write, together with its neighbours.
     fn ship(&mut self, granule: &mut Granule, offset: u64, bytes: &Page) -> bool {
         let (object, page) = (self.object, offset / PAGE);
         let before = granule.table().frame(position(offset)).map(|frame| Frame::bytes(frame));
@@ -176,13 +185,12 @@ impl<'a> Shipper<'a> {
         if self.runs.is_empty() {
             return false;
         }
-        match before {
-            Some(_) => {
-                envelope::push(&mut self.undo, &Op::Patch { object, page, runs: Runs(&self.old_runs) })
-            }
-            None => self.new_pages.push(page),
+        if before.is_some() {
+            envelope::push(&mut self.undo, &Op::Patch { object, page, runs: Runs(&self.old_runs) });
+            granule.own(self.arena, position(offset), self.stamp).patch(Runs(&self.runs));
+        } else {
+            self.new_pages.push(page);
         }
-        granule.own(self.arena, position(offset), self.stamp).patch(Runs(&self.runs));
         if self.encoding == Encoding::WholePages {
             self.runs.clear();
             diff::push_run(&mut self.runs, bytes, 0..bytes.len());

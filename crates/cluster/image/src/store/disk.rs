@@ -45,6 +45,10 @@ pub struct DirectWrites {
 impl Writes for DirectWrites {
     fn write(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
         for (offset, piece) in (offset..).step_by(LARGEST_WRITE).zip(bytes.chunks(LARGEST_WRITE)) {
+            if (piece.as_ptr().addr() | piece.len()).is_multiple_of(BLOCK) {
+                file.write_all_at(piece, offset)?;
+                continue;
+            }
             let blocks = blocks_for(&mut self.aligned, piece.len());
             blocks[..piece.len()].copy_from_slice(piece);
             blocks[piece.len()..].fill(0);

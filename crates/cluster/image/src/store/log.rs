@@ -12,10 +12,10 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::disk::{BLOCK, Disk, DiskFile, gently};
 use super::{Entry, Mark};
+use crate::checksum;
 use crate::envelope;
 
 pub const SEGMENT_PREFIX: &str = "segment-";
@@ -67,16 +67,18 @@ impl Salt {
     /// The batch's number, the body's length and checksum, and a checksum of those three.
     const HEADER: usize = 32;
 
-    fn seal(self, number: u64, records: &[Record]) -> Vec<u8> {
-        let mut batch =
-            Vec::with_capacity(Self::HEADER + records.iter().map(Record::size).sum::<u64>() as usize);
-        batch.resize(Self::HEADER, 0);
-        records.iter().for_each(|record| envelope::push(&mut batch, record));
-        let (header, body) = batch.split_at_mut(Self::HEADER);
+    /// The batch is the end of the buffer, from the start of a block in memory. The disk can take it from there.
+    fn seal(self, number: u64, records: &[Record]) -> (Vec<u8>, usize) {
+        let size = records.iter().map(Record::size).sum::<u64>() as usize;
+        let mut buffer = Vec::<u8>::with_capacity(2 * BLOCK + size);
+        let start = buffer.as_ptr().align_offset(BLOCK);
+        buffer.resize(start + Self::HEADER, 0);
+        records.iter().for_each(|record| envelope::push(&mut buffer, record));
+        let (header, body) = buffer[start..].split_at_mut(Self::HEADER);
         let fields = [number, body.len() as u64, self.checksum(body)].map(u64::to_le_bytes);
         let checksum = self.checksum(fields.as_flattened()).to_le_bytes();
         header.copy_from_slice([fields[0], fields[1], fields[2], checksum].as_flattened());
-        batch
+        (buffer, start)
     }
 
     /// The number of the batch that starts here, if one does, and its body, if that is whole.
@@ -95,7 +97,7 @@ impl Salt {
     }
 
     fn checksum(self, bytes: &[u8]) -> u64 {
-        xxh3_64_with_seed(bytes, self.0)
+        checksum::seeded(bytes, self.0)
     }
 }
 
@@ -172,14 +174,15 @@ impl Log {
     /// Makes the records durable, and returns the room that they took. After an error, the same records
     /// must be written next: the batch may have landed, and must not also turn up in another place.
     pub fn write(&mut self, records: &[Record]) -> io::Result<u64> {
-        let batch = self.salt.seal(self.next_batch, records);
+        let (buffer, start) = self.salt.seal(self.next_batch, records);
+        let batch = &buffer[start..];
         let room = batch.len().next_multiple_of(BLOCK) as u64;
         // An empty segment was started for this very batch, and grows to fit it.
         if self.live.back().is_none_or(|segment| segment.used > 0 && segment.used + room > segment.size) {
             self.start_segment()?;
         }
         let (segment, file) = self.live.back_mut().zip(self.writing.as_mut()).expect("a segment was started");
-        file.save(segment.used, &batch)?;
+        file.save(segment.used, batch)?;
         segment.used += room;
         segment.size = segment.size.max(segment.used);
         segment.note_entries(records);
