@@ -7,8 +7,8 @@ use state::{ObjectId, RecordKey};
 
 use crate::contents::{Contents, Span};
 use crate::diff::Runs;
-use crate::records::Record;
 use crate::epoch::Op;
+use crate::records::Record;
 use crate::{Pages, envelope};
 
 /// An epoch that had room for more than this is not kept for the next.
