@@ -22,6 +22,8 @@ use crate::{Error, Image};
 const FORMAT_NAME: &str = "format";
 const UNFINISHED_FORMAT: &str = "format.new";
 const FORMAT: Envelope<1> = Envelope(b'F');
+/// Threads that read the log while the checkpoint loads. It may be larger, and costs more for each byte.
+const SCANNERS: usize = 3;
 
 pub fn recover(
     disk: &Arc<Disk>,
@@ -69,12 +71,17 @@ fn read(disk: &Arc<Disk>, epoch_in: EpochIn) -> Result<Found, StoreError> {
 
     let mut image = Image::with_page_file(Arc::clone(&disk.pages))?;
     let (header, rest) = checkpoint::open(disk)?;
-    let mut scan = Scan { disk, salt, first: header.first_batch, begun: 0, batches: BTreeMap::new() };
-    let (checkpoint_size, segments) = thread::scope(|scope| {
-        let scanning =
-            thread::Builder::new().name("store-scan".into()).spawn_scoped(scope, || scan.segments(files))?;
+    let mut scan = Scan::new(disk, salt, header.first_batch);
+    let checkpoint_size = thread::scope(|scope| {
+        let start = |files| {
+            let part = Scan::new(disk, salt, header.first_batch);
+            thread::Builder::new().name("store-scan".into()).spawn_scoped(scope, move || part.through(files))
+        };
+        let parts =
+            files.chunks(files.len().div_ceil(SCANNERS).max(1)).map(start).collect::<io::Result<Vec<_>>>()?;
         let size = rest.map_or(Ok(0), |rest| checkpoint::load(disk, rest, &mut image))?;
-        Ok::<_, StoreError>((size, scanning.join().expect("scanning doesn't panic")?))
+        parts.into_iter().try_for_each(|part| scan.merge(part.join().expect("scanning doesn't panic")?))?;
+        Ok::<_, StoreError>(size)
     })?;
 
     let recovered = Recovered { meta: header.meta, image, mark: header.mark, entries: Vec::new() };
@@ -91,7 +98,7 @@ fn read(disk: &Arc<Disk>, epoch_in: EpochIn) -> Result<Found, StoreError> {
         recovered.entries.clear();
     }
     let is_whole = next_batch >= scan.begun.max(header.next_batch);
-    Ok(Found { recovered, salt, segments, next_batch, is_whole, checkpoint_size })
+    Ok(Found { recovered, salt, segments: scan.segments, next_batch, is_whole, checkpoint_size })
 }
 
 struct Replay {
@@ -144,18 +151,37 @@ struct Scan<'a> {
     /// The highest batch of which even a part was found. All before it were synced.
     begun: u64,
     batches: BTreeMap<u64, Vec<Record>>,
+    segments: Vec<Segment>,
 }
 
-impl Scan<'_> {
-    fn segments(&mut self, files: Vec<u64>) -> Result<Vec<Segment>, StoreError> {
-        let mut bytes = Vec::new();
-        files.into_iter().map(|file| self.segment(file, &mut bytes)).collect()
+impl<'a> Scan<'a> {
+    fn new(disk: &'a Disk, salt: Salt, first: u64) -> Self {
+        Self { disk, salt, first, begun: 0, batches: BTreeMap::new(), segments: Vec::new() }
     }
 
-    fn segment(&mut self, file: u64, bytes: &mut Vec<u8>) -> Result<Segment, StoreError> {
+    fn through(mut self, files: &[u64]) -> Result<Self, StoreError> {
+        let mut bytes = Vec::new();
+        files.iter().try_for_each(|file| self.segment(*file, &mut bytes)).map(|()| self)
+    }
+
+    fn merge(&mut self, part: Self) -> Result<(), StoreError> {
+        self.begun = self.begun.max(part.begun);
+        self.segments.extend(part.segments);
+        part.batches.into_iter().try_for_each(|(number, records)| self.add(number, records))
+    }
+
+    fn add(&mut self, number: u64, records: Vec<Record>) -> Result<(), StoreError> {
+        match self.batches.insert(number, records) {
+            Some(_) => Err(corrupt(self.disk, "", &format!("batch {number} of the log is in two places"))),
+            None => Ok(()),
+        }
+    }
+
+    fn segment(&mut self, file: u64, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
         let name = segment_name(file);
-        bytes.clear();
-        Reader::open(&self.disk.path(&name))?.read_to_end(bytes)?;
+        let mut reader = Reader::open(&self.disk.path(&name))?;
+        bytes.resize(reader.size() as usize, 0);
+        reader.read_exact(bytes)?;
 
         let size = bytes.len().next_multiple_of(BLOCK) as u64;
         let mut segment = Segment { file, size, first_batch: u64::MAX, ..Segment::default() };
@@ -170,11 +196,10 @@ impl Scan<'_> {
             segment.used = (offset + Salt::room(body.len())) as u64;
             segment.first_batch = segment.first_batch.min(number);
             segment.note_entries(&records);
-            if self.batches.insert(number, records).is_some() {
-                return Err(corrupt(self.disk, &name, &format!("batch {number} is also in another place")));
-            }
+            self.add(number, records)?;
         }
-        Ok(segment)
+        self.segments.push(segment);
+        Ok(())
     }
 }
 
