@@ -57,6 +57,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Failovers that had no cause](needless-failovers.md). A gateway's start held a core inside Linux for 200 ms. Its device now has no queueing discipline.
 - [Keeping a vote through a restart](keeping-the-vote.md). A marker in memory vouches for the disk; a full disk or a failed sandbox ends no replica.
 - [Two stalls over 3 s](two-stalls.md). Keep the log for a late backup, and let old leases run out while the image loads.
+- [Stalls in copies and restarts](restart-and-copy-stalls.md). Open the window for a slow disk, copy to a far backup over its link, resume a copy, and load past the page cache.
 - [How long a failover stalls](failover-stall.md). Measure each fault at each size of heap, and delete a drained replica's files in small steps.
 - [Backups that lag, and links that crawl](lagging-backups.md). Save a copy as an increment, get a late link going again, and have replicas write checkpoints in turn.
 - [A client's own timer](client-timers.md). After an outage, send first the ACK that covers everything. Don't hurry a client by ICMP, which can show it an error.

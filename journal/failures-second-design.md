@@ -57,7 +57,7 @@ No wrong answer, lost update, early release or zombie output. Rounds by worst st
 | A `connect` that hung after an abandoned handshake | its reset came through another gateway | it is believed until the handshake is complete; tested |
 | Connections closed and reset, in 8 rounds | a failover to a machine whose clock was an hour ahead ended the program's own timeouts | at most 30 s pass on the monotonic clock; tested in `clock.rs`, and three of those seeds now pass |
 | 47 stalls over 3 s | 12 power cuts, 11 floods of a forking server, 6 ends held by a saving child, 2 herds of Python threads, 2 backlogs, 1 relaying gateway, 13 not diagnosed | open |
-| No pointer to `recover` with one member gone and two empty | it waits to hear from all three | open |
+| No pointer to `recover` with one member gone and two empty | it waits to hear from all three | two are enough; tested in `health.rs` |
 
 ## Open
 
@@ -67,5 +67,6 @@ No wrong answer, lost update, early release or zombie output. Rounds by worst st
 - With one backup paused and the other's syncs 120 ms slow, the budget held `dispatch` below 4,000 requests a second after it had written a large file.
   Single connections then waited 2.6 s and more with no failover, and 3.5 and 4.7 s across one. The test of a deaf primary lost its slow disk when it failed so, which made it easier and mended nothing.
   That setup is back as a test of its own, which fails with waits of 3.9 to 6.5 s, and is ignored until this is mended. The budget's window is the first suspect.
+  It was, and [is mended](restart-and-copy-stalls.md).
 - `campaign --seed 2 --faults 20 --only gateway` fails `stall`, after seconds with no gateway at all. In one case (3.16 s, twice in two runs) the client's resend went to the dead gateway, a millisecond
   before the router knew better. In the other (6 s, once) a Linux client sent new data for 5 s, had it all acknowledged by SACK, and did not resend the hole before it. Why is not known.

@@ -63,8 +63,9 @@ impl Echoes {
         (sent < arrived + LATE).then(|| Transit { sent: sent.min(arrived), arrived })
     }
 
-    /// Whether the other node is heard, and has long heard nothing from this one.
-    pub fn is_deaf(&self) -> bool {
-        self.unanswered > timeout::LONGEST
+    /// Whether the other node is heard, and has heard nothing from this one for longer than it may be silent.
+    /// This one's heartbeats may be the slow kind, and one of them may be lost besides.
+    pub fn is_deaf(&self, allowed_silence: Duration) -> bool {
+        self.unanswered > timeout::LONGEST.min(allowed_silence + 2 * INTERVAL * SLOW_EVERY)
     }
 }

@@ -124,7 +124,7 @@ impl Peers {
     pub fn hear(&mut self, peer: Peer, mut health: Health) {
         let trouble = match self.links.get(&peer.1) {
             _ if health.verdict.incarnation().is_none() => None,
-            Some(link) if link.echoes.is_deaf() => Some(Cause::Deaf),
+            Some(link) if link.echoes.is_deaf(self.timeouts.after(peer.1, Some(health))) => Some(Cause::Deaf),
             _ if health.primary => self.lone_trouble(peer),
             _ => None,
         };

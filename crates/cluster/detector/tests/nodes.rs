@@ -129,6 +129,16 @@ fn a_node_that_is_heard_but_hears_nothing_is_suspected() {
 }
 
 #[test]
+fn a_deaf_primary_is_suspected_sooner_than_a_deaf_backup() {
+    for (deaf, observers) in [(0, 2), (1, 0)] {
+        let mut nodes = Nodes::new([1.0; 3]);
+        (0..3).for_each(|from| nodes.delays[from][deaf] = None);
+        let suspicions = nodes.suspicions_within(750);
+        assert_eq!(suspicions.iter().filter(|(.., cause)| *cause == Cause::Deaf).count(), observers);
+    }
+}
+
+#[test]
 fn the_first_heartbeat_after_a_partition_ends_the_suspicion() {
     let mut nodes = Nodes::new([1.0; 3]);
     let whole = std::mem::take(&mut nodes.delays);

@@ -1,0 +1,78 @@
+# Stalls in copies and restarts
+
+- **Problem.** A failover beside a slow disk stalled for up to 6.5 s, one beside a far backup that was copying for 6.9 s, and a power cut with 2 GB for 7.5 s. A copy that lost its source began again.
+- **Choice.** Let the window open for a disk that commits in lumps, send a far backup its increment over the link that it has, resume copies, and load past the page cache.
+- **Result.** The first now takes 1.6 to 1.9 s, and the second 2.8 s. **The third is not mended.**
+
+All figures are of `dispatch` at the reference load, from the optimized test build, on five cores of an Intel Xeon (Emerald Rapids) whose other cores and disk were busy.
+Clusters' folders were in memory, but for the heap of 2 GB. A stall is a connection's longest silence unless it says otherwise.
+
+## A disk whose syncs take 120 ms
+
+The guess was that the window stays at 1 MB because no commit counts as unloaded. A trace of each cut and commit showed that, and three more causes.
+
+1. **No commit was unloaded,** so the aim stayed below what any commit took. Now one that misses the aim at the smallest window stands in for it.
+   The price: behind a backup that takes only 10 MB a second, a heavy writer's output is held longer, though for under 500 ms in the model.
+2. **The window followed the first epoch of each lump,** which has the least ahead of it, and so settled near 1.4 MB. It now follows the best rate of the round.
+   Doing that after a late commit too made it a round slower to shrink on a link that fell from 100 to 2 MB a second, so then only that commit counts.
+3. **An entry of over 256 kB waited for two flushes.** It set out before its sync was asked for, and the sync then joined the next batch. This held for any disk.
+4. **A deaf primary had a second,** like a backup, though a silent one has 200 ms. It now has 400 ms more than its silence would, for two of a backup's slow heartbeats.
+
+A new primary also starts with a window that is larger by what its path holds, since it begins with a backlog. On a far and thin path that overshoots once, to 0.9 s in the model.
+
+| `lagging::*_beside_a_slow_disk_*` | Runs | Stall |
+|---|---|---|
+| before | 4, and one here | 3.9 to 6.5 s, and 1.8 s |
+| a first version of 1 | 4 | 1.8, 3.0, 3.2 and 3.2 s |
+| 1 to 3 | 13 | 1.7 to 2.8 s |
+| all | 6 | 1.6 to 1.9 s |
+
+`lagging::a_backup_that_must_copy_*` went from up to 2.7 s to 0.9, 1.2 and 1.3 s.
+
+## A far backup that is copying
+
+Its 26 MB took 4 s on a new TCP connection, whose window starts at 14 kB. The options:
+
+| | |
+|---|---|
+| acknowledge entries during the copy | Only one machine could then run the state that clients were told of. |
+| keep more log for a backup that is away | It only moves the edge, at 256 MB for each service of a lost rack. |
+| many connections at once | Each doubling gains one round trip of twenty. |
+| the replicas' link for every copy | Gigabytes would be encrypted on the thread that cuts epochs. |
+| the link, for an increment whose dial takes over 20 ms (built) | The dial costs a round trip, but the link between two backups is idle, and knows no round trip of its own. |
+
+The copy now takes 1.5 s, and the promotion follows 0.4 s later. Two more round trips pass before the last client is answered, since clients send the rest of their backlog only after the first ACK.
+
+| The backup is late by | over TCP | over the link |
+|---|---|---|
+| 150 ms (`lagging::*_a_far_backup_begins_to_copy`) | 4.2 s | 1.9, 2.1 and 2.1 s |
+| 200 ms | 6.0 s (6.3 to 6.9 s with the old window) | 2.8 s three times; 2.5, 2.6 and 2.6 s earlier |
+
+A larger copy still takes longer, by its bytes.
+
+## A copy that loses its source
+
+The pages that have arrived are the service's state at the first export's index. So the next source sends, up to the last of them, only what changed since then (`image/src/resume.rs`).
+The protocol needs the image as it was before the copy, so the torn one is kept aside, and dropped as soon as the image moves. A source that is behind the first, or of another timeline, sends everything.
+A restart of the receiver still begins again. Without this, a copy of 96 MiB that lost its source half way received 153 MB. Tests: `reprotection::a_copy_whose_source_is_lost_*`, and `image`'s model.
+
+## Loading
+
+Filling 2 GB of a memfd took 1.2 s with `pwrite`, and 2.2 to 2.3 s of processor time through a mapping, on four threads; in memory that the virtual machine had never used, one thread took 4 to 6 s.
+Writes to one file take turns, so threads gain `pwrite` little. An import now writes runs of pages so, the store reads past the page cache on a thread of its own, and three more scan the log meanwhile.
+
+With a checkpoint of 1 GB and 1.6 GB of segments, just after the heap was filled:
+
+| | load | replay | first answer |
+|---|---|---|---|
+| three replicas on one disk, one thread scanning (three runs) | 3.9 to 4.2 s | 1.4 to 1.6 s | 5.4 to 5.6 s |
+| the same, with three, while the disk was busier (one run) | 5.6 s | 1.2 s | 6.9 s |
+| one replica, with one thread scanning, and with three | 2.1 and 1.7 s | 1.0 s | |
+
+The worst wait after the machines' return was 6.1 to 7.7 s, which is no better than [before](two-stalls.md): the three now wait for their disk, with over half of the cores idle.
+A machine with a disk to itself is near the bound, and past it with a long log, which may be half the checkpoint's size and is replayed on one thread. To keep 3 s at any size, the program would have to start
+before its pages are read, and the log be replayed for each page as it is touched. Not built.
+
+**Small heaps** load in 0.3 to 0.45 s at 200 MB, so the first answer waits for old leases, 1.3 s after the return. What follows is the backlog: 120,000 requests from an outage of 30 s took 2.3 s more.
+Fourteen rounds of the campaign, with 207 faults, had no stall over 3 s. The worst, 2.8 and 2.9 s, was a power cut at the full load whose new primary went deaf at once, before cause 4 above was mended.
+The earlier campaign's 3 to 9 s with small heaps, and its relaying gateway (seed 936003), did not come again, and are not explained.
