@@ -45,7 +45,8 @@ The copy now takes 1.5 s, and the promotion follows 0.4 s later. Two more round 
 
 | The backup is late by | over TCP | over the link |
 |---|---|---|
-| 150 ms (`lagging::*_a_far_backup_begins_to_copy`) | 4.2 s | 1.9, 2.1 and 2.1 s |
+| 120 ms (`lagging::*_a_far_backup_begins_to_copy`) | 3.8 s | 1.5 and 1.6 s |
+| 150 ms | 4.2 s | 1.9, 2.1 and 2.1 s |
 | 200 ms | 6.0 s (6.3 to 6.9 s with the old window) | 2.8 s three times; 2.5, 2.6 and 2.6 s earlier |
 
 A larger copy still takes longer, by its bytes.

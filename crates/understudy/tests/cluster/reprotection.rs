@@ -122,13 +122,16 @@ fn a_copy_whose_source_is_lost_goes_on_from_another() {
     cluster.ok(&format!("dev fault wipe {empty}"));
     await_value(|| cluster.bytes_received(empty), |bytes| *bytes > HEAP / 2);
     let log = || fs::read_to_string(cluster.lab.log(empty)).unwrap();
-    let source = log().rsplit("copying source=").next().unwrap()[..2].to_owned();
+    let since_it_began = |log: &str| log.rsplit("copying source=").next().unwrap().to_owned();
+    let (source, seen) = (since_it_began(&log())[..2].to_owned(), log().len());
 
+    // It comes back, since it may be the primary, without which nobody orders a copy.
     cluster.ok(&format!("dev fault isolate {source}"));
-    await_value(log, |log| log.contains(" copied "));
+    await_value(log, |log| log[seen..].contains(&format!("node={source} verdict=Suspected")));
+    cluster.ok(&format!("dev fault heal {source}"));
+    await_value(log, |log| since_it_began(log).contains(" copied "));
     let received = cluster.bytes_received(empty);
     assert!(received < HEAP / 10 * 14, "{received} bytes");
-    cluster.ok(&format!("dev fault heal {source}"));
     cluster.await_state("depot", State::Protected);
     assert_unharmed(load);
 }
