@@ -38,6 +38,8 @@ a gateway that is paused now has one admitted packet in hand at most.
 
 **Kept.** A busy gateway reads its sockets on each turn without asking `epoll` first, which was 1.6% of its time, and 3.5% at 500 requests a second. On a primary, the packets of a train share one allocation.
 
+`bench gateways --gateways 1 --services 8` did not move: 292,000 and 278,000 packets a second for each core at c956810, and 290,000 and 286,000 at b758e15.
+
 ## What bounds a transfer, and the stock servers
 
 In `bench stream` the primary's thread is 87-100% busy, and half of the cores are idle. On the way down, the links to the two backups take 43% of it, the records of the socket's buffer 13%, and the tunnel 13%.

@@ -2,7 +2,7 @@
 
 - **Problem.** Each connection could buffer 4 MB. Under overload the backlog lay there, as replicated state, and each request had come as a packet of its own.
 - **Choice.** Start at 64 kB. Grow to twice what the program reads in a round trip, and only while it keeps up.
-- **Result.** Offered twice the most, a machine answers 92% of that most, where it answered 67%.
+- **Result.** Offered twice the most, a machine answers 86-94% of that most, where it answered 67%. The aim is 90%.
 
 A program that is behind now closes its windows, so the backlog waits in its clients' own send buffers. They pack it into full segments, and send one only when the program has made room.
 In a profile of the overload, the gateways' share of the measured cores' work fell from 15% to 8%.
@@ -11,6 +11,9 @@ In a profile of the overload, the gateways' share of the measured cores' work fe
 |---|---|---|---|
 | 4 MB | 47,951 | 67% | 18 ms |
 | growing | 78,742 | 92% | 11 ms |
+| growing, at b758e15, three runs beside busier neighbours | 57,380, 61,147, 61,785 | 86, 94, 92% | 16, 13, 13 ms |
+
+Three more runs at b758e15 gave 94, 141 and 80%, with the quiet service's p99 at 0.4-1.3 s. Other work had then filled the host's memory, and Linux reported stalls for it, which is the likely cause.
 
 **The rule.** Linux measures the peer's round trip from the receiving end, which takes timestamps. We send none, and our round trip also has the time for which a window is held. So the period is the
 connection's own estimate plus 250 ms. That is generous, so a second condition does the real work: a buffer grows only on a read that leaves it three quarters empty.
