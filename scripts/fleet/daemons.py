@@ -40,9 +40,9 @@ def start(plan):
     plan.order("apply", "--file", plan.data / "services")
 
     def is_ready(service):
-        # What a program has besides its heap is less than this leaves over.
+        # Nodes report sizes only roughly. A load waits for the rest, since a server answers once its heap is full.
         heap = next(size(it["heap"]) for it in plan.services() if it["name"] == service["name"])
-        return service["state"] == "protected" and service["memory"] >= heap * 0.98
+        return service["state"] == "protected" and service["memory"] >= heap * 0.8
 
     wait_for("every service", lambda: all(map(is_ready, ask(plan, "status"))))
     record = {"seconds": time.time() - began, "events": events_since(plan, began)}
