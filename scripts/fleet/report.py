@@ -62,9 +62,10 @@ def describe_loss(services, operator, lost):
         if before and not protected and all(has_three_copies(it, lost) for it in now.values()):
             protected, after = look["time"], dict(now)
     print(f"  lost within {max(lost.values()) - struck:.1f} s: {', '.join(lost)}")
+    outcome = "all had three copies"
     if not protected:
         protected, after = operator["status"][-1]["time"], now
-        print(f"  NOT PROTECTED at the end: {[it['name'] for it in now.values() if not has_three_copies(it, lost)]}")
+        outcome = f"{[it['name'] for it in now.values() if not has_three_copies(it, lost)]} STILL LACKED A COPY"
 
     received, waits = Counter(), []
     for name, service in after.items():
@@ -74,7 +75,7 @@ def describe_loss(services, operator, lost):
         waits += [it for it in times if it > 0][:1] if lost.keys() & before[name]["members"] else []
     moves = [it["time"] / 1000 - struck for it in operator["events"] if it["kind"] == "moving"]
     first_move = min((it for it in moves if it > 0), default=0)
-    print(f"  all had three copies after {protected - struck:.0f} s; the first move came after {first_move:.0f} s")
+    print(f"  {outcome} after {protected - struck:.0f} s; the first move came after {first_move:.0f} s")
     print(f"  until each had, s: {spread(waits or [0])}")
     print(f"  {sum(received.values()):.1f} GB copied, of which one node got {max(received.values(), default=0):.1f}")
     needless = [it for it in operator["events"] if it["kind"] == "failover" and before[it["subject"]]["primary"] not in lost]
