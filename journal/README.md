@@ -10,6 +10,8 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [The trap, and what it costs](trap.md). Raise a signal with seccomp, and wait for the supervisor in a seccomp notification.
 - [The kernel in the program's address space](kernel-in-place.md). Load a second copy of our executable into each process, run the kernel on the calling thread, and turn busy call sites into jumps.
 - [Who gets a CPU, and how a carrier waits](turns.md). Woken threads go before computing ones, and a carrier watches for its summons before it sleeps.
+- [Crowds of threads and processes](crowds.md). Threads that only timed out go last, brief sleepers get every other turn, and computing threads half of the time.
+- [Mappings for the next child](leftovers.md). A host process keeps its mappings when its space ends, and the next space takes over those that are right for it.
 - [What the kernel itself costs](kernel-cost.md). Hash the tables that need no order, and keep descriptors in blocks that a `fork` shares.
 - [When a second carrier pays](second-carrier.md). Not for brief threads, nor while carriers mostly wait for the kernel's lock.
 - [The kernel as records](kernel-as-records.md). Keep state in tables that note each mutable borrow, and make a blocked call again from its start.
