@@ -351,6 +351,13 @@ impl Scheduler {
                     || clock.now() >= turn.is_safe_until && self.kept_waiting(clock.now()).is_some())
     }
 
+    /// The carrier's thread has waited for the supervisor, as all do after a restore. That is not computing.
+    pub fn excuse(&mut self, waited: Duration) {
+        if let Some(turn) = &mut self.own_cpu().turn {
+            turn.charged_until = turn.charged_until + waited;
+        }
+    }
+
     pub fn renew_turn(&mut self, now: Moment) {
         if let Some(turn) = &mut self.own_cpu().turn {
             (turn.ends, turn.is_safe_until) = (now + TIME_SLICE, now + TIME_SLICE);

@@ -144,7 +144,11 @@ impl World {
             self.kernel.allocated_part(self.host.machine.disk_limit, (space, address), mapping, is_write);
         let mapping = mapping.ok_or(Refusal::NoDisk)?;
         self.publish_sizes();
-        self.host.page_in(space, address, is_write, mapping).then_some(()).ok_or(Refusal::NoMemory)
+        let asked = self.host.clock.now();
+        let has_room = self.host.page_in(space, address, is_write, mapping);
+        self.host.clock.forget();
+        self.host.scheduler.excuse(self.host.clock.now() - asked);
+        has_room.then_some(()).ok_or(Refusal::NoMemory)
     }
 
     /// Carries out the instruction at `rip`, if it is one that would show the host's processor or clock.

@@ -114,6 +114,13 @@ impl Primary {
             let slower_at = slow_at(heir).filter(|_| heirs.iter().any(|(other, _)| slow_at(other).is_none()));
             return Some((*heir, slower_at.unwrap_or(*since).max(*since) + STEADY));
         }
+        // A newcomer was slow only while it caught up. Passing it over would cost clients a second handover.
+        let is_new = |since: Moment| now < since + 2 * STEADY && !local.resigning && !local.hampered;
+        if let Some((heir, _)) = heirs.iter().find(|(voter, since)| is_preferred(voter) && is_new(*since))
+            && let Some(slow_at) = slow_at(heir)
+        {
+            return Some((*heir, slow_at + STEADY));
+        }
         heirs.sort_by_key(|(voter, since)| {
             (slow_at(voter).is_some(), !is_preferred(voter), !local.wants(voter.node), *since)
         });
