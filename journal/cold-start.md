@@ -10,4 +10,9 @@ Keys are spread over the heap, so nearly each of the first thousand requests pai
 An image's granules mostly lie in order, since a copy and a growing heap both fill them so. A run costs about 20 µs for each granule, for checking that its pages are in place and for write-protecting them.
 A heap that grew downwards or at random gets single windows, as before.
 
+Two more things lengthened a drain. A thread that waited for its pages passed for one that computes, and went to the back of the line: not charging it for that
+took the longest wait at 200 MB from 75 and 60 ms to 56 and 48. And each service was handed over twice, a second apart, since the newcomer that should lead had just been slow over its copy.
+
+What is left is flat: about 30 ms of first touches for 68 threads. Keeping to one carrier meanwhile gained nothing (54 and 83 ms, against 72).
+
 Not built: a successor that maps its heap before a handover. It would need the kernel's memory map while it is still a backup, and every epoch that moves a page would have to undo some of it.
