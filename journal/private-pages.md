@@ -46,6 +46,8 @@ back when it is next written, so the heap doesn't scatter over many saves. Givin
 
 ## Large epochs
 
+[Programs that write many pages](many-pages.md) has overtaken this.
+
 Comparing is shared among up to four threads from 512 pages on, and the image is updated after the program has gone on. While requests keep coming, an epoch is full at 4 MB of
 written pages. Before, a program ran for three times its last pause, so a collector made each epoch larger than the last. With Java at 1 GB and 50 MB/s of garbage, p50 fell from 23 ms
 to 11. p99 stayed at 130-320 ms: a collection writes a few bytes to each of tens of thousands of pages, and each costs about 10 µs where it costs the collector nothing natively.
