@@ -142,8 +142,11 @@ fn timer_settime(
         new.remaining = new.remaining.map(|reading| reading.saturating_sub(cx.read_clock(clock)));
     }
     let before = replace(cx, id, new)?;
-    cx.kernel.signals.timers[(cx.pid, id)].follows_wall_clock =
-        clock == Clock::Wall && flags & TIMER_ABSTIME != 0;
+    if clock == Clock::Wall && flags & TIMER_ABSTIME != 0 {
+        cx.kernel.signals.times_of_day.insert((cx.pid, id), ());
+    } else {
+        cx.kernel.signals.times_of_day.remove(&(cx.pid, id));
+    }
     cx.write_unless_null(old, &before.export())?;
     Ok(0)
 }

@@ -44,6 +44,8 @@ state::saved! {
         actions: Table<(Pid, i32), SigAction, 19>,
         pub pending: pending::Pending,
         pub timers: Table<(Pid, i32), Timer, 21>,
+        /// The timers that were last set for a time of day.
+        pub times_of_day: Table<(Pid, i32), (), 86>,
     }
 }
 

@@ -25,8 +25,6 @@ pub(crate) struct Timer {
     interval: Duration,
     /// When it next expires: on its CPU clock, or else on the monotonic one.
     due: Option<Duration>,
-    /// It was set for a time of day.
-    pub follows_wall_clock: bool,
     /// Expirations since its pending signal was sent, and before the last one was taken.
     missed: u32,
     pub overrun: u32,
@@ -49,8 +47,7 @@ pub(crate) struct Setting {
 
 impl Timer {
     pub fn new(clock: Clock, expiry: Option<Expiry>) -> Timer {
-        let interval = Duration::ZERO;
-        Timer { clock, expiry, interval, due: None, follows_wall_clock: false, missed: 0, overrun: 0 }
+        Timer { clock, expiry, interval: Duration::ZERO, due: None, missed: 0, overrun: 0 }
     }
 }
 
@@ -103,6 +100,7 @@ impl Kernel {
     pub(crate) fn delete_timers(&mut self, pid: Pid, ids: std::ops::RangeInclusive<i32>) {
         for ((_, id), _) in self.signals.timers.remove_range((pid, *ids.start())..=(pid, *ids.end())) {
             self.alarms.set(Alarm::Timer(pid, id), None);
+            self.signals.times_of_day.remove(&(pid, id));
         }
     }
 
@@ -126,7 +124,7 @@ impl Kernel {
 
     /// For a timer that was set for a time of day, `step` has passed besides what the monotonic clock shows.
     pub(crate) fn step_timer(&mut self, pid: Pid, id: i32, step: Duration, now: Moment) {
-        if self.signals.timers[(pid, id)].follows_wall_clock {
+        if self.signals.times_of_day.contains_key(&(pid, id)) {
             self.expire_timer(pid, id, now + step);
             let due = &mut self.signals.timers[(pid, id)].due;
             *due = due.map(|due| due.saturating_sub(step));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kernel::{Kernel, Next};
-use state::{MemoryRecords, Saved};
+use state::{Kind, MemoryRecords, Saved};
 use syscalls::x86_64::Sysno;
 
 use crate::caller::{Caller, SCRATCH};
@@ -85,4 +85,17 @@ fn a_span_stays_as_long() {
     for (wait, result) in WAITS {
         assert_eq!(wait_across(3 * HOUR, wait, 0), (result, 2 * HOUR));
     }
+}
+
+#[test]
+fn a_timer_that_was_stored_before_any_followed_the_wall_clock_still_loads() {
+    const TIMERS: Kind = Kind(21);
+    /// On the wall clock, with no signal, not armed, and with five overruns.
+    const STORED: [u8; 7] = [1, 0, 0, 0, 0, 0, 5];
+    let (caller, mut records) = (&mut Caller::start(), MemoryRecords::default());
+    caller.call(Sysno::timer_create, &[REALTIME, 0, SCRATCH]);
+    caller.kernel.save_changes(&mut records);
+    *records.0.iter_mut().find(|(key, _)| key.kind == TIMERS).unwrap().1 = STORED.to_vec();
+    caller.kernel = Kernel::restore(&records).unwrap();
+    assert_eq!(caller.call(Sysno::timer_getoverrun, &[0]), 5);
 }
