@@ -18,7 +18,9 @@ The guess was that the window stays at 1 MB because no commit counts as unloaded
 3. **An entry of over 256 kB waited for two flushes.** It set out before its sync was asked for, and the sync then joined the next batch. This held for any disk.
 4. **A deaf primary had a second,** like a backup, though a silent one has 200 ms. It now has 400 ms more than its silence would, for two of a backup's slow heartbeats.
 
-A new primary also starts with a window that is larger by what its path holds, since it begins with a backlog. On a far and thin path that overshoots once, to 0.9 s in the model.
+A new primary also starts with a window that is larger by what its path holds, since it begins with a backlog. On a thin path that overshoots once, for a writer that is faster than the path.
+In the model, with a round trip of 50 ms, the longest commit at 10, 5, 2 and 1 MB a second went from 0.19, 0.33, 0.75 and 1.4 s to 0.38, 0.92, **3.4 and 7.3 s**: the first commit's time is all taken for latency.
+With 200 ms and 10 MB a second it is 0.9 s, and the window's two tests of that path were eased to allow it.
 
 | `lagging::*_beside_a_slow_disk_*` | Runs | Stall |
 |---|---|---|
