@@ -2,7 +2,7 @@
 
 - **Problem.** A failover beside a slow disk stalled for up to 6.5 s, one beside a far backup that was copying for 6.9 s, and a power cut with 2 GB for 7.5 s. A copy that lost its source began again.
 - **Choice.** Let the window open for a disk that commits in lumps, send a far backup its increment over the link that it has, resume copies, and load past the page cache.
-- **Result.** The first now takes 1.6 to 1.9 s, and the second 2.8 s. **The third is not mended.**
+- **Result.** The first now takes 1.6 to 1.9 s, and the second 2.6 to 3.5 s. **The third is not mended.**
 
 All figures are of `dispatch` at the reference load, from the optimized test build, on five cores of an Intel Xeon (Emerald Rapids) whose other cores and disk were busy.
 Clusters' folders were in memory, but for the heap of 2 GB. A stall is a connection's longest silence unless it says otherwise.
@@ -47,10 +47,11 @@ The copy now takes 1.5 s, and the promotion follows 0.4 s later. Two more round 
 
 | The backup is late by | over TCP | over the link |
 |---|---|---|
-| 120 ms (`lagging::*_a_far_backup_begins_to_copy`) | 3.8 s | 1.5 and 1.6 s |
-| 150 ms | 4.2 s | 1.9, 2.1 and 2.1 s |
+| 120 ms | 3.8 s | 1.5 and 1.6 s |
+| 150 ms (`lagging::*_a_far_backup_begins_to_copy`) | 4.2 s | 1.9 to 2.1 s in eight runs |
 | 200 ms | 6.0 s (6.3 to 6.9 s with the old window) | 2.8 s three times; 2.5, 2.6 and 2.6 s earlier |
 
+The test began at 200 ms, **which the system does not reliably pass**: of eleven more runs, on four or six cores, eight took 2.6 to 2.8 s, and the others 3.1, 3.2 and 3.5 s.
 A larger copy still takes longer, by its bytes.
 
 ## A copy that loses its source

@@ -129,7 +129,7 @@ fn a_primary_may_die_just_as_a_far_backup_begins_to_copy() {
         scene.strike("pause", late);
         cluster.await_state("service", State::Degraded);
         await_flow(&scene.load, 4);
-        let lag = Lag { delay_ms: 120, jitter_ms: 0, duplicate_percent: 0 };
+        let lag = Lag { delay_ms: 150, jitter_ms: 0, duplicate_percent: 0 };
         let _lagging = cluster.lab.lag(late, &[scene.primary, other], lag).unwrap();
         scene.strike("resume", late);
         await_value(
