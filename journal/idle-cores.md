@@ -24,7 +24,9 @@ That is a plain trade, made because d2666eb has 11 to 38 ms there, on 0.5 cores.
 
 - **An epoch's fixed cost is about 1 ms of CPU in all,** half of it the primary's. It is spread over everything, since each part starts with cold caches: packing 3 kB takes 13 µs.
 - **Both backups now apply epochs 40 ms at a time.** The faster one used to apply each as it came.
-- **Input is taken once in an epoch** while requests keep coming. A quarter of the gateways' datagrams had woken the primary for a second intake: 76 µs a request fell to 73.
+- **Taking input only once in an epoch** was a mistake, which 852df1a has. It saved 3 µs of a request's 160, and with four services p99 was the same. But what comes while the
+  program runs then waits for a whole epoch more. On the full machine, switching between runs, p99 was 10.9-13.0 ms with it and 9.2-10.7 without, leaving out runs in which the disk hung.
+  Taking input right up to the cut was no better than stopping at the first answer, and nor was a longer wait for a busy program.
 - **Short scheduler slices** (200 µs, by `sched_setattr`) for backups, logs and gateways, so that they would overtake programs. On six cores p99 was 11.6, 13.1 and 16.1 ms, against 11.3, 17.0 and 21.0
   in the runs between, while the machine itself drifted by as much. With the primaries too it was 21.9, 14.6 and 16.4. Not kept.
 - **A wrong guess.** The first run after a fill had p99 of 40-80 ms, and we blamed 24 hurried checkpoints. So we had all of a machine's background writes share half of the disk's time.

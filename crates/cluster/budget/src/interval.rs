@@ -78,10 +78,8 @@ impl Interval {
     pub fn input_at(&self, open: Open, clients: &Clients) -> Moment {
         match self.intakes {
             None => self.gathers_until(clients).unwrap_or(self.last_cut),
-            // It would only keep the program from finishing the answers that it has begun, and wake us again.
-            Some((_, last)) if open.is_busy && (open.has_output || clients.keep_coming()) => {
-                last + self.grace()
-            }
+            // It would only keep the program from finishing the answers that it has begun.
+            Some((_, last)) if open.is_busy && open.has_output => last + self.grace(),
             _ => self.last_cut,
         }
     }
