@@ -18,9 +18,9 @@ The guess was that the window stays at 1 MB because no commit counts as unloaded
 3. **An entry of over 256 kB waited for two flushes.** It set out before its sync was asked for, and the sync then joined the next batch. This held for any disk.
 4. **A deaf primary had a second,** like a backup, though a silent one has 200 ms. It now has 400 ms more than its silence would, for two of a backup's slow heartbeats.
 
-A new primary also starts with a window that is larger by what its path holds, since it begins with a backlog. On a thin path that overshoots once, for a writer that is faster than the path.
-In the model, with a round trip of 50 ms, the longest commit at 10, 5, 2 and 1 MB a second went from 0.19, 0.33, 0.75 and 1.4 s to 0.38, 0.92, **3.4 and 7.3 s**: the first commit's time is all taken for latency.
-With 200 ms and 10 MB a second it is 0.9 s, and the window's two tests of that path were eased to allow it.
+A new primary also starts with a window that is larger by what its path holds, since it begins with a backlog. At first we took the time of any first commit for the path's latency. On a thin path it is mostly bytes:
+in the model, with a round trip of 50 ms and 2 MB a second, the longest commit went from 0.75 s to **3.4**. Now only a small first commit counts, and it is 0.75 s again, with stalls of 1.8 and 2.0 s in the test below.
+One of the window's tests demanded the window that had stuck, with commits under 350 ms at 3 MB a second over a 200 ms path. It now demands 7 MB a second, and allows 800 ms, as for a path whose length is known.
 
 | `lagging::*_beside_a_slow_disk_*` | Runs | Stall |
 |---|---|---|

@@ -107,7 +107,8 @@ impl Window {
         if is_last && self.adjusted_at.is_none_or(|at| flight.cut_at >= at) {
             let is_first = self.adjusted_at.is_none();
             self.adjust(now, flight.queued, took, path);
-            if is_first && flight.queued <= USUAL / EPOCHS {
+            // A larger commit may have been slow for its bytes.
+            if is_first && flight.queued <= UNLOADED {
                 self.size = self.size.max(first_size(took.min(LONGEST_UNLOADED), path));
             }
         }
@@ -211,18 +212,16 @@ mod tests {
         }
     }
 
-    /// The first window is too large for so thin a path, which costs little.
-    fn settled_on_a_long_path(known: Path) -> (Duration, f64) {
-        let mut pipe = Pipe::new();
-        let (at_first, _) = pipe.run(10e6, 200 * MS, known);
-        assert!(at_first < 1000 * MS, "{at_first:?}");
-        pipe.run(10e6, 200 * MS, known)
+    #[test]
+    fn a_long_round_trip_is_not_taken_for_a_queue() {
+        let (longest, achieved) = Pipe::new().run(10e6, 200 * MS, NEAR);
+        assert!(longest < 800 * MS && achieved > 7e6, "{longest:?}, {achieved}");
     }
 
     #[test]
-    fn a_long_round_trip_is_not_taken_for_a_queue() {
-        let (longest, achieved) = settled_on_a_long_path(NEAR);
-        assert!(longest < 800 * MS && achieved > 7e6, "{longest:?}, {achieved}");
+    fn a_thin_path_is_not_taken_for_a_long_one() {
+        let (longest, _) = Pipe::new().run(2e6, 50 * MS, NEAR);
+        assert!(longest < 800 * MS, "{longest:?}");
     }
 
     #[test]
@@ -255,7 +254,7 @@ mod tests {
 
     #[test]
     fn a_long_path_whose_round_trip_is_known_is_kept_full() {
-        let (longest, achieved) = settled_on_a_long_path(Path { round_trip: 200 * MS, ..NEAR });
+        let (longest, achieved) = Pipe::new().run(10e6, 200 * MS, Path { round_trip: 200 * MS, ..NEAR });
         assert!(longest < 800 * MS && achieved > 9e6, "{longest:?}, {achieved}");
     }
 
