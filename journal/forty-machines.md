@@ -34,7 +34,7 @@ Running the timers on every control daemon was written and dropped: they start a
 
 **An overloaded gateway collapses.** In one run a client's machine lost half of its four cores to its host. Answers took 200 ms and more; within two seconds they fell to a tenth, while the gateway and the tunnel used
 more CPU than before. All 16 of its services stalled, for 4 to 10 s, and no other did. At 4,000 a second the same befell exactly the services of six gateways. We guess that both ends' retransmissions, on
-1,024 connections, feed the queue that caused them; no packets were captured. One of the 16 also failed over, after its replica was twice busy for 0.4 s, and so did three at 4,000. Why is not known.
+1,024 connections, feed the queue that caused them; no packets were captured. [Counts on one machine](gateway-backlog.md) later bore that out, and it is partly mended. One of the 16 also failed over, after its replica was twice busy for 0.4 s, and so did three at 4,000. Why is not known.
 
 **Failovers from machines that their hosts starved.** At least thirteen under load were of machines that had 3.4 to 4.6 of their 8 cores withheld, and whose heartbeats were late. Four more just after a start were of one with 3.3 withheld.
 That is the rule for a machine that turns slow. One service also lost its term and won it again just after the loss, which was not diagnosed.
