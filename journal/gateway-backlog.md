@@ -1,8 +1,8 @@
 # A gateway that falls behind
 
 - **Problem.** A gateway that lost its CPU for one second never recovered, though it then had about as much as it had needed before. Copies of what was in its queue filled that queue.
-- **Choice.** A primary sends no copy of what a gateway has queued, and follows up only when that makes no progress. The gateway gives a backlog in its tunnel two turns in three.
-- **Result.** It recovers within two seconds, and the stall is 1.0 to 1.3 s, from 4.9 to 6.8 s. One that *stays* short of CPU still breaks the 3 s, and can now take longer to get over it.
+- **Choice.** None yet. In dbd6775 a primary sent no copy of what a gateway had queued, and the gateway gave a backlog in its tunnel two turns in three. That was taken out again.
+- **Result.** It took that stall from 4.9-6.8 s to 1.0-1.3. But a lasting shortage got worse, and the test of a flapping gateway stalled for over 3 s in 3 runs of 9.
 
 ## How it was found
 
@@ -32,7 +32,7 @@ The tunnel's socket held 11 to 16 MB, and the device dropped nothing. So the que
 | follow up only without progress, and only what preceded the probe | | 6.3 and 6.5 s |
 | that, the tunnel first, and no overdue replay while behind | | 11 and 12 s |
 | the second row, and no copies of what is queued | 1.1 and 3.7 s | 5.1 s |
-| **that, and the tunnel first** (built) | 1.0 to 1.3 s in five runs | 5.2 s |
+| **that, and the tunnel first** (dbd6775) | 1.0 to 1.3 s in five runs | 5.2 s |
 | that, no overdue replay while behind, and fresher answers to probes | | 2.2 to 4.9 s; too close to tell |
 
 These were measured before a segment that opens the window was exempted. After that, three runs of the first column stalled for 1.0 to 1.2 s.

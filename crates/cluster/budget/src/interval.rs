@@ -5,6 +5,7 @@
 //! the more requests share an epoch, and on an idle machine the multiple is smaller.
 //! Input waits for the interval's end too, and is then served in one run.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use state::Moment;
@@ -13,7 +14,7 @@ use crate::Open;
 use crate::clients::Clients;
 use crate::settings::interval::{
     COST_FACTOR, DOUBLES_EVERY, ESTIMATE_STEP, FEW_PACKETS, IDLE_COST_FACTOR, IDLE_SHARES, LONGEST,
-    LONGEST_FOR_FEW, LONGEST_RUN, SHORTEST, SILENT, WORTH_SHIPPING,
+    LONGEST_FOR_FEW, LONGEST_RUN, ROOMY_LONGEST, ROOMY_SHARES, SHORTEST, SILENT, WORTH_SHIPPING,
 };
 
 pub(crate) struct Interval {
@@ -116,12 +117,15 @@ impl Interval {
 
     /// An epoch took this long from its cut to its commit, apart from its time on the wire.
     pub fn note_cost(&mut self, cost: Duration, idle_share: f64) {
-        let idleness =
-            ((idle_share - IDLE_SHARES.start) / (IDLE_SHARES.end - IDLE_SHARES.start)).clamp(0.0, 1.0);
-        let factor = f64::from(COST_FACTOR) * (1.0 - idleness) + IDLE_COST_FACTOR * idleness;
+        let blend = |shares: Range<f64>, busy: f64, idle: f64| {
+            busy + (idle - busy) * ((idle_share - shares.start) / (shares.end - shares.start)).clamp(0.0, 1.0)
+        };
+        let factor = blend(IDLE_SHARES, COST_FACTOR.into(), IDLE_COST_FACTOR);
+        let longest =
+            Duration::from_secs_f64(blend(ROOMY_SHARES, LONGEST.as_secs_f64(), ROOMY_LONGEST.as_secs_f64()));
         let step = self.length / ESTIMATE_STEP;
         let is_for_few = (1..FEW_PACKETS).contains(&self.last_packets);
-        let aim = if is_for_few { LONGEST_FOR_FEW } else { cost.mul_f64(factor).clamp(SHORTEST, LONGEST) };
+        let aim = if is_for_few { LONGEST_FOR_FEW } else { cost.mul_f64(factor).clamp(SHORTEST, longest) };
         self.length = aim.clamp(self.length - step, self.length + step);
     }
 }

@@ -22,7 +22,10 @@ pub mod interval {
     pub const LONGEST_FOR_FEW: Duration = ms(6);
     pub const SHORTEST: Duration = Duration::from_micros(1500);
     /// Waiting longer would add more to a request's latency than it saves the machine.
-    pub const LONGEST: Duration = Duration::from_micros(4500);
+    pub const LONGEST: Duration = ms(6);
+    /// As the idle share goes through this range, it is the disk that makes epochs dear, and that limit falls to this one.
+    pub const ROOMY_SHARES: std::ops::Range<f64> = 0.3..0.45;
+    pub const ROOMY_LONGEST: Duration = Duration::from_micros(4500);
     /// Each commit moves the estimate of their median by this fraction of itself.
     pub const ESTIMATE_STEP: u32 = 16;
     /// Each time that this many more epochs are in flight, the shortest interval doubles. So a long path

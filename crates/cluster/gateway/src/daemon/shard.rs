@@ -86,17 +86,12 @@ impl Shard {
     pub fn run(mut self) -> anyhow::Result<Infallible> {
         let mut events = Events::with_capacity(4);
         let (mut from_clients, mut from_replicas, mut from_threads) = (true, true, true);
-        let mut is_put_off = false;
         loop {
             let began = now();
             from_threads = from_threads && self.read_mail();
             from_replicas = from_replicas && self.read_tunnel();
-            // A backlog in the tunnel makes leases stale, so it has two turns for each of the clients'.
-            is_put_off = from_replicas && !is_put_off;
-            if !is_put_off {
-                from_clients = from_clients && self.read_device().context("can't read the TUN device")?;
-                self.gateway.advance(now());
-            }
+            from_clients = from_clients && self.read_device().context("can't read the TUN device")?;
+            self.gateway.advance(now());
             self.write_device();
             self.write_tunnel();
 

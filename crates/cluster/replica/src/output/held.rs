@@ -17,11 +17,6 @@ pub(super) struct Released {
 }
 
 impl Released {
-    #[cfg(test)]
-    pub fn unchecked(bytes: Bytes) -> Self {
-        Self { headers: Headers::of(&bytes).unwrap(), bytes }
-    }
-
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
     }

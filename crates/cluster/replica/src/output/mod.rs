@@ -108,7 +108,7 @@ impl Output {
         self.granted_until = self.granted_until.max(link.leased_until);
         if message.term == local.term() {
             self.fence.note_current(gateway);
-            link.note_admitted(now, message.admitted);
+            link.note_admitted(message.admitted);
             if message.body != InboundBody::Ask {
                 link.way = way;
             }
@@ -127,7 +127,9 @@ impl Output {
             }
             InboundBody::Claim(claimed) => {
                 // It is there, and yet lacks these: they were lost on the way.
-                link.take_lost().into_iter().for_each(|packet| self.route(now, local, packet));
+                if link.is_probed() {
+                    link.take_unconfirmed().into_iter().for_each(|packet| self.route(now, local, packet));
+                }
                 claimed.into_iter().for_each(|sought| self.on_claim(now, local, id, sought));
             }
         }
@@ -210,9 +212,6 @@ impl Output {
 
     fn send_packet(&mut self, now: Moment, local: &mut Local, id: LinkId, packet: Released) {
         let link = &mut self.links[id.0];
-        if link.has_queued(now, &packet) {
-            return;
-        }
         let body = link.number(now, packet);
         send(local, [link.gateway], link.way, link.grant, body);
     }

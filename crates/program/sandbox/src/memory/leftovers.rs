@@ -26,9 +26,13 @@ pub(super) struct Leftover {
 }
 
 impl Memory {
-    /// Closes all windows of a space that has ended.
+    /// Closes all windows of a space that has ended. The last one has no parent to come back.
     pub(super) fn leave_windows(&mut self, space: SpaceId) -> Result<(), Error> {
-        if self.windows.count(space) > MAX_LEFTOVERS || self.platform.tracking() != Tracking::Logged {
+        let is_last = self.spaces.len() == 1;
+        if is_last
+            || self.windows.count(space) > MAX_LEFTOVERS
+            || self.platform.tracking() != Tracking::Logged
+        {
             return self.unmap(space, EVERYWHERE);
         }
         let process = self.process_of(space)?;

@@ -23,7 +23,8 @@ const COPY: u8 = 1;
 const MESSAGE: u8 = 2;
 
 pub fn request_for_the_image() -> Vec<u8> {
-    frame(&[COPY, 0])
+    let (since, no_resume_point) = (0, 0);
+    frame(&[COPY, since, no_resume_point])
 }
 
 fn greeting(placement: &node::Placement, port: u16) -> Vec<u8> {
