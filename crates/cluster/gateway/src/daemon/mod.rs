@@ -5,6 +5,7 @@
 
 mod device;
 mod handshakes;
+mod hold_down;
 mod moderation;
 mod offload;
 mod own_addresses;
@@ -102,6 +103,7 @@ struct Common {
     handshakes: Mailbox<(SocketAddr, Vec<u8>)>,
     masters: Masters,
     reaches_nodes: AtomicBool,
+    hold_down: Arc<hold_down::HoldDown>,
     rejected_handshakes: AtomicU64,
 }
 
@@ -130,9 +132,9 @@ impl Handle {
     }
 
     /// Whether it has a table, and the keys for every node in it that answers. Until then it would stall clients,
-    /// and so it would while no node answers.
+    /// and so it would while no node answers, or if it has just stood still.
     pub fn is_ready(&self) -> bool {
-        self.0.reaches_nodes.load(Ordering::Relaxed)
+        self.0.reaches_nodes.load(Ordering::Relaxed) && self.0.hold_down.is_over()
     }
 
     /// Asks the forwarding threads, so an answer also shows that they are well.
@@ -165,9 +167,17 @@ impl Daemon {
         let ((shards, inboxes), (handshakes, inbox)): ((_, Vec<_>), _) =
             (mail.into_iter().unzip(), Mailbox::new()?);
         let (masters, reaches_nodes, rejected_handshakes) = Default::default();
+        let hold_down = hold_down::HoldDown::start()?;
         let services = config.services;
-        let common =
-            Arc::new(Common { services, shards, handshakes, masters, reaches_nodes, rejected_handshakes });
+        let common = Arc::new(Common {
+            services,
+            shards,
+            handshakes,
+            masters,
+            reaches_nodes,
+            hold_down,
+            rejected_handshakes,
+        });
 
         let mut shards = Vec::new();
         for (index, ((queue, socket), inbox)) in queues.into_iter().zip(sockets).zip(inboxes).enumerate() {
