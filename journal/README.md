@@ -125,4 +125,4 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [What real programs found](failures-programs.md). Run Go, Redis's own suite and Debian's servers, and mend what they meet.
 - [What other people's tests found in the new sandbox](failures-conformance.md). An `epoll_wait` that reported too little, and a fault that only a release build repeated.
 - [Failures found by reading](failures-review.md). State that was missing from an epoch, and a machine's faults that passed for the program's.
-- [What an independent check of the second design found](failures-second-design.md). No wrong answer, three long stalls mended, and those that remain.
+- [What an independent check of the second design found](failures-second-design.md). Three checks: the long stalls, mended and not, and answers lost to a rolled-back disk.

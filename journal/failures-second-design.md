@@ -2,7 +2,7 @@
 
 - **Problem.** The sandbox, the links, the budget and the jail all changed at once, and the promises had been checked only before that.
 - **Choice.** Have someone who wrote none of it run campaigns on virtual machines, and a checker of their own across five separate nodes.
-- **Result.** About 3,860 faults gave no reset, gap, duplicate effect or forgotten answer. The 3 s stall was broken in several ways, of which most are mended.
+- **Result.** About 3,860 faults gave no reset, gap, duplicate effect or forgotten answer. The 3 s stall was broken in several ways, of which most are mended. [The third check](#the-third-check) lost answers to a rolled-back disk.
 
 | Build | Rounds | Faults | Rounds by worst stall: under 1, 2, 3 s, and over |
 |---|---|---|---|
@@ -58,6 +58,50 @@ No wrong answer, lost update, early release or zombie output. Rounds by worst st
 | Connections closed and reset, in 8 rounds | a failover to a machine whose clock was an hour ahead ended the program's own timeouts | at most 30 s pass on the monotonic clock; tested in `clock.rs`, and three of those seeds now pass |
 | 47 stalls over 3 s | 12 power cuts, 11 floods of a forking server, 6 ends held by a saving child, 2 herds of Python threads, 2 backlogs, 1 relaying gateway, 13 not diagnosed | open |
 | No pointer to `recover` with one member gone and two empty | it waits to hear from all three | two are enough; tested in `health.rs` |
+
+## The third check
+
+By someone who wrote none of it, on release builds, with fresh seeds and one round at a time on each machine of 8 cores (AMD EPYC). No round was repeated.
+*Full size* is two or three services of 200 MB, each at the bursty 4,000 requests a second. Later commits have not been checked in this way.
+
+| | 4577ca9 | dbd6775 |
+|---|---|---|
+| faults on one machine, rounds | 7,899 in 324 | 3,955 in 162 |
+| of those, at full size | 1,251 in 61 | 719 in 35 |
+| answers, packets checked | 110 M, 204 M | 54 M, 108 M |
+| failovers (without a cause) | 4,099 (10) | 2,025 (8) |
+| stalls while servable: 0.1-0.5 s, to 1, to 2, to 3, more | 11,747, 1,378, 1,825, 57, **59** | 4,713, 611, 909, 15, **32** |
+| rounds by worst stall: under 1, 2, 3, 10 s, and over | 15, 238, 31, **25, 15** | 6, 120, 10, **19, 7** |
+| rounds with a stall over 3 s: default settings, full size | 7 of 228, **26 of 61** | 5 of 110, **17 of 35** |
+| faults on five separate machines, at full size; stalls over 3 s | 296; 3 | 80; 0 |
+| simulator seeds, from 50,000,000; failed | | 1,005,000; **3** |
+
+**Answers were lost three times, each time with a rolled-back disk.** None is mended. There was no early release, zombie output, panic or difference between copies.
+
+- **Campaign, seed 9337016.** The primary came back with an old disk, and the faster backup with an empty one. Only they had the last five epochs, so the third copy rallied them and
+  went on without: a forked history, a reset, and a connection that never went on. That is a stated limit, but the third copy needed no fault to lag. A spared backup is up to 40 ms behind.
+- **Simulator, seeds 50068137 and 50237470: one rolled-back disk was enough.** A drain changed the members and deleted a replica, while one backup lagged. The primary's disk was rolled back to before
+  that change, and a later drain put an empty replica on the node that had left. Those three rallied as the *old* group, and the node with the last epochs was not asked.
+  A rally might also wait for every node that control names; that is untried.
+
+The third seed, 50133611, is a stall of over 3 s after a storm that ended with a dead gateway. It was not diagnosed.
+
+| Stalls over 3 s | Seconds | Cause, from the records and not from experiments |
+|---|---|---|
+| 30 | 3.0-26.2 | Redis's FIN on one connection came late, as when its saving child holds the socket. It needs no fault. |
+| 18 | 3.2-18.8 | More silences of Redis with 200 MB, most of them while requests were answered. Their captures were not kept. |
+| 20 | 3.3-11.6 | Most of a service's machines had lost power. Loading took up to 3 s, and then came the backlog. All but one had 200 MB. |
+| 10 | 3.2-13.5 | A flood of connections to the forking server. Most ended with a late FIN. |
+| 4 | 3.1-4.5 | Redis at full size answered almost nothing for 1.5 to 2 s after its new primary was in place (9119001, 9119006). Why is not known. |
+| 3 | 3.3-4.1 | At full size, with one copy out and another's disk 400 ms slow, a service carried less than its load (9118060). |
+| 7 | 3.0-6.6, and 48 | One each: jitter of 30 ms at full size (9317025), 1,000 Python threads ending (9327023), an overload of Node.js (9130040), a new primary that stayed overloaded on 4 cores, two not diagnosed (9320012, 9322009), and the forked history. |
+
+The checker reports three stalls at most for a service in a round, so two are not in this table.
+Of the 18 failovers without a cause, 14 came 2 to 3.5 s after a power cut of three machines, when the checker has forgotten it. In the other four a primary stood again, within seconds of other faults.
+
+Four more records failed, and we don't hold that against the system. In three (9138027, 9332007, and one on separate machines), a service in `memory` mode rightly held, and the checker took
+a client's own `connect` timeout, two minutes later, for a reset. In the last, the harness killed a daemon just before its replica, which logged that.
+Once, `run` was refused for lack of nodes just after `nodes` had shown all four up.
 
 ## Open
 
