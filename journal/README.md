@@ -80,7 +80,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Twenty-four busy services on three nodes](density.md). Longer epochs, pinning and short time slices were tried, and none was kept.
 - [Keeping rebuilds out of the way of epochs](rebuild-bandwidth.md). Copies book one budget for each node, and slow down while cores are short.
 - [Forty machines, and a rack lost](forty-machines.md). A queue of a machine's own making is no slow link, and primaries are evened out at once.
-- [A gateway that falls behind](gateway-backlog.md). Primaries send no copy of what it has queued, so it gets over a moment without CPU. A lasting shortage still stalls.
+- [A gateway that falls behind](gateway-backlog.md). Copies of what it has queued keep it behind. One mend was built, and taken out again.
 - [300 nodes and 2,400 services](scale.md). Cut what an idle replica costs in memory, disk and wake-ups.
 - [A fleet that is only busy](overload.md). Run heartbeats in real time, and lengthen every patience under overload.
 

@@ -15,3 +15,7 @@ A gateway that reaches some nodes but none of one service's is still healthy, an
 
 Rounds are counted, and not time, so a gateway that was paused doesn't wake up unhealthy. The nodes are drawn at random, since neighbouring addresses fail together.
 A probe is a sealed, empty message that the tunnel itself answers. A new handshake would have needed no new message, but gives every replica on the node a new ticket.
+
+**A gateway that has stood still is now held down for 600 ms.** The test of a flapping gateway stalled for 3.2 s in 2 runs of 32. Our reading, from the times alone: a client's second try lay in
+the paused gateway, which was killed as soon as it was healthy again, and its third met that outage. The fourth comes after 3 s. With the hold-down no run of 24 passed 1.6 s, which is
+too few to prove it. A gateway that has just started is not held down, since it may be the only one.

@@ -16,9 +16,12 @@ The threaded server alone at 1 GB, bursty 4,000 a second, on an Intel Xeon with 
 Shorter epochs make the machine busier, which makes them longer again, so the rule steadies itself. A replica's own wait for a core was the other candidate
 for a signal, and needs no daemon. But in a virtual machine much of that wait is the waking of an idle core, so it can't tell an empty machine from a half full one.
 
-Two limits moved with it. A dear epoch now gathers for 4.5 ms at most, not 6: what a slow flush costs is not CPU, and with flushes of 1 ms that took p50 from 7.3 to 6.3 ms,
+Two limits moved with it. On a machine that is about half idle, a dear epoch now gathers for 4.5 ms at most, not 6: what a slow flush costs is not CPU, and with flushes of 1 ms that took p50 from 7.3 to 6.3 ms,
 for 3,600 flushes a second in place of 2,850. An epoch of under four packets gathers for 6 ms, not 4, which took 500 a second from 0.25 cores to 0.21, and its p99 from 6.5 ms to 8.3.
-That is a plain trade, made because d2666eb has 11 to 38 ms there, on 0.5 cores.
+That is a plain trade, made because d2666eb had 11 and 38 ms there, on 0.5 cores, in single runs beside other work on the disk.
+
+At first 4.5 ms held for every machine. On Zen 3, which the full load leaves only a fifth idle, 4577ca9 then had p99 of 75, 50 and 54 ms, against 27, 32 and 24 at c956810 in the runs between.
+That build also took input only once in an epoch, and had a new thread scheduler. We undid the first two for busy machines, and **have not measured there again**.
 
 ## What else was tried for the full machine
 
