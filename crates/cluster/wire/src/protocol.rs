@@ -7,7 +7,10 @@ use crate::Role;
 use crate::tls::Route;
 
 /// Oldest first. The last is how the messages encode themselves, and so has no translation.
-const PROTOCOLS: &[Protocol] = &[Protocol { version: 1, translation: None }];
+///
+/// Version 1 can't carry the proof that a rally needs, so it is not spoken. There is no version 2: builds
+/// that are two apart refuse each other by name, from either end.
+const PROTOCOLS: &[Protocol] = &[Protocol { version: 3, translation: None }];
 
 #[derive(Clone, Copy)]
 pub struct Protocol {

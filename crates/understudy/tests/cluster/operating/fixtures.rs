@@ -42,7 +42,8 @@ fn is_rewriting() -> bool {
 fn a_stored_program_of_each_known_state_version_goes_on() {
     let folder = |version: u32| fixture(format!("state-{version}"));
     let (StateVersion(oldest), StateVersion(newest)) = (Format::oldest().version, Format::newest().version);
-    if is_rewriting() {
+    // What an earlier build has stored must go on, so it is never recorded again.
+    if is_rewriting() && !folder(newest).exists() {
         store_program(&folder(newest));
     }
     for folder in (oldest..=newest).map(folder) {
