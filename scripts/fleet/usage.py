@@ -43,7 +43,7 @@ class Meter:
             name, parent, _ = processes[pid]
             if pid in daemons and parent not in daemons:
                 return "daemons"
-            if parent in daemons:
+            if parent in daemons and name != "etcd":
                 return "primaries" if pid in parents else "backups"
             if parent in processes and kind(parent) in ("primaries", "programs"):
                 return "programs"

@@ -2,14 +2,19 @@
 
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
-use std::process::Command;
+use std::process::{Child, Command};
 
 use anyhow::{Context, Result, ensure};
 use control::home::{Home, second_port};
 use futures::FutureExt;
+use rustix::process::{Pid, Signal};
+use tokio::signal::unix::{SignalKind, signal};
 use wire::{Credentials, Role};
 
 use crate::daemon::{DaemonOptions, Setup};
+
+/// In the data folder. etcd takes it only in the form of a host and a port, and so as a relative path.
+const SOCKET: &str = "socket:0";
 
 /// Run this machine's member of etcd, with the cluster's addresses and mutual TLS
 #[derive(clap::Args)]
@@ -44,10 +49,13 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let mut etcd = Command::new("etcd");
     etcd.arg(format!("--name={own}"))
         .arg("--data-dir")
-        .arg(data)
+        .arg(&data)
         .arg(format!("--initial-cluster={}", members.join(",")))
         .arg(format!("--initial-cluster-state={}", if rejoins { "existing" } else { "new" }))
-        .args(["listen-client", "advertise-client"].map(|kind| format!("--{kind}-urls={}", url(own))))
+        .arg(format!("--advertise-client-urls={}", url(own)))
+        // Its one client is the front.
+        .arg(format!("--listen-client-urls=unixs://{SOCKET}"))
+        .arg(format!("--client-cert-allowed-hostname={}", Role::Etcd.dns_name()))
         .args(
             ["listen-peer", "initial-advertise-peer"]
                 .map(|kind| format!("--{kind}-urls={}", url(second_port(own)))),
@@ -65,5 +73,48 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         etcd.arg(format!("--{side}cert-file")).arg(folder.join(Credentials::CERTIFICATE_FILE));
         etcd.arg(format!("--{side}key-file")).arg(folder.join(Credentials::KEY_FILE));
     }
-    Err(etcd.args(arguments.flags).exec()).context("can't run etcd: install the package etcd-server")
+    etcd.args(arguments.flags);
+
+    std::env::set_current_dir(&data).with_context(|| format!("can't enter {}", data.display()))?;
+    control::block_on(async {
+        let listener = control::https::bind(own).await?;
+        // One that was killed leaves it behind. With the port taken, none can still be using it.
+        let _ = std::fs::remove_file(SOCKET);
+        tokio::select! {
+            outcome = run(etcd) => outcome,
+            Err(error) = control::front::serve(listener, own, credentials, SOCKET.into()) => Err(error),
+        }
+    })
+}
+
+/// Ends when etcd does, and passes on a request to stop, so that a leader hands over first.
+async fn run(etcd: Command) -> Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut children = signal(SignalKind::child())?;
+    let mut etcd = spawn_dependent(etcd).context("can't run etcd: install the package etcd-server")?;
+    let mut is_stopping = false;
+    loop {
+        if let Some(status) = etcd.try_wait()? {
+            ensure!(is_stopping || status.success(), "etcd has ended ({status})");
+            return Ok(());
+        }
+        tokio::select! {
+            _ = children.recv() => continue,
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        is_stopping = true;
+        rustix::process::kill_process(Pid::from_child(&etcd), Signal::TERM)?;
+    }
+}
+
+/// The process dies with this thread: left behind, it would keep its data and its port from a successor.
+fn spawn_dependent(mut command: Command) -> std::io::Result<Child> {
+    let parent = rustix::process::getpid();
+    let tie = move || {
+        rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        if rustix::process::getppid() == Some(parent) { Ok(()) } else { Err(rustix::io::Errno::SRCH.into()) }
+    };
+    // SAFETY: between `fork` and `exec` it makes two system calls, and neither allocates nor locks.
+    unsafe { command.pre_exec(tie) }.spawn()
 }

@@ -131,7 +131,7 @@ pub async fn serve_openly(listener: TcpListener, routes: Router) -> Infallible {
 }
 
 /// Counts the connections for which `attend` fails.
-async fn accept_all<F>(listener: TcpListener, attend: impl Fn(TcpStream) -> F) -> Infallible
+pub(crate) async fn accept_all<F>(listener: TcpListener, attend: impl Fn(TcpStream) -> F) -> Infallible
 where
     F: Future<Output = Result<()>> + Send + 'static,
 {
@@ -162,7 +162,7 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + 'static, routes:
     }
 }
 
-async fn identify(
+pub(crate) async fn identify(
     acceptor: &TlsAcceptor,
     stream: TcpStream,
 ) -> Result<(Identity, tokio_rustls::server::TlsStream<TcpStream>)> {

@@ -2,9 +2,9 @@
 //! a failover.
 //!
 //! ```text
-//!  client ──► daemon: API, controller ◄──► etcd ◄──► agent, in each node
-//!    │                                       └─────► routes, in each gateway
-//!    └── files, logs and fresh status ─────────────► agent
+//!  client ──► daemon: API, controller ◄──► etcd ◄──► front ◄──► agent, in each node
+//!    │                                                  └─────► routes, in each gateway
+//!    └── files, logs and fresh status ────────────────────────► agent
 //! ```
 //!
 //! [`fleet`] is the data, [`placement`], [`health`] and [`events`] are pure functions of it, and the rest moves it about.
@@ -18,6 +18,7 @@ pub mod daemon;
 mod daemons;
 pub mod events;
 pub mod fleet;
+pub mod front;
 pub mod health;
 pub mod home;
 pub mod https;

@@ -107,7 +107,7 @@ impl Identity {
         format!("{}.{}", self.name(), self.role.dns_name())
     }
 
-    /// What etcd knows this holder as. Each node and gateway has rights of its own there.
+    /// What etcd knows this holder as. One whose own rights are turned on gives them all to `etcd.understudy`.
     pub fn common_name(&self) -> String {
         if matches!(self.role, Role::Node | Role::Gateway) { self.dns_name() } else { self.role.dns_name() }
     }

@@ -1,4 +1,4 @@
-//! Letting nodes and gateways into etcd, giving nodes their specs, and shutting out those whose certificates are revoked.
+//! Giving nodes their specs, and shutting out those whose certificates are revoked.
 
 use anyhow::Result;
 use axum::extract::State;
@@ -8,33 +8,18 @@ use wire::{Credentials, Identity, Role, ServiceId, ServiceSpec};
 
 use super::api::Api;
 use crate::fleet::{Service, SpecDigest};
-use crate::https::{self, Failure};
+use crate::https::Failure;
 use crate::store::{self, Session, keys};
 
 pub fn for_members(api: Api) -> Router {
-    Router::new().route("/v1/enrolment", post(enrol)).route("/v1/own-spec", post(own_spec)).with_state(api)
+    Router::new().route("/v1/own-spec", post(own_spec)).with_state(api)
 }
 
 pub fn for_operators(api: Api) -> Router {
     Router::new().route("/v1/revocations", post(revoke)).with_state(api)
 }
 
-async fn enrol(State(api): State<Api>, Extension(member): Extension<Identity>) -> Result<Json<()>, Failure> {
-    let session = &api.view().await?.session;
-    let is_revoked =
-        async || session.revision_of(&keys::REVOKED.key(member.dns_name())).await.map(|it| it != 0);
-    if !is_revoked().await? {
-        session.enrol(member).await?;
-    }
-    // It may have been revoked meanwhile.
-    if is_revoked().await? {
-        session.expel(member).await?;
-        return Err(https::revoked(member));
-    }
-    Ok(Json(()))
-}
-
-/// etcd's rights can't follow placements, since each change of them fails everyone's calls. So no node reads specs there.
+/// A spec holds its service's secrets, and services share specs. So no node reads them in etcd.
 async fn own_spec(
     State(api): State<Api>,
     Extension(member): Extension<Identity>,
@@ -78,6 +63,5 @@ async fn shut_out(session: &Session, holder: Identity) -> Result<()> {
         Role::Gateway => keys::GATEWAYS.key(holder.name()),
         _ => return Ok(()),
     };
-    session.expel(holder).await?;
     session.transact(Vec::new(), vec![store::delete(&sign_of_life)]).await.map(drop)
 }

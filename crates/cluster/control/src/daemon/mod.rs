@@ -60,7 +60,6 @@ pub async fn run(
             tokio::time::sleep(view::LINGER).await;
         }
         last_lease.set(Some(session.lease()));
-        session.restrict_access().await?;
         holders::repeat_revocations(&session, credentials).await?;
         session.transact(Vec::new(), vec![store::put(keys::VERSIONS, &Versions::of_this_build())]).await?;
         let (view, feed) = View::load(session.clone()).await?;
@@ -73,7 +72,7 @@ pub async fn run(
         }
     });
     tokio::select! {
-        never = follow => Ok(never),
+        outcome = follow => outcome,
         never = probes::run(&cluster, credentials, &api, history) => Ok(never),
         never = https::serve_openly(door, joining::for_strangers(api.clone())) => Ok(never),
         never = https::serve(listener, credentials, routes) => Ok(never),

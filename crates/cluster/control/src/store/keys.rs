@@ -1,7 +1,7 @@
 //! Where things are in etcd. Values are JSON.
 //!
 //! Control daemons watch all of `fleet/`. A gateway watches `fleet/services/`, and a node only
-//! `fleet/gateways/` and its own assignments.
+//! `fleet/gateways/` and its own assignments. What they may read and write is in `front/rights.rs`.
 
 use std::fmt::Display;
 
@@ -36,8 +36,6 @@ pub const REVOKED: Folder = Folder("understudy/revoked/");
 /// By their tokens' ids.
 pub const INVITATIONS: Folder = Folder("understudy/invitations/");
 
-/// Written once each role has been confined to its own keys.
-pub const RESTRICTED: &str = "understudy/restricted";
 /// Those of the control daemon that connected last.
 pub const VERSIONS: &str = "understudy/versions";
 pub const ASSIGNMENTS: &str = "understudy/assignments/";

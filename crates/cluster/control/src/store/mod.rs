@@ -1,7 +1,6 @@
 //! The link to etcd. A daemon talks to one member at a time and holds a lease, whose renewals also
 //! tell it when to try the next member.
 
-mod access;
 pub mod keys;
 mod watch;
 
@@ -21,17 +20,18 @@ use wire::{Credentials, Role, ServiceSpec};
 
 use crate::fleet::SpecDigest;
 use crate::home::ClusterConfig;
-pub use access::is_denial;
-use access::outlasting_enrolments;
 pub use watch::Change;
 
 /// Long enough to give up on a dead member and renew through the next.
-const LEASE_SECONDS: i64 = 5;
+pub(crate) const LEASE_SECONDS: i64 = 5;
 const RENEW_EVERY: Duration = Duration::from_secs(1);
 const RENEW_TIMEOUT: Duration = Duration::from_millis(1500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The largest value that etcd is set to take: more than any command line and environment.
 pub const LARGEST_VALUE: usize = 10 << 20;
+
+/// gRPC's `UNAUTHENTICATED`, which a [front](crate::front) says only to one who is revoked.
+pub(crate) const REVOKED_STATUS: i32 = 16;
 
 pub type Revision = i64;
 
@@ -53,7 +53,9 @@ impl Store {
 
     /// Runs `work` whenever etcd is in reach, until it succeeds. It is dropped when contact is lost, and begun
     /// afresh, so it must read again all that it relies on. The lease outlives a short break.
-    pub async fn while_connected<T, F>(&self, mut work: impl FnMut(Session) -> F) -> T
+    ///
+    /// Fails only if this daemon has been revoked.
+    pub async fn while_connected<T, F>(&self, mut work: impl FnMut(Session) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
@@ -75,11 +77,14 @@ impl Store {
                         outcome = work(session.clone()) => outcome,
                     };
                     match outcome {
-                        Ok(result) => return result,
+                        Ok(result) => return Ok(result),
                         Err(error) => tracing::warn!(%member, "lost etcd: {error:#}"),
                     }
                 }
                 Err(error) => {
+                    if let Some(etcd_client::Error::GRpcStatus(status)) = error.downcast_ref() {
+                        ensure!(status.code() as i32 != REVOKED_STATUS, "{}", status.message());
+                    }
                     failures += 1;
                     if failures == 10 * self.members.len() {
                         tracing::warn!("no etcd member answers, and services carry on without it: {error:#}");
@@ -93,6 +98,11 @@ impl Store {
 
     pub async fn client(&self, member: SocketAddr) -> Result<Client> {
         Ok(Client::connect([format!("https://{member}")], Some(self.options.clone())).await?)
+    }
+
+    /// For one who only reads.
+    pub(crate) async fn without_lease(&self, member: SocketAddr) -> Result<Session> {
+        Ok(Session { client: self.client(member).await?, lease: 0 })
     }
 
     async fn connect(&self, member: SocketAddr, lease: &mut Option<i64>) -> Result<Session> {
@@ -135,8 +145,7 @@ impl Session {
 
     /// Makes all of `writes` if all of `guards` hold, and says at which revision.
     pub async fn transact(&self, guards: Vec<Compare>, writes: Vec<TxnOp>) -> Result<Option<Revision>> {
-        let transaction = &Txn::new().when(guards).and_then(writes);
-        let response = outlasting_enrolments(|| async { self.kv().txn(transaction.clone()).await }).await?;
+        let response = self.kv().txn(Txn::new().when(guards).and_then(writes)).await?;
         let revision = response.header().context("etcd sent no revision")?.revision();
         Ok(response.succeeded().then_some(revision))
     }
@@ -172,7 +181,7 @@ impl Session {
     }
 
     async fn entry(&self, key: &str) -> Result<Option<KeyValue>> {
-        Ok(outlasting_enrolments(|| async { self.kv().get(key, None).await }).await?.take_kvs().pop())
+        Ok(self.kv().get(key, None).await?.take_kvs().pop())
     }
 
     fn kv(&self) -> KvClient {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use etcd_client::{EventType, GetOptions, KeyValue, WatchOptions, WatchStream};
 use serde::de::DeserializeOwned;
 
-use super::{Revision, Session, decode, outlasting_enrolments};
+use super::{Revision, Session, decode};
 
 pub struct Watch {
     at_first: Option<Vec<Change>>,
@@ -16,8 +16,7 @@ pub struct Watch {
 
 impl Session {
     pub async fn watch(&self, prefix: &str) -> Result<Watch> {
-        let list = || async { self.kv().get(prefix, Some(GetOptions::new().with_prefix())).await };
-        let mut listing = outlasting_enrolments(list).await?;
+        let mut listing = self.kv().get(prefix, Some(GetOptions::new().with_prefix())).await?;
         let listed_at = listing.header().context("etcd sent no revision")?.revision();
         let options = WatchOptions::new().with_prefix().with_start_revision(listed_at + 1);
         let mut watches = self.client.watch_client().max_decoding_message_size(usize::MAX);

@@ -149,7 +149,8 @@ impl Lab {
     }
 
     pub fn etcds_leader(&self) -> Result<Machine> {
-        let (cluster, credentials) = (self.home.cluster()?, self.home.credentials(wire::Role::Admin)?);
+        let daemon = Home::new(self.folder(Machine::Control(1)))?;
+        let (cluster, credentials) = (self.home.cluster()?, daemon.credentials(wire::Role::Control)?);
         let ask = async { Ok(control::etcd_leader(&cluster, &credentials).await) };
         let leader = self.network(Machine::Clients)?.block_on(ask)?;
         let is_leader = |machine: &Machine| leader.is_some_and(|leader| leader.ip() == machine.address());

@@ -77,7 +77,8 @@ impl Door {
             Kind::Agent => &[Role::Admin, Role::Monitor, Role::Control],
             Kind::Control => &[Role::Admin, Role::Monitor, Role::Control, Role::Node, Role::Gateway],
             Kind::EtcdPeers => &[Role::Etcd],
-            Kind::EtcdClients | Kind::GatewayHealth | Kind::Joining => &Role::ALL,
+            Kind::EtcdClients => &[Role::Control, Role::Etcd, Role::Node, Role::Gateway],
+            Kind::GatewayHealth | Kind::Joining => &Role::ALL,
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod confinement;
 mod doors;
+mod front;
 mod insiders;
 mod jail;
 mod linker;
