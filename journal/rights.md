@@ -4,6 +4,8 @@
 - **Choice.** Make each node and gateway a user of its own in etcd, and revoke by name.
 - **Result.** A stolen key no longer costs the cluster. A first start needs a control daemon.
 
+etcd's users have since given way to [a front](bug-etcd-rights.md). Revocation by name stays.
+
 etcd knew a certificate only by its role, so any node could overwrite another's address and reports. And
 nothing took a certificate back: one stolen disk meant a new cluster.
 
