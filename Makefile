@@ -13,9 +13,12 @@ deb: build
 demo: build
 	@scripts/as-root scripts/demo
 
-test: lint
-	cargo build --locked --workspace
-	scripts/as-root cargo test --locked --workspace --no-fail-fast
+# With fewer than four cores, the tests that need four are listed as ignored.
+SKIPS = $(shell [ "$$(nproc)" -ge 4 ] || echo --features understudy/few-cores)
+
+test: lint build
+	cargo build --locked --workspace $(SKIPS)
+	scripts/as-root cargo test --locked --workspace $(SKIPS) --no-fail-fast
 
 .PHONY: check doc
 

@@ -4,7 +4,8 @@ use std::process::Command;
 
 use sabotage::Bug;
 
-use crate::harness::{Turn, UNDERSTUDY, at_full_load};
+use crate::harness::{Turn, UNDERSTUDY};
+use crate::sizes::{Size, at_both_sizes};
 
 /// Named, so that a seed goes on drawing the same faults when kinds are added.
 const FAULTS: &str = "kill,empty-disk,old-disk,pause,isolate,one-way,partial,loss,delay,duplicate,slow-disk,bad-disk,\
@@ -28,9 +29,12 @@ fn campaign(arguments: &str, bug: Option<Bug>) -> (bool, String) {
 }
 
 #[track_caller]
-fn assert_passes(seed: u64) {
-    let (passed, printed) =
-        campaign(&format!("--seed {seed} --faults 10 --services 4 --rate 100 --only {FAULTS}"), None);
+fn assert_passes(size: Size, seed: u64) {
+    let services = if size == Size::Full { 4 } else { 2 };
+    let (passed, printed) = campaign(
+        &format!("--seed {seed} --faults 10 --services {services} --rate 100 --only {FAULTS}"),
+        None,
+    );
     assert!(passed, "{printed}");
 }
 
@@ -46,25 +50,24 @@ fn assert_caught(bug: Bug, faults: &str, promises: &[&str]) {
     assert!((1..=15).any(is_caught));
 }
 
-#[test]
-fn random_faults_break_no_promise() {
-    at_full_load(|| assert_passes(1));
+fn random_faults_break_no_promise(size: Size) {
+    assert_passes(size, 1);
 }
+at_both_sizes!(random_faults_break_no_promise);
 
-#[test]
-fn random_faults_break_no_promise_with_the_durabilities_swapped() {
-    at_full_load(|| assert_passes(2));
+fn random_faults_break_no_promise_with_the_durabilities_swapped(size: Size) {
+    assert_passes(size, 2);
 }
+at_both_sizes!(random_faults_break_no_promise_with_the_durabilities_swapped);
 
-#[test]
-fn hostile_clients_operators_and_damaged_disks_break_no_promise() {
-    at_full_load(|| {
-        let (programs, faults) = ("threaded,filing", "damaged-disk,hostile-packets,flood,command");
-        let options = format!("--services 2 --rate 100 --bursty --programs {programs} --only {faults}");
-        let (passed, printed) = campaign(&format!("--seed 1 --faults 6 {options}"), None);
-        assert!(passed, "{printed}");
-    });
+fn hostile_clients_operators_and_damaged_disks_break_no_promise(size: Size) {
+    let (programs, faults) = ("threaded,filing", "damaged-disk,hostile-packets,flood,command");
+    let rate = if size == Size::Full { 100 } else { 25 };
+    let options = format!("--services 2 --rate {rate} --bursty --programs {programs} --only {faults}");
+    let (passed, printed) = campaign(&format!("--seed 1 --faults 6 {options}"), None);
+    assert!(passed, "{printed}");
 }
+at_both_sizes!(hostile_clients_operators_and_damaged_disks_break_no_promise);
 
 #[test]
 fn a_release_before_commit_is_caught() {

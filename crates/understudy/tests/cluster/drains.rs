@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::process::{Child, Stdio};
-use std::thread;
 
 use control::fleet::Fleet;
 use control::health::State;
@@ -15,7 +14,8 @@ use lab::load::Plan;
 use wire::{NodeId, Role};
 
 use crate::census;
-use crate::harness::{TestCluster, UNSAFE, assert_unharmed, at_full_load, await_value, light_load, machine};
+use crate::harness::{TestCluster, Turn, assert_unharmed, await_value, light_load, machine};
+use crate::sizes::{Size, at_both_sizes};
 
 fn start_drain(cluster: &TestCluster, node: NodeId) -> Child {
     cluster.command(&format!("drain {node}")).stdout(Stdio::null()).spawn().unwrap()
@@ -30,41 +30,41 @@ fn replicas_on_disk(cluster: &TestCluster, node: NodeId) -> usize {
     fs::read_dir(cluster.lab.disk(machine(node)).join("replicas")).unwrap().count()
 }
 
-#[test]
-fn every_node_of_a_full_cluster_is_drained_in_turn_with_never_fewer_than_three_copies() {
-    at_full_load(|| {
-        let nodes = if thread::available_parallelism().unwrap().get() >= 16 { 6 } else { 4 };
-        let cluster =
-            TestCluster::with(Layout { nodes, instrumented: true, impatient: true, ..Layout::default() });
-        let targets = cluster.run_many(usize::from(nodes) * 8, "--heap 2M");
-        let names: Vec<NodeId> = (1..=nodes).map(|number| format!("n{number}").parse().unwrap()).collect();
-        await_value(
-            || Vec::from_iter(names.iter().map(|node| cluster.node(*node).primaries)),
-            |all| all.iter().all(|it| *it == 8),
-        );
-        assert!(cluster.services().iter().all(|service| service.racks == 3));
-        let load = cluster.load(&targets, Plan { rate: 20, connections: 2, ..light_load() });
+fn every_node_of_a_full_cluster_is_drained_in_turn_with_never_fewer_than_three_copies(size: Size) {
+    let (nodes, turn) = if size == Size::Full { (6, Turn::on(16)) } else { (4, Turn::on(8)) };
+    let cluster = TestCluster::in_turn(
+        turn,
+        Layout { nodes, instrumented: true, impatient: true, ..Layout::default() },
+    );
+    let targets = cluster.run_many(usize::from(nodes) * 8, "--heap 2M");
+    let names: Vec<NodeId> = (1..=nodes).map(|number| format!("n{number}").parse().unwrap()).collect();
+    await_value(
+        || Vec::from_iter(names.iter().map(|node| cluster.node(*node).primaries)),
+        |all| all.iter().all(|it| *it == 8),
+    );
+    assert!(cluster.services().iter().all(|service| service.racks == 3));
+    let load = cluster.load(&targets, Plan { rate: 20, connections: 2, ..light_load() });
 
-        let began = census::now();
-        for &node in &names {
-            cluster.ok(&format!("drain {node}"));
-            assert_eq!((cluster.node(node).state, replicas_on_disk(&cluster, node)), (NodeState::Drained, 0));
-            cluster.ok(&format!("undrain {node}"));
-        }
-        let ended = census::now();
-        load.wait_for_answers(20).unwrap();
-        let epochs = census::epochs_by_copies(&cluster.lab, began..ended);
-        println!("epochs by number of copies, in {} s: {epochs:?}", (ended - began) / 1_000_000);
-        assert_eq!(epochs.keys().next(), Some(&3), "{UNSAFE} {epochs:?}");
+    let began = census::now();
+    for &node in &names {
+        cluster.ok(&format!("drain {node}"));
+        assert_eq!((cluster.node(node).state, replicas_on_disk(&cluster, node)), (NodeState::Drained, 0));
+        cluster.ok(&format!("undrain {node}"));
+    }
+    let ended = census::now();
+    load.wait_for_answers(20).unwrap();
+    let epochs = census::epochs_by_copies(&cluster.lab, began..ended);
+    println!("epochs by number of copies, in {} s: {epochs:?}", (ended - began) / 1_000_000);
+    assert_eq!(epochs.keys().next(), Some(&3), "{epochs:?}");
 
-        // The census does see a dip.
-        cluster.ok("dev fault kill n1");
-        load.wait_for_answers(20).unwrap();
-        let killed = census::now();
-        assert_unharmed(load);
-        assert!(census::epochs_by_copies(&cluster.lab, ended..killed).contains_key(&2));
-    });
+    // The census does see a dip.
+    cluster.ok("dev fault kill n1");
+    load.wait_for_answers(20).unwrap();
+    let killed = census::now();
+    assert_unharmed(load);
+    assert!(census::epochs_by_copies(&cluster.lab, ended..killed).contains_key(&2));
 }
+at_both_sizes!(every_node_of_a_full_cluster_is_drained_in_turn_with_never_fewer_than_three_copies);
 
 #[test]
 fn all_of_a_services_nodes_are_drained_at_once() {

@@ -8,15 +8,14 @@ use control::health::State;
 use lab::dev::Layout;
 use lab::load::{Plan, Protocol};
 
-use crate::harness::{
-    PROMISED_STALL, TestCluster, assert_unharmed, at_full_load, await_flow, await_value, reference_load,
-};
+use crate::harness::{PROMISED_STALL, TestCluster, Turn, assert_unharmed, await_value};
+use crate::sizes::{Size, at_both_sizes};
 
 const LONG_PAUSE: Duration = Duration::from_secs(10);
 
 /// Each fault strikes the successor of the last one's victim, and the load also sees each victim return.
-fn survives_each_fault(protocol: Protocol, heap: u64) {
-    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+fn survives_each_fault(size: Size, turn: Turn, protocol: Protocol, heap: u64) {
+    let cluster = TestCluster::in_turn(turn, Layout { nodes: 3, ..Layout::default() });
     let target = match protocol {
         Protocol::Redis => cluster.run_redis("service", ""),
         Protocol::Dispatch => cluster.run_dispatch("service", "", &format!("--heap {heap}")),
@@ -28,16 +27,16 @@ fn survives_each_fault(protocol: Protocol, heap: u64) {
         |now| now.state == State::Protected && now.memory > heap / 10 * 9,
     );
 
-    let load = cluster.load(&[target], reference_load());
+    let load = cluster.load(&[target], size.load());
     for (fault, cure) in [("kill", "restart"), ("pause", "resume"), ("isolate", "heal")] {
-        await_flow(&load, 1);
+        size.await_flow(&load, 1);
         let before = cluster.await_state("service", State::Protected);
         let victim = before.primary.unwrap();
         cluster.ok(&format!("dev fault {fault} {victim}"));
         if fault == "pause" {
             thread::sleep(LONG_PAUSE);
         }
-        await_flow(&load, 2);
+        size.await_flow(&load, 2);
         let after = cluster.await_state("service", State::Degraded);
         assert!(after.term > before.term && after.primary != Some(victim), "{after:?}");
         cluster.ok(&format!("dev fault {cure} {victim}"));
@@ -46,24 +45,26 @@ fn survives_each_fault(protocol: Protocol, heap: u64) {
     assert_unharmed(load);
 }
 
-#[test]
-fn redis_with_200_mb_survives_a_kill_a_pause_and_isolation() {
-    at_full_load(|| survives_each_fault(Protocol::Redis, 200 << 20));
+fn redis_with_200_mb_survives_a_kill_a_pause_and_isolation(size: Size) {
+    survives_each_fault(size, Turn::wait(), Protocol::Redis, 200 << 20);
 }
+at_both_sizes!(redis_with_200_mb_survives_a_kill_a_pause_and_isolation);
+
+fn dispatch_with_200_mb_survives_a_kill_a_pause_and_isolation(size: Size) {
+    survives_each_fault(size, Turn::wait(), Protocol::Dispatch, 200 << 20);
+}
+at_both_sizes!(dispatch_with_200_mb_survives_a_kill_a_pause_and_isolation);
 
 #[test]
-fn dispatch_with_200_mb_survives_a_kill_a_pause_and_isolation() {
-    at_full_load(|| survives_each_fault(Protocol::Dispatch, 200 << 20));
-}
-
-#[test]
+#[cfg_attr(feature = "few-cores", ignore = "needs four cores")]
 fn redis_with_2_gb_survives_a_kill_a_pause_and_isolation() {
-    at_full_load(|| survives_each_fault(Protocol::Redis, 2 << 30));
+    survives_each_fault(Size::full(), Turn::alone(), Protocol::Redis, 2 << 30);
 }
 
 #[test]
+#[cfg_attr(feature = "few-cores", ignore = "needs four cores")]
 fn dispatch_with_2_gb_survives_a_kill_a_pause_and_isolation() {
-    at_full_load(|| survives_each_fault(Protocol::Dispatch, 2 << 30));
+    survives_each_fault(Size::full(), Turn::alone(), Protocol::Dispatch, 2 << 30);
 }
 
 /// The client sends nothing, so neither it nor its gateway goes looking for the new primary.

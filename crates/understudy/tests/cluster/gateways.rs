@@ -15,11 +15,9 @@ use rustix::process::{Pid, Signal, kill_process};
 use socket2::{Domain, Socket, Type};
 use wire::Role;
 
-use crate::harness::{
-    PATIENCE, PROMISED_STALL, TestCluster, assert_unharmed, at_full_load, await_flow, await_value,
-    light_load, reference_load,
-};
+use crate::harness::{PATIENCE, PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load};
 use crate::moves::four_nodes;
+use crate::sizes::{Size, at_both_sizes};
 
 fn run_both(cluster: &TestCluster) -> [Target; 2] {
     [cluster.run_redis("kv", ""), cluster.run_dispatch("depot", "", "")]
@@ -58,24 +56,22 @@ fn a_gateways_device_has_no_queueing_discipline() {
     assert!(!fs::read_to_string(cluster.lab.log(gateway)).unwrap().contains("queueing"));
 }
 
-#[test]
-fn either_gateway_of_a_pair_may_be_killed_or_paused() {
-    at_full_load(|| {
-        let cluster = TestCluster::with(Layout { gateway_threads: 2, ..Layout::default() });
-        let load = cluster.load(&run_both(&cluster), reference_load());
-        for (fault, cure) in [("kill", "restart"), ("pause", "resume")] {
-            for (victim, survivor) in [(1, 2), (2, 1)] {
-                cluster.await_route_via(&[1, 2]);
-                await_flow(&load, 1);
-                cluster.ok(&format!("dev fault {fault} g{victim}"));
-                cluster.await_route_via(&[survivor]);
-                await_flow(&load, 3);
-                cluster.ok(&format!("dev fault {cure} g{victim}"));
-            }
+fn either_gateway_of_a_pair_may_be_killed_or_paused(size: Size) {
+    let cluster = TestCluster::with(Layout { gateway_threads: 2, ..Layout::default() });
+    let load = cluster.load(&run_both(&cluster), size.load());
+    for (fault, cure) in [("kill", "restart"), ("pause", "resume")] {
+        for (victim, survivor) in [(1, 2), (2, 1)] {
+            cluster.await_route_via(&[1, 2]);
+            size.await_flow(&load, 1);
+            cluster.ok(&format!("dev fault {fault} g{victim}"));
+            cluster.await_route_via(&[survivor]);
+            size.await_flow(&load, 3);
+            cluster.ok(&format!("dev fault {cure} g{victim}"));
         }
-        assert_unharmed(load);
-    });
+    }
+    assert_unharmed(load);
 }
+at_both_sizes!(either_gateway_of_a_pair_may_be_killed_or_paused);
 
 #[test]
 fn a_gateway_that_reaches_no_node_is_not_healthy() {
@@ -108,31 +104,29 @@ fn a_gateway_that_flaps_changes_no_primary_and_moves_nothing() {
     assert_unharmed(load);
 }
 
-#[test]
-fn a_gateway_on_the_clients_own_machine_outlasts_a_failover_and_its_own_crash() {
-    at_full_load(|| {
-        // This machine has no route to the shared gateways.
-        const CLIENT: Machine = Machine::Control(3);
-        let cluster = TestCluster::start();
-        let targets = run_both(&cluster);
-        let network = cluster.lab.network(CLIENT).unwrap();
-        start_own_gateway(&cluster, CLIENT);
-        let load = network.within(|| Load::start(&targets, &reference_load())).unwrap();
+fn a_gateway_on_the_clients_own_machine_outlasts_a_failover_and_its_own_crash(size: Size) {
+    // This machine has no route to the shared gateways.
+    const CLIENT: Machine = Machine::Control(3);
+    let cluster = TestCluster::start();
+    let targets = run_both(&cluster);
+    let network = cluster.lab.network(CLIENT).unwrap();
+    start_own_gateway(&cluster, CLIENT);
+    let load = network.within(|| Load::start(&targets, &size.load())).unwrap();
 
-        for name in ["kv", "depot"] {
-            await_flow(&load, 1);
-            let primary = cluster.await_state(name, State::Protected).primary.unwrap();
-            cluster.ok(&format!("dev fault kill {primary}"));
-            await_flow(&load, 2);
-            cluster.ok(&format!("dev fault restart {primary}"));
-            await_value(|| cluster.services(), |all| all.iter().all(|it| it.state == State::Protected));
-        }
-        kill_own_gateway(&cluster, CLIENT);
-        start_own_gateway(&cluster, CLIENT);
-        await_flow(&load, 2);
-        assert_unharmed(load);
-    });
+    for name in ["kv", "depot"] {
+        size.await_flow(&load, 1);
+        let primary = cluster.await_state(name, State::Protected).primary.unwrap();
+        cluster.ok(&format!("dev fault kill {primary}"));
+        size.await_flow(&load, 2);
+        cluster.ok(&format!("dev fault restart {primary}"));
+        await_value(|| cluster.services(), |all| all.iter().all(|it| it.state == State::Protected));
+    }
+    kill_own_gateway(&cluster, CLIENT);
+    start_own_gateway(&cluster, CLIENT);
+    size.await_flow(&load, 2);
+    assert_unharmed(load);
 }
+at_both_sizes!(a_gateway_on_the_clients_own_machine_outlasts_a_failover_and_its_own_crash);
 
 #[test]
 fn clients_on_two_machines_with_one_private_address_are_told_apart() {

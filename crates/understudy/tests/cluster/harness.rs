@@ -1,15 +1,14 @@
 //! A local cluster for one test, driven through the `understudy` command.
 //!
+//! A panic in any machine's log fails the test, and so does a difference between copies.
+//!
 //! A test that fails prints the end of each machine's log. With `UNDERSTUDY_KEEP_LOGS=FOLDER` it also
 //! leaves the whole of them there.
 
 use std::fs;
-use std::io::{self, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::panic::{self, AssertUnwindSafe};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
-use std::sync::{Condvar, Mutex, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -18,19 +17,20 @@ use control::fleet::{Fleet, Scope};
 use control::health::State;
 use control::status::{NodeState, NodeStatus, ServiceStatus};
 pub use lab::PROMISED_STALL;
-use lab::dev::{Layout, Machine, TemporaryLab};
-use lab::load::{Load, Plan, Protocol, Report, Target};
+use lab::dev::{Alarm, Layout, Machine, TemporaryLab};
+use lab::load::{Figures, Load, Plan, Protocol, Report, Target};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use rustix::process::Pid;
 use sabotage::Bug;
 use wire::NodeId;
+
+pub use crate::turns::Turn;
 
 pub const UNDERSTUDY: &str = env!("CARGO_BIN_EXE_understudy");
 
 /// How long a condition may take to come about before it is taken never to.
 pub const PATIENCE: Duration = Duration::from_secs(90);
-/// Marks a failure that no want of cores can excuse.
-pub const UNSAFE: &str = "unsafe:";
-const CORES_FOR_A_CLUSTER: usize = 4;
 const LOG_LINES_SHOWN: usize = 25;
 
 pub struct TestCluster {
@@ -46,8 +46,17 @@ impl TestCluster {
     }
 
     pub fn with(layout: Layout) -> Self {
-        let turn = Turn::wait();
-        Self { lab: TemporaryLab::up(layout, UNDERSTUDY.as_ref()).unwrap(), is_sabotaged: false, _turn: turn }
+        Self::in_turn(Turn::wait(), layout)
+    }
+
+    /// For a test that needs more than the usual share of the machine.
+    pub fn in_turn(turn: Turn, layout: Layout) -> Self {
+        Self::of_program(UNDERSTUDY.as_ref(), turn, layout)
+    }
+
+    /// `program` is the `understudy` command of some build.
+    pub fn of_program(program: &Path, turn: Turn, layout: Layout) -> Self {
+        Self { lab: TemporaryLab::up(layout, program).unwrap(), is_sabotaged: false, _turn: turn }
     }
 
     /// Three nodes that have a deliberate bug.
@@ -90,7 +99,7 @@ impl TestCluster {
         let output = self.command(arguments).output().unwrap();
         let message = String::from_utf8_lossy(&output.stderr);
         assert!(
-            !output.status.success() && message.contains(expected),
+            !output.status.success() && message.contains(expected) && !message.contains("panicked at"),
             "`{arguments}`: {}: {message}",
             output.status
         );
@@ -208,13 +217,6 @@ impl TestCluster {
         Target { protocol, address: SocketAddr::new(self.status(name).address.into(), port), rate: None }
     }
 
-    /// A line from some log, if the scrub has found a difference.
-    fn difference_found(&self) -> Option<String> {
-        let mut logs =
-            self.lab.layout().machines().into_iter().flat_map(|it| fs::read_to_string(self.lab.log(it)));
-        logs.find_map(|log| log.lines().find(|line| line.contains("the scrub found")).map(str::to_owned))
-    }
-
     fn show_logs(&self) {
         let test = thread::current().name().unwrap_or_default().replace("::", "-");
         let keep = std::env::var_os("UNDERSTUDY_KEEP_LOGS").map(|folder| Path::new(&folder).join(test));
@@ -237,13 +239,18 @@ impl TestCluster {
 
 impl Drop for TestCluster {
     fn drop(&mut self) {
-        let difference = self.difference_found().filter(|_| !self.is_sabotaged);
-        if thread::panicking() || difference.is_some() {
+        let is_planted = |alarm| self.is_sabotaged && alarm == Alarm::Difference;
+        let alarm = self.lab.alarms().into_iter().find(|(alarm, _)| !is_planted(*alarm));
+        if thread::panicking() || alarm.is_some() {
             self.show_logs();
         }
         let went_down = self.lab.take_down().is_ok();
         assert!(went_down || thread::panicking(), "`dev down` failed");
-        assert!(difference.is_none() || thread::panicking(), "{difference:?}");
+        match alarm {
+            Some((_, line)) if thread::panicking() => eprintln!("and besides, {line}"),
+            Some((_, line)) => panic!("{line}"),
+            None => {}
+        }
     }
 }
 
@@ -264,44 +271,6 @@ pub fn reference_load() -> Plan {
     Plan { idle: 8, opening: 4, half_closed: 2, transfers: 1, max_stall, ..Plan::default() }
 }
 
-/// Runs a test whose load needs four cores. Where there are fewer it runs all the same, and if it fails
-/// for anything but a wrong answer, that is printed and the run goes on.
-pub fn at_full_load(test: impl FnOnce()) {
-    let Err(failure) = panic::catch_unwind(AssertUnwindSafe(test)) else { return };
-    let said = failure.downcast_ref::<String>().map_or("", String::as_str);
-    if cores() >= CORES_FOR_A_CLUSTER || tells_of_a_wrong_answer(said) {
-        panic::resume_unwind(failure);
-    }
-    let (test, cores) = (thread::current().name().unwrap_or_default().to_owned(), cores());
-    // What `eprintln!` prints is shown only for tests that fail.
-    let notice =
-        format!("\n*** KNOWN OPEN FAILURE: {cores} cores can't carry the full load of {test} ***\n{said}\n");
-    io::stderr().write_all(notice.as_bytes()).unwrap();
-}
-
-/// In a load's report, or in a campaign's.
-fn tells_of_a_wrong_answer(said: &str) -> bool {
-    let promises = [
-        "no-reset",
-        "no-gap",
-        "no-duplicate-effect",
-        "no-forgotten-answer",
-        "output-commit",
-        "one-releaser",
-        "clocks-go-forward",
-    ];
-    let counts =
-        |what| said.lines().any(|line| line.strip_prefix(what).is_some_and(|count| count.trim() != "0"));
-    said.contains(UNSAFE)
-        || counts("wrong answers")
-        || counts("resets")
-        || promises.iter().any(|promise| said.contains(&format!("\n  {promise}: ")))
-}
-
-fn cores() -> usize {
-    thread::available_parallelism().map_or(1, usize::from)
-}
-
 /// Waits for as many answers as the reference load gets in this many seconds.
 #[track_caller]
 pub fn await_flow(load: &Load, seconds: u64) {
@@ -315,9 +284,28 @@ pub fn machine(node: NodeId) -> Machine {
 /// Checks that a load still flows, and that it never saw a reset, a wrong answer or too long a stall.
 #[track_caller]
 pub fn assert_unharmed(load: Load) -> Report {
+    let report = assert_rightly_answered(load);
+    assert!(report.ok, "{report}");
+    report
+}
+
+/// The same, but too long a stall is returned, for [`known_bug`]. Anything else still fails the test.
+#[allow(dead_code, reason = "it is needed only while some stall is a known issue")]
+#[track_caller]
+pub fn stall_verdict(load: Load) -> Result<(), String> {
+    let Figures { long_stalls, longest_stall_ms, latency, .. } = assert_rightly_answered(load).total;
+    match long_stalls {
+        0 => Ok(()),
+        _ => Err(format!("a client waited {:.0} ms", longest_stall_ms.max(latency.max_ms))),
+    }
+}
+
+#[track_caller]
+fn assert_rightly_answered(load: Load) -> Report {
     let flows = load.wait_for_answers(50);
     let report = load.finish().unwrap();
-    assert!(report.ok && flows.is_ok(), "{flows:?}\n{report}");
+    let Figures { resets, wrong_answers, unanswered, .. } = report.total;
+    assert!(resets + wrong_answers + unanswered == 0 && flows.is_ok(), "{flows:?}\n{report}");
     let stalls =
         report.services.iter().flat_map(|service| &service.stalls).map(|stall| stall.length_ms as u64);
     println!("{report}\nstalls over 200 ms: {:?}", stalls.filter(|length| *length > 200).collect::<Vec<_>>());
@@ -338,25 +326,9 @@ pub fn await_value<T: std::fmt::Debug>(mut look: impl FnMut() -> T, is_wanted: i
     }
 }
 
-/// The right to run one of the few clusters that this machine has cores for.
-pub struct Turn;
-
-static RUNNING: Mutex<usize> = Mutex::new(0);
-static ONE_ENDED: Condvar = Condvar::new();
-
-impl Turn {
-    pub fn wait() -> Self {
-        let most = (cores() / CORES_FOR_A_CLUSTER).max(1);
-        let running = RUNNING.lock().unwrap_or_else(PoisonError::into_inner);
-        *ONE_ENDED.wait_while(running, |running| *running >= most).unwrap_or_else(PoisonError::into_inner) +=
-            1;
-        Self
-    }
-}
-
-impl Drop for Turn {
-    fn drop(&mut self) {
-        *RUNNING.lock().unwrap_or_else(PoisonError::into_inner) -= 1;
-        ONE_ENDED.notify_one();
-    }
+/// Random choices whose seed a failing test prints. `UNDERSTUDY_SEED=N` makes the same ones again.
+pub fn seeded_random() -> StdRng {
+    let seed = std::env::var("UNDERSTUDY_SEED").map_or_else(|_| rand::random(), |it| it.parse().unwrap());
+    println!("UNDERSTUDY_SEED={seed}");
+    StdRng::seed_from_u64(seed)
 }

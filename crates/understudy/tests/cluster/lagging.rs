@@ -3,16 +3,14 @@
 use std::fs;
 use std::process::Command;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use control::health::State;
 use lab::dev::{DiskFault, Lag, Layout, Machine};
 use lab::load::{Load, Plan};
 
-use crate::harness::{
-    PROMISED_STALL, TestCluster, assert_unharmed, at_full_load, await_flow, await_value, light_load,
-    reference_load,
-};
+use crate::harness::{TestCluster, assert_unharmed, await_flow, await_value, light_load, reference_load};
+use crate::sizes::{Size, at_both_sizes};
 
 /// Three nodes, so that nothing can take a backup's place.
 struct Scene {
@@ -23,14 +21,14 @@ struct Scene {
 }
 
 impl Scene {
-    fn new(heap: u64) -> Self {
+    fn new(size: Size, heap: u64) -> Self {
         let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
         let target = cluster.run_dispatch("service", "", &format!("--heap {heap}"));
         let status = await_value(
             || cluster.status("service"),
             |now| now.state == State::Protected && now.memory > heap / 10 * 9,
         );
-        let load = cluster.load(&[target], Plan { transfers: 0, ..reference_load() });
+        let load = cluster.load(&[target], Plan { transfers: 0, ..size.load() });
         let machine = |node| Machine::of(node).unwrap();
         let backups = [status.backups[0], status.backups[1]].map(machine);
         Self { load, primary: machine(status.primary.unwrap()), backups, cluster }
@@ -42,121 +40,103 @@ impl Scene {
 }
 
 /// Its disk is so slow that saving the whole image would take 5 s.
-#[test]
-fn a_backup_that_must_copy_saves_only_what_it_missed() {
-    at_full_load(|| {
-        let scene = Scene::new(400 << 20);
-        let late = scene.backups[0];
-        scene.strike("pause", late);
-        scene.cluster.await_state("service", State::Degraded);
-        await_flow(&scene.load, 10);
-        scene.cluster.lab.set_disk_fault(late, Some(DiskFault::Slow(50))).unwrap();
-        scene.strike("kill", scene.primary);
-        scene.strike("resume", late);
-        await_flow(&scene.load, 2);
-        assert_unharmed(scene.load);
-        assert!(fs::read_to_string(scene.cluster.lab.log(late)).unwrap().contains("copied"));
-    });
+fn a_backup_that_must_copy_saves_only_what_it_missed(size: Size) {
+    let scene = Scene::new(size, 400 << 20);
+    let late = scene.backups[0];
+    scene.strike("pause", late);
+    scene.cluster.await_state("service", State::Degraded);
+    size.await_flow(&scene.load, 10);
+    scene.cluster.lab.set_disk_fault(late, Some(DiskFault::Slow(50))).unwrap();
+    scene.strike("kill", scene.primary);
+    scene.strike("resume", late);
+    size.await_flow(&scene.load, 2);
+    assert_unharmed(scene.load);
+    assert!(fs::read_to_string(scene.cluster.lab.log(late)).unwrap().contains("copied"));
 }
+at_both_sizes!(a_backup_that_must_copy_saves_only_what_it_missed);
 
-#[test]
-fn a_primary_that_goes_deaf_while_a_backup_copies_from_it_is_replaced_in_time() {
-    at_full_load(|| {
-        let scene = Scene::new(64 << 20);
-        let (cluster, [late, other]) = (&scene.cluster, scene.backups);
-        scene.strike("pause", late);
-        cluster.await_state("service", State::Degraded);
-        await_flow(&scene.load, 4);
-        // The other backup refuses it a copy, so it turns to the primary, which leaves it waiting.
-        for (machine, verdict) in [(other, "reject with tcp reset"), (scene.primary, "drop")] {
-            let rule = format!("ip saddr {} tcp dport 7400 {verdict};", late.address());
-            let chain = format!("add chain ip deaf in {{ type filter hook input priority 0; {rule} }}");
-            nft(cluster, machine, &format!("add table ip deaf; {chain}"));
-        }
-        scene.strike("resume", late);
-        let copying = format!("copying source={}", scene.primary);
-        await_value(|| fs::read_to_string(cluster.lab.log(late)).unwrap().contains(&copying), |it| *it);
-        nft(cluster, other, "delete table ip deaf");
-        cluster.lab.drop_packets(&[late.into(), other.into()], &[scene.primary.into()], 100).unwrap();
-        await_flow(&scene.load, 2);
-        assert_unharmed(scene.load);
-    });
+fn a_primary_that_goes_deaf_while_a_backup_copies_from_it_is_replaced_in_time(size: Size) {
+    let scene = Scene::new(size, 64 << 20);
+    let (cluster, [late, other]) = (&scene.cluster, scene.backups);
+    scene.strike("pause", late);
+    cluster.await_state("service", State::Degraded);
+    size.await_flow(&scene.load, 4);
+    // The other backup refuses it a copy, so it turns to the primary, which leaves it waiting.
+    for (machine, verdict) in [(other, "reject with tcp reset"), (scene.primary, "drop")] {
+        let rule = format!("ip saddr {} tcp dport 7400 {verdict};", late.address());
+        let chain = format!("add chain ip deaf in {{ type filter hook input priority 0; {rule} }}");
+        nft(cluster, machine, &format!("add table ip deaf; {chain}"));
+    }
+    scene.strike("resume", late);
+    let copying = format!("copying source={}", scene.primary);
+    await_value(|| fs::read_to_string(cluster.lab.log(late)).unwrap().contains(&copying), |it| *it);
+    nft(cluster, other, "delete table ip deaf");
+    cluster.lab.drop_packets(&[late.into(), other.into()], &[scene.primary.into()], 100).unwrap();
+    size.await_flow(&scene.load, 2);
+    assert_unharmed(scene.load);
 }
+at_both_sizes!(a_primary_that_goes_deaf_while_a_backup_copies_from_it_is_replaced_in_time);
 
 /// The other backup is too slow to be the copy's source, and every commit waits for it.
-#[test]
-fn a_primary_that_goes_deaf_during_a_copy_beside_a_slow_disk_is_replaced_in_time() {
-    at_full_load(|| {
-        let scene = Scene::new(64 << 20);
-        let (cluster, [late, other]) = (&scene.cluster, scene.backups);
-        scene.strike("pause", late);
-        cluster.await_state("service", State::Degraded);
-        cluster.ok("exec service -- dd if=/dev/urandom of=/tmp/large bs=1M count=40");
-        cluster.lab.set_disk_fault(other, Some(DiskFault::Slow(120))).unwrap();
-        await_flow(&scene.load, 2);
-        scene.strike("resume", late);
-        await_value(
-            || fs::read_to_string(cluster.lab.log(late)).unwrap().contains("copying source="),
-            |it| *it,
-        );
-        cluster.lab.drop_packets(&[late.into(), other.into()], &[scene.primary.into()], 100).unwrap();
-        await_flow(&scene.load, 2);
-        assert_unharmed(scene.load);
-    });
+fn a_primary_that_goes_deaf_during_a_copy_beside_a_slow_disk_is_replaced_in_time(size: Size) {
+    let scene = Scene::new(size, 64 << 20);
+    let (cluster, [late, other]) = (&scene.cluster, scene.backups);
+    scene.strike("pause", late);
+    cluster.await_state("service", State::Degraded);
+    cluster.ok("exec service -- dd if=/dev/urandom of=/tmp/large bs=1M count=40");
+    cluster.lab.set_disk_fault(other, Some(DiskFault::Slow(120))).unwrap();
+    size.await_flow(&scene.load, 2);
+    scene.strike("resume", late);
+    await_value(|| fs::read_to_string(cluster.lab.log(late)).unwrap().contains("copying source="), |it| *it);
+    cluster.lab.drop_packets(&[late.into(), other.into()], &[scene.primary.into()], 100).unwrap();
+    size.await_flow(&scene.load, 2);
+    assert_unharmed(scene.load);
 }
+at_both_sizes!(a_primary_that_goes_deaf_during_a_copy_beside_a_slow_disk_is_replaced_in_time);
 
-#[test]
-fn a_backup_whose_packets_turn_200_ms_late_stays_fit_for_a_failover() {
-    at_full_load(|| {
-        let scene = Scene::new(16 << 20);
-        let [slow, other] = scene.backups;
-        let lag = Lag { delay_ms: 200, jitter_ms: 0, duplicate_percent: 0 };
-        let _lagging = scene.cluster.lab.lag(slow, &[scene.primary, other], lag).unwrap();
-        await_flow(&scene.load, 2);
-        scene.cluster.await_state("service", State::Protected);
-        scene.strike("kill", scene.primary);
-        await_flow(&scene.load, 3);
-        assert_unharmed(scene.load);
-    });
+fn a_backup_whose_packets_turn_200_ms_late_stays_fit_for_a_failover(size: Size) {
+    let scene = Scene::new(size, 16 << 20);
+    let [slow, other] = scene.backups;
+    let lag = Lag { delay_ms: 200, jitter_ms: 0, duplicate_percent: 0 };
+    let _lagging = scene.cluster.lab.lag(slow, &[scene.primary, other], lag).unwrap();
+    size.await_flow(&scene.load, 2);
+    scene.cluster.await_state("service", State::Protected);
+    scene.strike("kill", scene.primary);
+    size.await_flow(&scene.load, 3);
+    assert_unharmed(scene.load);
 }
+at_both_sizes!(a_backup_whose_packets_turn_200_ms_late_stays_fit_for_a_failover);
 
 /// Nothing commits until that copy has ended.
-#[test]
-fn a_primary_may_die_just_as_a_far_backup_begins_to_copy() {
-    at_full_load(|| {
-        let scene = Scene::new(200 << 20);
-        let (cluster, [late, other]) = (&scene.cluster, scene.backups);
-        scene.strike("pause", late);
-        cluster.await_state("service", State::Degraded);
-        await_flow(&scene.load, 4);
-        let lag = Lag { delay_ms: 150, jitter_ms: 0, duplicate_percent: 0 };
-        let _lagging = cluster.lab.lag(late, &[scene.primary, other], lag).unwrap();
-        scene.strike("resume", late);
-        await_value(
-            || fs::read_to_string(cluster.lab.log(late)).unwrap().contains("copying source="),
-            |it| *it,
-        );
-        scene.strike("kill", scene.primary);
-        await_flow(&scene.load, 3);
-        assert_unharmed(scene.load);
-    });
+fn a_primary_may_die_just_as_a_far_backup_begins_to_copy(size: Size) {
+    let scene = Scene::new(size, 200 << 20);
+    let (cluster, [late, other]) = (&scene.cluster, scene.backups);
+    scene.strike("pause", late);
+    cluster.await_state("service", State::Degraded);
+    size.await_flow(&scene.load, 4);
+    let lag = Lag { delay_ms: 150, jitter_ms: 0, duplicate_percent: 0 };
+    let _lagging = cluster.lab.lag(late, &[scene.primary, other], lag).unwrap();
+    scene.strike("resume", late);
+    await_value(|| fs::read_to_string(cluster.lab.log(late)).unwrap().contains("copying source="), |it| *it);
+    scene.strike("kill", scene.primary);
+    size.await_flow(&scene.load, 3);
+    assert_unharmed(scene.load);
 }
+at_both_sizes!(a_primary_may_die_just_as_a_far_backup_begins_to_copy);
 
 /// Heartbeats and new connections pass, as they do when an old connection has backed off after loss.
-#[test]
-fn a_connection_between_the_backups_that_carries_nothing_delays_no_failover() {
-    at_full_load(|| {
-        let scene = Scene::new(16 << 20);
-        let [one, other] = scene.backups;
-        deafen_connections(&scene.cluster, one, other);
-        deafen_connections(&scene.cluster, other, one);
-        scene.strike("kill", scene.primary);
-        await_flow(&scene.load, 2);
-        assert_unharmed(scene.load);
-        let flows = [one, other].map(|machine| nft(&scene.cluster, machine, "list set ip deaf flows"));
-        assert!(flows.iter().all(|flows| flows.contains("elements")), "nothing was dropped: {flows:?}");
-    });
+fn a_connection_between_the_backups_that_carries_nothing_delays_no_failover(size: Size) {
+    let scene = Scene::new(size, 16 << 20);
+    let [one, other] = scene.backups;
+    deafen_connections(&scene.cluster, one, other);
+    deafen_connections(&scene.cluster, other, one);
+    scene.strike("kill", scene.primary);
+    size.await_flow(&scene.load, 2);
+    assert_unharmed(scene.load);
+    let flows = [one, other].map(|machine| nft(&scene.cluster, machine, "list set ip deaf flows"));
+    assert!(flows.iter().all(|flows| flows.contains("elements")), "nothing was dropped: {flows:?}");
 }
+at_both_sizes!(a_connection_between_the_backups_that_carries_nothing_delays_no_failover);
 
 /// Has `machine` drop, for good, the first flow between links' ports that comes from `peer`: the one that they
 /// have now, since the sender can't know of a fault before it has sent something.
@@ -197,17 +177,15 @@ fn a_primary_whose_packets_overtake_each_other_goes_on_serving_transfers() {
 #[test]
 fn a_link_is_dialled_soon_after_a_long_one_way_partition() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
-    let load =
-        cluster.load(&[cluster.run_dispatch("service", "", "")], Plan { max_stall: None, ..light_load() });
+    let load = cluster.load(&[cluster.run_dispatch("service", "", "")], light_load());
     cluster.await_state("service", State::Protected);
     cluster.ok("dev fault kill n3");
     cluster.await_state("service", State::Degraded);
     let [from, to] = [1, 2].map(|number| [Machine::Node(number).into()]);
+    load.outage_begins();
     cluster.lab.drop_packets(&from, &to, 100).unwrap();
     thread::sleep(Duration::from_millis(5400));
     cluster.lab.stop_dropping_packets(&from, &to).unwrap();
-    let mended = Instant::now();
-    load.wait_for_answers(50).unwrap();
-    assert!(mended.elapsed() < PROMISED_STALL, "{:?}", mended.elapsed());
+    load.outage_ends();
     assert_unharmed(load);
 }

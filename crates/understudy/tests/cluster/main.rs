@@ -30,5 +30,8 @@ mod restarts;
 mod scale;
 mod scrub;
 mod security;
+mod shipped;
+mod sizes;
+mod turns;
 mod unlike;
 mod zombies;

@@ -12,7 +12,7 @@ use lab::load::{Plan, Protocol};
 use rand::prelude::*;
 
 use crate::harness::{
-    PROMISED_STALL, TestCluster, UNDERSTUDY, assert_unharmed, await_value, light_load, machine,
+    PROMISED_STALL, TestCluster, UNDERSTUDY, assert_unharmed, await_value, light_load, machine, seeded_random,
 };
 
 const SITE: [Target; 3] = [Target::Nodes, Target::Etcd, Target::Control];
@@ -56,7 +56,7 @@ fn in_disk_mode_a_power_cut_of_the_whole_site_is_only_a_stall() {
     let cluster = three_nodes();
     let plan = Plan { saves: 0.02, opening: 1, half_closed: 1, ..patient_load() };
     let load = cluster.load(&run_savers(&cluster, "disk"), plan);
-    let mut random = rand::rng();
+    let mut random = seeded_random();
     for cut in 1..=20 {
         // A quarter of the cuts strike while the site is still coming back from the last.
         if cut % 4 != 0 && load.wait_for_answers(random.random_range(1..1000)).is_err() {
@@ -128,7 +128,7 @@ fn in_memory_mode_a_power_cut_leaves_the_service_holding_and_recovery_keeps_what
     let mut old_client = cluster.connect("kv", 6379);
     old_client.write_all(b"PING\r\n").unwrap();
     expect(&mut old_client, "+PONG\r\n");
-    load.wait_for_answers(rand::random_range(2000..4000)).unwrap();
+    load.wait_for_answers(seeded_random().random_range(2000..4000)).unwrap();
     cut_power(&cluster, &SITE);
 
     old_client.write_all(b"PING\r\n").unwrap();

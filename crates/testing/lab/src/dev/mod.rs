@@ -9,6 +9,7 @@
 //!                      n1/data, n1/log
 //! ```
 
+mod alarms;
 mod boot;
 mod capture;
 mod cgroup;
@@ -30,6 +31,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+pub use alarms::Alarm;
 use anyhow::{Context, Result, ensure};
 pub use capture::Capture;
 pub use command::{Arguments, command};

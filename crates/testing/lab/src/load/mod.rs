@@ -13,6 +13,7 @@ mod command;
 mod connection;
 mod dump;
 mod history;
+mod outages;
 mod plan;
 mod prepare;
 mod report;
@@ -31,6 +32,7 @@ pub use self::codec::Request;
 pub use self::command::{Arguments, command};
 pub use self::dump::write_redis_dump;
 pub use self::history::{Entry, Link, check_saved, read_history};
+use self::outages::Outages;
 pub use self::plan::{Plan, Protocol, Target};
 pub use self::prepare::{dirtied_bytes, preload};
 pub use self::report::{
@@ -50,6 +52,7 @@ struct Progress {
     started: AtomicUsize,
     /// Overrides every service's rate, unless it is zero.
     rate: AtomicU32,
+    outages: Arc<Outages>,
 }
 
 /// Of one service's main connections.
@@ -123,6 +126,16 @@ impl Load {
     /// From now on every target gets this many requests a second, or with zero its own rate again.
     pub fn set_rate(&self, rate: u32) {
         self.progress.rate.store(rate, Ordering::Relaxed);
+    }
+
+    /// From now on the targets need not answer, because more has failed than they are meant to survive.
+    pub fn outage_begins(&self) {
+        self.progress.outages.begin(Instant::now());
+    }
+
+    /// From now on they can serve again, and the plan's `max_stall` counts for whatever still waits.
+    pub fn outage_ends(&self) {
+        self.progress.outages.end(Instant::now());
     }
 
     /// Waits until every target has given this many more answers. Fails if none comes for the plan's

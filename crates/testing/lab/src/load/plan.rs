@@ -131,7 +131,7 @@ pub struct Plan {
     /// Leave this much of the start out of the latency figures; it is still checked
     #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
     pub warm_up: Duration,
-    /// Count a longer stall of any connection as a violation
+    /// Count it as a violation if a timed request waits longer, or any connection hears nothing for longer
     #[arg(long, value_parser = humantime::parse_duration)]
     pub max_stall: Option<Duration>,
     /// How long to wait for a silent service at the start and at the end

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
+use super::outages::Outages;
 use super::{Plan, Target};
 
 /// Shorter stalls count towards the longest, but are not listed.
@@ -66,7 +67,7 @@ pub struct Figures {
     pub wrong_answers: u64,
     /// Connections that still waited when patience ran out.
     pub unanswered: u64,
-    /// Stalls beyond the plan's `max_stall`.
+    /// Requests' waits and connections' silences beyond the plan's `max_stall`.
     pub long_stalls: u64,
 }
 
@@ -157,12 +158,13 @@ pub(super) struct Tally {
     keep_waits: bool,
     histograms: bool,
     max_stall: Option<Duration>,
+    outages: Arc<Outages>,
     measured_from: Option<Instant>,
     measured_for: Duration,
 }
 
 impl Tally {
-    pub fn new(index: usize, target: Target, plan: &Plan) -> Self {
+    pub fn new(index: usize, target: Target, plan: &Plan, outages: Arc<Outages>) -> Self {
         let (stalls, violations, timeline, waits) = Default::default();
         Self {
             index,
@@ -180,6 +182,7 @@ impl Tally {
             keep_waits: plan.keep_waits,
             histograms: plan.histograms,
             max_stall: plan.max_stall,
+            outages,
             measured_from: None,
             measured_for: Duration::ZERO,
         }
@@ -206,6 +209,9 @@ impl Tally {
     /// `intended` is given for the requests whose latency counts.
     pub fn answered(&mut self, intended: Option<Instant>, now: Instant) {
         self.report.figures.checked += 1;
+        if let Some(intended) = intended {
+            self.judge_wait("a request waited", intended, now);
+        }
         let Some(latency) =
             intended.filter(|intended| self.is_measured(*intended)).map(|intended| now - intended)
         else {
@@ -234,15 +240,21 @@ impl Tally {
         let length = since.elapsed();
         let stall = Stall { start_unix_ms: milliseconds(unix_time(since)), length_ms: milliseconds(length) };
         self.report.figures.longest_stall_ms = self.report.figures.longest_stall_ms.max(stall.length_ms);
-        if self.max_stall.is_some_and(|most| length > most) {
-            self.violation(ViolationKind::LongStall, format!("a connection stalled for {length:.2?}"));
-        }
+        self.judge_wait("a connection stalled", since, since + length);
         match self.report.stalls.last_mut() {
             _ if length < LISTED_STALL => {}
             Some(last) if stall.start_unix_ms < last.start_unix_ms + last.length_ms => {
                 *last = if stall.length_ms > last.length_ms { stall } else { *last };
             }
             _ => self.report.stalls.push(stall),
+        }
+    }
+
+    fn judge_wait(&mut self, what: &str, from: Instant, until: Instant) {
+        let Some(most) = self.max_stall.filter(|most| until > from + *most) else { return };
+        let length = self.outages.longest_outside(from, until);
+        if length > most {
+            self.violation(ViolationKind::LongStall, format!("{what} for {length:.2?}"));
         }
     }
 
@@ -340,11 +352,13 @@ impl fmt::Display for Report {
         writeln!(out, "resets         {}", total.resets)?;
         writeln!(out, "wrong answers  {}", total.wrong_answers)?;
         write!(out, "unanswered     {}", total.unanswered)?;
-        let violations = self
-            .services
-            .iter()
-            .flat_map(|service| service.violations.iter().map(|violation| (service.target, violation)));
+        let mut violations = Vec::from_iter(
+            self.services.iter().flat_map(|service| service.violations.iter().map(|it| (service.target, it))),
+        );
+        // One stall makes many requests late, and they would crowd out what is worse.
+        violations.sort_by_key(|(_, violation)| violation.kind == ViolationKind::LongStall);
         violations
+            .into_iter()
             .take(VIOLATIONS_IN_TEXT)
             .try_for_each(|(target, violation)| write!(out, "\n  {target}: {}", violation.detail))
     }

@@ -134,7 +134,7 @@ impl Service {
             random: StdRng::seed_from_u64(seed),
             bursts: plan.bursty.then(|| Bursts::new(!seed, Instant::now())),
             checker: Checker::new(prepared.last_answer),
-            tally: Tally::new(index, target, &plan),
+            tally: Tally::new(index, target, &plan, progress.outages.clone()),
             recorder: Recorder::new(target, history),
             counts: Arc::default(),
             plan,

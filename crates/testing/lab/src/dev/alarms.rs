@@ -1,0 +1,34 @@
+//! What no log may say, whatever has failed.
+
+use std::fs;
+
+use super::{Lab, Machine};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Alarm {
+    /// A test build may lose only a thread by it, where a release build loses the process.
+    Panic,
+    /// Between copies. The scrub repairs it, so no client need ever see it.
+    Difference,
+}
+
+impl Alarm {
+    pub fn in_line(line: &str) -> Option<Self> {
+        let signs = [("panicked at", Self::Panic), ("the scrub found", Self::Difference)];
+        signs.into_iter().find_map(|(words, alarm)| line.contains(words).then_some(alarm))
+    }
+}
+
+impl Lab {
+    /// Each with its machine's name and its line.
+    pub fn alarms(&self) -> Vec<(Alarm, String)> {
+        let mut alarms = Vec::new();
+        for machine in self.layout().machines().into_iter().chain([Machine::Clients]) {
+            let log = fs::read(self.log(machine)).unwrap_or_default();
+            for line in String::from_utf8_lossy(&log).lines() {
+                alarms.extend(Alarm::in_line(line).map(|alarm| (alarm, format!("{machine}: {line}"))));
+            }
+        }
+        alarms
+    }
+}
