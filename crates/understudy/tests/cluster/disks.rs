@@ -3,15 +3,17 @@
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
 
 use control::health::State;
 use control::status::ServiceStatus;
 use lab::dev::{Action, DiskFault, Machine, Target};
 use lab::load::{Load, Plan};
+use rand::Rng;
 
-use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load, machine};
-use crate::power::{patient_load, three_nodes};
+use crate::harness::{
+    PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load, machine, seeded_random,
+};
+use crate::power::{busy_load, three_nodes};
 
 #[derive(Clone, Copy, Debug)]
 enum Damage {
@@ -85,20 +87,28 @@ impl Scene {
             _ => {}
         }
         self.load.wait_for_answers(500).unwrap();
+        if outage == Target::Nodes {
+            self.load.outage_begins();
+        }
         lab.fault(Action::Kill, &[outage]).unwrap();
-        let segments = files(&store, "segment-");
+        let (segments, random) = (files(&store, "segment-"), &mut seeded_random());
         match damage {
-            Damage::FlippedLog => segments.iter().for_each(|file| flip_bits(file)),
-            Damage::FlippedCheckpoint => flip_bits(&checkpoint),
+            Damage::FlippedLog => segments.iter().for_each(|file| flip_bits(file, random)),
+            Damage::FlippedCheckpoint => flip_bits(&checkpoint, random),
             Damage::FlippedBaseFiles => {
-                files(&lab.disk(victim).join("blobs/blobs"), "").iter().for_each(|file| flip_bits(file));
+                files(&lab.disk(victim).join("blobs/blobs"), "")
+                    .iter()
+                    .for_each(|file| flip_bits(file, random));
             }
-            Damage::FlippedAssignment => flip_bits(&replica.join("assignment")),
+            Damage::FlippedAssignment => flip_bits(&replica.join("assignment"), random),
             Damage::TruncatedLog => segments.iter().for_each(|file| truncate(file)),
             Damage::TruncatedCheckpoint => truncate(&checkpoint),
             Damage::RolledBack => lab.roll_back_disk(victim).unwrap(),
         }
-        self.await_return(victim, || lab.fault(Action::Restart, &[outage]).unwrap());
+        self.await_return(victim, || {
+            lab.fault(Action::Restart, &[outage]).unwrap();
+            self.load.outage_ends();
+        });
         await_value(|| replica.join("store.damaged").exists(), |kept| !kept);
     }
 
@@ -119,11 +129,11 @@ fn files(folder: &Path, prefix: &str) -> Vec<PathBuf> {
 }
 
 /// One in each stretch of 64 KiB, so that some are sure to land on what is in use.
-fn flip_bits(path: &Path) {
+fn flip_bits(path: &Path, random: &mut impl Rng) {
     let (bytes, file) = (fs::read(path).unwrap(), OpenOptions::new().write(true).open(path).unwrap());
     for start in (0..bytes.len()).step_by(64 << 10) {
-        let at = rand::random_range(start..bytes.len().min(start + (64 << 10)));
-        file.write_all_at(&[bytes[at] ^ 1 << rand::random_range(0..8)], at as u64).unwrap();
+        let at = random.random_range(start..bytes.len().min(start + (64 << 10)));
+        file.write_all_at(&[bytes[at] ^ 1 << random.random_range(0..8)], at as u64).unwrap();
     }
 }
 
@@ -173,7 +183,7 @@ fn in_memory_mode_a_replica_with_damaged_files_is_repaired() {
 /// Here the damaged disk is one of the three that the service must go on from.
 #[test]
 fn one_disk_may_be_damaged_in_a_power_cut_of_all() {
-    let scene = Scene::new("disk", patient_load());
+    let scene = Scene::new("disk", busy_load());
     for (turn, damage) in DAMAGES.into_iter().enumerate() {
         scene.damage(scene.await_protected()[turn % 3], damage, Target::Nodes);
     }
@@ -217,12 +227,13 @@ fn in_memory_mode_a_full_or_failing_disk_takes_its_replica_out_until_it_is_mende
 #[test]
 fn a_service_keeps_its_memory_and_connections_while_most_or_all_of_its_disks_are_broken() {
     for durability in ["memory", "disk"] {
-        let scene = Scene::new(durability, patient_load());
+        let scene = Scene::new(durability, busy_load());
         let term = scene.cluster.status("jobs").term;
         for (fault, count) in [(DiskFault::Full, 2), (DiskFault::Failing, 3)] {
             let victims = &scene.await_protected()[..count];
             let set =
                 |fault| victims.iter().for_each(|it| scene.cluster.lab.set_disk_fault(*it, fault).unwrap());
+            scene.load.outage_begins();
             set(Some(fault));
             let complaints = |status: &ServiceStatus| {
                 status.reason.as_ref().map_or(0, |reason| reason.matches(", the disk ").count())
@@ -232,15 +243,15 @@ fn a_service_keeps_its_memory_and_connections_while_most_or_all_of_its_disks_are
                 |it| it.state == State::Holding && complaints(it) == count,
             );
             set(None);
-            let mended = Instant::now();
-            scene.load.wait_for_answers(50).unwrap();
-            assert!(mended.elapsed() < PROMISED_STALL, "{:?}", mended.elapsed());
+            scene.load.outage_ends();
         }
         scene.await_protected();
         assert_eq!(scene.cluster.status("jobs").term, term);
         if durability == "disk" {
             // What was written again is really there.
+            scene.load.outage_begins();
             scene.cluster.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
+            scene.load.outage_ends();
         }
         assert_unharmed(scene.load);
     }

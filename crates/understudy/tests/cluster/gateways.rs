@@ -10,7 +10,7 @@ use std::time::Duration;
 use control::health::State;
 use control::home::{default_port, second_port};
 use lab::dev::{self, Layout, Machine};
-use lab::load::{Load, Target};
+use lab::load::{Load, Plan, Target};
 use rustix::process::{Pid, Signal, kill_process};
 use socket2::{Domain, Socket, Type};
 use wire::Role;
@@ -76,7 +76,8 @@ at_both_sizes!(either_gateway_of_a_pair_may_be_killed_or_paused);
 #[test]
 fn a_gateway_that_reaches_no_node_is_not_healthy() {
     let cluster = TestCluster::start();
-    let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+    // So many that the route is sure to send some through each gateway.
+    let load = cluster.load(&[cluster.run_redis("kv", "")], Plan { connections: 64, ..light_load() });
     cluster.lab.partition(&[Machine::Gateway(1).into()], &[dev::Target::Nodes]).unwrap();
     cluster.await_route_via(&[2]);
     load.wait_for_answers(200).unwrap();

@@ -5,6 +5,7 @@
 //! A test that fails prints the end of each machine's log. With `UNDERSTUDY_KEEP_LOGS=FOLDER` it also
 //! leaves the whole of them there.
 
+use std::cell::RefCell;
 use std::fs;
 use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
@@ -328,7 +329,12 @@ pub fn await_value<T: std::fmt::Debug>(mut look: impl FnMut() -> T, is_wanted: i
 
 /// Random choices whose seed a failing test prints. `UNDERSTUDY_SEED=N` makes the same ones again.
 pub fn seeded_random() -> StdRng {
-    let seed = std::env::var("UNDERSTUDY_SEED").map_or_else(|_| rand::random(), |it| it.parse().unwrap());
-    println!("UNDERSTUDY_SEED={seed}");
-    StdRng::seed_from_u64(seed)
+    thread_local! {
+        static SOURCE: RefCell<StdRng> = {
+            let seed = std::env::var("UNDERSTUDY_SEED").map_or_else(|_| rand::random(), |it| it.parse().unwrap());
+            println!("UNDERSTUDY_SEED={seed}");
+            StdRng::seed_from_u64(seed).into()
+        };
+    }
+    SOURCE.with_borrow_mut(StdRng::from_rng)
 }

@@ -4,15 +4,15 @@ use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use control::health::State;
 use lab::dev::{Action, DiskFault, Layout, Machine, Target};
-use lab::load::{Plan, Protocol};
+use lab::load::{Load, Plan, Protocol, Report};
 use rand::prelude::*;
 
 use crate::harness::{
-    PROMISED_STALL, TestCluster, UNDERSTUDY, assert_unharmed, await_value, light_load, machine, seeded_random,
+    TestCluster, UNDERSTUDY, assert_unharmed, await_value, light_load, machine, seeded_random,
 };
 
 const SITE: [Target; 3] = [Target::Nodes, Target::Etcd, Target::Control];
@@ -25,9 +25,8 @@ pub fn three_nodes() -> TestCluster {
     TestCluster::with(Layout { nodes: 3, node_flags, ..Layout::default() })
 }
 
-/// An outage of the majority lasts as long as it lasts.
-pub fn patient_load() -> Plan {
-    Plan { rate: 1000, idle: 2, max_stall: None, ..light_load() }
+pub fn busy_load() -> Plan {
+    Plan { rate: 1000, idle: 2, ..light_load() }
 }
 
 /// `dispatch` with a journal, and Redis with an append-only file that it syncs before every answer.
@@ -43,6 +42,21 @@ fn cut_power(cluster: &TestCluster, targets: &[Target]) {
     cluster.lab.fault(Action::Restart, targets).unwrap();
 }
 
+/// For a cut that takes a majority: the stall is counted from when the machines are back.
+fn cut_power_under(load: &Load, cluster: &TestCluster, targets: &[Target]) {
+    load.outage_begins();
+    cut_power(cluster, targets);
+    load.outage_ends();
+}
+
+/// Of a load whose connections `recover` has ended.
+#[track_caller]
+fn assert_unharmed_until_reset(load: Load) -> Report {
+    let report = load.finish().unwrap();
+    assert!(report.total.wrong_answers + report.total.long_stalls == 0, "{report}");
+    report
+}
+
 /// Waits for a report from after a restart, which is the only kind that can give this reason.
 #[track_caller]
 fn await_holding(cluster: &TestCluster, name: &str, why: &str) {
@@ -54,17 +68,17 @@ fn await_holding(cluster: &TestCluster, name: &str, why: &str) {
 #[test]
 fn in_disk_mode_a_power_cut_of_the_whole_site_is_only_a_stall() {
     let cluster = three_nodes();
-    let plan = Plan { saves: 0.02, opening: 1, half_closed: 1, ..patient_load() };
+    let plan = Plan { saves: 0.02, opening: 1, half_closed: 1, ..busy_load() };
     let load = cluster.load(&run_savers(&cluster, "disk"), plan);
     let mut random = seeded_random();
     for cut in 1..=20 {
         // A quarter of the cuts strike while the site is still coming back from the last.
-        if cut % 4 != 0 && load.wait_for_answers(random.random_range(1..1000)).is_err() {
-            break;
+        if cut % 4 != 0 {
+            load.wait_for_answers(random.random_range(1..1000)).unwrap();
         }
         thread::sleep(random.random_range(Duration::ZERO..Duration::from_millis(500)));
         let gateways = random.random::<bool>().then_some(Target::Gateways);
-        cut_power(&cluster, &Vec::from_iter(SITE.into_iter().chain(gateways)));
+        cut_power_under(&load, &cluster, &Vec::from_iter(SITE.into_iter().chain(gateways)));
     }
     assert_unharmed(load);
     for name in ["jobs", "kv"] {
@@ -75,15 +89,13 @@ fn in_disk_mode_a_power_cut_of_the_whole_site_is_only_a_stall() {
 #[test]
 fn a_service_answers_in_time_once_all_its_machines_are_back() {
     let cluster = three_nodes();
-    let load =
-        cluster.load(&[cluster.run_dispatch("jobs", "--durability disk", "--heap 200M")], patient_load());
+    let load = cluster.load(&[cluster.run_dispatch("jobs", "--durability disk", "--heap 200M")], busy_load());
     await_value(|| cluster.status("jobs"), |it| it.state == State::Protected && it.memory > 180 << 20);
     load.wait_for_answers(500).unwrap();
+    load.outage_begins();
     cluster.lab.fault(Action::Kill, &[Target::Nodes]).unwrap();
-    let back = Instant::now();
+    load.outage_ends();
     cluster.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
-    load.wait_for_answers(50).unwrap();
-    assert!(back.elapsed() < PROMISED_STALL, "{:?}", back.elapsed());
     assert_unharmed(load);
 }
 
@@ -93,7 +105,8 @@ fn a_write_that_no_disk_has_synced_is_not_answered_and_is_on_no_disk_after_a_cut
     let cluster = three_nodes();
     cluster.run_redis("kv", "--durability disk");
     let mut client = cluster.connect("kv", 6379);
-    let [synced, unsynced] = [(); 2].map(|()| format!("{:032x}", rand::random::<u128>()));
+    let mut random = seeded_random();
+    let [synced, unsynced] = [(); 2].map(|()| format!("{:032x}", random.random::<u128>()));
     let disks_with = |text: &str| {
         let holds = |node: &&Machine| {
             let mut grep = std::process::Command::new("grep");
@@ -123,12 +136,13 @@ fn in_memory_mode_a_power_cut_leaves_the_service_holding_and_recovery_keeps_what
     let targets = run_savers(&cluster, "memory");
     let history = cluster.scratch("history");
     let patience = Duration::from_secs(20);
-    let plan = Plan { saves: 0.02, history: Some(history.clone()), patience, ..patient_load() };
+    let plan = Plan { saves: 0.02, history: Some(history.clone()), patience, ..busy_load() };
     let load = cluster.load(&targets, plan);
     let mut old_client = cluster.connect("kv", 6379);
     old_client.write_all(b"PING\r\n").unwrap();
     expect(&mut old_client, "+PONG\r\n");
     load.wait_for_answers(seeded_random().random_range(2000..4000)).unwrap();
+    load.outage_begins();
     cut_power(&cluster, &SITE);
 
     old_client.write_all(b"PING\r\n").unwrap();
@@ -150,8 +164,8 @@ fn in_memory_mode_a_power_cut_leaves_the_service_holding_and_recovery_keeps_what
 
     assert_eq!(old_client.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
     assert_eq!(load.answers(), answers, "an old connection went on");
-    let report = load.finish().unwrap();
-    assert!(report.total.wrong_answers == 0 && report.total.resets >= 16, "{report}");
+    let report = assert_unharmed_until_reset(load);
+    assert!(report.total.resets >= 16, "{report}");
     assert_nothing_saved_is_lost(&cluster);
 
     // The files have it too, and not only the programs' memory.
@@ -164,15 +178,13 @@ fn in_memory_mode_a_power_cut_leaves_the_service_holding_and_recovery_keeps_what
 #[test]
 fn in_disk_mode_any_two_replicas_can_restart_together() {
     let cluster = three_nodes();
-    let load = cluster.load(&run_savers(&cluster, "disk"), Plan { saves: 0.02, ..patient_load() });
+    let load = cluster.load(&run_savers(&cluster, "disk"), Plan { saves: 0.02, ..busy_load() });
     for spare_the_primary in [true, false, true, false] {
         cluster.await_state("kv", State::Protected);
         let status = cluster.await_state("jobs", State::Protected);
         let other = if spare_the_primary { status.backups[1] } else { status.primary.unwrap() };
-        cut_power(&cluster, &[status.backups[0], other].map(|node| machine(node).into()));
-        if load.wait_for_answers(1500).is_err() {
-            break;
-        }
+        cut_power_under(&load, &cluster, &[status.backups[0], other].map(|node| machine(node).into()));
+        load.wait_for_answers(1500).unwrap();
     }
     assert_unharmed(load);
 }
@@ -182,21 +194,21 @@ fn in_memory_mode_two_replicas_can_restart_only_if_the_primary_remembers() {
     let cluster = three_nodes();
     let jobs = cluster.run_dispatch("jobs", "--durability memory", "--heap 16M --journal /tmp/journal");
     let history = Some(cluster.scratch("history"));
-    let load = cluster.load(&[jobs], Plan { saves: 0.02, history, ..patient_load() });
+    let load = cluster.load(&[jobs], Plan { saves: 0.02, history, ..busy_load() });
     let backups = cluster.await_state("jobs", State::Protected).backups;
-    cut_power(&cluster, &[backups[0], backups[1]].map(|node| machine(node).into()));
+    cut_power_under(&load, &cluster, &[backups[0], backups[1]].map(|node| machine(node).into()));
     load.wait_for_answers(2000).unwrap();
 
     // The survivor may lack epochs that the other two had committed between them.
     let status = cluster.await_state("jobs", State::Protected);
+    load.outage_begins();
     cut_power(&cluster, &[status.primary.unwrap(), status.backups[0]].map(|node| machine(node).into()));
     await_holding(&cluster, "jobs", "may be forgotten");
     let answers = load.answers();
     cluster.ok("recover jobs --accept-loss");
     cluster.await_state("jobs", State::Protected);
     assert_eq!(load.answers(), answers, "an old connection went on");
-    let report = load.finish().unwrap();
-    assert_eq!(report.total.wrong_answers, 0, "{report}");
+    assert_unharmed_until_reset(load);
     assert_nothing_saved_is_lost(&cluster);
 }
 
@@ -205,8 +217,9 @@ fn after_a_power_cut_two_copies_wait_for_the_third_unless_told_to_go_on() {
     let cluster = three_nodes();
     let jobs = cluster.run_dispatch("jobs", "--durability disk", "--heap 16M --journal /tmp/journal");
     let history = Some(cluster.scratch("history"));
-    let load = cluster.load(&[jobs], Plan { saves: 0.02, history, ..patient_load() });
+    let load = cluster.load(&[jobs], Plan { saves: 0.02, history, ..busy_load() });
     load.wait_for_answers(1000).unwrap();
+    load.outage_begins();
     cluster.lab.fault(Action::Kill, &[Target::Nodes]).unwrap();
     cut_power(&cluster, &[NODES[0].into(), NODES[1].into()]);
     await_holding(&cluster, "jobs", "need n3 back");
@@ -214,7 +227,7 @@ fn after_a_power_cut_two_copies_wait_for_the_third_unless_told_to_go_on() {
     let shown = cluster.ok("recover jobs --accept-loss");
     assert!(shown.contains("unknown, and perhaps the newest"), "{shown}");
     cluster.await_state("jobs", State::Degraded);
-    assert_eq!(load.finish().unwrap().total.wrong_answers, 0);
+    assert_unharmed_until_reset(load);
     assert_nothing_saved_is_lost(&cluster);
 
     // The third copy is from a history that was given up, and must not bring it back.

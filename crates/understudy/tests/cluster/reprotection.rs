@@ -117,7 +117,7 @@ fn a_copy_whose_source_is_lost_goes_on_from_another() {
         || cluster.status("depot"),
         |now| now.state == State::Protected && now.memory > HEAP / 10 * 9,
     );
-    let load = cluster.load(&[target], Plan { rate: 100, max_stall: None, ..light_load() });
+    let load = cluster.load(&[target], Plan { rate: 100, ..light_load() });
     let empty = machine(status.backups[0]);
     cluster.ok(&format!("dev fault wipe {empty}"));
     await_value(|| cluster.bytes_received(empty), |bytes| *bytes > HEAP / 2);
@@ -125,11 +125,12 @@ fn a_copy_whose_source_is_lost_goes_on_from_another() {
     let since_it_began = |log: &str| log.rsplit("copying source=").next().unwrap().to_owned();
     let (source, seen) = (since_it_began(&log())[..2].to_owned(), log().len());
 
-    // It comes back, since it may be the primary, without which nobody orders a copy.
-    cluster.ok(&format!("dev fault isolate {source}"));
-    await_value(log, |log| log[seen..].contains(&format!("node={source} verdict=Suspected")));
-    cluster.ok(&format!("dev fault heal {source}"));
-    await_value(log, |log| since_it_began(log).contains(" copied "));
+    // Only these two are parted, so the others remain a majority that can order a copy.
+    let ends = [source.parse::<Machine>().unwrap(), empty].map(|it| [Target::from(it)]);
+    cluster.lab.partition(&ends[0], &ends[1]).unwrap();
+    let done = await_value(log, |log| since_it_began(&log[seen..]).contains(" copied "));
+    assert_ne!(since_it_began(&done)[..2], source);
+    cluster.lab.heal_all().unwrap();
     let received = cluster.bytes_received(empty);
     assert!(received < HEAP / 10 * 14, "{received} bytes");
     cluster.await_state("depot", State::Protected);
@@ -185,7 +186,7 @@ enum Disk {
 fn a_returning_node_waits(disk: Disk, durability: &str) {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     let target = cluster.run_dispatch("depot", &format!("--durability {durability}"), "--heap 8M");
-    let load = cluster.load(&[target], Plan { max_stall: None, ..light_load() });
+    let load = cluster.load(&[target], light_load());
     let before = cluster.await_state("depot", State::Protected);
     let (primary, stale, returning) = (before.primary.unwrap(), before.backups[0], before.backups[1]);
     cluster.lab.save_disk(machine(returning)).unwrap();
@@ -193,6 +194,7 @@ fn a_returning_node_waits(disk: Disk, durability: &str) {
     cluster.ok(&format!("dev fault isolate {stale}"));
     load.wait_for_answers(200).unwrap();
 
+    load.outage_begins();
     cluster.ok(&format!("dev fault pause {primary}"));
     match disk {
         Disk::Empty => drop(cluster.ok(&format!("dev fault wipe {returning}"))),
@@ -210,6 +212,7 @@ fn a_returning_node_waits(disk: Disk, durability: &str) {
     assert_eq!((load.answers(), cluster.status("depot").state), (answers, State::Holding));
 
     cluster.ok(&format!("dev fault resume {primary}"));
+    load.outage_ends();
     cluster.await_state("depot", State::Protected);
     assert_unharmed(load);
 }

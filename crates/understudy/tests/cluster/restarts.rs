@@ -11,7 +11,7 @@ use lab::load::{Load, Plan};
 use rustix::process::{Signal, kill_process};
 
 use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
-use crate::power::{patient_load, three_nodes};
+use crate::power::{busy_load, three_nodes};
 
 /// Returns the primary and the backup that are left.
 fn lose_a_machine(plan: Plan) -> (TestCluster, Load, [Machine; 2]) {
@@ -46,7 +46,10 @@ fn beside_a_dead_machine_the_other_replicas_and_their_daemons_may_restart() {
 fn a_replica_that_the_group_needs_is_restarted_in_time_however_often_it_has_died() {
     let (cluster, load, [_, backup]) = lose_a_machine(light_load());
     for _ in 0..6 {
+        // Each takes the majority away, so what still waits from the last one has its time anew.
+        load.outage_begins();
         kill_process(cluster.lab.supervisor(backup, "jobs".parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+        load.outage_ends();
         load.wait_for_answers(50).unwrap();
         cluster.await_state("jobs", State::Degraded);
     }
@@ -55,19 +58,22 @@ fn a_replica_that_the_group_needs_is_restarted_in_time_however_often_it_has_died
 
 #[test]
 fn a_replica_whose_disk_was_rolled_back_under_it_loses_its_vote() {
-    let (cluster, load, [_, backup]) = lose_a_machine(patient_load());
+    let (cluster, load, [_, backup]) = lose_a_machine(busy_load());
     cluster.lab.save_disk(backup).unwrap();
     load.wait_for_answers(500).unwrap();
+    load.outage_begins();
     cluster.lab.restart_daemon(backup, || cluster.lab.roll_back_disk(backup)).unwrap();
     await_value(|| cluster.status("jobs"), |status| says(status, "back to compare logs"));
     let lost = [1, 2, 3].map(Machine::Node).into_iter().find(|node| !cluster.lab.is_running(*node)).unwrap();
     cluster.lab.fault(Action::Restart, &[lost.into()]).unwrap();
+    load.outage_ends();
     assert_unharmed(load);
 }
 
 #[test]
 fn after_a_reboot_beside_a_dead_machine_an_operators_word_keeps_the_connections() {
-    let (cluster, load, [primary, _]) = lose_a_machine(patient_load());
+    let (cluster, load, [primary, _]) = lose_a_machine(busy_load());
+    load.outage_begins();
     cluster.lab.fault(Action::Restart, &[primary.into()]).unwrap();
     await_value(|| cluster.status("jobs"), |status| says(status, "back to compare logs"));
     let answers = load.answers();
@@ -75,6 +81,7 @@ fn after_a_reboot_beside_a_dead_machine_an_operators_word_keeps_the_connections(
     assert!(offer.contains("--trust-disks") && offer.contains("answered updates are lost"), "{offer}");
     assert_eq!(load.answers(), answers);
     assert!(cluster.ok("recover jobs --trust-disks").contains("answered updates are lost"));
+    load.outage_ends();
     assert_unharmed(load);
 }
 
@@ -83,7 +90,7 @@ fn after_a_reboot_beside_a_dead_machine_an_operators_word_keeps_the_connections(
 fn a_service_whose_sandbox_fails_on_every_machine_holds_says_why_and_keeps_its_state() {
     let cluster = three_nodes();
     let jobs = cluster.run_dispatch("jobs", "--durability memory", "--heap 16M");
-    let load = cluster.load(&[jobs], patient_load());
+    let load = cluster.load(&[jobs], busy_load());
     let (before, is_cured) = (cluster.await_state("jobs", State::Protected), AtomicBool::new(false));
     let kill_programs = || {
         while !is_cured.load(Ordering::Relaxed) {
@@ -94,12 +101,14 @@ fn a_service_whose_sandbox_fails_on_every_machine_holds_says_why_and_keeps_its_s
         }
     };
     let is_held = |status: &_| says(status, "4 tries in a row to run the program have failed: ");
+    load.outage_begins();
     let held = thread::scope(|scope| {
         scope.spawn(kill_programs);
         let held = scope.spawn(|| await_value(|| cluster.status("jobs"), is_held)).join();
         is_cured.store(true, Ordering::Relaxed);
         held.unwrap()
     });
+    load.outage_ends();
     assert!(held.term.0 <= before.term.0 + 20, "{held:?}");
     assert_unharmed(load);
 }

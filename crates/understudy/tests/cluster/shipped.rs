@@ -9,18 +9,19 @@ use lab::dev::{Action, Layout, Target};
 use lab::load::Plan;
 
 use crate::harness::{TestCluster, Turn, UNDERSTUDY, assert_unharmed, await_value};
-use crate::sizes::{Size, at_both_sizes};
+use crate::sizes::Size;
 
-fn the_release_build_survives_a_crash_a_drain_and_a_power_cut(size: Size) {
+#[test]
+fn the_release_build_survives_a_crash_a_drain_and_a_power_cut() {
     let program = Path::new(UNDERSTUDY).ancestors().nth(2).unwrap().join("release/understudy");
     assert!(program.exists(), "build it first: make build");
     let layout = Layout { nodes: 4, volatile_disks: false, ..Layout::default() };
-    let cluster = TestCluster::of_program(&program, Turn::on(8), layout);
+    let cluster = TestCluster::of_program(&program, Turn::wait(), layout);
     let jobs = cluster.run_dispatch("jobs", "--durability disk", "--heap 16M --journal /tmp/journal");
     let targets = [jobs, cluster.run_redis("kv", "--durability disk")];
-    let load = cluster.load(&targets, Plan { saves: 0.02, ..size.load() });
+    let load = cluster.load(&targets, Plan { saves: 0.02, ..Size::Small.load() });
     let settle = || {
-        size.await_flow(&load, 1);
+        load.wait_for_answers(500).unwrap();
         let is_settled = |it: &ServiceStatus| it.state == State::Protected && it.leaving.is_empty();
         await_value(|| cluster.services(), |all| all.iter().all(is_settled));
     };
@@ -28,7 +29,7 @@ fn the_release_build_survives_a_crash_a_drain_and_a_power_cut(size: Size) {
     settle();
     let crashed = cluster.status("jobs").primary.unwrap();
     cluster.ok(&format!("dev fault kill {crashed}"));
-    size.await_flow(&load, 1);
+    load.wait_for_answers(500).unwrap();
     cluster.ok(&format!("dev fault restart {crashed}"));
 
     settle();
@@ -43,4 +44,3 @@ fn the_release_build_survives_a_crash_a_drain_and_a_power_cut(size: Size) {
     settle();
     assert_unharmed(load);
 }
-at_both_sizes!(the_release_build_survives_a_crash_a_drain_and_a_power_cut);

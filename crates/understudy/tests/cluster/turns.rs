@@ -2,11 +2,16 @@
 //! others happen to run beside it.
 
 use std::cell::RefCell;
+use std::io::{self, Write};
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::sync::{Arc, Condvar, LazyLock, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::Duration;
+use std::{process, thread};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 pub const CORES_FOR_A_CLUSTER: usize = 4;
+const LONGEST_TEST: Duration = Duration::from_secs(15 * 60);
 
 /// Read before any thread is confined.
 static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
@@ -34,7 +39,10 @@ pub struct Turn {
     _share: Arc<Share>,
 }
 
-struct Share(Vec<usize>);
+struct Share {
+    cores: Vec<usize>,
+    _watchdog: Sender<()>,
+}
 
 impl Turn {
     pub fn wait() -> Self {
@@ -62,20 +70,34 @@ impl Share {
         let must_wait = |queue: &mut Queue| queue.served < place || queue.free.len() < count;
         let mut queue = CHANGED.wait_while(queue, must_wait).unwrap_or_else(PoisonError::into_inner);
         queue.served += 1;
-        let share = Self(queue.free.drain(..count).collect());
+        let share = Self { cores: queue.free.drain(..count).collect(), _watchdog: watchdog() };
         drop(queue);
         CHANGED.notify_all();
-        confine(&share.0);
+        confine(&share.cores);
         share
     }
 }
 
 impl Drop for Share {
     fn drop(&mut self) {
-        queue().free.append(&mut self.0);
+        queue().free.append(&mut self.cores);
         CHANGED.notify_all();
         confine(&CORES);
     }
+}
+
+/// The deadline of whatever has none of its own, such as a command that never returns. A thread can't be
+/// stopped alone, so the whole run ends, unless what this returns is dropped in time.
+fn watchdog() -> Sender<()> {
+    let (test, (alive, dropped)) = (thread::current(), mpsc::channel());
+    thread::spawn(move || {
+        if dropped.recv_timeout(LONGEST_TEST) == Err(RecvTimeoutError::Timeout) {
+            // What `eprintln!` prints would be kept for the test's end.
+            _ = writeln!(io::stderr(), "\n{} has hung for {LONGEST_TEST:?}", test.name().unwrap_or_default());
+            process::exit(101);
+        }
+    });
+    alive
 }
 
 /// Of all tests together.

@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use control::health::State;
 use lab::dev::Layout;
+use rand::Rng;
 
-use crate::harness::{TestCluster, await_value};
+use crate::harness::{TestCluster, await_value, seeded_random};
 
 fn three_nodes() -> TestCluster {
     TestCluster::with(Layout { nodes: 3, ..Layout::default() })
@@ -35,7 +36,7 @@ fn through_a_failover(cluster: &TestCluster, name: &str, arguments: &str) -> Str
     let Output { status, stdout, stderr } = with_a_failover(cluster, name, |kill| {
         let command =
             cluster.command(arguments).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-        thread::sleep(Duration::from_millis(rand::random_range(0..100)));
+        thread::sleep(Duration::from_millis(seeded_random().random_range(0..100)));
         kill();
         command.wait_with_output().unwrap()
     });
