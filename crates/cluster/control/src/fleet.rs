@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
-use model::ProgramState;
+use model::{NodeAddress, ProgramState, Signature};
 use serde::{Deserialize, Serialize};
 use state::StateVersion;
 use wire::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec};
@@ -270,6 +270,31 @@ pub struct Placement {
     pub state_version: StateVersion,
     /// Of `members` and `leaving`, so that a node or gateway needs no list of the whole fleet.
     pub addresses: BTreeMap<NodeId, SocketAddr>,
+    /// Of what [`Self::located`] gives, by the control daemon that wrote the record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signature: Option<Signature>,
+}
+
+impl Placement {
+    /// As nodes hold it, and pass it on.
+    pub fn located(&self) -> model::Placement {
+        let Self { generation, members, leaving, hand_to, state_version, addresses, signature } = self;
+        let locate = |node: &NodeId| Some(NodeAddress { node: *node, address: *addresses.get(node)? });
+        model::Placement {
+            generation: *generation,
+            members: members.iter().filter_map(locate).collect(),
+            leaving: leaving.iter().filter_map(locate).collect(),
+            preferred_primary: *hand_to,
+            state_version: *state_version,
+            signature: signature.clone(),
+        }
+    }
+
+    /// Whether it is later than the one that a node has, or is the same and brings its signature.
+    pub fn supersedes(&self, held: &model::Placement) -> bool {
+        self.generation > held.generation
+            || self.signature.is_some() && model::Placement { signature: None, ..self.located() } == *held
+    }
 }
 
 /// Names a [`ServiceSpec`] by its contents. Specs can be large, so services that run the same one share it.

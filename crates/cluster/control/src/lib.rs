@@ -29,6 +29,7 @@ pub mod parts;
 pub mod placement;
 pub mod routes;
 mod runtime;
+mod shown;
 pub mod size;
 pub mod status;
 pub mod store;

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -13,20 +13,21 @@ use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
 use gateway::{Counters, Handle, Update};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use wire::{Credentials, ServiceId, ServiceName};
 
 use crate::fleet::Service;
 use crate::home::{ClusterConfig, replace_file, second_port};
+use crate::shown::{self, Shown};
 use crate::store::{Session, keys};
 use crate::{daemons, https, membership, metrics};
 
 /// Bounds the work that a stream of changes makes, since each hands over and saves the whole table.
 const BETWEEN_UPDATES: Duration = Duration::from_millis(20);
 const BETWEEN_SAVES: Duration = Duration::from_millis(200);
-const BETWEEN_PROBES: Duration = Duration::from_millis(250);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(250);
 
 type Table = BTreeMap<ServiceId, Service>;
@@ -46,14 +47,22 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
     let file = config.data.join("routes.json");
     let (table, _) = watch::channel(Table::new());
     let (mut to_install, to_save) = (table.subscribe(), table.subscribe());
-    if let Some(saved) = std::fs::read(&file).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()) {
+    if let Some(saved) = load(&file) {
         table.send_replace(saved);
     }
+    let shown_file = config.data.join("shown.json");
+    let (shown, mut newly_shown) = watch::channel::<Shown>(load(&shown_file).unwrap_or_default());
 
     let keep_installed = async {
         loop {
-            to_install.changed().await?;
-            let services = Vec::from_iter(to_install.borrow_and_update().values().map(route));
+            tokio::select! {
+                changed = to_install.changed() => changed?,
+                changed = newly_shown.changed() => changed?,
+            }
+            let services = {
+                let shown = newly_shown.borrow_and_update();
+                Vec::from_iter(to_install.borrow_and_update().values().map(|service| route(service, &shown)))
+            };
             let nodes = services.iter().flat_map(|service| service.nodes.values().copied()).collect();
             gateway.update(Update::Daemons(daemons::known_to_gateway(
                 &config.cluster,
@@ -64,41 +73,20 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
             tokio::time::sleep(BETWEEN_UPDATES).await;
         }
     };
-    let (table, forwarder, key) =
-        (&table, &gateway, &keys::GATEWAYS.key(config.credentials.identity().name()));
+    let (table, key) = (&table, &keys::GATEWAYS.key(config.credentials.identity().name()));
     let is_in_use = || !table.borrow().is_empty();
     let follow =
         membership::take_part(&config.cluster, &config.credentials, is_in_use, |session| async move {
             session.register(key, &config.listen).await?;
-            tokio::select! {
-                outcome = follow(&session, table) => outcome,
-                never = vouch_for_table(&session, forwarder) => Ok(never),
-            }
+            follow(&session, table).await
         });
     tokio::select! {
         dismissal = follow => Err(dismissal),
         outcome = keep_installed => outcome,
         outcome = keep_saved(to_save, file) => outcome,
+        outcome = shown::follow(&gateway, &config.credentials, table, &shown) => outcome,
+        outcome = keep_saved(shown.subscribe(), shown_file) => outcome,
         never = serve_counters(health, &config.credentials, gateway.clone()) => Ok(never),
-    }
-}
-
-/// When this is dropped, the gateway no longer takes its table to be current.
-struct InTouch<'a>(&'a Handle);
-
-impl Drop for InTouch<'_> {
-    fn drop(&mut self) {
-        self.0.update(Update::Current(false));
-    }
-}
-
-/// Notices a loss of etcd sooner than the lease does: until then, a service that has moved is refused.
-async fn vouch_for_table(session: &Session, gateway: &Handle) -> Infallible {
-    let _in_touch = InTouch(gateway);
-    loop {
-        let answer = tokio::time::timeout(PROBE_TIMEOUT, session.revision_of(keys::SERVICES.0)).await;
-        gateway.update(Update::Current(matches!(answer, Ok(Ok(_)))));
-        tokio::time::sleep(BETWEEN_PROBES).await;
     }
 }
 
@@ -125,7 +113,11 @@ async fn follow(session: &Session, table: &watch::Sender<Table>) -> Result<Infal
     }
 }
 
-async fn keep_saved(mut table: watch::Receiver<Table>, file: PathBuf) -> Result<Infallible> {
+fn load<T: DeserializeOwned>(file: &Path) -> Option<T> {
+    serde_json::from_slice(&std::fs::read(file).ok()?).ok()
+}
+
+async fn keep_saved(mut table: watch::Receiver<impl Serialize>, file: PathBuf) -> Result<Infallible> {
     loop {
         table.changed().await?;
         let (contents, file) = (serde_json::to_vec(&*table.borrow_and_update())?, file.clone());
@@ -136,8 +128,8 @@ async fn keep_saved(mut table: watch::Receiver<Table>, file: PathBuf) -> Result<
     }
 }
 
-fn route(service: &Service) -> gateway::Service {
-    let nodes = service.placement.addresses.clone();
+fn route(service: &Service, shown: &Shown) -> gateway::Service {
+    let nodes = shown::latest(service, shown).nodes().map(|it| (it.node, it.address)).collect();
     gateway::Service {
         id: service.id,
         address: service.address,

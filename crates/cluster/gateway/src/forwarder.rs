@@ -9,7 +9,8 @@ use bytes::Bytes;
 use state::Moment;
 use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::refusal::{self, Reason};
-use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Sought};
+use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Sought, Stamp};
+use wire::{NodeId, Term};
 
 use crate::Service;
 use crate::egress::{self, Verdict};
@@ -210,8 +211,25 @@ impl Forwarder {
                 shared.clients.note_taken(self.service.id, flow, TcpSeqNumber(syn as i32))
             }
             OutboundBody::Probe => self.claim(now, shared, from, Vec::new()),
-            OutboundBody::Answer => {}
+            OutboundBody::Answer | OutboundBody::Placed(_) => {}
         }
+    }
+
+    /// The service may have moved while this gateway had no etcd. The sender can prove that, and learns nothing here.
+    pub fn on_stranger(&mut self, shared: &mut Shared, node: NodeId, from: SocketAddr) {
+        shared.counters.wrong_node += 1;
+        if shared.counters.wrong_node.is_power_of_two() {
+            tracing::warn!(
+                "{node} speaks for {}, and is not known to have a replica of it",
+                self.service.address
+            );
+        }
+        let (term, admitted, stamp) =
+            (Term::default(), Admitted::default(), Stamp { session: 0, nanos: 0, lease_millis: 0 });
+        shared.outbox.push_back((
+            from,
+            Inbound { service: self.service.id, term, stamp, admitted, body: InboundBody::Stranger },
+        ));
     }
 
     pub fn has_output(&self) -> bool {

@@ -25,7 +25,7 @@ pub struct Service {
     pub id: ServiceId,
     pub address: Ipv4Addr,
     /// The daemons of the nodes that may have a replica, leaving ones included.
-    /// While the table is current, no other node may speak for the service.
+    /// No other node may speak for the service.
     pub nodes: BTreeMap<NodeId, SocketAddr>,
     /// Where it may connect to. With none named, anywhere but to the cluster's own daemons.
     pub connect_to: Vec<Destination>,
@@ -38,9 +38,6 @@ pub enum Update {
     Put(Service),
     Remove(ServiceId),
     Daemons(Daemons),
-    /// Whether the table is being kept up to date. While it is not, services may move without this gateway
-    /// being told, so any node of the cluster is believed.
-    Current(bool),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,7 +116,6 @@ pub struct Gateway {
     ready: VecDeque<ServiceId>,
     /// For clients, from the gateway itself.
     refusals: VecDeque<Bytes>,
-    table_is_current: bool,
     shared: Shared,
 }
 
@@ -136,7 +132,7 @@ impl Gateway {
             addresses: FxHashMap::default(),
         };
         let (forwarders, timers, ready, refusals) = Default::default();
-        Self { session, forwarders, timers, ready, refusals, table_is_current: false, shared }
+        Self { session, forwarders, timers, ready, refusals, shared }
     }
 
     pub fn update(&mut self, update: Update) {
@@ -144,7 +140,6 @@ impl Gateway {
             Update::Put(service) => self.put(service),
             Update::Remove(id) => self.remove(id),
             Update::Daemons(daemons) => self.shared.daemons = daemons,
-            Update::Current(is_current) => self.table_is_current = is_current,
             Update::Replace(services) => {
                 let mut stale: FxHashSet<_> = self.forwarders.keys().copied().collect();
                 for service in services {
@@ -185,15 +180,12 @@ impl Gateway {
 
     /// `from` is the replica's own address, which packets will be sent to.
     pub fn handle_replica(&mut self, now: Moment, node: NodeId, from: SocketAddr, message: Outbound) {
-        let (id, table_is_current) = (message.service, self.table_is_current);
+        let id = message.service;
         let has_output = self.with(id, |forwarder, shared| {
-            if !table_is_current {
-                forwarder.service.nodes.entry(node).or_insert(from);
-            }
             if forwarder.service.nodes.contains_key(&node) {
                 forwarder.on_replica_message(now, shared, from, message);
             } else {
-                shared.counters.wrong_node += 1;
+                forwarder.on_stranger(shared, node, from);
             }
             forwarder.has_output()
         });

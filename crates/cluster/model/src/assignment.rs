@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use state::StateVersion;
 
-use crate::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec};
+use crate::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec, Signature};
 
 /// An order to host a replica of a service.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ pub struct Intent {
 }
 
 /// Where a service should be. Its primary moves the group towards this, one safe step at a time.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     /// Grows with each change. An older placement is ignored.
     pub generation: u64,
@@ -44,6 +44,9 @@ pub struct Placement {
     pub preferred_primary: Option<NodeId>,
     /// Every node that may hold a replica reads this version.
     pub state_version: StateVersion,
+    /// Without one it is believed only from etcd, an operator, or one's own disk.
+    #[serde(default)]
+    pub signature: Option<Signature>,
 }
 
 impl Placement {

@@ -7,6 +7,7 @@ mod assignment;
 mod destination;
 mod names;
 mod report;
+mod signature;
 mod spec;
 mod timings;
 
@@ -16,6 +17,7 @@ pub use names::{BadName, GatewayId, Label, NodeId, ServiceId, ServiceName, Term}
 pub use report::{
     Counters, CpuTime, Details, Exit, Logs, MemberReport, ProgramState, ReplicaRole, Report, Surviving, Usage,
 };
+pub use signature::Signature;
 pub use spec::{
     CopiedContent, CopiedFile, Durability, ImageDefaults, ProgramSpec, RestartPolicy, ServiceSpec, User,
 };

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::BytesMut;
@@ -12,13 +12,15 @@ use hosting::Config;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use model::GatewayAddress;
-use wire::traffic::{Inbound, Outbound};
+use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody};
 use wire::tunnel::ticket::{self, MasterId, Session, Ticket};
 use wire::tunnel::{KEY_LIFETIME, MAX_DATAGRAM, Port, SESSIONS_PER_PEER};
-use wire::{GatewayId, Role};
+use wire::{GatewayId, Placement, Role, ServiceId, Term};
 
 /// Datagrams read before the program and the links get their turn.
 const BURST: usize = 256;
+/// A gateway that has just been shown the placement is still checking it.
+const SHOW_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 struct Key {
     gateway: GatewayAddress,
@@ -27,11 +29,21 @@ struct Key {
     /// Made at first use: a backup never speaks to most gateways.
     session: Option<Box<Session>>,
     is_stale: bool,
+    /// When the gateway was shown the present placement.
+    shown: Option<Instant>,
 }
 
 impl Key {
     fn session(&mut self) -> &mut Session {
         self.session.get_or_insert_with(|| Box::new(Session::new(&self.ticket, Role::Node)))
+    }
+
+    /// It goes ahead of the first message, so that a gateway without etcd knows of a move before any failover.
+    fn show(&mut self, placed: Option<&[u8]>) {
+        if let Some(placed) = placed.filter(|_| self.shown.is_none()) {
+            self.session().queue(placed);
+            self.shown = Some(Instant::now());
+        }
     }
 }
 
@@ -43,6 +55,8 @@ pub(super) struct Gateways {
     queued: Vec<MasterId>,
     /// Masters that their gateways don't know, for the daemon to be told of.
     pub stale: Vec<MasterId>,
+    /// The message that shows the placement, if that is signed.
+    placed: Option<Vec<u8>>,
     token: Token,
     wakes: bool,
     pub readable: bool,
@@ -62,6 +76,7 @@ impl Gateways {
             masters,
             queued,
             stale,
+            placed: None,
             token,
             wakes: true,
             readable: true,
@@ -75,7 +90,7 @@ impl Gateways {
         self.flush();
         for (gateway, ticket) in tickets {
             self.masters.entry(gateway.gateway).or_default().push_back(ticket.master);
-            let key = Key { gateway, ticket, came: now, session: None, is_stale: false };
+            let key = Key { gateway, ticket, came: now, session: None, is_stale: false, shown: None };
             self.keys.entry(key.ticket.master).or_insert(key);
         }
         self.masters.retain(|_, masters| {
@@ -88,6 +103,16 @@ impl Gateways {
             }
             !masters.is_empty()
         });
+    }
+
+    pub fn place(&mut self, service: ServiceId, placement: &Placement) {
+        let (body, mut placed) = (OutboundBody::Placed(placement.clone().into()), Vec::new());
+        Outbound { service, term: Term::default(), relayed: false, grant: None, body }.encode(&mut placed);
+        self.placed = placement.signature.is_some().then_some(placed);
+        self.keys.values_mut().for_each(|key| key.shown = None);
+        // An idle service says nothing else, and a gateway should not go on believing a node that has left.
+        let spoken_to = self.keys.values().filter(|key| key.session.is_some()).map(|key| key.gateway.gateway);
+        Vec::from_iter(spoken_to).into_iter().for_each(|gateway| self.show_again(gateway));
     }
 
     /// While not `wanted`, datagrams gather in the socket, and their senders have nobody to wake.
@@ -113,14 +138,24 @@ impl Gateways {
     pub fn send(&mut self, to: GatewayId, message: &Outbound) {
         let Some(master) = self.masters.get(&to).and_then(VecDeque::back) else { return };
         let Some(key) = self.keys.get_mut(master) else { return };
+        self.queued.extend((!key.session().has_queued()).then_some(*master));
+        key.show(self.placed.as_deref());
         let (address, session) = (key.gateway.address, key.session());
-        self.queued.extend((!session.has_queued()).then_some(*master));
         message.encode(&mut self.buffer);
         session.queue(&self.buffer);
         // It is still in the processor's cache, and the gateway can start on it.
         if session.has_full_train() {
             self.port.send(address, &session.seal());
         }
+    }
+
+    fn show_again(&mut self, to: GatewayId) {
+        let Some(master) = self.masters.get(&to).and_then(VecDeque::back) else { return };
+        let Some(key) = self.keys.get_mut(master) else { return };
+        key.shown.take_if(|at| at.elapsed() >= SHOW_AGAIN_AFTER);
+        let had_queued = key.session().has_queued();
+        key.show(self.placed.as_deref());
+        self.queued.extend((!had_queued && key.session().has_queued()).then_some(*master));
     }
 
     pub fn flush(&mut self) {
@@ -157,6 +192,9 @@ impl Gateways {
                 });
                 self.rejected += u64::from(opened.is_none());
             }
+        }
+        for (gateway, _) in messages.extract_if(.., |(_, message)| message.body == InboundBody::Stranger) {
+            self.show_again(gateway);
         }
         messages
     }

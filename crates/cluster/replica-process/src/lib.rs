@@ -244,6 +244,7 @@ impl Process {
             Order::Reload => service.reload_assignment()?,
             Order::Place(placement) => {
                 peers.place(now, &placement, replica);
+                gateways.place(service.assignment.service, &placement);
                 service.place(placement);
                 peers.suspect_unplaced(replica);
             }
@@ -281,8 +282,8 @@ impl Process {
                 Arrived::Message(from, frame) => {
                     self.peers.hear(from, frame, &mut self.replica, &mut self.trace)
                 }
-                Arrived::Placement(placement) => {
-                    if placement.generation > self.service.assignment.placement.generation {
+                Arrived::Placement(from, placement) => {
+                    if self.peers.links.is_news(from, &placement) {
                         self.daemon.send(&Notice::Learned(placement))?;
                     }
                 }

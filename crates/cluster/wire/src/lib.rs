@@ -8,6 +8,7 @@ mod delegation;
 mod frame;
 mod identity;
 pub mod packet;
+mod placement;
 mod protocol;
 pub mod quic;
 mod recent;
@@ -22,7 +23,7 @@ pub use credentials::{Credentials, CredentialsError};
 pub use delegation::Delegation;
 pub use identity::{Identity, Role};
 pub use model::{
-    BadName, CopiedContent, CopiedFile, Destination, Durability, GatewayId, NodeId, ProgramSpec,
+    BadName, CopiedContent, CopiedFile, Destination, Durability, GatewayId, NodeId, Placement, ProgramSpec,
     RestartPolicy, ServiceId, ServiceName, ServiceSpec, Term, User,
 };
 pub use protocol::{Protocol, Topic};

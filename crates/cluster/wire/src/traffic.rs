@@ -6,7 +6,7 @@ use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
 use crate::packet::{Flow, Headers};
-use crate::{ServiceId, Term};
+use crate::{Placement, ServiceId, Term};
 
 /// The largest IP packet that fits one tunnel message, and so one 1500-byte datagram.
 pub const MTU: u16 = 1348;
@@ -106,6 +106,8 @@ pub enum InboundBody {
     Ask,
     /// Is what was sought for these. With none, it only shows that the gateway is there.
     Claim(Vec<Sought>),
+    /// It knows of no replica on the receiver's node, and has dropped what came from there. Wants `Placed`.
+    Stranger,
 }
 
 /// From a primary to a gateway.
@@ -132,6 +134,8 @@ pub enum OutboundBody {
     Probe,
     /// The SYN with this number is between the ports of a connection that another gateway carries.
     Taken { flow: Flow, syn: u32 },
+    /// From any replica, and in no term: where the service is, for a gateway that etcd may not have told.
+    Placed(Box<Placement>),
 }
 
 macro_rules! encodings {

@@ -106,6 +106,10 @@ impl World {
             self.drive_gateway(index, |gateway, now| {
                 gateway.handle_replica(now, node, address(datagram.from, 2), message)
             });
+            // Its signed placement came with the message, which was dropped while that was being checked.
+            if self.machines[datagram.from].is_assigned && !self.edges[index].table.contains(&datagram.from) {
+                self.set_table(index, [&self.edges[index].table[..], &[datagram.from]].concat());
+            }
         }
     }
 

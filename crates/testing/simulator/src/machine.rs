@@ -11,7 +11,7 @@ use replica::{
     Action, Config, Desired, Epoch, Input, Mark, Marker, Message, Replica, ReplicaId, Saved, Start, Status,
 };
 use state::Moment;
-use wire::traffic::{Inbound, OutboundBody};
+use wire::traffic::{Inbound, InboundBody, OutboundBody};
 use wire::{NodeId, Term};
 
 use crate::daemon::{self, Daemon};
@@ -192,6 +192,9 @@ impl World {
         let input = if let Some(edge) = from.checked_sub(MACHINES) {
             let Some(message) = Inbound::decode(&bytes) else { return };
             self.trace_traffic(from, to, &message);
+            if message.body == InboundBody::Stranger {
+                return;
+            }
             Input::Gateway { from: self.edges[edge].id, message }
         } else {
             let Ok(message) = Message::decode(bytes) else { return };

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use etcd_client::TxnOp;
-use wire::{GatewayId, NodeId, ServiceSpec};
+use wire::{Credentials, GatewayId, NodeId, ServiceSpec};
 
 use super::view::Plan;
 use crate::fleet::{Fleet, Service, SpecDigest};
@@ -14,12 +14,13 @@ const MAX_WRITES: usize = 127;
 /// Steps, each of which is written whole and leaves the fleet consistent. Only some may be written.
 pub struct Changes {
     pub plan: Plan,
+    signer: Credentials,
     transactions: Vec<Vec<TxnOp>>,
 }
 
 impl Changes {
-    pub fn new(plan: Plan) -> Self {
-        Self { plan, transactions: Vec::new() }
+    pub fn new(plan: Plan, signer: Credentials) -> Self {
+        Self { plan, signer, transactions: Vec::new() }
     }
 
     pub fn put_spec(&mut self, digest: &SpecDigest, spec: &ServiceSpec) -> Result<()> {
@@ -28,8 +29,9 @@ impl Changes {
         Ok(())
     }
 
-    /// Writes a service's record, and the copies of it that its nodes watch.
+    /// Writes a service's record, and the copies of it that its nodes watch, with its placement signed.
     pub fn put_service(&mut self, fleet: &Fleet, service: &Service) {
+        let service = &self.signed(service.clone());
         let mut writes = vec![store::put(&keys::SERVICES.key(service.id), service)];
         writes.extend(service.holders().map(|node| store::put(&keys::assignment(node, service.id), service)));
         let earlier = fleet.services.get(&service.id).into_iter().flat_map(Service::holders);
@@ -74,6 +76,13 @@ impl Changes {
             writes.push(store::put(keys::PLAN, &self.plan));
             writes
         })
+    }
+
+    /// One that can't be signed still reaches all who have etcd, and the controller tries again.
+    fn signed(&self, mut service: Service) -> Service {
+        let signature = self.signer.sign_placement(service.id, &service.placement.located());
+        service.placement.signature = signature.inspect_err(|error| tracing::error!("{error}")).ok();
+        service
     }
 
     fn step(&mut self, writes: Vec<TxnOp>) {

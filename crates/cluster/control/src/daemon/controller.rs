@@ -45,6 +45,13 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
                 let services =
                     if is_elected(mirror) { reconcile(&mirror.fleet, &timers) } else { Vec::new() };
                 services.iter().for_each(|service| changes.put_service(&mirror.fleet, service));
+                // A record may be from before placements were signed. Its generation stays, since nothing moves.
+                let unsigned = mirror.fleet.services.values().filter(|it| it.placement.signature.is_none());
+                for service in
+                    unsigned.filter(|it| is_elected(mirror) && services.iter().all(|new| new.id != it.id))
+                {
+                    changes.put_service(&mirror.fleet, service);
+                }
                 Ok(services)
             });
             for service in decided.await? {

@@ -62,7 +62,7 @@ pub async fn run(
         last_lease.set(Some(session.lease()));
         holders::repeat_revocations(&session, credentials).await?;
         session.transact(Vec::new(), vec![store::put(keys::VERSIONS, &Versions::of_this_build())]).await?;
-        let (view, feed) = View::load(session.clone()).await?;
+        let (view, feed) = View::load(session.clone(), credentials.clone()).await?;
         *current.lock().expect("nothing panics while holding it") = Arc::downgrade(&view);
         tokio::select! {
             outcome = feed => outcome,

@@ -11,7 +11,7 @@ use etcd_client::Compare;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout, timeout_at};
-use wire::NodeId;
+use wire::{Credentials, NodeId};
 
 use super::changes::Changes;
 use crate::fleet::Fleet;
@@ -80,13 +80,17 @@ impl Mirror {
 pub struct View {
     pub session: Session,
     pub mirror: watch::Receiver<Mirror>,
+    credentials: Credentials,
     /// Saves this daemon's own decisions from losing to each other.
     deciding: Mutex<()>,
 }
 
 impl View {
     /// The view is up to date for as long as the future beside it runs.
-    pub async fn load(session: Session) -> Result<(Arc<Self>, impl Future<Output = Result<Infallible>>)> {
+    pub async fn load(
+        session: Session,
+        credentials: Credentials,
+    ) -> Result<(Arc<Self>, impl Future<Output = Result<Infallible>>)> {
         let mut changes = session.watch(keys::FLEET).await?;
         let mut mirror = Mirror::default();
         // A new watch can be a tenth of a second behind, in which a whole cluster may have come up.
@@ -111,7 +115,7 @@ impl View {
                 outcome?;
             }
         };
-        Ok((Arc::new(Self { session, mirror, deciding: Mutex::new(()) }), feed))
+        Ok((Arc::new(Self { session, mirror, credentials, deciding: Mutex::new(()) }), feed))
     }
 
     /// Waits until the view holds every decision made so far, by any daemon.
@@ -131,7 +135,7 @@ impl View {
         loop {
             let (changes, seen, outcome) = tokio::task::block_in_place(|| {
                 let mirror = self.mirror.borrow();
-                let mut changes = Changes::new(mirror.plan);
+                let mut changes = Changes::new(mirror.plan, self.credentials.clone());
                 decide(&mirror, &mut changes).map(|outcome| (changes, mirror.plan_revision, outcome))
             })?;
             if self.commit(changes, seen, guard.clone()).await? {

@@ -140,6 +140,7 @@ impl<'a> Planner<'a> {
             hand_to: Some(primary),
             state_version,
             addresses,
+            signature: None,
         };
         self.count(&placement, Some(primary), demand, 1);
         Ok(placement)

@@ -11,6 +11,7 @@ mod offload;
 mod own_addresses;
 mod replicas;
 mod shard;
+mod shown;
 mod steering;
 
 use std::convert::Infallible;
@@ -105,6 +106,8 @@ struct Common {
     reaches_nodes: AtomicBool,
     hold_down: Arc<hold_down::HoldDown>,
     rejected_handshakes: AtomicU64,
+    shown: shown::Tray,
+    rejected_placements: AtomicU64,
 }
 
 impl Common {
@@ -131,6 +134,16 @@ impl Handle {
         self.0.handshakes.request(Request::Update(update));
     }
 
+    /// Blocks until replicas have shown placements of services in the table. Any node can show anything.
+    pub fn await_shown(&self) -> shown::Unchecked {
+        self.0.shown.await_all()
+    }
+
+    /// For a placement that was forged.
+    pub fn count_rejection(&self) {
+        self.0.rejected_placements.fetch_add(1, Ordering::Relaxed);
+    }
+
     /// Whether it has a table, and the keys for every node in it that answers. Until then it would stall clients,
     /// and so it would while no node answers, or if it has just stood still.
     pub fn is_ready(&self) -> bool {
@@ -141,8 +154,9 @@ impl Handle {
     pub fn counters(&self, patience: Duration) -> Option<Counters> {
         let (deadline, (reply, answers)) = (Instant::now() + patience, mpsc::channel());
         self.0.shards.iter().for_each(|shard| shard.request(Request::Counters(reply.clone())));
-        let first =
-            Counters { rejected: self.0.rejected_handshakes.load(Ordering::Relaxed), ..Counters::default() };
+        let rejected =
+            [&self.0.rejected_handshakes, &self.0.rejected_placements].map(|it| it.load(Ordering::Relaxed));
+        let first = Counters { rejected: rejected.iter().sum(), ..Counters::default() };
         self.0.shards.iter().try_fold(first, |sum, _| {
             Some(sum + answers.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()?)
         })
@@ -177,6 +191,8 @@ impl Daemon {
             reaches_nodes,
             hold_down,
             rejected_handshakes,
+            shown: Default::default(),
+            rejected_placements: Default::default(),
         });
 
         let mut shards = Vec::new();

@@ -16,6 +16,7 @@ use rustix::time::{
     timerfd_create, timerfd_settime,
 };
 use state::Moment;
+use wire::traffic::{Outbound, OutboundBody};
 use wire::tunnel::Port;
 
 use super::device::Queue;
@@ -165,6 +166,14 @@ impl Shard {
                 self.replicas.open(&self.common.masters, is_own, (from, datagram), |heard| {
                     count += 1;
                     match heard {
+                        Heard::Message(
+                            node,
+                            Outbound { service, body: OutboundBody::Placed(placement), .. },
+                        ) => {
+                            if self.gateway.has_service(service) {
+                                self.common.shown.put(node, service, *placement);
+                            }
+                        }
                         Heard::Message(node, message) => {
                             self.gateway.handle_replica(now, node, from, message)
                         }

@@ -7,9 +7,9 @@ use std::time::Duration;
 use anyhow::Result;
 use control::fleet::{Placement, Service};
 use control::store::{Session, keys};
-use model::{Assignment, GatewayAddress, NodeAddress};
+use model::{Assignment, GatewayAddress};
 use tokio::time::sleep;
-use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
+use wire::{ServiceId, ServiceName, ServiceSpec};
 
 use super::{Agent, specs};
 
@@ -69,7 +69,7 @@ async fn host(agent: &Agent, service: &Service, hosted: Option<Assignment>) -> R
         Some(hosted) if hosted.intent.revision < service.intent.revision => {
             specs::fetch(agent, service).await?
         }
-        Some(hosted) if hosted.placement.generation >= service.placement.generation => return Ok(()),
+        Some(hosted) if !service.placement.supersedes(&hosted.placement) => return Ok(()),
         Some(hosted) => hosted.spec,
         // The operator who asked for the service founds it, once its files are here.
         None if service.founder() == Some(agent.name) => return Ok(()),
@@ -97,22 +97,14 @@ async fn remove_if_unwanted(agent: &Agent, session: &Session, hosted: Assignment
 
 pub fn assignment(service: &Service, mut spec: ServiceSpec) -> Assignment {
     spec.program.cpu_features = Some(service.cpu.names().map(str::to_owned).collect());
-    let Placement { generation, members, leaving, hand_to, state_version, addresses } = &service.placement;
-    let locate = |node: &NodeId| Some(NodeAddress { node: *node, address: *addresses.get(node)? });
-    let placement = model::Placement {
-        generation: *generation,
-        members: members.iter().filter_map(locate).collect(),
-        leaving: leaving.iter().filter_map(locate).collect(),
-        preferred_primary: *hand_to,
-        state_version: *state_version,
-    };
+    let placement = service.placement.located();
     let Service { id, name, address, intent, .. } = *service;
     Assignment { service: id, name, address, spec, placement, intent }
 }
 
 /// As much of a service's record as a node remembers: enough for `status`, and not for placement.
 pub fn remembered(assignment: Assignment) -> Option<Service> {
-    let model::Placement { generation, members, leaving, preferred_primary, state_version } =
+    let model::Placement { generation, members, leaving, preferred_primary, state_version, signature } =
         assignment.placement;
     let placement = Placement {
         generation,
@@ -120,6 +112,7 @@ pub fn remembered(assignment: Assignment) -> Option<Service> {
         leaving: leaving.iter().map(|member| member.node).collect(),
         hand_to: preferred_primary,
         state_version,
+        signature,
         addresses: members.iter().chain(&leaving).map(|member| (member.node, member.address)).collect(),
     };
     Some(Service {

@@ -4,7 +4,7 @@
 //! It has its own thread, which runs in real time, so that a machine that is only busy never falls silent.
 //! That thread waits for no lock and writes no log: whoever it waited for might itself be waiting for a core.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, mpsc};
@@ -48,8 +48,9 @@ struct HeartbeatLoop {
     daemon: Arc<Daemon>,
     socket: tunnel::Socket,
     detector: Detector,
-    /// Of the nodes that have shared a service with this one.
-    addresses: BTreeMap<NodeId, SocketAddr>,
+    /// Of the nodes that have shared a service with this one. Where services differ, each has its way, so that an
+    /// old placement of one can't cut off the heartbeats of another.
+    addresses: BTreeMap<NodeId, BTreeSet<SocketAddr>>,
     /// When the socket was last read. A beat that seems to have come earlier was timed by a clock that jumped.
     listened: Moment,
     findings: mpsc::Sender<Finding>,
@@ -136,14 +137,24 @@ impl HeartbeatLoop {
         if self.daemon.rebuilds.are_under_way() {
             self.detector.note_pressure(now);
         }
+        let (mut named, mut saw_all) = (BTreeMap::<_, BTreeSet<_>>::new(), true);
         for (service, hosted) in all_hosted.iter() {
-            let Some(status) = hosted.status_if_free() else { continue };
+            let Some(status) = hosted.status_if_free() else {
+                saw_all = false;
+                continue;
+            };
             if status.report.presses_machine {
                 self.detector.note_pressure(now);
             }
             let peers = Vec::from_iter(status.placement.nodes().filter(|peer| peer.node != self.daemon.name));
-            self.addresses.extend(peers.iter().map(|peer| (peer.node, peer.address)));
+            for peer in &peers {
+                named.entry(peer.node).or_default().insert(peer.address);
+            }
             self.detector.host(*service, health(now, &status), peers.iter().map(|peer| peer.node));
+        }
+        for (node, named) in named {
+            let known = self.addresses.entry(node).or_default();
+            if saw_all { *known = named } else { known.extend(named) }
         }
     }
 
@@ -152,7 +163,7 @@ impl HeartbeatLoop {
         let now = Instant::now();
         for (node, heartbeat) in make(&mut self.detector, uptime(), self.daemon.uplink.is_full(now)) {
             let message = postcard::to_stdvec(&heartbeat).expect("plain data serializes");
-            self.socket.send(now, self.addresses[&node], &message);
+            self.addresses[&node].iter().for_each(|address| self.socket.send(now, *address, &message));
         }
         self.socket.flush();
     }

@@ -24,7 +24,7 @@ use super::heartbeat::uptime;
 use super::hosted::{Hosted, Line, Process};
 use super::jailer::Cell;
 use super::main_thread;
-use crate::{Counters, ReplicaRole, Report};
+use crate::{Counters, Placement, ReplicaRole, Report};
 
 const MOST_ERRANDS: usize = 1024;
 
@@ -190,11 +190,7 @@ impl Keeper {
             Notice::JailWorks { .. } => bail!("its process answered another order"),
             Notice::Pong(counters) => self.note_counters(counters),
             Notice::Copying(copying) => self.daemon.rebuilds.update(&self.hosted, copying),
-            Notice::Learned(placement) => self.aside(move |daemon, hosted| {
-                let _changing = daemon.changing.lock();
-                let ended = hosted.status().ended;
-                if ended { Ok(()) } else { hosted.place(&daemon.folder, placement) }
-            }),
+            Notice::Learned(placement) => self.learn(placement)?,
             Notice::NeedBlobs { from, blobs } => self.aside(move |daemon, hosted| {
                 let fetched = daemon.blobs.fetch(&daemon.credentials, hosted, from, &blobs);
                 hosted.tell(&Order::BlobsFetched { from: from.node });
@@ -214,6 +210,28 @@ impl Keeper {
             }
             Notice::Failed(cause) => bail!(cause),
         }
+        Ok(())
+    }
+
+    /// The daemon acts on a placement for all of its services, so a replica's word for one is not enough.
+    fn learn(&self, placement: Placement) -> Result<()> {
+        let is_news = move |hosted: &Hosted, generation| generation > hosted.status().placement.generation;
+        if !is_news(&self.hosted, placement.generation) {
+            return Ok(());
+        }
+        if !self.daemon.credentials.can_trace(self.hosted.service, &placement) {
+            self.daemon.count_rejections(1);
+            bail!("its process passed on a placement that no control daemon has signed");
+        }
+        self.aside(move |daemon, hosted| {
+            let _changing = daemon.changing.lock();
+            let ended = hosted.status().ended;
+            if ended || !is_news(hosted, placement.generation) {
+                Ok(())
+            } else {
+                hosted.place(&daemon.folder, placement)
+            }
+        });
         Ok(())
     }
 

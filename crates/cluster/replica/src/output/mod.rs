@@ -125,6 +125,8 @@ impl Output {
                     local.actions.push_back(Action::Deliver(packet));
                 }
             }
+            // The process around the replica has the placement, and answers.
+            InboundBody::Stranger => {}
             InboundBody::Claim(claimed) => {
                 // It is there, and yet lacks these: they were lost on the way.
                 if link.is_probed() {

@@ -6,6 +6,7 @@ mod front;
 mod insiders;
 mod jail;
 mod linker;
+mod placements;
 mod rights;
 mod strangers;
 mod visitor;

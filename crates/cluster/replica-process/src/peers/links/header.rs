@@ -61,7 +61,7 @@ impl Header {
 
 pub(crate) enum Arrived {
     Message(NodeId, Bytes),
-    Placement(Placement),
+    Placement(NodeId, Placement),
     Copied(NodeId, u8),
     Heavy,
     Differs(NodeId, Region),

@@ -90,6 +90,19 @@ impl Links {
         self.send_to_all(Header::Placement(placement.clone()));
     }
 
+    /// Whether what a peer has passed on is later than the placement here, and more than that peer's word.
+    pub fn is_news(&mut self, from: NodeId, placement: &Placement) -> bool {
+        if placement.generation <= self.placement.generation {
+            return false;
+        }
+        let is_traced = self.own.credentials.can_trace(self.own.service, placement);
+        self.rejected += u64::from(!is_traced);
+        if !is_traced && self.rejected.is_power_of_two() {
+            tracing::warn!("{from} passed on a placement that no control daemon has signed");
+        }
+        is_traced
+    }
+
     pub fn address_of(&self, node: NodeId) -> Option<NodeAddress> {
         self.peers.get(&node).map(|peer| NodeAddress { node, address: peer.address })
     }
@@ -388,7 +401,7 @@ impl Links {
             Link::new(now, quic, handshake.side, greeting.incarnation, self.own.uplink),
             &mut self.sockets,
         );
-        Ok(Arrived::Placement(greeting.placement))
+        Ok(Arrived::Placement(node, greeting.placement))
     }
 }
 

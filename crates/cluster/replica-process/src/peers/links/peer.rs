@@ -128,7 +128,7 @@ impl Peer {
                 (Header::Packed, packed) => arrived.push(Arrived::Message(node, packing::unpack(&packed)?)),
                 (Header::Stock(blob), _) => arrived.push(Arrived::Stock(node, blob)),
                 (Header::Stocked(blob), _) => arrived.push(Arrived::Stocked(node, blob)),
-                (Header::Placement(placement), _) => arrived.push(Arrived::Placement(placement)),
+                (Header::Placement(placement), _) => arrived.push(Arrived::Placement(node, placement)),
                 (Header::Checkpointing(is_writing), _) => link.peer_is_checkpointing = is_writing,
                 (Header::Copied(percent), _) => arrived.push(Arrived::Copied(node, percent)),
                 (Header::Differs(region), _) => arrived.push(Arrived::Differs(node, region)),
