@@ -1,5 +1,6 @@
 """Keeps a log whose every megabyte follows from its number. It takes one command a line, on port 7000."""
 
+import mmap
 import os
 import random
 import socket
@@ -7,6 +8,7 @@ import socket
 MEGABYTE = 1 << 20
 POOL = memoryview(random.Random(1).randbytes(2 * MEGABYTE))
 log = os.open("/tmp/log", os.O_RDWR | os.O_CREAT | os.O_APPEND)
+mappings = {}
 
 
 def megabyte(number):
@@ -19,6 +21,31 @@ def append(number):
 
 def check(number):
     return os.pread(log, MEGABYTE, int(number) * MEGABYTE) == megabyte(int(number)).tobytes()
+
+
+def plain_megabyte(number):
+    """It takes next to no room in a replica's log."""
+    return b"entry %9d\n" % int(number) * (MEGABYTE // 16)
+
+
+def append_plain(number):
+    return os.write(log, plain_megabyte(number)) == MEGABYTE
+
+
+def check_plain(number):
+    return os.pread(log, MEGABYTE, int(number) * MEGABYTE) == plain_megabyte(number)
+
+
+def read_byte(path, offset):
+    with open(path, "rb") as file:
+        return os.pread(file.fileno(), 1, int(offset))[0]
+
+
+def mapped_byte(path, offset):
+    if path not in mappings:
+        with open(path, "rb") as file:
+            mappings[path] = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+    return mappings[path][int(offset)]
 
 
 def poke(path, offset):

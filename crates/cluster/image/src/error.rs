@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
+use rustix::io::Errno;
 use state::ObjectId;
 
 #[derive(Debug, thiserror::Error)]
@@ -30,4 +31,9 @@ pub enum Error {
     Snapshot { path: PathBuf, cause: Box<Error> },
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+/// Whether an error from a read says that the data is lost. Want of memory or of descriptors says nothing of it.
+pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }

@@ -5,7 +5,7 @@ use std::time::Instant;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use hosting::trace::{Event, packet_hash};
-use replica::{Action, Input, Start, SyncId};
+use replica::{APPLIED_AT_ONCE, Action, Input, Start, SyncId};
 use wire::traffic::{Outbound, OutboundBody};
 use wire::{GatewayId, Term};
 
@@ -20,7 +20,7 @@ impl Process {
         let mut now = Instant::now();
         loop {
             let action = self.replica.next_action(now);
-            if !action.as_ref().is_some_and(may_pass_unapplied) {
+            if !action.as_ref().is_some_and(may_pass_unapplied) || unapplied.len() as u64 > APPLIED_AT_ONCE {
                 self.apply(now, &mut unapplied)?;
             }
             let Some(action) = action else { return Ok(()) };
@@ -78,6 +78,7 @@ impl Process {
             self.peers.links.flush(now);
             self.sharing.note_work(now);
             epochs.drain(..).try_for_each(|(index, epoch)| image.apply(index, &epoch))?;
+            self.disk.tell_backlog(image, &mut self.replica);
             for region in image.take_differences() {
                 tracing::error!(?region, "the scrub found that this image differs from the primary's");
                 self.counters.differences += 1;

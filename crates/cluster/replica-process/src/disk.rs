@@ -34,6 +34,7 @@ pub(super) struct Disk {
     syncs: VecDeque<(Ticket, SyncId, Position)>,
     /// Whether files wait for a disk that takes no writes, or takes them too slowly.
     is_hampered: bool,
+    is_backlogged: bool,
     backlogged_since: Option<Instant>,
 }
 
@@ -67,6 +68,7 @@ impl Disk {
                 turns: CheckpointTurns::default(),
                 syncs: VecDeque::new(),
                 is_hampered: false,
+                is_backlogged: false,
                 backlogged_since: None,
             },
             image,
@@ -149,6 +151,14 @@ impl Disk {
         self.store.trouble()
     }
 
+    /// Tells the replica whether its image can take more.
+    pub fn tell_backlog(&mut self, image: &Image, replica: &mut TimedReplica) {
+        let is_backlogged = image.is_backlogged();
+        if std::mem::replace(&mut self.is_backlogged, is_backlogged) != is_backlogged {
+            replica.tell(Input::Backlogged(is_backlogged));
+        }
+    }
+
     /// Tells the replica whether the disk hampers it, and of the latest sync that has finished. An error ends the replica.
     pub fn tell_progress(
         &mut self,
@@ -157,7 +167,8 @@ impl Disk {
         replica: &mut TimedReplica,
         trace: &mut Trace,
     ) -> Result<()> {
-        self.backlogged_since = self.backlogged_since.or(Some(now)).filter(|_| image.is_backlogged());
+        self.tell_backlog(image, replica);
+        self.backlogged_since = self.backlogged_since.or(Some(now)).filter(|_| self.is_backlogged);
         let is_hampered = self
             .backlogged_since
             .is_some_and(|since| now >= since + LONGEST_BACKLOG || self.trouble().is_some());

@@ -136,7 +136,8 @@ impl Replica {
         if self.on_leader_state(now, from, leader_state).is_none() {
             return;
         }
-        let outcome = (self.local.image_state() == ImageState::Whole).then(|| self.append(previous, entries));
+        let takes_entries = self.local.image_state() == ImageState::Whole && !self.local.is_overfull();
+        let outcome = takes_entries.then(|| self.append(previous, entries));
         let Some(following) = &mut self.following else { return };
         match outcome {
             Some(Ok(())) => following.matched = following.matched.max(end),
@@ -196,7 +197,11 @@ impl Replica {
         // If this replica takes over, the other backup will want from it what it now wants from the primary.
         local.compact(local.floor_for(following.floor, local.config.limits.log_for_catch_up));
 
-        let stored = following.matched.min(local.disk.stored(local.log().last().index));
+        let mut stored = following.matched.min(local.disk.stored(local.log().last().index));
+        // This is what slows a program down to the pace of its backups' disks, if it never waits for them.
+        if local.backlogged {
+            stored = stored.min(following.acknowledged);
+        }
         if (following.ack_due || stored > following.acknowledged) && local.is_vote_saved() {
             let ack = Ack {
                 term: following.term,

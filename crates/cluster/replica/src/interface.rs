@@ -17,6 +17,10 @@ pub struct Config {
     pub limits: Limits,
 }
 
+/// How many [`Action::Apply`] come before the replica looks again at whether it is [`Input::Backlogged`]. An epoch's
+/// size in the log says little about the files that it makes.
+pub const APPLIED_AT_ONCE: u64 = 8;
+
 /// Bounds on memory, in bytes. One epoch may always exceed them.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -105,6 +109,8 @@ pub enum Input {
     Resign,
     /// Whether this machine's disk keeps the program from running. Meanwhile a primary acts as after `Resign`.
     Hampered(bool),
+    /// Whether too many of the image's files wait for the disk. Meanwhile no epoch is applied or acknowledged.
+    Backlogged(bool),
     /// The program could not be restored, or its sandbox has failed. A primary steps down, and keeps its vote.
     ProgramFailed,
     /// Every gateway of the cluster.

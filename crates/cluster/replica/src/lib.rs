@@ -37,7 +37,7 @@ mod status;
 
 pub use entry::{Entry, Mark, Position};
 pub use interface::{
-    Action, Config, Desired, Epoch, Input, Limits, Malformed, Refusal, Saved, Start, SyncId,
+    APPLIED_AT_ONCE, Action, Config, Desired, Epoch, Input, Limits, Malformed, Refusal, Saved, Start, SyncId,
 };
 pub use marker::Marker;
 pub use membership::ReplicaId;

@@ -14,7 +14,7 @@ use crate::entry::{Kind, Summary, Timeline};
 use crate::log::Log;
 use crate::membership::{Member, Membership};
 use crate::message::{Body, Hello, ImageState, PeerState};
-use crate::{Action, Config, Desired, Entry, Malformed, Message, ReplicaId, Saved, SyncId};
+use crate::{APPLIED_AT_ONCE, Action, Config, Desired, Entry, Malformed, Message, ReplicaId, Saved, SyncId};
 
 /// Messages that wait for the disk. Their senders repeat them, so the oldest can go.
 const MAX_WAITING: usize = 32;
@@ -45,6 +45,7 @@ pub(crate) struct Local {
     pub desired: Option<Desired>,
     pub resigning: bool,
     pub hampered: bool,
+    pub backlogged: bool,
     pub busy: Vec<NodeId>,
     pub suspected: Vec<NodeId>,
     pub gateways: Vec<GatewayId>,
@@ -97,6 +98,7 @@ impl Local {
             desired: None,
             resigning: false,
             hampered: false,
+            backlogged: false,
             busy: Vec::new(),
             suspected: Vec::new(),
             gateways: Vec::new(),
@@ -207,13 +209,25 @@ impl Local {
         entry.index
     }
 
-    /// Brings the image up to what is committed. A running primary's image has those epochs already.
+    /// Whether committed entries have yet to reach the image.
+    pub fn has_unsettled(&self) -> bool {
+        self.is_whole() && self.settled.position.index < self.consensus.committed()
+    }
+
+    /// Whether the log holds all that it may of entries which the image can't take.
+    pub fn is_overfull(&self) -> bool {
+        let (settled, last) = (self.settled.position.index, self.log().last().index);
+        self.backlogged && self.log().bytes_between(settled, last) >= self.config.limits.log
+    }
+
+    /// Brings the image a step closer to what is committed. A running primary's image has those epochs already.
     pub fn settle(&mut self, running: bool) {
         let (first, committed) = (self.settled.position.index + 1, self.consensus.committed());
-        if first > committed || !self.is_whole() {
+        if !self.has_unsettled() || (self.backlogged && !running) {
             return;
         }
-        for index in first..=committed {
+        let last = if running { committed } else { committed.min(first + APPLIED_AT_ONCE - 1) };
+        for index in first..=last {
             let entry = self.consensus.log().get(index).expect("entries are kept until they are settled");
             self.settled.include(entry);
             if !running && let Some(epoch) = entry.epoch() {

@@ -97,6 +97,7 @@ impl Replica {
                 }
             }
             Input::Hampered(hampered) => self.local.hampered = hampered,
+            Input::Backlogged(backlogged) => self.local.backlogged = backlogged,
             Input::ProgramFailed => self.abdicate(now),
             Input::Resign => self.local.resigning = true,
             Input::Gateways(gateways) => self.local.gateways = gateways,
@@ -346,10 +347,15 @@ impl Replica {
         {
             self.hand_over(now, successor);
         }
+        // One that waits for its own disk before it can run the program makes way for another.
+        if self.local.hampered && self.local.has_unsettled() {
+            self.abdicate(now);
+        }
         if self.primary.is_none() {
             self.advance_backup(now);
         }
         self.advance_election(now);
         self.local.write_to_disk(now);
+        self.stirred |= self.local.has_unsettled() && !self.local.backlogged;
     }
 }

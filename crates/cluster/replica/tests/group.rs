@@ -459,3 +459,32 @@ fn a_group_that_serves_is_neither_created_again_nor_recovered() {
         assert_eq!(replica.recover(group.now, 1_800_000_000), Err(Refusal::NotHolding));
     }
 }
+
+#[test]
+fn backups_whose_files_wait_for_their_disks_hold_the_primary_back_in_both_modes() {
+    for durability in [Durability::Disk, Durability::Memory] {
+        let mut group = Group::new(durability);
+        let before = group.propose(false);
+        (1..3).for_each(|backup| group.replicas[backup].handle(group.now, Input::Backlogged(true)));
+        let held = group.propose(false);
+        group.wait(Duration::from_secs(3));
+        assert_eq!(group.settled, before);
+        group.replicas[1].handle(group.now, Input::Backlogged(false));
+        group.wait(Duration::from_secs(1));
+        assert_eq!(group.settled, held);
+    }
+}
+
+#[test]
+fn a_backlogged_backup_applies_nothing_and_keeps_only_so_many_entries() {
+    let mut group = Group::new(Durability::Memory);
+    group.replicas[2].handle(group.now, Input::Backlogged(true));
+    let applied = group.replicas[2].mark().unwrap().index;
+    let last = (0..40_000).map(|_| group.propose(false)).max().unwrap();
+    assert_eq!((group.settled, group.replicas[2].mark().unwrap().index), (last, applied));
+    assert!(group.replicas[2].last().index < 20_000);
+
+    group.replicas[2].handle(group.now, Input::Backlogged(false));
+    group.wait(Duration::from_secs(3));
+    assert_eq!(group.replicas[2].mark().unwrap().index, last);
+}

@@ -1,12 +1,13 @@
 //! A disk on which unsynced writes die with the process, as they would in a power cut.
 //!
 //! A file is its switch. While that holds `slow` (or `slow MILLISECONDS`), `full` or `failing`, the disk is so.
+//! While it holds `unreadable INODE OFFSET`, so is that byte of a store's file.
 
 #![forbid(unsafe_code)]
 
 use std::fs::{self, File, Permissions};
-use std::io;
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::io::{self, Seek};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -29,6 +30,11 @@ enum Fault {
     Full,
     /// Every sync fails, after some of its sectors have landed. That is also how a power cut looks.
     Failing,
+    /// A read fails if it includes this byte.
+    Unreadable {
+        inode: u64,
+        offset: u64,
+    },
 }
 
 pub fn device(switch: PathBuf) -> Device {
@@ -72,7 +78,7 @@ impl Writes for FaultyWrites {
         match self.fault() {
             Fault::Failing => return self.tear(file).and(Err(Errno::IO.into())),
             Fault::Slow(delay) => self.dawdle(delay),
-            Fault::None | Fault::Full => {}
+            Fault::None | Fault::Full | Fault::Unreadable { .. } => {}
         }
         for (offset, bytes) in std::mem::take(&mut self.unsynced) {
             // Now and then the end lands first, so that a kill can leave either part without the other.
@@ -81,6 +87,16 @@ impl Writes for FaultyWrites {
             self.beneath.write(file, offset, &bytes[..split])?;
         }
         self.beneath.sync(file)
+    }
+
+    fn read(&mut self, mut file: &File, into: &mut [u8]) -> io::Result<usize> {
+        if let Fault::Unreadable { inode, offset } = self.fault()
+            && file.metadata()?.ino() == inode
+            && offset.checked_sub(file.stream_position()?).is_some_and(|ahead| ahead < into.len() as u64)
+        {
+            return Err(Errno::IO.into());
+        }
+        self.beneath.read(file, into)
     }
 }
 
@@ -91,13 +107,18 @@ impl FaultyWrites {
             .opened
             .get()
             .or_else(|| File::open(&self.switch).ok().map(|it| self.opened.get_or_init(|| it)));
-        let mut text = [0; 32];
+        let mut text = [0; 64];
         let length = switch.and_then(|it| it.read_at(&mut text, 0).ok()).unwrap_or(0);
         let mut words = str::from_utf8(&text[..length]).unwrap_or_default().split_whitespace();
         match words.next() {
             Some("slow") => {
                 let delay = words.next().and_then(|delay| delay.parse().ok()).unwrap_or(DEFAULT_SLOWNESS_MS);
                 Fault::Slow(Duration::from_millis(delay))
+            }
+            Some("unreadable") => {
+                let [inode, offset] =
+                    [(); 2].map(|()| words.next().and_then(|it| it.parse().ok()).unwrap_or(0));
+                Fault::Unreadable { inode, offset }
             }
             Some("full") => Fault::Full,
             Some("failing") => Fault::Failing,

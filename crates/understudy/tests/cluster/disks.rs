@@ -137,7 +137,7 @@ fn flip_bits(path: &Path, random: &mut impl Rng) {
     }
 }
 
-/// A batch starts a block, with its number and length. Damage to the very last one would pass for a torn write.
+/// A batch starts a block, with its number and length. The very last one has a double, which mends it.
 fn damage_last_batch_but_one(store: &Path) {
     let mut batches = Vec::new();
     for segment in files(store, "segment-") {
@@ -148,9 +148,11 @@ fn damage_last_batch_but_one(store: &Path) {
             offset += (32 + length as usize).next_multiple_of(4096);
         }
     }
-    batches.sort();
-    let (_, segment, offset) = &batches[batches.len() - 2];
-    OpenOptions::new().write(true).open(segment).unwrap().write_all_at(b"damage", offset + 32).unwrap();
+    let victim = batches.iter().filter_map(|(number, ..)| *number).max().map(|last| last - 1);
+    for (_, segment, offset) in batches.iter().filter(|(number, ..)| *number == victim) {
+        // The header, since the body may be empty.
+        OpenOptions::new().write(true).open(segment).unwrap().write_all_at(b"damage", offset + 16).unwrap();
+    }
 }
 
 fn truncate(path: &Path) {

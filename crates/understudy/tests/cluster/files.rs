@@ -21,20 +21,20 @@ fn megabytes() -> u64 {
 }
 
 /// A connection to `log_server.py`.
-struct Log {
+pub struct Log {
     server: BufReader<TcpStream>,
     longest_wait: Duration,
 }
 
 impl Log {
-    fn start(cluster: &TestCluster, options: &str) -> Self {
+    pub fn start(cluster: &TestCluster, options: &str) -> Self {
         let program = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/programs/log_server.py");
         cluster
             .ok(&format!("run log {options} --copy {program}:/server.py -- /usr/bin/python3 -BS /server.py"));
         Self { server: BufReader::new(cluster.connect("log", 7000)), longest_wait: Duration::ZERO }
     }
 
-    fn ask(&mut self, command: &str) -> String {
+    pub fn ask(&mut self, command: &str) -> String {
         let (began, mut answer) = (Instant::now(), String::new());
         self.server.get_mut().write_all(format!("{command}\n").as_bytes()).unwrap();
         self.server.read_line(&mut answer).unwrap();
@@ -43,7 +43,7 @@ impl Log {
     }
 
     #[track_caller]
-    fn each(&mut self, command: &str, megabytes: Range<u64>) {
+    pub fn each(&mut self, command: &str, megabytes: Range<u64>) {
         let began = Instant::now();
         megabytes
             .clone()

@@ -1,5 +1,6 @@
 //! End-to-end tests: the real command and daemons, on a local cluster for each test. They need root.
 
+mod backlogs;
 mod backups;
 mod benchmarks;
 mod campaign;

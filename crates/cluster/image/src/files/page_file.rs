@@ -56,6 +56,8 @@ pub struct PageFile {
     dirty: AtomicU64,
     live: AtomicU64,
     stored: AtomicU64,
+    /// How many have ever been written.
+    pub(super) saved: AtomicU64,
     failure: OnceLock<String>,
     blobs: Mutex<Blobs>,
     pub(super) wake: OnceLock<Box<dyn Fn() + Send + Sync>>,
@@ -154,6 +156,10 @@ impl PageFile {
 
     pub fn dirty_bytes(&self) -> u64 {
         self.dirty.load(Ordering::Relaxed) * PAGE
+    }
+
+    pub fn saved_bytes(&self) -> u64 {
+        self.saved.load(Ordering::Relaxed) * PAGE
     }
 
     pub fn is_backlogged(&self) -> bool {

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use rustix::fs::FallocateFlags;
@@ -119,6 +120,7 @@ impl PageFile {
         let runs = Vec::from_iter(batch.chunk_by(|one, next| one.place + 1 == next.place).map(join));
         medium.save(&Vec::from_iter(runs.iter().map(|(offset, bytes)| (*offset, &bytes[..]))))?;
 
+        self.saved.fetch_add(batch.len() as u64, Ordering::Relaxed);
         let blocks = Vec::from_iter(batch.iter().map(|it| it.block.upgrade()));
         let mut state = self.state();
         for (Outgoing { serial, place, .. }, block) in batch.iter().zip(&blocks) {

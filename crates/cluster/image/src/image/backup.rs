@@ -20,7 +20,8 @@ enum Kind {
 
 impl Image {
     /// Applies a committed epoch, whole or not at all. It must be the one that follows `self.index()`.
-    /// After an [`Error::Disk`], though, the image is of no more use.
+    /// After an [`Error::Disk`], though, the image is of no more use. It takes files whatever its
+    /// [backlog](Self::is_backlogged), so the caller must mind that.
     pub fn apply(&mut self, index: u64, epoch: &[u8]) -> Result<(), Error> {
         let ([from, to], body) = EPOCH.unseal(epoch)?;
         if from != self.index || to != index || !(from < to && to < u64::MAX) {
@@ -33,7 +34,6 @@ impl Image {
         let body = packing::unpack(body)?;
         let ops = envelope::items(&body).collect::<Result<Vec<Op>, _>>()?;
         self.check(&ops)?;
-        self.require_room_for_files()?;
 
         let mut ops = ops.into_iter();
         while ops.len() > 0 {

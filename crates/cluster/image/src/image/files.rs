@@ -13,7 +13,7 @@ use crate::epoch::Op;
 use crate::files::{Base, Files, PageFile, padded, trimmed};
 use crate::{ALL_PAGES, BlobStore, Encoding, Error, PAGE, Page, Pages, ZERO_PAGE};
 
-/// A replica whose disk has taken nothing for this many bytes gives up, rather than exhaust its machine.
+/// A program is paused long before this. One that writes on all the same fails, rather than exhaust its machine.
 const MOST_DIRTY: u64 = 768 << 20;
 /// Dropping more blocks than this is left to another thread.
 const MANY_BLOCKS: u64 = 2048;
@@ -181,7 +181,7 @@ impl Image {
         self.files.page_file.await_room()
     }
 
-    pub(super) fn require_room_for_files(&self) -> Result<(), Error> {
+    fn require_room_for_files(&self) -> Result<(), Error> {
         match self.files.page_file.dirty_bytes() {
             ..MOST_DIRTY => Ok(()),
             dirty => Err(Error::Disk(format!("{} MB of files wait for it", dirty >> 20))),

@@ -110,9 +110,9 @@ impl Output<'_> {
 
 /// The checkpoint's header, and the rest of it, if there is one.
 pub fn open(disk: &Disk) -> Result<(Header, Option<Reader>), StoreError> {
-    let mut reader = match Reader::open(&disk.path(NAME)) {
+    let mut reader = match Reader::open(disk, NAME) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok((Header::default(), None)),
-        reader => reader?,
+        reader => reader.map_err(|error| unreadable(disk, error.into()))?,
     };
     let header = snapshot::read_sized(&mut reader).and_then(|sealed| {
         let (_, body) = HEADER.unseal(&sealed)?;
@@ -132,7 +132,7 @@ pub fn load(disk: &Disk, mut rest: Reader, image: &mut Image) -> Result<u64, Sto
 
 fn unreadable(disk: &Disk, error: Error) -> StoreError {
     match error {
-        Error::Io(error) => error.into(),
+        Error::Io(error) => StoreError::of_reading(&disk.path(NAME), error),
         error => StoreError::Corrupt(format!("{}: {error}", disk.path(NAME).display())),
     }
 }

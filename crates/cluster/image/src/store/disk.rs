@@ -27,11 +27,16 @@ const LARGE_WRITE: usize = 16 << 10;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const LONGEST_REST: Duration = Duration::from_millis(20);
 
-/// Carries one file's writes to the disk.
+/// Carries one file's writes to the disk, and what a restart reads of it.
 pub trait Writes: Send {
     /// Writes at the start of a block, and pads to the end of one.
     fn write(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&mut self, file: &File) -> io::Result<()>;
+
+    /// Reads whole blocks from the file's own position.
+    fn read(&mut self, mut file: &File, into: &mut [u8]) -> io::Result<usize> {
+        io::Read::read(&mut file, into)
+    }
 }
 
 /// Makes the [`Writes`] of each file that a store opens.
@@ -132,10 +137,14 @@ impl Disk {
             disk: Arc::clone(self),
             file,
             aligned: Vec::new(),
-            writes: self.device.as_ref().map_or_else(|| Box::<DirectWrites>::default() as _, |make| make()),
+            writes: self.writes(),
             turn: Turn::Free,
             has_failed: false,
         })
+    }
+
+    pub fn writes(&self) -> Box<dyn Writes> {
+        self.device.as_ref().map_or_else(|| Box::<DirectWrites>::default() as _, |make| make())
     }
 
     /// Gives a file that is saved another name for good. A file with that name gets the old one.

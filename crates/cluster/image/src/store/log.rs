@@ -3,6 +3,9 @@
 //! A flush is twice as fast when it changes no metadata, so segments are filled with zeros beforehand
 //! and are never renamed: only the batches' numbers give their order. Each batch is synced before the
 //! next is written. So a bad batch with a later one after it is damage, and can't be a torn write.
+//!
+//! The last batch has none after it. So a small one is written twice in a row, with one flush, and the next
+//! overwrites its double. A large one is *exposed*, and counts as durable only once another has followed it.
 
 use std::collections::VecDeque;
 use std::io;
@@ -23,6 +26,8 @@ pub const SEGMENT_PREFIX: &str = "segment-";
 const SMALLEST_SEGMENT: u64 = 64 << 10;
 const LARGEST_SEGMENT: u64 = 16 << 20;
 const ZEROS_AT_ONCE: u64 = 256 << 10;
+/// Writing this much again costs about as much as another flush.
+const LARGEST_DOUBLED: usize = 256 << 10;
 /// How many spare segments are kept though a whole round of the log didn't need them.
 const SLACK: usize = 2;
 /// A log with fewer batches a second than this gains too little from spare segments to pay for their room.
@@ -68,9 +73,10 @@ impl Salt {
     const HEADER: usize = 32;
 
     /// The batch is the end of the buffer, from the start of a block in memory. The disk can take it from there.
+    /// There is capacity for its double.
     fn seal(self, number: u64, records: &[Record]) -> (Vec<u8>, usize) {
         let size = records.iter().map(Record::size).sum::<u64>() as usize;
-        let mut buffer = Vec::<u8>::with_capacity(2 * BLOCK + size);
+        let mut buffer = Vec::<u8>::with_capacity(4 * BLOCK + size + size.min(LARGEST_DOUBLED));
         let start = buffer.as_ptr().align_offset(BLOCK);
         buffer.resize(start + Self::HEADER, 0);
         records.iter().for_each(|record| envelope::push(&mut buffer, record));
@@ -121,9 +127,16 @@ pub fn segment_name(file: u64) -> String {
     format!("{SEGMENT_PREFIX}{file}")
 }
 
+/// Where recovery found a log to end.
+pub struct End {
+    pub next_batch: u64,
+    pub is_exposed: bool,
+}
+
 pub struct Log {
     disk: Arc<Disk>,
     salt: Salt,
+    is_exposed: bool,
     next_batch: u64,
     next_file: u64,
     /// Oldest first. The last is being written.
@@ -138,7 +151,8 @@ pub struct Log {
 
 impl Log {
     /// Goes on from the segments that recovery found.
-    pub fn resume(disk: Arc<Disk>, salt: Salt, next_batch: u64, segments: Vec<Segment>) -> io::Result<Self> {
+    pub fn resume(disk: Arc<Disk>, salt: Salt, end: End, segments: Vec<Segment>) -> io::Result<Self> {
+        let End { next_batch, is_exposed } = end;
         let next_file = segments.iter().map(|segment| segment.file + 1).max().unwrap_or(0);
         let (mut live, spare): (VecDeque<_>, _) = segments.into_iter().partition(|segment| segment.used > 0);
         live.make_contiguous().sort_by_key(|segment| segment.first_batch);
@@ -149,6 +163,7 @@ impl Log {
         Ok(Self {
             disk,
             salt,
+            is_exposed,
             next_batch,
             next_file,
             live,
@@ -164,29 +179,40 @@ impl Log {
         self.next_batch
     }
 
-    /// Whether records of about this size fit the segment that is being written.
+    /// Whether damage to the last batch would pass for a torn write. Any small batch after it ends that.
+    pub fn is_exposed(&self) -> bool {
+        self.is_exposed
+    }
+
+    /// Whether records of about this size fit the segment that is being written, with their double.
     pub fn has_room(&self, bytes: u64) -> bool {
         self.live
             .back()
-            .is_some_and(|segment| segment.used + Salt::room(bytes as usize) as u64 <= segment.size)
+            .is_some_and(|segment| segment.used + 2 * Salt::room(bytes as usize) as u64 <= segment.size)
     }
 
     /// Makes the records durable, and returns the room that they took. After an error, the same records
     /// must be written next: the batch may have landed, and must not also turn up in another place.
     pub fn write(&mut self, records: &[Record]) -> io::Result<u64> {
-        let (buffer, start) = self.salt.seal(self.next_batch, records);
-        let batch = &buffer[start..];
-        let room = batch.len().next_multiple_of(BLOCK) as u64;
+        let (mut buffer, start) = self.salt.seal(self.next_batch, records);
+        let room = (buffer.len() - start).next_multiple_of(BLOCK);
+        let is_doubled = room <= LARGEST_DOUBLED;
+        if is_doubled {
+            buffer.resize(start + room, 0);
+            buffer.extend_from_within(start..);
+        }
+        let (batch, room) = (&buffer[start..], room as u64);
+        let needed = batch.len().next_multiple_of(BLOCK) as u64;
         // An empty segment was started for this very batch, and grows to fit it.
-        if self.live.back().is_none_or(|segment| segment.used > 0 && segment.used + room > segment.size) {
+        if self.live.back().is_none_or(|segment| segment.used > 0 && segment.used + needed > segment.size) {
             self.start_segment()?;
         }
         let (segment, file) = self.live.back_mut().zip(self.writing.as_mut()).expect("a segment was started");
         file.save(segment.used, batch)?;
+        segment.size = segment.size.max(segment.used + needed);
         segment.used += room;
-        segment.size = segment.size.max(segment.used);
         segment.note_entries(records);
-        self.next_batch += 1;
+        (self.next_batch, self.is_exposed) = (self.next_batch + 1, !is_doubled);
         Ok(room)
     }
 

@@ -43,6 +43,8 @@ const SHORT_LOG: u64 = 1 << 20;
 /// A small and busy service is checkpointed only this often, unless its log gets long.
 const CHECKPOINT_GAP: Duration = Duration::from_secs(10);
 const LONG_LOG: u64 = 64 << 20;
+/// A short log can stand for much of files, which a restart has to write again. This much counts as a byte of log.
+const FILES_PER_LOG: u64 = 4;
 /// A primary's image grows before its log does, by at most this.
 const AHEAD_OF_LOG: u64 = 32 << 20;
 /// A restart holds the whole log in memory before it applies any, so no more of it than this is excused as growth.
@@ -79,8 +81,8 @@ pub struct Options {
     pub next_turn: Option<NextTurn>,
 }
 
-/// What a folder held. Damage to its very last write can't be told from a power cut in mid-write, nor
-/// an old copy of the folder from a current one: only the other replicas know whether this is all.
+/// What a folder held. An old copy of the folder can't be told from a current one: only the other replicas know
+/// whether this is all.
 pub struct Recovered {
     /// The last `set_meta`.
     pub meta: Option<Vec<u8>>,
@@ -112,6 +114,16 @@ impl From<io::Error> for StoreError {
 impl From<&io::Error> for StoreError {
     fn from(error: &io::Error) -> Self {
         if error.kind() == io::ErrorKind::StorageFull { Self::Full } else { Self::Disk(error.to_string()) }
+    }
+}
+
+impl StoreError {
+    /// For an error from reading a file.
+    fn of_reading(path: &Path, error: io::Error) -> Self {
+        match crate::error::is_unreadable(&error) {
+            true => Self::Corrupt(format!("{}: {error}", path.display())),
+            false => error.into(),
+        }
     }
 }
 
@@ -181,6 +193,8 @@ pub struct Store {
     /// What `durable` last said.
     reported: Cell<Ticket>,
     last_checkpoint: Instant,
+    /// How much had been written to the page file by then.
+    files_checkpointed: u64,
     image_size: u64,
 }
 
@@ -200,13 +214,18 @@ impl Store {
         let disk = Disk::open(folder, options.device, options.next_turn, retries)?;
         options.blobs.iter().for_each(|blobs| disk.pages.use_blobs(blobs.clone()));
         let progress = Arc::new(Progress::default());
-        let (log, recovered) = recovery::recover(&disk, &progress, epoch_in)?;
+        let wake_for_pages = Arc::clone(&wake);
+        let open_pages = || disk.pages.open(pages::OnDisk::new(&disk), move || wake_for_pages());
+        let (log, recovered) =
+            recovery::recover(&disk, &progress, epoch_in, open_pages).inspect_err(|_| {
+                disk.retries.give_up();
+                disk.pages.close();
+            })?;
         let (jobs, queue) = mpsc::channel();
         let writer =
             Writer::new(disk.clone(), log, recovered.meta.clone(), options.blobs, &progress, jobs.clone());
         let writer = Arc::new(Mutex::new(writer));
         let thread = std::thread::Builder::new().name("store-log".into());
-        let wake_for_pages = Arc::clone(&wake);
         let store = Self {
             disk,
             jobs,
@@ -219,9 +238,9 @@ impl Store {
             ticket: Ticket::default(),
             reported: Cell::default(),
             last_checkpoint: Instant::now(),
+            files_checkpointed: 0,
             image_size: recovered.image.touched_bytes(),
         };
-        store.disk.pages.open(pages::OnDisk::new(&store.disk), move || wake_for_pages());
         Ok((store, recovered))
     }
 
@@ -310,11 +329,14 @@ impl Store {
     pub fn checkpoint_need(&self) -> Need {
         let is_due =
             || self.progress.log_exceeds(LONG_LOG) || self.last_checkpoint.elapsed() > CHECKPOINT_GAP;
+        let files_to_replay = self.disk.pages.saved_bytes() - self.files_checkpointed;
         if self.is_checkpointing() {
             Need::BeingMet
         } else if self.progress.excess() > self.progress.worthwhile(LONG_LOG) * 3 / 2 {
             Need::Overdue
-        } else if (self.progress.log_exceeds(SHORT_LOG) || self.disk.pages.is_wasteful()) && is_due() {
+        } else if (self.progress.log_exceeds(SHORT_LOG) || self.disk.pages.is_wasteful()) && is_due()
+            || files_to_replay > FILES_PER_LOG * self.progress.worthwhile(LONG_LOG)
+        {
             Need::Due
         } else {
             Need::None
@@ -329,7 +351,7 @@ impl Store {
     /// log before it. Does nothing while an earlier checkpoint is being saved.
     pub fn checkpoint(&mut self, mark: Mark, image: &Image) {
         if !self.progress.checkpointing.swap(true, Ordering::AcqRel) {
-            self.last_checkpoint = Instant::now();
+            (self.last_checkpoint, self.files_checkpointed) = (Instant::now(), self.disk.pages.saved_bytes());
             self.progress.growth.store(0, Ordering::Relaxed);
             self.send_records(None);
             self.send(Job::Checkpoint(mark, Box::new(image.export(0))));

@@ -42,7 +42,7 @@ impl OnDisk {
 impl Medium for OnDisk {
     fn reader(&mut self) -> io::Result<File> {
         self.file()?;
-        File::open(self.disk.path(NAME))
+        self.disk.retries.until_done(|| File::open(self.disk.path(NAME)))
     }
 
     fn save(&mut self, runs: &[(u64, &[u8])]) -> io::Result<()> {

@@ -4,16 +4,17 @@
 //! a failed sync it may also hold what the disk does not.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
-use std::path::Path;
 
-use super::disk::{BLOCK, blocks_for, bypass_cache, forget_cached};
+use super::disk::{BLOCK, Disk, Writes, blocks_for, bypass_cache, forget_cached};
+use crate::error::is_unreadable;
 
 const LARGEST_READ: u64 = 4 << 20;
 
 pub struct Reader {
     file: File,
+    device: Box<dyn Writes>,
     size: u64,
     /// What is left on the disk.
     left: u64,
@@ -22,16 +23,35 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn open(path: &Path) -> io::Result<Self> {
-        let file = File::open(path)?;
+    pub fn open(disk: &Disk, name: &str) -> io::Result<Self> {
+        let file = File::open(disk.path(name))?;
         forget_cached(&file)?;
         bypass_cache(&file)?;
         let size = file.metadata()?.len();
-        Ok(Self { file, size, left: size, aligned: Vec::new(), unread: 0..0 })
+        Ok(Self { file, device: disk.writes(), size, left: size, aligned: Vec::new(), unread: 0..0 })
     }
 
     pub fn size(&self) -> u64 {
         self.size
+    }
+
+    /// Reads the whole file, with zeros for blocks that can't be read. Says whether all could.
+    pub fn read_all(mut self, bytes: &mut Vec<u8>) -> io::Result<bool> {
+        bytes.resize(self.size as usize, 0);
+        match self.read_exact(bytes) {
+            Err(error) if is_unreadable(&error) => {}
+            read => return read.map(|()| true),
+        }
+        for (offset, into) in (0..).step_by(BLOCK).zip(bytes.chunks_mut(BLOCK)) {
+            self.file.seek(SeekFrom::Start(offset))?;
+            let block = blocks_for(&mut self.aligned, BLOCK);
+            match self.device.read(&self.file, block) {
+                Ok(_) => into.copy_from_slice(&block[..into.len()]),
+                Err(error) if is_unreadable(&error) => into.fill(0),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -39,7 +59,7 @@ impl Read for Reader {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         let blocks = blocks_for(&mut self.aligned, (self.size.min(LARGEST_READ) as usize).max(BLOCK));
         if self.unread.is_empty() && self.left > 0 {
-            self.unread = 0..self.file.read(blocks)?;
+            self.unread = 0..self.device.read(&self.file, blocks)?;
             self.left = self.left.saturating_sub(self.unread.len() as u64);
         }
         let count = (&blocks[self.unread.clone()]).read(into)?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{self, Read};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -11,12 +11,13 @@ use std::thread;
 use bytes::Bytes;
 
 use super::disk::{BLOCK, Disk};
-use super::log::{Log, Record, SEGMENT_PREFIX, Salt, Segment, segment_name};
+use super::log::{End, Log, Record, SEGMENT_PREFIX, Salt, Segment, segment_name};
 use super::reader::Reader;
 use super::retry::Retries;
 use super::{EpochIn, Mark, Progress, Recovered, StoreError, checkpoint};
 use crate::envelope::{self, Envelope};
-use crate::{Error, Image};
+use crate::files::PageFile;
+use crate::{Error, Image, checksum};
 
 /// This file holds the folder's version and salt, and never changes.
 const FORMAT_NAME: &str = "format";
@@ -24,41 +25,42 @@ const UNFINISHED_FORMAT: &str = "format.new";
 const FORMAT: Envelope<1> = Envelope(b'F');
 /// Threads that read the log while the checkpoint loads. It may be larger, and costs more for each byte.
 const SCANNERS: usize = 3;
+/// A replay waits for the disk only when this much of files does, so that a disk that is full can still be loaded.
+const MOST_UNWRITTEN: u64 = 256 << 20;
 
+/// `open_pages` is called once the checkpoint has its places in the page file. The log may need many more.
 pub fn recover(
     disk: &Arc<Disk>,
     progress: &Progress,
     epoch_in: EpochIn,
+    open_pages: impl FnOnce(),
 ) -> Result<(Log, Recovered), StoreError> {
-    let Found { recovered, salt, segments, next_batch, is_whole, checkpoint_size } = read(disk, epoch_in)?;
-    if !is_whole {
-        return Err(corrupt(
-            disk,
-            "",
-            &format!("batch {next_batch} of the log was synced, but is not there"),
-        ));
+    let Found { recovered, salt, segments, end, damage, checkpoint_size } = read(disk, epoch_in, open_pages)?;
+    if let Some(damage) = damage {
+        return Err(damage);
     }
     progress.checkpoint_size.store(checkpoint_size, Ordering::Relaxed);
     progress.log_size.store(segments.iter().map(|segment| segment.used).sum(), Ordering::Relaxed);
-    Ok((Log::resume(Arc::clone(disk), salt, next_batch, segments)?, recovered))
+    Ok((Log::resume(Arc::clone(disk), salt, end, segments)?, recovered))
 }
 
 /// What is left of a damaged folder: its checkpoint, which must be sound, and its log as far as the damage.
+/// Nothing is written to it.
 pub fn salvage(folder: &Path, epoch_in: EpochIn) -> Result<Recovered, StoreError> {
-    Ok(read(&Disk::open(folder, None, None, Retries::new(|| {}))?, epoch_in)?.recovered)
+    Ok(read(&Disk::open(folder, None, None, Retries::new(|| {}))?, epoch_in, || {})?.recovered)
 }
 
 struct Found {
     recovered: Recovered,
     salt: Salt,
     segments: Vec<Segment>,
-    next_batch: u64,
-    /// Whether the log has every batch that is known to have been synced.
-    is_whole: bool,
+    end: End,
+    /// Why the log may lack a batch that was synced.
+    damage: Option<StoreError>,
     checkpoint_size: u64,
 }
 
-fn read(disk: &Arc<Disk>, epoch_in: EpochIn) -> Result<Found, StoreError> {
+fn read(disk: &Arc<Disk>, epoch_in: EpochIn, open_pages: impl FnOnce()) -> Result<Found, StoreError> {
     let names = disk.names()?;
     let has = |name: &str| names.iter().any(|found| found == name);
     let files: Vec<u64> =
@@ -84,24 +86,32 @@ fn read(disk: &Arc<Disk>, epoch_in: EpochIn) -> Result<Found, StoreError> {
         Ok::<_, StoreError>(size)
     })?;
 
+    open_pages();
     let recovered = Recovered { meta: header.meta, image, mark: header.mark, entries: Vec::new() };
-    let mut replay = Replay { recovered, epoch_in, since: 0, chunks: Vec::new() };
-    let mut next_batch = header.first_batch;
-    while let Some(records) = scan.batches.remove(&next_batch) {
+    let mut replay = Replay { pages: &disk.pages, recovered, epoch_in, since: 0, chunks: Vec::new() };
+    let (mut next_batch, mut is_exposed) = (header.first_batch, false);
+    while let Some(Batch { records, is_doubled, .. }) = scan.batches.remove(&next_batch) {
         let replayed = records.into_iter().try_for_each(|record| replay.take(record));
-        replayed.map_err(|error| corrupt(disk, "", &format!("an increment in the log: {error}")))?;
-        next_batch += 1;
+        replayed.map_err(|error| match error {
+            Error::Io(error) => error.into(),
+            Error::Version(version) => StoreError::Version(version),
+            error => corrupt(disk, "", &format!("an increment in the log: {error}")),
+        })?;
+        (next_batch, is_exposed) = (next_batch + 1, !is_doubled);
     }
     let mut recovered = replay.recovered;
     if next_batch < header.next_batch {
         // These may have been replaced before the checkpoint was taken.
         recovered.entries.clear();
     }
-    let is_whole = next_batch >= scan.begun.max(header.next_batch);
-    Ok(Found { recovered, salt, segments: scan.segments, next_batch, is_whole, checkpoint_size })
+    let missing = (next_batch < scan.begun.max(header.next_batch))
+        .then(|| corrupt(disk, "", &format!("batch {next_batch} of the log was synced, but is not there")));
+    let (end, damage) = (End { next_batch, is_exposed }, scan.unreadable.or(missing));
+    Ok(Found { recovered, salt, segments: scan.segments, end, damage, checkpoint_size })
 }
 
-struct Replay {
+struct Replay<'a> {
+    pages: &'a PageFile,
     recovered: Recovered,
     epoch_in: EpochIn,
     /// The increment that was begun last.
@@ -109,7 +119,7 @@ struct Replay {
     chunks: Vec<Bytes>,
 }
 
-impl Replay {
+impl Replay<'_> {
     fn take(&mut self, record: Record) -> Result<(), Error> {
         let Recovered { meta, mark, entries, .. } = &mut self.recovered;
         match record {
@@ -131,15 +141,28 @@ impl Replay {
 
     fn install(&mut self, installed: Mark) -> Result<(), Error> {
         let Recovered { image, mark, entries, .. } = &mut self.recovered;
+        let await_disk =
+            || if self.pages.dirty_bytes() > MOST_UNWRITTEN { self.pages.await_room() } else { Ok(()) };
         for entry in entries.drain(..).take_while(|entry| entry.index <= self.since) {
             let index = entry.index;
             (self.epoch_in)(entry).map_or(Ok(()), |epoch| image.apply(index, &epoch))?;
+            await_disk()?;
         }
         image.skip_to(self.since);
-        let reached = self.chunks.drain(..).try_fold(None, |_, chunk| image.import(&chunk))?;
+        let reached = self
+            .chunks
+            .drain(..)
+            .try_fold(None, |_, chunk| await_disk().and_then(|()| image.import(&chunk)))?;
         *mark = installed;
         reached.map(drop).ok_or(Error::Damaged("it ends too soon"))
     }
+}
+
+struct Batch {
+    records: Vec<Record>,
+    checksum: u64,
+    /// Whether it was found twice.
+    is_doubled: bool,
 }
 
 /// A search of every block for batches, since there may be good ones after a damaged one.
@@ -150,13 +173,15 @@ struct Scan<'a> {
     first: u64,
     /// The highest batch of which even a part was found. All before it were synced.
     begun: u64,
-    batches: BTreeMap<u64, Vec<Record>>,
+    batches: BTreeMap<u64, Batch>,
     segments: Vec<Segment>,
+    /// Nothing tells what was in a block that can't be read.
+    unreadable: Option<StoreError>,
 }
 
 impl<'a> Scan<'a> {
     fn new(disk: &'a Disk, salt: Salt, first: u64) -> Self {
-        Self { disk, salt, first, begun: 0, batches: BTreeMap::new(), segments: Vec::new() }
+        Self { disk, salt, first, begun: 0, batches: BTreeMap::new(), segments: Vec::new(), unreadable: None }
     }
 
     fn through(mut self, files: &[u64]) -> Result<Self, StoreError> {
@@ -167,21 +192,27 @@ impl<'a> Scan<'a> {
     fn merge(&mut self, part: Self) -> Result<(), StoreError> {
         self.begun = self.begun.max(part.begun);
         self.segments.extend(part.segments);
-        part.batches.into_iter().try_for_each(|(number, records)| self.add(number, records))
+        self.unreadable = self.unreadable.take().or(part.unreadable);
+        part.batches.into_iter().try_for_each(|(number, batch)| self.add(number, batch))
     }
 
-    fn add(&mut self, number: u64, records: Vec<Record>) -> Result<(), StoreError> {
-        match self.batches.insert(number, records) {
-            Some(_) => Err(corrupt(self.disk, "", &format!("batch {number} of the log is in two places"))),
-            None => Ok(()),
+    fn add(&mut self, number: u64, batch: Batch) -> Result<(), StoreError> {
+        match self.batches.get_mut(&number) {
+            None => drop(self.batches.insert(number, batch)),
+            Some(first) if first.checksum == batch.checksum => first.is_doubled = true,
+            Some(_) => {
+                return Err(corrupt(self.disk, "", &format!("the log has two batches numbered {number}")));
+            }
         }
+        Ok(())
     }
 
     fn segment(&mut self, file: u64, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
         let name = segment_name(file);
-        let mut reader = Reader::open(&self.disk.path(&name))?;
-        bytes.resize(reader.size() as usize, 0);
-        reader.read_exact(bytes)?;
+        let read = Reader::open(self.disk, &name).and_then(|reader| reader.read_all(bytes));
+        if !read.map_err(|error| StoreError::of_reading(&self.disk.path(&name), error))? {
+            self.unreadable = Some(corrupt(self.disk, &name, "part of it can't be read"));
+        }
 
         let size = bytes.len().next_multiple_of(BLOCK) as u64;
         let mut segment = Segment { file, size, first_batch: u64::MAX, ..Segment::default() };
@@ -196,7 +227,7 @@ impl<'a> Scan<'a> {
             segment.used = (offset + Salt::room(body.len())) as u64;
             segment.first_batch = segment.first_batch.min(number);
             segment.note_entries(&records);
-            self.add(number, records)?;
+            self.add(number, Batch { records, checksum: checksum::of(body), is_doubled: false })?;
         }
         self.segments.push(segment);
         Ok(())
@@ -204,7 +235,8 @@ impl<'a> Scan<'a> {
 }
 
 fn read_format(disk: &Disk) -> Result<Salt, StoreError> {
-    let mut bytes = fs::read(disk.path(FORMAT_NAME))?;
+    let path = disk.path(FORMAT_NAME);
+    let mut bytes = fs::read(&path).map_err(|error| StoreError::of_reading(&path, error))?;
     bytes.truncate(FORMAT.header_len() + envelope::CHECKSUM);
     match FORMAT.unseal(&bytes) {
         Ok(([salt], _)) => Ok(Salt(salt)),

@@ -120,7 +120,7 @@ impl Writer {
     /// For the event loop, while the writer's thread has nothing to do. If this fails, that thread must be woken.
     pub fn write_now(&mut self, records: Vec<Record>, ticket: Ticket) -> bool {
         self.gather(records, Some(ticket));
-        let is_written = self.write_gathered().is_ok();
+        let is_written = self.write_gathered().is_ok() && !self.log.is_exposed();
         if is_written {
             self.flush(&|| {}).unwrap_or_else(|error| self.fail(error));
         }
@@ -198,6 +198,9 @@ impl Writer {
     fn flush(&mut self, wake: &dyn Fn()) -> io::Result<()> {
         Arc::clone(&self.disk).retries.until_done(|| self.write_gathered())?;
         if let Some(Ticket(ticket)) = self.ticket.take() {
+            if self.log.is_exposed() {
+                self.disk.retries.until_done(|| self.log.write(&[]))?;
+            }
             self.progress.durable.store(ticket, Ordering::SeqCst);
             if !self.progress.hushed.load(Ordering::SeqCst) {
                 wake();

@@ -223,3 +223,27 @@ fn the_scrub_repairs_a_file() {
     }
     assert!(contents(&backup, 2 * MEGABYTE).unwrap() == contents(&primary, 2 * MEGABYTE).unwrap());
 }
+
+#[test]
+fn a_short_log_that_stands_for_more_files_than_memory_holds_is_loaded_and_asks_for_a_checkpoint() {
+    const MEGABYTES: usize = 850;
+    let folder = tempfile::tempdir().unwrap();
+    let mut replica = Replica::open(folder.path());
+    replica.image.create_file(FILE, None).unwrap();
+    (0..MEGABYTES).step_by(10).for_each(|at| replica.write(at * MEGABYTE, &vec![7; 10 * MEGABYTE]));
+    let need = replica.store.checkpoint_need();
+    // An increment is replayed with all that is before it, before the store has opened.
+    let basis = replica.image.index();
+    replica.image.write(FILE, 0, b"last").unwrap();
+    replica.image.cut(basis + 1);
+    replica.image.settle(basis + 1);
+    replica.store.install(Mark { index: basis + 1, term: 1, note: Vec::new() }, basis, &replica.image);
+    let ticket = replica.store.sync();
+    await_that(|| replica.store.durable().unwrap() == ticket);
+    drop(replica);
+
+    let Replica { image, .. } = &Replica::open(folder.path());
+    assert_eq!(image.file_bytes(), (MEGABYTES * MEGABYTE) as u64);
+    assert_eq!(contents(image, 5).unwrap(), b"last\x07");
+    assert_ne!(need, Need::None);
+}

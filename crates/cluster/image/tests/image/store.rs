@@ -36,6 +36,10 @@ impl Machine {
 
     fn start_with(&self, blobs: Option<BlobStore>) -> Result<(Running, Recovered), StoreError> {
         self.set_fault("");
+        self.start_as_it_is(blobs)
+    }
+
+    fn start_as_it_is(&self, blobs: Option<BlobStore>) -> Result<(Running, Recovered), StoreError> {
         let (wake, news) = mpsc::channel();
         let options = Options {
             blobs,
@@ -300,7 +304,7 @@ fn an_entry_whose_blob_is_missing_is_never_durable() {
 }
 
 #[test]
-fn damage_is_reported_unless_it_is_harmless_or_in_the_last_write() {
+fn damage_is_reported_unless_it_is_harmless() {
     let machine = Machine::new();
     let (mut running, _) = machine.start();
     let mut primary = Primary::new(1);
@@ -327,7 +331,7 @@ fn damage_is_reported_unless_it_is_harmless_or_in_the_last_write() {
             Err(error) => reported += usize::from(matches!(error, StoreError::Corrupt(_))),
             Ok((_, recovered)) => {
                 primary.model.assert_matches(&recovered.image);
-                assert!(recovered.entries == entries[20..] || recovered.entries == entries[20..59]);
+                assert!(recovered.entries == entries[20..]);
             }
         }
         file.write_all_at(&intact[at..=at], at as u64).unwrap();
@@ -507,4 +511,60 @@ fn the_sync_of_a_large_entry_does_not_wait_for_the_flush_after_its_own() {
     let durable = store.durable().unwrap();
     drop(end);
     assert_eq!(durable, ticket);
+}
+
+/// The folder's files, each with the offsets at which some bytes are in it.
+fn places_of(machine: &Machine, wanted: &[u8]) -> Vec<(PathBuf, u64)> {
+    let places = |file: PathBuf| {
+        let bytes = fs::read(&file).unwrap();
+        let found = bytes.windows(wanted.len()).enumerate().filter(|(_, window)| *window == wanted);
+        Vec::from_iter(found.map(|(at, _)| (file.clone(), at as u64)))
+    };
+    machine.files().into_iter().flat_map(places).collect()
+}
+
+#[test]
+fn damage_to_the_last_synced_batch_is_mended_or_reported_and_never_taken_for_a_torn_write() {
+    const NAME: &[u8] = b"the last entry";
+    for (len, damages_header) in
+        [100, 20_000, 2 << 20].into_iter().flat_map(|len| [(len, false), (len, true)])
+    {
+        let machine = Machine::new();
+        let (mut running, _) = machine.start();
+        let entries = [entry(1, 100), Entry { bytes: [NAME, &vec![3; len]].concat().into(), ..entry(2, 0) }];
+        for entry in &entries {
+            running.store.append(entry.clone());
+            running.sync().unwrap();
+        }
+        // Nothing more reaches the disk.
+        machine.set_fault("full");
+        drop(running);
+
+        for (path, at) in places_of(&machine, NAME) {
+            let intact = fs::read(&path).unwrap();
+            let at = if damages_header { at - at % 4096 } else { at };
+            OpenOptions::new().write(true).open(&path).unwrap().write_all_at(&[0; 512], at).unwrap();
+            match machine.start_with(None) {
+                Ok((_, recovered)) => assert!(recovered.entries == entries, "{len} bytes are forgotten"),
+                Err(error) => assert!(matches!(error, StoreError::Corrupt(_)), "{error}"),
+            }
+            fs::write(path, intact).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_sector_of_the_log_or_the_checkpoint_that_cannot_be_read_is_damage() {
+    let machine = Machine::new();
+    let (mut running, recovered) = machine.start();
+    running.checkpoint(0, &recovered.image);
+    running.store.append(entry(1, 100));
+    running.sync().unwrap();
+    drop(running);
+    for name in ["segment-0", "checkpoint"] {
+        let inode = fs::metadata(machine.folder().join(name)).unwrap().ino();
+        machine.set_fault(&format!("unreadable {inode} 10"));
+        assert!(matches!(machine.start_as_it_is(None), Err(StoreError::Corrupt(_))), "{name}");
+    }
+    assert_eq!(machine.start().1.entries, [entry(1, 100)]);
 }

@@ -174,7 +174,8 @@ impl Primary {
             .consensus
             .commit_stored(|id| if id == me { own } else { self.feed(id).map_or(0, |feed| feed.stored) });
         local.settle(self.running);
-        if !self.running && (local.consensus.committed() >= self.opening || sabotage::is(Bug::PromoteStale)) {
+        let is_opened = local.consensus.committed() >= self.opening || sabotage::is(Bug::PromoteStale);
+        if !self.running && is_opened && !local.has_unsettled() {
             self.running = true;
             let start = match local.settled.epoch_term {
                 None => Start::Fresh,
