@@ -1,6 +1,7 @@
 //! JSON over HTTP over mutual TLS, as control daemons and agents serve it to the cluster's operators.
 
 use std::convert::Infallible;
+use std::io::{self, Read};
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -30,6 +31,19 @@ pub(crate) const LARGEST_JSON: usize = 256 << 20;
 
 /// Connections that this process has turned away.
 static REJECTED: AtomicU64 = AtomicU64::new(0);
+
+/// What a blocking reader gives. If that fails, the body breaks off, and the other side gets an error.
+pub fn body_from(reader: impl Read + Send + 'static) -> Body {
+    const PIECE: usize = 256 << 10;
+    let read = |mut reader: Box<dyn Read + Send>| {
+        let mut piece = vec![0; PIECE];
+        let count = reader.read(&mut piece)?;
+        piece.truncate(count);
+        io::Result::Ok((count > 0).then_some((piece, reader)))
+    };
+    let next = move |reader| async move { tokio::task::spawn_blocking(move || read(reader)).await? };
+    Body::from_stream(futures::stream::try_unfold(Box::new(reader) as Box<dyn Read + Send>, next))
+}
 
 /// Why a call did not succeed.
 #[derive(Debug, thiserror::Error)]

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use state::ContentHash;
 
-use crate::channel::{Channel, Notice};
+use crate::channel::{Channel, MAX_BLOBS, Notice};
 
 #[derive(Serialize, Deserialize)]
 enum Request {
@@ -22,10 +22,10 @@ enum Request {
     /// Comes with the file.
     IngestFile,
     Verify(ContentHash),
-    MakeDurable(ContentHash),
+    MakeDurable(Vec<ContentHash>),
 }
 
-/// An error keeps its number, since a full disk is handled apart.
+/// An error keeps its number, since a full disk and a missing blob are handled apart.
 type Reply<T> = Result<T, (Option<i32>, String)>;
 
 /// The replica's end.
@@ -66,15 +66,21 @@ impl BlobWriter for ThroughDaemon {
         await_reply(self.ask(Request::Verify(blob), None)?)
     }
 
-    fn make_durable(&self, blob: ContentHash) -> io::Result<()> {
-        await_reply(self.ask(Request::MakeDurable(blob), None)?)
+    fn make_durable(&self, blobs: &[ContentHash]) -> io::Result<()> {
+        blobs
+            .chunks(MAX_BLOBS)
+            .try_for_each(|some| await_reply(self.ask(Request::MakeDurable(some.to_vec()), None)?))
     }
 }
 
 /// The daemon's end: serves one request.
 pub fn serve(socket: OwnedFd, blobs: &dyn BlobWriter) -> io::Result<()> {
     fn reply<T: Serialize>(socket: &Channel, outcome: io::Result<T>) -> io::Result<()> {
-        socket.try_send(&outcome.map_err(|error| (error.raw_os_error(), error.to_string())), None)
+        let number = |error: &io::Error| match error.kind() {
+            io::ErrorKind::NotFound => Some(rustix::io::Errno::NOENT.raw_os_error()),
+            _ => error.raw_os_error(),
+        };
+        socket.try_send(&outcome.map_err(|error| (number(&error), error.to_string())), None)
     }
     let socket = Channel::from(socket);
     let (request, file) = socket.try_receive()?.ok_or(io::ErrorKind::UnexpectedEof)?;
@@ -83,6 +89,6 @@ pub fn serve(socket: OwnedFd, blobs: &dyn BlobWriter) -> io::Result<()> {
         Request::Ingest(expected) => reply(&socket, file.and_then(|mut it| blobs.ingest(&mut it, expected))),
         Request::IngestFile => reply(&socket, file.and_then(|file| blobs.ingest_file(&file))),
         Request::Verify(blob) => reply(&socket, blobs.verify(blob)),
-        Request::MakeDurable(blob) => reply(&socket, blobs.make_durable(blob)),
+        Request::MakeDurable(some) => reply(&socket, blobs.make_durable(&some)),
     }
 }

@@ -10,10 +10,11 @@ use std::sync::mpsc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use image::BlobStore;
 use image::store::{self, Recovered, Store};
-use image::{BlobStore, Image};
 use model::Surviving;
 use replica::Entry;
+use state::ContentHash;
 use wire::Term;
 
 fn aside(store: &Path) -> PathBuf {
@@ -41,15 +42,24 @@ pub fn epoch_in(store::Entry { index, term, bytes }: store::Entry) -> Option<Byt
     Entry { index, term: Term(term), bytes }.epoch()
 }
 
-pub fn check_blobs(blobs: &BlobStore, image: &Image, entries: &[store::Entry]) -> Result<()> {
-    let mut needed: BTreeSet<_> = image.blobs().collect();
-    for epoch in entries.iter().cloned().filter_map(epoch_in) {
-        needed.extend(image::blobs_needed(&epoch)?);
+/// The blobs that these entries add to an image, each with its entry's index.
+pub fn blobs_added(entries: &[store::Entry]) -> Result<Vec<(u64, ContentHash)>> {
+    let mut added = Vec::new();
+    for (index, epoch) in entries.iter().filter_map(|entry| Some((entry.index, epoch_in(entry.clone())?))) {
+        added.extend(image::blobs_needed(&epoch)?.into_iter().map(|blob| (index, blob)));
     }
-    // Each is checked, since that is what removes the damaged ones.
-    let lost = needed.into_iter().filter(|blob| !blobs.verify(*blob).unwrap_or(false)).count();
-    ensure!(lost == 0, "{lost} base files are damaged or missing");
-    Ok(())
+    Ok(added)
+}
+
+/// Hashes each, which removes the damaged ones. Returns those, and the ones that were missing.
+pub fn lost_blobs(blobs: &BlobStore, needed: &BTreeSet<ContentHash>) -> Result<BTreeSet<ContentHash>> {
+    let mut lost = BTreeSet::new();
+    for &blob in needed {
+        if !blobs.verify(blob).with_context(|| format!("can't check the base file {blob}"))? {
+            lost.insert(blob);
+        }
+    }
+    Ok(lost)
 }
 
 /// The sound part of the files that were set aside.
@@ -60,7 +70,10 @@ impl Salvage {
         let aside = Some(aside(store)).filter(|aside| aside.exists())?;
         let read = || -> Result<Self> {
             let found = store::salvage(&aside, epoch_in)?;
-            check_blobs(blobs, &found.image, &found.entries).map(|()| Self(found))
+            let added = blobs_added(&found.entries)?.into_iter().map(|(_, blob)| blob);
+            let lost = lost_blobs(blobs, &found.image.blobs().chain(added).collect())?.len();
+            ensure!(lost == 0, "{lost} base files are damaged or missing");
+            Ok(Self(found))
         };
         let salvage = read().inspect_err(|error| tracing::warn!("nothing can be salvaged: {error:#}"));
         salvage.ok().filter(|salvage| salvage.surviving().index > 0)

@@ -34,7 +34,7 @@ pub fn write(
     export: Export,
     store: &BlobStore,
 ) -> Result<()> {
-    let with_length = |blob| Ok((blob, store.open_blob(blob)?.metadata()?.len()));
+    let with_length = |blob| Ok((blob, store.open_blob(blob)?.size()));
     let header = Header {
         spec,
         state_version,

@@ -1,13 +1,13 @@
 //! The replica's log and checkpoints, in the terms of [`replica`].
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use anyhow::Result;
-use hosting::damage::{self, check_blobs, epoch_in, set_aside};
+use anyhow::{Result, anyhow};
+use hosting::damage::{self, blobs_added, epoch_in, lost_blobs, set_aside};
 use hosting::folder;
 use hosting::marker::MarkerFile;
 use hosting::trace::{Event, Trace};
@@ -18,6 +18,7 @@ use model::Assignment;
 use replica::{Entry, Input, Mark, Position, Saved, SyncId};
 use wire::Term;
 
+use super::base_files::BaseFiles;
 use super::checkpoint_turns::CheckpointTurns;
 use super::timed_replica::TimedReplica;
 
@@ -29,6 +30,8 @@ pub(super) struct Disk {
     store: Store,
     turns: CheckpointTurns,
     pub marker: MarkerFile,
+    pub base_files: BaseFiles,
+    lacks_files: bool,
     /// The last entry that was handed to the store.
     written: Position,
     syncs: VecDeque<(Ticket, SyncId, Position)>,
@@ -48,22 +51,40 @@ impl Disk {
         blobs: &BlobStore,
         waker: Arc<Waker>,
     ) -> Result<(Self, Image, Saved)> {
-        let wake = move || drop(waker.wake());
+        let for_store = waker.clone();
+        let wake = move || drop(for_store.wake());
         let (mut store, Recovered { meta, mut image, mut mark, entries }) =
             match Store::open(folder, options, epoch_in, wake) {
                 Err(damage @ StoreError::Corrupt(_)) => return Err(set_aside(folder, damage.into())),
                 opened => opened?,
             };
         import(folder, &mut store, &mut image, &mut mark)?;
-        check_blobs(blobs, &image, &entries).map_err(|damage| set_aside(folder, damage))?;
+        let logged = blobs_added(&entries).map_err(|damage| set_aside(folder, damage))?;
+        let needed = BTreeSet::from_iter(image.blobs().chain(logged.iter().map(|(_, blob)| *blob)));
+        let lost = lost_blobs(blobs, &needed)?;
+        let entries = Vec::from_iter(entries.into_iter().map(entry));
+        // No other replica need have what only an uncommitted entry names, and none could then follow this log.
+        let committed = entries.iter().map(Entry::committed_before).max().unwrap_or(0);
+        if logged.iter().any(|(index, blob)| *index > committed && lost.contains(blob)) {
+            return Err(set_aside(
+                folder,
+                anyhow!("the log ends with a base file that is damaged or missing"),
+            ));
+        }
+        if !lost.is_empty() {
+            tracing::warn!("starting without {} base files that are damaged or missing", lost.len());
+        }
+        // The last process may have fetched one again, and not synced it.
+        store.need_blobs(needed.difference(&lost).copied().collect());
         let mark = Mark { index: mark.index, term: Term(mark.term), note: mark.note };
-        let saved =
-            Saved { meta, mark, entries: entries.into_iter().map(entry).collect(), marker: marker.get() };
+        let saved = Saved { meta, mark, entries, marker: marker.get() };
         Ok((
             Self {
                 folder: folder.to_owned(),
                 store,
                 marker,
+                base_files: BaseFiles::new(blobs.clone(), waker, logged, lost),
+                lacks_files: false,
                 written: Position::default(),
                 turns: CheckpointTurns::default(),
                 syncs: VecDeque::new(),
@@ -77,8 +98,11 @@ impl Disk {
     }
 
     pub fn append(&mut self, entry: Entry) -> Result<()> {
+        self.store.forgo_blobs(self.base_files.drop_entries(entry.index));
         if let Some(epoch) = entry.epoch() {
-            image::blobs_needed(&epoch)?.into_iter().for_each(|blob| self.store.need_blob(blob));
+            let blobs = image::blobs_needed(&epoch)?;
+            self.base_files.note_entry(entry.index, &blobs);
+            self.store.need_blobs(blobs);
         }
         self.written = Position { term: entry.term, index: entry.index };
         self.store.append(store::Entry { index: entry.index, term: entry.term.0, bytes: entry.bytes });
@@ -91,6 +115,7 @@ impl Disk {
 
     pub fn install(&mut self, mark: Mark, basis: u64, image: &Image) {
         self.written = Position { term: mark.term, index: mark.index };
+        self.store.forgo_blobs(self.base_files.drop_entries(0));
         self.store.install(stored(mark), basis, image);
     }
 
@@ -146,9 +171,13 @@ impl Disk {
         }
     }
 
-    /// Why the disk takes no writes just now. To the replica it is only slow.
-    pub fn trouble(&self) -> Option<StoreError> {
-        self.store.trouble()
+    /// Why what is on the disk does not count as a copy just now. One that takes no writes is only slow to the replica.
+    pub fn trouble(&self) -> Option<String> {
+        let lost = self.base_files.lost();
+        match lost.first() {
+            None => self.store.trouble().map(|error| error.to_string()),
+            Some(first) => Some(format!("{} base files are damaged or missing, such as {first}", lost.len())),
+        }
     }
 
     /// Tells the replica whether its image can take more.
@@ -167,11 +196,15 @@ impl Disk {
         replica: &mut TimedReplica,
         trace: &mut Trace,
     ) -> Result<()> {
+        let lacks_files = !self.base_files.lost().is_empty();
+        if std::mem::replace(&mut self.lacks_files, lacks_files) != lacks_files {
+            replica.tell(Input::LacksFiles(lacks_files));
+        }
         self.tell_backlog(image, replica);
         self.backlogged_since = self.backlogged_since.or(Some(now)).filter(|_| self.is_backlogged);
         let is_hampered = self
             .backlogged_since
-            .is_some_and(|since| now >= since + LONGEST_BACKLOG || self.trouble().is_some());
+            .is_some_and(|since| now >= since + LONGEST_BACKLOG || self.store.trouble().is_some());
         if std::mem::replace(&mut self.is_hampered, is_hampered) != is_hampered {
             replica.tell(Input::Hampered(is_hampered));
         }

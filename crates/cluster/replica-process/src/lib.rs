@@ -13,6 +13,7 @@
 #![forbid(unsafe_code)]
 
 mod actions;
+mod base_files;
 mod checkpoint_turns;
 mod clock;
 mod daemon;
@@ -205,6 +206,9 @@ impl Process {
         let now = Instant::now();
         self.obey_daemon(now)?;
         self.hear_peers(now)?;
+        if self.disk.base_files.review(now, self.service.image()) {
+            self.peers.seek_blobs(self.disk.base_files.lost(), &self.service.assignment.placement);
+        }
         self.disk.tell_progress(now, self.service.image(), &mut self.replica, &mut self.trace)?;
         self.act()?;
         // What a commit has just released need not wait for the next cut.
@@ -426,7 +430,8 @@ impl Process {
         let replica = self.replica.wake_at();
         let primary = self.service.program_mut().zip(plan);
         let review = primary.as_ref().and_then(|(program, plan)| program.review_at(*plan));
-        let deadline = [busy.then(Instant::now), replica, self.peers.links.deadline(), review]
+        let look = self.disk.base_files.deadline();
+        let deadline = [busy.then(Instant::now), replica, self.peers.links.deadline(), review, look]
             .into_iter()
             .flatten()
             .min();

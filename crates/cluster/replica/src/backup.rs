@@ -198,8 +198,8 @@ impl Replica {
         local.compact(local.floor_for(following.floor, local.config.limits.log_for_catch_up));
 
         let mut stored = following.matched.min(local.disk.stored(local.log().last().index));
-        // This is what slows a program down to the pace of its backups' disks, if it never waits for them.
-        if local.backlogged {
+        // A backlog thus slows a program down to the pace of its backups' disks, even if it never waits for them.
+        if local.backlogged || local.lacks_files {
             stored = stored.min(following.acknowledged);
         }
         if (following.ack_due || stored > following.acknowledged) && local.is_vote_saved() {
@@ -211,7 +211,7 @@ impl Replica {
                 committed: following.matched.min(local.consensus.committed()),
                 gap: following.gap.take(),
                 image: local.image_state(),
-                backs_off: now < self.backoff.until(),
+                backs_off: now < self.backoff.until() || local.lacks_files,
             };
             (following.ack_due, following.acknowledged) = (false, stored);
             local.send(following.leader, Body::Ack(ack));

@@ -83,7 +83,10 @@ impl Replica {
     }
 
     fn may_campaign(&self) -> bool {
-        self.local.could_lead() && self.local.is_voter() && !self.regroup.is_rallying()
+        self.local.could_lead()
+            && !self.local.lacks_files
+            && self.local.is_voter()
+            && !self.regroup.is_rallying()
     }
 
     fn is_candidate(&self, now: Moment) -> bool {

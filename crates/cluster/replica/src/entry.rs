@@ -93,7 +93,7 @@ impl Entry {
     }
 
     /// Lets a log that is read from disk tell how much of it is committed, at no extra write.
-    pub(crate) fn committed_before(&self) -> u64 {
+    pub fn committed_before(&self) -> u64 {
         let trailer = self.bytes.last_chunk::<TRAILER>().and_then(|trailer| trailer.first_chunk());
         trailer.map_or(0, |number| u64::from_le_bytes(*number))
     }

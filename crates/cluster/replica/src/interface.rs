@@ -111,6 +111,9 @@ pub enum Input {
     Hampered(bool),
     /// Whether too many of the image's files wait for the disk. Meanwhile no epoch is applied or acknowledged.
     Backlogged(bool),
+    /// Whether a blob that the image or the log needs is lost. Until it is back this replica is no copy: it
+    /// acknowledges nothing more, and runs no program.
+    LacksFiles(bool),
     /// The program could not be restored, or its sandbox has failed. A primary steps down, and keeps its vote.
     ProgramFailed,
     /// Every gateway of the cluster.

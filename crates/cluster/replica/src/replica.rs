@@ -98,6 +98,7 @@ impl Replica {
             }
             Input::Hampered(hampered) => self.local.hampered = hampered,
             Input::Backlogged(backlogged) => self.local.backlogged = backlogged,
+            Input::LacksFiles(lacks_files) => self.local.lacks_files = lacks_files,
             Input::ProgramFailed => self.abdicate(now),
             Input::Resign => self.local.resigning = true,
             Input::Gateways(gateways) => self.local.gateways = gateways,
@@ -342,6 +343,9 @@ impl Replica {
         (self.stirred, self.latest, self.local.deadline) = (false, now, None);
         self.advance_founding(now);
         self.advance_regroup(now);
+        if self.local.lacks_files && self.primary.as_ref().is_some_and(Primary::is_running) {
+            self.abdicate(now);
+        }
         if let Some(successor) =
             self.primary.as_mut().and_then(|primary| primary.advance(now, &mut self.local))
         {

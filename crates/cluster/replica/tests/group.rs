@@ -488,3 +488,17 @@ fn a_backlogged_backup_applies_nothing_and_keeps_only_so_many_entries() {
     group.wait(Duration::from_secs(3));
     assert_eq!(group.replicas[2].mark().unwrap().index, last);
 }
+
+#[test]
+fn a_replica_that_lacks_a_base_file_is_no_copy_and_no_primary() {
+    let mut group = Group::new(Durability::Disk);
+    group.replicas[1].handle(group.now, Input::LacksFiles(true));
+    group.propose(false);
+    group.wait(Duration::from_secs(3));
+    assert_eq!(group.replicas[0].status().current_voters(), 2);
+
+    group.replicas[1].handle(group.now, Input::LacksFiles(false));
+    group.replicas[0].handle(group.now, Input::LacksFiles(true));
+    group.wait(Duration::from_secs(3));
+    assert!(group.replicas[0].status().primary.is_some_and(|primary| primary != node(0)));
+}

@@ -10,7 +10,7 @@ use std::io::{self, Seek};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use image::store::{BLOCK, Device, DirectWrites, Writes};
 use rand::prelude::*;
@@ -54,6 +54,17 @@ pub fn lose_unsynced_blobs(pool: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Leaves an [`image::Pool`] as a new boot id would: with no blob and no note that is trusted without a look.
+pub fn forget_boot(pool: &Path) -> io::Result<()> {
+    let entries =
+        |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    let folders = entries(&pool.join("portions")).chain([pool.join("blobs")]);
+    for blob in folders.flat_map(|folder| entries(&folder)) {
+        File::open(blob)?.set_modified(SystemTime::UNIX_EPOCH)?;
+    }
+    entries(&pool.join("notes")).try_for_each(fs::remove_dir_all)
 }
 
 #[derive(Default)]

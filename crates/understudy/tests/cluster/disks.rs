@@ -143,12 +143,18 @@ fn damage_last_batch_but_one(store: &Path) {
     for segment in files(store, "segment-") {
         let (bytes, mut offset) = (fs::read(&segment).unwrap(), 0);
         let field = |at: usize| bytes.get(at..at + 8).map(|it| u64::from_le_bytes(it.try_into().unwrap()));
-        while let Some(length) = field(offset + 8).filter(|length| *length > 0) {
-            batches.push((field(offset), segment.clone(), offset as u64));
+        // After the last batch comes what is left of earlier doubles.
+        let mut previous = field(0).unwrap_or(0);
+        while let Some((number, length)) = field(offset).zip(field(offset + 8))
+            && field(offset + 24) != Some(0)
+            && matches!(number.checked_sub(previous), Some(0 | 1))
+        {
+            batches.push((number, segment.clone(), offset as u64));
+            previous = number;
             offset += (32 + length as usize).next_multiple_of(4096);
         }
     }
-    let victim = batches.iter().filter_map(|(number, ..)| *number).max().map(|last| last - 1);
+    let victim = batches.iter().map(|(number, ..)| *number).max().unwrap() - 1;
     for (_, segment, offset) in batches.iter().filter(|(number, ..)| *number == victim) {
         // The header, since the body may be empty.
         OpenOptions::new().write(true).open(segment).unwrap().write_all_at(b"damage", offset + 16).unwrap();
@@ -168,7 +174,8 @@ fn survive_every_damage(durability: &str) {
         scene.damage(victim, damage, victim.into());
     }
     let logs = [1, 2, 3].map(|number| scene.log(Machine::Node(number))).concat();
-    assert!(logs.matches("moved the replica's data to").count() >= 4, "damage went unnoticed");
+    let noticed = ["moved the replica's data to", "starting without"].map(|text| logs.matches(text).count());
+    assert!(noticed[0] + noticed[1] >= 4, "damage went unnoticed");
     scene.rely_on(victim);
 }
 

@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod backups;
+mod base_files;
 mod benchmarks;
 mod campaign;
 mod capture;

@@ -4,18 +4,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use axum::body::Body;
 use axum::http::Method;
 use futures::future::join_all;
 use image::BlobStore;
 use state::ContentHash;
-use tokio_util::io::ReaderStream;
 use wire::NodeId;
 
 use super::replicas::from_best_replica;
 use super::{CALL_TIMEOUT, Cluster, within};
 use crate::fleet::{COPIES, Fleet, Service};
-use crate::https::{Connection, Failure};
+use crate::https::{Connection, Failure, body_from};
 
 /// The slowest upload that is taken for progress, in bytes a second.
 pub(super) const SLOWEST_UPLOAD: u64 = 1 << 20;
@@ -79,9 +77,8 @@ pub(super) async fn upload_missing(
     let mut total = Duration::ZERO;
     for blob in missing {
         let file = blobs.open_blob(blob).context("can't read a copied file").map_err(Failure::refused)?;
-        let allowance = Duration::from_secs(file.metadata().map_or(0, |it| it.len()) / SLOWEST_UPLOAD);
-        let body = Body::from_stream(ReaderStream::with_capacity(tokio::fs::File::from_std(file), 1 << 18));
-        within(CALL_TIMEOUT + allowance, agent.upload::<ContentHash>("/v1/blobs", body)).await?;
+        let allowance = Duration::from_secs(file.size() / SLOWEST_UPLOAD);
+        within(CALL_TIMEOUT + allowance, agent.upload::<ContentHash>("/v1/blobs", body_from(file))).await?;
         total += allowance;
     }
     Ok(total)

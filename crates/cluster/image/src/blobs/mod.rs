@@ -3,20 +3,30 @@
 //!
 //! A blob is not synced when it is added: a power cut can leave a short file under a good name. So it is trusted
 //! only while its modification time is this boot's *stamp*, which it gets when it is written or checked, and loses
-//! by any other write. Otherwise it is hashed again.
+//! by any other write. Otherwise it is hashed again. That only decides whether it counts as being there: all `reading` is checked.
+//! A blob that is found damaged is removed, and whoever needs it fetches it again.
 
+mod durability;
 mod pool;
+mod reading;
+mod sums;
 
 use std::fmt::Debug;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use state::ContentHash;
 
 pub use self::pool::{Pool, Portion};
+pub use self::reading::{Blob, OpenBlobs};
+use self::sums::{SMALL, Sums};
+
+/// A program waits while its system file is copied in, so only a file of up to this size is also hashed then.
+const VERIFIED_WHEN_INGESTED: u64 = 8 << 20;
 
 /// One folder of blobs.
 #[derive(Clone, Debug)]
@@ -24,6 +34,8 @@ pub struct BlobStore {
     folder: Arc<Path>,
     stamp: SystemTime,
     writer: Arc<dyn BlobWriter>,
+    /// Shared by all clones.
+    has_missed: Arc<AtomicBool>,
 }
 
 /// Whoever may change a folder of blobs. The methods are those of [`BlobStore`].
@@ -31,7 +43,7 @@ pub trait BlobWriter: Debug + Send + Sync {
     fn ingest(&self, from: &mut dyn Read, expected: Option<ContentHash>) -> io::Result<(ContentHash, u64)>;
     fn ingest_file(&self, file: &File) -> io::Result<(ContentHash, u64)>;
     fn verify(&self, blob: ContentHash) -> io::Result<bool>;
-    fn make_durable(&self, blob: ContentHash) -> io::Result<()>;
+    fn make_durable(&self, blobs: &[ContentHash]) -> io::Result<()>;
 }
 
 impl BlobStore {
@@ -41,13 +53,18 @@ impl BlobStore {
     }
 
     pub fn written_by(folder: &Path, writer: Arc<dyn BlobWriter>) -> io::Result<Self> {
-        Ok(Self { folder: folder.into(), stamp: stamp_of(&boot_id()?), writer })
+        Ok(Self { folder: folder.into(), stamp: stamp_of(&boot_id()?), writer, has_missed: Arc::default() })
     }
 
     /// Copies in a file that any user of the machine may read, unless one with its identity and times is known.
     /// Returns hash and length.
     pub fn ingest_file(&self, file: &File) -> io::Result<(ContentHash, u64)> {
-        self.writer.ingest_file(file)
+        let (blob, len) = self.writer.ingest_file(file)?;
+        // The copy may be an old one that has gone bad. Nobody else need have it, so it could not be fetched later.
+        if len <= VERIFIED_WHEN_INGESTED && !self.verify(blob)? {
+            return self.writer.ingest_file(file);
+        }
+        Ok((blob, len))
     }
 
     /// Copies a stream in. Fails with `InvalidData` if it doesn't have the expected hash.
@@ -59,33 +76,62 @@ impl BlobStore {
         self.writer.ingest(&mut from, expected)
     }
 
-    /// Whether the blob is there and intact. The first time after the machine starts, this reads it all.
+    /// Whether the blob is there, and not known to be damaged. The first time after the machine starts, this reads it all.
     pub fn contains(&self, blob: ContentHash) -> bool {
         self.is_stamped(blob).is_ok_and(|stamped| stamped || self.writer.verify(blob).unwrap_or(false))
     }
 
-    /// Read-only, and fit for executable mappings.
-    pub fn open_blob(&self, blob: ContentHash) -> io::Result<File> {
-        if !self.contains(blob) {
-            return Err(io::Error::new(
-                ErrorKind::NotFound,
-                format!("base file {blob} is missing or damaged"),
-            ));
-        }
-        File::open(self.path(blob))
+    pub fn open_blob(&self, blob: ContentHash) -> io::Result<Blob> {
+        let open = || {
+            let file =
+                self.contains(blob).then(|| File::open(self.path(blob))).ok_or_else(|| missing(blob))??;
+            let kept = || Sums::load(&self.path(blob), blob);
+            // Verifying a large blob puts its checksums beside it, if there is room.
+            let sums = match file.metadata()?.len() > SMALL {
+                true => kept().or_else(|| self.writer.verify(blob).ok().and_then(|_| kept())),
+                false => None,
+            };
+            let Some(sums) = sums.map_or_else(|| Sums::of_blob(&file, blob), |kept| Ok(Some(kept)))? else {
+                return self.writer.verify(blob).and(Err(missing(blob)));
+            };
+            Ok(Blob { hash: blob, file, sums, store: self.clone(), position: 0 })
+        };
+        open().inspect_err(|_| self.note_miss())
     }
 
-    pub fn make_durable(&self, blob: ContentHash) -> io::Result<()> {
-        self.writer.make_durable(blob)
+    /// Fails with `NotFound` if one of them is missing or damaged.
+    pub fn make_durable(&self, blobs: &[ContentHash]) -> io::Result<()> {
+        self.writer.make_durable(blobs).inspect_err(|_| self.note_miss())
     }
 
     /// Reads the blob to see whether it is there and intact. A damaged one is removed.
     pub fn verify(&self, blob: ContentHash) -> io::Result<bool> {
-        let is_sound = || Ok(self.is_stamped(blob)? && has_hash(&File::open(self.path(blob))?, blob)?);
-        match unless_missing(is_sound())? {
-            Some(false) => self.writer.verify(blob),
-            found => Ok(found.is_some()),
+        let is_sound = || {
+            let file = File::open(self.path(blob))?;
+            let is_ready = self.is_stamped(blob)?
+                && (file.metadata()?.len() <= SMALL || Sums::load(&self.path(blob), blob).is_some());
+            Ok(is_ready && Sums::of_blob(file, blob)?.is_some())
+        };
+        match unless_missing(is_sound()) {
+            Ok(Some(true)) => Ok(true),
+            Ok(None) => Ok(false),
+            Ok(Some(false)) | Err(_) => self.writer.verify(blob),
         }
+    }
+
+    /// Whether this store or a clone of it may have found a blob missing or damaged since the last call.
+    pub fn take_miss(&self) -> bool {
+        self.has_missed.load(Ordering::Relaxed) && self.has_missed.swap(false, Ordering::Relaxed)
+    }
+
+    fn note_miss(&self) {
+        self.has_missed.store(true, Ordering::Relaxed);
+    }
+
+    /// For a blob of which a read has failed.
+    fn have_verified(&self, blob: ContentHash) {
+        let _ = self.writer.verify(blob);
+        self.note_miss();
     }
 
     fn is_stamped(&self, blob: ContentHash) -> io::Result<bool> {
@@ -97,8 +143,8 @@ impl BlobStore {
     }
 }
 
-fn has_hash(file: &File, blob: ContentHash) -> io::Result<bool> {
-    Ok(blake3::Hasher::new().update_reader(file)?.finalize() == blob.0)
+fn missing(blob: ContentHash) -> io::Error {
+    io::Error::new(ErrorKind::NotFound, format!("base file {blob} is missing or damaged"))
 }
 
 fn boot_id() -> io::Result<String> {

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! blobs/HASH           each blob. One with no other link is garbage
+//! blobs/HASH.sums      the checksums of a large one, which are linked and collected in the same way
 //! portions/USER/HASH   hard links to those that a user has
 //! incoming/            what is being written or deleted
 //! notes/BOOT/          symbolic links from a host file's identity and times to its hash
@@ -10,17 +11,18 @@
 //!
 //! Knowing a hash gives no right to a blob. A user gets one by bringing its bytes, or from the pool's owner.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
 use state::ContentHash;
 
-use super::{BlobStore, BlobWriter, boot_id, has_hash, stamp_of, unless_missing};
+use super::sums::{SMALL, Sums};
+use super::{BlobStore, BlobWriter, boot_id, stamp_of, unless_missing};
 
 /// A file changed more recently than this could change again without its times showing it.
 const TIME_GRAIN: Duration = Duration::from_secs(2);
@@ -30,27 +32,38 @@ const MODE: u32 = 0o555;
 const PUBLIC_MODE: u32 = MODE | 0o1000;
 
 #[derive(Clone, Debug)]
-pub struct Pool(Arc<Folders>);
+pub struct Pool(pub(super) Arc<Folders>);
 
 #[derive(Debug)]
-struct Folders {
+pub(super) struct Folders {
     stamp: SystemTime,
     blobs: PathBuf,
-    portions: PathBuf,
+    pub portions: PathBuf,
     incoming: PathBuf,
     notes: PathBuf,
     synced: PathBuf,
+    pub flush: Flush,
+    /// The blobs that this process has written and never tried to sync, each with its inode.
+    never_synced: Mutex<HashMap<ContentHash, u64>>,
 }
+
+/// Syncs a blob's file.
+type Flush = fn(&File) -> io::Result<()>;
 
 /// The blobs that one user has, or all of them.
 #[derive(Clone, Debug)]
 pub struct Portion {
-    pool: Pool,
-    folder: Arc<Path>,
+    pub(super) pool: Pool,
+    pub(super) folder: Arc<Path>,
 }
 
 impl Pool {
     pub fn open(folder: &Path) -> io::Result<Self> {
+        Self::flushed_by(folder, File::sync_all)
+    }
+
+    /// With something that stands in for the disk.
+    pub fn flushed_by(folder: &Path, flush: Flush) -> io::Result<Self> {
         let boot = boot_id()?;
         let notes = folder.join("notes").join(&boot);
         let [blobs, incoming, portions, synced] =
@@ -58,7 +71,8 @@ impl Pool {
         for folder in [&blobs, &incoming, &notes, &portions, &synced] {
             DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         }
-        Ok(Self(Arc::new(Folders { stamp: stamp_of(&boot), blobs, portions, incoming, notes, synced })))
+        let (stamp, never_synced) = (stamp_of(&boot), Mutex::default());
+        Ok(Self(Arc::new(Folders { stamp, blobs, portions, incoming, notes, synced, flush, never_synced })))
     }
 
     pub fn whole(&self) -> Portion {
@@ -74,8 +88,9 @@ impl Pool {
 
     /// Whether the pool has the blob. If so, its time as garbage starts afresh.
     pub fn hold(&self, blob: ContentHash) -> bool {
-        let store = self.whole().store();
-        store.open_blob(blob).and_then(|file| file.set_modified(self.0.stamp)).is_ok()
+        let whole = self.whole();
+        let refresh = || File::open(whole.path(blob))?.set_modified(self.0.stamp);
+        whole.store().contains(blob) && refresh().is_ok()
     }
 
     pub fn is_public(&self, blob: ContentHash) -> bool {
@@ -118,6 +133,10 @@ impl Pool {
                 freed += found.len();
             }
         }
+        let unsynced = Vec::from_iter(self.never_synced().keys().copied());
+        for gone in unsynced.into_iter().filter(|blob| !self.whole().path(*blob).exists()) {
+            self.never_synced().remove(&gone);
+        }
         self.remove_stale_notes().map(|()| freed)
     }
 
@@ -137,6 +156,14 @@ impl Pool {
         Ok(())
     }
 
+    pub(super) fn synced_note(&self, blob: ContentHash) -> PathBuf {
+        self.0.synced.join(blob.to_string())
+    }
+
+    pub(super) fn never_synced(&self) -> MutexGuard<'_, HashMap<ContentHash, u64>> {
+        self.0.never_synced.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn note_path(&self, file: &Metadata) -> PathBuf {
         let times = [file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec()];
         let times = times.map(|time| format!("{time:x}")).join("-");
@@ -150,7 +177,8 @@ impl Portion {
     }
 
     pub fn store(&self) -> BlobStore {
-        BlobStore { folder: self.folder.clone(), stamp: self.pool.0.stamp, writer: Arc::new(self.clone()) }
+        let (folder, writer) = (self.folder.clone(), Arc::new(self.clone()));
+        BlobStore { folder, stamp: self.pool.0.stamp, writer, has_missed: Arc::default() }
     }
 
     /// Gives this user a blob of the pool, and says whether it now has it intact.
@@ -165,11 +193,57 @@ impl Portion {
                 Err(raced) if matches!(raced.kind(), ErrorKind::AlreadyExists | ErrorKind::NotFound) => {}
                 linked => linked?,
             }
+            let _ = self.link_sums(blob);
         }
         Ok(self.store().contains(blob))
     }
 
-    fn path(&self, blob: ContentHash) -> PathBuf {
+    fn link_sums(&self, blob: ContentHash) -> io::Result<()> {
+        let [pools, own] = [&self.pool.whole(), self].map(|portion| Sums::path_beside(&portion.path(blob)));
+        if pools != own && pools.exists() {
+            unless_missing(fs::remove_file(&own))?;
+            fs::hard_link(pools, own)?;
+        }
+        Ok(())
+    }
+
+    /// If this fails, a reader makes them for itself.
+    fn keep_sums(&self, blob: ContentHash, sums: &Sums) -> io::Result<()> {
+        if sums.len <= SMALL || Sums::load(&self.path(blob), blob).is_some() {
+            return Ok(());
+        }
+        let mut file = tempfile::NamedTempFile::new_in(&self.pool.0.incoming)?;
+        file.write_all(&sums.encode(blob))?;
+        file.as_file().set_permissions(Permissions::from_mode(MODE))?;
+        file.persist(Sums::path_beside(&self.pool.whole().path(blob)))?;
+        self.link_sums(blob)
+    }
+
+    /// Hashes the blob, and says whether it is there and intact. A damaged one is removed.
+    pub(super) fn check(&self, blob: ContentHash) -> io::Result<bool> {
+        let found = match unless_missing(File::open(self.path(blob))) {
+            Ok(None) => return Ok(false),
+            Ok(Some(file)) => Sums::of_blob(&file, blob)?.map(|sums| (file, sums)),
+            Err(error) if crate::error::is_unreadable(&error) => None,
+            Err(error) => return Err(error),
+        };
+        let Some((file, sums)) = found else { return self.condemn(blob).map(|()| false) };
+        file.set_modified(self.pool.0.stamp)?;
+        let _ = self.keep_sums(blob, &sums);
+        Ok(true)
+    }
+
+    pub(super) fn condemn(&self, blob: ContentHash) -> io::Result<()> {
+        // Whoever else has a link to it will look for itself.
+        let _ = File::open(self.path(blob)).and_then(|file| file.set_modified(SystemTime::now()));
+        if self.has_the_pools(blob) {
+            unless_missing(fs::remove_file(self.pool.synced_note(blob)))?;
+            unless_missing(fs::remove_file(self.pool.whole().path(blob)))?;
+        }
+        unless_missing(fs::remove_file(self.path(blob))).map(drop)
+    }
+
+    pub(super) fn path(&self, blob: ContentHash) -> PathBuf {
         self.folder.join(blob.to_string())
     }
 }
@@ -177,17 +251,7 @@ impl Portion {
 impl BlobWriter for Portion {
     fn ingest(&self, from: &mut dyn Read, expected: Option<ContentHash>) -> io::Result<(ContentHash, u64)> {
         let mut copy = tempfile::NamedTempFile::new_in(&self.pool.0.incoming)?;
-        let (mut hasher, mut buffer) = (blake3::Hasher::new(), vec![0; 128 << 10]);
-        loop {
-            let count = match from.read(&mut buffer) {
-                Ok(0) => break,
-                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
-                read => read?,
-            };
-            hasher.update(&buffer[..count]);
-            copy.write_all(&buffer[..count])?;
-        }
-        let blob = ContentHash(hasher.finalize().into());
+        let (blob, sums) = Sums::of_stream(from, |bytes| copy.write_all(bytes))?;
         if let Some(expected) = expected.filter(|expected| *expected != blob) {
             return Err(io::Error::new(
                 ErrorKind::InvalidData,
@@ -198,13 +262,17 @@ impl BlobWriter for Portion {
         copy.as_file().set_permissions(Permissions::from_mode(MODE))?;
         copy.as_file().set_modified(self.pool.0.stamp)?;
         // An intact blob is never replaced, since it may be durable and this copy is not.
-        if !self.pool.hold(blob) {
-            match copy.persist_noclobber(self.pool.whole().path(blob)) {
-                Err(failed) if failed.error.kind() != ErrorKind::AlreadyExists => return Err(failed.error),
-                _ => {}
+        let whole = self.pool.whole();
+        if !whole.check(blob)? {
+            unless_missing(fs::remove_file(self.pool.synced_note(blob)))?;
+            let _ = whole.keep_sums(blob, &sums);
+            match copy.persist_noclobber(whole.path(blob)) {
+                Ok(file) => drop(self.pool.never_synced().insert(blob, file.metadata()?.ino())),
+                Err(raced) if raced.error.kind() == ErrorKind::AlreadyExists => {}
+                Err(failed) => return Err(failed.error),
             }
         }
-        self.link(blob)?.then_some((blob, hasher.count())).ok_or(ErrorKind::NotFound.into())
+        self.link(blob)?.then_some((blob, sums.len)).ok_or(ErrorKind::NotFound.into())
     }
 
     fn ingest_file(&self, file: &File) -> io::Result<(ContentHash, u64)> {
@@ -226,29 +294,20 @@ impl BlobWriter for Portion {
     }
 
     fn verify(&self, blob: ContentHash) -> io::Result<bool> {
-        let Some(file) = unless_missing(File::open(self.path(blob)))? else { return Ok(false) };
-        let intact = has_hash(&file, blob)?;
-        // Whoever else has a link to a damaged blob will look for itself.
-        file.set_modified(if intact { self.pool.0.stamp } else { SystemTime::now() })?;
-        if !intact {
-            unless_missing(fs::remove_file(self.path(blob)))?;
-            if *self.folder == self.pool.0.blobs {
-                unless_missing(fs::remove_file(self.pool.0.synced.join(blob.to_string())))?;
-            }
-        }
-        Ok(intact)
+        self.check(blob)
     }
 
-    fn make_durable(&self, blob: ContentHash) -> io::Result<()> {
-        self.store().open_blob(blob)?.sync_all()?;
-        let above = self.pool.0.portions.ancestors().take(2);
-        above.chain([&*self.folder]).try_for_each(|folder| File::open(folder)?.sync_all())?;
-        File::create(self.pool.0.synced.join(blob.to_string())).map(drop)
+    fn make_durable(&self, blobs: &[ContentHash]) -> io::Result<()> {
+        self.sync(blobs)
     }
 }
 
 fn read_note(note: &Path) -> Option<ContentHash> {
-    blake3::Hash::from_hex(fs::read_link(note).ok()?.to_str()?).ok().map(|hash| ContentHash(hash.into()))
+    parse_hash(fs::read_link(note).ok()?.to_str()?)
+}
+
+pub(super) fn parse_hash(text: &str) -> Option<ContentHash> {
+    blake3::Hash::from_hex(text).ok().map(|hash| ContentHash(hash.into()))
 }
 
 /// How long ago anything about the file changed, its links included.

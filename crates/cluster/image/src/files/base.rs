@@ -1,8 +1,5 @@
 //! The base file that shows through a file object, wherever that has not been written.
 
-use std::io;
-use std::os::unix::fs::FileExt;
-
 use serde::{Deserialize, Serialize};
 use state::ContentHash;
 
@@ -46,17 +43,9 @@ impl Base {
         for shown in &self.shown[self.overlapping(&wanted)] {
             let (start, end) = (shown.start.max(first), shown.end.min(wanted.end));
             let bytes = into[(start - first) as usize..(end - first) as usize].as_flattened_mut();
-            let is_last = |offset: u64| offset.div_ceil(PAGE) == shown.end;
-            let read = source.blob(self.blob).and_then(|blob| {
-                // Only the last page of a blob is short.
-                let len = blob.metadata()?.len().min(end * PAGE);
-                let held = len.checked_sub(start * PAGE).filter(|_| len == end * PAGE || is_last(len));
-                blob.read_exact_at(
-                    &mut bytes[..held.ok_or(io::ErrorKind::UnexpectedEof)? as usize],
-                    start * PAGE,
-                )
-            });
-            read.map_err(|cause| source.note_damage(format!("base file {}: {cause}", self.blob)))?;
+            // That is no damage to the store: the blob can be fetched again.
+            let read = source.blobs().and_then(|blobs| blobs.read(self.blob, start * PAGE, bytes));
+            read.map_err(|cause| Error::Disk(cause.to_string()))?;
         }
         Ok(())
     }

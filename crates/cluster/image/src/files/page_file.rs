@@ -3,7 +3,7 @@
 //! A block is *dirty*, and in memory, until it is written to a free *place*. After that only the host's own
 //! page cache may keep it. A place is never written while a block has it, and every read is checked.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -13,17 +13,15 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::Duration;
 
 use rustix::fs::Advice;
-use state::ContentHash;
 
 use super::space::Space;
 use crate::checksum;
-use crate::{BlobStore, Error, PAGE, Page};
+use crate::{BlobStore, Error, OpenBlobs, PAGE, Page};
 
 /// This many dirty blocks stay in memory: most of them will be overwritten or deleted soon.
 pub(super) const CACHED: u64 = (16 << 20) / PAGE;
 /// With more than this many, whoever makes them should wait.
 pub(super) const BACKLOG: u64 = 3 * CACHED;
-const MOST_OPEN_BLOBS: usize = 64;
 /// In a block's location, this marks the serial number of a dirty block, as opposed to a place.
 const DIRTY: u64 = 1 << 63;
 
@@ -59,14 +57,8 @@ pub struct PageFile {
     /// How many have ever been written.
     pub(super) saved: AtomicU64,
     failure: OnceLock<String>,
-    blobs: Mutex<Blobs>,
+    blobs: Mutex<Option<Arc<OpenBlobs>>>,
     pub(super) wake: OnceLock<Box<dyn Fn() + Send + Sync>>,
-}
-
-#[derive(Default)]
-struct Blobs {
-    store: Option<BlobStore>,
-    open: HashMap<ContentHash, Arc<File>>,
 }
 
 /// No block may be dropped while this is locked.
@@ -121,19 +113,11 @@ impl PageFile {
     }
 
     pub fn use_blobs(&self, store: BlobStore) {
-        lock(&self.blobs).store = Some(store);
+        *lock(&self.blobs) = Some(Arc::new(OpenBlobs::new(store)));
     }
 
-    pub(super) fn blob(&self, blob: ContentHash) -> io::Result<Arc<File>> {
-        let Blobs { store, open } = &mut *lock(&self.blobs);
-        if let Some(file) = open.get(&blob) {
-            return Ok(Arc::clone(file));
-        }
-        if open.len() >= MOST_OPEN_BLOBS {
-            open.clear();
-        }
-        let file = Arc::new(store.as_ref().ok_or(io::ErrorKind::NotFound)?.open_blob(blob)?);
-        Ok(Arc::clone(open.entry(blob).or_insert(file)))
+    pub(super) fn blobs(&self) -> io::Result<Arc<OpenBlobs>> {
+        lock(&self.blobs).clone().ok_or(io::ErrorKind::NotFound.into())
     }
 
     pub fn add(self: &Arc<Self>, bytes: Arc<Page>) -> Arc<Block> {

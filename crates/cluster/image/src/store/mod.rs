@@ -17,6 +17,7 @@ mod retry;
 mod writer;
 
 use std::cell::Cell;
+use std::collections::HashSet;
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -30,6 +31,7 @@ use state::ContentHash;
 
 use self::disk::Disk;
 pub use self::disk::{BLOCK, Device, DirectWrites, Writes, delete_gently};
+pub(crate) use self::disk::{blocks_for, bypass_cache};
 use self::log::Record;
 pub use self::recovery::salvage;
 use self::retry::Retries;
@@ -73,7 +75,7 @@ pub type NextTurn = Arc<dyn Fn(Duration) -> Instant + Send + Sync>;
 
 #[derive(Clone, Default)]
 pub struct Options {
-    /// Made durable before entries and checkpoints that need them.
+    /// Made durable before entries and installed images that need them.
     pub blobs: Option<BlobStore>,
     /// Stands in for [`DirectWrites`].
     pub device: Option<Device>,
@@ -159,9 +161,14 @@ struct Progress {
     checkpoint_size: AtomicU64,
     checkpointing: AtomicBool,
     installs_gently: AtomicBool,
+    forgone: Mutex<HashSet<ContentHash>>,
 }
 
 impl Progress {
+    fn forgone(&self) -> MutexGuard<'_, HashSet<ContentHash>> {
+        self.forgone.lock().expect("nothing panics with this lock")
+    }
+
     /// What a checkpoint would save.
     fn excess(&self) -> u64 {
         self.log_size.load(Ordering::Relaxed).saturating_sub(self.growth.load(Ordering::Relaxed))
@@ -253,9 +260,17 @@ impl Store {
         self.push(Record::Meta(meta.to_vec()));
     }
 
-    /// Makes the blob durable before anything that is appended after this call.
-    pub fn need_blob(&mut self, blob: ContentHash) {
-        self.send(Job::Blob(blob));
+    /// Makes the blobs durable before anything that is appended after this call. One that is missing is waited for.
+    pub fn need_blobs(&mut self, blobs: Vec<ContentHash>) {
+        if !blobs.is_empty() {
+            blobs.iter().for_each(|blob| _ = self.progress.forgone().remove(blob));
+            self.send(Job::Blobs(blobs));
+        }
+    }
+
+    /// These are no longer waited for, since the entries that need them are being replaced.
+    pub fn forgo_blobs(&mut self, blobs: impl Iterator<Item = ContentHash>) {
+        self.progress.forgone().extend(blobs);
     }
 
     /// Asks for everything so far to be made durable. Without it, writes go out lazily.
@@ -362,6 +377,7 @@ impl Store {
     /// are part of that image's past, so it costs what changed after them.
     pub fn install(&mut self, mark: Mark, basis: u64, image: &Image) {
         self.send_records(None);
+        self.progress.forgone().retain(|blob| !image.needs_blob(*blob));
         let changes = Box::new(image.export(image.since_for(basis)));
         self.send(Job::Install(mark, changes));
         self.progress.growth.store(0, Ordering::Relaxed);

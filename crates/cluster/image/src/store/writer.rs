@@ -36,7 +36,7 @@ const TRUSTED_AFTER: u32 = 16;
 
 pub enum Job {
     Write(Vec<Record>, Option<Ticket>),
-    Blob(ContentHash),
+    Blobs(Vec<ContentHash>),
     Checkpoint(Mark, Box<Export>),
     Install(Mark, Box<Export>),
     /// From the thread that wrote the checkpoint with this number.
@@ -147,7 +147,7 @@ impl Writer {
             if !matches!(job, Job::CheckpointEnded(_)) {
                 self.progress.queued.fetch_sub(1, Ordering::Relaxed);
             }
-            if self.gathered_size >= LARGE_BATCH || !matches!(job, Job::Write(..) | Job::Blob(_)) {
+            if self.gathered_size >= LARGE_BATCH || !matches!(job, Job::Write(..) | Job::Blobs(_)) {
                 self.flush(wake)?;
             }
             match job {
@@ -158,7 +158,7 @@ impl Writer {
                         self.flush(wake)?;
                     }
                 }
-                Job::Blob(blob) => self.make_durable(blob)?,
+                Job::Blobs(blobs) => self.make_durable(blobs)?,
                 Job::Checkpoint(mark, export) => self.start_checkpoint(mark, *export)?,
                 Job::Install(mark, export) => self.install(mark, *export, wake)?,
                 Job::CheckpointEnded(number) => {
@@ -209,16 +209,22 @@ impl Writer {
         self.log.look_ahead()
     }
 
-    fn make_durable(&mut self, blob: ContentHash) -> io::Result<()> {
-        match &self.blobs {
-            Some(blobs) if self.durable_blobs.insert(blob) => {
-                self.disk.retries.until_done(|| blobs.make_durable(blob))
+    fn make_durable(&mut self, mut blobs: Vec<ContentHash>) -> io::Result<()> {
+        let Some(store) = self.blobs.as_ref().filter(|_| !blobs.is_empty()) else { return Ok(()) };
+        self.disk.retries.until_done(|| match store.make_durable(&blobs) {
+            // Unlike the store's own files, a blob can come back.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                let forgone = self.progress.forgone();
+                blobs.retain(|blob| !forgone.contains(blob));
+                Err(io::Error::other("a base file is missing or damaged"))
             }
-            _ => Ok(()),
-        }
+            outcome => outcome,
+        })?;
+        self.durable_blobs.extend(blobs);
+        Ok(())
     }
 
-    /// Returns the work of saving a checkpoint after which the log goes on from `first_batch`.
+    /// Returns the work of saving a checkpoint after which the log goes on from `first_batch`. Its blobs are durable.
     fn plan_checkpoint<P: Fn(u64) -> Pace>(
         &mut self,
         mark: Mark,
@@ -227,18 +233,9 @@ impl Writer {
         pace: P,
     ) -> impl FnOnce() -> io::Result<Option<u64>> + use<P> {
         let header = Header { mark, meta: self.meta.clone(), first_batch, next_batch: self.log.next_batch() };
-        let (disk, store) = (Arc::clone(&self.disk), self.blobs.clone());
-        let mut blobs = export.blobs();
-        blobs.retain(|blob| !self.durable_blobs.contains(blob));
+        let disk = Arc::clone(&self.disk);
         self.progress.log_size.store(0, Ordering::Relaxed);
-        move || {
-            if let Some(store) = store {
-                blobs
-                    .into_iter()
-                    .try_for_each(|blob| disk.retries.until_done(|| store.make_durable(blob)))?;
-            }
-            checkpoint::write(&disk, &header, export, pace)
-        }
+        move || checkpoint::write(&disk, &header, export, pace)
     }
 
     fn start_checkpoint(&mut self, mark: Mark, export: Export) -> io::Result<()> {
@@ -282,10 +279,12 @@ impl Writer {
 
     /// Nothing else is written meanwhile, since later entries make sense only on top of this image.
     fn install(&mut self, mark: Mark, changes: Export, wake: &dyn Fn()) -> io::Result<()> {
+        let mut blobs = changes.blobs();
+        blobs.retain(|blob| !self.durable_blobs.contains(blob));
+        self.make_durable(blobs)?;
         if changes.is_mostly_changed() {
             return self.install_checkpoint(mark, changes.whole());
         }
-        changes.blobs().into_iter().try_for_each(|blob| self.make_durable(blob))?;
         self.gather(vec![Record::Increment(changes.since())], None);
         for chunk in changes {
             self.gather(vec![Record::Chunk(chunk.into())], None);

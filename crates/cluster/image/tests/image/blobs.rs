@@ -3,7 +3,9 @@
 use std::collections::HashSet;
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use image::{BlobStore, Pool};
@@ -66,9 +68,9 @@ fn a_blob_cut_short_counts_as_missing_and_can_be_replaced() {
     let path = folder.path().join("blobs").join(blob.to_string());
     fs::set_permissions(&path, Permissions::from_mode(0o600)).unwrap();
     fs::write(&path, "who").unwrap();
-    assert!(store.open_blob(blob).is_err() && store.make_durable(blob).is_err());
+    assert!(store.open_blob(blob).is_err() && store.make_durable(&[blob]).is_err());
     store.ingest(&b"whole"[..], Some(blob)).unwrap();
-    store.make_durable(blob).unwrap();
+    store.make_durable(&[blob]).unwrap();
 }
 
 #[test]
@@ -141,7 +143,115 @@ fn the_faulty_disk_loses_the_blobs_that_were_not_made_durable() {
     let pool = Pool::open(folder.path()).unwrap();
     let store = pool.portion("user").unwrap().store();
     let [durable, loose] = ["durable", "loose"].map(|text| store.ingest(text.as_bytes(), None).unwrap().0);
-    store.make_durable(durable).unwrap();
+    store.make_durable(&[durable]).unwrap();
     faulty_disk::lose_unsynced_blobs(folder.path()).unwrap();
     assert!(store.contains(durable) && !store.contains(loose));
+}
+
+#[test]
+fn a_blob_that_cannot_be_read_counts_as_missing_and_can_be_replaced() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = BlobStore::open(folder.path()).unwrap();
+    let (blob, _) = store.ingest(&b"whole"[..], None).unwrap();
+    // Nothing is mapped at address 0, so reading there gives `EIO`.
+    let path = folder.path().join("blobs").join(blob.to_string());
+    fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink("/proc/self/mem", &path)).unwrap();
+    assert!(!store.contains(blob));
+    store.ingest(&b"whole"[..], Some(blob)).unwrap();
+    assert_eq!(fs::read(path).unwrap(), b"whole");
+}
+
+/// As a disk would do it, without a change of times.
+fn flip(path: &Path, at: u64) {
+    fs::set_permissions(path, Permissions::from_mode(0o755)).unwrap();
+    let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
+    let modified = file.metadata().unwrap().modified().unwrap();
+    file.read_exact_at(&mut byte, at).and_then(|()| file.write_all_at(&[!byte[0]], at)).unwrap();
+    file.set_modified(modified).unwrap();
+}
+
+fn pattern(len: u32) -> Vec<u8> {
+    (0..len).map(|at| (at % 251) as u8).collect()
+}
+
+#[test]
+fn a_read_gives_the_right_bytes_or_an_error_whatever_has_become_of_the_checksums() {
+    let spoilers: [fn(&Path); 3] =
+        [|_| {}, |sums| drop(fs::remove_file(sums)), |sums| drop(fs::write(sums, "rot"))];
+    for (len, spoil) in [100_000, 1_000_001].into_iter().flat_map(|len| spoilers.map(|spoil| (len, spoil))) {
+        let (folder, bytes) = (tempfile::tempdir().unwrap(), pattern(len));
+        let portion = Pool::open(folder.path()).unwrap().portion("user").unwrap();
+        let (blob, _) = portion.store().ingest(&bytes[..], None).unwrap();
+        let path = portion.folder().join(blob.to_string());
+        spoil(&path.with_extension("sums"));
+
+        let (open, mut read) = (portion.store().open_blob(blob).unwrap(), vec![0; 40_000]);
+        for offset in [0, 16_384, 55_555, bytes.len() - 7, bytes.len()] {
+            let count = open.read_at(&mut read, offset as u64).unwrap();
+            assert!(read[..count] == bytes[offset..bytes.len().min(offset + read.len())]);
+        }
+        flip(&path, 90_000);
+        assert!(open.read_at(&mut read, 0).is_ok() && open.read_at(&mut read, 60_000).is_err());
+    }
+}
+
+#[test]
+fn a_damaged_copy_gives_way_to_the_file_that_it_was_made_from() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, shell) = (BlobStore::open(folder.path()).unwrap(), fs::read("/bin/sh").unwrap());
+    let from_file = || store.ingest_file(&File::open("/bin/sh").unwrap());
+    let from_stream = || store.ingest(&shell[..], None);
+    let path = folder.path().join("blobs").join(from_file().unwrap().0.to_string());
+    for ingest in [&from_file as &dyn Fn() -> _, &from_stream] {
+        flip(&path, 100);
+        ingest().unwrap();
+        assert!(fs::read(&path).unwrap() == shell);
+    }
+}
+
+#[test]
+fn the_scrub_removes_a_damaged_blob_that_nobody_reads() {
+    let folder = tempfile::tempdir().unwrap();
+    let pool = Pool::open(folder.path()).unwrap();
+    let portion = pool.portion("user").unwrap();
+    let [sound, damaged] =
+        [1_000_001, 5000].map(|len| portion.store().ingest(&pattern(len)[..], None).unwrap().0);
+    flip(&portion.folder().join(damaged.to_string()), 4999);
+    assert_eq!(pool.scrub(|_| {}).unwrap(), [damaged]);
+    assert!(portion.store().contains(sound) && !portion.store().contains(damaged) && !pool.hold(damaged));
+}
+
+#[test]
+fn a_blob_whose_sync_has_failed_is_durable_only_if_the_disk_gives_it_back() {
+    static FLUSHES: AtomicUsize = AtomicUsize::new(0);
+    let fail_once = |file: &File| match FLUSHES.fetch_add(1, Ordering::Relaxed) {
+        0 => Err(rustix::io::Errno::IO.into()),
+        _ => file.sync_all(),
+    };
+    let folder = tempfile::tempdir().unwrap();
+    let portion = Pool::flushed_by(folder.path(), fail_once).unwrap().portion("user").unwrap();
+    let (store, bytes) = (portion.store(), pattern(5000));
+    let (blob, _) = store.ingest(&bytes[..], None).unwrap();
+    assert!(store.make_durable(&[blob]).is_err());
+    // The page that was never written has left the cache.
+    flip(&portion.folder().join(blob.to_string()), 100);
+    assert_eq!(store.make_durable(&[blob]).unwrap_err().kind(), ErrorKind::NotFound);
+    store.ingest(&bytes[..], None).and_then(|_| store.make_durable(&[blob])).unwrap();
+}
+
+#[test]
+fn a_blob_is_synced_once_however_many_ask_for_it() {
+    static FLUSHES: AtomicUsize = AtomicUsize::new(0);
+    let count = |_: &File| {
+        FLUSHES.fetch_add(1, Ordering::Relaxed);
+        Ok(())
+    };
+    let folder = tempfile::tempdir().unwrap();
+    let pool = Pool::flushed_by(folder.path(), count).unwrap();
+    for user in ["one", "one", "other"] {
+        let store = pool.portion(user).unwrap().store();
+        let blobs = Vec::from_iter((0..300).map(|len| store.ingest(&pattern(len)[..], None).unwrap().0));
+        store.make_durable(&blobs).unwrap();
+    }
+    assert_eq!(FLUSHES.load(Ordering::Relaxed), 300);
 }

@@ -295,10 +295,10 @@ fn an_entry_whose_blob_is_missing_is_never_durable() {
     let blobs = BlobStore::open(&machine.0.path().join("blobs")).unwrap();
     let (held, _) = blobs.ingest(&b"libc"[..], None).unwrap();
     let (mut running, _) = machine.start_with(Some(blobs)).unwrap();
-    running.store.need_blob(held);
+    running.store.need_blobs(vec![held]);
     running.store.append(entry(1, 10));
     running.sync().unwrap();
-    running.store.need_blob(ContentHash([1; 32]));
+    running.store.need_blobs(vec![ContentHash([1; 32])]);
     running.store.append(entry(2, 10));
     assert!(running.sync().is_err());
 }
@@ -567,4 +567,23 @@ fn a_sector_of_the_log_or_the_checkpoint_that_cannot_be_read_is_damage() {
         assert!(matches!(machine.start_as_it_is(None), Err(StoreError::Corrupt(_))), "{name}");
     }
     assert_eq!(machine.start().1.entries, [entry(1, 100)]);
+}
+
+#[test]
+fn a_missing_blob_is_waited_for_until_it_comes_or_its_entry_is_replaced() {
+    let machine = Machine::new();
+    let blobs = BlobStore::open(&machine.0.path().join("blobs")).unwrap();
+    let (mut running, _) = machine.start_with(Some(blobs.clone())).unwrap();
+    for (index, contents) in [(1, "comes"), (2, "never comes")] {
+        let blob = ContentHash(blake3::hash(contents.as_bytes()).into());
+        running.store.need_blobs(vec![blob]);
+        running.store.append(entry(index, 10));
+        assert!(running.sync().is_err());
+        match index {
+            1 => drop(blobs.ingest(contents.as_bytes(), None).unwrap()),
+            _ => running.store.forgo_blobs([blob].into_iter()),
+        }
+        running.await_mending();
+        running.sync().unwrap();
+    }
 }

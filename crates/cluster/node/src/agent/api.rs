@@ -78,7 +78,7 @@ async fn missing(
     State(agent): State<Agent>,
     Json(blobs): Json<Vec<ContentHash>>,
 ) -> Answer<Vec<ContentHash>> {
-    agent.answer(|node| Ok(blobs.into_iter().filter(|blob| !node.holds_blob(*blob)).collect())).await
+    agent.answer(|node| Ok(node.missing_blobs(blobs))).await
 }
 
 async fn upload(State(agent): State<Agent>, body: Body) -> Answer<ContentHash> {
@@ -168,7 +168,7 @@ async fn stock(
 }
 
 async fn download(State(agent): State<Agent>, Json(blob): Json<ContentHash>) -> Result<Body, Failure> {
-    Ok(streamed(agent.ask(move |node| Ok(node.blobs().open_blob(blob)?)).await?))
+    Ok(https::body_from(agent.ask(move |node| Ok(node.blobs().open_blob(blob)?)).await?))
 }
 
 fn streamed(file: std::fs::File) -> Body {

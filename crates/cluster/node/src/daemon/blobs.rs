@@ -30,6 +30,12 @@ const STALLED_AFTER: Duration = Duration::from_millis(300);
 const PIECE: u64 = 256 << 10;
 /// Connections that have not proved who they are. The oldest gives way, so strangers block nobody.
 const MAX_UNPROVEN: usize = 128;
+/// The scrub reads this many bytes a second, and counts no read as smaller than this.
+const SCRUB_RATE: f64 = 16e6;
+const LEAST_READ: usize = 64 << 10;
+const SCRUB_PAUSE: Duration = Duration::from_secs(120);
+const TIME_TO_VERIFY: Duration = Duration::from_secs(3);
+const LARGEST_VERIFIED: u64 = 512 << 20;
 
 pub(super) struct Blobs {
     pub pool: Pool,
@@ -73,6 +79,17 @@ impl Blobs {
 
     pub fn portion(&self, service: ServiceId) -> io::Result<Portion> {
         self.pool.portion(&service.to_string())
+    }
+
+    /// The operator has a sound copy now and may not later, so as many are hashed as a call has time for.
+    pub fn missing(&self, blobs: Vec<ContentHash>) -> Vec<ContentHash> {
+        let began = Instant::now();
+        let has_time_for = |blob| {
+            let is_modest = || self.store.open_blob(blob).is_ok_and(|it| it.size() <= LARGEST_VERIFIED);
+            began.elapsed() < TIME_TO_VERIFY && is_modest()
+        };
+        let is_damaged = |blob| has_time_for(blob) && !self.store.verify(blob).unwrap_or(false);
+        blobs.into_iter().filter(|blob| is_damaged(*blob) || !self.pool.hold(*blob)).collect()
     }
 
     /// Gives a service the blobs that its spec names, as far as they are here.
@@ -150,11 +167,11 @@ impl Blobs {
     fn upload(&self, connection: &mut Connection, service: ServiceId, blobs: Vec<ContentHash>) -> Result<()> {
         let (mut turns, store) = (Turns::new(self.uplink), self.portion(service)?.store());
         for blob in blobs {
-            let file = store.open_blob(blob).with_context(|| format!("blob {blob}"))?;
+            let mut file = store.open_blob(blob).with_context(|| format!("blob {blob}"))?;
             connection.send(postcard::to_stdvec(&self.pool.is_public(blob))?.into());
             loop {
                 let mut piece = Vec::with_capacity(PIECE as usize);
-                let length = (&file).take(PIECE).read_to_end(&mut piece)?;
+                let length = (&mut file).take(PIECE).read_to_end(&mut piece)?;
                 connection.send(piece.into());
                 turns.flush_blocking(connection, PEER_TIMEOUT)?;
                 if length == 0 {
@@ -186,6 +203,22 @@ pub(super) fn start_collecting(daemon: Arc<Daemon>) -> io::Result<()> {
         }
     };
     thread::Builder::new().name("collector".into()).spawn(keep_collecting).map(drop)
+}
+
+/// Reads the replicas' base files from the disk, over and over. A replica soon misses one that this removes.
+pub(super) fn start_scrubbing(pool: Pool) -> io::Result<()> {
+    let rest =
+        |bytes: usize| thread::sleep(Duration::from_secs_f64(bytes.max(LEAST_READ) as f64 / SCRUB_RATE));
+    let keep_scrubbing = move || {
+        loop {
+            thread::sleep(SCRUB_PAUSE);
+            match pool.scrub(rest) {
+                Ok(damaged) => damaged.iter().for_each(|blob| tracing::warn!("base file {blob} was damaged")),
+                Err(error) => tracing::warn!("can't check base files: {error}"),
+            }
+        }
+    };
+    thread::Builder::new().name("blob-scrub".into()).spawn(keep_scrubbing).map(drop)
 }
 
 /// Only a node that knows the service to be placed on this one answers.

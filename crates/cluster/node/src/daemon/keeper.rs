@@ -199,7 +199,7 @@ impl Keeper {
             Notice::Stock { from, blob } => self.aside(move |daemon, hosted| {
                 let fetched = daemon.blobs.fetch(&daemon.credentials, hosted, from, &[blob]);
                 let stocked =
-                    fetched.and_then(|()| Ok(daemon.blobs.portion(hosted.service)?.make_durable(blob)?));
+                    fetched.and_then(|()| Ok(daemon.blobs.portion(hosted.service)?.make_durable(&[blob])?));
                 hosted.tell(&Order::Stocked { from: from.node, blob });
                 stocked
             }),

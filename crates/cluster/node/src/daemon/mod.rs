@@ -125,6 +125,7 @@ impl Node {
             }
         }
         blobs::start_collecting(daemon.clone())?;
+        blobs::start_scrubbing(daemon.blobs.pool.clone())?;
         Ok(Self(daemon))
     }
 
@@ -222,9 +223,9 @@ impl Node {
         self.0.blobs.store()
     }
 
-    /// Whether an operator need not upload this blob. If so, it is kept for a while.
-    pub fn holds_blob(&self, blob: ContentHash) -> bool {
-        self.0.blobs.pool.hold(blob)
+    /// Those of these blobs that an operator must upload. The others are kept for a while.
+    pub fn missing_blobs(&self, blobs: Vec<ContentHash>) -> Vec<ContentHash> {
+        self.0.blobs.missing(blobs)
     }
 
     /// Committed output from an offset on. Any replica that is current can answer.

@@ -88,8 +88,7 @@ impl Node {
         let portion = self.0.blobs.portion(service)?;
         for &blob in blobs {
             ensure!(portion.grant(blob), "base file {blob} is missing or damaged");
-            portion.store().make_durable(blob)?;
         }
-        Ok(())
+        Ok(portion.store().make_durable(blobs)?)
     }
 }

@@ -89,7 +89,7 @@ impl Daemon {
                 Holding::ProgramFails(_) => format!("on {}, {why}: {}", service.node, service.program_error),
                 _ => why.to_string(),
             }),
-            disk_error: disk.trouble().map(|error| error.to_string()),
+            disk_error: disk.trouble(),
             throttled: standing.complaint(),
             presses_machine: standing.presses_machine(),
         };

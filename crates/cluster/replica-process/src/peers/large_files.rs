@@ -45,9 +45,12 @@ impl LargeFiles {
             let (store, waker, report_copied) = shared.clone();
             let prepare = move || -> Result<()> {
                 let ((blob, _), (hold, released)) = (store.ingest_file(&large.file)?, mpsc::channel());
+                if !store.verify(blob)? {
+                    store.ingest_file(&large.file)?;
+                }
                 report_copied.send((blob, hold))?;
                 waker.wake()?;
-                store.make_durable(blob)?;
+                store.make_durable(&[blob])?;
                 let _ = released.recv_timeout(GRACE + Duration::from_secs(large.size / SLOWEST_RATE));
                 Ok(())
             };

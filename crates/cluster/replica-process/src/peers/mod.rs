@@ -7,6 +7,7 @@ mod large_files;
 mod links;
 mod throttle;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -19,6 +20,7 @@ use image::{BlobStore, Image};
 use mio::{Registry, Waker};
 use model::{Counters, Placement};
 use replica::{Desired, Input, Message, Replica, Role, Status};
+use state::ContentHash;
 use wire::NodeId;
 use wire::tls::Connection;
 
@@ -40,6 +42,7 @@ pub(crate) struct Peers {
     node: NodeId,
     pub links: Links,
     blob_gate: BlobGate,
+    blobs_sought: usize,
     pub large_files: LargeFiles,
     copies: Copies,
     /// On the receiver of a copy: what it last said.
@@ -57,6 +60,7 @@ impl Peers {
         Ok(Self {
             node: own.node,
             blob_gate: BlobGate::new(blobs.clone()),
+            blobs_sought: 0,
             large_files: LargeFiles::new(blobs.clone(), waker.clone()),
             copies: Copies::new(own.credentials.clone(), own.service, own.uplink, copy_rate, waker),
             links: Links::new(own, sockets, registry)?,
@@ -133,6 +137,16 @@ impl Peers {
             }
         }
         Ok(())
+    }
+
+    /// Asks the next peer in turn for blobs that this replica has lost.
+    pub fn seek_blobs(&mut self, lost: &BTreeSet<ContentHash>, placement: &Placement) {
+        let others = Vec::from_iter(placement.nodes().map(|it| it.node).filter(|node| *node != self.node));
+        if !lost.is_empty() && !others.is_empty() {
+            self.blobs_sought += 1;
+            let source = others[self.blobs_sought % others.len()];
+            self.blob_gate.has_all(source, &Vec::from_iter(lost.iter().copied()));
+        }
     }
 
     pub fn blobs_fetched(&mut self, from: NodeId, replica: &mut TimedReplica) {

@@ -11,13 +11,10 @@ mod system;
 #[cfg(test)]
 mod tests;
 
-use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap};
-use std::fs::File;
+use std::collections::BTreeMap;
 use std::io;
-use std::os::unix::fs::FileExt;
 
-use image::BlobStore;
+use image::{BlobStore, OpenBlobs};
 use kernel::fs::{Base, BaseEntry, BaseKind, Blob};
 use model::{CopiedContent, ProgramSpec};
 use state::ContentHash;
@@ -31,8 +28,6 @@ use self::manifest::Manifest;
 pub use self::oci::{ImageError, OciImage};
 use self::system::SystemFolders;
 
-/// Bounds the descriptors that a program can make its supervisor hold.
-const MAX_OPEN_BLOBS: usize = 64;
 const MAX_PRIVATE_FILES_TOLD: usize = 16;
 
 /// A directory that the manifest only passes through, and that the machine lacks.
@@ -42,8 +37,7 @@ const IMPLIED_DIRECTORY: BaseEntry =
 pub struct BaseFiles {
     manifest: Manifest,
     system: Option<SystemFolders>,
-    blobs: BlobStore,
-    open_blobs: HashMap<ContentHash, File>,
+    blobs: OpenBlobs,
     pinned: Vec<ContentHash>,
     large: Option<LargeFiles>,
     failure: Option<io::Error>,
@@ -57,8 +51,7 @@ impl BaseFiles {
         Self {
             manifest: Manifest::new(&program.copies),
             system: (!program.whole_base).then(|| SystemFolders::new("/")),
-            blobs,
-            open_blobs: HashMap::new(),
+            blobs: OpenBlobs::new(blobs),
             pinned: Vec::new(),
             large: None,
             failure: None,
@@ -120,24 +113,11 @@ impl BaseFiles {
 
     /// Fills `into` from a blob. Bytes past its end read as zero.
     pub fn read(&mut self, blob: ContentHash, offset: u64, into: &mut [u8]) -> io::Result<()> {
-        let file = self.blob_file(blob)?;
-        let mut done = 0;
-        while let count @ 1.. = file.read_at(&mut into[done..], offset + done as u64)? {
-            done += count;
-        }
-        into[done..].fill(0);
-        Ok(())
+        self.blobs.read(blob, offset, into)
     }
 
-    /// A blob's file, for reading or mapping.
-    pub fn blob_file(&mut self, blob: ContentHash) -> io::Result<&File> {
-        if self.open_blobs.len() >= MAX_OPEN_BLOBS && !self.open_blobs.contains_key(&blob) {
-            self.open_blobs.clear();
-        }
-        Ok(match self.open_blobs.entry(blob) {
-            Entry::Occupied(open) => open.into_mut(),
-            Entry::Vacant(closed) => closed.insert(self.blobs.open_blob(blob)?),
-        })
+    pub(crate) fn size(&self, blob: ContentHash) -> io::Result<u64> {
+        self.blobs.size(blob)
     }
 }
 
@@ -189,7 +169,7 @@ impl Base for BaseFiles {
             None => {
                 let file =
                     self.ask_system(path, |system| system.open(path))?.ok_or(io::ErrorKind::NotFound)?;
-                self.blobs.ingest_file(&file).map_err(|cause| self.fail(path, cause))?
+                self.blobs.store.ingest_file(&file).map_err(|cause| self.fail(path, cause))?
             }
         };
         self.pinned.push(hash);

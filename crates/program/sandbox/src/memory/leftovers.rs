@@ -50,6 +50,15 @@ impl Memory {
         self.forget_windows(space, EVERYWHERE)
     }
 
+    pub(super) fn drop_leftovers(&mut self) -> Result<(), Error> {
+        for (process, leftovers) in std::mem::take(&mut self.leftovers) {
+            for span in spans(&leftovers, |leftover| Some(&leftover.range)) {
+                self.platform.unmap(process, span)?;
+            }
+        }
+        Ok(())
+    }
+
     /// For a space that has just got the process, and has these among its mappings.
     pub(super) fn take_leftovers(
         &mut self,

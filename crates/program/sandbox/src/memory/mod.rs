@@ -4,6 +4,7 @@
 //! `private` mapping of the image, and what it may share with others is `live` pages. It never writes the image:
 //! at a cut, the pages that it has written are compared with that (`tracking`).
 
+mod blob_pages;
 mod comparing;
 mod hot_pages;
 mod leftovers;
@@ -26,8 +27,9 @@ use kernel::{Mapping, SpaceId};
 use platform::{CarrierId, LentFile, Platform, ProcessId};
 use runtime::protocol::Writes;
 use rustc_hash::{FxHashMap, FxHashSet};
-use state::{ContentHash, ObjectId};
+use state::ObjectId;
 
+use self::blob_pages::BlobPages;
 use self::hot_pages::HotPages;
 use self::leftovers::Leftover;
 use self::live::{GranuleName, Live};
@@ -87,7 +89,7 @@ pub(crate) struct Memory {
     overlays_made: u64,
     lent_live: Option<LentFile>,
     lent_image: Option<LentFile>,
-    lent_blobs: FxHashMap<ContentHash, LentFile>,
+    blob_pages: BlobPages,
     buffer: Vec<u8>,
 }
 
@@ -119,7 +121,7 @@ impl Memory {
             overlays_made: 0,
             lent_live: None,
             lent_image: None,
-            lent_blobs: FxHashMap::default(),
+            blob_pages: live.1,
             buffer: Vec::new(),
         }
     }
@@ -182,8 +184,9 @@ impl Memory {
     }
 
     fn take_back_files(&mut self) -> Result<(), Error> {
-        let blobs = self.lent_blobs.drain().map(|(_, file)| file);
-        for file in blobs.chain(self.lent_live.take()).chain(self.lent_image.take()) {
+        for file in
+            [self.blob_pages.lent.take(), self.lent_live.take(), self.lent_image.take()].into_iter().flatten()
+        {
             self.platform.take_back(file)?;
         }
         Ok(())
@@ -191,10 +194,10 @@ impl Memory {
 }
 
 /// What [`Memory::new`] needs that can fail.
-pub(crate) struct LivePages(Live);
+pub(crate) struct LivePages(Live, BlobPages);
 
 impl LivePages {
     pub fn new() -> Result<Self, Error> {
-        Live::new().map(Self)
+        Ok(Self(Live::new()?, BlobPages::new()?))
     }
 }

@@ -2,17 +2,16 @@
 
 use std::ops::Range;
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileExt;
 
 use abi::{Protection, USER_TOP};
 use image::{GRANULE, OBJECT_LIMIT, PAGE};
-use kernel::{Backing, Mapping, SpaceId};
+use kernel::{Backing, SpaceId};
 use platform::{Access, LentFile, Tracking};
 use runtime::protocol::PageIn;
-use state::{ContentHash, ObjectId};
+use state::ObjectId;
 
 use super::live::{OVERLAYS, granule_start, position};
-use super::windows::{Origin, Shows, Window};
+use super::windows::{Shows, Window};
 use super::{EVERYWHERE, Memory};
 use crate::Error;
 use crate::base::BaseFiles;
@@ -21,7 +20,6 @@ use crate::base::BaseFiles;
 const MAX_WINDOWS: usize = 32_000;
 const MAX_WINDOWS_IN_ALL: usize = 16 * MAX_WINDOWS;
 pub(super) const MAX_GRANULES: usize = 4 * MAX_WINDOWS;
-const MAX_LENT_BLOBS: usize = 256;
 /// A fault costs about as much as copying the first of these, so a small program gets that much at once. A large
 /// one gets only the page, since its neighbours may never be used. One that goes through memory in order gets
 /// up to the second.
@@ -30,7 +28,7 @@ const GREATEST_FILL: u64 = 64 * PAGE;
 const FEW_GRANULES: usize = 32;
 /// Live pages that are only read, and drafts that are as they were, take memory but don't count against the limit.
 /// Each kind may take what the image does, and this much more.
-const ALLOWANCE: u64 = 256 << 20;
+pub(super) const ALLOWANCE: u64 = 256 << 20;
 
 /// The pages that the last few faults brought. A fault just beside them gets twice as many.
 #[derive(Default)]
@@ -134,7 +132,7 @@ impl Memory {
         Ok(window)
     }
 
-    fn map(
+    pub(super) fn map(
         &mut self,
         space: SpaceId,
         window: Window,
@@ -219,28 +217,6 @@ impl Memory {
             opened.step_by(PAGE as usize).for_each(|page| self.suspect(space, page));
         }
         Ok(())
-    }
-
-    fn page_in_blob(
-        &mut self,
-        fault: &PageIn,
-        blob: ContentHash,
-        offset: u64,
-        base: &mut BaseFiles,
-    ) -> Result<(), Error> {
-        let (Mapping { range, protection, .. }, page) =
-            (&fault.mapping, fault.address - fault.address % PAGE);
-        if self.windows.at(fault.space, page).is_some() {
-            // The disk may have failed, or the file been cut short, which a read will tell.
-            let read = base.blob_file(blob).and_then(|file| file.read_exact_at(&mut [0], offset));
-            return read.map_err(|cause| Error::Blob(blob, cause));
-        }
-        self.make_room()?;
-        let range = self.windows.gap(fault.space, page, range.start.0..range.end.0);
-        let part = (self.lent_blob(blob, base)?, offset - (page - range.start));
-        let origin = Some(Origin::in_blob(blob, &fault.mapping));
-        let window = Window { origin, ..Window::new(range, Shows::Blob, false) };
-        self.map(fault.space, window, part, protection.contains(Protection::EXECUTE), false)
     }
 
     /// Shows a page of code at an address, in place of what is there, in one step.
@@ -341,18 +317,5 @@ impl Memory {
             Some(file) => Ok(file),
             None => Ok(*self.lent_live.insert(self.platform.lend(self.live.memory.as_fd())?)),
         }
-    }
-
-    fn lent_blob(&mut self, blob: ContentHash, base: &mut BaseFiles) -> Result<LentFile, Error> {
-        if let Some(&file) = self.lent_blobs.get(&blob) {
-            return Ok(file);
-        }
-        if self.lent_blobs.len() >= MAX_LENT_BLOBS {
-            self.take_back_files()?;
-        }
-        let file = base.blob_file(blob).map_err(|cause| Error::Blob(blob, cause))?;
-        let file = self.platform.lend(file.as_fd())?;
-        self.lent_blobs.insert(blob, file);
-        Ok(file)
     }
 }

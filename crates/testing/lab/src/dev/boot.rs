@@ -103,6 +103,10 @@ impl Lab {
             self.give_movable_clock(machine, &mut daemon)?;
         }
         if matches!(machine, Machine::Node(_)) {
+            // All machines share the host's boot id. Markers last exactly as long as one of their own would.
+            if !self.markers(machine).exists() {
+                faulty_disk::forget_boot(&node::Folder(self.disk(machine)).blobs())?;
+            }
             daemon.arg("--markers").arg(self.markers(machine)).args(&self.layout().node_flags);
         }
         if matches!(machine, Machine::Etcd(_)) && self.rejoin_marker(machine).exists() {
