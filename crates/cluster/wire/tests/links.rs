@@ -1,10 +1,11 @@
 //! Two ends of a QUIC link on loopback, with a clock that the test moves.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rand::{Rng, RngCore, SeedableRng};
-use wire::quic::{Error, Introduction, Lane, Link, Socket};
+use wire::quic::{Datagrams, Error, Introduction, Lane, Link, Socket};
 use wire::tls::Route;
 use wire::{Authority, Identity, Protocol, Role};
 
@@ -16,12 +17,15 @@ struct End {
     frames: Vec<Bytes>,
     /// Runs of datagrams that have come.
     wake_ups: usize,
+    /// What is on its way here, and when each arrives.
+    path: VecDeque<(Instant, Datagrams)>,
 }
 
 struct Pair {
     now: Instant,
     ends: [End; 2],
     loss: f64,
+    delay: Duration,
     random: rand::rngs::StdRng,
 }
 
@@ -52,8 +56,9 @@ impl Pair {
             link: links.next().unwrap(),
             frames: Vec::new(),
             wake_ups: 0,
+            path: VecDeque::new(),
         });
-        Self { now, ends, loss: 0.0, random: SeedableRng::seed_from_u64(1) }
+        Self { now, ends, loss: 0.0, delay: Duration::ZERO, random: SeedableRng::seed_from_u64(1) }
     }
 
     fn established() -> Self {
@@ -66,11 +71,16 @@ impl Pair {
     fn run(&mut self, span: Duration) -> Result<(), Error> {
         for _ in 0..span.as_millis() {
             self.now += MS;
-            for End { socket, link, frames, wake_ups } in &mut self.ends {
+            for End { socket, link, frames, wake_ups, path } in &mut self.ends {
                 while socket.receive(|datagrams| {
                     *wake_ups += 1;
-                    (!self.random.random_bool(self.loss)).then(|| link.handle(self.now, datagrams));
+                    path.extend(
+                        (!self.random.random_bool(self.loss)).then_some((self.now + self.delay, datagrams)),
+                    );
                 }) {}
+                while let Some((_, datagrams)) = path.pop_front_if(|(at, _)| *at <= self.now) {
+                    link.handle(self.now, datagrams);
+                }
                 link.receive(|frame| frames.push(frame))?;
                 link.hand_over(self.now, 64 << 10)?;
                 link.transmit(self.now, socket, false);
@@ -139,4 +149,17 @@ fn another_node_than_was_introduced_is_turned_away_unheard() {
     pair.ends[0].link.send(Lane::Urgent, &[vec![1].into()]);
     assert!(matches!(pair.run(1000 * MS), Err(Error::Impostor(_))));
     assert!(pair.ends[1].frames.is_empty());
+}
+
+#[test]
+fn a_long_path_that_loses_a_little_still_carries_much() {
+    let mut pair = Pair::established();
+    (pair.delay, pair.loss) = (50 * MS, 0.02);
+    // Five megabytes a second, in pieces that are each lost alone.
+    for _ in 0..10_000 {
+        pair.ends[0].link.send(Lane::Bulk, &[vec![0; 5000].into()]);
+        pair.run(MS).unwrap();
+    }
+    pair.run(3000 * MS).unwrap();
+    assert_eq!(pair.ends[1].frames.len(), 10_000);
 }

@@ -2,11 +2,12 @@
 //!
 //! Replicas keep queues out of the network themselves: they take turns on their machine's link, and a
 //! primary's budget bounds how long its epochs wait. So this window only has to answer real loss. It must not
-//! take long to open, since the link that a failover needs has been idle, nor close for a path that reorders.
+//! take long to open, since the link that a failover needs has been idle, nor close for a path that reorders,
+//! or for one that loses a few packets whatever is sent: on a long path the smallest window carries very little.
 
 use std::any::Any;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory};
@@ -17,6 +18,14 @@ const LARGEST_WINDOW: u64 = 16 << 20;
 const AFTER_LOSS: f64 = 0.7;
 /// After a loss the window stands still for this many round trips. Otherwise it doubles in each.
 const CAREFUL_ROUND_TRIPS: u32 = 4;
+/// Loss is taken for the path's own while it is less than one part in this many, and no queue shows.
+const STRAY_LOSS: u64 = 10;
+/// That part is of about this many of the latest bytes.
+const REMEMBERED: u64 = 2 << 20;
+/// A round trip that is this many times the shortest shows a queue.
+const QUEUED: f64 = 1.5;
+/// The shortest is forgotten after one or two of these, since a path may become longer for good.
+const PERIOD: Duration = Duration::from_millis(500);
 
 /// Shared with the link, which so learns what quinn doesn't tell.
 #[derive(Clone)]
@@ -25,6 +34,11 @@ pub(super) struct Congestion(Arc<Mutex<State>>);
 pub(super) struct State {
     window: u64,
     lost_at: Option<Instant>,
+    /// Of the latest bytes: how many were acknowledged, and how many lost.
+    fates: (u64, u64),
+    has_queue: bool,
+    /// The shortest round trip of the last period and of this one, and when this one began.
+    shortest: Option<([Duration; 2], Instant)>,
     /// Room for probes, until the next acknowledgement.
     pub extra: u64,
     /// Since when the peer has owed an acknowledgement, and given none.
@@ -34,11 +48,39 @@ pub(super) struct State {
     was_acknowledged: bool,
 }
 
+impl State {
+    fn count(&mut self, acknowledged: u64, lost: u64) {
+        let (acknowledged, lost) = (self.fates.0 + acknowledged, self.fates.1 + lost);
+        self.fates = if acknowledged + lost > REMEMBERED {
+            (acknowledged / 2, lost / 2)
+        } else {
+            (acknowledged, lost)
+        };
+    }
+
+    fn note_round_trip(&mut self, now: Instant, round_trip: Duration) {
+        let ([last, this], began) = self.shortest.get_or_insert(([round_trip; 2], now));
+        if now >= *began + PERIOD {
+            (*last, *this, *began) = (*this, round_trip, now);
+        }
+        *this = round_trip.min(*this);
+        self.has_queue = round_trip > (*last).min(*this).mul_f64(QUEUED);
+    }
+
+    fn is_congested(&self) -> bool {
+        let (acknowledged, lost) = self.fates;
+        self.has_queue || lost * STRAY_LOSS > acknowledged + lost
+    }
+}
+
 impl Congestion {
     pub fn new() -> Self {
         Self(Arc::new(Mutex::new(State {
             window: FIRST_WINDOW,
             lost_at: None,
+            fates: (FIRST_WINDOW, 0),
+            has_queue: false,
+            shortest: None,
             extra: 0,
             owed_since: None,
             has_work: false,
@@ -55,6 +97,8 @@ impl Controller for Congestion {
     fn on_ack(&mut self, now: Instant, _: Instant, bytes: u64, app_limited: bool, rtt: &RttEstimator) {
         let mut state = self.state();
         state.was_acknowledged = true;
+        state.note_round_trip(now, rtt.get());
+        state.count(bytes, 0);
         if !app_limited && state.lost_at.is_none_or(|at| now >= at + rtt.get() * CAREFUL_ROUND_TRIPS) {
             state.window = LARGEST_WINDOW.min(state.window + bytes);
         }
@@ -68,11 +112,12 @@ impl Controller for Congestion {
         }
     }
 
-    fn on_congestion_event(&mut self, now: Instant, sent: Instant, _: bool, _: u64) {
+    fn on_congestion_event(&mut self, now: Instant, sent: Instant, _: bool, lost: u64) {
         let mut state = self.state();
         state.has_work = true;
         state.owed_since.get_or_insert(now);
-        if state.lost_at.is_none_or(|at| sent > at) {
+        state.count(0, lost);
+        if state.is_congested() && state.lost_at.is_none_or(|at| sent > at) {
             state.window = SMALLEST_WINDOW.max((state.window as f64 * AFTER_LOSS) as u64);
             state.lost_at = Some(now);
         }
