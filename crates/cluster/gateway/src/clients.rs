@@ -2,6 +2,8 @@
 
 use std::net::Ipv4Addr;
 
+use bytes::Bytes;
+use state::Moment;
 use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::traffic::{Position, Sought};
 use wire::{Recent, ServiceId};
@@ -11,30 +13,84 @@ const FLOWS: usize = 200_000;
 const HOSTS: usize = 100_000;
 const TAKEN: usize = 1024;
 
+#[derive(Clone)]
+pub(crate) struct ClientPacket {
+    pub bytes: Bytes,
+    /// The earliest that it can have reached this gateway.
+    pub came: Moment,
+    /// Its client is on this machine, so that no other gateway reaches it.
+    pub is_private: bool,
+    /// It is of no connection that the service has answered through this gateway. Anyone can send such packets.
+    pub is_stranger: bool,
+}
+
+/// Where a connection stood, by the latest segment from each side.
+#[derive(Default)]
+struct Standing {
+    heard: Option<Position>,
+    answered: Option<Position>,
+}
+
 pub(crate) struct Clients {
-    /// Where each client's latest segment said that its connection stood.
-    flows: Recent<(ServiceId, Flow), Position, FLOWS>,
-    hosts: Recent<Ipv4Addr, (), HOSTS>,
+    flows: Recent<(ServiceId, Flow), Standing, FLOWS>,
+    /// Those that were heard, and whether each is private.
+    hosts: Recent<Ipv4Addr, bool, HOSTS>,
     /// Who has sent a service anything but TCP.
     writers: Recent<(ServiceId, Ipv4Addr), (), HOSTS>,
     /// SYNs between the ports of a connection that another gateway carries.
     taken: Recent<(ServiceId, Flow), TcpSeqNumber, TAKEN>,
     is_own: Box<dyn Fn(Ipv4Addr) -> bool + Send>,
+    pub is_private: Box<dyn Fn(Ipv4Addr) -> bool + Send>,
 }
 
 impl Clients {
     pub fn new(is_own: Box<dyn Fn(Ipv4Addr) -> bool + Send>) -> Self {
         let (flows, hosts, writers, taken) = Default::default();
-        Self { flows, hosts, writers, taken, is_own }
+        Self { flows, hosts, writers, taken, is_own, is_private: Box::new(|_| false) }
     }
 
-    pub fn hear(&mut self, service: ServiceId, headers: &Headers) {
-        self.hosts.entry(*headers.source.ip(), || ());
+    /// `came` is the earliest that the packet can have reached this gateway.
+    pub fn hear(
+        &mut self,
+        service: ServiceId,
+        headers: &Headers,
+        bytes: Bytes,
+        came: Moment,
+    ) -> ClientPacket {
+        let client = *headers.source.ip();
+        let is_private = *self.hosts.entry(client, || (self.is_private)(client));
+        let mut is_stranger = true;
         if let Some(position) = Position::of_inbound(headers) {
-            *self.flows.entry((service, headers.inbound_flow()), || position) = position;
+            let standing = self.flows.entry((service, headers.inbound_flow()), Standing::default);
+            standing.heard = Some(position);
+            is_stranger = !standing.answered.is_some_and(|answered| answered.is_near(position));
         } else if headers.tcp.is_none() {
-            self.writers.entry((service, *headers.source.ip()), || ());
+            self.writers.entry((service, client), || ());
         }
+        ClientPacket { bytes, came, is_private, is_stranger }
+    }
+
+    pub fn note_answer(&mut self, service: ServiceId, headers: &Headers) {
+        if let Some((segment, position)) = headers.tcp.zip(Position::of_outbound(headers)) {
+            let standing = self.flows.entry((service, headers.outbound_flow()), Standing::default);
+            standing.answered = (!segment.reset).then_some(position);
+        }
+    }
+
+    /// Whether a service's segment has data, all of which its client has acknowledged.
+    pub fn has_already(&self, service: ServiceId, headers: &Headers) -> bool {
+        let data = headers.tcp.filter(|segment| headers.matters() && !segment.syn);
+        let heard = self.heard_near(service, headers.outbound_flow(), Position::of_outbound(headers));
+        data.zip(heard).is_some_and(|(segment, heard)| heard.covers(segment.end))
+    }
+
+    fn heard_near(&self, service: ServiceId, flow: Flow, position: Option<Position>) -> Option<Position> {
+        let position = position?;
+        self.flows.get(&(service, flow))?.heard.filter(|heard| heard.is_near(position))
+    }
+
+    pub fn is_private(&self, client: Ipv4Addr) -> bool {
+        self.hosts.get(&client).copied().unwrap_or_else(|| (self.is_private)(client))
     }
 
     pub fn has_written(&self, service: ServiceId, client: Ipv4Addr) -> bool {
@@ -44,7 +100,7 @@ impl Clients {
     /// The position tells a connection from an earlier one between the same ports, whose end may not have been seen.
     pub fn can_claim(&self, service: ServiceId, Sought { flow, position }: Sought) -> bool {
         match position {
-            Some(position) => self.flows.get(&(service, flow)).is_some_and(|known| known.is_near(position)),
+            Some(_) => self.heard_near(service, flow, position).is_some(),
             None => self.hosts.get(flow.client.ip()).is_some() || (self.is_own)(*flow.client.ip()),
         }
     }

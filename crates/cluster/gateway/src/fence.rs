@@ -36,6 +36,11 @@ impl Fence {
         Stamp { session: self.session, nanos: now.0, lease_millis: self.lease.as_millis() as u16 }
     }
 
+    /// Whether it is one of this gateway's stamps, and no older than a grant that is slow to come.
+    pub fn is_recent(&self, now: Moment, stamp: Option<Stamp>) -> bool {
+        stamp.is_some_and(|it| it.session == self.session && now - Moment(it.nanos) < LONGEST_LEASE * 2)
+    }
+
     /// Compares a message's term with the latest. A later one ends the lease.
     pub fn observe(&mut self, term: Term) -> Ordering {
         let order = term.cmp(&self.term);

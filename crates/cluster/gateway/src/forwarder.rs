@@ -9,10 +9,11 @@ use bytes::Bytes;
 use state::Moment;
 use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::refusal::{self, Reason};
-use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Sought, Stamp};
+use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Sought, Source, Stamp};
 use wire::{NodeId, Term};
 
 use crate::Service;
+use crate::clients::ClientPacket;
 use crate::egress::{self, Verdict};
 use crate::fence::Fence;
 use crate::gateway::Shared;
@@ -32,7 +33,8 @@ const OUTAGE: Duration = Duration::from_millis(600);
 const STICKY: Duration = Duration::from_millis(300);
 /// How often the direct way is tried while a backup relays.
 const DIRECT_RETRY: Duration = Duration::from_secs(1);
-/// The primary sends again what is dropped for want of a lease.
+/// The primary sends again what is dropped for want of a lease. Much older output could be from before its
+/// connection's numbers came round, and pass for new.
 const HELD_FOR: Duration = Duration::from_secs(2);
 /// Idle ACKs go with the service's next packet. If none has come after this long, they go at the next multiple of it,
 /// which one timer serves for all.
@@ -51,9 +53,9 @@ pub(crate) struct Forwarder {
     held: VecDeque<Held>,
     late_acks: LateAcks,
     /// Those that came before any primary was known.
-    early_datagrams: VecDeque<Bytes>,
+    early_datagrams: VecDeque<ClientPacket>,
     /// Each would cost a datagram, and wake the primary for nothing.
-    idle_acks: Vec<Bytes>,
+    idle_acks: Vec<ClientPacket>,
     idle_acks_due: Option<Moment>,
     pub replay: Replay,
     wait: Option<Wait>,
@@ -66,6 +68,8 @@ pub(crate) struct Forwarder {
 /// Output that waits for a lease.
 pub(crate) struct Held {
     pub since: Moment,
+    /// The earliest that it can have reached this gateway.
+    came: Moment,
     serial: u64,
     pub headers: Headers,
     packet: Bytes,
@@ -120,7 +124,13 @@ impl Forwarder {
         }
     }
 
-    pub fn on_client_packet(&mut self, now: Moment, shared: &mut Shared, headers: &Headers, packet: Bytes) {
+    pub fn on_client_packet(
+        &mut self,
+        now: Moment,
+        shared: &mut Shared,
+        headers: &Headers,
+        packet: ClientPacket,
+    ) {
         let room = MAX_REPLAY_BYTES.min(shared.replay_room()).max(LEAST_REPLAY_BYTES);
         let urgency = self.replay.note_inbound(now, headers, &packet, room);
         if self.hop.is_none() && headers.tcp.is_none() {
@@ -143,13 +153,13 @@ impl Forwarder {
             // Nothing would show that it was lost, so it goes twice.
             self.send_soon(now, packet.clone());
         }
-        self.send(now, shared, address, InboundBody::Packet(packet));
+        self.forward(now, shared, address, packet);
         if urgency != Urgency::Plain {
             self.need(now);
         }
     }
 
-    fn send_soon(&mut self, now: Moment, ack: Bytes) {
+    fn send_soon(&mut self, now: Moment, ack: ClientPacket) {
         let step = IDLE_ACKS_EVERY.as_nanos() as u64;
         self.idle_acks_due.get_or_insert(Moment((now.0 + step).next_multiple_of(step)));
         self.idle_acks.push(ack);
@@ -158,7 +168,7 @@ impl Forwarder {
     fn send_idle_acks(&mut self, now: Moment, shared: &mut Shared) {
         if let Some((_, hop)) = self.idle_acks_due.take().zip(self.hop) {
             for ack in std::mem::take(&mut self.idle_acks) {
-                self.send(now, shared, hop.address, InboundBody::Packet(ack));
+                self.forward(now, shared, hop.address, ack);
             }
         }
     }
@@ -189,7 +199,11 @@ impl Forwarder {
         let granted = message.grant.and_then(|stamp| self.fence.grant(now, stamp, is_answer));
         // A grant on a packet may be for a stamp that went another way than the hop.
         let granted = granted.filter(|_| is_answer || !self.is_seeking());
-        must_replay |= granted.is_some_and(|made| self.note_granted(now, made));
+        if granted.is_some_and(|made| self.note_granted(now, made)) {
+            // The silence may have been this gateway's own, with the answers in its queue.
+            must_replay |= now >= shared.behind_until;
+            self.replay.start_over(now);
+        }
         if must_replay {
             self.send_again(now, shared);
         } else if let Some(made) = granted.filter(|_| !self.is_seeking()) {
@@ -197,6 +211,10 @@ impl Forwarder {
         }
 
         match message.body {
+            // Its grant is all that shows for how long a backup has had it. The next copy brings a fresh one.
+            OutboundBody::Packet { .. } if message.relayed && !self.fence.is_recent(now, message.grant) => {
+                self.need_at_once(now, shared)
+            }
             OutboundBody::Packet { serial, packet } => self.hold(now, shared, serial, packet),
             // A gateway that can't get a lease is no way to a client.
             OutboundBody::Locate(_) | OutboundBody::Probe
@@ -228,7 +246,14 @@ impl Forwarder {
             (Term::default(), Admitted::default(), Stamp { session: 0, nanos: 0, lease_millis: 0 });
         shared.outbox.push_back((
             from,
-            Inbound { service: self.service.id, term, stamp, admitted, body: InboundBody::Stranger },
+            Inbound {
+                service: self.service.id,
+                term,
+                stamp,
+                admitted,
+                source: Source::default(),
+                body: InboundBody::Stranger,
+            },
         ));
     }
 
@@ -242,6 +267,9 @@ impl Forwarder {
 
     /// The next packet that may go to a client at `now`, and to which. Without a lease, one is asked for.
     pub fn admit(&mut self, now: Moment, shared: &mut Shared) -> Option<(Ipv4Addr, Bytes)> {
+        while self.held.pop_front_if(|held| now >= held.came + HELD_FOR).is_some() {
+            shared.counters.unleased += 1;
+        }
         self.held.front()?;
         if !self.fence.is_open(now) {
             self.need_at_once(now, shared);
@@ -250,6 +278,7 @@ impl Forwarder {
         let Held { serial, headers, packet, .. } = self.held.pop_front()?;
         self.admitted.insert(serial);
         self.replay.note_outbound(&headers);
+        shared.clients.note_answer(self.service.id, &headers);
         if headers.tcp.is_some_and(|segment| segment.syn) {
             shared.clients.note_accepted(self.service.id, headers.outbound_flow());
         }
@@ -277,9 +306,6 @@ impl Forwarder {
         }
         self.replay.trim(now, MAX_REPLAY_BYTES);
         self.late_acks.advance(now, &mut self.held);
-        while self.held.pop_front_if(|held| now >= held.since + HELD_FOR).is_some() {
-            shared.counters.unleased += 1;
-        }
         self.wait.take_if(|wait| now >= wait.last_need + KEPT_FOR);
         let restraint = (RESTRAINT * shared.late_services).min(LAST_ASK);
         if let Some(wait) = self.wait.as_mut().filter(|wait| now >= wait.next_ask) {
@@ -287,6 +313,10 @@ impl Forwarder {
             if now >= wait.next_ask || !self.held.is_empty() {
                 self.ask(now, shared);
             }
+        }
+        // The answers may be in this gateway's own queue.
+        if now < shared.behind_until {
+            self.replay.start_over(now);
         }
         let overdue = self.replay.take_overdue(now);
         let may_be_loss = self
@@ -377,19 +407,18 @@ impl Forwarder {
 
     fn send_again(&mut self, now: Moment, shared: &mut Shared) {
         let Some(hop) = self.hop else { return };
-        let packets =
-            self.replay.packets().cloned().chain(std::mem::take(&mut self.early_datagrams)).collect();
+        let mut packets = self.replay.packets();
+        packets.extend(std::mem::take(&mut self.early_datagrams));
+        self.replay.start_over(now);
         self.send_packets(now, shared, hop, packets);
     }
 
-    fn send_packets(&mut self, now: Moment, shared: &mut Shared, hop: Hop, packets: Vec<Bytes>) {
+    fn send_packets(&mut self, now: Moment, shared: &mut Shared, hop: Hop, packets: Vec<ClientPacket>) {
         if !packets.is_empty() {
             self.need(now);
         }
         shared.counters.replayed += packets.len() as u64;
-        packets
-            .into_iter()
-            .for_each(|packet| self.send(now, shared, hop.address, InboundBody::Packet(packet)));
+        packets.into_iter().for_each(|packet| self.forward(now, shared, hop.address, packet));
     }
 
     fn hold(&mut self, now: Moment, shared: &mut Shared, serial: u64, packet: Bytes) {
@@ -397,7 +426,11 @@ impl Forwarder {
             // Or the primary would keep sending it.
             return self.admitted.insert(serial);
         };
-        let held = Held { since: now, serial, headers, packet };
+        // Only then: otherwise such a copy is what draws again an ACK that was lost.
+        if now < shared.behind_until && shared.clients.has_already(self.service.id, &headers) {
+            return self.admitted.insert(serial);
+        }
+        let held = Held { since: now, came: shared.queued_since.unwrap_or(now), serial, headers, packet };
         let overdue = self.replay.take_repeated(now, held.flow());
         self.late_acks.pass(held, overdue, &mut self.held);
         while self.held.len() > MAX_HELD {
@@ -429,14 +462,37 @@ impl Forwarder {
 
     /// Goes back the way that the question came.
     fn claim(&self, now: Moment, shared: &mut Shared, to: SocketAddr, claimed: Vec<Sought>) {
-        self.send(now, shared, to, InboundBody::Claim(claimed));
+        let (private, others): (Vec<_>, _) =
+            claimed.into_iter().partition(|sought| shared.clients.is_private(*sought.flow.client.ip()));
+        if private.is_empty() || !others.is_empty() {
+            self.send(now, shared, to, InboundBody::Claim(others));
+        }
+        if !private.is_empty() {
+            self.send_about(now, shared, to, Source::new(Duration::ZERO, true), InboundBody::Claim(private));
+        }
+    }
+
+    fn forward(&self, now: Moment, shared: &mut Shared, to: SocketAddr, packet: ClientPacket) {
+        let source = Source::new(now - packet.came, packet.is_private);
+        self.send_about(now, shared, to, source, InboundBody::Packet(packet.bytes));
     }
 
     fn send(&self, now: Moment, shared: &mut Shared, to: SocketAddr, body: InboundBody) {
+        self.send_about(now, shared, to, Source::default(), body);
+    }
+
+    fn send_about(
+        &self,
+        now: Moment,
+        shared: &mut Shared,
+        to: SocketAddr,
+        source: Source,
+        body: InboundBody,
+    ) {
         let (term, stamp) = (self.fence.term(), self.fence.stamp(now));
         shared.outbox.push_back((
             to,
-            Inbound { service: self.service.id, term, stamp, admitted: self.admitted, body },
+            Inbound { service: self.service.id, term, stamp, admitted: self.admitted, source, body },
         ));
     }
 }

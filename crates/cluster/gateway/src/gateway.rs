@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -18,6 +19,7 @@ use crate::forwarder::Forwarder;
 
 /// For all of one thread's services together.
 const MAX_REPLAY_BYTES: usize = 512 << 20;
+const BEHIND_FOR: Duration = Duration::from_millis(100);
 
 /// A line of the gateway's table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +93,10 @@ pub(crate) struct Shared {
     replay_bytes: usize,
     /// How many other services are [late](Forwarder::is_late).
     pub late_services: u32,
+    /// The earliest that the replicas' messages at hand can have come, if they may have been queued.
+    pub queued_since: Option<Moment>,
+    /// Until then it counts as behind with the replicas' messages, and does nothing that would bring more.
+    pub behind_until: Moment,
     addresses: FxHashMap<Ipv4Addr, ServiceId>,
 }
 
@@ -129,10 +135,28 @@ impl Gateway {
             daemons: Daemons::default(),
             replay_bytes: 0,
             late_services: 0,
+            queued_since: None,
+            behind_until: Moment::default(),
             addresses: FxHashMap::default(),
         };
         let (forwarders, timers, ready, refusals) = Default::default();
         Self { session, forwarders, timers, ready, refusals, shared }
+    }
+
+    /// Says which clients no other gateway reaches. Their addresses may mean other clients elsewhere.
+    pub fn with_private_clients(mut self, is_private: impl Fn(Ipv4Addr) -> bool + Send + 'static) -> Self {
+        self.shared.clients.is_private = Box::new(is_private);
+        self
+    }
+
+    /// The replicas' messages that follow may have been queued since then.
+    pub fn note_queued_since(&mut self, since: Moment) {
+        self.shared.queued_since = Some(since);
+    }
+
+    /// Some of the replicas' messages had to be left in their queue.
+    pub fn note_behind(&mut self, now: Moment) {
+        self.shared.behind_until = now + BEHIND_FOR;
     }
 
     pub fn update(&mut self, update: Update) {
@@ -156,6 +180,11 @@ impl Gateway {
     }
 
     pub fn handle_client(&mut self, now: Moment, packet: Bytes) {
+        self.handle_queued_client(now, now, packet);
+    }
+
+    /// `came` is the earliest that the packet can have reached this gateway.
+    pub fn handle_queued_client(&mut self, now: Moment, came: Moment, packet: Bytes) {
         let Some(headers) = Headers::of(&packet).filter(|_| packet.len() <= MTU.into()) else {
             self.shared.counters.rejected += 1;
             return;
@@ -173,7 +202,7 @@ impl Gateway {
             self.shared.counters.collisions += 1;
             return self.refusals.push_back(refusal::of(&headers, &packet, Reason::PortUnreachable));
         }
-        self.shared.clients.hear(id, &headers);
+        let packet = self.shared.clients.hear(id, &headers, packet, came);
         self.shared.counters.packets_in += 1;
         self.with(id, |forwarder, shared| forwarder.on_client_packet(now, shared, &headers, packet));
     }

@@ -2,16 +2,18 @@
 //!
 //! A client would send them again itself, but after waits that double, and so too late. Any client can fill this
 //! with what will never be acknowledged. So no packet causes a scan, and each flow has only its share of the room.
+//! And strangers' segments, which the service may never answer, come last in everything.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use ahash::HashMap;
-use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use state::Moment;
 use wire::packet::{Flow, Headers, Segment, TcpSeqNumber};
+
+use crate::clients::ClientPacket;
 
 /// Longer than a client's longest wait, after which it brings a fresh copy.
 pub(crate) const KEPT_FOR: Duration = Duration::from_secs(150);
@@ -20,6 +22,8 @@ pub(crate) const KEPT_FOR: Duration = Duration::from_secs(150);
 const OVERDUE: Range<Duration> = Duration::from_millis(120)..Duration::from_secs(6);
 /// The longest time between two such tries.
 const LAST_RETRY: Duration = Duration::from_millis(300);
+/// After a replay older packets are tried too, until the service has taken none of them for this long.
+const AFTER_REPLAY: Duration = Duration::from_secs(2);
 const MAX_OVERDUE: usize = 256;
 /// A bare ACK is kept until the primary has had something this much younger, by whatever way.
 const ACKS_KEPT_FOR: Duration = Duration::from_secs(1);
@@ -50,7 +54,7 @@ type Arrival = (Moment, u64);
 struct Kept {
     flow: Flow,
     end: i64,
-    packet: Bytes,
+    packet: ClientPacket,
 }
 
 /// One flow's segments, by where they end. Positions count from one sequence number, so they never wrap.
@@ -59,6 +63,10 @@ struct Segments {
     anchor: (TcpSeqNumber, i64),
     list: VecDeque<Span>,
     cost: usize,
+    /// Whether all that it has brought were strangers.
+    is_stranger: bool,
+    /// The last review that sent any of them again.
+    retried: Moment,
 }
 
 #[derive(Clone, Copy)]
@@ -82,32 +90,88 @@ impl Segments {
     }
 }
 
+/// The packets of all flows, by age.
+#[derive(Default)]
+struct Store {
+    packets: BTreeMap<Arrival, Kept>,
+    cost: usize,
+    /// Those of strangers' flows.
+    strangers: BTreeSet<Arrival>,
+    strangers_cost: usize,
+}
+
+impl Store {
+    fn insert(&mut self, arrival: Arrival, kept: Kept, is_stranger: bool) {
+        self.cost += cost(&kept.packet);
+        if is_stranger {
+            self.strangers.insert(arrival);
+            self.strangers_cost += cost(&kept.packet);
+        }
+        self.packets.insert(arrival, kept);
+    }
+
+    /// Returns the cost that this frees.
+    fn remove(&mut self, arrival: Arrival) -> usize {
+        let freed = self.packets.remove(&arrival).map_or(0, |kept| cost(&kept.packet));
+        self.cost -= freed;
+        if self.strangers.remove(&arrival) {
+            self.strangers_cost -= freed;
+        }
+        freed
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Replay {
-    packets: BTreeMap<Arrival, Kept>,
+    kept: Store,
     flows: HashMap<Flow, Segments>,
+    strangers_flows: usize,
     /// Flows in which the client has sent a kept segment again, since their last output.
     repeating: FxHashSet<Flow>,
     /// Each flow's latest bare ACK. Nothing answers one, and yet a service that misses it may wait for long.
-    acks: BTreeMap<Flow, (Moment, Segment, Bytes)>,
+    acks: BTreeMap<Flow, (Moment, Segment, ClientPacket)>,
     acks_swept: Moment,
     next_review: Option<Moment>,
+    /// No packet counts as sent before this.
+    started_over: Moment,
+    /// Until then no packet is too old for another try.
+    tries_all_until: Moment,
+    /// Whether one from before `started_over` was acknowledged since the last review.
+    has_progress: bool,
     arrivals: u64,
-    cost: usize,
 }
 
-fn cost(packet: &Bytes) -> usize {
-    (packet.len() + OVERHEAD).max(LEAST_COST)
+fn cost(packet: &ClientPacket) -> usize {
+    (packet.bytes.len() + OVERHEAD).max(LEAST_COST)
 }
 
 impl Replay {
     pub fn bytes(&self) -> usize {
-        self.cost
+        self.kept.cost
     }
 
-    pub fn packets(&self) -> impl Iterator<Item = &Bytes> {
-        let acks = self.acks.values().map(|(.., packet)| packet);
-        self.packets.values().map(|kept| &kept.packet).chain(acks)
+    pub fn packets(&self) -> Vec<ClientPacket> {
+        let segments = self.in_turns(usize::MAX, |_| true).map(|kept| &kept.packet);
+        segments.chain(self.acks.values().map(|(.., packet)| packet)).cloned().collect()
+    }
+
+    /// The first `most` of those whose time of arrival is `wanted`. The flows take turns, each in its own order.
+    fn in_turns(&self, most: usize, wanted: impl Fn(Moment) -> bool) -> impl Iterator<Item = &Kept> {
+        let mut order = Vec::new();
+        for segments in self.flows.values() {
+            let spans = segments.list.iter().filter(|span| wanted(span.arrival.0)).take(most).enumerate();
+            order.extend(
+                spans.map(|(turn, span)| (segments.is_stranger, turn, segments.retried, span.arrival)),
+            );
+        }
+        order.sort_unstable();
+        order.into_iter().take(most).map(|(.., arrival)| &self.kept.packets[&arrival])
+    }
+
+    /// All that is kept has just been sent, or should have been, and so may be lost once more.
+    pub fn start_over(&mut self, now: Moment) {
+        (self.started_over, self.tries_all_until) = (now, now + AFTER_REPLAY);
+        self.next_review = (!self.flows.is_empty()).then_some(now + OVERDUE.start);
     }
 
     pub fn has_acks(&self) -> bool {
@@ -140,7 +204,13 @@ impl Replay {
     }
 
     /// A datagram is never kept, since a second copy would have a second effect.
-    pub fn note_inbound(&mut self, now: Moment, headers: &Headers, packet: &Bytes, room: usize) -> Urgency {
+    pub fn note_inbound(
+        &mut self,
+        now: Moment,
+        headers: &Headers,
+        packet: &ClientPacket,
+        room: usize,
+    ) -> Urgency {
         let Some(segment) = headers.tcp else { return Urgency::Awaited };
         let flow = headers.inbound_flow();
         if segment.reset || segment.syn {
@@ -168,10 +238,24 @@ impl Replay {
         Urgency::Awaited
     }
 
-    fn keep(&mut self, now: Moment, flow: Flow, segment: Segment, packet: &Bytes, room: usize) {
-        let share = if self.cost < room / 2 { room } else { room / 2 / (self.flows.len() + 1) };
-        let new = || Segments { anchor: (segment.start, 0), list: VecDeque::new(), cost: 0 };
-        let segments = self.flows.entry(flow).or_insert_with(new);
+    fn keep(&mut self, now: Moment, flow: Flow, segment: Segment, packet: &ClientPacket, room: usize) {
+        let segments = self.flows.entry(flow).or_insert_with(|| {
+            self.strangers_flows += usize::from(packet.is_stranger);
+            let (list, cost, retried) = Default::default();
+            Segments { anchor: (segment.start, 0), list, cost, is_stranger: packet.is_stranger, retried }
+        });
+        if segments.is_stranger && !packet.is_stranger {
+            segments.is_stranger = false;
+            segments.list.iter().for_each(|span| _ = self.kept.strangers.remove(&span.arrival));
+            self.kept.strangers_cost -= segments.cost;
+            self.strangers_flows -= 1;
+        }
+        let (used, users) = match segments.is_stranger {
+            true => (self.kept.cost, self.flows.len()),
+            false => (self.kept.cost - self.kept.strangers_cost, self.flows.len() - self.strangers_flows),
+        };
+        let share = if used < room / 2 { room } else { room / 2 / users };
+        let segments = self.flows.get_mut(&flow).expect("it was just entered");
         self.arrivals += 1;
         let (start, end) = (segments.position(segment.start), segments.position(segment.end));
         let span = Span { start, end, arrival: (now, self.arrivals) };
@@ -183,14 +267,13 @@ impl Replay {
             Ok(place) if segments.list[place].start < start => return,
             Ok(place) => {
                 let replaced = std::mem::replace(&mut segments.list[place], span);
-                let freed = self.packets.remove(&replaced.arrival).map_or(0, |kept| cost(&kept.packet));
-                (segments.cost, self.cost) = (segments.cost - freed, self.cost - freed);
+                segments.cost -= self.kept.remove(replaced.arrival);
             }
             Err(_) if segments.list.len() == MAX_IN_A_FLOW || segments.cost > share => return,
             Err(place) => segments.list.insert(place, span),
         }
-        (segments.cost, self.cost) = (segments.cost + cost(packet), self.cost + cost(packet));
-        self.packets.insert(span.arrival, Kept { flow, end, packet: packet.clone() });
+        segments.cost += cost(packet);
+        self.kept.insert(span.arrival, Kept { flow, end, packet: packet.clone() }, segments.is_stranger);
         self.next_review.get_or_insert(now + OVERDUE.start);
     }
 
@@ -206,34 +289,49 @@ impl Replay {
         self.next_review.into_iter().chain(self.next_expiry()).min()
     }
 
-    pub fn take_overdue(&mut self, now: Moment) -> Vec<Bytes> {
+    pub fn take_overdue(&mut self, now: Moment) -> Vec<ClientPacket> {
         if self.next_review.take_if(|due| now >= *due).is_none() {
             return Vec::new();
         }
         let horizon = Moment(now.0.saturating_sub(OVERDUE.end.as_nanos() as u64 - 1));
-        let recent = self.packets.range((horizon, 0)..).map(|((since, _), kept)| (*since, &kept.packet));
-        self.next_review = recent.clone().next().map(|(oldest, _)| match now - oldest {
-            age if age < OVERDUE.start => oldest + OVERDUE.start,
-            age => now + age.min(LAST_RETRY),
-        });
-        let overdue = recent.take_while(|(since, _)| now - *since >= OVERDUE.start);
-        overdue.take(MAX_OVERDUE).map(|(_, packet)| packet.clone()).collect()
+        if std::mem::take(&mut self.has_progress) {
+            self.tries_all_until = now + AFTER_REPLAY;
+        }
+        let (from, started_over) =
+            (if now < self.tries_all_until { Moment(0) } else { horizon }, self.started_over);
+        let Some(((oldest, _), _)) = self.kept.packets.range((from, 0)..).next() else { return Vec::new() };
+        let oldest = started_over.max(*oldest);
+        if now - oldest < OVERDUE.start {
+            self.next_review = Some(oldest + OVERDUE.start);
+            return Vec::new();
+        }
+        self.next_review = Some(now + (now - oldest).min(LAST_RETRY));
+        let overdue = self.in_turns(MAX_OVERDUE, |since| since >= from && now - since >= OVERDUE.start);
+        let (flows, packets): (Vec<_>, _) = overdue.map(|kept| (kept.flow, kept.packet.clone())).unzip();
+        for flow in flows {
+            self.flows.entry(flow).and_modify(|segments| segments.retried = now);
+        }
+        packets
     }
 
     fn next_expiry(&self) -> Option<Moment> {
-        self.packets.first_key_value().map(|((since, _), _)| *since + KEPT_FOR)
+        self.kept.packets.first_key_value().map(|((since, _), _)| *since + KEPT_FOR)
     }
 
     /// Drops the oldest packets, until none has expired and the rest fit `room`.
     pub fn trim(&mut self, now: Moment, room: usize) {
-        while self.next_expiry().is_some_and(|expiry| now >= expiry || self.cost > room) {
-            let (_, Kept { flow, end, packet }) = self.packets.pop_first().expect("it has an expiry");
+        while let Some((&oldest, _)) = self.kept.packets.first_key_value() {
+            let arrival = match self.kept.strangers.first() {
+                _ if now >= oldest.0 + KEPT_FOR => oldest,
+                _ if self.kept.cost <= room => return,
+                stranger => stranger.copied().unwrap_or(oldest),
+            };
+            let Kept { flow, end, .. } = self.kept.packets[&arrival];
             let segments = self.flows.get_mut(&flow).expect("each packet is in its flow");
             segments.list.remove(segments.find(end).expect("each packet is in its flow"));
-            (segments.cost, self.cost) = (segments.cost - cost(&packet), self.cost - cost(&packet));
+            segments.cost -= self.kept.remove(arrival);
             if segments.list.is_empty() {
-                self.flows.remove(&flow);
-                self.repeating.remove(&flow);
+                self.remove_flow(flow);
             }
         }
     }
@@ -244,14 +342,18 @@ impl Replay {
         let end = ack.map_or(i64::MAX, |ack| segments.position(ack));
         segments.anchor = ack.map_or(segments.anchor, |ack| (ack, end));
         while let Some(span) = segments.list.pop_front_if(|span| span.end <= end) {
-            let freed = self.packets.remove(&span.arrival).map_or(0, |kept| cost(&kept.packet));
-            (segments.cost, self.cost) = (segments.cost - freed, self.cost - freed);
+            segments.cost -= self.kept.remove(span.arrival);
+            self.has_progress |= span.arrival.0 <= self.started_over;
         }
         if segments.list.is_empty() {
-            self.flows.remove(&flow);
-            self.repeating.remove(&flow);
+            self.remove_flow(flow);
         } else if segments.list.capacity() > 8 * segments.list.len() {
             segments.list.shrink_to(2 * segments.list.len());
         }
+    }
+
+    fn remove_flow(&mut self, flow: Flow) {
+        self.strangers_flows -= usize::from(self.flows.remove(&flow).is_some_and(|it| it.is_stranger));
+        self.repeating.remove(&flow);
     }
 }

@@ -29,6 +29,10 @@ fn replica(term: u64) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, 12_000 + term as u16).into()
 }
 
+fn from_primary(term: u64, grant: Option<Stamp>, body: OutboundBody) -> Outbound {
+    Outbound { service: ServiceId(1), term: Term(term), relayed: false, grant, body }
+}
+
 struct Bench {
     gateway: Gateway,
     now: Moment,
@@ -47,8 +51,7 @@ impl Bench {
     }
 
     fn primary_says(&mut self, term: u64, grant: Option<Stamp>, body: OutboundBody) {
-        let message = Outbound { service: ServiceId(1), term: Term(term), relayed: false, grant, body };
-        self.gateway.handle_replica(self.now, node(), replica(term), message);
+        self.gateway.handle_replica(self.now, node(), replica(term), from_primary(term, grant, body));
     }
 
     fn output(&mut self, term: u64, grant: Option<Stamp>, ack: u32) -> bool {
@@ -191,7 +194,7 @@ fn a_new_primary_gets_just_what_the_client_has_no_acknowledgement_for() {
     let stamp = bench.stamp(1);
     assert!(bench.output(1, stamp, start.wrapping_add(5)));
     bench.primary_says(2, None, OutboundBody::Locate(Vec::new()));
-    assert_eq!(bench.sent_packets(replica(2)), [data(9), data(5)]);
+    assert_eq!(bench.sent_packets(replica(2)), [data(5), data(9)]);
 }
 
 #[test]
@@ -314,4 +317,109 @@ fn a_flood_on_one_connection_neither_slows_the_gateway_nor_pushes_out_what_other
     bench.primary_says(1, None, OutboundBody::Locate(Vec::new()));
     let replayed = bench.sent_packets(replica(1));
     assert!(replayed.contains(&request) && replayed.len() < 10_000, "{} were replayed", replayed.len());
+}
+
+impl Bench {
+    fn wait_ms(&mut self, milliseconds: u64) {
+        self.now = self.now + Duration::from_millis(milliseconds);
+        self.gateway.advance(self.now);
+    }
+
+    /// The primary shows that it is there, and acknowledges nothing.
+    fn grant(&mut self, term: u64) {
+        let stamp = self.stamp(term);
+        self.primary_says(term, stamp, OutboundBody::Answer);
+    }
+
+    fn waits_of_sent_packets(&mut self) -> Vec<u128> {
+        let packets = self.sent().into_iter().filter(|(_, it)| matches!(it.body, InboundBody::Packet(_)));
+        packets.map(|(_, message)| message.source.waited().as_millis()).collect()
+    }
+}
+
+#[test]
+fn every_copy_of_a_packet_tells_how_long_the_gateway_has_had_it() {
+    let mut bench = Bench::new(1);
+    bench.stamp(1);
+    bench.wait_ms(9000);
+    for data in [&b"request"[..], b""] {
+        bench.gateway.handle_queued_client(bench.now, Moment(0), segment(CLIENT, SERVICE, ACK, 1, 0, data));
+    }
+    assert_eq!(bench.waits_of_sent_packets(), [9000, 9000]);
+    bench.wait_ms(200);
+    assert_eq!(bench.waits_of_sent_packets(), [9200]);
+    bench.wait_ms(20_000);
+    bench.primary_says(2, None, OutboundBody::Locate(Vec::new()));
+    assert_eq!(bench.waits_of_sent_packets(), [29_200, 29_200]);
+}
+
+#[test]
+fn output_that_may_have_lain_for_long_in_the_gateway_or_in_a_backup_is_dropped() {
+    let mut bench = Bench::new(1);
+    let old = bench.stamp(1);
+    bench.wait_ms(9000);
+    let fresh = bench.stamp(1);
+    bench.gateway.note_queued_since(Moment(0));
+    assert!(!bench.output(1, fresh, 0));
+    bench.gateway.note_queued_since(bench.now);
+    assert!(bench.output(1, fresh, 0));
+
+    for (grant, is_admitted) in [(old, false), (fresh, true)] {
+        let body = OutboundBody::Packet { serial: 2, packet: segment(SERVICE, CLIENT, ACK, 0, 0, b"answer") };
+        let message = Outbound { relayed: true, ..from_primary(1, grant, body) };
+        bench.gateway.handle_replica(bench.now, node(), replica(1), message);
+        assert_eq!(bench.gateway.admit(bench.now).is_some(), is_admitted);
+    }
+}
+
+#[test]
+fn a_replay_that_is_lost_after_a_long_outage_is_sent_again() {
+    let mut bench = Bench::new(1);
+    bench.stamp(1);
+    let request = segment(CLIENT, SERVICE, ACK, 1, 0, b"request");
+    bench.gateway.handle_client(bench.now, request.clone());
+    (0..350).for_each(|_| bench.wait_ms(100));
+    bench.grant(1);
+    assert_eq!(bench.sent_packets(replica(1)), std::slice::from_ref(&request));
+    bench.wait_ms(300);
+    assert_eq!(bench.sent_packets(replica(1)), [request]);
+}
+
+#[test]
+fn junk_from_many_addresses_neither_pushes_out_nor_holds_up_a_clients_lost_segment() {
+    let mut bench = Bench::new(1);
+    let stamp = bench.stamp(1);
+    assert!(bench.output(1, stamp, 1));
+    let junk = |bench: &mut Bench, numbers: std::ops::Range<u16>| {
+        for [high, low] in numbers.map(u16::to_be_bytes) {
+            bench.gateway.handle_client(bench.now, segment([10, 2, high, low], SERVICE, ACK, 1, 0, b"junk"));
+        }
+    };
+    junk(&mut bench, 0..20_000);
+    let requests = [1, 5].map(|sequence| segment(CLIENT, SERVICE, ACK, sequence, 6, b"four"));
+    requests.iter().for_each(|request| bench.gateway.handle_client(bench.now, request.clone()));
+    junk(&mut bench, 20_000..40_000);
+    bench.sent();
+    bench.wait_ms(300);
+    assert!(bench.sent_packets(replica(1)).starts_with(&requests));
+}
+
+#[test]
+fn a_gateway_that_is_behind_makes_no_more_work_for_itself() {
+    let mut bench = Bench::new(1);
+    bench.stamp(1);
+    // It acknowledges the answer that `output` brings.
+    let request = segment(CLIENT, SERVICE, ACK, 1, 6, b"request");
+    bench.gateway.handle_client(bench.now, request.clone());
+    bench.sent();
+    bench.now = bench.now + Duration::from_millis(200);
+    bench.gateway.note_behind(bench.now);
+    bench.wait_ms(0);
+    assert!(bench.sent_packets(replica(1)).is_empty());
+    let stamp = bench.stamp(1);
+    assert!(!bench.output(1, stamp, 1), "the client has it");
+
+    bench.wait_ms(250);
+    assert_eq!(bench.sent_packets(replica(1)), [request]);
+    assert!(bench.output(1, stamp, 1), "a copy draws the client's ACK again");
 }

@@ -28,9 +28,9 @@ impl Process {
             match (action, &mut self.service.role) {
                 (Action::Send { to, message }, _) => self.peers.links.send_message(to, &message),
                 (Action::ToGateway { to, message }, _) => self.send_to_gateway(to, message)?,
-                (Action::Deliver(packet), Role::Primary(program, _)) => {
+                (Action::Deliver(packet, journey), Role::Primary(program, _)) => {
                     self.counters.packets_in += 1;
-                    program.deliver(now, &packet);
+                    program.deliver(now, &packet, journey);
                 }
 
                 (Action::Apply { index, epoch }, Role::Backup(_)) => unapplied.push((index, epoch)),
@@ -54,7 +54,7 @@ impl Process {
                 (Action::Retire, _) => tracing::debug!("dismissed"),
 
                 (
-                    Action::Deliver(_) | Action::Apply { .. } | Action::Settle(_) | Action::Promote { .. },
+                    Action::Deliver(..) | Action::Apply { .. } | Action::Settle(_) | Action::Promote { .. },
                     _,
                 ) => {
                     bail!("the replica is mistaken about whether it is the primary")
@@ -152,7 +152,7 @@ fn is_brief(action: &Action) -> bool {
     use Action::*;
     matches!(
         action,
-        Deliver(_) | SetMarker(_) | Send { .. } | ToGateway { .. } | Append(_) | Apply { .. } | Settle(_)
+        Deliver(..) | SetMarker(_) | Send { .. } | ToGateway { .. } | Append(_) | Apply { .. } | Settle(_)
     )
 }
 

@@ -140,7 +140,7 @@ pub enum Action {
         message: Outbound,
     },
     /// A client's packet, for the program.
-    Deliver(Bytes),
+    Deliver(Bytes, state::Journey),
 
     /// Apply a committed epoch to a backup's image.
     Apply {

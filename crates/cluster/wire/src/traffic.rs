@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
-use crate::packet::{Flow, Headers};
+use crate::packet::{Flow, Headers, TcpSeqNumber};
 use crate::{Placement, ServiceId, Term};
 
 /// The largest IP packet that fits one tunnel message, and so one 1500-byte datagram.
@@ -22,8 +22,11 @@ const LARGEST_WINDOW: u32 = 8 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     /// Random for each run of a gateway, since its clock starts again.
+    #[serde(with = "postcard::fixint::le")]
     pub session: u64,
+    #[serde(with = "postcard::fixint::le")]
     pub nanos: u64,
+    #[serde(with = "postcard::fixint::le")]
     pub lease_millis: u16,
 }
 
@@ -37,6 +40,7 @@ impl Stamp {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admitted {
     pub latest: u64,
+    #[serde(with = "postcard::fixint::le")]
     recent: u32,
 }
 
@@ -72,6 +76,11 @@ impl Position {
         Self::of_inbound(headers).map(|it| Self { client: it.service, service: it.client })
     }
 
+    /// Whether the client has acknowledged all that comes before `end`.
+    pub fn covers(self, end: TcpSeqNumber) -> bool {
+        self.service.wrapping_sub(end.0 as u32) <= LARGEST_WINDOW
+    }
+
     pub fn is_near(self, other: Self) -> bool {
         let is_near =
             |one: u32, other: u32| (one.wrapping_sub(other) as i32).unsigned_abs() <= LARGEST_WINDOW;
@@ -87,6 +96,28 @@ pub struct Sought {
     pub position: Option<Position>,
 }
 
+/// What a gateway knows of the packet that it sends, or of the clients that it claims.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    waited_millis: u32,
+    /// The client is on the gateway's own machine, so its address may mean another client elsewhere.
+    pub is_private: bool,
+}
+
+impl Source {
+    pub fn new(waited: Duration, is_private: bool) -> Self {
+        Self { waited_millis: waited.as_millis().try_into().unwrap_or(u32::MAX), is_private }
+    }
+
+    /// The longest that the gateway can have had the packet when it made the stamp, in whole milliseconds.
+    pub fn waited(self) -> Duration {
+        match self.waited_millis {
+            u32::MAX => Duration::MAX,
+            millis => Duration::from_millis(millis.into()),
+        }
+    }
+}
+
 /// From a gateway to a replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inbound {
@@ -95,6 +126,7 @@ pub struct Inbound {
     pub term: Term,
     pub stamp: Stamp,
     pub admitted: Admitted,
+    pub source: Source,
     pub body: InboundBody,
 }
 
@@ -164,12 +196,20 @@ impl Inbound {
         enum Borrowed<'a> {
             Packet(&'a [u8]),
         }
-        let Ok((service, term, stamp, admitted, Borrowed::Packet(packet))) = postcard::from_bytes(bytes)
+        let Ok((service, term, stamp, admitted, source, Borrowed::Packet(packet))) =
+            postcard::from_bytes(bytes)
         else {
             return Self::decode(bytes);
         };
         room.extend_from_slice(packet);
-        Some(Self { service, term, stamp, admitted, body: InboundBody::Packet(room.split().freeze()) })
+        Some(Self {
+            service,
+            term,
+            stamp,
+            admitted,
+            source,
+            body: InboundBody::Packet(room.split().freeze()),
+        })
     }
 }
 
@@ -189,7 +229,8 @@ mod tests {
         let admitted = Admitted { latest: u64::MAX, recent: u32::MAX };
         let mut buffer = Vec::new();
         for body in [InboundBody::Packet(packet.clone()), InboundBody::Claim(clients.clone())] {
-            let message = Inbound { service, term, stamp, admitted, body };
+            let source = Source::new(Duration::MAX, true);
+            let message = Inbound { service, term, stamp, admitted, source, body };
             message.encode(&mut buffer);
             assert!(buffer.len() <= MAX_MESSAGE);
             assert_eq!(Inbound::decode_within(&buffer, &mut BytesMut::new()).as_ref(), Some(&message));

@@ -23,7 +23,7 @@ impl World {
     fn obey(&mut self, mail: Mail) {
         let Self { kernel, host, .. } = self;
         match mail {
-            Mail::Packet(packet) => kernel.deliver(host.now(), packet),
+            Mail::Packet(packet, journey) => kernel.deliver(host.now(), packet, journey),
             Mail::Released { mark, at } => kernel.released(Mark(mark), at),
             Mail::Input(bytes) => kernel.give_input(bytes),
             Mail::Signal(signal) => kernel.signal_program(signal),

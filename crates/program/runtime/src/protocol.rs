@@ -183,7 +183,7 @@ pub struct Boot {
 /// From the supervisor.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Mail<'a> {
-    Packet(#[serde(with = "serde_bytes")] &'a [u8]),
+    Packet(#[serde(with = "serde_bytes")] &'a [u8], state::Journey),
     Released {
         mark: u64,
         at: Moment,

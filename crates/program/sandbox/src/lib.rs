@@ -120,7 +120,12 @@ impl Sandbox {
 
     /// Takes an IP packet from outside. The kernel gets it when `run` is next called.
     pub fn deliver(&mut self, packet: &[u8]) {
-        self.post(&Mail::Packet(packet));
+        self.deliver_after(packet, state::Journey::default());
+    }
+
+    /// As `deliver`, for a packet that has come through a gateway.
+    pub fn deliver_after(&mut self, packet: &[u8], journey: state::Journey) {
+        self.post(&Mail::Packet(packet, journey));
     }
 
     /// Resets every connection with the outside. Listeners stay.

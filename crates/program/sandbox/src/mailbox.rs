@@ -38,7 +38,7 @@ impl Mailbox {
         let urgency = match mail {
             Mail::Sample { budget: u64::MAX, .. } => Urgency::BeforeCut,
             Mail::Released { .. } | Mail::Sample { .. } => Urgency::Later,
-            Mail::Packet(_) => Urgency::Now,
+            Mail::Packet(..) => Urgency::Now,
             _ => Urgency::BeforeCut,
         };
         if urgency == Urgency::Later && !self.has_unread(platform, Urgency::Later) {

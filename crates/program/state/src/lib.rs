@@ -7,6 +7,7 @@
 
 mod buckets;
 mod format;
+mod journey;
 mod names;
 mod queues;
 mod record;
@@ -20,6 +21,7 @@ pub use buckets::Buckets;
 #[cfg(feature = "rehearsal")]
 pub use format::rehearsed;
 pub use format::{Format, StateVersion};
+pub use journey::{Journey, Realm};
 pub use names::{ContentHash, ObjectId};
 pub use queues::{ByteQueue, Queues};
 pub use record::{

@@ -7,7 +7,7 @@ use smoltcp::wire::{
 };
 use state::Moment;
 
-use crate::connection::Ending;
+use crate::connection::{Ending, LEAST_SEGMENT};
 use crate::packet::{HEADERS, IP_HEADER, Malformed, Route, start_packet};
 use crate::stack::LEAST_MTU;
 use crate::{Error, Stack, State};
@@ -60,7 +60,9 @@ impl Stack {
         self.drive(id, now, |stream, _| match reason {
             _ if !stream.connection.is_unacknowledged(u32::from_be_bytes(seq)) => {}
             Unreachable::FragRequired => {
-                stream.shrink_segments(u16::from_be_bytes([*mtu_high, *mtu_low]).max(LEAST_MTU) - HEADERS);
+                // An old router names no size (RFC 1191, 5). Nothing that we send may be fragmented.
+                let mtu = Some(u16::from_be_bytes([*mtu_high, *mtu_low])).filter(|mtu| *mtu > 0);
+                stream.shrink_segments(mtu.unwrap_or(LEAST_MTU).saturating_sub(HEADERS).max(LEAST_SEGMENT));
             }
             // An open connection outlasts a passing fault in the network (RFC 5927).
             _ if stream.connection.state != State::SynSent => {}

@@ -27,6 +27,7 @@ mod opening;
 mod options;
 mod packet;
 mod ports;
+mod provenance;
 mod socket;
 mod stack;
 mod time_wait;

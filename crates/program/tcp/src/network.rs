@@ -5,11 +5,12 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use smoltcp::wire::{IpProtocol, Ipv4Packet};
-use state::Moment;
+use state::{Journey, Moment};
 
-use crate::connection::Ending;
+use crate::connection::{Connection, Ending};
 use crate::packet::{Control, Malformed, Route, Segment};
-use crate::{Error, Stack};
+use crate::time_wait::Ended;
+use crate::{Error, SocketId, Stack};
 
 /// Connections active this long before the last activity of all may have lost output in a takeover.
 const RECENT: Duration = Duration::from_secs(10);
@@ -74,12 +75,17 @@ impl Outbox {
 impl Stack {
     /// Takes one IP packet. One that is malformed is dropped and counted.
     pub fn receive(&mut self, now: Moment, packet: &[u8]) {
-        if self.receive_ip(now, packet).is_err() {
+        self.receive_after(now, packet, Journey::default());
+    }
+
+    /// As `receive`, for a packet that has come through a gateway.
+    pub fn receive_after(&mut self, now: Moment, packet: &[u8], journey: Journey) {
+        if self.receive_ip(now, packet, journey).is_err() {
             self.counters.malformed += 1;
         }
     }
 
-    fn receive_ip(&mut self, now: Moment, packet: &[u8]) -> Result<(), Malformed> {
+    fn receive_ip(&mut self, now: Moment, packet: &[u8], journey: Journey) -> Result<(), Malformed> {
         let ip = Ipv4Packet::new_checked(packet)?;
         let (from, to) = (ip.src_addr(), ip.dst_addr());
         // A packet from outside must not reach what listens only on loopback, or pass for our own.
@@ -100,7 +106,7 @@ impl Stack {
         match ip.next_header() {
             IpProtocol::Tcp => {
                 let (route, segment) = Segment::parse(from, to, body)?;
-                self.receive_segment(now, route, &segment);
+                self.receive_segment(now, route, &segment, journey);
                 Ok(())
             }
             IpProtocol::Udp => self.receive_udp(now, from, body),
@@ -109,15 +115,56 @@ impl Stack {
         }
     }
 
-    fn receive_segment(&mut self, now: Moment, route: Route, segment: &Segment) {
+    fn receive_segment(&mut self, now: Moment, route: Route, segment: &Segment, journey: Journey) {
         let refused = if let Some(&id) = self.routes.get(&route) {
-            self.drive(id, now, |stream, _| stream.input(segment)) == Some(true)
+            self.receive_on_connection(now, id, segment, journey)
         } else {
-            self.receive_without_connection(now, route, segment)
+            let refused = self.receive_without_connection(now, route, segment);
+            if let Some(&opened) = self.routes.get(&route) {
+                self.saved.provenance.note_realm(opened, journey.realm);
+            }
+            refused
         };
         if refused {
             self.send_reset(route, &segment.refusal());
         }
+    }
+
+    /// Returns whether the segment should be refused with a reset.
+    fn receive_on_connection(
+        &mut self,
+        now: Moment,
+        id: SocketId,
+        segment: &Segment,
+        journey: Journey,
+    ) -> bool {
+        if self.saved.provenance.is_foreign_reset(id, segment, journey) {
+            return false;
+        }
+        if self.saved.provenance.is_too_old(id, now, journey) {
+            // If it only seemed so, its gateway's report of this ACK lets the next one's age be known better.
+            self.drive(id, now, |stream, _| stream.ack_now());
+            return false;
+        }
+        // News of it would make Linux take its timeout for a mistake (RFC 5682), and leave the gap until the next.
+        if journey.is_late()
+            && !segment.payload.is_empty()
+            && self.saved.connections[id].is_beyond_gap(segment.seq)
+        {
+            return false;
+        }
+        let outcome = self.drive(id, now, |stream, _| {
+            let (before, is_refused) = (stream.connection.progress(), stream.input(segment));
+            let progress = stream.connection.progress();
+            let has_moved_on = progress > before && stream.ending.is_none();
+            (is_refused, (has_moved_on && !stream.connection.route.is_internal()).then_some(progress))
+        });
+        let (is_refused, progress) = outcome.unwrap_or_default();
+        if let Some(progress) = progress {
+            self.saved.provenance.note_progress(id, now, progress);
+            self.saved.provenance.note_realm(id, journey.realm);
+        }
+        is_refused
     }
 
     /// Returns whether the segment should be refused with a reset.
@@ -126,11 +173,14 @@ impl Stack {
         let opens = segment.control == Control::Syn && segment.ack.is_none();
         let may_bring_cookie = segment.control != Control::Syn && !segment.is_reset();
         let redeemed = may_bring_cookie.then(|| self.receive_cookie(now, route, segment)).flatten();
+        let was_reset = ended.is_some() && self.saved.time_wait.was_reset(route);
         match ended {
             _ if redeemed == Some(true) => false,
-            _ if opens && ended.is_none_or(|ended| ended.peer_isn != segment.seq) => {
+            _ if opens && (was_reset || ended.is_none_or(|ended| ended.peer_isn != segment.seq)) => {
                 !self.receive_syn(now, route, segment, ended)
             }
+            // The peer has missed our reset, or what came before it.
+            _ if was_reset => !segment.is_reset(),
             Some(ended) => {
                 // Our last ACK may be lost, and what comes again need not be the FIN.
                 if ended.last_ack.is_some() && segment.length() > 0 && !opens && !segment.is_reset() {
@@ -144,6 +194,14 @@ impl Stack {
         }
     }
 
+    /// Tells the peer that a connection is over, and remembers it: a peer that only waits would never ask.
+    pub(crate) fn reset_peer(&mut self, now: Moment, connection: &Connection) {
+        let (route, next_seq, next_ack) = (connection.route, connection.next_seq(), connection.next_ack());
+        let ended = Ended { at: now, peer_isn: connection.peer_isn, next_seq, last_ack: None };
+        self.saved.time_wait.insert_reset(route, ended, next_ack, self.resumed);
+        self.send_reset(route, &Segment::bare(Control::Rst, next_seq, Some(next_ack)));
+    }
+
     pub(crate) fn send_reset(&mut self, route: Route, reset: &Segment) {
         self.counters.resets_sent += u64::from(!route.is_internal());
         self.outbox.push_segment(route, reset);
@@ -153,7 +211,12 @@ impl Stack {
     pub(crate) fn loop_back(&mut self, now: Moment) {
         loop {
             while let Some((route, header, payload)) = self.outbox.internal.pop_front() {
-                self.receive_segment(now, route, &Segment { payload: &payload, ..header });
+                self.receive_segment(
+                    now,
+                    route,
+                    &Segment { payload: &payload, ..header },
+                    Journey::default(),
+                );
             }
             let Some(id) = self.due_internally.pop_first() else { return };
             self.drive(id, now, |stream, outbox| {
@@ -213,14 +276,22 @@ impl Stack {
     }
 
     /// After loading on a new primary. Loading has made all unacknowledged data due again; this adds
-    /// the ACKs and window updates that the old primary may have committed and never released.
+    /// the ACKs, window updates and resets that the old primary may have committed and never released.
     pub fn resume_after_takeover(&mut self, now: Moment) {
         self.resumed = now;
         self.saved.cookies.resume(now);
         let connections = &self.saved.connections;
         let is_crowded = connections.len() > CROWD;
         let latest = connections.values().map(|connection| connection.last_active).max().unwrap_or_default();
-        for id in connections.keys().copied().collect::<Vec<_>>() {
+        for (&id, connection) in connections.iter().filter(|(_, it)| !it.route.is_internal()) {
+            self.saved.provenance.resume(id, now);
+            self.saved.provenance.note_progress(id, now, connection.progress());
+        }
+        let ids = Vec::from_iter(connections.keys().copied());
+        for (route, reset) in self.saved.time_wait.recent_resets(self.saved.config.address, latest) {
+            self.send_reset(route, &reset);
+        }
+        for id in ids {
             self.drive(id, now, |stream, _| {
                 let idle = latest - stream.connection.last_active;
                 if idle < RECENT && !stream.connection.route.is_internal() {
@@ -239,14 +310,14 @@ impl Stack {
         for (id, connection) in outside.map(|(id, connection)| (*id, *connection)).collect::<Vec<_>>() {
             // Not `abort`, which would first send data that may contradict what the peer has.
             self.drive(id, now, |stream, _| stream.ending = Some(Ending::Abandoned(Error::ConnectionReset)));
-            let reset = Segment::bare(Control::Rst, connection.next_seq(), Some(connection.next_ack()));
-            self.send_reset(connection.route, &reset);
+            self.reset_peer(now, &connection);
         }
     }
 
     /// Takes another address. Peers outside belong to the old one, so they are forgotten and told nothing.
     pub fn move_to(&mut self, now: Moment, address: Ipv4Addr) {
         self.abort_all(now);
+        self.saved.time_wait.clear();
         (self.outbox.packets, self.outbox.bytes) = (Vec::new(), 0);
         let old = std::mem::replace(&mut self.saved.config.address, address);
         let bound = self.saved.sockets.iter().filter(|(_, socket)| socket.local.ip() == old);

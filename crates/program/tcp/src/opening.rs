@@ -1,5 +1,6 @@
 //! How TCP connections begin: `listen`, a SYN and `accept`, or `connect`.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
@@ -17,6 +18,8 @@ const LONGEST_BACKLOG: u32 = 4096;
 const MAX_HALF_OPEN: usize = 1024;
 /// How many connections may finish their handshakes beyond a full backlog.
 const MAX_OVERDRAFT: usize = 8192;
+/// How many free ports `connect` passes over for having been used lately.
+const FRESH_PORT_TRIES: u32 = 64;
 const INTERNAL_SEGMENT: u16 = u16::MAX - HEADERS;
 
 /// A listener's connections that the program has not yet accepted.
@@ -196,12 +199,17 @@ impl Stack {
     fn start_connecting(&mut self, now: Moment, id: SocketId, to: SocketAddr) -> Result<()> {
         let route = self.route_to(id, to)?;
         let from_port = |port| Route { local: SocketAddr::new(route.local.ip(), port), ..route };
-        let unused = |stack: &Self, route: Route| {
-            route.local != route.peer
-                && !stack.routes.contains_key(&route)
-                && stack.saved.time_wait.get(route, now, stack.resumed).is_none()
-        };
-        let port = self.ensure_port(id, |stack, port| unused(stack, from_port(port)));
+        let is_free =
+            |stack: &Self, route: Route| route.local != route.peer && !stack.routes.contains_key(&route);
+        let is_fresh = |stack: &Self, route| stack.saved.time_wait.get(route, now, stack.resumed).is_none();
+        // A route that was used lately will do, since the new connection starts ahead of the old one's numbers.
+        let tries = Cell::new(0);
+        let port = self.ensure_port(id, |stack, port| {
+            let route = from_port(port);
+            is_free(stack, route)
+                && (tries.replace(tries.get() + 1) >= FRESH_PORT_TRIES || is_fresh(stack, route))
+        });
+        let port = port.or_else(|| self.ensure_port(id, |stack, port| is_free(stack, from_port(port))));
         let route = port.map(from_port).filter(|route| !self.routes.contains_key(route));
         let route = route.ok_or(Error::AddressNotAvailable)?;
 

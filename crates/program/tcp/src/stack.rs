@@ -14,7 +14,8 @@ use crate::cookies::Cookies;
 use crate::fragments::Fragments;
 use crate::network::Outbox;
 use crate::opening::Backlog;
-use crate::packet::{Control, Route, Segment};
+use crate::packet::Route;
+use crate::provenance::Provenance;
 use crate::socket::{Owner, Socket};
 use crate::time_wait::{Ended, TimeWait};
 use crate::{Counters, Mark, Protocol, Ready, SocketId, State};
@@ -46,6 +47,7 @@ state::saved! {
         pub buffers: Buffers,
         pub time_wait: TimeWait,
         pub cookies: Cookies,
+        pub provenance: Provenance,
     }
 }
 
@@ -115,6 +117,7 @@ impl Stack {
             buffers: Buffers::default(),
             time_wait: TimeWait::default(),
             cookies: Cookies::default(),
+            provenance: Provenance::default(),
         })
     }
 
@@ -303,6 +306,7 @@ impl Stack {
         self.unsaved.remove(&id);
         self.routes.remove(&route);
         self.saved.buffers.end_connection(id);
+        self.saved.provenance.remove(id);
 
         let (next_seq, next_ack) = (connection.next_seq(), connection.next_ack());
         let ended = |last_ack| Ended { at: now, peer_isn: connection.peer_isn, next_seq, last_ack };
@@ -318,7 +322,7 @@ impl Stack {
                 Some(error)
             }
             Ending::Aborted(error) => {
-                self.send_reset(route, &Segment::bare(Control::Rst, next_seq, Some(next_ack)));
+                self.reset_peer(now, &connection);
                 Some(error)
             }
             Ending::Abandoned(error) => Some(error),

@@ -4,12 +4,13 @@
 //! finished connection to a new primary. Entries leave as new ones come, so they need no timer.
 
 use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use state::{Moment, Table};
 
-use crate::packet::Route;
+use crate::packet::{Control, Route, Segment};
 
 const LIFETIME: Duration = Duration::from_secs(60);
 const MAX_ENTRIES: usize = 65_536;
@@ -19,7 +20,7 @@ pub(crate) struct Ended {
     pub at: Moment,
     pub peer_isn: u32,
     pub next_seq: u32,
-    /// The ACK for the peer's FIN, unless the peer reset the connection.
+    /// The ACK for the peer's FIN, unless either side reset the connection.
     pub last_ack: Option<u32>,
 }
 
@@ -33,6 +34,8 @@ state::saved! {
     #[derive(Default)]
     pub(crate) struct TimeWait {
         entries: Table<u64, Ended, 103>,
+        /// For the entries that we reset: what that reset acknowledged.
+        resets: Table<u64, u32, 109>,
     }
     derived {
         by_age: BTreeSet<(Moment, u64)>,
@@ -43,6 +46,11 @@ state::saved! {
 fn key(route: Route) -> Option<u64> {
     let peer = (!route.is_internal()).then(|| route.ipv4().1.to_bits())?;
     Some(u64::from(peer) << 32 | u64::from(route.peer.port()) << 16 | u64::from(route.local.port()))
+}
+
+fn route(own: Ipv4Addr, key: u64) -> Route {
+    let peer = Ipv4Addr::from_bits((key >> 32) as u32);
+    Route { local: (own, key as u16).into(), peer: (peer, (key >> 16) as u16).into() }
 }
 
 impl TimeWait {
@@ -68,10 +76,33 @@ impl TimeWait {
             if self.entries.len() >= MAX_ENTRIES || !self.entries[oldest].is_recent(ended.at, resumed) {
                 self.by_age.pop_first();
                 self.entries.remove(&oldest);
+                self.resets.remove(&oldest);
             }
         }
         self.entries.insert(key, ended);
         self.by_age.insert((ended.at, key));
+    }
+
+    pub fn insert_reset(&mut self, route: Route, ended: Ended, ack: u32, resumed: Moment) {
+        self.insert(route, ended, resumed);
+        if let Some(key) = key(route) {
+            self.resets.insert(key, ack);
+        }
+    }
+
+    /// Whether it was we who reset the connection.
+    pub fn was_reset(&self, route: Route) -> bool {
+        key(route).is_some_and(|key| self.resets.contains_key(&key))
+    }
+
+    /// Our resets of the last minute in which anything happened, latest first.
+    pub fn recent_resets(&self, own: Ipv4Addr, last_active: Moment) -> Vec<(Route, Segment<'static>)> {
+        let latest = self.by_age.last().map_or(last_active, |(at, _)| last_active.max(*at));
+        let reset = |&(_, key): &(Moment, u64)| {
+            let ack = self.resets.get(&key)?;
+            Some((route(own, key), Segment::bare(Control::Rst, self.entries[key].next_seq, Some(*ack))))
+        };
+        self.by_age.iter().rev().take_while(|(at, _)| latest - *at < LIFETIME).filter_map(reset).collect()
     }
 
     pub fn remove(&mut self, route: Route) {
@@ -79,11 +110,13 @@ impl TimeWait {
             && let Some(ended) = self.entries.remove(&key)
         {
             self.by_age.remove(&(ended.at, key));
+            self.resets.remove(&key);
         }
     }
 
     pub fn clear(&mut self) {
         self.entries.remove_range(..);
+        self.resets.remove_range(..);
         self.by_age.clear();
     }
 }

@@ -65,7 +65,8 @@ impl World {
             (0..CLIENTS)
                 .any(|client| client_address(client) == address && (shared || home_gateway(client) == index))
         };
-        self.edges[index].gateway = Some(Gateway::new(self.random.random(), is_own));
+        let gateway = Gateway::new(self.random.random(), is_own).with_private_clients(move |_| !shared);
+        self.edges[index].gateway = Some(gateway);
         self.edges[index].clock = Clock::boot(self.now, &mut self.random);
         self.edges[index].stopped_since = None;
         self.set_table(index, self.edges[index].table.clone());

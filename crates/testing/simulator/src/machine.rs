@@ -347,8 +347,8 @@ impl World {
                     self.transmit(index, MACHINES + edge, bytes);
                 }
             }
-            Action::Deliver(_) if self.is_poisoned => process.replica.handle(now, Input::ProgramFailed),
-            Action::Deliver(packet) => match (&mut process.running, Segment::decode(&packet)) {
+            Action::Deliver(..) if self.is_poisoned => process.replica.handle(now, Input::ProgramFailed),
+            Action::Deliver(packet, _) => match (&mut process.running, Segment::decode(&packet)) {
                 (Some(running), Some(segment)) => {
                     if segment.message.is_some() {
                         running.budget.note_request(now, segment.client_endpoint());

@@ -29,6 +29,7 @@ mod programs;
 mod replica_process;
 mod reprotection;
 mod restarts;
+mod returning_gateways;
 mod scale;
 mod scrub;
 mod security;

@@ -13,7 +13,7 @@ use super::offload::{self, Train};
 use super::{Config, steering};
 
 /// Room for the packets that arrive while the gateway is off its core.
-const QUEUE_LENGTH: u32 = 16_384;
+pub(super) const QUEUE_LENGTH: u32 = 16_384;
 
 /// One of the device's queues.
 pub(super) struct Queue {

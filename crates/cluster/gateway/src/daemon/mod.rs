@@ -3,6 +3,7 @@
 //! Services are shared among the forwarding threads by their addresses' lanes. Each [`Shard`] has its own queue of
 //! the TUN device and its own UDP socket, and Linux steers packets to those. Handshakes have another thread.
 
+mod backlog;
 mod device;
 mod handshakes;
 mod hold_down;
@@ -12,6 +13,7 @@ mod own_addresses;
 mod replicas;
 mod shard;
 mod shown;
+mod starvation;
 mod steering;
 
 use std::convert::Infallible;
@@ -28,6 +30,7 @@ use bytes::Bytes;
 use ipnet::Ipv4Net;
 use mio::{Poll, Token, Waker};
 use serde::{Deserialize, Serialize};
+use state::Moment;
 use wire::tunnel::{self, Port, ticket};
 use wire::{Credentials, Role};
 
@@ -98,8 +101,8 @@ impl<Packet> Mailbox<Packet> {
 /// What the threads share.
 struct Common {
     services: Ipv4Net,
-    /// These take clients' packets.
-    shards: Vec<Mailbox<Bytes>>,
+    /// These take clients' packets, each with the earliest that it can have come.
+    shards: Vec<Mailbox<(Moment, Bytes)>>,
     /// This takes messages for nodes' daemons.
     handshakes: Mailbox<(SocketAddr, Vec<u8>)>,
     masters: Masters,
@@ -145,7 +148,7 @@ impl Handle {
     }
 
     /// Whether it has a table, and the keys for every node in it that answers. Until then it would stall clients,
-    /// and so it would while no node answers, or if it has just stood still.
+    /// and so it would while no node answers, or if it has just started, stood still or starved.
     pub fn is_ready(&self) -> bool {
         self.0.reaches_nodes.load(Ordering::Relaxed) && self.0.hold_down.is_over()
     }
@@ -200,7 +203,9 @@ impl Daemon {
             let (ranges, own) = ([&config.clients[..], &[services]].concat(), OwnAddresses::default());
             let is_own_client =
                 move |client| ranges.iter().any(|range| range.contains(&client)) || own.contain(client);
-            let gateway = Gateway::new(rand::random(), is_own_client);
+            let (is_local, own) = (config.clients.is_empty(), OwnAddresses::default());
+            let is_private = move |client| !services.contains(&client) && (is_local || own.contain(client));
+            let gateway = Gateway::new(rand::random(), is_own_client).with_private_clients(is_private);
             shards.push(Shard::new(index, gateway, queue, Port::new(socket)?, inbox, common.clone())?);
         }
         let handshakes = Handshakes::new(tunnel, inbox, common.clone())?;

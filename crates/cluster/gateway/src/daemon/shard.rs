@@ -19,10 +19,12 @@ use state::Moment;
 use wire::traffic::{Outbound, OutboundBody};
 use wire::tunnel::Port;
 
-use super::device::Queue;
+use super::backlog::{Backlog, LOOK_EVERY};
+use super::device::{QUEUE_LENGTH, Queue};
 use super::moderation::{Moderation, TURN};
 use super::offload::Train;
 use super::replicas::{Heard, Replicas};
+use super::starvation::Starvation;
 use super::{Common, Inbox, MAIL, Request};
 use crate::{Counters, Gateway, Update};
 
@@ -31,6 +33,8 @@ const TUNNEL: Token = Token(2);
 const TIMER: Token = Token(3);
 /// How many packets are taken from one side before the other has its turn.
 const BATCH: usize = 256;
+/// Linux counts at least this for each train in a socket, beside its bytes.
+const TRAIN_OVERHEAD: usize = 256;
 
 pub(super) struct Shard {
     index: usize,
@@ -38,7 +42,7 @@ pub(super) struct Shard {
     device: Queue,
     port: Port,
     replicas: Replicas,
-    inbox: Inbox<Bytes>,
+    inbox: Inbox<(Moment, Bytes)>,
     common: Arc<Common>,
     /// A timeout on each wait would set a timer each time, which costs more than a packet in a virtual machine.
     timer: OwnedFd,
@@ -46,6 +50,9 @@ pub(super) struct Shard {
     /// What never got as far as the gateway's own counters.
     counters: Counters,
     moderation: Moderation,
+    in_device: Backlog,
+    in_tunnel: Backlog,
+    starvation: Starvation,
     train: Train,
     buffer: Vec<u8>,
 }
@@ -56,7 +63,7 @@ impl Shard {
         gateway: Gateway,
         device: Queue,
         port: Port,
-        inbox: Inbox<Bytes>,
+        inbox: Inbox<(Moment, Bytes)>,
         common: Arc<Common>,
     ) -> io::Result<Self> {
         let timer = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
@@ -66,6 +73,7 @@ impl Shard {
             inbox.poll.registry().register(&mut SourceFd(&source), token, Interest::READABLE)?;
         }
         let (replicas, timer_fires, counters, moderation, train, buffer) = Default::default();
+        let in_tunnel = Backlog::new(now(), rustix::net::sockopt::socket_recv_buffer_size(&port)?);
         Ok(Self {
             index,
             gateway,
@@ -78,6 +86,9 @@ impl Shard {
             timer_fires,
             counters,
             moderation,
+            in_device: Backlog::new(now(), QUEUE_LENGTH as usize),
+            in_tunnel,
+            starvation: Starvation::default(),
             train,
             buffer,
         })
@@ -90,8 +101,14 @@ impl Shard {
         loop {
             let began = now();
             from_threads = from_threads && self.read_mail();
-            from_replicas = from_replicas && self.read_tunnel();
-            from_clients = from_clients && self.read_device().context("can't read the TUN device")?;
+            let is_due = |backlog: &Backlog| began >= backlog.since() + LOOK_EVERY / 2;
+            from_replicas = (from_replicas || is_due(&self.in_tunnel)) && self.read_tunnel();
+            from_clients = (from_clients || is_due(&self.in_device))
+                && self.read_device().context("can't read the TUN device")?;
+            let lag = began - self.in_device.since().min(self.in_tunnel.since());
+            if self.starvation.is_starved(began, lag, cpu_time) {
+                self.common.hold_down.note_starved();
+            }
             self.gateway.advance(now());
             self.write_device();
             self.write_tunnel();
@@ -106,7 +123,7 @@ impl Shard {
                     (from_clients, from_replicas, from_threads) = (true, true, true);
                     continue;
                 }
-                (false, false) => self.set_timer()?,
+                (false, false) => self.set_timer(began + LOOK_EVERY)?,
             }
             let timeout = has_more.then_some(Duration::ZERO);
             match self.inbox.poll.poll(&mut events, timeout) {
@@ -124,10 +141,9 @@ impl Shard {
         }
     }
 
-    fn set_timer(&mut self) -> io::Result<()> {
-        if let Some(deadline) =
-            self.gateway.deadline().filter(|at| self.timer_fires.is_none_or(|fires| *at < fires))
-        {
+    fn set_timer(&mut self, latest: Moment) -> io::Result<()> {
+        let deadline = self.gateway.deadline().map_or(latest, |at| at.min(latest));
+        if self.timer_fires.is_none_or(|fires| deadline < fires) {
             let it_value = Timespec::try_from(deadline - Moment(0)).unwrap_or_default();
             let once = Itimerspec { it_interval: Timespec::default(), it_value };
             timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)?;
@@ -150,19 +166,22 @@ impl Shard {
             }
         }
         let (now, packets) = (now(), self.inbox.packets.try_iter().take(BATCH));
-        packets.map(|packet| self.gateway.handle_client(now, packet)).count() == BATCH
+        packets.map(|(came, packet)| self.gateway.handle_queued_client(now, came, packet)).count() == BATCH
     }
 
     /// Returns whether there may be more.
     fn read_tunnel(&mut self) -> bool {
         let is_own = |lane| usize::from(lane) % self.common.shards.len() == self.index;
-        let mut count = 0;
+        let (began, mut count, mut amount) = (now(), 0, 0);
+        self.gateway.note_queued_since(self.in_tunnel.since());
         while count < BATCH {
-            let Some((from, datagrams)) = self.port.receive() else { return false };
+            let Some((from, datagrams)) = self.port.receive() else { break };
             let now = now();
+            amount += TRAIN_OVERHEAD;
             self.moderation.note_arrival();
             count += 1;
             for datagram in datagrams {
+                amount += datagram.len();
                 self.replicas.open(&self.common.masters, is_own, (from, datagram), |heard| {
                     count += 1;
                     match heard {
@@ -183,39 +202,46 @@ impl Shard {
                 });
             }
         }
-        true
+        let has_more = count >= BATCH;
+        // A burst is no backlog.
+        if has_more && began >= self.in_tunnel.since() + LOOK_EVERY {
+            self.gateway.note_behind(began);
+        }
+        self.in_tunnel.note_read(began, amount, !has_more);
+        has_more
     }
 
     /// Returns whether there may be more.
     fn read_device(&mut self) -> io::Result<bool> {
-        let (now, mut count) = (now(), 0);
+        let (now, came, mut count, mut reads) = (now(), self.in_device.since(), 0, 0);
         while count < BATCH {
             let read = self.device.read(|packet| match owner(&self.common, &packet) {
-                Some(shard) if shard != self.index => self.common.shards[shard].pass(packet),
+                Some(shard) if shard != self.index => self.common.shards[shard].pass((came, packet)),
                 _ => {
                     destination(&packet).inspect(|service| self.moderation.note_service(*service));
-                    self.gateway.handle_client(now, packet);
+                    self.gateway.handle_queued_client(now, came, packet);
                 }
             });
             match read {
                 Ok(packets) => {
                     self.moderation.note_arrival();
-                    count += packets.max(1);
+                    (count, reads) = (count + packets.max(1), reads + 1);
                 }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 // The second is a packet whose offload the device can't describe.
                 Err(error)
                     if matches!(error.kind(), io::ErrorKind::Interrupted | io::ErrorKind::InvalidInput) => {}
                 Err(error) => return Err(error),
             }
         }
-        Ok(true)
+        self.in_device.note_read(now, reads, count < BATCH);
+        Ok(count >= BATCH)
     }
 
     fn write_device(&mut self) {
         while let Some(packet) = self.gateway.admit(now()) {
             match owner(&self.common, &packet) {
-                Some(shard) if shard != self.index => self.common.shards[shard].pass(packet),
+                Some(shard) if shard != self.index => self.common.shards[shard].pass((now(), packet)),
                 Some(_) => self.counters.unknown_service += 1,
                 None => {
                     self.train.start(packet);
@@ -248,6 +274,10 @@ fn owner(common: &Common, packet: &[u8]) -> Option<usize> {
 
 fn destination(packet: &[u8]) -> Option<Ipv4Addr> {
     Some(Ipv4Addr::from(*packet.get(16..)?.first_chunk::<4>()?))
+}
+
+fn cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 /// Counts the time that the machine is suspended, too: a lease must run out meanwhile.

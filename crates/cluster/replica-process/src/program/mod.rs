@@ -214,7 +214,7 @@ impl Program {
         Ok(Some(attention))
     }
 
-    pub fn deliver(&mut self, now: Instant, packet: &[u8]) {
+    pub fn deliver(&mut self, now: Instant, packet: &[u8], journey: state::Journey) {
         match Headers::of(packet) {
             Some(Headers { source, tcp: Some(segment), .. }) if segment.fin || segment.reset => {
                 self.budget.note_closed(source)
@@ -225,7 +225,7 @@ impl Program {
             _ => {}
         }
         if let Some(sandbox) = self.sandbox() {
-            sandbox.deliver(packet);
+            sandbox.deliver_after(packet, journey);
             self.has_input = true;
         }
     }

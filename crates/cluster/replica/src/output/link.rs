@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use state::Moment;
+use state::{Moment, Realm};
 use wire::traffic::{Admitted, OutboundBody, Stamp};
 use wire::{GatewayId, NodeId};
 
+use super::age::GatewayClock;
 use super::held::Released;
 
 /// Stamps that wait for a majority. When there are more, the newest stand in for the others.
@@ -41,6 +42,9 @@ struct Sent {
 pub(super) struct Link {
     pub gateway: GatewayId,
     pub way: Way,
+    pub clock: GatewayClock,
+    /// Of the clients on its own machine.
+    pub realm: Realm,
     /// Each with the round that must be confirmed before it becomes the grant.
     stamps: VecDeque<(u64, Stamp)>,
     pub grant: Option<Stamp>,
@@ -51,6 +55,8 @@ pub(super) struct Link {
     serial: u64,
     unconfirmed: VecDeque<Sent>,
     steps_taken: usize,
+    /// The highest serial that it has let out, and when that last rose.
+    progress: (u64, Moment),
 }
 
 impl Link {
@@ -58,6 +64,8 @@ impl Link {
         Self {
             gateway,
             way: None,
+            clock: GatewayClock::default(),
+            realm: Realm::Private(name_hash(gateway)),
             stamps: VecDeque::new(),
             grant: None,
             asks: Vec::new(),
@@ -65,6 +73,7 @@ impl Link {
             serial: 0,
             unconfirmed: VecDeque::new(),
             steps_taken: 0,
+            progress: Default::default(),
         }
     }
 
@@ -108,10 +117,15 @@ impl Link {
         body
     }
 
-    pub fn note_admitted(&mut self, admitted: Admitted) {
+    /// Returns when the latest of them was sent, if that is still known.
+    pub fn note_admitted(&mut self, now: Moment, admitted: Admitted) -> Option<Moment> {
+        if admitted.latest > self.progress.0 {
+            self.progress = (admitted.latest, now);
+        }
         // A packet that is too old to tell of has arrived, presumably, if it took the same way as the latest.
         let latest = self.unconfirmed.binary_search_by_key(&admitted.latest, |sent| sent.serial);
         let good_way = latest.ok().map(|place| self.unconfirmed[place].way);
+        let sent_at = latest.ok().map(|place| self.unconfirmed[place].at);
         let mut place = 0;
         while let Some(sent) = self.unconfirmed.get_mut(place).filter(|sent| sent.serial <= admitted.latest) {
             let is_doubtful = sent.skipped || good_way.is_some_and(|way| way != sent.way);
@@ -125,6 +139,7 @@ impl Link {
                 }
             }
         }
+        sent_at
     }
 
     pub fn is_probed(&self) -> bool {
@@ -137,7 +152,10 @@ impl Link {
     }
 
     pub fn next_step_at(&self) -> Option<Moment> {
-        Some(self.unconfirmed.front()?.at + ESCALATION.get(self.steps_taken)?.1)
+        // A gateway that is working through its queue has lost nothing, and copies would only lengthen that.
+        let oldest = self.unconfirmed.front()?;
+        let since = if oldest.skipped { oldest.at } else { oldest.at.max(self.progress.1) };
+        Some(since + ESCALATION.get(self.steps_taken)?.1)
     }
 
     pub fn take_step(&mut self, now: Moment) -> Option<Step> {
@@ -145,4 +163,10 @@ impl Link {
         self.steps_taken += 1;
         Some(ESCALATION[self.steps_taken - 1].0)
     }
+}
+
+/// It is saved with connections, so it must be the same in every release.
+fn name_hash(gateway: GatewayId) -> u64 {
+    let [a, b, c, d, e, f, g, h, ..] = *blake3::hash(gateway.to_string().as_bytes()).as_bytes();
+    u64::from_le_bytes([a, b, c, d, e, f, g, h])
 }

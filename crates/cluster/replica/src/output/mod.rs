@@ -1,6 +1,7 @@
 //! The primary's side of the gateways. A packet is held until its epoch commits and the fence has passed,
 //! and then goes to a gateway that reaches its client, along with that gateway's lease.
 
+mod age;
 mod fence;
 mod held;
 mod link;
@@ -12,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use sabotage::Bug;
-use state::Moment;
+use state::{Journey, Moment, Realm};
 use wire::packet::{Flow, Headers};
 use wire::traffic::{Inbound, InboundBody, MAX_SOUGHT, Outbound, OutboundBody, Sought, Stamp};
 use wire::{GatewayId, NodeId};
@@ -20,7 +21,7 @@ use wire::{GatewayId, NodeId};
 use self::fence::Fence;
 use self::held::{Held, Released};
 use self::link::{Link, Step, Way};
-use self::routes::{LinkId, Routes};
+use self::routes::{Choice, LinkId, Routes, Via};
 use self::search::Unrouted;
 use crate::Action;
 use crate::local::Local;
@@ -30,6 +31,7 @@ use crate::message::{Body, Leases};
 const FENCE_RETRY: Duration = Duration::from_millis(20);
 
 pub(crate) struct Output {
+    began: Moment,
     held: Held,
     fence: Fence,
     next_fence_probe: Moment,
@@ -46,6 +48,7 @@ pub(crate) struct Output {
 impl Output {
     pub fn new(now: Moment, earlier: Leases) -> Self {
         Self {
+            began: now,
             held: Held::default(),
             fence: Fence::new(now, earlier),
             next_fence_probe: now,
@@ -106,9 +109,12 @@ impl Output {
         self.round += 1;
         link.note_stamp(now, self.round, message.stamp);
         self.granted_until = self.granted_until.max(link.leased_until);
+        // Nothing bounds the age of an earlier term's message.
+        let mut age = Duration::MAX;
         if message.term == local.term() {
             self.fence.note_current(gateway);
-            link.note_admitted(message.admitted);
+            let known = link.note_admitted(now, message.admitted).unwrap_or(self.began);
+            age = now - link.clock.earliest(message.stamp, known);
             if message.body != InboundBody::Ask {
                 link.way = way;
             }
@@ -116,13 +122,20 @@ impl Output {
             send(local, [gateway], way, None, OutboundBody::Locate(Vec::new()));
         }
 
+        let (via, waited) =
+            (Via { link: id, is_private: message.source.is_private }, message.source.waited());
         match message.body {
             InboundBody::Ask => link.note_ask(self.round, way),
             InboundBody::Packet(packet) => {
                 let Some(headers) = Headers::of(&packet) else { return };
-                if self.routes.heard(&headers, id) {
+                let realm = if via.is_private { link.realm } else { Realm::Shared };
+                let journey = Journey { waited, age: age.saturating_add(age::at_most(waited)), realm };
+                // What has lain in a gateway says nothing of the way to its client now.
+                if journey.is_late() && self.routes.has_other_carrier(&headers, id) {
+                    local.actions.push_back(Action::Deliver(packet, journey));
+                } else if self.routes.heard(&headers, via) {
                     self.stop_waiting(now, local, headers.inbound_flow(), id);
-                    local.actions.push_back(Action::Deliver(packet));
+                    local.actions.push_back(Action::Deliver(packet, journey));
                 }
             }
             // The process around the replica has the placement, and answers.
@@ -132,7 +145,7 @@ impl Output {
                 if link.is_probed() {
                     link.take_unconfirmed().into_iter().for_each(|packet| self.route(now, local, packet));
                 }
-                claimed.into_iter().for_each(|sought| self.on_claim(now, local, id, sought));
+                claimed.into_iter().for_each(|sought| self.on_claim(now, local, via, sought));
             }
         }
     }
@@ -173,11 +186,12 @@ impl Output {
         }
     }
 
-    fn on_claim(&mut self, now: Moment, local: &mut Local, id: LinkId, Sought { flow, position }: Sought) {
-        if position.is_some() {
-            self.routes.claim_flow(flow, id);
+    fn on_claim(&mut self, now: Moment, local: &mut Local, via: Via, Sought { flow, position }: Sought) {
+        let id = via.link;
+        if let Some(position) = position {
+            self.routes.claim_flow(flow, position, via);
         } else if self.unrouted.awaits_carrier(flow) {
-            let packets = self.unrouted.guess(flow, id);
+            let packets = self.unrouted.guess(flow, via);
             return packets.into_iter().for_each(|packet| self.send_packet(now, local, id, packet));
         } else {
             self.routes.claim_host(*flow.client.ip(), id);
@@ -187,15 +201,16 @@ impl Output {
 
     /// The flow may have a route now, through `id`.
     fn stop_waiting(&mut self, now: Moment, local: &mut Local, flow: Flow, id: LinkId) {
-        if let Some(waiting) = self.unrouted.take(flow).filter(|waiting| !waiting.guesses.contains(&id)) {
+        let waiting = self.unrouted.take(flow);
+        if let Some(waiting) = waiting.filter(|it| !it.guesses.contains(&id) && it.doubted != Some(id)) {
             waiting.packets.into_iter().for_each(|packet| self.route(now, local, packet));
         }
     }
 
     fn route(&mut self, now: Moment, local: &mut Local, packet: Released) {
-        let (chosen, too_late) = self.routes.choose(packet.headers());
+        let Choice { link: chosen, is_doubtful, too_late } = self.routes.choose(now, packet.headers());
         if let Some(opener) = too_late {
-            let (link, flow) = (&self.links[opener.link.0], packet.headers().outbound_flow());
+            let (link, flow) = (&self.links[opener.via.link.0], packet.headers().outbound_flow());
             send(
                 local,
                 [link.gateway],
@@ -204,11 +219,13 @@ impl Output {
                 OutboundBody::Taken { flow, syn: opener.syn.0 as u32 },
             );
         }
-        if let Some(id) = chosen {
-            return self.send_packet(now, local, id, packet);
-        }
-        for guess in self.unrouted.push(now, packet.clone()) {
-            self.send_packet(now, local, guess, packet.clone());
+        let guesses = match chosen {
+            Some(id) if !is_doubtful => return self.send_packet(now, local, id, packet),
+            Some(id) => self.unrouted.push_doubtful(now, packet.clone(), id),
+            None => self.unrouted.push(now, packet.clone()),
+        };
+        for id in chosen.into_iter().chain(guesses) {
+            self.send_packet(now, local, id, packet.clone());
         }
     }
 
@@ -239,7 +256,9 @@ impl Output {
 
     fn search(&mut self, now: Moment, local: &mut Local, backups: impl Iterator<Item = NodeId>) {
         let Some(search) = self.unrouted.search(now) else { return };
-        local.actions.extend(search.refusals.into_iter().map(Action::Deliver));
+        local
+            .actions
+            .extend(search.refusals.into_iter().map(|refusal| Action::Deliver(refusal, Journey::default())));
         let mut gateways = local.gateways.clone();
         gateways.extend(self.links.iter().map(|link| link.gateway));
         gateways.sort();

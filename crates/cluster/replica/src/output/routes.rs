@@ -1,35 +1,136 @@
 //! Which gateway carries each connection.
 //!
 //! An address doesn't tell: clients on two machines, each with a gateway of its own, may have the same private one.
-//! So it serves only for what opens a connection, and for datagrams.
+//! So it serves only for what opens a connection, and for datagrams. Nor do the ports: a gateway may bring a segment
+//! of an earlier connection between them. So a gateway carries only what is near to where it saw its client stand.
 
 use std::net::Ipv4Addr;
+use std::time::Duration;
 
+use state::Moment;
 use wire::Recent;
-use wire::packet::{Flow, Headers, TcpSeqNumber};
+use wire::packet::{Flow, Headers, Segment, TcpSeqNumber};
+use wire::traffic::Position;
 
 const ROUTES: usize = 1 << 16;
+/// Bare ACKs that are closer together than this are one answer.
+const ONE_ANSWER: Duration = Duration::from_millis(100);
 
 /// A gateway's place among the primary's links.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct LinkId(pub usize);
+
+/// A gateway, as the way to one client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Via {
+    pub link: LinkId,
+    /// No other gateway reaches this client.
+    pub is_private: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Carrier {
+    via: Via,
+    position: Option<Position>,
+    /// Whether it has been given up.
+    is_lost: bool,
+}
+
+impl Carrier {
+    fn new(via: Via, position: Option<Position>) -> Self {
+        Self { via, position, is_lost: false }
+    }
+
+    fn is_near(self, position: Option<Position>) -> bool {
+        self.position.zip(position).is_none_or(|(own, other)| own.is_near(other))
+    }
+}
 
 #[derive(Default)]
 struct Route {
-    carrier: Option<LinkId>,
-    /// Whether the carrier has been given up.
-    is_lost: bool,
+    carrier: Option<Carrier>,
+    /// The one before, if the two saw different connections. The service's next packet shows which is real.
+    rival: Option<Carrier>,
     /// A SYN takes no route from a connection that is there, until the service has answered it.
     opener: Option<Opener>,
     /// What the service's last packet acknowledged, if that was a SYN-ACK and its way was no mere guess.
     handshake: Option<TcpSeqNumber>,
+    /// The end of what was sent since the client was last heard, and when the last of it was.
+    unanswered: Option<(TcpSeqNumber, Moment)>,
 }
 
 #[derive(Clone, Copy)]
 pub(super) struct Opener {
-    pub link: LinkId,
+    pub via: Via,
     pub syn: TcpSeqNumber,
     is_refused: bool,
+}
+
+/// The way for a service's packet.
+#[derive(Default)]
+pub(super) struct Choice {
+    pub link: Option<LinkId>,
+    /// The service is asking a silent client again, and other gateways may reach that client better.
+    pub is_doubtful: bool,
+    /// An opener that this packet shows to have come too late.
+    pub too_late: Option<Opener>,
+}
+
+impl Route {
+    fn carry(&mut self, carrier: Carrier) {
+        let before = self.carrier.replace(carrier).filter(|before| !before.is_near(carrier.position));
+        self.rival = before.or(self.rival);
+    }
+
+    fn choose(&mut self, now: Moment, headers: &Headers) -> Choice {
+        let position = Position::of_outbound(headers);
+        let answers = |opener: &mut Opener| headers.tcp.is_some_and(|it| it.ack == Some(opener.syn + 1));
+        if let Some(opener) = self.opener.take_if(answers) {
+            (self.carrier, self.rival, self.unanswered) =
+                (Some(Carrier::new(opener.via, position)), None, None);
+        }
+        if position.is_some() {
+            self.carrier =
+                [self.carrier, self.rival.take()].into_iter().flatten().find(|it| it.is_near(position));
+        }
+        // Between shared gateways it is one client, which has given up the old connection, and will say so.
+        if let Some((carrier, opener)) = self.carrier.as_mut().zip(self.opener.as_mut())
+            && !(carrier.via.is_private || opener.via.is_private)
+            && !std::mem::replace(&mut opener.is_refused, true)
+        {
+            (carrier.via, carrier.is_lost) = (opener.via, false);
+        }
+        let via = self.carrier.filter(|it| !it.is_lost).map(|it| it.via);
+        let is_known = via.is_some() || self.opener.is_some();
+        self.handshake = headers.tcp.filter(|it| it.syn && is_known).and_then(|it| it.ack);
+        let Some(via) = via else { return Choice::default() };
+        let too_late = self.opener.as_mut().filter(|opener| opener.via.link != via.link);
+        let too_late = too_late.and_then(|it| (!std::mem::replace(&mut it.is_refused, true)).then_some(*it));
+        let is_repeat =
+            headers.tcp.filter(|it| !it.syn && !it.reset).is_some_and(|it| self.note_sent(now, it));
+        Choice { link: Some(via.link), is_doubtful: is_repeat && !via.is_private, too_late }
+    }
+
+    /// Returns whether it is a retransmission or a probe, with nothing from the client in between.
+    fn note_sent(&mut self, now: Moment, segment: Segment) -> bool {
+        let Some((end, at)) = self.unanswered else {
+            self.unanswered = Some((segment.end, now));
+            return false;
+        };
+        // Not `max`, which would overflow for a number that a sandbox has made up.
+        let is_behind = segment.start.0.wrapping_sub(end.0) < 0;
+        self.unanswered = Some((if is_behind { end } else { segment.end }, now));
+        is_behind || (segment.start == segment.end && now >= at + ONE_ANSWER)
+    }
+
+    /// Whether a reset without an ACK may come from the machine that had the connection. One that has given up a
+    /// handshake may say so through any gateway, and can't use that port again until it is believed.
+    fn believes_reset(&self, via: Via, start: TcpSeqNumber) -> bool {
+        let mut carriers = [self.carrier, self.rival].into_iter().flatten();
+        let opens_anew = self.opener.is_some_and(|opener| opener.via == via) && !via.is_private;
+        let is_one_client = opens_anew && carriers.clone().all(|it| !it.via.is_private);
+        carriers.any(|it| it.via.link == via.link) || is_one_client || self.handshake == Some(start)
+    }
 }
 
 #[derive(Default)]
@@ -44,56 +145,49 @@ pub(super) fn needs_carrier(headers: &Headers) -> bool {
 }
 
 impl Routes {
-    /// The way for a service's packet, and an opener that this packet shows to have come too late.
-    pub fn choose(&mut self, headers: &Headers) -> (Option<LinkId>, Option<Opener>) {
-        let (mut carrier, mut refused) = (None, None);
-        if let Some(route) = self.flows.get_mut(&headers.outbound_flow()) {
-            let answers = |opener: &mut Opener| headers.tcp.is_some_and(|it| it.ack == Some(opener.syn + 1));
-            if let Some(opener) = route.opener.take_if(answers) {
-                (route.carrier, route.is_lost) = (Some(opener.link), false);
-            }
-            carrier = route.carrier.filter(|_| !route.is_lost);
-            let is_known = carrier.is_some() || route.opener.is_some();
-            route.handshake = headers.tcp.filter(|it| it.syn && is_known).and_then(|it| it.ack);
-            let is_elsewhere = |opener: &&mut Opener| carrier.is_some_and(|link| link != opener.link);
-            if let Some(opener) = route.opener.as_mut().filter(is_elsewhere) {
-                refused = (!std::mem::replace(&mut opener.is_refused, true)).then_some(*opener);
-            }
-        }
+    pub fn choose(&mut self, now: Moment, headers: &Headers) -> Choice {
+        let route = self.flows.get_mut(&headers.outbound_flow());
+        let choice = route.map(|route| route.choose(now, headers)).unwrap_or_default();
         let host = || self.hosts.get(headers.destination.ip()).copied().filter(|_| !needs_carrier(headers));
         // What the service opens is a new connection, whoever carried the last one between those ports.
         let opens = headers.tcp.is_some_and(|segment| segment.opens());
-        (carrier.filter(|_| !opens).or_else(host), refused)
+        Choice { link: choice.link.filter(|_| !opens).or_else(host), ..choice }
+    }
+
+    /// Whether the client's segment is of a connection that goes through another gateway than `link`.
+    pub fn has_other_carrier(&self, headers: &Headers, link: LinkId) -> bool {
+        let carrier = self.flows.get(&headers.inbound_flow()).and_then(|route| route.carrier);
+        let position = Position::of_inbound(headers);
+        position.is_some()
+            && carrier.is_some_and(|it| it.via.link != link && !it.is_lost && it.is_near(position))
     }
 
     /// Returns whether the client's packet is to be believed.
-    pub fn heard(&mut self, headers: &Headers, link: LinkId) -> bool {
+    pub fn heard(&mut self, headers: &Headers, via: Via) -> bool {
         let flow = headers.inbound_flow();
         match headers.tcp {
-            // This is how a machine answers a segment for a connection that it doesn't have. That is
-            // news only if it is the machine that had the connection. One that has given up a handshake may say
-            // so through any gateway, and can't use that port again until it is believed.
+            // This is how a machine answers a segment for a connection that it doesn't have.
             Some(segment) if segment.reset && segment.ack.is_none() => {
-                let is_news = |it: &Route| it.carrier == Some(link) || it.handshake == Some(segment.start);
-                return self.flows.get(&flow).is_some_and(is_news);
+                return self.flows.get(&flow).is_some_and(|route| route.believes_reset(via, segment.start));
             }
             Some(segment) if segment.opens() => {
-                let opener = Opener { link, syn: segment.start, is_refused: false };
+                let opener = Opener { via, syn: segment.start, is_refused: false };
                 self.flows.entry(flow, Route::default).opener = Some(opener);
             }
             _ => {
                 let route = self.flows.entry(flow, Route::default);
-                (route.carrier, route.is_lost, route.handshake) = (Some(link), false, None);
+                route.carry(Carrier::new(via, Position::of_inbound(headers)));
+                (route.handshake, route.unanswered) = (None, None);
             }
         }
-        *self.hosts.entry(*flow.client.ip(), || link) = link;
+        *self.hosts.entry(*flow.client.ip(), || via.link) = via.link;
         true
     }
 
-    pub fn claim_flow(&mut self, flow: Flow, link: LinkId) {
+    pub fn claim_flow(&mut self, flow: Flow, position: Position, via: Via) {
         let route = self.flows.entry(flow, Route::default);
-        if route.carrier.is_none() || route.is_lost {
-            (route.carrier, route.is_lost) = (Some(link), false);
+        if route.carrier.is_none_or(|it| it.is_lost || !it.is_near(Some(position))) {
+            route.carry(Carrier::new(via, Some(position)));
         }
     }
 
@@ -104,8 +198,8 @@ impl Routes {
     pub fn forget(&mut self, lost: LinkId) {
         self.hosts.retain(|link| *link != lost);
         self.flows.retain(|route| {
-            route.is_lost |= route.carrier == Some(lost);
-            route.opener.take_if(|opener| opener.link == lost);
+            route.carrier.iter_mut().chain(&mut route.rival).for_each(|it| it.is_lost |= it.via.link == lost);
+            route.opener.take_if(|opener| opener.via.link == lost);
             true
         });
     }
@@ -121,8 +215,8 @@ mod tests {
 
     const CLIENT: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 0, 0, 1), 40_000);
     const SERVICE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 200, 0, 1), 80);
-    const OWN: LinkId = LinkId(0);
-    const OTHER: LinkId = LinkId(1);
+    const OWN: Via = Via { link: LinkId(0), is_private: true };
+    const OTHER: Via = Via { link: LinkId(1), is_private: true };
 
     fn from_client(flag: char, seq: i32, ack: Option<i32>) -> Headers {
         let (start, ack, syn, reset) = (TcpSeqNumber(seq), ack.map(TcpSeqNumber), flag == 'S', flag == 'R');
@@ -138,7 +232,7 @@ mod tests {
     fn a_handshake_can_be_reset_through_any_gateway_until_it_is_complete() {
         let mut routes = Routes::default();
         routes.heard(&from_client('S', 100, None), OWN);
-        routes.choose(&syn_ack(101));
+        routes.choose(Moment(0), &syn_ack(101));
         assert!(routes.heard(&from_client('R', 101, None), OTHER));
         assert!(!routes.heard(&from_client('R', 102, None), OTHER));
 
@@ -149,11 +243,11 @@ mod tests {
     #[test]
     fn a_new_primary_believes_the_reset_of_a_handshake_only_once_its_port_is_used_again() {
         let mut routes = Routes::default();
-        routes.choose(&syn_ack(101));
+        routes.choose(Moment(0), &syn_ack(101));
         assert!(!routes.heard(&from_client('R', 101, None), OWN));
 
         routes.heard(&from_client('S', 5000, None), OWN);
-        routes.choose(&syn_ack(101));
+        routes.choose(Moment(0), &syn_ack(101));
         assert!(routes.heard(&from_client('R', 101, None), OWN));
     }
 }

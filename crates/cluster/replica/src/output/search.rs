@@ -2,6 +2,9 @@
 //!
 //! First the gateways are asked which of them carries the connection. If none does, it has died or restarted, and
 //! the primary guesses: it tries one that can reach the client's address, and if the client says nothing, all of them.
+//!
+//! A shared gateway may also confirm every packet, and have lost its link to the clients. So when the service asks a
+//! silent client again, and still nothing comes, the other shared gateways are tried in the same way.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,7 +14,7 @@ use wire::packet::Flow;
 use wire::traffic::{Position, Sought};
 
 use super::held::Released;
-use super::routes::{LinkId, needs_carrier};
+use super::routes::{LinkId, Via, needs_carrier};
 
 /// Beyond this, flows that have been sought for long give way: TCP sends again what still matters.
 const MAX_BYTES: usize = 4 << 20;
@@ -22,6 +25,8 @@ const GIVE_UP: Duration = Duration::from_secs(130);
 const SEARCH_GAP: Duration = Duration::from_millis(5);
 /// A carrier that answers later than this loses nothing, but another machine may see a packet of its client's.
 const GUESS_AFTER: Duration = Duration::from_millis(20);
+/// Longer than a client that is there takes to answer.
+const DOUBT_AFTER: Duration = Duration::from_millis(400);
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const LAST_RETRY: Duration = Duration::from_millis(800);
 
@@ -30,6 +35,8 @@ pub(super) struct Waiting {
     pub packets: Vec<Released>,
     /// The gateways that have had all of the packets.
     pub guesses: Vec<LinkId>,
+    /// The carrier, if there is one. It has had the packets too.
+    pub doubted: Option<LinkId>,
     /// Whether the first guess has drawn no answer.
     tries_all: bool,
     since: Moment,
@@ -63,10 +70,24 @@ impl Unrouted {
     /// Returns the gateways that are being tried for its flow.
     pub fn push(&mut self, now: Moment, packet: Released) -> Vec<LinkId> {
         let flow = packet.headers().outbound_flow();
+        if self.flows.get(&flow).is_some_and(|waiting| waiting.doubted.is_some()) {
+            self.take(flow);
+        }
+        let searches = u32::from(!needs_carrier(packet.headers()));
+        self.add(packet, Waiting { since: now, due: now, searches, ..Waiting::default() })
+    }
+
+    /// As `push`, for a packet that has gone through `carrier`.
+    pub fn push_doubtful(&mut self, now: Moment, packet: Released, carrier: LinkId) -> Vec<LinkId> {
+        let (due, doubted) = (now + DOUBT_AFTER, Some(carrier));
+        self.add(packet, Waiting { since: now, due, searches: 1, doubted, ..Waiting::default() })
+    }
+
+    fn add(&mut self, packet: Released, new: Waiting) -> Vec<LinkId> {
+        let flow = packet.headers().outbound_flow();
         let waiting = self.flows.entry(flow).or_insert_with(|| {
-            self.by_due.insert((now, flow));
-            let searches = u32::from(!needs_carrier(packet.headers()));
-            Waiting { since: now, due: now, searches, ..Waiting::default() }
+            self.by_due.insert((new.due, flow));
+            new
         });
         self.bytes += cost(&packet);
         waiting.packets.push(packet);
@@ -90,9 +111,11 @@ impl Unrouted {
     }
 
     /// A gateway can reach the flow's address. Returns the packets to try through it, which go on waiting.
-    pub fn guess(&mut self, flow: Flow, link: LinkId) -> Vec<Released> {
-        let is_wanted =
-            |it: &&mut Waiting| it.guesses.is_empty() || (it.tries_all && !it.guesses.contains(&link));
+    pub fn guess(&mut self, flow: Flow, Via { link, is_private }: Via) -> Vec<Released> {
+        let is_wanted = |it: &&mut Waiting| {
+            let may_reach = it.doubted.is_none_or(|carrier| carrier != link && !is_private);
+            may_reach && (it.guesses.is_empty() || (it.tries_all && !it.guesses.contains(&link)))
+        };
         let Some(waiting) = self.flows.get_mut(&flow).filter(is_wanted) else { return Vec::new() };
         waiting.guesses.push(link);
         waiting.packets.clone()
@@ -117,13 +140,15 @@ impl Unrouted {
                     continue;
                 }
             }
-            if waiting.tries_all || now >= waiting.since + GIVE_UP {
+            // A doubt comes again with the service's next try.
+            let is_over = waiting.doubted.is_some() && waiting.searches > 2 && waiting.guesses.is_empty();
+            if waiting.tries_all || is_over || now >= waiting.since + GIVE_UP {
                 self.take(flow);
                 continue;
             }
             waiting.tries_all = !waiting.guesses.is_empty();
             let latest = waiting.packets.last().map(Released::headers).filter(|it| needs_carrier(it));
-            let position = latest.and_then(Position::of_outbound);
+            let position = latest.and_then(Position::of_outbound).filter(|_| waiting.doubted.is_none());
             search.sought.extend(position.map(|position| Sought { flow, position: Some(position) }));
             search.sought.extend((waiting.searches > 0).then_some(Sought { flow, position: None }));
             search.through_backups |= waiting.searches > 0 && waiting.searches.is_multiple_of(2);

@@ -100,8 +100,8 @@ pub(crate) fn start(kernel: &mut Kernel, host: &mut dyn Host, launch: &Launch) {
 
 impl Kernel {
     /// Takes one IP packet from outside.
-    pub fn deliver(&mut self, now: Moment, packet: &[u8]) {
-        self.with_stack(|stack| stack.receive(now, packet));
+    pub fn deliver(&mut self, now: Moment, packet: &[u8], journey: state::Journey) {
+        self.with_stack(|stack| stack.receive_after(now, packet, journey));
     }
 
     /// Whether packets wait to be made, so that an epoch should be cut.

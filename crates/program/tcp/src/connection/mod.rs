@@ -30,7 +30,7 @@ const WINDOW_SHIFT: u8 = 7;
 /// What a peer takes that names no segment size (RFC 9293, 3.7.1).
 pub(crate) const DEFAULT_SEGMENT: u16 = 536;
 /// A peer may not make us send more headers than data.
-const LEAST_SEGMENT: u16 = 64;
+pub(crate) const LEAST_SEGMENT: u16 = 64;
 
 /// All that a peer may rely on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,6 +130,16 @@ impl Connection {
     /// The sequence number that we expect next.
     pub fn next_ack(&self) -> u32 {
         self.peer_seq(self.received)
+    }
+
+    /// How far both directions have come together.
+    pub fn progress(&self) -> u64 {
+        (self.received + self.acked) as u64
+    }
+
+    /// Whether some of the peer's bytes before this one are missing.
+    pub fn is_beyond_gap(&self, seq: u32) -> bool {
+        !self.state.is_opening() && (self.received + 1..self.edge).contains(&self.peer_offset(seq))
     }
 
     pub fn is_unacknowledged(&self, seq: u32) -> bool {

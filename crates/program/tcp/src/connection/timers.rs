@@ -27,7 +27,7 @@ const REORDERING_SLACK: Duration = Duration::from_millis(1);
 const BRISK_TIMEOUTS: u8 = 8;
 const BRISK_WAIT: Duration = Duration::from_millis(400);
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
-/// Until a peer has been silent for this long, data is sent again often enough for the promised stall.
+/// Until a peer has been silent for this long, data and probes are sent often enough for the promised stall.
 const LONGEST_OUTAGE: Duration = Duration::from_secs(120);
 const OUTAGE_WAIT: Duration = Duration::from_secs(2);
 
@@ -143,9 +143,10 @@ impl Stream<'_> {
         let since = retries.waiting_since?;
         let round_trip = flight.round_trip.smoothed();
         let may_probe = retries.tail_probes < TAIL_PROBES && retries.timeouts == 0;
-        let (wait, timer) = if flight.is_empty() {
-            (self.backoff(), Timer::ClosedWindow)
-        } else if flight.is_overtaken() {
+        if flight.is_empty() {
+            return Some((self.next_window_probe(since), Timer::ClosedWindow));
+        }
+        let (wait, timer) = if flight.is_overtaken() {
             (round_trip / 2 + REORDERING_SLACK, Timer::Reordering)
         } else if may_probe && !self.connection.state.is_opening() {
             let lone = flight.travelling_bytes() < 2 * i64::from(self.connection.segment_size);
@@ -155,6 +156,13 @@ impl Stream<'_> {
             (self.backoff(), Timer::Retransmission)
         };
         Some((since + wait, timer))
+    }
+
+    /// A reader that stays stuck is probed at the clock's ticks, so that a crowd of them shares its epochs.
+    fn next_window_probe(&self, since: Moment) -> Moment {
+        let (wait, tick) = (self.backoff(), OUTAGE_WAIT.as_nanos() as u64 / 2);
+        let due = since + wait;
+        if wait < OUTAGE_WAIT { due } else { Moment(due.0 - due.0 % tick) }
     }
 
     fn idle_timer(&self) -> Option<(Moment, Timer)> {
@@ -175,10 +183,10 @@ impl Stream<'_> {
 
     fn backoff(&self) -> Duration {
         let Retries { timeouts, silence, .. } = self.unsaved.retries;
-        let has_data = !self.unsaved.flight.is_empty() && !self.connection.state.is_opening();
+        let is_open = !self.connection.state.is_opening();
         let first = self.unsaved.flight.round_trip.timeout();
         let wait = if timeouts == 0 { first } else { first.max(BRISK_WAIT) };
-        let longest = if has_data && silence < LONGEST_OUTAGE { wait.max(OUTAGE_WAIT) } else { LONGEST_WAIT };
+        let longest = if is_open && silence < LONGEST_OUTAGE { wait.max(OUTAGE_WAIT) } else { LONGEST_WAIT };
         wait.saturating_mul(1 << timeouts.saturating_sub(BRISK_TIMEOUTS).min(16))
             .min(longest.min(LONGEST_WAIT))
     }

@@ -5,6 +5,7 @@ mod floods;
 mod fuzz;
 mod linux;
 mod lossy;
+mod provenance;
 mod script;
 mod segments;
 mod takeover;

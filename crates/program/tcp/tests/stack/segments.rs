@@ -408,3 +408,51 @@ fn connect_retries_and_survives_a_simultaneous_open() {
     assert_eq!(script.stack.connect(script.now, id, to), Ok(()));
     assert_eq!(script.stack.connect(script.now, id, to), Err(Error::IsConnected));
 }
+
+#[test]
+fn a_window_that_has_long_been_closed_is_probed_often_and_by_the_clock() {
+    let mut script = Script::listening();
+    script.peer_window = 10;
+    let id = script.handshake();
+    script.write(id, 15);
+    script.expect(&[". 1:11 ack 1"]);
+    script.peer_window = 0;
+    for round in 0..50 {
+        script.wait_ms(7);
+        script.inject(". 1 ack 11");
+        assert!(script.wait_for_timer().as_millis() <= 2000);
+        assert!(round < 20 || script.now.0.is_multiple_of(1_000_000_000));
+        script.expect(&[". 10 ack 1"]);
+    }
+}
+
+#[test]
+fn a_path_that_takes_only_small_packets_gets_them() {
+    let (mut script, id) = Script::connected();
+    script.write(id, 600);
+    let mut quoted = Vec::new();
+    script.stack.transmit(script.now, &mut |packet| quoted = packet[..28].to_vec());
+    let mut icmp = [&[3, 4, 0, 0, 0, 0], &552u16.to_be_bytes()[..], &quoted].concat();
+    smoltcp::wire::Icmpv4Packet::new_unchecked(&mut icmp).fill_checksum();
+    let protocol = smoltcp::wire::IpProtocol::Icmp;
+    script
+        .stack
+        .receive(script.now, &crate::script::ip_packet(crate::CLIENT, crate::SERVICE, protocol, &icmp));
+    script.expect(&[". 1:513 ack 1", ". 513:601 ack 1"]);
+}
+
+#[test]
+fn connections_to_one_server_do_not_run_out_of_ports() {
+    let mut script = Script::listening();
+    for _ in 0..30_000 {
+        let id = script.stack.open(tcp::Protocol::Tcp, tcp::Family::V4);
+        let server = (crate::CLIENT, script.peer_port).into();
+        assert_eq!(script.stack.connect(script.now, id, server), Err(tcp::Error::InProgress));
+        script.own_isn = 0;
+        script.expect(&["S 0"]);
+        ["S. 0 ack 1", "F. 1 ack 1"].into_iter().for_each(|text| script.inject(text));
+        script.stack.close(script.now, id);
+        script.cut();
+        script.inject(". 2 ack 2");
+    }
+}

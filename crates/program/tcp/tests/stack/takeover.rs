@@ -183,3 +183,21 @@ fn in_a_crowd_idle_connections_get_their_acks_after_the_busy_ones() {
     script.wait_ms(700);
     assert_eq!(script.cut().len(), 1100);
 }
+
+#[test]
+fn a_reset_that_may_not_have_been_released_is_sent_again() {
+    let (mut script, id) = Script::connected();
+    script.inject(". 1:3 ack 1");
+    script.write(id, 3);
+    // With data unread, that is a reset.
+    script.stack.close(script.now, id);
+    assert_eq!(script.cut(), [". 1:4 ack 3", "R. 4 ack 3"]);
+    for _ in 0..2 {
+        script.wait_ms(100_000);
+        script.take_over();
+        script.expect(&["R. 4 ack 3"]);
+    }
+    // The client has missed the last bytes, so it asks whether that was meant.
+    script.inject(". 3 ack 1");
+    script.expect(&["R 1"]);
+}

@@ -1,0 +1,249 @@
+//! Scripts for a primary's choice of gateways, with the test as those gateways and as its program.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use replica::{Action, Config, Desired, Epoch, Input, Limits, Replica, ReplicaId, Saved};
+use state::{Journey, Moment};
+use wire::traffic::{Admitted, Inbound, InboundBody, OutboundBody, Source, Stamp};
+use wire::{Durability, GatewayId, NodeId, ServiceId, Term};
+
+const SERVICE: [u8; 4] = [10, 200, 0, 1];
+const CLIENT: [u8; 4] = [10, 1, 0, 1];
+const SYN: u8 = 0x02;
+const RESET: u8 = 0x04;
+const ACK: u8 = 0x10;
+/// Further than any window.
+const FAR: u32 = 1 << 30;
+
+fn segment(from: [u8; 4], to: [u8; 4], flags: u8, sequence: u32, ack: u32, data: &[u8]) -> Bytes {
+    let ip = [0x45, 0, 0, 40 + data.len() as u8, 0, 0, 0, 0, 64, 6, 0, 0];
+    let (ports, rest) = ([0, 80, 0, 80], [0x50, flags, 0, 0, 0, 0, 0, 0]);
+    [&ip[..], &from, &to, &ports, &sequence.to_be_bytes(), &ack.to_be_bytes(), &rest, data].concat().into()
+}
+
+fn node(index: usize) -> NodeId {
+    format!("n{index}").parse().unwrap()
+}
+
+fn gateway(index: usize) -> GatewayId {
+    format!("g{index}").parse().unwrap()
+}
+
+/// It reaches the client's address, and says so when it is asked.
+#[derive(Default)]
+struct Edge {
+    /// Whether it says that it has seen the connection.
+    knows_connection: bool,
+    /// Whether the test, and not the bench, says when it lets packets out.
+    is_slow: bool,
+    admitted: Admitted,
+    packets: usize,
+    was_told_taken: bool,
+}
+
+struct Bench {
+    now: Moment,
+    /// The first is the primary.
+    replicas: Vec<Replica>,
+    term: Term,
+    edges: [Edge; 2],
+    are_private: bool,
+    delivered: Vec<Journey>,
+}
+
+impl Bench {
+    fn new(are_private: bool) -> Self {
+        let now = Moment::default();
+        let start = |index| {
+            let (id, durability, limits) =
+                (ReplicaId::new(index as u64), Durability::Disk, Limits::default());
+            let config = Config { service: ServiceId(1), node: node(index), id, durability, limits };
+            let mut replica = Replica::new(now, config, Saved::default()).unwrap();
+            let members = (0..3).map(node).collect();
+            replica.handle(now, Input::Desired(Desired { generation: 1, members, preferred_primary: None }));
+            replica.handle(now, Input::Gateways((0..2).map(gateway).collect()));
+            replica
+        };
+        let (replicas, (edges, delivered)) = ((0..3).map(start).collect(), Default::default());
+        let mut bench = Self { now, replicas, term: Term::default(), edges, are_private, delivered };
+        bench.replicas[0].create(now).unwrap();
+        bench.wait_ms(2000);
+        bench.term = bench.replicas[0].status().term;
+        bench
+    }
+
+    fn wait_ms(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            self.now = self.now + Duration::from_millis(1);
+            while let Some((from, action)) =
+                (0..3).find_map(|it| Some((it, self.replicas[it].poll(self.now)?)))
+            {
+                self.act(from, action);
+            }
+        }
+    }
+
+    fn act(&mut self, from: usize, action: Action) {
+        let (to, input) = match action {
+            Action::Send { to, message } => {
+                ((0..3).find(|it| node(*it) == to).unwrap(), Input::Peer { from: node(from), message })
+            }
+            Action::Sync(id) => (from, Input::Synced(id)),
+            Action::Copy { .. } => (from, Input::Copied(self.replicas[0].mark().unwrap())),
+            Action::Deliver(_, journey) => return self.delivered.push(journey),
+            Action::ToGateway { to, message } => {
+                return self.edge_hears(usize::from(to == gateway(1)), message.body);
+            }
+            _ => return,
+        };
+        self.replicas[to].handle(self.now, input);
+    }
+
+    fn edge_hears(&mut self, index: usize, body: OutboundBody) {
+        let edge = &mut self.edges[index];
+        match body {
+            OutboundBody::Packet { .. } if edge.is_slow => edge.packets += 1,
+            OutboundBody::Packet { serial, .. } => {
+                edge.packets += 1;
+                edge.admitted.insert(serial);
+            }
+            OutboundBody::Locate(mut sought) => {
+                sought.retain(|it| it.position.is_none() || edge.knows_connection);
+                if !sought.is_empty() {
+                    self.edge_says(index, InboundBody::Claim(sought));
+                }
+            }
+            OutboundBody::Probe => self.edge_says(index, InboundBody::Claim(Vec::new())),
+            OutboundBody::Taken { .. } => edge.was_told_taken = true,
+            _ => {}
+        }
+    }
+
+    fn message(&self, index: usize, waited: Duration, body: InboundBody) -> Input {
+        // Its clock is far from ours.
+        let stamp = Stamp { session: 1, nanos: self.now.0 + (1 << 50), lease_millis: 300 };
+        let (admitted, source) = (self.edges[index].admitted, Source::new(waited, self.are_private));
+        let message = Inbound { service: ServiceId(1), term: self.term, stamp, admitted, source, body };
+        Input::Gateway { from: gateway(index), message }
+    }
+
+    fn edge_says(&mut self, index: usize, body: InboundBody) {
+        let message = self.message(index, Duration::ZERO, body);
+        self.replicas[0].handle(self.now, message);
+    }
+
+    /// Returns whether the program gets it.
+    fn client_sends(&mut self, through: usize, flags: u8, sequence: u32, ack: u32) -> bool {
+        let before = self.delivered.len();
+        self.edge_says(through, InboundBody::Packet(segment(CLIENT, SERVICE, flags, sequence, ack, b"")));
+        self.wait_ms(1);
+        self.delivered.len() > before
+    }
+
+    /// Returns how many packets each gateway gets, until `then_ms` have passed.
+    fn service_sends(&mut self, sequence: u32, ack: u32, data: &[u8], then_ms: u64) -> [usize; 2] {
+        let output = vec![segment(SERVICE, CLIENT, ACK, sequence, ack, data)];
+        self.replicas[0].propose(Epoch { payload: vec![7], synced: false, output });
+        self.wait_ms(then_ms);
+        self.edges.each_mut().map(|edge| std::mem::take(&mut edge.packets))
+    }
+}
+
+#[test]
+fn a_packets_age_counts_the_time_that_its_message_was_under_way() {
+    let mut bench = Bench::new(false);
+    bench.client_sends(0, ACK, 1, 1);
+    bench.service_sends(1, 1, b"answer", 10);
+    bench.client_sends(0, ACK, 1, 7);
+    assert!(bench.delivered.pop().unwrap().age < Duration::from_millis(50));
+
+    let packet = InboundBody::Packet(segment(CLIENT, SERVICE, ACK, 1, 7, b"request"));
+    let message = bench.message(0, Duration::from_secs(3), packet);
+    bench.wait_ms(5000);
+    bench.replicas[0].handle(bench.now, message);
+    bench.wait_ms(1);
+    let Journey { waited, age, .. } = bench.delivered.pop().unwrap();
+    assert_eq!((waited.as_secs(), age.as_secs()), (3, 8));
+}
+
+#[test]
+fn a_segment_of_an_earlier_connection_takes_no_route() {
+    for is_carrier_known in [false, true] {
+        let mut bench = Bench::new(true);
+        bench.edges[1].knows_connection = !is_carrier_known;
+        if is_carrier_known {
+            bench.client_sends(1, ACK, 1, 1);
+        }
+        bench.client_sends(0, ACK, FAR, FAR);
+        assert_eq!(bench.service_sends(1, 1, b"news", 50), [0, 1]);
+        assert!(!bench.client_sends(0, RESET, 1, 0));
+    }
+}
+
+#[test]
+fn a_segment_that_has_lain_in_a_gateway_takes_no_route() {
+    let mut bench = Bench::new(false);
+    bench.client_sends(1, ACK, 1, 1);
+    let packet = InboundBody::Packet(segment(CLIENT, SERVICE, ACK, 1, 1, b"request"));
+    let message = bench.message(0, Duration::from_secs(1), packet);
+    bench.replicas[0].handle(bench.now, message);
+    assert_eq!(bench.service_sends(1, 8, b"answer", 50), [0, 1]);
+    assert_eq!(bench.delivered.len(), 2);
+}
+
+#[test]
+fn a_client_that_stays_silent_is_tried_through_the_other_shared_gateways() {
+    for (are_private, tries) in [(false, 1), (true, 0)] {
+        // Data, and then the probes of a closed window.
+        for (sequence, data) in [(1, &b"answer"[..]), (0, b"")] {
+            let mut bench = Bench::new(are_private);
+            bench.edges[0].knows_connection = true;
+            bench.client_sends(0, ACK, 1, 1);
+            assert_eq!(bench.service_sends(sequence, 1, data, 1000), [1, 0]);
+            assert_eq!(bench.service_sends(sequence, 1, data, 1000), [1, tries]);
+            // One that answers is not.
+            assert_eq!(bench.service_sends(sequence, 1, data, 50), [1, 0]);
+            bench.client_sends(0, ACK, 1, 1);
+            assert_eq!(bench.service_sends(7, 1, b"more", 1000), [1, 0]);
+        }
+    }
+}
+
+#[test]
+fn a_port_whose_reset_was_lost_can_be_used_again_through_another_shared_gateway() {
+    for is_new_primary in [false, true] {
+        let mut bench = Bench::new(false);
+        bench.edges[0].knows_connection = true;
+        if !is_new_primary {
+            bench.client_sends(0, ACK, 1, 1);
+        }
+        bench.client_sends(1, SYN, FAR, 0);
+        assert_eq!(bench.service_sends(1, 1, b"", 50), [0, 1]);
+        assert!(bench.client_sends(1, RESET, 1, 0) && !bench.edges[1].was_told_taken);
+    }
+}
+
+#[test]
+fn another_machines_client_with_the_same_port_is_refused() {
+    let mut bench = Bench::new(true);
+    bench.client_sends(0, ACK, 1, 1);
+    bench.client_sends(1, SYN, FAR, 0);
+    assert_ne!(bench.delivered[0].realm, bench.delivered[1].realm);
+    assert_eq!(bench.service_sends(1, 1, b"", 50), [1, 0]);
+    assert!(!bench.client_sends(1, RESET, 1, 0) && bench.edges[1].was_told_taken);
+}
+
+#[test]
+fn a_gateway_that_is_working_through_its_queue_gets_no_copies() {
+    let mut bench = Bench::new(false);
+    bench.edges[0].is_slow = true;
+    bench.client_sends(0, ACK, 1, 1);
+    (1..=20).for_each(|sequence| assert_eq!(bench.service_sends(sequence, 1, b"x", 2), [1, 0]));
+    for serial in 1..=20 {
+        bench.edges[0].admitted.insert(serial);
+        bench.edge_says(0, InboundBody::Ask);
+        bench.wait_ms(50);
+    }
+    assert_eq!(bench.edges.each_ref().map(|edge| edge.packets), [0, 0]);
+}

@@ -1,0 +1,32 @@
+//! What is known of a client's packet, beyond its bytes. Gateways find it out, and TCP acts on it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The default is for a packet that comes straight from a client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Journey {
+    /// About how long its gateway has had it.
+    pub waited: Duration,
+    /// It reached its gateway no longer ago than this, whatever has stood still since.
+    pub age: Duration,
+    pub realm: Realm,
+}
+
+impl Journey {
+    /// Whether its client may have timed out on it since.
+    pub fn is_late(self) -> bool {
+        self.waited >= Duration::from_millis(200)
+    }
+}
+
+/// Where an address means one client. Machines with gateways of their own may use the same addresses, so each is one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Realm {
+    /// The network that any shared gateway reaches.
+    #[default]
+    Shared,
+    /// The machine of the gateway whose name has this hash.
+    Private(u64),
+}

@@ -1,0 +1,78 @@
+//! A gateway that comes back does no harm, however often it does, and whatever it has kept.
+
+use std::io::{Read, Write};
+use std::net::Shutdown;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use lab::dev::Layout;
+use lab::load::Plan;
+
+use crate::harness::{PATIENCE, TestCluster, assert_unharmed, await_value, light_load};
+
+/// Says how many bytes it has read, and how many of them were not zero.
+const COUNTER: &str = "
+import socket, time
+stream = socket.create_server(('', 7000)).accept()[0]
+zeros, total, others = bytes(1 << 18), 0, 0
+while some := stream.recv(len(zeros)):
+    total += len(some)
+    others += 0 if zeros.startswith(some) else len(some) - some.count(0)
+stream.sendall(b'%d %d' % (total, others))
+stream.close()
+time.sleep(600)
+";
+
+#[test]
+fn what_a_paused_gateway_has_kept_for_4_gib_is_not_taken_for_new() {
+    const WRAP: usize = 1 << 32;
+    const MARK: [u8; 1000] = [7; 1000];
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    std::fs::write(cluster.scratch("counter.py"), COUNTER).unwrap();
+    cluster.ok(
+        "run counter --durability memory --copy counter.py:/counter.py -- /usr/bin/python3 -BS /counter.py",
+    );
+    cluster.ok("dev fault pause g2");
+    cluster.await_route_via(&[1]);
+    let mut stream = cluster.connect("counter", 7000);
+    stream.set_write_timeout(Some(PATIENCE)).unwrap();
+    stream.set_nodelay(true).unwrap();
+
+    // The last route stays, so the mark's first copy lies in g1.
+    cluster.ok("dev fault pause g1");
+    stream.write_all(&MARK).unwrap();
+    cluster.ok("dev fault resume g2");
+    let zeros = vec![0; 1 << 20];
+    stream.write_all(&zeros[MARK.len()..]).unwrap();
+    (1..WRAP / zeros.len()).for_each(|_| stream.write_all(&zeros).unwrap());
+    let unacknowledged = || cluster.ok("dev exec -- ss --tcp --no-header dport = 7000");
+    await_value(unacknowledged, |line| line.split_whitespace().nth(2) == Some("0"));
+
+    cluster.ok("dev fault resume g1");
+    cluster.await_route_via(&[1, 2]);
+    stream.write_all(&zeros[..MARK.len()]).unwrap();
+    stream.shutdown(Shutdown::Write).unwrap();
+    let mut counts = String::new();
+    stream.read_to_string(&mut counts).unwrap();
+    assert_eq!(counts, format!("{} {}", WRAP + MARK.len(), MARK.len()));
+}
+
+/// The faults don't wait for the route, and their period is one that a client's tries keep meeting.
+#[test]
+fn a_gateway_that_flaps_by_the_clock_stalls_no_client() {
+    const DOWN: Duration = Duration::from_millis(330);
+    const UP: Duration = Duration::from_millis(280);
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let load = cluster.load(&[cluster.run_redis("kv", "")], Plan { connections: 32, ..light_load() });
+    let mut next = Instant::now();
+    for (fault, cure) in [[("kill", "restart"); 12], [("pause", "resume"); 12]].concat() {
+        for (step, length) in [(fault, DOWN), (cure, UP)] {
+            cluster.ok(&format!("dev fault {step} g1"));
+            next += length;
+            thread::sleep(next.saturating_duration_since(Instant::now()));
+        }
+    }
+    cluster.await_route_via(&[1, 2]);
+    load.wait_for_answers(200).unwrap();
+    assert_unharmed(load);
+}

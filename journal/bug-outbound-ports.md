@@ -1,0 +1,7 @@
+# A service could open only 28,232 connections a minute to one server
+
+- **Showed.** Beyond 470 a second, a proxy's `connect` failed with `EADDRNOTAVAIL`. Linux has no such limit when the server closes first.
+- **Cause.** Both ends of a close are remembered for a minute, and `connect` avoided every remembered route.
+- **Fix.** It passes over 64 such ports, and then takes the next. The new connection starts ahead of the old one's numbers.
+- **Test.** `connections_to_one_server_do_not_run_out_of_ports`, in `tcp`.
+- **Cost.** None known.
