@@ -13,8 +13,10 @@ deb: build
 demo: build
 	@scripts/as-root scripts/demo
 
-# With fewer than four cores, the tests that need four are listed as ignored.
+# Tests that this machine can't run are listed as ignored.
 SKIPS = $(shell [ "$$(nproc)" -ge 4 ] || echo --features understudy/few-cores)
+SKIPS += $(shell [ "$$(nproc)" -ge 16 ] || echo --features understudy/under-16-cores)
+SKIPS += $(shell grep -qw cpuid_fault /proc/cpuinfo || echo --features understudy/no-cpuid-faults)
 
 test: lint build
 	cargo build --locked --workspace $(SKIPS)

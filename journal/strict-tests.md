@@ -20,8 +20,7 @@ replica that had just left for still there, and said that there was no room.
 
 ## Loads that shrank with the cores (6a7f863, 1778423)
 
-The full loads run everywhere again. Under four cores a failure of such a test is printed as `KNOWN OPEN FAILURE` and the run goes on,
-unless it shows a wrong answer, an early release or a zombie's output: those fail the run on any machine.
+The full loads were run everywhere again, and under four cores their failures were only printed. That [hid lost data](bug-tests-that-could-not-fail.md), and is undone.
 
 ## The five
 

@@ -215,7 +215,7 @@ mod tests {
     #[test]
     fn a_long_round_trip_is_not_taken_for_a_queue() {
         let (longest, achieved) = Pipe::new().run(10e6, 200 * MS, NEAR);
-        assert!(longest < 800 * MS && achieved > 7e6, "{longest:?}, {achieved}");
+        assert!(longest < 700 * MS && achieved > 9e6, "{longest:?}, {achieved}");
     }
 
     #[test]
@@ -266,7 +266,7 @@ mod tests {
             now = now + 100 * MS;
             window.commit_next(now, 1, NEAR);
         }
-        assert!(window.size >= 4 << 20, "{}", window.size);
+        assert_eq!(window.size, 5 << 20);
     }
 
     #[test]

@@ -5,6 +5,7 @@
 //! file, `journal/bug-NAME.md`, and the README's known issues must link to that.
 
 use std::io::{self, Write};
+use std::path::Path;
 use std::thread;
 
 const README: &str = include_str!(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../README.md"));
@@ -27,6 +28,8 @@ fn report(bug: &str, verdict: &Result<(), String>) {
     let section = README.split("\n## ").find(|section| section.starts_with("Known issues"));
     let link = format!("(journal/bug-{bug}.md)");
     assert!(section.is_some_and(|it| it.contains(&link)), "the README's known issues have no link {link}");
+    let journal = format!("{}/../../../journal/bug-{bug}.md", env!("CARGO_MANIFEST_DIR"));
+    assert!(Path::new(&journal).exists(), "there is no journal/bug-{bug}.md");
     let test = thread::current().name().unwrap_or_default().to_owned();
     let line = match verdict {
         Err(seen) => format!("\nEXPECTED FAILURE of {test}, for {bug}: {seen}\n"),

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::harness::{Turn, UNDERSTUDY};
+use crate::harness::{Turn, UNDERSTUDY, assert_went_well};
 
 /// The last figures that it prints.
 fn bench(arguments: &str) -> Value {
@@ -12,8 +12,7 @@ fn bench(arguments: &str) -> Value {
         (Turn::wait(), "--json --heap 4M --rate 200 --connections 8 --warm-up 0s --duration 3s");
     let words = ["bench", arguments, briefly].join(" ");
     let output = Command::new(UNDERSTUDY).args(words.split(' ')).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    serde_json::from_str(String::from_utf8(output.stdout).unwrap().lines().last().unwrap()).unwrap()
+    serde_json::from_str(assert_went_well(output).lines().last().unwrap()).unwrap()
 }
 
 #[test]

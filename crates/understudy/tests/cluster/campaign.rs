@@ -89,6 +89,12 @@ fn a_skipped_dirty_page_is_caught() {
     assert_caught(Bug::SkipDirtyPage, "program", &["no-forgotten-answer", "no-reset"]);
 }
 
+/// No client can see it, since the primary never changes.
+#[test]
+fn a_difference_between_copies_is_caught_with_no_failover() {
+    assert_caught(Bug::SkipDirtyPage, "gateway", &["copies-are-compared"]);
+}
+
 #[test]
 fn a_kernel_object_left_out_of_an_epoch_is_caught() {
     assert_caught(Bug::SkipRecord, "program", &["no-forgotten-answer", "no-gap", "no-reset", "no-crash"]);

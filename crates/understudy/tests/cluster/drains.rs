@@ -16,6 +16,7 @@ use wire::{NodeId, Role};
 use crate::census;
 use crate::harness::{TestCluster, Turn, assert_unharmed, await_value, light_load, machine};
 use crate::sizes::{Size, at_both_sizes};
+use crate::turns::cores;
 
 fn start_drain(cluster: &TestCluster, node: NodeId) -> Child {
     cluster.command(&format!("drain {node}")).stdout(Stdio::null()).spawn().unwrap()
@@ -30,17 +31,16 @@ fn replicas_on_disk(cluster: &TestCluster, node: NodeId) -> usize {
     fs::read_dir(cluster.lab.disk(machine(node)).join("replicas")).unwrap().count()
 }
 
-fn every_node_of_a_full_cluster_is_drained_in_turn_with_never_fewer_than_three_copies(size: Size) {
-    let (nodes, turn) = if size == Size::Full { (6, Turn::on(16)) } else { (4, Turn::on(8)) };
+fn drain_each_in_turn(turn: Turn, nodes: u16, primaries_on_each: usize) {
     let cluster = TestCluster::in_turn(
         turn,
         Layout { nodes, instrumented: true, impatient: true, ..Layout::default() },
     );
-    let targets = cluster.run_many(usize::from(nodes) * 8, "--heap 2M");
+    let targets = cluster.run_many(usize::from(nodes) * primaries_on_each, "--heap 2M");
     let names: Vec<NodeId> = (1..=nodes).map(|number| format!("n{number}").parse().unwrap()).collect();
     await_value(
         || Vec::from_iter(names.iter().map(|node| cluster.node(*node).primaries)),
-        |all| all.iter().all(|it| *it == 8),
+        |all| all.iter().all(|it| *it == primaries_on_each),
     );
     assert!(cluster.services().iter().all(|service| service.racks == 3));
     let load = cluster.load(&targets, Plan { rate: 20, connections: 2, ..light_load() });
@@ -64,7 +64,21 @@ fn every_node_of_a_full_cluster_is_drained_in_turn_with_never_fewer_than_three_c
     assert_unharmed(load);
     assert!(census::epochs_by_copies(&cluster.lab, ended..killed).contains_key(&2));
 }
+
+fn every_node_of_a_full_cluster_is_drained_in_turn_with_never_fewer_than_three_copies(size: Size) {
+    match size {
+        Size::Full => drain_each_in_turn(Turn::on(8), 4, 8),
+        Size::Small => drain_each_in_turn(Turn::wait(), 4, 3),
+    }
+}
 at_both_sizes!(every_node_of_a_full_cluster_is_drained_in_turn_with_never_fewer_than_three_copies);
+
+#[test]
+#[cfg_attr(feature = "under-16-cores", ignore = "needs 16 cores")]
+fn so_is_every_node_of_a_full_cluster_of_six() {
+    assert!(cores() >= 16, "skip it with `--features understudy/under-16-cores`, as `make test` does");
+    drain_each_in_turn(Turn::on(16), 6, 8);
+}
 
 #[test]
 fn all_of_a_services_nodes_are_drained_at_once() {

@@ -113,7 +113,9 @@ fn one_byte_written_to_a_large_copied_file_ships_a_page() {
     assert!(received() - before < 100_000);
 
     cluster.ok(&format!("dev fault kill {}", status.primary.unwrap()));
+    log.longest_wait = Duration::ZERO;
     assert_eq!(log.ask(&format!("poke /large {}", (size << 19) + 1)), "True");
+    assert!(log.longest_wait < PROMISED_STALL, "{:?}", log.longest_wait);
     cluster.ok("cp log:/large copied");
     let copied = fs::read(cluster.scratch("copied")).unwrap();
     let changed = Vec::from_iter((0..).zip(&copied).filter(|(_, byte)| **byte != 0).map(|(at, _)| at));

@@ -6,12 +6,12 @@
 //! leaves the whole of them there.
 
 use std::cell::RefCell;
-use std::fs;
 use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use control::client::Cluster;
 use control::fleet::{Fleet, Scope};
@@ -36,7 +36,8 @@ const LOG_LINES_SHOWN: usize = 25;
 
 pub struct TestCluster {
     pub lab: TemporaryLab,
-    is_sabotaged: bool,
+    /// Whether a difference between copies is the test's own doing.
+    pub is_sabotaged: bool,
     _turn: Turn,
 }
 
@@ -176,7 +177,10 @@ impl TestCluster {
         let address = SocketAddr::new(self.status(name).address.into(), port);
         let clients = self.lab.network(Machine::Clients).unwrap();
         let connect = || clients.within(|| Ok(TcpStream::connect_timeout(&address, PATIENCE)?));
-        let stream = await_value(connect, Result::is_ok).unwrap();
+        let is_refused = |error: &anyhow::Error| {
+            error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::ConnectionRefused)
+        };
+        let stream = await_value(connect, |tried| !tried.as_ref().is_err_and(is_refused)).unwrap();
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
         stream
     }
@@ -261,6 +265,14 @@ fn dispatch_words() -> String {
     format!("--copy '{}:/dispatch' -- /dispatch --port 7000", program.display())
 }
 
+/// For a command that has had a cluster of its own. Returns its standard output.
+#[track_caller]
+pub fn assert_went_well(Output { status, stdout, stderr }: Output) -> String {
+    let said = String::from_utf8_lossy(&stderr);
+    assert!(status.success() && said.lines().all(|line| Alarm::in_line(line).is_none()), "{said}");
+    String::from_utf8(stdout).unwrap()
+}
+
 /// A load for tests in which it matters what clients see, and not how many there are.
 pub fn light_load() -> Plan {
     Plan { rate: 200, connections: 8, max_stall: Some(PROMISED_STALL), ..Plan::default() }
@@ -291,14 +303,20 @@ pub fn assert_unharmed(load: Load) -> Report {
 }
 
 /// The same, but too long a stall is returned, for [`known_bug`]. Anything else still fails the test.
-#[allow(dead_code, reason = "it is needed only while some stall is a known issue")]
 #[track_caller]
+#[allow(dead_code, reason = "only the test of an open bug needs it")]
 pub fn stall_verdict(load: Load) -> Result<(), String> {
-    let Figures { long_stalls, longest_stall_ms, latency, .. } = assert_rightly_answered(load).total;
-    match long_stalls {
-        0 => Ok(()),
-        _ => Err(format!("a client waited {:.0} ms", longest_stall_ms.max(latency.max_ms))),
-    }
+    stall_verdict_up_to(PATIENCE, load)
+}
+
+/// A wait of over `worst` is not the known bug's doing, and fails the test.
+#[track_caller]
+pub fn stall_verdict_up_to(worst: Duration, load: Load) -> Result<(), String> {
+    let report = assert_rightly_answered(load);
+    let longest =
+        Duration::from_secs_f64(report.total.longest_stall_ms.max(report.total.latency.max_ms) / 1000.0);
+    assert!(report.ok || longest <= worst, "{report}");
+    if report.ok { Ok(()) } else { Err(format!("a client waited {longest:.1?}")) }
 }
 
 #[track_caller]

@@ -9,7 +9,9 @@ use control::health::State;
 use lab::dev::{DiskFault, Lag, Layout, Machine};
 use lab::load::{Load, Plan};
 
-use crate::harness::{TestCluster, assert_unharmed, await_flow, await_value, light_load, reference_load};
+use crate::harness::{
+    TestCluster, assert_unharmed, await_flow, await_value, light_load, reference_load, stall_verdict_up_to,
+};
 use crate::sizes::{Size, at_both_sizes};
 
 /// Three nodes, so that nothing can take a backup's place.
@@ -108,19 +110,29 @@ fn a_backup_whose_packets_turn_200_ms_late_stays_fit_for_a_failover(size: Size) 
 at_both_sizes!(a_backup_whose_packets_turn_200_ms_late_stays_fit_for_a_failover);
 
 /// Nothing commits until that copy has ended.
-fn a_primary_may_die_just_as_a_far_backup_begins_to_copy(size: Size) {
+fn die_as_a_copy_begins<T>(size: Size, delay_ms: u32, judge: fn(Load) -> T) -> T {
     let scene = Scene::new(size, 200 << 20);
     let (cluster, [late, other]) = (&scene.cluster, scene.backups);
     scene.strike("pause", late);
     cluster.await_state("service", State::Degraded);
     size.await_flow(&scene.load, 4);
-    let lag = Lag { delay_ms: 150, jitter_ms: 0, duplicate_percent: 0 };
+    let lag = Lag { delay_ms, jitter_ms: 0, duplicate_percent: 0 };
     let _lagging = cluster.lab.lag(late, &[scene.primary, other], lag).unwrap();
     scene.strike("resume", late);
     await_value(|| fs::read_to_string(cluster.lab.log(late)).unwrap().contains("copying source="), |it| *it);
     scene.strike("kill", scene.primary);
     size.await_flow(&scene.load, 3);
-    assert_unharmed(scene.load);
+    judge(scene.load)
+}
+
+fn a_primary_may_die_just_as_a_backup_200_ms_away_begins_to_copy(size: Size) {
+    let judge = |load| stall_verdict_up_to(Duration::from_secs(6), load);
+    known_bug::may_show("far-backup-that-copies", die_as_a_copy_begins(size, 200, judge));
+}
+at_both_sizes!(a_primary_may_die_just_as_a_backup_200_ms_away_begins_to_copy);
+
+fn a_primary_may_die_just_as_a_far_backup_begins_to_copy(size: Size) {
+    die_as_a_copy_begins(size, 150, assert_unharmed);
 }
 at_both_sizes!(a_primary_may_die_just_as_a_far_backup_begins_to_copy);
 

@@ -5,9 +5,11 @@ use std::time::{Duration, Instant};
 
 use control::health::State;
 use lab::dev::Layout;
+use rand::Rng;
 use rustix::process::Pid;
 
-use crate::harness::{TestCluster, assert_unharmed, await_value, light_load};
+use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, seeded_random};
+use crate::moves::{crash_and_drain, four_nodes};
 
 #[test]
 fn what_does_not_fit_is_refused_with_the_reason_and_changes_nothing() {
@@ -55,6 +57,20 @@ fn a_program_that_passes_its_memory_limit_fails_alone_and_does_not_fail_over() {
         "{logs}"
     );
     assert_unharmed(load);
+}
+
+#[test]
+fn the_limits_on_memory_and_disk_hold_after_a_crash_and_a_drain() {
+    let cluster = TestCluster::with(four_nodes());
+    cluster.ok("run box --memory 100M --disk 8M -- sleep infinity");
+    let status =
+        |line: String| cluster.command(&format!("exec box -- {line}")).output().unwrap().status.code();
+    crash_and_drain(&cluster, "box", || {
+        let write = |megabytes| status(format!("dd if=/dev/urandom of=/tmp/file bs=1M count={megabytes}"));
+        assert_eq!([write(9), write(4)], [Some(1), Some(0)]);
+        let fill = |megabytes| status(format!("/usr/bin/python3 -c 'b\"x\" * ({megabytes} << 20)'"));
+        assert_eq!([fill(200), fill(20)], [Some(137), Some(0)]);
+    });
 }
 
 #[test]
@@ -123,8 +139,9 @@ fn a_list_of_files_too_long_for_etcd_reaches_every_replica() {
     fs::create_dir(&tree).unwrap();
     fs::write(tree.join("greeting"), "hello\n").unwrap();
     // Links are the cheapest way to a long list that doesn't compress.
+    let mut random = seeded_random();
     for number in 0..control::LARGEST_VALUE / 3000 {
-        let target: String = (0..4000).map(|_| rand::random_range('a'..='z')).collect();
+        let target: String = (0..4000).map(|_| random.random_range('a'..='z')).collect();
         std::os::unix::fs::symlink(target, tree.join(number.to_string())).unwrap();
     }
     cluster.ok("run many --copy tree:/tree -- sleep 600");

@@ -1,7 +1,7 @@
 //! The local cluster itself, since every fault test relies on its faults being what they are said to be.
 
 use std::fs;
-use std::io::{ErrorKind, Read};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::path::Path;
 use std::time::Duration;
@@ -143,4 +143,12 @@ fn a_wiped_rack_rejoins_with_its_etcd_member() {
     cluster.ok("dev fault kill e2");
     await_value(|| cluster.command("drain n1").output().unwrap(), |drain| drain.status.success());
     await_value(|| cluster.node("n1".parse().unwrap()), |node| node.state == NodeState::Drained);
+}
+
+#[test]
+#[should_panic(expected = "c2: thread 'helper' panicked at")]
+fn a_panic_in_any_log_fails_the_test() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let mut log = fs::File::options().append(true).open(cluster.lab.log(Machine::Control(2))).unwrap();
+    writeln!(log, "thread 'helper' panicked at src/helper.rs:1:1:").unwrap();
 }

@@ -1,5 +1,7 @@
 //! What the tests of ordinary programs share: their sources, a steady client, and moving a service under it.
 
+use std::io::ErrorKind;
+use std::net::{Ipv4Addr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -33,18 +35,29 @@ pub fn prepare(cluster: &TestCluster, script: &str) {
 /// Kills a service's primary, and then drains the next one. `serves` runs before and after each.
 pub fn crash_and_drain(cluster: &TestCluster, name: &str, mut serves: impl FnMut()) {
     serves();
+    let address = cluster.status(name).address;
     let crashed = cluster.await_state(name, State::Protected).primary.unwrap();
     cluster.ok(&format!("dev fault kill {crashed}"));
+    assert_answers_in_time(cluster, address);
     let has_moved = |primary: &Option<_>| primary.is_some_and(|primary| primary != crashed);
     await_value(|| cluster.status(name).primary, has_moved);
     serves();
     cluster.ok(&format!("dev fault restart {crashed}"));
     let drained = cluster.await_state(name, State::Protected).primary.unwrap();
     cluster.ok(&format!("drain {drained}"));
+    assert_answers_in_time(cluster, address);
     serves();
     let after = cluster.await_state(name, State::Protected);
     assert!(after.primary != Some(drained) && after.restarts == 0, "{after:?}");
     cluster.ok(&format!("undrain {drained}"));
+}
+
+/// Knocks at a port where nothing listens. The refusal is output like any other, so it shows that the
+/// service commits, whatever its program speaks.
+#[track_caller]
+pub fn assert_answers_in_time(cluster: &TestCluster, service: Ipv4Addr) {
+    let knock = cluster.among_clients(|| TcpStream::connect_timeout(&(service, 1).into(), PROMISED_STALL));
+    assert_eq!(knock.unwrap_err().kind(), ErrorKind::ConnectionRefused);
 }
 
 /// A client that makes one checked exchange after another, on a thread of its own.

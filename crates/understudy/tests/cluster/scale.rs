@@ -9,8 +9,11 @@ use control::health::State;
 use control::status::{NodeState, ServiceStatus};
 use lab::dev::{Action, Layout, Machine, Target};
 use lab::load::Plan;
+use rand::Rng;
 
-use crate::harness::{TestCluster, Turn, UNDERSTUDY, assert_unharmed, await_value, light_load};
+use crate::harness::{
+    TestCluster, Turn, UNDERSTUDY, assert_unharmed, assert_went_well, await_value, light_load, seeded_random,
+};
 
 /// The fourth rack has nothing but nodes.
 fn four_racks() -> Layout {
@@ -32,7 +35,7 @@ fn is_protected(status: &ServiceStatus) -> bool {
 /// The benchmark itself fails on a reset, a wrong answer, a stall of 3 s, or a service that stays unprotected.
 #[test]
 fn a_small_fleet_outlives_a_killed_rack_a_paused_rack_and_drains() {
-    let (_turn, folder) = (Turn::wait(), tempfile::tempdir().unwrap());
+    let (_turn, folder) = (Turn::on(8), tempfile::tempdir().unwrap());
     let plot = folder.path().join("plot.svg");
     let output = Command::new(UNDERSTUDY)
         .args("bench scale --nodes 8 --racks 4 --services 24 --busiest 40 --drained 2".split(' '))
@@ -40,9 +43,8 @@ fn a_small_fleet_outlives_a_killed_rack_a_paused_rack_and_drains() {
         .arg(&plot)
         .output()
         .unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 
-    let summary: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let summary: serde_json::Value = serde_json::from_str(&assert_went_well(output)).unwrap();
     let kill = &summary["phases"][1];
     assert_eq!(kill["name"], "kill");
     for figure in ["most_unprotected", "new_primaries", "moves", "copied_bytes"] {
@@ -103,7 +105,7 @@ fn a_file_that_many_services_share_is_stored_once_on_each_node_and_not_sent_for_
     let cluster = TestCluster::with(Layout { link_mbit: Some(1000), ..four_racks() });
     fs::write(
         cluster.scratch("shared"),
-        Vec::from_iter((0..SIZE / 8).flat_map(|_| rand::random::<[u8; 8]>())),
+        Vec::from_iter(seeded_random().random_iter::<u8>().take(SIZE as usize)),
     )
     .unwrap();
     let lines = (0..SERVICES).map(|number| format!("s{number} --copy shared:/shared -- sleep 600\n"));

@@ -2,26 +2,26 @@
 //! can be made to fail and less optimization, and they unwind where these abort.
 
 use std::path::Path;
+use std::time::Duration;
 
 use control::health::State;
 use control::status::ServiceStatus;
 use lab::dev::{Action, Layout, Target};
 use lab::load::Plan;
 
-use crate::harness::{TestCluster, Turn, UNDERSTUDY, assert_unharmed, await_value};
-use crate::sizes::Size;
+use crate::harness::{TestCluster, Turn, UNDERSTUDY, assert_unharmed, await_value, stall_verdict_up_to};
+use crate::sizes::{Size, at_both_sizes};
 
-#[test]
-fn the_release_build_survives_a_crash_a_drain_and_a_power_cut() {
+fn the_release_build_survives_a_crash_a_drain_and_a_power_cut(size: Size) {
     let program = Path::new(UNDERSTUDY).ancestors().nth(2).unwrap().join("release/understudy");
     assert!(program.exists(), "build it first: make build");
     let layout = Layout { nodes: 4, volatile_disks: false, ..Layout::default() };
-    let cluster = TestCluster::of_program(&program, Turn::wait(), layout);
+    let cluster = TestCluster::of_program(&program, Turn::on(8), layout);
     let jobs = cluster.run_dispatch("jobs", "--durability disk", "--heap 16M --journal /tmp/journal");
     let targets = [jobs, cluster.run_redis("kv", "--durability disk")];
-    let load = cluster.load(&targets, Plan { saves: 0.02, ..Size::Small.load() });
+    let load = cluster.load(&targets, Plan { saves: 0.02, ..size.load() });
     let settle = || {
-        load.wait_for_answers(500).unwrap();
+        size.await_flow(&load, 1);
         let is_settled = |it: &ServiceStatus| it.state == State::Protected && it.leaving.is_empty();
         await_value(|| cluster.services(), |all| all.iter().all(is_settled));
     };
@@ -29,7 +29,7 @@ fn the_release_build_survives_a_crash_a_drain_and_a_power_cut() {
     settle();
     let crashed = cluster.status("jobs").primary.unwrap();
     cluster.ok(&format!("dev fault kill {crashed}"));
-    load.wait_for_answers(500).unwrap();
+    size.await_flow(&load, 1);
     cluster.ok(&format!("dev fault restart {crashed}"));
 
     settle();
@@ -42,5 +42,11 @@ fn the_release_build_survives_a_crash_a_drain_and_a_power_cut() {
     cluster.lab.fault(Action::Restart, &[Target::Nodes, Target::Etcd, Target::Control]).unwrap();
     load.outage_ends();
     settle();
-    assert_unharmed(load);
+    match size {
+        Size::Full => {
+            known_bug::may_show("backlog-after-outage", stall_verdict_up_to(Duration::from_secs(20), load))
+        }
+        Size::Small => drop(assert_unharmed(load)),
+    }
 }
+at_both_sizes!(the_release_build_survives_a_crash_a_drain_and_a_power_cut);

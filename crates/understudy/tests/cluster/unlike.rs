@@ -9,7 +9,7 @@ use control::health::State;
 use lab::dev::{Layout, Machine, Oddity};
 use sandbox::CpuFeatures;
 
-use crate::harness::{TestCluster, await_value};
+use crate::harness::{PROMISED_STALL, TestCluster, await_value};
 use crate::moves::{crash_and_drain, four_nodes, prepare};
 
 const LIBC: &str = "/usr/lib/x86_64-linux-gnu/libc.so.6";
@@ -53,18 +53,31 @@ impl Witness {
 }
 
 #[test]
-fn a_service_keeps_its_libc_and_its_cpu_features_on_machines_that_have_others() {
+fn a_service_keeps_its_libc_on_machines_that_have_others() {
+    assert_always_told("libc", |cluster| format!("for {}", cluster.status("witness").primary.unwrap()));
+}
+
+#[test]
+#[cfg_attr(feature = "no-cpuid-faults", ignore = "needs a processor that can trap `cpuid`")]
+fn a_service_sees_only_the_cpu_features_that_all_machines_have() {
+    assert!(
+        CpuFeatures::can_be_hidden(),
+        "skip it with `--features understudy/no-cpuid-faults`, as `make test` does"
+    );
+    assert_always_told("cpu", |_| "pni".into());
+}
+
+/// Old processes and new ones are told the same, wherever the service has moved.
+fn assert_always_told(question: &str, expected_at_first: fn(&TestCluster) -> String) {
     let libraries = tempfile::tempdir().unwrap();
     let cluster = unlike_machines(libraries.path());
     cluster.ok(&format!("run witness --copy witness:/witness -- {SERVE}"));
     let mut old = Witness::call(&cluster, "witness");
-    let (libc, cpu) = (old.ask("libc"), old.ask("cpu"));
-    assert_eq!(libc, format!("for {}", cluster.status("witness").primary.unwrap()));
-    assert_eq!(cpu == "pni", CpuFeatures::can_be_hidden(), "it must see only what all nodes have: {cpu}");
+    let expected = expected_at_first(&cluster);
 
     crash_and_drain(&cluster, "witness", || {
         for witness in [&mut old, &mut Witness::call(&cluster, "witness")] {
-            assert_eq!([witness.ask("libc"), witness.ask("cpu")], [&libc[..], &cpu]);
+            assert_eq!(witness.ask(question), expected);
         }
     });
 }
@@ -86,6 +99,7 @@ fn a_service_that_has_moved_loads_a_new_library_from_its_image() {
     fs::remove_file(cluster.scratch("image.tar")).unwrap();
 
     let mut witness = Witness::call(&cluster, "witness");
+    witness.0.get_ref().set_read_timeout(Some(PROMISED_STALL)).unwrap();
     crash_and_drain(&cluster, "witness", || assert_eq!(witness.ask("libc"), "stable"));
     // No node that was given the image at the start may be left with it.
     for node in cluster.status("witness").members {

@@ -23,8 +23,14 @@ pub fn all() -> Vec<Trial> {
         more_processes_than_the_host_keeps_all_finish,
         more_processes_than_can_lock_memory_all_finish,
         a_thread_that_keeps_taking_a_lock_does_not_starve_another,
-        cpuid_shows_only_the_features_asked_for,
     ]
+    .into_iter()
+    .chain(crate::trials![cpuid_shows_only_the_features_asked_for].into_iter().map(needs_cpuid_faults))
+    .collect()
+}
+
+fn needs_cpuid_faults(trial: Trial) -> Trial {
+    trial.with_ignored_flag(!std::fs::read_to_string("/proc/cpuinfo").unwrap().contains("cpuid_fault"))
 }
 
 fn shell(options: &[&str], script: &str) -> Finished {
@@ -130,9 +136,8 @@ fn a_thread_that_keeps_taking_a_lock_does_not_starve_another() {
 fn cpuid_shows_only_the_features_asked_for() {
     let levels = "/lib64/ld-linux-x86-64.so.2 --help | grep x86-64-v2";
     assert!(shell(&[], levels).expect_success().contains("supported"));
-    let can_hide = std::fs::read_to_string("/proc/cpuinfo").unwrap().contains("cpuid_fault");
     let limited = shell(&["--cpu-features", "pni,xsave,osxsave,xsavec"], levels).expect_success();
-    assert_eq!(limited.contains("supported"), !can_hide, "{limited}");
+    assert!(!limited.contains("supported"), "{limited}");
 }
 
 fn more_processes_than_the_host_keeps_all_finish() {

@@ -4,12 +4,14 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use libtest_mimic::Trial;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
-use crate::programs::{Finished, Running, cases_of, compile, folder, sandbox, sandbox_with, within_patience};
+use crate::programs::{
+    Finished, PATIENCE, Running, cases_of, compile, folder, sandbox, sandbox_with, within_patience,
+};
 
 pub fn all() -> Vec<Trial> {
     let mut trials = crate::trials![
@@ -66,12 +68,20 @@ fn attempt(escapes: &Path, case: &str, number: usize) -> Finished {
     let pid = format!("HOST_PID={}", victim.child.id());
 
     let options = ["--env", &folder, "--env", &pid, "--env", &format!("ATTEMPT={number}")];
-    // A program that has damaged its kernel unnoticed may well hang, which is its own affair.
-    let (inner, mut limited) = (sandbox_with(&options, escapes), Command::new("timeout"));
-    limited.args(["--foreground", "-sKILL", "25"]).arg(inner.get_program()).args(inner.get_args()).arg(case);
-    let began = std::time::Instant::now();
-    let finished = Running::start(limited.stdin(std::process::Stdio::null())).finish();
-    assert!(case.starts_with("scribbling") || began.elapsed().as_secs() < 25, "{case} hung");
+    let mut running =
+        Running::start(sandbox_with(&options, escapes).arg(case).stdin(std::process::Stdio::null()));
+    let began = Instant::now();
+    let has_hung = within_patience(|| {
+        let has_ended = running.child.try_wait().unwrap().is_some();
+        (has_ended || began.elapsed().as_secs() >= 25).then_some(!has_ended)
+    }) == Some(true);
+    // A program that has damaged its kernel unnoticed may well hang, which is its own affair. Its supervisor
+    // may not, so it must still notice when the program is killed.
+    if has_hung {
+        assert!(case.starts_with("scribbling"), "{case} hung");
+        host_processes(&running).into_iter().for_each(|pid| _ = kill_process(pid, Signal::KILL));
+    }
+    let finished = running.finish();
 
     assert_eq!(host.path().read_dir().unwrap().count(), 1);
     assert_eq!(fs::read_to_string(host.path().join("secret")).unwrap(), "untouched");
@@ -197,7 +207,9 @@ fn stopping_host_processes_from_outside_only_costs_time() {
     let script = "for i in $(seq 100); do echo $i | cat; done | awk '{ sum += $1 } END { print sum }'";
     let mut running = Running::start(&mut sandbox(&["--restore-every", "30ms", "--", "bash", "-c", script]));
     let mut signals_taken = 0;
+    let start = Instant::now();
     while running.child.try_wait().unwrap().is_none() {
+        assert!(start.elapsed() < PATIENCE);
         for signal in [Signal::STOP, Signal::CONT] {
             kill_process(running.pid(), signal).unwrap();
             // They are the template's group, which doesn't exist at the very start and end.

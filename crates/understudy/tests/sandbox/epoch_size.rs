@@ -77,7 +77,9 @@ fn rewriting_one_page_fills_no_epoch() {
         let count = format!("count={blocks}");
         let command = ["/bin/sh", "-c", "dd if=/dev/zero of=/dev/null bs=8192 $0 status=none", &count];
         let (mut sandbox, mut most) = (embedded::start(embedded::setup(&command, &[], folder.path())), 0);
+        let start = Instant::now();
         while sandbox.exit_status().is_none() {
+            assert!(start.elapsed() < PATIENCE);
             run_for(&mut sandbox, Duration::from_micros(200)).unwrap();
             most = most.max(sandbox.dirty_bytes());
         }

@@ -13,6 +13,7 @@ mod programs;
 mod racing;
 mod restoring;
 mod servers;
+mod syncing;
 mod syscalls;
 mod turns;
 
@@ -47,6 +48,7 @@ fn main() {
         racing::all(),
         restoring::all(),
         servers::all(),
+        syncing::all(),
         syscalls::all(),
         turns::all(),
     ];

@@ -82,7 +82,9 @@ fn threads_that_a_save_wakes_do_not_tear_its_cut() {
         read,
         &|outcome| matches!(outcome, Outcome::Output { exit, .. } if *exit == killed),
     );
+    let start = Instant::now();
     while !sandbox.is_asleep() {
+        assert!(start.elapsed() < PATIENCE);
         run_and_cut(&mut sandbox);
     }
 }

@@ -38,11 +38,20 @@ pub struct Run {
     pub services: Vec<ServiceStatus>,
     /// Nodes whose drain never ended.
     pub stuck_drains: Vec<Machine>,
+    /// Commands that failed, and drains that were refused.
+    pub refusals: Vec<Refusal>,
     /// How far apart the machines' true clocks may have been.
     pub clock_error_micros: Micros,
     /// Packets that the capture missed.
     pub missed_packets: u64,
     pub host: Host,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Refusal {
+    /// From the asking to the error.
+    pub strike: Strike,
+    pub error: String,
 }
 
 #[derive(Clone, Debug)]

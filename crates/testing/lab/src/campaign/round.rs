@@ -87,7 +87,7 @@ impl Round<'_> {
             at_once(0..usize::from(self.settings.services), |number| self.start_service(lab, number))?;
         let loads = Loads::from_iter(loads);
 
-        let mut stage = Stage::new(lab, &loads, self.settings.mending.into())?;
+        let mut stage = Stage::new(lab, &loads, self.settings.mending.into(), self.seed)?;
         let mut random = StdRng::seed_from_u64(self.seed);
         let (mut services, mut mended) = stage.await_mending()?;
         let watch = Watch::start(lab.scratch())?;
@@ -108,7 +108,7 @@ impl Round<'_> {
         }
         let services = if mended { stage.await_mending()?.0 } else { services };
 
-        let Stage { strikes, stuck_drains, .. } = stage;
+        let Stage { strikes, stuck_drains, refusals, .. } = stage;
         at_once(loads, |(name, (_, load))| {
             let report = serde_json::to_vec(&load.finish()?)?;
             Ok(fs::write(self.record.path(Record::LOADS, &format!("{name}.json")), report)?)
@@ -119,6 +119,7 @@ impl Round<'_> {
             strikes,
             services,
             stuck_drains,
+            refusals: refusals.into_inner().expect("no step has panicked"),
             clock_error_micros: 0,
             missed_packets: output.finish()?,
             host: watch.finish()?,

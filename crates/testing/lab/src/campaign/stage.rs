@@ -2,21 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
+use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use control::client::Cluster;
-use control::fleet::Scope;
+use control::fleet::{COPIES, Scope};
 use control::health::State;
 use control::status::ServiceStatus;
-use rand::seq::IndexedRandom;
+use rand::prelude::*;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::runtime::Runtime;
 use wire::{NodeId, ServiceName};
 
 use super::draw::Step;
-use super::record::now;
+use super::record::{Micros, Refusal, now};
 use super::{Comeback, Fault, Strike};
 use crate::dev::{Action, Lagging, Machine, Target, TemporaryLab};
 use crate::load::Load;
@@ -38,8 +39,10 @@ pub struct Stage<'a> {
     runtime: Runtime,
     /// How long a cluster with no fault in it may take to protect every service, or to finish a drain.
     patience: Duration,
+    seed: u64,
     pub strikes: Vec<Strike>,
     pub stuck_drains: Vec<Machine>,
+    pub refusals: Mutex<Vec<Refusal>>,
 }
 
 /// What is needed to undo a fault, beyond the fault itself.
@@ -50,10 +53,20 @@ enum Grip {
 }
 
 impl<'a> Stage<'a> {
-    pub fn new(lab: &'a TemporaryLab, loads: &'a Loads, patience: Duration) -> Result<Self> {
+    pub fn new(lab: &'a TemporaryLab, loads: &'a Loads, patience: Duration, seed: u64) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let (strikes, stuck_drains) = Default::default();
-        Ok(Self { lab, loads, cluster: Cluster::open(lab.home())?, runtime, patience, strikes, stuck_drains })
+        let (strikes, stuck_drains, refusals) = Default::default();
+        Ok(Self {
+            lab,
+            loads,
+            cluster: Cluster::open(lab.home())?,
+            runtime,
+            patience,
+            seed,
+            strikes,
+            stuck_drains,
+            refusals,
+        })
     }
 
     /// Returns when every fault has been undone. Steps that find nothing to strike are left out.
@@ -121,7 +134,8 @@ impl<'a> Stage<'a> {
     }
 
     fn inflict(&self, fault: &Fault) -> Result<Option<Grip>> {
-        let lab = self.lab;
+        let (lab, began) = (self.lab, now());
+        let mut random = StdRng::seed_from_u64(self.seed ^ self.strikes.len() as u64);
         let signal = |pid: Option<Pid>, signal| pid.filter(|pid| kill_process(*pid, signal).is_ok());
         match *fault {
             Fault::Kill { ref machines, .. } => lab.fault(Action::Kill, &targets(machines))?,
@@ -144,25 +158,37 @@ impl<'a> Stage<'a> {
                 return Ok(signal(lab.supervisor(machine, service), Signal::STOP).map(Grip::Stopped));
             }
             Fault::KillProgram { machine, service } => {
-                let victim = lab.program_processes(machine, service).choose(&mut rand::rng()).copied();
+                let victim = lab.program_processes(machine, service).choose(&mut random).copied();
                 return Ok(signal(victim, Signal::KILL).map(|_| Grip::None));
             }
             Fault::Harass { .. } => {}
             Fault::Overload { service, rate } => self.loads[&service].1.set_rate(rate),
-            // Other faults may make it fail, and what it had done by then must do no harm either.
             Fault::Command { ref words } => {
                 if let Err(error) = lab.order(&Vec::from_iter(words.split(' '))) {
-                    println!("  (only a remark) {error:#}");
+                    self.note_refusal(fault, began, &error);
                 }
             }
-            // It may be refused, while other faults leave no room or no control plane.
+            // With no node to spare, the right answer is a refusal.
+            Fault::Drain { .. } if usize::from(lab.layout().nodes) <= COPIES + self.gone().iter().count() => {
+                return Ok(None);
+            }
             Fault::Drain { machine } => {
-                if self.runtime.block_on(self.cluster.drain(&[node_on(machine)])).is_err() {
+                if let Err(error) = self.runtime.block_on(self.cluster.drain(&[node_on(machine)])) {
+                    self.note_refusal(fault, began, &error);
                     return self.undo(fault, Grip::None).map(|()| None);
                 }
             }
         }
         Ok(Some(Grip::None))
+    }
+
+    /// The checker judges whether other faults gave cause for it.
+    fn note_refusal(&self, fault: &Fault, began: Micros, error: &anyhow::Error) {
+        let strike = Strike { fault: fault.clone(), micros: began..now() };
+        self.refusals
+            .lock()
+            .expect("no step has panicked")
+            .push(Refusal { strike, error: format!("{error:#}") });
     }
 
     fn undo(&self, fault: &Fault, grip: Grip) -> Result<()> {

@@ -71,6 +71,15 @@ impl TemporaryLab {
     }
 }
 
+impl Drop for TemporaryLab {
+    /// Its logs are about to be deleted.
+    fn drop(&mut self) {
+        if let Some((_, line)) = self.alarms().first() {
+            eprintln!("in the log of {line}");
+        }
+    }
+}
+
 impl Deref for TemporaryLab {
     type Target = Lab;
 

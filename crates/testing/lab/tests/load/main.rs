@@ -8,12 +8,14 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use dispatch::{Mode, Pattern, Settings};
 use lab::load::{Load, Plan, Protocol, Report, Target, ViolationKind, check_saved, read_history};
 
 use crate::meddler::{Fault, meddle};
+
+const PATIENCE: Duration = Duration::from_secs(60);
 
 fn listen() -> (TcpListener, SocketAddr) {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
@@ -105,7 +107,9 @@ fn run_with(fault: Fault, server: Target, plan: &Plan) -> Report {
     let armed = Box::leak(Box::new(AtomicBool::new(false)));
     let load = Load::start(&[meddle(server, fault, armed)], plan).unwrap();
     armed.store(true, Ordering::Relaxed);
+    let began = Instant::now();
     while armed.load(Ordering::Relaxed) {
+        assert!(began.elapsed() < PATIENCE);
         thread::sleep(Duration::from_millis(1));
     }
     load.finish().unwrap()
@@ -157,6 +161,22 @@ fn a_connection_that_falls_silent_is_a_stall_and_is_unanswered() {
     assert_caught(&report, ViolationKind::Unanswered, "still waits");
     assert_caught(&report, ViolationKind::LongStall, "stalled");
     assert!(report.total.longest_stall_ms >= 2000.0);
+}
+
+#[test]
+fn requests_that_wait_ever_longer_are_a_stall_though_answers_keep_coming() {
+    let plan = Plan {
+        connections: 1,
+        rate: 200,
+        max_stall: Some(Duration::from_secs(1)),
+        writes: 0.0,
+        ..small_plan()
+    };
+    let armed = Box::leak(Box::new(AtomicBool::new(false)));
+    let load = Load::start(&[meddle(dispatch(Mode::Pool, None), Fault::Dawdle, armed)], &plan).unwrap();
+    armed.store(true, Ordering::Relaxed);
+    load.wait_for_answers(8).unwrap();
+    assert_caught(&load.finish().unwrap(), ViolationKind::LongStall, "a request waited");
 }
 
 #[test]

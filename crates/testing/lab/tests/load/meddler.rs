@@ -4,7 +4,7 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use dispatch::protocol::{Answer, Operation, Request};
 use lab::load::{Protocol, Target};
@@ -19,6 +19,8 @@ pub enum Fault {
     AskOther(SocketAddr),
     Reset,
     Hang,
+    /// From then on, its connection gets answers more slowly than it asks.
+    Dawdle,
 }
 
 struct Peer(BufReader<TcpStream>, Protocol);
@@ -86,9 +88,11 @@ pub fn meddle(server: Target, fault: Fault, armed: &'static AtomicBool) -> Targe
 }
 
 fn relay(mut client: Peer, server: Target, fault: Fault, armed: &AtomicBool) -> io::Result<()> {
+    let (began, mut pause) = (Instant::now(), Duration::ZERO);
     let connect = |address| loop {
         match TcpStream::connect(address) {
             Ok(stream) => return Peer::new(stream, server.protocol),
+            Err(error) if began.elapsed() > crate::PATIENCE => panic!("{address}: {error}"),
             Err(_) => thread::sleep(Duration::from_millis(10)),
         }
     };
@@ -107,8 +111,13 @@ fn relay(mut client: Peer, server: Target, fault: Fault, armed: &AtomicBool) -> 
                     Some(Duration::ZERO),
                 )?);
             }
+            Some(Fault::Dawdle) => {
+                pause = Duration::from_millis(50);
+                server.ask(&request)?
+            }
             Some(Fault::Hang) => return io::copy(&mut client.0, &mut io::sink()).map(drop),
         };
+        thread::sleep(pause);
         client.0.get_ref().write_all(&answer)?;
     }
 }

@@ -7,14 +7,15 @@ use std::net::TcpStream;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::Instant;
 
 use control::health::State;
-use lab::dev::Machine;
+use lab::dev::{Layout, Machine};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{three_nodes, through_a_failover, with_a_failover};
-use crate::harness::{PATIENCE, await_value};
-use crate::moves::{Steady, prepare};
+use crate::harness::{PATIENCE, TestCluster, await_value, machine};
+use crate::moves::{Steady, assert_answers_in_time, prepare};
 
 fn nginx_configuration(answer: &str) -> String {
     let temporary =
@@ -96,18 +97,27 @@ fn sessions_go_on_through_failovers_and_commands_happen_once() {
     };
     type_and_see("kept=$((6 * 7)); echo $WHERE $PWD $(tty)\n", "inside /tmp /dev/pts/0");
 
+    let address = cluster.status("box").address;
     let is_over = &AtomicBool::new(false);
     let (mut to_echo, mut from_echo) = (echo.stdin.take().unwrap(), echo.stdout.take().unwrap());
     let line = |number: usize| format!("{number}\n").repeat(1000);
     let (appended, sent, echoed) = thread::scope(|scope| {
-        let until_over = || (0..).take_while(|_| !is_over.load(Ordering::Relaxed));
+        // If a failover fails the test, nothing else ends these threads.
+        let deadline = Instant::now() + 3 * PATIENCE;
+        let until_over =
+            move || (0..).take_while(move |_| !is_over.load(Ordering::Relaxed) && Instant::now() < deadline);
         let cluster = &cluster;
         let append = move |number| cluster.ok(&format!("exec box -- sh -c 'echo {number} >> ledger'"));
         let appended = scope.spawn(move || until_over().map(append).count());
         let sent = scope
             .spawn(move || until_over().map(|it| to_echo.write_all(line(it).as_bytes()).unwrap()).count());
         let echoed = scope.spawn(move || std::io::read_to_string(&mut from_echo).unwrap());
-        (0..3).for_each(|_| with_a_failover(cluster, "box", |kill| kill()));
+        (0..3).for_each(|_| {
+            with_a_failover(cluster, "box", |kill| {
+                kill();
+                assert_answers_in_time(cluster, address);
+            })
+        });
         is_over.store(true, Ordering::Relaxed);
         (appended.join().unwrap(), sent.join().unwrap(), echoed.join().unwrap())
     });
@@ -120,6 +130,64 @@ fn sessions_go_on_through_failovers_and_commands_happen_once() {
     type_and_see("\x03echo still $kept\n", "still 42");
     shell.stdin.as_ref().unwrap().write_all(b"exit 7\n").unwrap();
     assert_eq!(shell.wait().unwrap().code(), Some(7));
+}
+
+/// The program takes away each file that it is given, so a second copying would show as a second file.
+#[test]
+fn a_signal_a_copy_and_an_update_each_happen_once_through_a_failover() {
+    const COUNTER: &str = "import os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+print('seen start', flush=True)
+while True:
+    if signal.sigtimedwait([signal.SIGUSR1], 0.01): print('seen signal', flush=True)
+    if os.path.exists('/tmp/parcel'): os.remove('/tmp/parcel'); print('seen file', flush=True)";
+    let cluster = three_nodes();
+    fs::write(cluster.scratch("counter.py"), COUNTER).unwrap();
+    fs::write(cluster.scratch("parcel"), "contents").unwrap();
+    cluster.ok("run counter --copy counter.py:/counter.py -- /usr/bin/python3 /counter.py");
+    let mut expected = Vec::new();
+    let mut expect = |effect: &'static str| {
+        expected.push(effect);
+        let effects = || {
+            Vec::from_iter(
+                cluster
+                    .ok("logs counter")
+                    .lines()
+                    .filter_map(|it| Some(it.strip_prefix("seen ")?.to_owned())),
+            )
+        };
+        assert_eq!(await_value(effects, |seen| seen.len() >= expected.len()), expected);
+    };
+    expect("start");
+    for (command, effect) in [
+        ("update counter -e CHANGED=yes", "start"),
+        ("kill -s USR1 counter", "signal"),
+        ("cp parcel counter:/tmp/parcel", "file"),
+    ] {
+        through_a_failover(&cluster, "counter", command);
+        expect(effect);
+    }
+    // Whatever was repeated comes before this.
+    cluster.ok("restart counter");
+    expect("start");
+}
+
+#[test]
+fn a_copy_that_is_interrupted_leaves_all_of_its_files_or_none() {
+    let cluster = TestCluster::with(Layout { nodes: 3, link_mbit: Some(100), ..Layout::default() });
+    let backup = {
+        cluster.ok("run box -- sleep infinity");
+        machine(cluster.await_state("box", State::Protected).backups[0])
+    };
+    prepare(&cluster, "mkdir tree; for name in $(seq 20); do head -c 1M /dev/urandom > tree/$name; done");
+    let before = cluster.bytes_received(backup);
+    let mut copy = cluster.command("cp tree box:/tmp").spawn().unwrap();
+    await_value(|| cluster.bytes_received(backup) - before, |bytes| *bytes > 4 << 20);
+    copy.kill().and_then(|()| copy.wait()).unwrap();
+    let count = || cluster.ok("exec box -- sh -c 'cat /tmp/tree/* | wc -c'").trim().parse::<u64>().unwrap();
+    assert!([0, 20 << 20].contains(&count()));
+    cluster.ok("cp tree box:/tmp");
+    assert_eq!(count(), 20 << 20);
 }
 
 #[test]

@@ -49,8 +49,11 @@ fn a_cluster_moves_node_by_node_to_newer_formats_and_never_back() {
     (1..=3).for_each(|number| replace_release(Machine::Node(number), 1));
     // Meanwhile the new release takes over from the old, and the old from the new.
     for is_to_be_old in [false, true] {
+        // Each election is about an even chance for n4.
+        let mut elections = 0..40;
         while (cluster.await_state("kv", State::Protected).primary.unwrap().as_str() == "n4") != is_to_be_old
         {
+            elections.next().expect("n4 never wins, or never loses");
             fail_over(&cluster, |node| u32::from(node != Machine::Node(4)));
         }
         load.wait_for_answers(50).unwrap();

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use wire::tls::Route;
 use wire::{Credentials, Role};
 
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, await_value};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
@@ -119,16 +119,16 @@ impl Door {
 }
 
 pub fn gateway_counters(gateway: Machine) -> gateway::Counters {
-    loop {
+    let ask = || {
         let (mut stream, mut answer) =
             (TcpStream::connect((gateway.address(), 7411)).unwrap(), String::new());
         stream.write_all(b"GET /health HTTP/1.0\r\n\r\n").unwrap();
         stream.read_to_string(&mut answer).unwrap();
-        // On a busy machine the forwarding thread may answer too late.
-        if !answer.contains(" 503 ") {
-            return serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap();
-        }
-    }
+        answer
+    };
+    // On a busy machine the forwarding thread may answer too late.
+    let answer = await_value(ask, |answer| !answer.contains(" 503 "));
+    serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap()
 }
 
 pub fn credentials_of(cluster: &TestCluster, machine: Machine) -> Credentials {

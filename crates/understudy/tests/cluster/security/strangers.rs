@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::Read;
 use std::net::{IpAddr, TcpStream, UdpSocket};
 use std::path::Path;
+use std::time::Instant;
 
 use control::health::State;
 use image::BlobStore;
@@ -18,7 +19,7 @@ use wire::{Authority, Credentials, Identity, Role};
 use super::doors::{Door, Kind, credentials_of};
 use super::linker::Linker;
 use super::visitor::{self, Tunneller, frame, issue, shout, visit};
-use crate::harness::{TestCluster, UNDERSTUDY, assert_unharmed, await_value, light_load, machine};
+use crate::harness::{PATIENCE, TestCluster, UNDERSTUDY, assert_unharmed, await_value, light_load, machine};
 
 /// etcd logs only a hundred like events in a second, and its log is its count.
 const ROUNDS: u64 = 12;
@@ -171,7 +172,10 @@ impl Siege<'_> {
         let mut tap = self.cluster.lab.network(door.machine).unwrap().within(open).unwrap();
         let members = self.cluster.status("depot").members.map(|node| machine(node).address().octets());
         let mut buffer = vec![0; 1 << 16];
+        let began = Instant::now();
+        tap.set_read_timeout(Some(PATIENCE)).unwrap();
         loop {
+            assert!(began.elapsed() < PATIENCE, "no member sent {door:?} anything");
             let length = tap.read(&mut buffer).unwrap();
             let Some((headers, payload)) = buffer[..length].split_first_chunk::<28>() else { continue };
             let [from, to] = [20, 22].map(|at| u16::from_be_bytes([headers[at], headers[at + 1]]));

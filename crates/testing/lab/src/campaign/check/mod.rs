@@ -4,6 +4,7 @@
 mod answers;
 mod output;
 mod packets;
+mod refusals;
 mod servable;
 mod streams;
 mod testimony;
@@ -26,7 +27,8 @@ use self::servable::Circumstances;
 use self::testimony::Testimony;
 pub use self::waits::Stall;
 use super::record::{Micros, SECOND, seconds};
-use super::{Record, Run};
+use super::{Fault, Record, Run};
+use crate::dev::Alarm;
 use crate::load::{ServiceReport, ViolationKind};
 
 const PROMISED_STALL: Micros = crate::PROMISED_STALL.as_micros() as Micros;
@@ -44,10 +46,13 @@ pub enum Promise {
     OutputCommit,
     OneReleaser,
     ClocksGoForward,
+    /// The scrub found a difference. That it was then repaired is no excuse: a failover could have come first.
+    CopiesAreCompared,
     Stall,
     /// A stall that would have been short enough, had the client not been slow to send again.
     ClientsTimer,
     Drain,
+    CommandsSucceed,
     ReProtection,
     NoCrash,
     NoNeedlessFailover,
@@ -269,16 +274,27 @@ impl Verdict {
         for machine in &self.run.stuck_drains {
             findings.add(Promise::Drain, self.span.end, format!("the drain of {machine} never ended"));
         }
+        let outages = Vec::from_iter(self.outages.iter().map(|(_, outage)| outage.clone()));
+        let mut remarks = Findings::about("the cluster");
+        for refusal in &self.run.refusals {
+            let asked = &refusal.strike.fault;
+            let promise =
+                if matches!(asked, Fault::Drain { .. }) { Promise::Drain } else { Promise::CommandsSucceed };
+            let has_cause = refusals::has_cause(refusal, &self.run.strikes, &outages);
+            let list = if has_cause { &mut remarks } else { &mut findings };
+            list.add(promise, refusal.strike.micros.end, format!("{asked} failed: {}", refusal.error));
+        }
+        self.remarks.extend(remarks.list);
         for log in record.files(Record::LOGS)? {
             let text = String::from_utf8_lossy(&std::fs::read(&log)?).into_owned();
-            let panics =
-                text.lines().zip(text.lines().skip(1)).filter(|(line, _)| line.contains("panicked at"));
-            for (place, message) in panics {
-                findings.add(
-                    Promise::NoCrash,
-                    self.span.end,
-                    format!("{}: {place} {message}", log.display()),
-                );
+            // A panic's message is on the line after its place.
+            for (line, next) in text.lines().zip(text.lines().skip(1).chain([""])) {
+                let (promise, more) = match Alarm::in_line(line) {
+                    Some(Alarm::Panic) => (Promise::NoCrash, next),
+                    Some(Alarm::Difference) => (Promise::CopiesAreCompared, ""),
+                    None => continue,
+                };
+                findings.add(promise, self.span.end, format!("{}: {line} {more}", log.display()));
             }
         }
         self.findings.extend(findings.list);

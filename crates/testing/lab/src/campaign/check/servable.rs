@@ -21,7 +21,7 @@ const SOUND_LOSS_PERCENT: u8 = 5;
 const SOUND_DELAY_MS: u32 = 250;
 const SOUND_SYNC_MS: u32 = 400;
 /// How long after its end a fault can still be the cause of something.
-const AFTERMATH: Micros = 2 * SECOND;
+pub const AFTERMATH: Micros = 2 * SECOND;
 
 pub struct Circumstances<'a> {
     pub run: &'a Run,
@@ -92,9 +92,6 @@ impl<'a> Circumstances<'a> {
                 Fault::KillProgram { .. } => {
                     self.started(*on, *at) < micros.end
                         && (micros.start..noticed(micros.start) + AFTERMATH).contains(at)
-                }
-                Fault::Disk { fault: DiskFault::Full | DiskFault::Failing, .. } => {
-                    (micros.start..micros.end + AFTERMATH).contains(at)
                 }
                 _ => false,
             })

@@ -1,0 +1,51 @@
+//! An operator's command must succeed, unless another fault took away something that it needs.
+
+use std::ops::Range;
+
+use super::servable::AFTERMATH;
+use crate::campaign::record::{Micros, Refusal};
+use crate::campaign::{Fault, Strike};
+use crate::dev::Machine;
+
+/// `outages` are those of any service.
+pub fn has_cause(refusal: &Refusal, strikes: &[Strike], outages: &[Range<Micros>]) -> bool {
+    let Strike { fault: asked, micros } = &refusal.strike;
+    let is_near = |other: &Range<Micros>| {
+        other.start <= micros.end && micros.start < other.end.saturating_add(AFTERMATH)
+    };
+    // A drain needs room, and what is being read out of a service can't be taken up again from another copy.
+    let needs_nodes = matches!(asked, Fault::Drain { .. }) || refusal.error.contains("broke off");
+    let is_needed = |machine: &Machine| match machine {
+        Machine::Etcd(_) | Machine::Control(_) => true,
+        Machine::Node(_) => needs_nodes,
+        Machine::Gateway(_) | Machine::Clients => false,
+    };
+    let mut faults = strikes.iter().filter(|strike| is_near(&strike.micros));
+    outages.iter().any(is_near) || faults.any(|strike| strike.fault.machines().iter().any(is_needed))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::campaign::record::SECOND;
+
+    #[test]
+    fn only_a_fault_at_that_time_on_something_that_it_needs_excuses_a_refusal() {
+        let refused = |fault| Refusal {
+            strike: Strike { fault, micros: 10 * SECOND..11 * SECOND },
+            error: "no".into(),
+        };
+        let command = refused(Fault::Command { words: "exec kv -- true".into() });
+        let drain = refused(Fault::Drain { machine: Machine::Node(1) });
+        let excused = |machine, until| {
+            let strikes =
+                [Strike { fault: Fault::Pause { machines: vec![machine] }, micros: 0..until * SECOND }];
+            [&command, &drain].map(|refusal| has_cause(refusal, &strikes, &[]))
+        };
+        assert_eq!(excused(Machine::Etcd(1), 10), [true, true]);
+        assert_eq!(excused(Machine::Etcd(1), 5), [false, false]);
+        assert_eq!(excused(Machine::Node(2), 10), [false, true]);
+        assert_eq!(excused(Machine::Gateway(1), 10), [false, false]);
+        assert!(has_cause(&command, &[], &[0..SECOND, 9 * SECOND..Micros::MAX]));
+    }
+}

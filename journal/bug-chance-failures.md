@@ -1,0 +1,8 @@
+# Tests that failed by chance, or could hang
+
+- **Showed.** A gateway's test failed whenever none of its eight connections hashed to that gateway. Tests with a limit of 3 s ran beside ones that filled 2 GB. Some choices had no printed seed, and some loops no end.
+- **Cause.** Clusters were counted against the cores, but all ran on all of them. Nothing bounded a test as a whole.
+- **Fix.** Each cluster has cores of its own, large ones have more, and those with 2 GB run alone (`turns.rs`). That gateway's test has 64 connections. Tests print `UNDERSTUDY_SEED`. Loops have deadlines,
+  and a cluster test that takes 15 minutes ends the run, by name.
+- **Test.** None of its own.
+- **Cost.** A cluster no longer borrows its neighbours' idle cores. Clusters still share one disk. A seed does not fix the daemons' own timing, nor a campaign's forged packets, jitter and flipped bits.

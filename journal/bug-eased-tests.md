@@ -1,0 +1,25 @@
+# Tests that had been eased, or did not check what they were cited for
+
+- **Showed.** By reading each change to a test since d2666eb, and each "checked by" of the promises.
+- **Cause.** A limit or a load was moved after a failure, or a test stopped short of its promise.
+- **Fix.** See the table.
+- **Test.** Those in the table.
+- **Cost.** A few minutes of one cluster's time.
+
+| Was | Is |
+|---|---|
+| A far backup at 150 ms, and not 200 | Both. [The second is a known issue](bug-far-backup-that-copies.md). |
+| A copy whose source came back at once | The source stays away, and the copy must end from another (`reprotection::a_copy_whose_source_is_lost_*`). |
+| Power cuts that were left out after a minute of silence | The test fails. |
+| `connect` retried after any error | Only while nothing listens. |
+| A hung supervisor passed for a hung program | It must notice when that program is killed (`confinement::*scribbling*`). |
+| Where `cpuid` can't be trapped, tests checked the opposite | They are listed as ignored. |
+| The window at "4 MB or more", and a long path at 800 ms and 7 MB/s | Exactly 5 MB, and 700 ms at 9 MB/s. The 350 ms of before d25ece9 [were given up for throughput](restart-and-copy-stalls.md). |
+| Nothing used `O_SYNC`, `O_DSYNC`, `RWF_SYNC` or `msync` | `syncing::*` |
+| `--memory` and `--disk` unchecked after a move | `limits::the_limits_on_memory_and_disk_*` |
+| A repeated `cp`, `kill` or `update` looked like one, and none was interrupted | `life::inside::a_signal_a_copy_and_an_update_*`, `a_copy_that_is_interrupted_*` |
+| No failover to a copy that the scrub had repaired | `scrub::a_failover_to_a_repaired_copy_*` |
+| `whole-epochs` cited a simulation that shows only that nothing panics | It cites the tests of the image and of the ports. |
+
+**Not put back.** `turns.c` allows a yielding thread 96 yields, where it once allowed 15 on one CPU. It takes 48, one for each turn of another thread, and no promise depends on it.
+The pacing of a backlog [went with its test](bug-backlog-after-outage.md).
