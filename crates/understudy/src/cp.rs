@@ -1,9 +1,11 @@
 //! `understudy cp`
 
 use std::collections::BTreeSet;
-use std::fs;
-use std::io::{self, Seek};
+use std::io::ErrorKind::BrokenPipe;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::thread;
 
 use anyhow::{Context, Result, bail};
 use control::client::Cluster;
@@ -16,6 +18,7 @@ use wire::ServiceName;
 
 use crate::operator::with_cluster;
 use crate::program::scratch_blobs;
+use crate::unpack::unpack;
 
 /// Copy a file or folder into a service or out of it, also one that has exited
 #[derive(clap::Args)]
@@ -100,26 +103,30 @@ async fn copy_out(
     if to == Path::new("-") {
         return cluster.read_files(fleet, service, path, &mut io::stdout().lock()).await;
     }
-    let mut archive = tempfile::tempfile()?;
-    cluster.read_files(fleet, service, path, &mut archive).await?;
-    archive.rewind()?;
-    unpack(archive, to, keep_owners).with_context(|| format!("can't write {}", to.display()))
+    let top = sandbox::top_of_archive(path).map(ToOwned::to_owned);
+    let ((reader, mut writer), destination) = (io::pipe()?, to.to_owned());
+    let (verdict, is_whole) = mpsc::channel();
+    let archive = reader.chain(Verdict(is_whole));
+    let unpacker = thread::spawn(move || unpack(archive, top.as_deref(), &destination, keep_owners));
+    let read = cluster.read_files(fleet, service, path, &mut writer).await;
+    // The unpacker may have given up.
+    let _ = verdict.send(read.is_ok());
+    drop((writer, verdict));
+    let unpacked = unpacker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+    let is_unpackers =
+        |error: &anyhow::Error| error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == BrokenPipe);
+    match read {
+        Err(error) if unpacked.is_ok() || !is_unpackers(&error) => Err(error),
+        _ => unpacked.with_context(|| format!("can't write {}", to.display())),
+    }
 }
 
-/// The archive has one thing at its top. The program chose every name in it, and `tar` lets none of
-/// them lead outside the folder that it unpacks into.
-fn unpack(archive: fs::File, destination: &Path, keep_owners: bool) -> io::Result<()> {
-    let mut archive = tar::Archive::new(archive);
-    archive.set_preserve_ownerships(keep_owners);
-    if destination.is_dir() {
-        return archive.unpack(destination);
-    }
-    let beside = std::path::absolute(destination)?.with_file_name("");
-    let scratch = tempfile::tempdir_in(beside)?;
-    archive.unpack(scratch.path())?;
-    match &fs::read_dir(scratch.path())?.collect::<io::Result<Vec<_>>>()?[..] {
-        [only] => fs::rename(only.path(), destination),
-        _ => fs::rename(scratch.path(), destination),
+/// Follows an archive, and fails if that broke off: between two members it would look whole.
+struct Verdict(mpsc::Receiver<bool>);
+
+impl Read for Verdict {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        if self.0.recv() == Ok(false) { Err(io::Error::other("the copy broke off")) } else { Ok(0) }
     }
 }
 

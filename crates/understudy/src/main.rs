@@ -35,6 +35,7 @@ mod run;
 mod sandbox;
 mod status;
 mod top;
+mod unpack;
 mod update;
 mod web;
 

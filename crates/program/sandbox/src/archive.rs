@@ -14,17 +14,21 @@ use tar::{EntryType, Header};
 use crate::Setup;
 use crate::base::BaseFiles;
 
-/// Writes a tar archive of a file or folder. Its members start with the last name in `path`.
+/// The name that the members of an archive of `path` start with, unless it asks for a folder's contents.
+pub fn top_of_archive(path: &str) -> Option<&OsStr> {
+    Path::new(path).file_name().filter(|_| !path.ends_with("/."))
+}
+
+/// Writes a tar archive of a file or folder.
 pub fn archive_files(setup: &Setup, image: &Image, path: &str, into: &mut dyn Write) -> io::Result<()> {
     let mut kernel =
         Format::of(image).and_then(|format| format.read(image, Kernel::restore)).map_err(io::Error::other)?;
     image.use_blobs(setup.blobs.clone());
     let mut base = BaseFiles::new(&setup.program, setup.blobs.clone());
-    let wants_contents = path.ends_with("/.");
+    let top = Path::new(top_of_archive(path).unwrap_or(".".as_ref()));
     let path = Path::new(setup.program.workdir.as_deref().unwrap_or("/")).join(path);
     let files = kernel.export_files(&mut base, path.as_os_str().as_bytes());
     let files = files.map_err(|errno| io::Error::other(format!("{}: {errno}", path.display())))?;
-    let top = Path::new(path.file_name().filter(|_| !wants_contents).unwrap_or(".".as_ref()));
 
     let mut archive = tar::Builder::new(into);
     for ExportedFile { path, permissions, uid, gid, modified, kind } in files {
