@@ -8,6 +8,8 @@ use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::traffic::{Position, Sought};
 use wire::{Recent, ServiceId};
 
+use crate::egress;
+
 /// Forgetting a connection costs it a guess after the next failover. This is more than a fleet has.
 const FLOWS: usize = 200_000;
 const HOSTS: usize = 100_000;
@@ -35,8 +37,8 @@ pub(crate) struct Clients {
     flows: Recent<(ServiceId, Flow), Standing, FLOWS>,
     /// Those that were heard, and whether each is private.
     hosts: Recent<Ipv4Addr, bool, HOSTS>,
-    /// Who has sent a service anything but TCP.
-    writers: Recent<(ServiceId, Ipv4Addr), (), HOSTS>,
+    /// Who has sent a service a datagram or a ping, and from which port if from one.
+    writers: Recent<(ServiceId, Ipv4Addr, Option<u16>), (), HOSTS>,
     /// SYNs between the ports of a connection that another gateway carries.
     taken: Recent<(ServiceId, Flow), TcpSeqNumber, TAKEN>,
     is_own: Box<dyn Fn(Ipv4Addr) -> bool + Send>,
@@ -64,8 +66,10 @@ impl Clients {
             let standing = self.flows.entry((service, headers.inbound_flow()), Standing::default);
             standing.heard = Some(position);
             is_stranger = !standing.answered.is_some_and(|answered| answered.is_near(position));
-        } else if headers.tcp.is_none() {
-            self.writers.entry((service, client), || ());
+        } else if let Some(port) = egress::answerable(&bytes) {
+            for port in [None, port] {
+                self.writers.entry((service, client, port), || ());
+            }
         }
         ClientPacket { bytes, came, is_private, is_stranger }
     }
@@ -93,8 +97,9 @@ impl Clients {
         self.hosts.get(&client).copied().unwrap_or_else(|| (self.is_private)(client))
     }
 
-    pub fn has_written(&self, service: ServiceId, client: Ipv4Addr) -> bool {
-        self.writers.get(&(service, client)).is_some()
+    /// From that port, or with none named, at all.
+    pub fn has_written(&self, service: ServiceId, client: Ipv4Addr, port: Option<u16>) -> bool {
+        self.writers.get(&(service, client, port)).is_some()
     }
 
     /// The position tells a connection from an earlier one between the same ports, whose end may not have been seen.

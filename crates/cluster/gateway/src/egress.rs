@@ -29,12 +29,24 @@ pub(crate) enum Verdict {
     Forbidden,
 }
 
-/// `has_written` says whether the destination has sent this service a datagram, which it may always answer.
+/// Whether a client's packet is one that a service may answer, and if so, from which port it came, if from one.
+/// An ICMP error is not: the service itself can draw that.
+pub(crate) fn answerable(packet: &[u8]) -> Option<Option<u16>> {
+    let ip = Ipv4Packet::new_checked(packet).ok().filter(|ip| ip.frag_offset() == 0)?;
+    match (ip.next_header(), ip.payload()) {
+        (IpProtocol::Udp, [high, low, ..]) => Some(Some(u16::from_be_bytes([*high, *low]))),
+        (IpProtocol::Icmp, [kind, ..]) if Icmpv4Message::EchoRequest == (*kind).into() => Some(None),
+        _ => None,
+    }
+}
+
+/// `has_written` says whether the destination has sent this service something that it may always answer:
+/// from the given port, or with none, at all.
 pub(crate) fn judge(
     service: &Service,
     daemons: &Daemons,
     (headers, packet): (&Headers, &[u8]),
-    has_written: impl Fn() -> bool,
+    has_written: impl Fn(Option<u16>) -> bool,
 ) -> Verdict {
     let (ip, host) = (Ipv4Packet::new_unchecked(packet), *headers.destination.ip());
     if *headers.source.ip() != service.address || ip.header_len() != PLAIN_HEADER {
@@ -42,7 +54,7 @@ pub(crate) fn judge(
     }
     let reaches_host = || {
         let mut allowed = service.connect_to.iter();
-        allowed.len() == 0 || allowed.any(|it| it.network.contains(&host)) || has_written()
+        allowed.len() == 0 || allowed.any(|it| it.network.contains(&host)) || has_written(None)
     };
     let reaches = |port, may_answer: bool| {
         let (address, allowed) = (SocketAddrV4::new(host, port), &service.connect_to);
@@ -50,7 +62,7 @@ pub(crate) fn judge(
         if daemons.contain(address) {
             return matching.any(Destination::is_one_machine);
         }
-        allowed.is_empty() || matching.next().is_some() || (may_answer && has_written())
+        allowed.is_empty() || matching.next().is_some() || (may_answer && has_written(Some(port)))
     };
     let is_allowed = match (ip.next_header(), headers.tcp, ip.payload()) {
         (IpProtocol::Tcp, Some(segment), _) => !segment.opens() || reaches(headers.destination.port(), false),

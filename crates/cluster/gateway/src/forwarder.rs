@@ -441,7 +441,7 @@ impl Forwarder {
 
     fn may_send(&mut self, now: Moment, shared: &mut Shared, headers: &Headers, packet: &[u8]) -> bool {
         let (from, to) = (self.service.address, headers.destination);
-        let has_written = || shared.clients.has_written(self.service.id, *to.ip());
+        let has_written = |port| shared.clients.has_written(self.service.id, *to.ip(), port);
         match egress::judge(&self.service, &shared.daemons, (headers, packet), has_written) {
             Verdict::Pass => return true,
             Verdict::Forged => shared.counters.wrong_source += 1,
