@@ -4,16 +4,17 @@
 //! MAGIC, the header's length and JSON, each blob's bytes, a snapshot, and a BLAKE3 hash of all that
 //! ```
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufWriter, Read, Seek, SeekFrom, Take, Write};
 
 use anyhow::{Context, Result, ensure};
-use model::ServiceSpec;
+use model::{ProgramSpec, ServiceSpec};
 use serde::{Deserialize, Serialize};
 use state::{ContentHash, StateVersion};
 
 use crate::snapshot::{self, read_sized, write_sized};
-use crate::{BlobStore, Export};
+use crate::{BlobStore, Export, listing};
 
 const MAGIC: &[u8] = b"understudy export 1\n";
 const HASH: u64 = blake3::OUT_LEN as u64;
@@ -75,6 +76,14 @@ pub fn open(mut file: File, store: &BlobStore) -> Result<(Header, Take<File>)> {
     for &(blob, length) in &header.blobs {
         store.ingest((&mut rest).take(length), Some(blob))?;
     }
+    // A replica wrote the spec, and nodes grant what a spec names: perhaps another service's secret.
+    let held = BTreeSet::from_iter(header.blobs.iter().map(|(blob, _)| *blob));
+    let holds_all = |program: &ProgramSpec| program.blobs().all(|blob| held.contains(&blob));
+    let program = &header.spec.program;
+    ensure!(
+        holds_all(program) && holds_all(&listing::unstow(program, store)?),
+        "it names a file that it does not hold"
+    );
     Ok((header, rest))
 }
 
@@ -89,5 +98,37 @@ impl<W: Write> Write for Hashing<W> {
 
     fn flush(&mut self) -> io::Result<()> {
         self.0.flush()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::{CopiedContent, CopiedFile};
+
+    use super::*;
+    use crate::Image;
+
+    #[test]
+    fn an_export_that_names_a_file_which_it_does_not_hold_is_refused() {
+        let scratch = tempfile::tempdir().unwrap();
+        let store = BlobStore::open(scratch.path()).unwrap();
+        let (hash, size) = store.ingest(&b"a secret"[..], None).unwrap();
+        let (path, content) = ("/secret".into(), CopiedContent::File { hash, size });
+        let file =
+            CopiedFile { path, mode: 0o644, uid: 0, gid: 0, modified: 0, content, is_from_image: false };
+        let plain = ProgramSpec { copies: vec![file], ..ProgramSpec::default() };
+        let stowed = listing::stow(plain.clone(), &store).unwrap();
+        let is_taken = |program: &ProgramSpec, held: &[ContentHash]| {
+            let (mut image, file) = (Image::new().unwrap(), tempfile::tempfile().unwrap());
+            held.iter().for_each(|blob| image.need_blob(*blob));
+            image.cut(1);
+            image.settle(1);
+            let spec = ServiceSpec { program: program.clone(), ..ServiceSpec::default() };
+            write(&file, spec, StateVersion(1), image.export(0), &store).unwrap();
+            open(file, &store).is_ok()
+        };
+        let list = stowed.listing.unwrap();
+        assert!(is_taken(&plain, &[hash]) && is_taken(&stowed, &[list, hash]));
+        assert!(!is_taken(&plain, &[]) && !is_taken(&stowed, &[list]) && !is_taken(&stowed, &[hash]));
     }
 }
