@@ -1,6 +1,7 @@
 //! One layer of an image: a tar of additions and whiteouts.
 
-use std::io::{BufRead, BufReader, Read};
+use std::cell::Cell;
+use std::io::{self, BufRead, BufReader, Read};
 
 use image::BlobStore;
 use model::{CopiedContent, CopiedFile};
@@ -17,15 +18,27 @@ const OPAQUE: &str = ".wh..wh..opq";
 /// A blob has no holes, so a few bytes of a layer could otherwise fill the disk.
 const MOST_SPARSE_BYTES: u64 = 64 << 20;
 
+/// Nor may compression: an image's layers unpack to at most this many times their size, and this much more.
+const MOST_GROWTH: u64 = 20;
+pub(super) const SPARE_BYTES: u64 = 2 << 30;
+
 enum Addition {
     File(CopiedFile),
     HardLink { path: String, target: String },
 }
 
-pub(super) fn apply(manifest: &mut Manifest, layer: impl Read, blobs: &BlobStore) -> Result<(), ImageError> {
+/// `room` is what the image may yet unpack to, without reading more.
+pub(super) fn apply(
+    manifest: &mut Manifest,
+    layer: impl Read,
+    room: &Cell<u64>,
+    blobs: &BlobStore,
+) -> Result<(), ImageError> {
+    let packed = Metered(layer, |count| room.get().checked_add(count * MOST_GROWTH).map(|it| room.set(it)));
+    let unpacked = Metered(decompress(packed)?, |count| room.get().checked_sub(count).map(|it| room.set(it)));
     // Whiteouts hide only what is in lower layers, so additions wait until all are done.
     let (mut additions, mut sparse_bytes) = (Vec::new(), 0u64);
-    for member in tar::Archive::new(decompress(layer)?).entries()? {
+    for member in tar::Archive::new(unpacked).entries()? {
         let mut member = member?;
         let path = confine(&member.path_bytes())?;
         if member.header().entry_type() == EntryType::GNUSparse {
@@ -55,6 +68,21 @@ pub(super) fn apply(manifest: &mut Manifest, layer: impl Read, blobs: &BlobStore
         manifest.insert(CopiedFile { path: locate(manifest, &file.path)?, ..file });
     }
     Ok(())
+}
+
+/// Tells how much is read, and fails if that is too much.
+struct Metered<R, F>(R, F);
+
+impl<R: Read, F: Fn(u64) -> Option<()>> Read for Metered<R, F> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let count = self.0.read(into)?;
+        self.1(count as u64).map(|()| count).ok_or_else(|| {
+            io::Error::other(format!(
+                "the image unpacks to over {MOST_GROWTH} times its size and {} GiB: store it uncompressed",
+                SPARE_BYTES >> 30
+            ))
+        })
+    }
 }
 
 fn decompress<'a>(layer: impl Read + 'a) -> Result<Box<dyn Read + 'a>, ImageError> {
@@ -148,10 +176,22 @@ mod tests {
             gnu.sparse[0].set_offset(size);
             gnu.sparse[0].set_length(0);
             header.set_cksum();
-            apply(&mut Manifest::default(), &header.as_bytes()[..], &BlobStore::open(folder.path()).unwrap())
+            let (room, blobs) = (Cell::new(SPARE_BYTES), BlobStore::open(folder.path()).unwrap());
+            apply(&mut Manifest::default(), &header.as_bytes()[..], &room, &blobs)
         };
         apply_hole(1 << 20).unwrap();
         assert!(matches!(apply_hole(MOST_SPARSE_BYTES + 1), Err(ImageError::Sparse(_))));
+    }
+
+    #[test]
+    fn a_compressed_layer_is_not_blown_up_without_limit() {
+        let folder = tempfile::tempdir().unwrap();
+        let (blobs, mut plain) = (BlobStore::open(folder.path()).unwrap(), Vec::new());
+        let packed = crate::base::tests::layer(&[(Regular, "same", &"a".repeat(8 << 20))]);
+        decompress(&packed[..]).unwrap().read_to_end(&mut plain).unwrap();
+        let apply = |layer: &[u8]| apply(&mut Manifest::default(), layer, &Cell::new(1 << 20), &blobs);
+        apply(&plain).unwrap();
+        assert!(apply(&packed).unwrap_err().to_string().contains("store it uncompressed"));
     }
 
     #[test]
@@ -172,7 +212,7 @@ mod tests {
             let (mut manifest, mut layer) = (Manifest::default(), input.to_vec());
             mend_checksums(&mut layer);
             // The second time, it lies over its own files and links.
-            let _ = (0..2).try_for_each(|_| apply(&mut manifest, &layer[..], &blobs));
+            let _ = (0..2).try_for_each(|_| apply(&mut manifest, &layer[..], &SPARE_BYTES.into(), &blobs));
             for file in manifest.into_files() {
                 assert!(
                     file.path.starts_with('/') && !file.path.split('/').any(|it| it == ".."),

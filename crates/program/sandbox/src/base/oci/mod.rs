@@ -64,9 +64,9 @@ impl OciImage {
         if !configuration.platform.is_ours() {
             return Err(ImageError::WrongPlatform);
         }
-        let mut manifest = Manifest::default();
+        let (mut manifest, room) = (Manifest::default(), layer::SPARE_BYTES.into());
         for descriptor in &image.layers {
-            layer::apply(&mut manifest, layout.blob(descriptor)?, blobs)?;
+            layer::apply(&mut manifest, layout.blob(descriptor)?, &room, blobs)?;
         }
         let bare = ProgramSpec { copies: manifest.into_files(), whole_base: true, ..ProgramSpec::default() };
         let Defaults { entrypoint, cmd, env, working_dir, user } = configuration.config.unwrap_or_default();
