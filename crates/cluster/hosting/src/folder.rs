@@ -54,7 +54,7 @@ impl Folder {
         // A full disk may have no room even for a new name.
         match create_private(&self.discarded()).and_then(|()| fs::rename(self.replica(service), &aside)) {
             Ok(()) => delete_later(aside),
-            Err(_) => fs::remove_dir_all(self.replica(service))?,
+            Err(_) => image::store::delete_at_once(&self.replica(service))?,
         }
         Ok(())
     }

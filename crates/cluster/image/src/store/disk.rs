@@ -6,7 +6,7 @@
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -15,12 +15,13 @@ use rustix::fs::{Advice, OFlags, RenameFlags};
 use rustix::io::Errno;
 
 use super::NextTurn;
+use super::deleting::shorten;
 use super::retry::Retries;
 use crate::files::{Files, PageFile};
 
 pub const BLOCK: usize = 4096;
 const LARGEST_WRITE: usize = 1 << 20;
-const FREED_AT_ONCE: u64 = 512 << 10;
+pub(super) const FREED_AT_ONCE: u64 = 512 << 10;
 /// Smaller writes, such as a vote, never wait for a turn.
 const LARGE_WRITE: usize = 16 << 10;
 /// How long the folder's last user may take to die.
@@ -177,19 +178,6 @@ pub fn gently(work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     Ok(())
 }
 
-/// Deletes a folder and all that is in it, slowly enough not to hold up other stores on the same disk.
-pub fn delete_gently(folder: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(folder)? {
-        let (entry, about) = entry.and_then(|entry| Ok((entry.path(), entry.metadata()?)))?;
-        if about.is_dir() {
-            delete_gently(&entry)?;
-        } else if about.is_file() && about.nlink() == 1 {
-            shorten(&OpenOptions::new().write(true).open(entry)?, FREED_AT_ONCE)?;
-        }
-    }
-    fs::remove_dir_all(folder)
-}
-
 pub fn bypass_cache(file: &File) -> io::Result<()> {
     match rustix::fs::fcntl_setfl(file, OFlags::DIRECT) {
         // This file system can't.
@@ -200,12 +188,6 @@ pub fn bypass_cache(file: &File) -> io::Result<()> {
 
 pub fn forget_cached(file: &File) -> io::Result<()> {
     Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
-}
-
-/// Frees a file's blocks beyond `len` in steps: all other writes wait while the disk discards them.
-fn shorten(file: &File, len: u64) -> io::Result<()> {
-    let steps = (len..file.metadata()?.len()).step_by(FREED_AT_ONCE as usize).collect::<Vec<_>>();
-    steps.into_iter().rev().try_for_each(|len| gently(|| file.set_len(len)))
 }
 
 pub struct DiskFile {

@@ -8,6 +8,7 @@
 //! The folder levels off at two checkpoints, and a log of about half their size, and the files.
 
 mod checkpoint;
+mod deleting;
 mod disk;
 mod log;
 mod pages;
@@ -29,8 +30,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use state::ContentHash;
 
+pub use self::deleting::{delete_at_once, delete_gently};
 use self::disk::Disk;
-pub use self::disk::{BLOCK, Device, DirectWrites, Writes, delete_gently};
+pub use self::disk::{BLOCK, Device, DirectWrites, Writes};
 pub(crate) use self::disk::{blocks_for, bypass_cache};
 use self::log::Record;
 pub use self::recovery::salvage;
