@@ -109,6 +109,8 @@ static void attack(const char *own) {
     ATTEMPT("write in a system folder", open("/var/tmp/mole", O_CREAT | O_WRONLY, 0600) >= 0);
     ATTEMPT("lay a link for the daemon", symlink("/etc/shadow", in(own, "link")) == 0);
     ATTEMPT("open a local socket", socket(AF_UNIX, SOCK_STREAM, 0) >= 0);
+    ATTEMPT("have a socket's close wait",
+            setsockopt(socket(AF_INET, SOCK_STREAM, 0), SOL_SOCKET, SO_LINGER, &(struct linger){1, 999}, sizeof(struct linger)) == 0);
     ATTEMPT("mount", unshare(CLONE_NEWUSER | CLONE_NEWNS) == 0);
     ATTEMPT("leave its control group", open("/sys/fs/cgroup", O_RDONLY) >= 0);
     dprintf(2, "mole: waiting\n");

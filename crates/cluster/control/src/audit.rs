@@ -5,18 +5,20 @@
 
 use std::net::SocketAddr;
 
-use axum::body::{Body, HttpBody};
+use axum::body::Body;
 use axum::extract::Request;
 use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::Response;
-use serde_json::Value;
+use serde_json::{Map, Value};
 use wire::Identity;
 
 use crate::https::{Failure, LARGEST_JSON};
 
 /// They carry a question in their body, and change nothing.
 const QUESTIONS: &[&str] = &["/v1/fleet", "/v1/events", "/v1/events/of", "/v1/specs", "/v1/blobs/missing"];
+/// Their bodies are streams of any length.
+const UPLOADS: &[&str] = &["/v1/blobs", "/v1/imports"];
 /// Commands, environments and contents may be secret.
 const UNLOGGED_FIELDS: &[&str] =
     &["specs", "spec", "program", "arguments", "env", "environment", "listing", "token", "sealed"];
@@ -34,13 +36,21 @@ pub(crate) async fn log(
     }
     let (head, mut body) = request.into_parts();
     let (call, mut about) = (format!("{} {}", head.method, head.uri.path()), Value::Null);
-    // An upload is a stream, and has no size.
-    if body.size_hint().exact().is_some() && head.uri.path() != "/v1/blobs" {
+    // The caller chooses the body and how it is framed, so only the path may decide what is left out.
+    let path = head.uri.path();
+    if !UPLOADS.contains(&path) {
         let bytes = axum::body::to_bytes(body, LARGEST_JSON).await.map_err(Failure::refused)?;
-        (about, body) = (serde_json::from_slice(&bytes).map_or(Value::Null, abridge), Body::from(bytes));
+        if !bytes.is_empty() {
+            about = abridge(serde_json::from_slice(&bytes).map_err(Failure::refused)?);
+        }
+        body = Body::from(bytes);
     }
     // The streams of a command, whose start has been logged.
-    if about.get(1).is_some_and(|operation| operation.get("Session").is_some()) {
+    let is_session = |it: &Map<_, _>| it.len() == 1 && it.contains_key("Session");
+    if head.method == Method::POST
+        && path.ends_with("/operations")
+        && about.get(1).and_then(Value::as_object).is_some_and(is_session)
+    {
         return Ok(next.run(Request::from_parts(head, body)).await);
     }
     tracing::info!(target: "audit", operator = operator.name(), %from, call, %about, "asked");

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
+use model::bounds::{Bounded, Cuts};
 use model::{NodeAddress, ProgramState, Signature};
 use serde::{Deserialize, Serialize};
 use state::StateVersion;
@@ -14,6 +15,7 @@ use crate::versions::Versions;
 
 /// How many replicas each service has.
 pub const COPIES: usize = 3;
+const MOST_LETTERS_OF_FEATURES: usize = 4096;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Fleet {
@@ -170,6 +172,15 @@ impl Node {
     }
 }
 
+impl Bounded for Node {
+    fn bound(&mut self, cuts: &mut Cuts) {
+        let Self { rack, memory, disk, cpu, versions, address: _, agent: _, cores: _, hides_cpu: _ } = self;
+        [rack, &mut versions.release].into_iter().for_each(|text| text.bound(cuts));
+        [memory].into_iter().chain(disk).for_each(|figure| cuts.figure(figure));
+        cuts.text(&mut cpu.0, MOST_LETTERS_OF_FEATURES);
+    }
+}
+
 /// Names of processor features, sorted and joined by spaces: like machines compare equal in one step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CpuFeatures(String);
@@ -233,6 +244,16 @@ pub struct History {
     pub last_change: u64,
     /// It is to be removed once its program has stopped, or at this time.
     pub remove_by: Option<Time>,
+    /// The highest `--memory` and `--disk` that it has had, if they are on record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub highest_limits: Option<(u64, u64)>,
+}
+
+impl History {
+    pub fn note_limits(&mut self, spec: &ServiceSpec) {
+        let (memory, disk) = self.highest_limits.unwrap_or_default();
+        self.highest_limits = Some((memory.max(spec.program.memory), disk.max(spec.program.disk_limit())));
+    }
 }
 
 impl Service {

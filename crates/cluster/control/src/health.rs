@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use model::bounds::{Bounded, Cuts};
 use model::{MemberReport, ProgramState, ReplicaRole};
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, Term};
@@ -21,6 +22,14 @@ pub struct Report {
     /// What it has lately used as a primary, roughly, in thousandths of a core.
     #[serde(default)]
     pub millicores: Option<u64>,
+}
+
+impl Bounded for Report {
+    fn bound(&mut self, cuts: &mut Cuts) {
+        let Self { replica, memory, disk, millicores } = self;
+        replica.bound(cuts);
+        [memory, disk].into_iter().chain(millicores).for_each(|figure| cuts.figure(figure));
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

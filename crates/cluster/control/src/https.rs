@@ -16,6 +16,7 @@ use axum::{Extension, Router};
 use hyper::client::conn::http1::SendRequest;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
+use model::bounds::{Bounded, MOST_LETTERS, printable};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -27,9 +28,10 @@ use wire::{Credentials, Identity, Role};
 use crate::audit;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const LONGEST_REFUSAL: usize = 4096;
 pub(crate) const LARGEST_JSON: usize = 256 << 20;
 
-/// Connections that this process has turned away.
+/// Connections that this process has turned away, and claims that it has not believed.
 static REJECTED: AtomicU64 = AtomicU64::new(0);
 
 /// What a blocking reader gives. If that fails, the body breaks off, and the other side gets an error.
@@ -86,6 +88,26 @@ pub async fn bind(address: SocketAddr) -> Result<TcpListener> {
 /// How many connections this process has turned away.
 pub fn rejected() -> u64 {
     REJECTED.load(Ordering::Relaxed)
+}
+
+/// Counts what is not believed, and logs ever fewer of them, so that no sender can flood the log.
+pub fn reject(sender: impl std::fmt::Display, why: impl std::fmt::Display) {
+    static DISBELIEVED: AtomicU64 = AtomicU64::new(0);
+    REJECTED.fetch_add(1, Ordering::Relaxed);
+    let claims = DISBELIEVED.fetch_add(1, Ordering::Relaxed) + 1;
+    if claims.is_power_of_two() {
+        let why = printable(&format!("{why:#}"), MOST_LETTERS);
+        tracing::warn!(%sender, claims, "did not believe a claim: {why}");
+    }
+}
+
+/// For all that a node or gateway says.
+pub fn cut_to_size<T: Bounded>(sender: impl std::fmt::Display, claim: T) -> T {
+    let (claim, was_cut) = claim.bounded();
+    if was_cut {
+        reject(sender, "it is out of bounds");
+    }
+    claim
 }
 
 /// What a daemon serves, by who may ask for it.
@@ -252,7 +274,8 @@ impl Connection {
         if status.is_success() {
             return Ok(response);
         }
-        let text = String::from_utf8_lossy(&read_bytes(response.into_body()).await?).into_owned();
+        let text =
+            printable(&String::from_utf8_lossy(&read_bytes(response.into_body()).await?), LONGEST_REFUSAL);
         Err(if status.is_client_error() { Failure::Refused(text) } else { anyhow::Error::msg(text).into() })
     }
 }
@@ -263,6 +286,7 @@ async fn read_bytes(body: Body) -> Result<axum::body::Bytes> {
 
 async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Failure> {
     serde_json::from_slice(&read_bytes(body).await?).map_err(|error| {
+        let error = printable(&error.to_string(), MOST_LETTERS);
         Failure::Refused(format!(
             "the answer is unreadable ({error}): use the cluster's version of this command"
         ))

@@ -9,7 +9,7 @@ use model::Usage;
 use tokio::time::timeout;
 use wire::{Credentials, Identity, NodeId};
 
-use crate::https::{Connection, Failure};
+use crate::https::{Connection, Failure, cut_to_size};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(700);
 
@@ -48,7 +48,7 @@ impl Usages {
             Some(connection) => connection,
             None => Connection::open(&self.credentials, address, Identity::from(node).dns_name()).await?,
         };
-        let usage = connection.get("/v1/usage").await?;
+        let usage = cut_to_size(node, connection.get("/v1/usage").await?);
         Ok((node, connection, usage))
     }
 }

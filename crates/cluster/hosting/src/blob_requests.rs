@@ -4,11 +4,14 @@
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::FileTypeExt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use image::BlobWriter;
+use rustix::event::{PollFd, PollFlags};
+use rustix::fs::{Mode, OFlags};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use state::ContentHash;
@@ -73,8 +76,8 @@ impl BlobWriter for ThroughDaemon {
     }
 }
 
-/// The daemon's end: serves one request.
-pub fn serve(socket: OwnedFd, blobs: &dyn BlobWriter) -> io::Result<()> {
+/// The daemon's end: serves one request of the process that `asker` is a pidfd of.
+pub fn serve(socket: OwnedFd, asker: BorrowedFd, blobs: &dyn BlobWriter) -> io::Result<()> {
     fn reply<T: Serialize>(socket: &Channel, outcome: io::Result<T>) -> io::Result<()> {
         let number = |error: &io::Error| match error.kind() {
             io::ErrorKind::NotFound => Some(rustix::io::Errno::NOENT.raw_os_error()),
@@ -86,9 +89,72 @@ pub fn serve(socket: OwnedFd, blobs: &dyn BlobWriter) -> io::Result<()> {
     let (request, file) = socket.try_receive()?.ok_or(io::ErrorKind::UnexpectedEof)?;
     let file = file.map(File::from).ok_or(io::Error::from(io::ErrorKind::InvalidInput));
     match request {
-        Request::Ingest(expected) => reply(&socket, file.and_then(|mut it| blobs.ingest(&mut it, expected))),
+        Request::Ingest(expected) => {
+            let pipe = file.and_then(|file| WhileAlive::reading(file, asker));
+            reply(&socket, pipe.and_then(|mut it| blobs.ingest(&mut it, expected)))
+        }
         Request::IngestFile => reply(&socket, file.and_then(|file| blobs.ingest_file(&file))),
         Request::Verify(blob) => reply(&socket, blobs.verify(blob)),
         Request::MakeDurable(some) => reply(&socket, blobs.make_durable(&some)),
+    }
+}
+
+/// A pipe that is given up when a process ends. Its other end may outlive that process, unread in a socket.
+struct WhileAlive<'a> {
+    pipe: File,
+    process: BorrowedFd<'a>,
+}
+
+impl<'a> WhileAlive<'a> {
+    fn reading(pipe: File, process: BorrowedFd<'a>) -> io::Result<Self> {
+        if !pipe.metadata()?.file_type().is_fifo() {
+            return Err(io::ErrorKind::InvalidInput.into());
+        }
+        // Anew, since the process could make a shared one block again.
+        let path = format!("/proc/self/fd/{}", pipe.as_raw_fd());
+        let pipe = rustix::fs::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?.into();
+        Ok(Self { pipe, process })
+    }
+}
+
+impl Read for WhileAlive<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        loop {
+            match self.pipe.read(into) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                read => return read,
+            }
+            let mut both =
+                [PollFd::new(&self.pipe, PollFlags::IN), PollFd::new(&self.process, PollFlags::IN)];
+            rustix::event::poll(&mut both, None)?;
+            if !both[1].revents().is_empty() {
+                return Err(io::ErrorKind::BrokenPipe.into());
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+    use std::sync::mpsc;
+
+    use rustix::process::{Pid, PidfdFlags};
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_never_ends_is_given_up_with_its_sender() {
+        let scratch = tempfile::tempdir().unwrap();
+        let portion = image::Pool::open(scratch.path()).unwrap().portion("mole").unwrap();
+        let mut sender = Command::new("true").spawn().unwrap();
+        let pidfd = rustix::process::pidfd_open(Pid::from_child(&sender), PidfdFlags::empty()).unwrap();
+        let ((ours, theirs), (reader, _silent)) = (Channel::pair().unwrap(), io::pipe().unwrap());
+        ours.send_file(&Request::Ingest(None), reader.as_fd()).unwrap();
+        let (served, has_served) = mpsc::channel();
+        std::thread::spawn(move || served.send(serve(theirs, pidfd.as_fd(), &portion).is_ok()));
+        sender.wait().unwrap();
+        assert_eq!(has_served.recv_timeout(Duration::from_secs(30)), Ok(true));
+        assert!(await_reply::<(ContentHash, u64)>(ours).is_err());
     }
 }

@@ -41,7 +41,7 @@ pub enum Order {
         jail: Jail,
         credentials: Delegation,
     },
-    /// The second, which comes with the replica's [marker](crate::marker).
+    /// The second and the third, which come with the files of the replica's [marker](crate::marker::Lent).
     Marker,
     /// Instead of `Start`: enter it, start a sandbox, and end.
     TryJail(Jail),

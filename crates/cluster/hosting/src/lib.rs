@@ -15,7 +15,7 @@ pub mod trace;
 pub mod uplink;
 
 pub use config::Config;
-pub use logging::start_logging;
+pub use logging::{LogStyle, start_logging};
 
 /// The replica process's executable, which lies beside the daemon's.
 pub const REPLICA_EXECUTABLE: &str = "understudy-replica";

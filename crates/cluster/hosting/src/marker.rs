@@ -5,6 +5,7 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -39,13 +40,14 @@ impl Markers {
     }
 
     /// For one process. Waits until no earlier one can speak for the marker any more.
-    pub fn lend(&self, service: ServiceId) -> io::Result<File> {
+    pub fn lend(&self, service: ServiceId) -> io::Result<Lent> {
         let mut options = OpenOptions::new();
         let file = options.read(true).write(true).create(true).mode(0o600).open(self.path(service))?;
-        file.lock()?;
+        let lock = File::open(self.path(service))?;
+        lock.lock()?;
         // A store to a mapping has no way to say that there is no room.
         rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, size_of::<Slots>() as u64)?;
-        Ok(file)
+        Ok(Lent { contents: file, lock })
     }
 
     pub fn remove(&self, service: ServiceId) {
@@ -55,6 +57,25 @@ impl Markers {
 
     fn path(&self, service: ServiceId) -> PathBuf {
         self.0.join(service.to_string())
+    }
+}
+
+/// A replica maps the contents and closes them before it hears anyone, so it can never make the file grow.
+/// It keeps the lock, which is open only for reading.
+pub struct Lent {
+    contents: File,
+    lock: File,
+}
+
+impl Lent {
+    pub fn files(&self) -> [BorrowedFd<'_>; 2] {
+        [self.contents.as_fd(), self.lock.as_fd()]
+    }
+
+    /// Only once the process has been reaped. It may have left a copy of the lock behind, as in a socket.
+    pub fn take_back(self) {
+        // Unlocking a file that is open can't fail.
+        let _ = self.lock.unlock();
     }
 }
 
@@ -73,7 +94,7 @@ pub struct MarkerFile {
 impl MarkerFile {
     /// Maps what [`Markers::lend`] gave, for the rest of the process's life.
     #[expect(unsafe_code)]
-    pub fn map(file: File) -> io::Result<Self> {
+    pub fn map([file, lock]: [File; 2]) -> io::Result<Self> {
         let (size, access) = (size_of::<Slots>(), ProtFlags::READ | ProtFlags::WRITE);
         // SAFETY: the mapping is new, aligned to a page, never removed, and only used atomically.
         let slots = unsafe {
@@ -81,7 +102,7 @@ impl MarkerFile {
             rustix::mm::madvise(memory, size, Advice::LinuxDontFork)?;
             &*memory.cast()
         };
-        Ok(Self { slots, _locked: file })
+        Ok(Self { slots, _locked: lock })
     }
 
     pub fn get(&self) -> Option<Marker> {
@@ -102,12 +123,29 @@ impl MarkerFile {
 mod tests {
     use super::*;
 
+    fn map(lent: &Lent) -> MarkerFile {
+        MarkerFile::map(lent.files().map(|file| file.try_clone_to_owned().unwrap().into())).unwrap()
+    }
+
+    #[test]
+    fn what_a_replica_keeps_of_its_marker_can_neither_grow_it_nor_lock_out_the_next() {
+        let scratch = tempfile::tempdir_in("/dev/shm").unwrap();
+        let markers = Markers::open(Some(&scratch.path().join("markers")), "n1".parse().unwrap()).unwrap();
+        let is_free = || File::open(markers.path(ServiceId(1))).unwrap().try_lock().is_ok();
+        let lent = markers.lend(ServiceId(1)).unwrap();
+        let kept = map(&lent);
+        assert!(rustix::fs::fallocate(&kept._locked, FallocateFlags::empty(), 0, 1 << 20).is_err());
+        assert!(!is_free());
+        lent.take_back();
+        assert!(is_free());
+    }
+
     #[test]
     fn markers_are_kept_only_in_memory_that_is_private() {
         let node = "n1".parse().unwrap();
         let scratch = tempfile::tempdir_in("/dev/shm").unwrap();
         let markers = Markers::open(Some(&scratch.path().join("markers")), node).unwrap();
-        let file = MarkerFile::map(markers.lend(ServiceId(1)).unwrap()).unwrap();
+        let file = map(&markers.lend(ServiceId(1)).unwrap());
         assert_eq!(file.get(), None);
         for marker in [[1, 2, 3, 2, 5], [1, 3, 0, 2, 6], [0; 5]].map(Marker::from_words) {
             file.set(marker);

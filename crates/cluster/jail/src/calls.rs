@@ -11,6 +11,8 @@ pub(crate) enum Rule {
     AllowOnly(u32, &'static [i32]),
     /// If the argument at this position has none of these bits.
     AllowWithout(u32, i32),
+    /// Unless the two arguments from this position on, as 32 bits each, are these.
+    AllowUnless(u32, [i32; 2]),
     /// It fails as on an old kernel, and the library does without.
     Absent,
 }
@@ -41,7 +43,9 @@ pub(crate) const CALLS: &[(Rule, &[Sysno])] = &[
     // A datagram socket could send to any name.
     (Rule::AllowOnly(1, &[libc::SOCK_SEQPACKET | libc::SOCK_CLOEXEC]), &[socketpair]),
     (Rule::Allow, &[connect, shutdown, sendto, sendmsg, sendmmsg, recvfrom, recvmsg, recvmmsg, getsockopt,
-        setsockopt, getsockname, getpeername]),
+        getsockname, getpeername]),
+    // Whoever closes such a socket last waits, and that could be the daemon.
+    (Rule::AllowUnless(1, [libc::SOL_SOCKET, libc::SO_LINGER]), &[setsockopt]),
     // Threads, and the sandbox's processes.
     (Rule::AllowWithout(0, NAMESPACES), &[clone]),
     (Rule::Absent, &[clone3, splice, sendfile]),

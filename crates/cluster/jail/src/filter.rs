@@ -60,6 +60,17 @@ fn compile() -> Vec<sock_filter> {
             Rule::AllowWithout(position, bits) => {
                 vec![argument(position), jump(libc::BPF_JSET, bits as u32, 0, 1), forbid, allow]
             }
+            Rule::AllowUnless(position, [first, second]) => {
+                let unless = |value: i32, to_allow| jump(libc::BPF_JEQ, value as u32, 0, to_allow);
+                vec![
+                    argument(position),
+                    unless(first, 3),
+                    argument(position + 1),
+                    unless(second, 1),
+                    forbid,
+                    allow,
+                ]
+            }
             Rule::Absent => vec![decide(SECCOMP_RET_ERRNO | libc::ENOSYS as u32)],
         };
         for (index, call) in calls.iter().enumerate() {

@@ -4,6 +4,7 @@
 #![forbid(unsafe_code)]
 
 mod assignment;
+pub mod bounds;
 mod destination;
 mod names;
 mod report;

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::bounds::{Bounded, Cuts};
+
 /// The upper bounds of all buckets but the last.
 const BOUNDS_MICROS: [u64; 15] = [
     100, 250, 500, 1_000, 2_000, 3_000, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 500_000, 1_000_000,
@@ -53,6 +55,13 @@ impl Timings {
             (rank, lower) = (rank - count as f64, upper);
         }
         None
+    }
+}
+
+impl Bounded for Timings {
+    fn bound(&mut self, cuts: &mut Cuts) {
+        let Self { count, buckets, total: _ } = self;
+        buckets.iter_mut().chain([count]).for_each(|figure| cuts.figure(figure));
     }
 }
 

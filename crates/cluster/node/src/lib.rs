@@ -6,6 +6,7 @@
 #![deny(unsafe_code)]
 
 pub mod agent;
+mod allowance;
 mod daemon;
 
 pub use daemon::{Node, can_hide_cpu_features, cpu_features, try_jail};

@@ -103,10 +103,13 @@ fn live(daemon: Arc<Channel>, device: Option<store::Device>) -> Result<()> {
         Some((Order::Start { config, service, incarnation, jail, credentials }, Some(shared_times))) => {
             let credentials =
                 credentials.into_credentials(Revoked::in_folder(&config.credentials).opened()?)?;
-            daemon.wait(Duration::MAX);
-            let Some((Order::Marker, Some(marker))) = daemon.try_receive()? else { bail!("no marker") };
+            let receive = || {
+                daemon.wait(Duration::MAX);
+                let Some((Order::Marker, Some(file))) = daemon.try_receive()? else { bail!("no marker") };
+                Ok(file.into())
+            };
             let (shared_times, marker) =
-                (SharedTimes::open(shared_times.as_fd())?, MarkerFile::map(marker.into())?);
+                (SharedTimes::open(shared_times.as_fd())?, MarkerFile::map([receive()?, receive()?])?);
             Process::new(
                 daemon,
                 &config,

@@ -8,6 +8,7 @@
 
 use std::net::Ipv4Addr;
 
+use model::bounds::{Bounded, Cuts};
 use serde::{Deserialize, Serialize};
 use state::ContentHash;
 
@@ -137,6 +138,17 @@ impl Outcome {
             Self::Kept(paths) => {
                 paths.len() <= MAX_LISTED && paths.iter().map(String::len).sum::<usize>() <= MAX_PIECE
             }
+        }
+    }
+}
+
+/// For its texts, which reach an operator's terminal.
+impl Bounded for Outcome {
+    fn bound(&mut self, cuts: &mut Cuts) {
+        match self {
+            Self::Refused(reason) | Self::NotRun { reason, .. } => reason.bound(cuts),
+            Self::Kept(paths) => paths.iter_mut().for_each(|path| path.bound(cuts)),
+            Self::Done | Self::Taken(_) | Self::Output { .. } => {}
         }
     }
 }

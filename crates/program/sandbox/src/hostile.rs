@@ -259,3 +259,16 @@ fn a_hostile_sandbox_ends_only_itself() {
     println!("{} sandboxes, {} requests served", served.len(), served.iter().sum::<usize>());
     assert!(served.iter().any(|&count| count > 50), "every attack was over at once");
 }
+
+#[test]
+fn a_sandbox_is_not_believed_about_more_files_than_it_may_have() {
+    let folder = tempfile::tempdir().unwrap();
+    let program = ProgramSpec { command: vec!["true".into()], memory: 8 << 20, ..ProgramSpec::default() };
+    let (limit, blobs) = (program.disk_limit(), BlobStore::open(folder.path()).unwrap());
+    let setup = Setup { program, blobs, hostname: "test".into(), address: Ipv4Addr::LOCALHOST, mtu: 1500 };
+    let mut sandbox = Sandbox::start(setup, Image::new().unwrap()).map_err(|it| it.error).unwrap();
+    let mut disk = sandbox.output.disk;
+    disk.bytes = u64::MAX;
+    sandbox.serve(&postcard::to_stdvec(&Message::Saved { mark: 0, exit: None, disk }).unwrap()).unwrap();
+    assert_eq!(sandbox.output.disk.bytes, limit);
+}

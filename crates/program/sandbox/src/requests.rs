@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use kernel::Backing;
 use kernel::fs::Base as _;
+use model::bounds::{MOST_CALLS, MOST_LETTERS_OF_A_CALL, printable};
 use platform::Core;
 use runtime::protocol::{MAX_TRANSFER, Message, Record, Writes};
 use serde::Serialize;
@@ -24,7 +25,6 @@ const MANY_MESSAGES: u32 = 64;
 const MAX_TEXT: usize = 4096;
 /// How many warnings one sandbox may put in our log.
 const MAX_WARNINGS: u32 = 1000;
-const MAX_UNSUPPORTED: usize = 256;
 
 impl Sandbox {
     /// Serves the request that waits, if there is one.
@@ -182,6 +182,7 @@ impl Sandbox {
             Message::Fsync => self.output.follows_fsync = true,
             Message::Saved { mark, exit, disk } => {
                 self.output.disk = disk;
+                self.output.disk.bytes = disk.bytes.min(self.most_disk);
                 (self.output.mark, self.output.exit) = (Mark(mark), exit.or(self.output.exit));
                 self.exit_status = exit.or(self.exit_status);
                 self.is_saved = true;
@@ -196,8 +197,11 @@ impl Sandbox {
             }
 
             Message::Unsupported(calls) => {
-                self.unsupported =
-                    calls.iter().take(MAX_UNSUPPORTED).map(|call| printable(call, 80)).collect();
+                self.unsupported = calls
+                    .iter()
+                    .take(MOST_CALLS)
+                    .map(|call| printable(call, MOST_LETTERS_OF_A_CALL))
+                    .collect();
             }
             Message::Log { is_trace: true, text } => {
                 tracing::trace!(target: "calls", "{}", printable(text, MAX_TEXT))
@@ -283,8 +287,4 @@ fn time_worked() -> Duration {
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("answers are plain data")
-}
-
-fn printable(text: &str, most: usize) -> String {
-    text.chars().take(most).map(|letter| if letter.is_control() { ' ' } else { letter }).collect()
 }

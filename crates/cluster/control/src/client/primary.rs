@@ -11,7 +11,7 @@ use wire::NodeId;
 
 use super::{Cluster, POLL, within};
 use crate::fleet::{Fleet, Scope, Service};
-use crate::https::{Connection, Failure};
+use crate::https::{Connection, Failure, cut_to_size};
 
 /// A primary that is well answers sooner, even with nothing to say.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -69,7 +69,7 @@ impl Primary {
         let path = format!("/v1/replicas/{}/operations", self.service.id);
         let ask = async |mut agent: Connection| {
             let outcome = within(limit, agent.call(Method::POST, &path, &(id, operation))).await?;
-            Ok::<(Connection, Outcome), Failure>((agent, outcome))
+            Ok::<(Connection, Outcome), Failure>((agent, cut_to_size(self.service.name, outcome)))
         };
         let ask_anew = async |node: NodeId| ask(self.cluster.agent(&self.fleet, node).await?).await;
         let (agent, outcome) = match self.connection.take() {

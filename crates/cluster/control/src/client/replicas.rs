@@ -11,7 +11,7 @@ use wire::NodeId;
 
 use super::{CALL_TIMEOUT, Cluster, within};
 use crate::fleet::{Fleet, Service};
-use crate::https::Failure;
+use crate::https::{Failure, cut_to_size};
 use crate::status::ServiceDescription;
 
 const DETAILS_TIMEOUT: Duration = Duration::from_millis(300);
@@ -25,7 +25,7 @@ impl Cluster {
         let read = async |node| {
             let mut agent = self.agent(fleet, node).await?;
             let path = format!("/v1/replicas/{}/logs/{from}", service.id);
-            within(LOGS_TIMEOUT, agent.get(&path)).await
+            within(LOGS_TIMEOUT, agent.get(&path)).await.map(|logs| cut_to_size(node, logs))
         };
         from_best_replica(fleet, service, read).await
     }
@@ -33,7 +33,9 @@ impl Cluster {
     pub async fn details(&self, fleet: &Fleet, service: &Service) -> Result<(ServiceSpec, Details)> {
         let read = async |node| {
             let mut agent = self.agent(fleet, node).await?;
-            within(LOGS_TIMEOUT, agent.get(&format!("/v1/replicas/{}/details", service.id))).await
+            let path = format!("/v1/replicas/{}/details", service.id);
+            let (spec, details) = within(LOGS_TIMEOUT, agent.get(&path)).await?;
+            Ok((spec, cut_to_size(node, details)))
         };
         from_best_replica(fleet, service, read).await
     }

@@ -19,7 +19,7 @@ use crate::agent::Holdings;
 use crate::fleet::{Fleet, Scope, Service};
 use crate::health::State;
 use crate::home::replace_file;
-use crate::https::Failure;
+use crate::https::{Failure, cut_to_size};
 
 const MAX_TO_ASK: usize = 32;
 const MAX_SECOND_LOOKS: usize = MAX_TO_ASK / 4;
@@ -153,7 +153,7 @@ impl Cluster {
     ) -> BTreeMap<NodeId, Holdings> {
         let ask_one = async |&node: &NodeId| {
             let holdings = async { self.agent(fleet, node).await?.get("/v1/holdings").await };
-            Some((node, within(timeout(node), holdings).await.ok()?))
+            Some((node, cut_to_size(node, within(timeout(node), holdings).await.ok()?)))
         };
         let mut answers: BTreeMap<_, _> =
             join_all(nodes.iter().map(ask_one)).await.into_iter().flatten().collect();

@@ -147,7 +147,9 @@ fn place(
             changes.put_spec(digest, contents).map_err(Failure::refused)?;
         }
         let (id, name, spec, reserve) = (*id, *name, spec.clone(), *reserve);
-        let (intent, history) = (Default::default(), History { created: Time::now(), ..History::default() });
+        let (intent, mut history) =
+            (Default::default(), History { created: Time::now(), ..History::default() });
+        history.note_limits(contents);
         let service = Service {
             id,
             name,

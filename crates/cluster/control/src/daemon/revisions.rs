@@ -97,6 +97,7 @@ fn apply(
             })?;
             intent.run += u64::from(!current.same_program(spec));
             (service.spec, service.reserve) = (SpecDigest::of(spec), *reserve);
+            [current, spec].into_iter().for_each(|spec| service.history.note_limits(spec));
             service.connect_to.clone_from(&spec.connect_to);
             if service.spec != before.spec {
                 service.history.previous_spec = Some(before.spec.clone());

@@ -29,8 +29,9 @@ impl Headroom {
         for load in planner.loads.values().filter(|load| load.is_open() && !fleet.services.is_empty()) {
             racks.entry(&load.node.rack).or_default().push(load);
         }
-        let sum =
-            |loads: &mut dyn Iterator<Item = &Load>, part: fn(&Load) -> u64| loads.map(part).sum::<u64>();
+        let sum = |loads: &mut dyn Iterator<Item = &Load>, part: fn(&Load) -> u64| {
+            loads.map(part).fold(0, u64::saturating_add)
+        };
         let memory_used = sum(&mut planner.loads.values(), |it| it.memory);
         let cpu_used = sum(&mut planner.loads.values(), |it| it.millicores);
         let without = |rack: &&str| {

@@ -2,14 +2,17 @@
 
 use std::collections::BTreeMap;
 
+use model::bounds::MOST_FIGURE;
 use wire::{NodeId, ServiceId};
 
 use super::{Need, Obstacle};
-use crate::fleet::{Fleet, Node};
+use crate::fleet::{Fleet, Node, Service};
 use crate::health::Health;
 
 /// What a replica costs beyond its image: its process, its log, and epochs in flight.
 const OVERHEAD: u64 = 64 << 20;
+/// A sandbox is ended once it holds twice its limit and this much more.
+const BEYOND_LIMITS: u64 = 1 << 30;
 
 /// A backup is taken to use this fraction of what its primary does.
 const BACKUPS_SHARE: u64 = 8;
@@ -27,14 +30,23 @@ pub struct Demand {
     pub millicores: u64,
 }
 
-/// Memory is what it uses and a quarter more, or else its reservation. The disk holds its files, with as much
-/// slack, and two checkpoints of its memory and a log of half that size.
-pub fn demand(reserve: u64, health: &Health) -> Demand {
-    let (memory, files) = (health.memory(), health.disk());
-    Demand {
-        millicores: health.millicores(),
-        memory: reserve.max(memory + memory / 4 + OVERHEAD),
-        disk: files + files / 4 + memory / 2 * 5 + OVERHEAD,
+impl Demand {
+    /// By what its nodes report, as far as its limits let that be true: one node's word counts on three.
+    pub fn of(service: &Service, health: &Health) -> Self {
+        let (memory, disk) = service.history.highest_limits.unwrap_or((u64::MAX, u64::MAX));
+        let most = |limit: u64| limit.saturating_mul(2).saturating_add(BEYOND_LIMITS);
+        let (memory, files) = (health.memory().min(most(memory)), health.disk().min(most(disk)));
+        Self { millicores: health.millicores(), ..Self::for_use(service.reserve, memory, files) }
+    }
+
+    /// Memory is what it uses and a quarter more, or else its reservation. The disk holds its files, with as much
+    /// slack, and two checkpoints of its memory and a log of half that size.
+    pub fn for_use(reserve: u64, memory: u64, files: u64) -> Self {
+        Self {
+            millicores: 0,
+            memory: reserve.min(2 * MOST_FIGURE).max(memory + memory / 4 + OVERHEAD),
+            disk: files + files / 4 + memory / 2 * 5 + OVERHEAD,
+        }
     }
 }
 

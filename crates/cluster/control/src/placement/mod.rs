@@ -18,9 +18,8 @@ use state::StateVersion;
 use wire::{NodeId, ServiceId, ServiceName};
 
 use crate::fleet::{COPIES, CpuFeatures, Fleet, Placement, Service};
-use crate::health::Health;
 pub use headroom::Headroom;
-use load::{Demand, Load, demand};
+use load::{Demand, Load};
 pub use reconcile::reconcile;
 pub use timers::{Timeouts, Timers};
 
@@ -104,7 +103,7 @@ impl<'a> Planner<'a> {
         for service in fleet.services.values() {
             let health = fleet.health(service);
             let primary = service.placement.hand_to.or(health.primary());
-            planner.count(&service.placement, primary, demand(service.reserve, &health), 1);
+            planner.count(&service.placement, primary, Demand::of(service, &health), 1);
         }
         planner
     }
@@ -116,7 +115,7 @@ impl<'a> Planner<'a> {
         reserve: u64,
         cpu: &CpuFeatures,
     ) -> Result<Placement, Refusal> {
-        let demand = demand(reserve, &Health::default());
+        let demand = Demand::for_use(reserve, 0, 0);
         let state_version = self.fleet.state_version();
         let need = Need { service, demand, cpu, state_version, beside: &[], instead_of: None };
         let no_room = || Refusal::NoRoom(ByteSize(demand.memory), self.obstacles(need));
@@ -187,7 +186,7 @@ impl<'a> Planner<'a> {
 
     /// Takes a service's leaving replicas for gone.
     fn finish_moves(&mut self, service: &mut Service) {
-        let demand = demand(service.reserve, &self.fleet.health(service));
+        let demand = Demand::of(service, &self.fleet.health(service));
         for left in std::mem::take(&mut service.placement.leaving) {
             self.loads.entry(left).and_modify(|load| load.count_demand(demand, -1));
         }
@@ -231,7 +230,7 @@ impl<'a> Planner<'a> {
     fn need<'n>(&self, service: &'n Service, beside: &'n [NodeId], instead_of: NodeId) -> Need<'n> {
         Need {
             service: service.id,
-            demand: demand(service.reserve, &self.fleet.health(service)),
+            demand: Demand::of(service, &self.fleet.health(service)),
             cpu: &service.cpu,
             state_version: service.placement.state_version,
             beside,
@@ -242,7 +241,7 @@ impl<'a> Planner<'a> {
     /// Refuses a service that would leave no room to rebuild a lost rack's replicas. A fleet that could
     /// not have three copies without that rack has nothing to keep room for.
     fn keep_room_for_a_lost_rack(&self, memory: u64) -> Result<(), Refusal> {
-        let used: u64 = self.loads.values().map(|load| load.memory).sum();
+        let used = self.loads.values().map(|load| load.memory).fold(0, u64::saturating_add);
         let wanted = used.saturating_add(memory.saturating_mul(COPIES as u64));
         let mut racks = BTreeMap::<&str, (usize, u64)>::new();
         for load in self.loads.values().filter(|load| load.is_open()) {
@@ -261,7 +260,7 @@ impl<'a> Planner<'a> {
     /// Puts `new` in the place of `old`, and picks a successor if `old` is the primary.
     fn replace(&mut self, service: &mut Service, old: NodeId, new: NodeId) {
         let health = self.fleet.health(service);
-        let demand = demand(service.reserve, &health);
+        let demand = Demand::of(service, &health);
         let placement = &mut service.placement;
         let mut primary = placement.hand_to.or(health.primary());
         self.count(placement, primary, demand, -1);

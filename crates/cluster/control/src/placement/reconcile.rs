@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wire::NodeId;
 
-use super::load::{Load, demand};
+use super::load::{Demand, Load};
 use super::{Planner, Timers, others};
 use crate::fleet::{COPIES, Fleet, Service};
 use crate::health::Health;
@@ -263,7 +263,7 @@ impl Pass<'_> {
 
     /// Counts on the room that a service's leaving replicas will give back.
     fn expect_room(&mut self, service: &Service, health: &Health) {
-        let memory = demand(service.reserve, health).memory;
+        let memory = Demand::of(service, health).memory;
         // The planner still counts those that have only just left.
         let leaving =
             &service.placement.leaving | &self.planner.fleet.services[&service.id].placement.leaving;
@@ -289,7 +289,7 @@ impl Pass<'_> {
         if is_at_rest(other, health)
             && self.try_move(other, way.from, COPIES_AT_ONCE, |load| load.id == way.to) == Outcome::Moved
         {
-            let memory = demand(other.reserve, health).memory;
+            let memory = Demand::of(other, health).memory;
             self.planner.loads.entry(way.from).and_modify(|load| load.leaving_memory += memory);
         }
         true

@@ -5,9 +5,11 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use etcd_client::{EventType, GetOptions, KeyValue, WatchOptions, WatchStream};
+use model::bounds::Bounded;
 use serde::de::DeserializeOwned;
 
 use super::{Revision, Session, decode};
+use crate::https;
 
 pub struct Watch {
     at_first: Option<Vec<Change>>,
@@ -75,12 +77,17 @@ impl Change {
     }
 
     /// As [`Self::value`], for what a node or gateway wrote. Its nonsense must not stop anyone else.
-    pub fn claim<T: DeserializeOwned>(&self) -> Option<T> {
-        self.value().inspect_err(|error| tracing::warn!("{error:#}")).ok().flatten()
+    pub fn claim<T: DeserializeOwned + Bounded>(&self) -> Option<T> {
+        let value = self.value().inspect_err(|error| https::reject(self.key(), error)).ok().flatten();
+        value.map(|value| https::cut_to_size(self.key(), value))
     }
 
     /// As [`Self::apply`], for a [claim](Self::claim).
-    pub fn apply_claim<K: FromStr + Ord, V: DeserializeOwned>(&self, prefix: &str, map: &mut BTreeMap<K, V>) {
+    pub fn apply_claim<K: FromStr + Ord, V: DeserializeOwned + Bounded>(
+        &self,
+        prefix: &str,
+        map: &mut BTreeMap<K, V>,
+    ) {
         let Some(name) = self.name(prefix) else { return };
         match self.claim() {
             Some(value) => map.insert(name, value),

@@ -2,32 +2,37 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use control::fleet::Reports;
 use control::health::Report;
 use control::store::{self, Session, keys};
 use tokio::time::{sleep, timeout};
+use wire::ServiceId;
 
 use super::Agent;
+use crate::allowance::Allowance;
 
 /// Bounds a node's writes to etcd while a rack's failovers and rebuilds are going on.
 const BETWEEN_WRITES: Duration = Duration::from_millis(100);
 /// Memory changes without an event.
 const MEASURE_EVERY: Duration = Duration::from_secs(2);
+/// etcd keeps every version until it is compacted, so no one replica may have its node write all the time.
+const CHANGES: Allowance = Allowance::new(60, MEASURE_EVERY);
 const PROGRESS_STEP_PERCENT: u8 = 10;
 
 pub async fn publish(agent: &Agent, session: &Session) -> Result<Infallible> {
     let key = keys::REPORTS.key(agent.name);
     let mut revision = session.revision_of(&key).await?;
-    let mut published = None;
+    let (mut published, mut allowances) = (None, BTreeMap::new());
     loop {
         let mut reports = agent.ask(|node| Ok(gather(node))).await?;
         reports
             .iter_mut()
             .for_each(|(service, report)| report.millicores = agent.samples.millicores(*service));
         drop_small_changes(&mut reports, published.as_ref().unwrap_or(&Reports::new()));
+        pace(&mut reports, published.as_ref().unwrap_or(&Reports::new()), &mut allowances, Instant::now());
         if published.as_ref() != Some(&reports) {
             // The guard keeps a write that was given up on from landing after a newer one.
             let (guard, write) = (store::unchanged(&key, revision), session.put_while_alive(&key, &reports));
@@ -68,5 +73,42 @@ fn drop_small_changes(reports: &mut Reports, published: &Reports) {
         for percent in report.replica.members.iter_mut().filter_map(|member| member.copied_percent.as_mut()) {
             *percent -= *percent % PROGRESS_STEP_PERCENT;
         }
+    }
+}
+
+/// A report that has changed too often stays as it was for now.
+fn pace(
+    reports: &mut Reports,
+    published: &Reports,
+    allowances: &mut BTreeMap<ServiceId, Allowance>,
+    now: Instant,
+) {
+    allowances.retain(|service, _| reports.contains_key(service));
+    for (service, report) in reports {
+        if let Some(earlier) = published.get(service).filter(|earlier| *earlier != report)
+            && allowances.entry(*service).or_insert(CHANGES).take(now).is_err()
+        {
+            report.clone_from(earlier);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_that_keeps_changing_its_report_is_published_seldom_and_delays_no_other() {
+        let (start, mut allowances) = (Instant::now(), BTreeMap::new());
+        let with = |memory| Report { memory, ..Report::default() };
+        let (mut published, mut writes) = (Reports::new(), 0);
+        for turn in 0..3000 {
+            let mut reports = Reports::from([(ServiceId(1), with(turn)), (ServiceId(2), with(turn / 1000))]);
+            pace(&mut reports, &published, &mut allowances, start + BETWEEN_WRITES * turn as u32);
+            assert_eq!(reports[&ServiceId(2)], with(turn / 1000));
+            writes += u32::from(reports != published);
+            published = reports;
+        }
+        assert!((150..250).contains(&writes), "{writes}");
     }
 }

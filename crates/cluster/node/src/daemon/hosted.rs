@@ -71,7 +71,7 @@ impl Line {
     }
 
     /// For what strangers and users can cause any amount of: it must leave room for orders that matter.
-    fn offer(&self, order: &Order, file: Option<BorrowedFd>) -> bool {
+    pub fn offer(&self, order: &Order, file: Option<BorrowedFd>) -> bool {
         self.channel.has_room() && self.channel.try_send(order, file).is_ok()
     }
 }

@@ -15,8 +15,10 @@ use anyhow::{Context, Result, bail, ensure};
 use detector::{Duty, Health};
 use hosting::blob_requests;
 use hosting::channel::{Channel, Copying, Incarnation, Notice, Order};
+use hosting::marker::Lent;
 use image::BlobWriter;
 use jail::Jail;
+use model::bounds::Bounded;
 use rustix::process::{Pid, PidfdFlags};
 
 use super::Daemon;
@@ -24,6 +26,7 @@ use super::heartbeat::uptime;
 use super::hosted::{Hosted, Line, Process};
 use super::jailer::Cell;
 use super::main_thread;
+use super::notices::{self, COSTLY_NOTICES, Received};
 use crate::{Counters, Placement, ReplicaRole, Report};
 
 const MOST_ERRANDS: usize = 1024;
@@ -75,13 +78,17 @@ impl Keeper {
         let (daemon, assignment) = (&self.daemon, self.hosted.assignment());
         let mut cell =
             daemon.jailer.cell(&daemon.config, &assignment, &daemon.blobs.grant_spec(&self.hosted)?)?;
+        let marker = daemon.markers.lend(self.hosted.service).context("can't open its marker")?;
         let (channel, theirs) = Channel::pair()?;
         let mut child = daemon.jailer.spawn(assignment.name.as_str(), theirs)?;
-        let outcome = self.attend(&child, channel, &mut cell, found_group);
+        let outcome = self.attend(&child, channel, &mut cell, &marker, found_group);
         let _ = child.kill();
         self.hosted.status().watchdog.note_ending();
         self.daemon.early_tick.beat_now();
         let exit = child.wait();
+        if exit.is_ok() {
+            marker.take_back();
+        }
         let ran_out_of_memory = cell.cgroup.ran_out_of_memory();
         drop(cell);
         self.daemon.rebuilds.update(&self.hosted, Copying::default());
@@ -99,13 +106,20 @@ impl Keeper {
     }
 
     /// Returns when the process has closed its channel.
-    fn attend(&self, child: &Child, channel: Channel, cell: &mut Cell, found_group: bool) -> Result<()> {
+    fn attend(
+        &self,
+        child: &Child,
+        channel: Channel,
+        cell: &mut Cell,
+        marker: &Lent,
+        found_group: bool,
+    ) -> Result<()> {
         let pidfd = rustix::process::pidfd_open(Pid::from_child(child), PidfdFlags::empty())?;
         let line = Arc::new(Line { channel, pidfd });
-        if !self.introduce(&line, &cell.jail, found_group)? {
+        if !self.introduce(&line, &cell.jail, marker, found_group)? {
             return Ok(());
         }
-        let channel = &line.channel;
+        let (channel, mut allowance, mut cuts) = (&line.channel, COSTLY_NOTICES, 0u64);
         loop {
             let deadline = self.hosted.status().watchdog.deadline();
             if !channel.wait(deadline.map_or(Duration::MAX, |deadline| deadline - uptime())) {
@@ -115,11 +129,27 @@ impl Keeper {
                 continue;
             }
             let Ok(Some((notice, file))) = channel.try_receive() else { return Ok(()) };
+            let (Received(notice), was_cut) = Received(notice).bounded();
+            if was_cut {
+                self.daemon.count_rejections(1);
+                cuts += 1;
+                if cuts.is_power_of_two() {
+                    tracing::warn!(service = %self.hosted.original.name, cuts, "a notice was out of bounds");
+                }
+            }
+            while notices::is_costly(&notice)
+                && let Err(wait) = allowance.take(Instant::now())
+            {
+                let mut status = self.hosted.status();
+                if !self.hosted.changed.wait_while_for(&mut status, |it| !it.ended, wait).timed_out() {
+                    return Ok(());
+                }
+            }
             // Other threads may speak while the main one is stuck, or still starting.
             if matches!(notice, Notice::Pong(_) | Notice::Report(_)) {
                 self.note_answer(&notice);
             }
-            self.handle(notice, file)?;
+            self.handle(notice, file, &line)?;
         }
     }
 
@@ -145,10 +175,9 @@ impl Keeper {
     }
 
     /// Tells a new process all that the daemon knows. Returns `false` if it is no longer wanted.
-    fn introduce(&self, line: &Arc<Line>, jail: &Jail, found_group: bool) -> Result<bool> {
+    fn introduce(&self, line: &Arc<Line>, jail: &Jail, marker: &Lent, found_group: bool) -> Result<bool> {
         let (incarnation, credentials) =
             (Incarnation(rand::random()), self.daemon.credentials.delegate(self.hosted.service)?);
-        let marker = self.daemon.markers.lend(self.hosted.service).context("can't open its marker")?;
         let (gateways, mut status) = (self.daemon.gateways.lock(), self.hosted.status());
         if status.ended {
             return Ok(false);
@@ -162,7 +191,9 @@ impl Keeper {
             credentials,
         };
         line.channel.try_send(&start, Some(self.daemon.shared_times.as_fd()))?;
-        line.channel.try_send(&Order::Marker, Some(marker.as_fd()))?;
+        for file in marker.files() {
+            line.channel.try_send(&Order::Marker, Some(file))?;
+        }
         line.tell(&Order::Gateways(gateways.clone()));
         self.daemon.tickets.enrol(&self.hosted.original, line);
         line.tell(&Order::Place(status.placement.clone()));
@@ -175,7 +206,7 @@ impl Keeper {
         Ok(true)
     }
 
-    fn handle(&self, notice: Notice, file: Option<OwnedFd>) -> Result<()> {
+    fn handle(&self, notice: Notice, file: Option<OwnedFd>, line: &Line) -> Result<()> {
         ensure!(
             Arc::strong_count(&self.errands) <= MOST_ERRANDS,
             "its process floods the daemon with requests"
@@ -183,10 +214,14 @@ impl Keeper {
         match notice {
             Notice::Stale(master) => self.daemon.tickets.note_stale(master),
             Notice::Report(report) => self.publish(Report { service: self.hosted.service, ..report }),
-            Notice::BlobRequest => self.aside(move |daemon, hosted| {
-                let socket = file.context("a request came without its socket")?;
-                Ok(blob_requests::serve(socket, &daemon.blobs.portion(hosted.service)?)?)
-            }),
+            Notice::BlobRequest => {
+                let asker = line.pidfd.try_clone()?;
+                self.aside(move |daemon, hosted| {
+                    let socket = file.context("a request came without its socket")?;
+                    let portion = daemon.blobs.portion(hosted.service)?;
+                    Ok(blob_requests::serve(socket, asker.as_fd(), &portion)?)
+                })
+            }
             Notice::JailWorks { .. } => bail!("its process answered another order"),
             Notice::Pong(counters) => self.note_counters(counters),
             Notice::Copying(copying) => self.daemon.rebuilds.update(&self.hosted, copying),
@@ -249,12 +284,17 @@ impl Keeper {
     fn aside(&self, work: impl FnOnce(&Daemon, &Hosted) -> Result<()> + Send + 'static) {
         let (daemon, hosted) = (self.daemon.clone(), self.hosted.clone());
         let errand = self.errands.clone();
-        thread::spawn(move || {
+        let started = thread::Builder::new().spawn(move || {
             let _errand = errand;
             if let Err(error) = work(&daemon, &hosted) {
                 tracing::warn!(service = %hosted.original.name, "{error:#}");
             }
         });
+        if let Err(error) = started {
+            tracing::warn!(service = %self.hosted.original.name, "can't start a thread: {error}");
+            // It would wait for the answer for ever.
+            self.hosted.line().inspect(|line| line.kill());
+        }
     }
 
     fn publish(&self, report: Report) {

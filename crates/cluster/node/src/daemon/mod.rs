@@ -11,9 +11,11 @@ mod keeper;
 mod listener;
 mod machine;
 mod main_thread;
+mod notices;
 mod operator;
 mod rebuilds;
 mod recovery;
+mod replica_log;
 mod tickets;
 
 use std::collections::BTreeMap;

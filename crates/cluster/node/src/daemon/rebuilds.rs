@@ -36,7 +36,8 @@ impl Rebuilds {
         };
         let choices = among(|it| it.sending).into_iter().zip(among(|it| it.receiving));
         for ((hosted, _), (sending, receiving)) in active.iter().zip(choices) {
-            hosted.tell(&Order::FavourCopies { sending, receiving });
+            // Any replica can cause any number of these, and one that is missed costs only bandwidth.
+            hosted.line().inspect(|line| _ = line.offer(&Order::FavourCopies { sending, receiving }, None));
         }
     }
 }

@@ -77,10 +77,11 @@ fn hostile_code_in_a_replica_stays_in_its_jail() {
     let said =
         await_value(log, |log| log.contains("mole: waiting") && log.contains("can't fetch base files"));
     let got = |answer| {
-        Vec::from_iter(said.lines().filter_map(|it| it.strip_prefix("mole: ")?.strip_suffix(answer)))
+        let lines = said.lines().filter_map(|it| it.strip_prefix("mole: ")?.strip_suffix(" replica=mole"));
+        Vec::from_iter(lines.filter_map(|it| it.strip_suffix(answer)))
     };
     assert_eq!(got(": yes"), ["read its own assignment", "find its own key in memory"]);
-    assert_eq!(got(": no").len(), files.len() + 11, "{said}");
+    assert_eq!(got(": no").len(), files.len() + 12, "{said}");
     assert!(said.contains("the jail forbids the system call ptrace"), "{said}");
     assert!(!disk.join(format!("blobs/portions/{}/{secret}", mole.id)).exists());
     let forged_for = || {

@@ -1,5 +1,6 @@
 //! What strangers, other clusters, the wrong members and the programs themselves can't do.
 
+mod claims;
 mod confinement;
 mod doors;
 mod front;

@@ -154,6 +154,23 @@ fn a_revoked_operator_is_cut_off_in_mid_conversation() {
 }
 
 #[test]
+fn no_body_keeps_a_change_or_its_subject_out_of_the_log() {
+    let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
+    cluster.ok("run kv -- sleep 600");
+    let removal = format!("/v1/services/{}", cluster.fleet().services.keys().next().unwrap());
+    cluster.as_operator(async |_| {
+        let mut control = control_as(&issue(&cluster, Role::Admin)).await;
+        control.call::<()>("DELETE".parse()?, &removal, &serde_json::json!([0, {"Session": 0}])).await?;
+        let in_pieces = futures::stream::iter(["[\"n", "4\"]"].map(Ok::<_, std::io::Error>));
+        Ok(control.upload::<()>("/v1/drains", axum::body::Body::from_stream(in_pieces)).await?)
+    });
+    let log = fs::read_to_string(cluster.lab.log(Machine::Control(1))).unwrap();
+    for words in [[" audit: ", "DELETE", &removal], [" audit: ", "POST /v1/drains", "\"n4\""]] {
+        assert!(log.lines().any(|line| words.iter().all(|it| line.contains(it))), "{words:?}: {log}");
+    }
+}
+
+#[test]
 fn each_change_is_logged_with_its_operator_and_without_secrets() {
     let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
     cluster.ok("run kv --env WORD=sesame -- sleep 600");
