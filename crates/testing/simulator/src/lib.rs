@@ -30,6 +30,8 @@ pub struct Options {
     pub trace: bool,
     /// Damage messages after they have been authenticated. No promise holds then, but nothing may panic.
     pub garble: bool,
+    /// Play only the faults that leave an old disk's marker as the one guard. At random they seldom come together.
+    pub tries_markers: bool,
 }
 
 /// What a run that passed went through.

@@ -30,7 +30,9 @@ fn main() -> ExitCode {
     let Arguments { seeds, from, replay, garble } = Arguments::parse();
     let seeds = replay.map_or(from..from + seeds, |seed| seed..seed + 1);
     let (mut passed, mut failed) = (Vec::new(), 0);
-    for (seed, outcome) in simulator::run_all(seeds, Options { trace: replay.is_some(), garble }) {
+    for (seed, outcome) in
+        simulator::run_all(seeds, Options { trace: replay.is_some(), garble, ..Options::default() })
+    {
         match outcome {
             Ok(summary) => passed.push(summary),
             Err(failure) => {

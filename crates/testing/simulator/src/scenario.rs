@@ -31,6 +31,9 @@ pub fn play(seed: u64, options: Options) -> Result<Summary, Failure> {
 impl World {
     fn play(&mut self) -> Result<(), Failure> {
         self.create()?;
+        if self.options.tries_markers {
+            return self.roll_back_the_only_other_copy();
+        }
         self.lone_fault()?;
         for _ in 0..STORMS {
             self.storm()?;
@@ -51,6 +54,19 @@ impl World {
         self.await_protection()?;
         self.is_loaded = true;
         self.run_for(Duration::from_secs(1))
+    }
+
+    fn roll_back_the_only_other_copy(&mut self) -> Result<(), Failure> {
+        self.back_up_disks();
+        let primary = self.primary().ok_or_else(|| self.failure("the primary was lost for no reason"))?;
+        let backups = Vec::from_iter(self.members().into_iter().filter(|member| *member != primary));
+        self.inflict(Fault::Cut(vec![(primary, backups[0])]));
+        self.run_for(LOOK * 2)?;
+        self.inflict(isolation(primary, true, true));
+        if let Some(damage) = self.inflict(Fault::RollBackUnderProcess(backups[1])) {
+            self.repair(damage);
+        }
+        self.run_for(STALL_LIMIT)
     }
 
     fn lone_fault(&mut self) -> Result<(), Failure> {

@@ -72,5 +72,9 @@ fn a_bare_ack_let_through_is_caught() {
 
 #[test]
 fn a_replica_that_keeps_its_vote_on_a_rolled_back_disk_is_caught() {
-    assert_caught(Bug::KeepVoteOnOldDisk, "a stale replica was promoted");
+    let options = Options { tries_markers: true, ..Options::default() };
+    passing(0..100, options);
+    sabotage::choose(Bug::KeepVoteOnOldDisk);
+    let is_caught = |seed| run(seed, options).is_err_and(|it| it.0.contains("a stale replica was promoted"));
+    assert!((0..1000).any(is_caught), "nothing noticed it");
 }
