@@ -2,6 +2,9 @@
 //!
 //! This is a software perf event that samples every fault. Its ring is mapped read-only, so the host
 //! never drops a record for want of room: it overwrites the oldest, and we can tell that it has.
+//!
+//! A record stands for exactly one of the minor faults that the host counts for the process. So the faults that are
+//! in no log can be [counted](crate::unlogged).
 
 use std::io;
 use std::os::fd::{FromRawFd, OwnedFd};
@@ -9,8 +12,8 @@ use std::ptr::{self, NonNull};
 use std::sync::atomic::{Ordering, fence};
 
 use perf_event_open_sys::bindings::{
-    PERF_COUNT_SW_PAGE_FAULTS, PERF_FLAG_FD_CLOEXEC, PERF_RECORD_SAMPLE, PERF_SAMPLE_ADDR,
-    PERF_TYPE_SOFTWARE, perf_event_attr, perf_event_header, perf_event_mmap_page,
+    PERF_COUNT_SW_PAGE_FAULTS, PERF_COUNT_SW_PAGE_FAULTS_MIN, PERF_FLAG_FD_CLOEXEC, PERF_RECORD_SAMPLE,
+    PERF_SAMPLE_ADDR, PERF_TYPE_SOFTWARE, perf_event_attr, perf_event_header, perf_event_mmap_page,
 };
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::process::Pid;
@@ -82,7 +85,10 @@ impl FaultLog {
     }
 
     pub(crate) fn open(thread: Pid, ring: u64) -> io::Result<Self> {
-        let file = open_event(thread, 1, |event| event.sample_type = PERF_SAMPLE_ADDR.into())?;
+        let file = open_event(thread, 1, |event| {
+            event.config = PERF_COUNT_SW_PAGE_FAULTS_MIN.into();
+            event.sample_type = PERF_SAMPLE_ADDR.into();
+        })?;
         let length = (PAGE + ring) as usize;
         // SAFETY: the host chooses the address, so the mapping replaces nothing. It keeps the event alive.
         let start =
@@ -110,6 +116,11 @@ impl FaultLog {
         if is_whole && fits(self.head()) { Ok(()) } else { Err(Overrun { faults: (to - from) / RECORD }) }
     }
 
+    /// How many faults it has recorded, ever.
+    pub(crate) fn count(&self) -> u64 {
+        self.head() / RECORD
+    }
+
     fn head(&self) -> u64 {
         // SAFETY: the mapping starts with this structure.
         let head = unsafe { (&raw const (*self.start.as_ptr()).data_head).read_volatile() };
@@ -133,7 +144,7 @@ fn open_event(thread: Pid, period: u64, adjust: impl FnOnce(&mut perf_event_attr
         config: PERF_COUNT_SW_PAGE_FAULTS.into(),
         ..perf_event_attr::default()
     };
-    // No privilege is needed without the host's own faults. The vDSO writes to a page before it has the host do so.
+    // No privilege is needed without the host's own faults.
     event.set_exclude_kernel(1);
     event.__bindgen_anon_1.sample_period = period;
     adjust(&mut event);

@@ -34,6 +34,7 @@ mod shared;
 mod stub;
 mod template;
 mod tracking;
+mod unlogged;
 mod userfault;
 
 pub use carriers::{Carrier, CarrierId};

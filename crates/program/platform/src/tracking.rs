@@ -2,7 +2,8 @@
 //!
 //! Its writable mappings are write-protected. The host lifts that at the first write to a page, without our help,
 //! and a scan finds such pages and protects them again. A scan costs by address range, so we scan only around the
-//! *suspects*: the pages that a carrier has faulted on, by its [`FaultLog`].
+//! *suspects*: the pages that a carrier has faulted on, by its [`FaultLog`]. After a fault that is
+//! [in no log](crate::unlogged), we scan everything.
 
 use std::fs::File;
 use std::io;
@@ -20,6 +21,7 @@ use crate::error::{Doing, Error, Result};
 use crate::fault_log::{FaultLog, SMALL_RING};
 use crate::layout::PAGE;
 use crate::platform::{Platform, ProcessId};
+use crate::unlogged::FaultCount;
 use crate::userfault::Userfault;
 
 const PAGEMAP_SCAN: libc::Ioctl = 0xc060_6610;
@@ -46,12 +48,14 @@ impl Tracking {
 
 pub(crate) struct Tracker {
     pub userfault: Userfault,
+    pub faults: FaultCount,
     pagemap: File,
 }
 
 impl Tracker {
     pub fn new(process: Pid, userfault: Userfault) -> Result<Self> {
-        Ok(Self { userfault, pagemap: open_pagemap(process).doing("open a page map")? })
+        let faults = FaultCount::of(process).doing("open a process's statistics")?;
+        Ok(Self { userfault, faults, pagemap: open_pagemap(process).doing("open a page map")? })
     }
 }
 

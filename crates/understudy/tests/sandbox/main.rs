@@ -16,6 +16,7 @@ mod servers;
 mod syncing;
 mod syscalls;
 mod turns;
+mod unlogged;
 
 use libtest_mimic::{Arguments, Trial};
 
@@ -51,6 +52,7 @@ fn main() {
         syncing::all(),
         syscalls::all(),
         turns::all(),
+        unlogged::all(),
     ];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit();
 }

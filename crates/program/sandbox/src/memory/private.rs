@@ -91,6 +91,7 @@ impl Memory {
         let process = self.process_of(space)?;
         runs_of(&windows).try_for_each(|run| self.platform.set_access(process, &run, READ_ONLY))?;
         self.gather_suspects(space, &windows)?;
+        self.suspect_unlogged(space, runs_of(&windows))?;
         let pages =
             Vec::from_iter(windows.iter().flat_map(|window| suspects_in(&self.spaces[&space], window)));
         self.ship(&pages, Some(space))

@@ -2,6 +2,7 @@
 
 use image::{GRANULE, PAGE};
 use kernel::SpaceId;
+use platform::Tracking;
 use state::ObjectId;
 
 use super::Memory;
@@ -101,7 +102,12 @@ impl Memory {
     fn repair(&mut self, object: ObjectId, offset: u64, bytes: &[u8; PAGE as usize]) -> Result<u64, Error> {
         let mut held = [0; PAGE as usize];
         self.image.read(object, offset, &mut held)?;
-        Ok(u64::from(*bytes != held && self.ship_page(object, offset, bytes)?))
+        let differs = *bytes != held && self.ship_page(object, offset, bytes)?;
+        // Whatever wrote it may have left it, and others, unprotected.
+        if differs && self.platform.tracking() == Tracking::Logged {
+            self.suspect_everything();
+        }
+        Ok(differs.into())
     }
 
     pub fn restart_scrub(&mut self) {

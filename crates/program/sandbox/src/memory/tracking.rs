@@ -76,9 +76,39 @@ impl Memory {
     /// No scan can tell any more what was written through these windows, so every suspect counts.
     pub(super) fn note_closed(&mut self, id: SpaceId, closed: &[Window]) -> Result<(), Error> {
         self.gather_suspects(id, closed)?;
-        let shared = closed.iter().filter(|window| !window.is_private());
-        self.dirty.extend(shared.flat_map(|window| suspects_in(&self.spaces[&id], window)));
+        let shared = || closed.iter().filter(|window| !window.is_private() && window.is_writable);
+        if shared().next().is_some()
+            && self.platform.tracking() == Tracking::Logged
+            && self.platform.has_unlogged_faults(self.process_of(id)?)?
+        {
+            let pages = |window: &Window| {
+                Vec::from_iter(
+                    window.range.clone().step_by(PAGE as usize).filter_map(|at| window.writable_page(at)),
+                )
+            };
+            self.dirty.extend(shared().flat_map(pages));
+        }
+        self.dirty.extend(shared().flat_map(|window| suspects_in(&self.spaces[&id], window)));
         Ok(())
+    }
+
+    /// For ranges that are still mapped, and can be written no more: makes suspects of the pages that no log names.
+    pub(super) fn suspect_unlogged(
+        &mut self,
+        id: SpaceId,
+        ranges: impl Iterator<Item = Range<u64>>,
+    ) -> Result<(), Error> {
+        let process = self.process_of(id)?;
+        if self.platform.tracking() == Tracking::Logged && self.platform.has_unlogged_faults(process)? {
+            self.scan(process, ranges)?.into_iter().for_each(|page| self.suspect(id, page));
+        }
+        Ok(())
+    }
+
+    /// Has the next cut scan every space whole, and so watch all of their pages again.
+    pub(super) fn suspect_everything(&mut self) {
+        self.spaces.values_mut().for_each(|space| space.lost += 1);
+        self.suspects += self.spaces.len() as u64;
     }
 
     /// For windows that can be written no more: makes suspects of all pages that were.
@@ -131,7 +161,9 @@ impl Memory {
                 self.protect(process, &suspects)?;
                 suspects
             }
-            Tracking::Logged if lost > 0 => self.scan(process, [EVERYWHERE].into_iter())?,
+            Tracking::Logged if self.platform.take_unlogged_faults(process)? || lost > 0 => {
+                self.scan(process, [EVERYWHERE].into_iter())?
+            }
             Tracking::Logged => self.scan_around(process, &suspects, &hot)?,
         };
         self.platform.require_alive(process)?;
