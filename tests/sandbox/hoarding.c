@@ -29,6 +29,23 @@ TEST(pipes) { fill_until(make_pipe, ENOMEM); }
 
 TEST(unix_sockets) { fill_until(make_sockets, ENOBUFS); }
 
+TEST(pipes_by_a_writer_that_may_wait) {
+    enum { FULL = 320, ALL = 600 };
+    static int ends[ALL][2];
+    CHECK_EQ(setrlimit(RLIMIT_NOFILE, &(struct rlimit){4096, 4096}), 0);
+    for (int i = 0; i < ALL; i++) CHECK_EQ(pipe(ends[i]), 0);
+    // While there is memory, a pipe holds what it should. After that, its writer waits for its reader.
+    for (int i = 0; i < FULL; i++) CHECK_EQ(write(ends[i][1], block, sizeof block), sizeof block);
+    pid_t reader = IN_CHILD({
+        close(ends[ALL - 1][1]);
+        for (long got = 0; got < (long)sizeof block;) got += read(ends[ALL - 1][0], block, sizeof block);
+    });
+    for (int i = FULL; i < ALL - 1; i++) make_nonblocking(ends[i][1]), write(ends[i][1], block, sizeof block);
+    CHECK_EQ(errno, ENOMEM);
+    CHECK_EQ(write(ends[ALL - 1][1], block, sizeof block), sizeof block);
+    reap(reader);
+}
+
 static long free_megabytes(void) {
     struct sysinfo system;
     CHECK_EQ(sysinfo(&system), 0);

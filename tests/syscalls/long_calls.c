@@ -1,8 +1,6 @@
 // Calls with much to do, which must seem to do it all at once.
-#include "files.h"
-#include "streams.h"
+#include "sleepers.h"
 
-#include <pthread.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 
@@ -43,6 +41,54 @@ TEST(large_writes_at_one_position_do_not_mingle) {
     int fd = make_file("log", "");
     write_together(fd);
     check_blocks_are_whole(fd);
+}
+
+static int shared_file;
+static long write_all(void) { return write(shared_file, bytes, sizeof bytes); }
+
+// Gives the file's size after something has been done to it in the middle of a write.
+static long size_after(void (*meanwhile)(void), int flags) {
+    shared_file = open("log", O_RDWR | O_CREAT | flags, 0600);
+    memset(bytes, 'a', sizeof bytes);
+    struct caller *writer = start_call(write_all);
+    while (stat_of_fd(shared_file).st_size == 0) {}
+    meanwhile();
+    CHECK_EQ(result_of(writer), sizeof bytes);
+    return stat_of_fd(shared_file).st_size;
+}
+
+static void empty_by_descriptor(void) { CHECK_EQ(ftruncate(shared_file, 0), 0); }
+static void empty_by_name(void) { CHECK_EQ(truncate("log", 0), 0); }
+static void empty_by_opening(void) { CHECK(open("log", O_WRONLY | O_TRUNC) >= 0); }
+static void go_to_start(void) { CHECK_EQ(lseek(shared_file, 0, SEEK_SET), 0); }
+static void grow(void) { CHECK_EQ(fallocate(shared_file, 0, sizeof bytes, 1), 0); }
+
+TEST(a_large_append_is_not_torn_by_truncation) {
+    CHECK_EQ(size_after(empty_by_descriptor, O_APPEND), 0);
+    CHECK_EQ(size_after(empty_by_name, O_APPEND), 0);
+    CHECK_EQ(size_after(empty_by_opening, O_APPEND), 0);
+}
+
+TEST(a_large_append_is_not_torn_by_fallocate) { CHECK_EQ(size_after(grow, O_APPEND), sizeof bytes + 1); }
+TEST(a_large_write_is_not_torn_by_a_seek) { CHECK_EQ(size_after(go_to_start, 0), sizeof bytes); }
+
+TEST(a_process_stops_only_after_its_large_write) {
+    int status;
+    shared_file = open("log", O_RDWR | O_CREAT | O_APPEND, 0600);
+    pid_t writer = IN_CHILD(memset(bytes, 'a', sizeof bytes); write_all(); pause());
+    while (stat_of_fd(shared_file).st_size == 0) {}
+    kill(writer, SIGSTOP);
+    CHECK_EQ(waitpid(writer, &status, WUNTRACED), writer);
+    long size = stat_of_fd(shared_file).st_size;
+    put(shared_file, "b");
+    kill(writer, SIGKILL);
+    CHECK_EQ(size, sizeof bytes);
+}
+
+TEST(a_large_write_up_to_the_size_limit_says_how_far_it_got) {
+    shared_file = make_file("log", "");
+    CHECK_EQ(setrlimit(RLIMIT_FSIZE, &(struct rlimit){1 << 20, 1 << 20}), 0);
+    CHECK_EQ(write_all(), 1 << 20);
 }
 
 TEST(a_handler_does_not_cut_a_file_transfer_short) {

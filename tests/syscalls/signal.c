@@ -246,3 +246,20 @@ TEST(a_timers_signal_is_kept_beside_a_pending_one) {
     while (left.it_value.tv_nsec != 0);
     CHECK_EQ(take_all(SIGALRM), 2);
 }
+
+TEST(a_periodic_timer_that_starts_in_the_past_keeps_its_phase) {
+    enum { PERIOD = 1000, LATE = 5 * PERIOD + 400 };
+    sigset_t alarms;
+    siginfo_t info;
+    timer_t timer;
+    struct timespec now;
+    struct itimerspec left;
+    sigemptyset(&alarms), sigaddset(&alarms, SIGALRM), sigprocmask(SIG_BLOCK, &alarms, NULL);
+    CHECK_EQ(timer_create(CLOCK_REALTIME, NULL, &timer), 0);
+    clock_gettime(CLOCK_REALTIME, &now);
+    CHECK_EQ(timer_settime(timer, TIMER_ABSTIME, &(struct itimerspec){{PERIOD}, {now.tv_sec - LATE}}, NULL), 0);
+    CHECK_EQ(sigwaitinfo(&alarms, &info), SIGALRM);
+    CHECK_EQ(info.si_overrun, LATE / PERIOD);
+    CHECK_EQ(timer_gettime(timer, &left), 0);
+    CHECK(left.it_value.tv_sec > 500 && left.it_value.tv_sec <= 600);
+}

@@ -69,7 +69,13 @@ pub(crate) fn require(condition: bool, errno: Errno) -> Result<(), Errno> {
 /// The caller's memory, borrowed so that the kernel's other parts stay free, even to be changed.
 macro_rules! guest {
     ($cx:expr) => {
-        $crate::memory::Guest { memory: &$cx.kernel.memory, host: &mut *$cx.host, space: $cx.space }
+        $crate::memory::Guest {
+            memory: &$cx.kernel.memory,
+            files: &$cx.kernel.files,
+            fs: &mut $cx.kernel.fs,
+            host: &mut *$cx.host,
+            space: $cx.space,
+        }
     };
 }
 pub(crate) use guest;

@@ -118,8 +118,17 @@ impl Pipe {
         if room < least {
             return self.wait_for(Ready::WRITE, nonblocking);
         }
-        cx.check_buffer_budget(room).map_err(|_| Errno::ENOMEM)?;
-        Ok(room)
+        if cx.check_buffer_budget(room).is_ok() {
+            return Ok(room);
+        }
+        require(!nonblocking, Errno::ENOMEM)?;
+        // Like one of a user who has too many on Linux, the pipe stays small, and its writer waits for its reader.
+        let held = cx.kernel.pipes.bytes.get(self.0).len();
+        cx.kernel.pipes.shared[self.0].capacity = held.max(ATOMIC_WRITE);
+        match self.room(cx.kernel) {
+            room if room < least => self.wait_for(Ready::WRITE, nonblocking),
+            room => Ok(room),
+        }
     }
 
     pub fn has_reader(self, kernel: &Kernel) -> bool {

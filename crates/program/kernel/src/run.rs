@@ -13,7 +13,7 @@ use crate::call::{Call, Stop};
 use crate::signal::Fate;
 use crate::task::Life;
 use crate::wait::{Channel, OnSignal, Wait};
-use crate::{ExitStatus, Host, Kernel, SpaceId, Tid, calls};
+use crate::{ExitStatus, Host, Kernel, SpaceId, Tid, calls, fs};
 
 /// The length of the `syscall` instruction.
 const CALL_INSTRUCTION: u64 = 2;
@@ -99,7 +99,7 @@ impl Kernel {
         while let Some(tid) = self.scheduler.ready.pop_front() {
             if self.tasks.threads.contains_key(&tid)
                 && !self.waits.is_asleep(tid)
-                && !self.is_stopped(tid)
+                && !self.is_held_back(tid)
                 && self.scheduler.running.insert(tid)
             {
                 return Some(tid);
@@ -116,7 +116,7 @@ impl Kernel {
     /// Call this at the start of each of a thread's turns, in its own address space. It makes a blocked call
     /// again, and acts on signals.
     pub fn resume(&mut self, host: &mut dyn Host, tid: Tid) -> Next {
-        let next = if self.is_stopped(tid) {
+        let next = if self.is_held_back(tid) {
             Next::Leave
         } else {
             let mut cx = Call::new(self, host, tid);
@@ -143,13 +143,25 @@ impl Kernel {
             && [accept, accept4, read, recvfrom, flock].iter().any(|call| call.id() as u64 == number)
     }
 
+    /// Whether more than so many such threads wait to be handed out, not counting those of one space.
+    pub fn has_woken_herd(&self, beside: Option<SpaceId>, more_than: usize) -> bool {
+        let is_elsewhere =
+            |tid: &&Tid| self.tasks.threads.get(tid).is_some_and(|it| Some(it.space) != beside);
+        let mut herd =
+            self.scheduler.ready.iter().filter(is_elsewhere).filter(|&&tid| self.may_be_in_herd(tid));
+        self.scheduler.ready.len() > more_than && herd.nth(more_than).is_some()
+    }
+
     /// Whether a thread that has been woken was in a call, and nothing that it waited for has happened.
     pub fn has_timed_out(&self, tid: Tid) -> bool {
         self.waits.has_timed_out(tid)
     }
 
-    fn is_stopped(&self, tid: Tid) -> bool {
-        self.tasks.processes[self.tasks.threads[tid].pid].life == Life::Stopped
+    /// A thread of a stopped process first finishes a call that others wait for.
+    pub(crate) fn is_held_back(&self, tid: Tid) -> bool {
+        let is_stopped = self.tasks.processes[self.tasks.threads[tid].pid].life == Life::Stopped;
+        is_stopped && !self.fs.has_claim(tid) && !self.memory.is_replacing(tid)
+            || self.awaits_replacement(tid)
     }
 
     /// [`poll_woken`](Self::poll_woken) and [`resume`](Self::resume), for a host that has no address spaces.
@@ -194,6 +206,12 @@ impl Kernel {
         self.tasks.registers[tid] = *registers;
         let mut cx = Call::new(self, host, tid);
         let next = match trap {
+            Trap::Call if cx.kernel.awaits_replacement(tid) => {
+                cx.rewind();
+                Next::Leave
+            }
+            // The instruction is run again.
+            Trap::Fault { signal: Signal::SIGSEGV, .. } if cx.kernel.awaits_replacement(tid) => Next::Leave,
             Trap::Call => cx.attempt(),
             Trap::Call32 => {
                 cx.kernel.tasks.note_unsupported("a 32-bit system call".into());
@@ -253,14 +271,30 @@ impl Call<'_> {
         match calls::dispatch(self) {
             Ok(value) => self.finish(Ok(value)),
             Err(Stop::Fail(errno)) => self.finish(Err(errno)),
-            Err(Stop::Block(wait)) => self.block(wait),
+            Err(Stop::Block(wait)) => {
+                fs::release_claim(self);
+                self.block(wait)
+            }
             Err(Stop::Pause) => self.block(self.next_turn()),
             Err(Stop::Diverted) => Next::Leave,
         }
     }
 
+    /// Gives up all that the call has held while it slept. It has ended, or its thread has.
+    pub fn let_go(&mut self) {
+        fs::release_claim(self);
+        self.end_replacing();
+        self.release_kept_files();
+    }
+
+    /// Has the thread make its call again, from the program.
+    fn rewind(&mut self) {
+        let registers = self.registers_mut();
+        registers.rip = registers.rip.wrapping_sub(CALL_INSTRUCTION);
+    }
+
     fn finish(&mut self, result: Result<u64, Errno>) -> Next {
-        self.release_kept_file();
+        self.let_go();
         self.registers_mut().rax = result.unwrap_or_else(Errno::to_register);
         // The handler that interrupted a call runs under that call's mask.
         if result != Err(Errno::EINTR) {
@@ -275,17 +309,16 @@ impl Call<'_> {
             Fate::Handle(_, action) if wait.on_signal != OnSignal::Defer => {
                 if self.progress.done > 0 {
                     self.finish(Ok(self.progress.done))
-                } else if wait.on_signal == OnSignal::Restart && action.flags & u64::from(SA_RESTART) != 0 {
-                    self.release_kept_file();
-                    let registers = self.registers_mut();
-                    registers.rip = registers.rip.wrapping_sub(CALL_INSTRUCTION);
+                } else if wait.on_signal.restarts(action.flags & u64::from(SA_RESTART) != 0) {
+                    self.let_go();
+                    self.rewind();
                     self.return_to_program()
                 } else {
                     self.finish(Err(Errno::EINTR))
                 }
             }
             Fate::Handle(..) | Fate::Stopped | Fate::Undisturbed => {
-                self.keep_file();
+                self.keep_files();
                 self.kernel.put_to_sleep(self.tid, wait, self.progress);
                 Next::Leave
             }

@@ -55,10 +55,18 @@ pub(crate) enum OnSignal {
     /// It starts again if the handler has `SA_RESTART`, and else fails with `EINTR`.
     #[default]
     Restart,
+    /// It starts again after any handler.
+    AlwaysRestart,
     /// It fails with `EINTR`.
     Interrupt,
     /// The signal stays pending until the call ends, unless it is fatal.
     Defer,
+}
+
+impl OnSignal {
+    pub fn restarts(self, has_restart_flag: bool) -> bool {
+        self == Self::AlwaysRestart || self == Self::Restart && has_restart_flag
+    }
 }
 
 #[derive(Debug, Default)]

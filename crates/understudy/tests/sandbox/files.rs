@@ -22,6 +22,7 @@ pub fn all() -> Vec<Trial> {
         a_full_file_system_refuses_writes_until_space_is_freed,
         files_are_not_memory,
         only_allocated_pages_count_against_the_disk_limit,
+        a_read_into_a_shared_mapping_keeps_to_the_disk_limit,
         everyday_tools_give_what_they_give_natively,
         an_image_supplies_the_files_command_environment_and_user,
         written_and_copied_files_are_archived_from_an_image,
@@ -154,6 +155,24 @@ print(used())
 "#;
     let mut command = sandbox(&["--disk", "2M", "--", "python3", "-BS", "-c", program]);
     assert_eq!(Running::start(&mut command).finish().expect_success(), "8192\n1056768\n7 2\n4096\n");
+}
+
+fn a_read_into_a_shared_mapping_keeps_to_the_disk_limit() {
+    let program = r#"
+import mmap, os
+file, source = os.open("/tmp/sparse", os.O_RDWR | os.O_CREAT), os.open("/dev/urandom", os.O_RDONLY)
+os.ftruncate(file, 16 << 20)
+memory, stored = memoryview(mmap.mmap(file, 0)), 0
+try:
+    while stored < len(memory):
+        stored += os.readv(source, [memory[stored:][:1 << 18]])
+except OSError as error:
+    print(os.strerror(error.errno))
+disk = os.statvfs("/tmp")
+print(1 << 20 < stored <= (disk.f_blocks - disk.f_bfree) * disk.f_frsize <= 2 << 20)
+"#;
+    let mut command = sandbox(&["--disk", "2M", "--", "python3", "-BS", "-c", program]);
+    assert_eq!(Running::start(&mut command).finish().expect_success(), "Bad address\nTrue\n");
 }
 
 fn everyday_tools_give_what_they_give_natively() {

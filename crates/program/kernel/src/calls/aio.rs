@@ -70,6 +70,7 @@ fn io_submit(cx: &mut Call, name: GuestAddr, count: i64, requests: UserPtr<Guest
         }
         match submit(cx, name, requests.at(cx.progress.note as usize)) {
             Ok(bytes) => {
+                crate::fs::release_claim(cx);
                 cx.spend(bytes + crate::turn::cost::TRANSFER);
                 (cx.progress.note, cx.progress.done) = (cx.progress.note + 1, 0);
             }
@@ -83,13 +84,20 @@ fn io_submit(cx: &mut Call, name: GuestAddr, count: i64, requests: UserPtr<Guest
 /// Gives the bytes that it moved.
 fn submit(cx: &mut Call, name: GuestAddr, entry: UserPtr<GuestAddr>) -> Outcome {
     let address = cx.read(entry)?;
-    let (request, context) = (cx.read(address.cast::<Request>())?, context(cx, name)?);
+    let request = cx.read(address.cast::<Request>())?;
+    let fds = [Fd(request.fd), Fd(request.event_file)];
+    let used = if request.flags & SIGNALS_EVENT_FILE != 0 { &fds } else { &fds[..1] };
+    cx.keeping(used, |cx| complete(cx, name, address, &request))
+}
+
+fn complete(cx: &mut Call, name: GuestAddr, address: GuestAddr, request: &Request) -> Outcome {
+    let context = context(cx, name)?;
     require(context.completed < context.capacity, Errno::EAGAIN)?;
     let event_file =
         (request.flags & SIGNALS_EVENT_FILE != 0).then(|| cx.file(Fd(request.event_file))).transpose()?;
     require(event_file.is_none_or(|file| matches!(file.body, Body::Counter(_))), Errno::EINVAL)?;
 
-    let (result, moved) = match carry_out(cx, &request) {
+    let (result, moved) = match carry_out(cx, request) {
         Ok(count) => (count, count),
         Err(Stop::Fail(errno)) if errno != Errno::EBADF && errno != Errno::EINVAL => (errno.to_register(), 0),
         Err(stop) => return Err(stop),

@@ -4,9 +4,8 @@ use abi::{Errno, UserPtr};
 
 use super::calls;
 use crate::call::{Call, Outcome, Stop, fail, require};
-use crate::file::{Body, Buffer, Fd, OpenFile, OpenFlags, Ready, Transfer};
+use crate::file::{Body, Buffer, Fd, FileId, OpenFile, OpenFlags, Ready, Transfer};
 use crate::fs::{CHUNK, STEP};
-use crate::wait::Wait;
 
 calls![sendfile, copy_file_range];
 
@@ -17,13 +16,13 @@ const CHUNK_COST: u64 = 4 * crate::turn::cost::TRANSFER;
 /// One end of a copy. Its offset is kept in the program's memory, or else is the file's position.
 #[derive(Clone, Copy)]
 struct End {
-    fd: Fd,
+    file: FileId,
     offset: UserPtr<i64>,
 }
 
 impl End {
     fn position(self, cx: &mut Call) -> Result<u64, Errno> {
-        Ok(read_offset(cx, self.offset)?.unwrap_or(cx.file(self.fd)?.position))
+        Ok(read_offset(cx, self.offset)?.unwrap_or(cx.kernel.files.open[self.file].position))
     }
 }
 
@@ -36,7 +35,7 @@ fn sendfile(cx: &mut Call, to: Fd, from: Fd, offset: UserPtr<i64>, count: u64) -
     require(offset.is_null() || source.body.can_seek(), Errno::ESPIPE)?;
     let is_file = source.body.can_seek() && !matches!(source.body, Body::Directory(_));
     require(is_file && !sink.flags.contains(OpenFlags::APPEND) && count as i64 >= 0, Errno::EINVAL)?;
-    copy(cx, End { fd: from, offset }, End { fd: to, offset: abi::GuestAddr(0).cast() }, count)
+    copy(cx, End { file: source.id, offset }, End { file: sink.id, offset: abi::GuestAddr(0).cast() }, count)
 }
 
 fn copy_file_range(
@@ -57,7 +56,7 @@ fn copy_file_range(
         _ => return fail(Errno::EINVAL),
     };
     require(!sink.flags.contains(OpenFlags::APPEND), Errno::EBADF)?;
-    let (from, to) = (End { fd: from, offset: from_offset }, End { fd: to, offset: to_offset });
+    let (from, to) = (End { file: source.id, offset: from_offset }, End { file: sink.id, offset: to_offset });
     let (start, destination) = (from.position(cx)?, to.position(cx)?);
     if read == written {
         // One step at most, since the file may grow beneath the copy.
@@ -76,27 +75,31 @@ pub(super) fn source_and_sink(cx: &Call, from: Fd, to: Fd) -> Result<(OpenFile, 
 
 fn copy(cx: &mut Call, from: End, to: End, count: u64) -> Outcome {
     let count = count.min(LONGEST_COPY);
-    let sink = cx.file(to.fd)?;
+    let sink = cx.kernel.files.open[to.file];
     while cx.progress.done < count {
         if cx.is_turn_over() {
             return cx.pause(cx.progress.done);
+        }
+        // An error is given only once, so it is left for a call that can report it.
+        if cx.progress.done > 0 && sink.body.readiness(cx.kernel, &sink, cx.tid).contains(Ready::ERROR) {
+            break;
         }
         // The read and the write are calls of their own, with no progress yet.
         let progress = std::mem::take(&mut cx.progress);
         let outcome = copy_chunk(cx, from, to, (count - progress.done).min(CHUNK as u64));
         cx.progress = progress;
-        match (outcome, sink.body.channel(cx.kernel, cx.tid)) {
-            (Ok(0), _) => break,
-            (Ok(moved), _) => {
-                cx.progress.done += moved;
+        let outcome = match outcome {
+            Err(Stop::Fail(Errno::EAGAIN)) => sink.wait_for(cx, Ready::WRITE),
+            outcome => outcome,
+        };
+        match outcome {
+            Ok(0) => break,
+            Ok(moved) => {
+                // As on Linux, a timeout counts from the last progress.
+                (cx.progress.done, cx.progress.deadline) = (progress.done + moved, None);
                 cx.spend(moved + CHUNK_COST);
             }
-            (Err(Stop::Pause), _) => return Err(Stop::Pause),
-            (Err(Stop::Fail(Errno::EAGAIN)), Some(channel)) if !sink.is_nonblocking() => {
-                return Wait::default().or(channel, Ready::WRITE).block();
-            }
-            (Err(_), _) if progress.done > 0 => break,
-            (Err(stop), _) => return Err(stop),
+            Err(stop) => return cx.stop_after(progress.done, stop),
         }
     }
     Ok(cx.progress.done)
@@ -104,7 +107,7 @@ fn copy(cx: &mut Call, from: End, to: End, count: u64) -> Outcome {
 
 /// Moves what the sink will take without blocking, and advances both ends by that much.
 fn copy_chunk(cx: &mut Call, from: End, to: End, len: u64) -> Outcome {
-    let (source, sink) = (cx.file(from.fd)?, cx.file(to.fd)?);
+    let (source, sink) = (cx.kernel.files.open[from.file], cx.kernel.files.open[to.file]);
     let (start, destination) = (from.position(cx)?, read_offset(cx, to.offset)?);
     let mut chunk = Buffer::kernel(vec![0; len as usize]);
     if source.body.read(cx, &source, &mut chunk, Transfer { offset: Some(start), nonblocking: true })? == 0 {

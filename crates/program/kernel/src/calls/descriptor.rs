@@ -189,6 +189,8 @@ fn fcntl(cx: &mut Call, fd: Fd, command: u32, argument: u64) -> Outcome {
             let signal = (argument as i32 != 0).then(|| Signal::new(argument as i32)).transpose()?;
             cx.kernel.change_file(file.id, |file| file.owner.signal = signal.map(|signal| (signal, fd)));
         }
+        // Closing a descriptor ends its process's locks, so nothing would end this one.
+        F_SETLKW if cx.descriptor(fd)?.file != file.id => return fail(Errno::EBADF),
         F_GETLK | F_SETLK | F_SETLKW | F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW => {
             return crate::fs::lock_records(cx, &file, command, argument);
         }

@@ -137,7 +137,7 @@ fn lock(cx: &mut Call, word: GuestAddr, deadline: Option<Moment>) -> Outcome {
     let Some(owner) = try_lock(cx, word)? else { return Ok(0) };
     require(cx.kernel.tasks.threads.contains_key(&owner), Errno::ESRCH)?;
     require(deadline.is_none_or(|deadline| cx.now() < deadline), Errno::ETIMEDOUT)?;
-    Wait::on(cx.futex_channel(word)?).until(deadline).on_signal(OnSignal::Defer).block()
+    Wait::on(cx.futex_channel(word)?).until(deadline).on_signal(OnSignal::AlwaysRestart).block()
 }
 
 fn unlock(cx: &mut Call, word: GuestAddr) -> Outcome {

@@ -100,9 +100,15 @@ fn mmap(
     match area.view {
         None if shared => map_shared_memory(cx, area)?,
         _ if area.needs_copy_for(protection) => {
+            let replaced = cx.kernel.memory.parts(cx.space, &(area.start..area.end));
             cx.map(Area { protection: Protection::empty(), ..area })?;
             cx.progress.note = area.start.0;
-            return finish_private_mapping(cx, area.start..area.end, protection);
+            let outcome = finish_private_mapping(cx, area.start..area.end, protection);
+            if matches!(outcome, Err(Stop::Pause)) && replaced.iter().any(|part| !part.protection.is_empty())
+            {
+                cx.begin_replacing();
+            }
+            return outcome;
         }
         _ => cx.map(area)?,
     }

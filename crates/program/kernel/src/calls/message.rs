@@ -84,8 +84,8 @@ fn sendmsg(cx: &mut Call, fd: Fd, message: UserPtr<Header>, flags: Flags) -> Out
     let mut envelope = Envelope { name: read_name(cx, header.name, name_len)?, ..Envelope::default() };
     require(header.control_len <= LONGEST_CONTROL, Errno::ENOBUFS)?;
     let control = cx.read_array(header.control.cast(), header.control_len)?;
-    control::parse(cx, &control, &mut envelope)?;
-    socket.send(cx, &mut buffer, envelope, flags)
+    let passed = control::parse(cx, &control, &mut envelope)?;
+    cx.keeping(&passed, |cx| socket.send(cx, &mut buffer, envelope, flags))
 }
 
 /// With `MSG_TRUNC`, a datagram's whole length.
@@ -147,10 +147,11 @@ fn recvmmsg(
     flags: Flags,
     time: UserPtr<TimeSpec>,
 ) -> Outcome {
-    cx.socket(fd)?;
+    let socket = cx.socket(fd)?;
     let timeout = cx.read_timeout(time)?;
     let deadline = timeout.map(|timeout| cx.deadline_after(timeout));
     let received = each_message(cx, batch, count, |cx, message| {
+        require(cx.progress.note == 0 || !socket.has_only_error(cx.kernel), Errno::EAGAIN)?;
         let has_enough = flags.contains(Flags::WAIT_FOR_ONE) && cx.progress.note > 0;
         let length = recvmsg(cx, fd, message, if has_enough { flags | Flags::DONT_WAIT } else { flags })?;
         // recvmmsg(2): the timeout is only looked at after a message.

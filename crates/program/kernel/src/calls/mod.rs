@@ -34,7 +34,7 @@ mod trace;
 mod wait;
 mod xattr;
 
-pub(crate) use self::table::{Argument, Entry, Handler, calls, dispatch};
+pub(crate) use self::table::{Argument, Entry, Handler, calls, descriptor_arguments, dispatch};
 pub use self::table::{Support, support};
 
 const FAMILIES: &[&[Entry]] = &[

@@ -23,6 +23,7 @@ fn truncate(cx: &mut Call, path: GuestAddr, size: i64) -> Outcome {
     };
     Identity::effective(cx).check(cx, &node.stat(cx.kernel), Access::WRITE)?;
     require(!fs::is_running(cx.kernel, id), Errno::ETXTBSY)?;
+    fs::await_writers(cx, id)?;
     fs::resize(cx, id, size as u64)?;
     Ok(0)
 }
@@ -33,6 +34,7 @@ fn ftruncate(cx: &mut Call, fd: Fd, size: i64) -> Outcome {
     let (Body::Regular(regular), true) = (file.body, file.flags.writable()) else {
         return fail(Errno::EINVAL);
     };
+    fs::await_writers(cx, regular.0)?;
     fs::resize(cx, regular.0, size as u64)?;
     Ok(0)
 }
@@ -56,6 +58,7 @@ fn fallocate(cx: &mut Call, fd: Fd, mode: u32, offset: i64, len: i64) -> Outcome
         });
     };
     let bytes = offset as u64..offset.checked_add(len).ok_or(Errno::EFBIG)? as u64;
+    fs::await_writers(cx, regular.0)?;
     if allocates {
         fs::allocate(cx, regular.0, bytes.clone(), keep_size)?;
     }

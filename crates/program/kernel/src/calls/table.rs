@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use abi::{Errno, GuestAddr, UserPtr};
+use abi::{Errno, GuestAddr, Registers, UserPtr};
 use syscalls::x86_64::Sysno;
 
 use super::trace::{self, Form};
@@ -61,6 +61,13 @@ pub(crate) fn dispatch(cx: &mut Call) -> Outcome {
         return trace::run(cx, entry, arguments);
     }
     (entry.run)(cx, arguments)
+}
+
+/// Those arguments of the call in some registers that its handler takes as descriptors.
+pub(crate) fn descriptor_arguments(registers: &Registers) -> impl Iterator<Item = Fd> + use<> {
+    let entry = BY_NUMBER.get(registers.rax as u32 as usize).copied().flatten();
+    let arguments = entry.map_or(&[][..], |entry| (entry.forms)()).iter().zip(registers.call_arguments());
+    arguments.filter(|(form, _)| matches!(form, Form::Descriptor)).map(|(_, value)| Fd::from_register(value))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -138,10 +138,15 @@ fn timer_settime(
     let clock = created(cx, id)?.clock;
     let [interval, remaining] = cx.read_unless_null(new)?.ok_or(Errno::EINVAL)?.map(TimeSpec::to_duration);
     let mut new = Setting::new(interval?, remaining?);
-    if flags & TIMER_ABSTIME != 0 {
-        new.remaining = new.remaining.map(|reading| reading.saturating_sub(cx.read_clock(clock)));
+    let mut late = None;
+    if let Some(due) = new.remaining.filter(|_| flags & TIMER_ABSTIME != 0) {
+        let reading = cx.read_clock(clock);
+        (new.remaining, late) = (Some(due.saturating_sub(reading)), reading.checked_sub(due));
     }
     let before = replace(cx, id, new)?;
+    if let Some(late) = late {
+        cx.kernel.expire_timer_as_of(cx.pid, id, late, cx.host.now());
+    }
     if clock == Clock::Wall && flags & TIMER_ABSTIME != 0 {
         cx.kernel.signals.times_of_day.insert((cx.pid, id), ());
     } else {

@@ -80,7 +80,9 @@ fn waitid(
         }
         _ => return fail(Errno::EINVAL),
     };
-    let found = collect(cx, which, if nonblocking { options | WNOHANG } else { options }, usage)?;
+    let (options, kept) =
+        (if nonblocking { options | WNOHANG } else { options }, (kind == P_PIDFD).then_some(Fd(id)));
+    let found = cx.keeping(kept.as_slice(), |cx| collect(cx, which, options, usage))?;
     require(found.is_some() || !nonblocking, Errno::EAGAIN)?;
     if !info.is_null() {
         cx.write_signal_info(info, &found.map(|(_, info)| info).unwrap_or_default())?;
@@ -100,8 +102,10 @@ fn collect(
     let mut children = children.filter(|&(pid, child)| is_wanted(pid, child, which, options)).peekable();
     require(children.peek().is_some(), Errno::ECHILD)?;
 
-    let Some((pid, (code, status))) = children.find_map(|(pid, child)| Some((pid, news(child, options)?)))
-    else {
+    let is_ripe =
+        |&(pid, (code, _)): &(Pid, (u32, i32))| code != CLD_STOPPED || !cx.kernel.is_in_mid_transfer(pid);
+    let found = children.find_map(|(pid, child)| Some((pid, news(child, options)?)).filter(is_ripe));
+    let Some((pid, (code, status))) = found else {
         return if options & WNOHANG != 0 { Ok(None) } else { Wait::on(Channel::Children(cx.pid)).block() };
     };
     drop(children);

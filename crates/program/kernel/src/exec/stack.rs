@@ -45,6 +45,7 @@ pub(crate) fn grow_stack(cx: &mut Call) -> Result<(), Errno> {
     let start = in_the_way.map_or(wanted, |area| wanted.max(area.end + LEAST_GUARD));
     if let Some(&bottom) = cx.kernel.memory.area_at(cx.space, stack.start).filter(|_| start < stack.start) {
         cx.kernel.memory.spaces[cx.space].stack.start = start;
+        cx.host.claim(cx.space, start..stack.start);
         cx.map(Area::anonymous(start..stack.start, bottom.protection))?;
     }
     Ok(())

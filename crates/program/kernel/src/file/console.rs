@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use state::{Queues, Single};
 
 use super::{Buffer, FileOps, OpenFile, Ready, Stat, Transfer};
-use crate::call::{Call, Outcome, guest, require};
+use crate::call::{Call, Outcome, require};
 use crate::task::Tid;
 use crate::turn::TURN;
 use crate::wait::{Channel, Wait};
@@ -62,9 +62,9 @@ impl FileOps for Console {
             require(!how.nonblocking, Errno::EAGAIN)?;
             return Wait::on(Channel::Console).block();
         }
-        let count =
-            buffer.put(&mut guest!(cx), &input.bytes.get(0).slices(0, buffer.remaining()).concat())?;
-        input.bytes.get_mut(0).consume(count);
+        let bytes = input.bytes.get(0).slices(0, buffer.remaining()).concat();
+        let count = buffer.put(&mut cx.guest(), &bytes)?;
+        cx.kernel.files.console_input.bytes.get_mut(0).consume(count);
         Ok(buffer.done())
     }
 

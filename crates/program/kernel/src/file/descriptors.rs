@@ -39,8 +39,12 @@ impl Call<'_> {
 
     #[inline]
     pub fn file_or_path(&self, fd: Fd) -> Result<OpenFile, Errno> {
-        let file = if let Some(kept) = self.kept_file(fd) { kept } else { self.descriptor(fd)?.file };
-        Ok(self.kernel.files.open[file])
+        Ok(self.kernel.files.open[self.file_id(fd)?])
+    }
+
+    #[inline]
+    pub fn file_id(&self, fd: Fd) -> Result<FileId, Errno> {
+        self.kept_file(fd).map_or_else(|| Ok(self.descriptor(fd)?.file), Ok)
     }
 
     #[inline]

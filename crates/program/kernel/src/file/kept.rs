@@ -1,38 +1,16 @@
-//! The file that a blocked call is working on.
+//! The files that a blocked or paused call is working on.
 //!
-//! A woken call looks its descriptor up again. Another thread may have closed that meanwhile, and the
-//! number may by now name someone else's connection. So, as on Linux, the call keeps its file.
+//! A woken call looks its descriptors up again. Another thread may have closed them meanwhile, and a
+//! number may by now name someone else's connection. So, as on Linux, the call keeps its files: those
+//! of all arguments that are descriptors, and those that it [names itself](Call::keeping).
 
 use serde::{Deserialize, Serialize};
-use syscalls::x86_64::Sysno::{self, *};
+use smallvec::SmallVec;
+use syscalls::x86_64::Sysno;
 
 use super::{Fd, FileId};
-use crate::call::Call;
-
-/// The calls that wait for, or pause in, the file that their first argument names.
-const KEEPERS: [Sysno; 21] = [
-    read,
-    write,
-    readv,
-    writev,
-    preadv2,
-    pwritev2,
-    recvfrom,
-    recvmsg,
-    recvmmsg,
-    sendto,
-    sendmsg,
-    sendmmsg,
-    accept,
-    accept4,
-    connect,
-    sendfile,
-    pread64,
-    pwrite64,
-    preadv,
-    pwritev,
-    copy_file_range,
-];
+use crate::call::{Call, Outcome, Stop};
+use crate::calls::descriptor_arguments;
 
 /// It owns a reference to the file.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -43,28 +21,70 @@ pub(super) struct Kept {
 
 impl Call<'_> {
     /// The call is about to sleep.
-    pub fn keep_file(&mut self) {
-        let registers = &self.kernel.tasks.registers[self.tid];
-        let fd = Fd(registers.call_arguments()[0] as i32);
-        if !self.progress.resumed
-            && KEEPERS.iter().any(|keeper| keeper.id() == registers.rax as i32)
-            && let Ok(descriptor) = self.descriptor(fd)
-        {
-            self.retain_file(descriptor.file);
-            self.kernel.files.kept.insert(self.tid, Kept { fd, file: descriptor.file });
+    pub fn keep_files(&mut self) {
+        for fd in self.kept_arguments() {
+            if let Some(file) = self.retain_unless_kept(fd) {
+                let files = &mut self.kernel.files;
+                match files.kept.contains_key(&self.tid) {
+                    false => drop(files.kept.insert(self.tid, Kept { fd, file })),
+                    true => drop(files.also_kept.insert((self.tid, fd), file)),
+                }
+            }
         }
     }
 
-    pub(super) fn kept_file(&self, fd: Fd) -> Option<FileId> {
-        let kept = self.progress.resumed.then(|| self.kernel.files.kept.get(&self.tid))??;
-        (kept.fd == fd).then_some(kept.file)
+    fn retain_unless_kept(&mut self, fd: Fd) -> Option<FileId> {
+        let file = self.find_kept(fd).is_none().then(|| self.descriptor(fd))?.ok()?.file;
+        self.retain_file(file);
+        Some(file)
     }
 
-    /// The call, or its thread, has ended.
-    pub fn release_kept_file(&mut self) {
-        crate::fs::release_claim(self);
+    fn kept_arguments(&self) -> SmallVec<[Fd; 2]> {
+        let registers = &self.kernel.tasks.registers[self.tid];
+        // One that lingers has given up its number already.
+        let is_closing = registers.rax as i32 == Sysno::close.id();
+        descriptor_arguments(registers).filter(|_| !is_closing).collect()
+    }
+
+    /// Does a part of the call that uses descriptors which are not among its arguments, and keeps their files until
+    /// that part is done.
+    pub fn keeping<T>(&mut self, fds: &[Fd], part: impl FnOnce(&mut Self) -> Outcome<T>) -> Outcome<T> {
+        let outcome = part(self);
+        let is_unfinished = matches!(outcome, Err(Stop::Block(_) | Stop::Pause));
+        for &fd in fds {
+            if is_unfinished {
+                if let Some(file) = self.retain_unless_kept(fd) {
+                    self.kernel.files.also_kept.insert((self.tid, fd), file);
+                }
+            } else if self.progress.resumed
+                && !self.kept_arguments().contains(&fd)
+                && let Some(file) = self.kernel.files.also_kept.remove(&(self.tid, fd))
+            {
+                self.release_file(file);
+            }
+        }
+        outcome
+    }
+
+    pub(super) fn kept_file(&self, fd: Fd) -> Option<FileId> {
+        self.progress.resumed.then(|| self.find_kept(fd))?
+    }
+
+    fn find_kept(&self, fd: Fd) -> Option<FileId> {
+        let files = &self.kernel.files;
+        let first = files.kept.get(&self.tid).filter(|kept| kept.fd == fd);
+        first.map(|kept| kept.file).or_else(|| files.also_kept.get(&(self.tid, fd)).copied())
+    }
+
+    pub fn release_kept_files(&mut self) {
         if let Some(kept) = self.kernel.files.kept.remove(&self.tid) {
             self.release_file(kept.file);
+        }
+        if !self.kernel.files.also_kept.is_empty() {
+            let all = (self.tid, Fd(i32::MIN))..=(self.tid, Fd(i32::MAX));
+            for (_, file) in self.kernel.files.also_kept.remove_range(all) {
+                self.release_file(file);
+            }
         }
     }
 }

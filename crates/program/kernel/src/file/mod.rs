@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 use abi::{Errno, UserPtr};
 use serde::{Deserialize, Serialize};
-use state::Map;
+use state::{Map, Table};
 
 pub(crate) use self::buffer::Buffer;
 pub(crate) use self::console::Console;
@@ -136,10 +136,11 @@ impl OpenFile {
         self.flags.contains(OpenFlags::NONBLOCK)
     }
 
-    /// Blocks until the file may be ready, unless it is non-blocking.
-    pub fn wait_for<T>(&self, cx: &Call, events: Ready) -> Outcome<T> {
+    /// Blocks until the file may be ready, unless it is non-blocking or its timeout has run out.
+    pub fn wait_for<T>(&self, cx: &mut Call, way: Ready) -> Outcome<T> {
         let channel = self.body.channel(cx.kernel, cx.tid).filter(|_| !self.is_nonblocking());
-        Wait::default().or(channel.ok_or(Errno::EAGAIN)?, events).block()
+        let wait = Wait::default().or(channel.ok_or(Errno::EAGAIN)?, way);
+        Err(crate::net::limit_by_timeout(cx, self.id, way, wait))
     }
 }
 
@@ -149,7 +150,9 @@ state::saved! {
         pub open: Map<FileId, OpenFile, 4>,
         pub descriptors: Descriptors,
         console_input: console::Input,
+        /// Most calls keep one file.
         kept: Map<Tid, kept::Kept, 80>,
+        also_kept: Table<(Tid, Fd), FileId, 50>,
     }
     derived {
         /// References that [`Call::release_files`] is about to give up. Empty between calls.
@@ -206,11 +209,16 @@ impl Call<'_> {
         self.require_memory(Errno::ENOMEM)
     }
 
-    /// Pipes and unix sockets keep their bytes in the host's memory, so together they have a bound.
+    /// Pipes and unix sockets keep their bytes in the host's memory. They may always have a part of the memory limit,
+    /// and beyond that what is free of it.
     pub fn check_buffer_budget(&self, more: usize) -> Result<(), Errno> {
         let budget = (self.host.machine().memory_limit / 8).max(LEAST_BUFFER_BUDGET);
         let buffered = self.kernel.pipes.buffered() + self.kernel.net.buffered();
-        require((buffered + more) as u64 <= budget, Errno::ENOBUFS)
+        // Each byte is in a record too.
+        require(
+            (buffered + more) as u64 <= budget || 2 * more as u64 <= self.room_for_names(),
+            Errno::ENOBUFS,
+        )
     }
 
     /// Releases the files of messages. Closing one may drop more messages, without limit, so an

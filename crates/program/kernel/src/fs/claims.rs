@@ -1,17 +1,18 @@
 //! What a paused transfer keeps others from.
 //!
-//! On Linux no write to a regular file lands in the middle of another, and no two transfers take turns at one
+//! On Linux nothing changes a regular file in the middle of a write, and no two calls take turns at one
 //! position. Appending to a shared log relies on it. So while a call is paused, the calls that it conflicts with
-//! pause too. They don't wait for a stopped process, which on Linux would have finished its call first.
+//! pause too, in a line that no long transfer may pass. A process stops only once its transfers are done.
 
 use serde::{Deserialize, Serialize};
 
-use super::InodeId;
+use super::contents::STEP;
+use super::{FileSystem, InodeId};
 use crate::call::{Call, Outcome};
 use crate::file::{FileId, OpenFile, Transfer};
-use crate::task::Life;
+use crate::{Kernel, Pid, Tid};
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Claim {
     written: Option<InodeId>,
     position: Option<FileId>,
@@ -26,15 +27,26 @@ impl Claim {
         Claim { written: Some(inode), ..Claim::for_reading(file, how) }
     }
 
-    /// The caller gives up its own claim first, so two calls never wait for each other.
-    pub fn await_others(self, cx: &mut Call) -> Outcome<Claim> {
-        release_claim(cx);
-        let tasks = &cx.kernel.tasks;
-        let is_running = |tid| tasks.processes[tasks.threads[tid].pid].life == Life::Running;
-        if cx.kernel.fs.claims.iter().any(|(&tid, other)| self.conflicts_with(other) && is_running(tid)) {
-            return cx.pause(cx.progress.done);
+    /// For a call that has so many bytes to move. One that has the claim goes on, and any other holds none, so two
+    /// calls never wait for each other.
+    pub fn await_others(self, cx: &mut Call, bytes: usize) -> Outcome<Claim> {
+        let (kernel, own) = (&*cx.kernel, cx.tid);
+        if !self.conflicts_with(&self) || kernel.fs.claims.get(&own) == Some(&self) {
+            return Ok(self);
         }
-        Ok(self)
+        let is_claimed =
+            kernel.fs.claims.iter().any(|(&tid, other)| tid != own && self.conflicts_with(other));
+        let mut ahead = kernel.fs.line.iter().take_while(|(tid, _)| *tid != own);
+        let is_owed = |(tid, other): &(Tid, Claim)| self.conflicts_with(other) && !kernel.is_held_back(*tid);
+        if !is_claimed && (bytes as u64 <= STEP || !ahead.any(is_owed)) {
+            release_claim(cx);
+            return Ok(self);
+        }
+        if !kernel.fs.line.contains(&(own, self)) {
+            release_claim(cx);
+            cx.kernel.fs.line.push((own, self));
+        }
+        cx.pause(cx.progress.done)
     }
 
     pub fn pause(self, cx: &mut Call, done: u64) -> Outcome {
@@ -48,6 +60,32 @@ impl Claim {
     }
 }
 
+/// Call before changing a file other than by a write, and before the call has had any effect.
+pub(crate) fn await_writers(cx: &mut Call, inode: InodeId) -> Outcome<()> {
+    Claim { written: Some(inode), position: None }.await_others(cx, 0).map(drop)
+}
+
+/// As `await_writers`, for an open file's position.
+pub(super) fn await_position(cx: &mut Call, file: &OpenFile) -> Outcome<()> {
+    Claim { written: None, position: Some(file.id) }.await_others(cx, 0).map(drop)
+}
+
+/// Gives up the caller's claim, or its place in the line.
 pub(crate) fn release_claim(cx: &mut Call) {
-    cx.kernel.fs.claims.remove(&cx.tid);
+    cx.kernel.fs.line.retain(|(tid, _)| *tid != cx.tid);
+    if cx.kernel.fs.claims.remove(&cx.tid).is_some() {
+        cx.kernel.finish_stopping(cx.pid);
+    }
+}
+
+impl FileSystem {
+    pub fn has_claim(&self, tid: Tid) -> bool {
+        self.claims.contains_key(&tid)
+    }
+}
+
+impl Kernel {
+    pub(crate) fn is_in_mid_transfer(&self, pid: Pid) -> bool {
+        self.fs.claims.keys().any(|tid| self.tasks.threads.get(tid).is_some_and(|thread| thread.pid == pid))
+    }
 }

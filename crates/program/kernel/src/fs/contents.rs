@@ -76,6 +76,10 @@ pub(super) fn write_at(cx: &mut Call, id: InodeId, offset: u64, bytes: &[u8]) ->
     }
     reserve(cx, id, offset..end)?;
     let object = object_of(cx, id)?;
+    if offset > size && regular(cx, id).was_mapped {
+        // A mapping reaches to the end of the last page.
+        cx.host.zero_object(object, size..offset);
+    }
     if cx.host.write_object(object, offset, bytes).is_err() {
         cx.host.zero_object(object, size..size.max(end));
         return Err(Errno::ENOSPC);
@@ -108,7 +112,7 @@ pub(crate) fn resize(cx: &mut Call, id: InodeId, size: u64) -> Result<(), Errno>
                 cx.host.unmap(space, area.start..area.end);
             }
         }
-        cx.host.zero_object(object, size.min(old_size)..old_size.next_multiple_of(PAGE_SIZE));
+        cx.host.zero_object(object, size.min(old_size)..size.max(old_size).next_multiple_of(PAGE_SIZE));
     }
     if size <= old_size {
         cx.kernel.fs.deallocate(id, size.div_ceil(PAGE_SIZE)..u64::MAX);

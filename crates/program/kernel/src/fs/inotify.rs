@@ -10,7 +10,7 @@ use zerocopy::IntoBytes;
 
 use super::InodeId;
 use crate::Kernel;
-use crate::call::{Call, Outcome, guest, require};
+use crate::call::{Call, Outcome, require};
 use crate::file::{Buffer, FileOps, OpenFile, OpenFlags, Ready, Transfer};
 use crate::task::Tid;
 use crate::wait::{Channel, Wait};
@@ -183,7 +183,8 @@ impl FileOps for Inotify {
             whole_events = next;
         }
         require(whole_events > 0, Errno::EINVAL)?;
-        let count = buffer.put(&mut guest!(cx), &queue.slices(0, whole_events).concat())?;
+        let events = queue.slices(0, whole_events).concat();
+        let count = buffer.put(&mut cx.guest(), &events)?;
         require(count == whole_events, Errno::EFAULT)?;
         cx.kernel.fs.inotify.events.get_mut(*self).consume(count);
         Ok(buffer.done())

@@ -118,7 +118,10 @@ pub(crate) fn lock_records(cx: &mut Call, file: &OpenFile, command: u32, argumen
     let kind = u32::from(request.kind);
     require(matches!(kind, F_RDLCK | F_WRLCK | F_UNLCK), Errno::EINVAL)?;
     let (target, size) = (Lockable::of(cx.kernel, file), status_of(cx.kernel, file).size);
-    let lock = Lock { owner, bytes: request.bytes(file.position, size)?, exclusive: kind == F_WRLCK };
+    // The call's note is one more than the origin that it first found, which may move while it waits.
+    let origin = cx.progress.note.checked_sub(1).map_or_else(|| request.origin(file.position, size), Ok)?;
+    cx.progress.note = origin.saturating_add(1);
+    let lock = Lock { owner, bytes: request.bytes(origin)?, exclusive: kind == F_WRLCK };
 
     if matches!(command, F_GETLK | F_OFD_GETLK) {
         require(kind != F_UNLCK, Errno::EINVAL)?;
@@ -252,13 +255,16 @@ fn release(cx: &mut Call, target: Lockable, owner: Owner, bytes: Range<u64>) {
 }
 
 impl Request {
-    fn bytes(&self, position: u64, size: u64) -> Result<Range<u64>, Errno> {
-        let origin = match u32::from(self.whence) {
-            SEEK_SET => 0,
-            SEEK_CUR => position,
-            SEEK_END => size,
-            _ => return Err(Errno::EINVAL),
-        };
+    fn origin(&self, position: u64, size: u64) -> Result<u64, Errno> {
+        match u32::from(self.whence) {
+            SEEK_SET => Ok(0),
+            SEEK_CUR => Ok(position),
+            SEEK_END => Ok(size),
+            _ => Err(Errno::EINVAL),
+        }
+    }
+
+    fn bytes(&self, origin: u64) -> Result<Range<u64>, Errno> {
         let from = i128::from(origin) + i128::from(self.start);
         let to = if self.len == 0 { END_OF_ANY_FILE.into() } else { from + i128::from(self.len) };
         require(from < END_OF_ANY_FILE.into() && to <= END_OF_ANY_FILE.into(), Errno::EOVERFLOW)?;

@@ -30,7 +30,7 @@ mod walk;
 use state::{Table, Weighed};
 
 pub use self::base::{Base, BaseEntry, BaseKind, Blob};
-pub(crate) use self::claims::release_claim;
+pub(crate) use self::claims::{await_writers, release_claim};
 pub(crate) use self::contents::{CHUNK, STEP, allocate, punch_hole, resize, zero_range};
 pub(crate) use self::context::{ContextId, first_context, inherit_context, release_context};
 pub(crate) use self::device::{Device, DeviceFile};
@@ -76,6 +76,10 @@ state::saved! {
         directory_watches: Table<(InodeId, FileId), u32, 45>,
         /// Paths that the program deleted from an earlier base, and that this one lacks.
         whiteouts: Table<u64, String, 122>,
+    }
+    derived {
+        /// The calls that wait for a claim to end, longest first.
+        line: Vec<(crate::Tid, claims::Claim)>,
     }
 }
 

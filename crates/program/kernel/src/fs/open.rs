@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::names::{create_nameless, writable_directory};
 use super::{
     Access, Device, DeviceFile, DirectoryFile, Follow, Identity, InodeId, Kind, Node, ProcFile, Regular,
-    RegularFile, Restrictions, Walk, create, report, resize,
+    RegularFile, Restrictions, Walk, await_writers, create, report, resize,
 };
 use crate::Kernel;
 use crate::call::{Call, Outcome, fail, require};
@@ -132,6 +132,7 @@ fn open_existing(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {
         (Node::Inode(id), S_IFREG) => {
             require(!access.contains(Access::WRITE) || !is_running(cx.kernel, id), Errno::ETXTBSY)?;
             if flags.contains(OpenFlags::TRUNCATE) {
+                await_writers(cx, id)?;
                 resize(cx, id, 0)?;
             }
             if cx.kernel.fs.tree.is_preparing(cx.host.base(), id) {

@@ -5,7 +5,7 @@ use linux_raw_sys::general::*;
 use linux_raw_sys::ioctl::FIONREAD;
 use serde::{Deserialize, Serialize};
 
-use super::claims::Claim;
+use super::claims::{Claim, await_position, await_writers};
 use super::contents::{self, CHUNK, LARGEST_FILE, STEP};
 use super::inode::Data;
 use super::{InodeId, Node, report};
@@ -85,7 +85,7 @@ impl FileOps for RegularFile {
     }
 
     fn read(&self, cx: &mut Call, file: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {
-        let claim = Claim::for_reading(file, how).await_others(cx)?;
+        let claim = Claim::for_reading(file, how).await_others(cx, buffer.remaining())?;
         buffer.skip(cx.progress.done as usize);
         let start = how.offset.map_or(file.position, |offset| offset + cx.progress.done);
         let len = self.size(cx.kernel).saturating_sub(start).min(buffer.remaining() as u64);
@@ -105,12 +105,15 @@ impl FileOps for RegularFile {
         if buffer.remaining() == 0 {
             return Ok(0);
         }
-        let claim = Claim::for_writing(self.0, file, how).await_others(cx)?;
+        let claim = Claim::for_writing(self.0, file, how).await_others(cx, buffer.remaining())?;
         let start = match how.offset {
             _ if file.flags.contains(OpenFlags::APPEND) => self.size(cx.kernel),
             Some(offset) => offset + cx.progress.done,
             None => file.position,
         };
+        if cx.progress.done > 0 && start >= cx.limit(RLIMIT_FSIZE).min(LARGEST_FILE) {
+            return Ok(cx.progress.done);
+        }
         let len = contents::room_from(cx, start)?.min(buffer.remaining() as u64);
         let moved = transfer(cx, start, len, |cx, offset, chunk| {
             let count = buffer.take(&mut cx.guest(), chunk)?;
@@ -128,6 +131,7 @@ impl FileOps for RegularFile {
     }
 
     fn seek(&self, cx: &mut Call, file: &OpenFile, offset: i64, whence: u32) -> Outcome {
+        await_position(cx, file)?;
         let size = self.size(cx.kernel);
         let position = match whence {
             SEEK_CUR => file.position.checked_add_signed(offset),
@@ -158,7 +162,10 @@ impl FileOps for RegularFile {
     fn control(&self, cx: &mut Call, file: &OpenFile, command: u32, argument: u64) -> Outcome {
         match command {
             F_GET_SEALS => Ok(cx.kernel.fs.tree.inodes[self.0].regular().seals.ok_or(Errno::EINVAL)?.into()),
-            F_ADD_SEALS => Ok(self.add_seals(cx, file, argument as u32).map(|()| 0)?),
+            F_ADD_SEALS => {
+                await_writers(cx, self.0)?;
+                Ok(self.add_seals(cx, file, argument as u32).map(|()| 0)?)
+            }
             _ => fail(Errno::EINVAL),
         }
     }

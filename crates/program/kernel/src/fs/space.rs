@@ -103,6 +103,15 @@ impl FileSystem {
         (pages.end - pages.start - extents.map(|extent| overlap(&extent, pages)).sum::<u64>()) * PAGE_SIZE
     }
 
+    pub(crate) fn allocate_bytes(
+        &mut self,
+        id: InodeId,
+        bytes: Range<u64>,
+        disk_limit: u64,
+    ) -> Result<(), Errno> {
+        self.allocate(id, pages_of(bytes), disk_limit)
+    }
+
     /// All of them or none. A file in memory is the caller's to check.
     pub(super) fn allocate(&mut self, id: InodeId, pages: Pages, disk_limit: u64) -> Result<(), Errno> {
         let more = self.unallocated(id, &pages);

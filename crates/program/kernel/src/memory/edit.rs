@@ -197,6 +197,10 @@ impl Call<'_> {
     /// Forgets what was written to the private pages of a part, as `MADV_DONTNEED` does.
     pub fn discard_pages(&mut self, part: &Area) -> Result<(), Errno> {
         if part.is_private_memory() {
+            // Other threads must not see the zeros.
+            if part.view.is_some() {
+                self.host.discard(self.space, part.start..part.end);
+            }
             self.host.zero_object(self.space.object(), part.start.0..part.end.0);
             self.copy_from_file(part)?;
         }

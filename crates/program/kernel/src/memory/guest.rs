@@ -4,15 +4,19 @@ use std::ops::Range;
 
 use abi::{Errno, GuestAddr, PAGE_SIZE, Protection, USER_TOP};
 
-use super::{Backing, Memory, SpaceId};
+use super::{Area, Backing, Memory, SpaceId};
 use crate::Host;
 use crate::call::require;
+use crate::file::{Body, Files};
+use crate::fs::FileSystem;
 
 /// Past the end of any file and any space. A file can be mapped from further on, but no object reaches there.
 const FURTHEST: u64 = USER_TOP.0;
 
 pub(crate) struct Guest<'a> {
     pub memory: &'a Memory,
+    pub files: &'a Files,
+    pub fs: &'a mut FileSystem,
     pub host: &'a mut dyn Host,
     pub space: SpaceId,
 }
@@ -47,8 +51,10 @@ impl Guest<'_> {
         }
         let area =
             self.memory.area_at(self.space, word).filter(|area| area.protection.contains(Protection::WRITE));
-        match area.map(|area| area.locate(self.space, word)) {
-            Some((Backing::Object(object), offset)) if offset < FURTHEST => {
+        let area = area.ok_or(Errno::EFAULT)?;
+        self.touch_file(area, word..word + 4, Protection::WRITE)?;
+        match area.locate(self.space, word) {
+            (Backing::Object(object), offset) if offset < FURTHEST => {
                 self.host.exchange_word(object, offset, expected, new).map_err(|_| Errno::ENOMEM)
             }
             _ => Err(Errno::EFAULT),
@@ -70,6 +76,25 @@ impl Guest<'_> {
         Err(Errno::ENAMETOOLONG)
     }
 
+    /// Does for some bytes of a mapped file what the program's own fault would. Where that gives `SIGBUS`, this fails.
+    fn touch_file(&mut self, area: &Area, range: Range<GuestAddr>, wanted: Protection) -> Result<(), Errno> {
+        let Some(view) = area.view else { return Ok(()) };
+        let [start, end] = [range.start, range.end].map(|at| view.offset.saturating_add(at - area.start));
+        let is_within = |size: u64| require(end <= size.next_multiple_of(PAGE_SIZE), Errno::EFAULT);
+        match self.files.open[view.file].body {
+            Body::SharedMemory(memory) => is_within(memory.size),
+            Body::Regular(file) => {
+                is_within(self.fs.tree.inodes[file.0].regular().size)?;
+                if area.is_shared() && wanted == Protection::WRITE {
+                    let disk_limit = self.host.machine().disk_limit;
+                    self.fs.allocate_bytes(file.0, start..end, disk_limit).map_err(|_| Errno::EFAULT)?;
+                }
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Visits each area's part of a range, provided that it has any of the `wanted` rights.
     fn each_piece(
         &mut self,
@@ -87,6 +112,7 @@ impl Guest<'_> {
             let step = (len - done).min((area.end - addr) as usize);
             let (backing, offset) = area.locate(self.space, addr);
             require(offset + step as u64 <= FURTHEST, Errno::EFAULT)?;
+            self.touch_file(area, addr..addr + step as u64, wanted)?;
             visit(self.host, backing, offset, done..done + step)?;
             done += step;
         }

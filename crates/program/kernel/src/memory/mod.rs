@@ -10,6 +10,7 @@ mod gaps;
 mod growth;
 mod guest;
 mod remap;
+mod replacing;
 mod space;
 
 use std::ops::Range;
@@ -164,6 +165,7 @@ state::saved! {
         /// By where they end, so that the first key above an address finds its area.
         areas: Table<(SpaceId, u64), Area, 18>,
         pub aio: aio::Contexts,
+        replacers: Table<crate::Tid, SpaceId, 51>,
     }
     derived {
         gaps: gaps::Gaps,
@@ -199,6 +201,17 @@ impl Kernel {
         };
         let range = area.start..area.start + len;
         range.contains(&addr).then_some(Mapping { range, protection: area.protection, backing, offset })
+    }
+
+    /// Copies from a space's memory, whether or not the host has it mapped.
+    pub fn read_memory(
+        &mut self,
+        host: &mut dyn Host,
+        space: SpaceId,
+        from: GuestAddr,
+        into: &mut [u8],
+    ) -> Result<(), Errno> {
+        Guest { memory: &self.memory, files: &self.files, fs: &mut self.fs, host, space }.read(from, into)
     }
 
     pub fn is_mapped(&self, space: SpaceId, addr: GuestAddr) -> bool {

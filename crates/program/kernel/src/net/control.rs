@@ -23,16 +23,19 @@ abi::user_struct! {
     }
 }
 
-/// Adds what a sender's control messages say to an envelope. It takes no references to the files.
-pub(crate) fn parse(cx: &Call, mut bytes: &[u8], envelope: &mut Envelope) -> Result<(), Errno> {
+/// Adds what a sender's control messages say to an envelope. It takes no references to the files,
+/// and gives their descriptors.
+pub(crate) fn parse(cx: &Call, mut bytes: &[u8], envelope: &mut Envelope) -> Result<Vec<Fd>, Errno> {
+    let mut passed = Vec::new();
     while let Ok((header, _)) = Header::read_from_prefix(bytes) {
         let data = bytes.get(size_of::<Header>()..header.len).ok_or(Errno::EINVAL)?;
         match (header.level, header.kind) {
             (SOL_SOCKET, SCM_RIGHTS) => {
                 let (fds, _) = data.as_chunks();
                 require(envelope.files.len() + fds.len() <= MAX_FILES, Errno::EINVAL)?;
-                for &fd in fds {
-                    envelope.files.push(cx.descriptor(Fd(i32::from_le_bytes(fd)))?.file);
+                for fd in fds.iter().map(|&fd| Fd(i32::from_le_bytes(fd))) {
+                    envelope.files.push(cx.file_id(fd)?);
+                    passed.push(fd);
                 }
             }
             (SOL_SOCKET, SCM_CREDENTIALS) => envelope.credentials = Some(claimed_credentials(cx, data)?),
@@ -41,7 +44,7 @@ pub(crate) fn parse(cx: &Call, mut bytes: &[u8], envelope: &mut Envelope) -> Res
         }
         bytes = bytes.get(header.len.next_multiple_of(ALIGNMENT)..).unwrap_or_default();
     }
-    Ok(())
+    Ok(passed)
 }
 
 fn claimed_credentials(cx: &Call, data: &[u8]) -> Result<PeerCredentials, Errno> {

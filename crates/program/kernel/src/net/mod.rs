@@ -26,7 +26,7 @@ use tcp::Mark;
 
 pub(crate) use self::inet::{Inet, close_and_linger};
 pub(crate) use self::netlink::Netlink;
-pub(crate) use self::socket::{OpenSocket, Socket};
+pub(crate) use self::socket::{OpenSocket, Socket, limit_by_timeout};
 pub(crate) use self::transport::{Envelope, Flags, Kind, Name, Received};
 pub(crate) use self::unix::{Unix, open_system_log};
 use crate::file::{Body, FileId, OpenFile};

@@ -14,7 +14,7 @@ use crate::call::{Call, Outcome, Stop, require};
 use crate::file::{Body, Buffer, Fd, FileId, FileOps, OpenFile, OpenFlags, Ready, Stat, Target, Transfer};
 use crate::task::Tid;
 use crate::turn::TURN;
-use crate::wait::{Channel, OnSignal};
+use crate::wait::{Channel, OnSignal, Wait};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Socket {
@@ -82,6 +82,9 @@ impl OpenSocket {
         buffer.skip(sent as usize);
         let stop = loop {
             if sent > 0 {
+                if self.has_error(cx.kernel) {
+                    return Ok(sent);
+                }
                 envelope.files.clear();
             }
             let step = match flags.contains(Flags::OUT_OF_BAND) {
@@ -159,6 +162,9 @@ impl OpenSocket {
     fn receive_all(self, cx: &mut Call, buffer: &mut Buffer, flags: Flags) -> Outcome<Received> {
         let before = cx.progress.done as usize;
         buffer.skip(before);
+        if before > 0 && self.has_only_error(cx.kernel) {
+            return Ok(Received::default().after(before));
+        }
         let is_ending = (*self.socket).readiness(cx.kernel).intersects(Ready::READ_HANG_UP | Ready::ERROR);
         let received = match self.socket.receive(cx, buffer, flags) {
             Ok(received) => received,
@@ -191,13 +197,28 @@ impl OpenSocket {
         if self.nonblocking {
             return Errno::EAGAIN.into();
         }
-        let timeout = cx.kernel.net.settings.get(&self.file).and_then(|settings| settings.timeout(way));
-        match timeout.map(|timeout| cx.deadline_after(timeout)) {
-            None => Stop::Block(wait),
-            Some(deadline) if deadline <= cx.now() => Errno::EAGAIN.into(),
-            // signal(7): with a timeout, the call is never restarted.
-            deadline => Stop::Block(wait.until(deadline).on_signal(OnSignal::Interrupt)),
-        }
+        limit_by_timeout(cx, self.file, way, wait)
+    }
+
+    /// An error is given only once. So a call that has moved bytes, and must report those, leaves it for the next.
+    fn has_error(self, kernel: &Kernel) -> bool {
+        (*self.socket).readiness(kernel).contains(Ready::ERROR)
+    }
+
+    /// Whether receiving would take the error.
+    pub fn has_only_error(self, kernel: &Kernel) -> bool {
+        self.has_error(kernel) && (self.socket.kind() != Kind::Stream || self.socket.queued(kernel).0 == 0)
+    }
+}
+
+/// Applies `SO_RCVTIMEO` or `SO_SNDTIMEO`, if the file is a socket that has it.
+pub(crate) fn limit_by_timeout(cx: &mut Call, file: FileId, way: Ready, wait: Wait) -> Stop {
+    let timeout = cx.kernel.net.settings.get(&file).and_then(|settings| settings.timeout(way));
+    match timeout.map(|timeout| cx.deadline_after(timeout)) {
+        None => Stop::Block(wait),
+        Some(deadline) if deadline <= cx.now() => Errno::EAGAIN.into(),
+        // signal(7): with a timeout, the call is never restarted.
+        deadline => Stop::Block(wait.until(deadline).on_signal(OnSignal::Interrupt)),
     }
 }
 

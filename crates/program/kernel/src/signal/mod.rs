@@ -207,7 +207,18 @@ impl Kernel {
     fn stop_process(&mut self, pid: Pid, signal: Signal) {
         self.tasks.processes[pid].life = Life::Stopped;
         self.tasks.threads_of(pid).for_each(|tid| self.scheduler.interrupt(tid));
-        self.report_to_parent(pid, CLD_STOPPED, signal.number());
+        self.tasks.processes[pid].unreported = Some((CLD_STOPPED, signal.number()));
+        self.finish_stopping(pid);
+    }
+
+    /// Tells the parent of a process that is stopping, once none of its threads is in the middle of a transfer.
+    pub(crate) fn finish_stopping(&mut self, pid: Pid) {
+        let process = &self.tasks.processes[pid];
+        if let (Life::Stopped, Some((CLD_STOPPED, signal))) = (process.life, process.unreported)
+            && !self.is_in_mid_transfer(pid)
+        {
+            self.report_to_parent(pid, CLD_STOPPED, signal);
+        }
     }
 
     fn continue_process(&mut self, pid: Pid, report: bool) {

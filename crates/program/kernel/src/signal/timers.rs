@@ -105,14 +105,19 @@ impl Kernel {
     }
 
     pub(crate) fn expire_timer(&mut self, pid: Pid, id: i32, now: Moment) {
+        self.expire_timer_as_of(pid, id, Duration::ZERO, now);
+    }
+
+    /// As if it had been due so much `earlier`, which may be before its clock began.
+    pub(crate) fn expire_timer_as_of(&mut self, pid: Pid, id: i32, earlier: Duration, now: Moment) {
         let mut timer = self.signals.timers[(pid, id)];
         let Some(due) = timer.due else { return };
         let reading = self.timer_reading(&timer, now);
-        if let Some(late) = reading.checked_sub(due) {
-            let missed = late.as_nanos().checked_div(timer.interval.as_nanos());
-            let missed = missed.map(|missed| u32::try_from(missed).unwrap_or(u32::MAX));
-            timer.due = missed
-                .map(|missed| due.saturating_add(timer.interval.saturating_mul(missed.saturating_add(1))));
+        if let Some(late) = reading.saturating_add(earlier).checked_sub(due) {
+            let (late, interval) = (late.as_nanos(), timer.interval.as_nanos());
+            let missed = late.checked_div(interval).map(|missed| u32::try_from(missed).unwrap_or(u32::MAX));
+            let into_period = late.checked_rem(interval).map(|nanos| Duration::from_nanos(nanos as u64));
+            timer.due = into_period.map(|passed| reading.saturating_add(timer.interval - passed));
             let merged = !self.signal_expiry(pid, id, &timer);
             timer.missed = timer.missed.saturating_add(missed.unwrap_or(0)).saturating_add(merged.into());
         }

@@ -62,6 +62,7 @@ impl Call<'_> {
     /// Makes the only thread of a process its first thread, with fresh registers, as `execve` does.
     pub fn start_afresh(&mut self, registers: Registers) {
         self.host.drop_thread(self.tid);
+        self.let_go();
         let thread = self.kernel.remove_thread(self.tid);
         self.tid = self.pid.first_thread();
         self.kernel.add_thread(self.tid, thread, registers);
@@ -70,7 +71,7 @@ impl Call<'_> {
     fn dismantle_thread(&mut self) {
         self.host.drop_thread(self.tid);
         self.release_futexes();
-        self.release_kept_file();
+        self.let_go();
         self.leave_table();
         // A first process that fails to start may have none.
         if self.thread().fs != fs::ContextId::default() {

@@ -7,7 +7,7 @@ use super::system::{ITEMS, Item};
 use super::task::{FILES, Task, descriptor_info};
 use super::{Part, ProcNode};
 use crate::Kernel;
-use crate::call::{Call, Outcome, fail, guest, require};
+use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Buffer, FileOps, OpenFile, Stat, Transfer};
 use crate::fs::directory::seek_without_end;
 use crate::memory::{Guest, SpaceId};
@@ -102,7 +102,8 @@ impl FileOps for ProcFile {
             snapshots.insert(file.id, text);
         }
         let rest = cx.kernel.fs.snapshots[file.id].get(start as usize..).unwrap_or_default();
-        let count = buffer.put(&mut guest!(cx), rest)? as u64;
+        let piece = rest[..rest.len().min(buffer.remaining())].to_vec();
+        let count = buffer.put(&mut cx.guest(), &piece)? as u64;
         if how.offset.is_none() {
             cx.kernel.files.open[file.id].position += count;
         }

@@ -11,7 +11,7 @@ use super::system::{MOUNT_TABLE, cpu_list, ticks};
 use crate::Kernel;
 use crate::call::Call;
 use crate::file::{Fd, FileId, OpenFlags};
-use crate::memory::{Area, Guest, Space};
+use crate::memory::{Area, Space};
 use crate::task::{Ids, Life, Limit, Pid, Process, Size, Thread, Tid, Traffic};
 
 /// A process, or one of its threads. It may have ended.
@@ -151,7 +151,7 @@ fn read_memory(cx: &mut Call, task: Task, part: fn(&Space) -> Range<GuestAddr>) 
     let Some(&Thread { space, .. }) = task.speaker(cx.kernel) else { return Vec::new() };
     let Range { start, end } = part(&cx.kernel.memory.spaces[space]);
     let mut bytes = vec![0; (end - start) as usize];
-    let outcome = Guest { memory: &cx.kernel.memory, host: cx.host, space }.read(start, &mut bytes);
+    let outcome = cx.kernel.read_memory(cx.host, space, start, &mut bytes);
     outcome.map_or(Vec::new(), |()| bytes)
 }
 
