@@ -5,6 +5,7 @@
 #include <signal.h>
 #include <stdint.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/time.h>
 #include <time.h>
 
@@ -110,6 +111,46 @@ TEST(the_program_can_map_where_a_trampoline_was) {
     CHECK(mine == target);
     for (int round = 0; round < OFTEN; round++) CHECK_EQ(call(SYS_getpid, 0, 0, 0), getpid());
     for (int i = 0; i < 2 * PAGE; i++) CHECK_EQ(mine[i], 0);
+}
+
+TEST(a_stack_can_grow_over_a_trampoline) {
+    extern char __executable_start[];
+    struct rlimit limit;
+    /* A second copy of the site, whose trampoline lies just below the stack. */
+    char *target = page_of((char *)&limit - (32 << 20)), *copy = target - 0x4000c000;
+    off_t offset = (char *)page_of(site) - __executable_start;
+    int program = open("/proc/self/exe", O_RDONLY);
+    CHECK(mmap(copy, PAGE, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_FIXED_NOREPLACE, program, offset) == copy);
+    for (long round = 0, number; round < 200; round++)
+        __asm__ volatile("sub $128, %%rsp; call *%1; add $128, %%rsp"
+                         : "=a"(number) : "r"(copy + (uintptr_t)site % PAGE), "0"(SYS_getpid) : "rcx", "r11", "memory");
+    CHECK_EQ(getrlimit(RLIMIT_STACK, &limit), 0);
+    limit.rlim_cur = 64 << 20;
+    CHECK_EQ(setrlimit(RLIMIT_STACK, &limit), 0);
+    for (int i = 0; i < 2 * PAGE; i++) CHECK_EQ(target[i], 0);
+}
+
+static void *volatile saved_gs_base;
+
+static void *call_with_saved_gs_base(void *unused) {
+    pid_t own = call(SYS_gettid, 0, 0, 0);
+    while (!saved_gs_base) {}
+    __asm__ volatile("wrgsbase %0" : : "r"((char *)saved_gs_base - 1));
+    CHECK_EQ(call(SYS_gettid, 0, 0, 0), own);
+    saved_gs_base = NULL;
+    return unused;
+}
+
+/* To the sandbox this is just like a thread that puts its old base back after it has moved to another CPU. */
+TEST(a_thread_can_set_the_gs_base_that_another_has_read) {
+    pthread_t thread;
+    char *base;
+    warm_up();
+    CHECK_EQ(pthread_create(&thread, NULL, call_with_saved_gs_base, NULL), 0);
+    for (clock_t end = clock() + CLOCKS_PER_SEC / 20; clock() < end;) {}
+    __asm__ volatile("rdgsbase %0" : "=r"(base));
+    for (saved_gs_base = base + 1; saved_gs_base;) {}
+    CHECK_EQ(pthread_join(thread, NULL), 0);
 }
 
 TEST(the_program_can_set_its_gs_base) {

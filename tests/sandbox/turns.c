@@ -3,8 +3,10 @@
 
 #include <pthread.h>
 #include <sched.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/sendfile.h>
 
 enum { SPINNERS = 16, ROUNDS = 100, TURNS = 3 };
 
@@ -147,4 +149,75 @@ TEST(a_busy_process_passes_idle_ones_that_wake_together) {
     close(gate[1]);
     usleep(1000);
     CHECK(__atomic_load_n(woken, __ATOMIC_RELAXED) < IDLE * 3 / 4);
+}
+
+static volatile long *shared_words(void) { return mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0); }
+
+/* Each of a crowd must get its part of the turns at something that only one can have. */
+static void share_among_crowd(void (*take)(int lock), void (*give)(int lock)) {
+    enum { CROWD = 10, ALL_TURNS = 40 * CROWD };
+    volatile long *turns = shared_words(), *total = &turns[CROWD];
+    int own = open("lock", O_CREAT | O_RDWR, 0600);
+    take(own);
+    for (int i = 0; i < CROWD; i++) {
+        IN_CHILD({
+            prctl(PR_SET_PDEATHSIG, SIGKILL);
+            int lock = open("lock", O_RDWR);
+            for (turns[i] = 1;; give(lock), usleep(1000)) take(lock), turns[i]++, ++*total, usleep(2000);
+        });
+        while (!turns[i]) usleep(1000);
+    }
+    give(own);
+    while (*total < ALL_TURNS) usleep(10000);
+    for (int i = 0; i < CROWD; i++)
+        if (turns[i] < ALL_TURNS / CROWD / 8) FAIL("one had %ld turns of %ld", turns[i], *total);
+}
+
+static void take_lock(int lock) { CHECK_EQ(flock(lock, LOCK_EX), 0); }
+static void give_lock(int lock) { CHECK_EQ(flock(lock, LOCK_UN), 0); }
+static void take_token(int unused) { CHECK_EQ(read(there[0], &unused, 1), 1); }
+static void give_token(int unused) { CHECK_EQ(write(there[1], &unused, 1), 1); }
+
+TEST(none_of_a_crowd_starves_for_a_file_lock) { share_among_crowd(take_lock, give_lock); }
+
+TEST(none_of_a_crowd_starves_for_a_token_in_a_pipe) {
+    CHECK_EQ(pipe(there), 0);
+    give_token(0);
+    share_among_crowd(take_token, give_token);
+}
+
+TEST(another_process_runs_during_a_long_call) {
+    enum { SIZE = 1000 << 20 };
+    volatile long *wakings = shared_words();
+    int file = open("holes", O_CREAT | O_RDWR, 0600), sink = open("/dev/null", O_WRONLY);
+    CHECK_EQ(pwrite(file, "x", 1, SIZE - 1), 1);
+    IN_CHILD(prctl(PR_SET_PDEATHSIG, SIGKILL); for (;; ++*wakings) usleep(1000));
+    while (*wakings < 10) usleep(1000);
+    long before = *wakings;
+    CHECK_EQ(sendfile(sink, file, NULL, SIZE), SIZE);
+    if (*wakings - before < 10) FAIL("it woke %ld times", *wakings - before);
+}
+
+static int log_file;
+static long long_writes;
+
+static void *keep_writing(void *unused) {
+    static char record[4 << 20];
+    for (;; __atomic_add_fetch(&long_writes, 1, __ATOMIC_RELAXED)) CHECK_EQ(pwrite(log_file, record, sizeof record, 0), sizeof record);
+    return unused;
+}
+
+TEST(a_short_write_gets_in_between_long_ones) {
+    enum { WRITERS = 3, SHORT_WRITES = 20 };
+    log_file = open("log", O_CREAT | O_RDWR, 0600);
+    alarm(100);
+    for (int i = 0; i < WRITERS; i++) CHECK_EQ(pthread_create(&(pthread_t){0}, NULL, keep_writing, NULL), 0);
+    long passed = 0;
+    for (int round = 0; round < SHORT_WRITES; round++) {
+        usleep(1000);
+        long before = __atomic_load_n(&long_writes, __ATOMIC_RELAXED);
+        CHECK_EQ(pwrite(log_file, "x", 1, 0), 1);
+        passed += __atomic_load_n(&long_writes, __ATOMIC_RELAXED) - before;
+    }
+    if (passed > SHORT_WRITES * 4 * WRITERS) FAIL("%ld long writes went first", passed);
 }

@@ -181,3 +181,52 @@ TEST(each_thread_keeps_its_protection_key_register) {
     __get_cpuid_count(7, 0, &ignored, &ignored, &features, &ignored);
     if (features & bit_OSPKE) in_threads(keep_key_rights);
 }
+
+static long seen_by_a_child(volatile long *word) { return outcome_of(IN_CHILD(_exit(*word))); }
+
+/* Where programs may not see the register, the host's kernel makes this store for them. */
+TEST(stores_that_follow_one_of_sidt_are_seen) {
+    volatile struct { char table[10]; long counter; } *lonely;
+    lonely = mmap(NULL, 8 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) + (4 << 20);
+    for (int round = 1; round <= 12; round++) {
+        if (round % 4 == 0) __asm__ volatile("sidt %0" : "=m"(lonely->table));
+        lonely->counter = round;
+        if (round == 8) CHECK_EQ(mprotect((void *)lonely, 4096, PROT_READ | PROT_WRITE | PROT_EXEC), 0);
+        CHECK_EQ(seen_by_a_child(&lonely->counter), round);
+        CHECK_EQ(seen_by_a_child(&lonely->counter), round);
+    }
+}
+
+static void (*volatile generated)(void);
+
+static void *keep_running_generated(void *unused) {
+    for (void (*code)(void); (code = generated);) code();
+    return unused;
+}
+
+TEST(rdtsc_works_while_the_rights_to_its_page_change) {
+    const int runs = PROT_READ | PROT_EXEC;
+    pthread_t thread;
+    void *page = mmap(NULL, 4096, runs | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    generated = memcpy(page, "\x0f\x31\xc3", 3); /* rdtsc; ret */
+    CHECK_EQ(pthread_create(&thread, NULL, keep_running_generated, NULL), 0);
+    for (long long end = nanoseconds(CLOCK_MONOTONIC, 0) + 1000000000, turn = 0; nanoseconds(CLOCK_MONOTONIC, 0) < end; turn++)
+        CHECK_EQ(mprotect(page, 4096, turn % 2 ? runs | PROT_WRITE : runs), 0);
+    generated = NULL;
+    CHECK_EQ(pthread_join(thread, NULL), 0);
+}
+
+static void add_to_zmm16(int signal, siginfo_t *info, void *context) {
+    unsigned size, offset, unused;
+    (void)signal, (void)info;
+    __cpuid_count(0xd, 7, size, offset, unused, unused);
+    *(long *)((char *)((ucontext_t *)context)->uc_mcontext.fpregs + offset) += 1;
+}
+
+TEST(a_handler_finds_the_vector_registers_where_cpuid_says) {
+    long value = 41;
+    if (!__builtin_cpu_supports("avx512f")) return;
+    CHECK_EQ(sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = add_to_zmm16, .sa_flags = SA_SIGINFO}, NULL), 0);
+    __asm__ volatile("vpbroadcastq %0, %%zmm16; int3; vmovq %%xmm16, %0" : "+r"(value) : : "memory");
+    CHECK_EQ(value, 42);
+}

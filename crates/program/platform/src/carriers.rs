@@ -46,6 +46,8 @@ pub struct Carrier {
     pub state: AtomicU32,
     /// The futex on which it sleeps until it is wanted, also when it is new.
     pub summons: AtomicU32,
+    /// Another carrier wants it in the kernel.
+    pub is_kicked: AtomicU32,
 }
 
 impl Carrier {
@@ -148,6 +150,14 @@ impl Platform {
             };
         }
         is_in_program
+    }
+
+    /// Kicks a carrier that another still wants in the kernel. A kick is lost if it lands in the handler of a tick,
+    /// which goes straight back to the program.
+    pub fn repeat_kick(&self, id: CarrierId) {
+        if self.memory.atomics::<Carrier>(id.place()).is_kicked.load(Relaxed) != 0 {
+            self.kick(id);
+        }
     }
 
     pub(crate) fn host_thread(&mut self, id: CarrierId) -> Option<&mut HostThread> {

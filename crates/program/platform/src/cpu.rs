@@ -179,7 +179,7 @@ pub(crate) fn suits_the_kernel() -> bool {
     const HWCAP2_FSGSBASE: u64 = 2;
     // SAFETY: reading the auxiliary vector has no preconditions.
     let capabilities = unsafe { libc::getauxval(libc::AT_HWCAP2) };
-    capabilities & HWCAP2_FSGSBASE != 0 && is_x86_feature_detected!("xsaveopt")
+    capabilities & HWCAP2_FSGSBASE != 0 && is_x86_feature_detected!("xsave")
 }
 
 #[cfg(test)]

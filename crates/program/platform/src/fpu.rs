@@ -23,6 +23,7 @@ const OPENING_MAGIC: u32 = 0x4650_5853;
 const CLOSING_MAGIC: u32 = 0x4650_5845;
 /// The header's first word: which components hold something other than their initial values.
 const IN_USE: usize = 512;
+const HEADER_END: usize = IN_USE + 64;
 const ALWAYS_IN_USE: u64 = 0b11;
 const AVX: u32 = 2;
 /// No protection keys are given out, but any program can write their register.
@@ -53,6 +54,21 @@ impl XsaveLayout {
         Self(COMPONENTS.map(|(bit, _)| enabled(bit).then(|| host_cpuid(0xd, bit)[1] as usize)))
     }
 
+    /// That of an [`Fpu`].
+    pub fn standard() -> Self {
+        Self(COMPONENTS.map(|(_, place)| Some(place.start)))
+    }
+
+    /// For the signal frames of a program that starts on a machine with this layout, and learns it from `cpuid`.
+    /// The program may move, so every component has a place.
+    pub fn for_signal_frames(self) -> Self {
+        let frames = Self(std::array::from_fn(|index| self.0[index].or(Self::standard().0[index])));
+        let mut places = Vec::from_iter(frames.components().map(|(.., place)| place));
+        places.sort_by_key(|place| place.start);
+        let are_apart = places.windows(2).all(|pair| pair[0].end <= pair[1].start);
+        if are_apart && frames.extent() <= FPU_SIZE { frames } else { Self::standard() }
+    }
+
     /// Each component's bit, its place in an [`Fpu`], and its place in an [`XsaveArea`].
     fn components(self) -> impl Iterator<Item = (u64, Range<usize>, Range<usize>)> {
         COMPONENTS.into_iter().zip(self.0).filter_map(|((bit, place), offset)| {
@@ -67,7 +83,7 @@ impl XsaveLayout {
 
     /// How much of an area is used.
     pub fn extent(self) -> usize {
-        self.components().map(|(.., on_host)| on_host.end).max().unwrap_or(IN_USE + 64)
+        self.components().map(|(.., on_host)| on_host.end).max().unwrap_or(HEADER_END)
     }
 }
 
@@ -104,21 +120,24 @@ impl Fpu {
     pub const SIZE_IN_SIGNAL_FRAME: usize = FPU_SIZE + 4;
 
     /// As Linux shows it to a signal handler, between the two magic numbers that mark an XSAVE area.
-    pub fn to_signal_frame(&self) -> Vec<u8> {
+    pub fn to_signal_frame(&self, layout: XsaveLayout) -> Vec<u8> {
         let components = COMPONENTS.iter().fold(ALWAYS_IN_USE as u32, |all, (bit, _)| all | 1 << bit);
         let description = [OPENING_MAGIC, Self::SIZE_IN_SIGNAL_FRAME as u32, components, 0, FPU_SIZE as u32];
-        let mut frame = [&self.0, CLOSING_MAGIC.as_bytes()].concat();
+        let mut frame = [&[0; FPU_SIZE], CLOSING_MAGIC.as_bytes()].concat();
+        frame[..HEADER_END].copy_from_slice(&self.0[..HEADER_END]);
+        layout.components().for_each(|(_, place, to)| frame[to].copy_from_slice(&self.0[place]));
         frame[DESCRIPTION..][..size_of_val(&description)].copy_from_slice(description.as_bytes());
         frame
     }
 
     /// Takes any bytes. Without the magic numbers, only the x87 and SSE registers count.
-    pub fn from_signal_frame(frame: &[u8]) -> Self {
+    pub fn from_signal_frame(frame: &[u8], layout: XsaveLayout) -> Self {
         let holds = |offset: usize, magic: u32| frame.get(offset..offset + 4) == Some(magic.as_bytes());
         let mut fpu = Self::default();
         fpu.put(0, &frame[..frame.len().min(X87_AND_SSE.end)]);
         if holds(DESCRIPTION, OPENING_MAGIC) && holds(FPU_SIZE, CLOSING_MAGIC) {
-            fpu.put(IN_USE, &frame[IN_USE..FPU_SIZE]);
+            fpu.put(IN_USE, &frame[IN_USE..HEADER_END]);
+            layout.components().for_each(|(_, place, from)| fpu.put(place.start, &frame[from]));
         }
         fpu
     }
@@ -129,7 +148,7 @@ impl Fpu {
 
     pub fn from_area(area: &XsaveArea, layout: XsaveLayout) -> Self {
         let (mut fpu, on_host) = (Self([0; FPU_SIZE]), in_use(&area.0));
-        // `xsaveopt` doesn't write what has its initial value.
+        // What has its initial value may not have been written.
         fpu.put(CONTROL_WORD, &0x037f_u16.to_le_bytes());
         let legacy = [(1, 0..MXCSR), (1, X87_REGISTERS), (2, X87_REGISTERS.end..X87_AND_SSE.end)];
         for (_, place) in legacy.into_iter().filter(|(bit, _)| on_host & bit != 0) {

@@ -92,7 +92,7 @@ impl Platform {
     pub fn new(features: CpuFeatures, kernel: fn() -> EntryPoints) -> Result<Self> {
         check_release(&rustix::system::uname().release().to_string_lossy())?;
         if !crate::cpu::suits_the_kernel() {
-            return Err(Error::Lacks("FSGSBASE or XSAVEOPT"));
+            return Err(Error::Lacks("FSGSBASE or XSAVE"));
         }
         let executable = Executable::of_this_process(kernel)?;
         let mut random = [0; 8];
@@ -339,7 +339,7 @@ fn make_room_for_processes() -> Allowance {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
     let locked = getrlimit(Resource::Memlock).maximum;
     let _ = setrlimit(Resource::Memlock, Rlimit { current: locked, maximum: locked });
-    // A process takes four descriptors, and half are left for other uses. The template takes one place.
+    // A process takes five descriptors, and the rest are left for other uses. The template takes one place.
     let processes = (most.unwrap_or(u64::MAX) as usize / 8).min(MAX_PROCESSES - 1);
     let logs = Allowance::under(locked);
     Allowance { processes: processes.min(logs.processes), ..logs }

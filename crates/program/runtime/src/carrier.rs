@@ -2,8 +2,8 @@
 
 use std::cell::Cell;
 use std::mem::MaybeUninit;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use abi::Registers;
 use platform::layout::{CARRIER_SIZE, CARRIERS, STACKS, THREAD_POINTER};
@@ -27,10 +27,11 @@ const _: () = {
 #[repr(C)]
 pub(crate) struct Carrier {
     pub shared: platform::Carrier,
-    /// Another carrier wants it in the kernel.
-    pub is_kicked: AtomicU32,
     /// A patched call site jumps through this, which it finds by the gs base.
     pub call_entry: Cell<u64>,
+    /// The complement of its thread's fs base while that is in the program, and else zero. A program can read the gs
+    /// base and set it again on another carrier, so a trampoline looks here before it trusts that.
+    pub thread_mark: AtomicU64,
     pub own_address: Cell<u64>,
     pub stack_top: Cell<u64>,
     pub attention: Cell<*const AtomicU32>,
@@ -84,15 +85,20 @@ impl Carrier {
 
     /// Says that its thread has stopped, and that its registers are saved.
     pub fn arrive(&self) {
+        self.thread_mark.store(0, Relaxed);
         self.shared.state.swap(platform::Carrier::IN_KERNEL, SeqCst);
-        if self.is_kicked.load(SeqCst) != 0 {
+        if self.shared.is_kicked.load(SeqCst) != 0 {
             futex_wake(&self.shared.state);
         }
     }
 
+    pub fn note_thread(&self, fs_base: u64) {
+        self.thread_mark.store(!fs_base, Relaxed);
+    }
+
     /// Call it with the lock held.
     pub fn depart(&self) {
-        self.is_kicked.store(0, Relaxed);
+        self.shared.is_kicked.store(0, Relaxed);
         self.shared.state.store(platform::Carrier::IN_PROGRAM, Relaxed);
     }
 

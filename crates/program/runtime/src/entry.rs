@@ -33,7 +33,7 @@ std::arch::global_asm!(
     STACK_TOP = const offset_of!(Carrier, stack_top),
     FLOATS = const offset_of!(Carrier, floats),
     ATTENTION = const offset_of!(Carrier, attention),
-    IS_KICKED = const offset_of!(Carrier, is_kicked),
+    IS_KICKED = const offset_of!(Carrier, shared.is_kicked),
     GS_BASE_ON_HOST = const offset_of!(Carrier, gs_base_on_host),
     ABOVE_STACK = const ABOVE_STACK,
     STACK_SLOT = const STACK_SLOT,
@@ -122,7 +122,8 @@ fn redirect_kernel(carrier: &Carrier, stop: Stop, registers: &mut Registers) {
         Stop::Kicked if leaving.contains(&registers.rip) => {
             (registers.rip, registers.rbx, registers.rflags) = (leaving.end, carrier.address(), PLAIN_FLAGS);
         }
-        // Whoever kicked has left word, which is looked at on the way out.
+        // Whoever kicked has left word, which is looked at on the way out. A tick's handler looks at none, so the
+        // supervisor kicks again until the carrier has come.
         Stop::Kicked => {}
         Stop::Fault(fault) if fault.is_memory_error() => link::fail(&Message::MemoryError(fault.address)),
         // Some hosts send a tick before the signal of the fault that it counts. The instruction will fault again.

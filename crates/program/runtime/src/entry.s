@@ -88,7 +88,7 @@ understudy_label understudy_call_entry
     mov     rcx, [rbx + {FLOATS}]
     mov     eax, [rip + {XSAVE_MASK}]
     xor     edx, edx
-    xsaveopt64 [rcx]
+    xsave64 [rcx]               // with `xsaveopt`, some processors mark a part as saved that they have not written
     ldmxcsr [rip + .Lplain_mxcsr]
     mov     rdi, rbx
     call    {enter_by_call}

@@ -24,7 +24,7 @@ use crate::world::World;
 const SYSCALL: [u8; 2] = [0x0f, 0x05];
 const JUMP: u8 = 0xe9;
 const JUMP_LENGTH: u64 = 5;
-const TRAMPOLINE_LENGTH: u64 = 33;
+const TRAMPOLINE_LENGTH: u64 = 56;
 /// Unwinders know a signal frame by the code that makes this call.
 const RT_SIGRETURN: u64 = 15;
 /// By then, traps have cost as much as the patch will.
@@ -75,21 +75,28 @@ fn page_of(address: u64) -> u64 {
     GuestAddr(address).page_floor().0
 }
 
-/// It changes only rcx, as `syscall` would too, so a thread that is stopped in it can go back to the site.
-/// The program may have set the gs base itself, so that is checked, in a way that keeps the flags.
+/// It changes only rcx and r11, as `syscall` would too, so a thread that is stopped in it can go back to the site.
+/// The program may have set the gs base itself. So that is checked, in a way that keeps the flags: it must lead to
+/// a carrier, and to the one that runs this thread.
 fn trampoline(address: u64, site: u64) -> Vec<u8> {
-    const AFTER_RETURN_ADDRESS: u64 = 25;
+    const AFTER_RETURN_ADDRESS: u64 = 48;
     const CALL_ENTRY: u32 = (ABOVE_GS_BASE + offset_of!(Carrier, call_entry)) as u32;
+    const THREAD_MARK: u32 = (ABOVE_GS_BASE + offset_of!(Carrier, thread_mark)) as u32;
     let our_half = ((executable_base() >> 32) as u32).swap_bytes();
     let back = (site + SYSCALL.len() as u64).wrapping_sub(address + AFTER_RETURN_ADDRESS) as u32;
-    let instructions: [(&[u8], Option<u32>); 7] = [
-        (&[0xf3, 0x48, 0x0f, 0xae, 0xc9], None),        // rdgsbase rcx
-        (&[0x48, 0x0f, 0xc9], None),                    // bswap rcx
-        (&[0x8d, 0x89], Some(our_half.wrapping_neg())), // lea ecx, [rcx - our_half]
-        (&[0xe3, 0x02], None),                          // jrcxz, over the next
-        (&[0x0f, 0x0b], None),                          // ud2
-        (&[0x48, 0x8d, 0x0d], Some(back)),              // lea rcx, [rip + back]
-        (&[0x65, 0xff, 0x24, 0x25], Some(CALL_ENTRY)),  // jmp gs:[call_entry]
+    let instructions: [(&[u8], Option<u32>); 12] = [
+        (&[0xf3, 0x48, 0x0f, 0xae, 0xc9], None),              // rdgsbase rcx
+        (&[0x48, 0x0f, 0xc9], None),                          // bswap rcx
+        (&[0x8d, 0x89], Some(our_half.wrapping_neg())),       // lea ecx, [rcx - our_half]
+        (&[0xe3, 0x02], None),                                // jrcxz, over the next
+        (&[0x0f, 0x0b], None),                                // ud2
+        (&[0xf3, 0x48, 0x0f, 0xae, 0xc1], None),              // rdfsbase rcx
+        (&[0x65, 0x4c, 0x8b, 0x1c, 0x25], Some(THREAD_MARK)), // mov r11, gs:[thread_mark]
+        (&[0x4a, 0x8d, 0x4c, 0x19, 0x01], None),              // lea rcx, [rcx + r11 + 1]
+        (&[0xe3, 0x02], None),                                // jrcxz, over the next
+        (&[0x0f, 0x0b], None),                                // ud2
+        (&[0x48, 0x8d, 0x0d], Some(back)),                    // lea rcx, [rip + back]
+        (&[0x65, 0xff, 0x24, 0x25], Some(CALL_ENTRY)),        // jmp gs:[call_entry]
     ];
     let bytes = instructions.into_iter().flat_map(|(code, operand)| {
         code.iter().copied().chain(operand.into_iter().flat_map(u32::to_le_bytes))
@@ -156,15 +163,15 @@ impl Host {
         !self.own_patches().sites.is_empty()
     }
 
-    /// Takes a thread that has stopped in a trampoline back to its site.
+    /// Takes a thread that has stopped in a trampoline back to its site, and ends patching if the program can't have it.
     pub fn leave_trampoline(&mut self, carrier: &Carrier) {
         let (stop, gs_base) = (carrier.stop(), carrier.registers.get().gs_base);
-        if !rewind(self.own_patches(), carrier) {
-            return;
-        }
         // A thread that was running when the first patch was made has yet to get its gs base.
-        if let (Stop::Fault(fault), Some(space)) = (stop, self.scheduler.own_space())
-            && (fault.signal, gs_base) != (Signal::SIGILL.number(), 0)
+        let is_stuck = rewind(self.own_patches(), carrier)
+            && matches!(stop, Stop::Fault(fault) if fault.signal != Signal::SIGILL.number());
+        // Threads that share an fs base would pass for each other in a trampoline.
+        if (is_stuck || gs_base != 0 && !self.own_patches().is_off)
+            && let Some(space) = self.scheduler.own_space()
         {
             self.unpatch(space, 0..USER_TOP.0);
             self.own_patches().is_off = true;

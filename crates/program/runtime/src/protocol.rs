@@ -173,6 +173,7 @@ pub struct Boot {
     /// How much later that is than when the records were saved.
     pub clock_step: Duration,
     pub xsave: XsaveLayout,
+    pub signal_frames: XsaveLayout,
     pub most_processes: usize,
     pub patches_calls: bool,
     /// A deliberate bug, in test builds.

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use abi::{GuestAddr, Protection, Registers, Signal};
-use kernel::{Host as _, Kernel, Next, Processor as _, SpaceId, Tid, Trap};
+use kernel::{Host as _, Kernel, Next, SpaceId, Tid, Trap};
 use platform::{Fault, LABELS, Stop};
 
 use crate::carrier::Carrier;
@@ -94,6 +94,7 @@ impl World {
         registers.rflags = registers.rflags & PROGRAMS_FLAGS | PLAIN_FLAGS;
         let uses_patches = registers.gs_base == 0 && self.host.has_patches();
         carrier.gs_base_on_host.set(if uses_patches { carrier.gs_base() } else { registers.gs_base });
+        carrier.note_thread(registers.fs_base);
         carrier.registers.set(registers);
         carrier.floats.set(self.host.floats_to_run(tid));
         true
@@ -155,7 +156,9 @@ impl World {
     fn emulate(&mut self, space: SpaceId, registers: &mut Registers) -> bool {
         let mut code = [0; 3];
         for (index, byte) in code.chunks_mut(1).enumerate() {
-            self.host.load(space, GuestAddr(registers.rip) + index as u64, byte);
+            let address = GuestAddr(registers.rip) + index as u64;
+            // Another thread may have had the page's window closed since the fault.
+            _ = self.kernel.read_memory(&mut self.host, space, address, byte);
         }
         // The time-stamp counter counts the nanoseconds of the service's clock.
         let counter = self.host.now().0;

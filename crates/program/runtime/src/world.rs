@@ -120,7 +120,11 @@ impl World {
                 }
             } else if !is_held && let Some(tid) = self.host.begin_turn(&self.kernel) {
                 if self.kernel.resume(&mut self.host, tid) == Next::Leave {
+                    // A long call may have had a turn. That took time, and others may be due by now.
+                    self.host.clock.forget();
                     self.end_turn(Next::Leave);
+                    self.admit();
+                    self.host.recruit(&self.kernel);
                     return Step::Retry;
                 }
                 self.announce_lull();
@@ -156,14 +160,14 @@ impl World {
     }
 
     fn admit(&mut self) {
-        let mut elsewhere = 0;
+        // All of a herd look here or none, since the first to look gets what they waited for.
+        let own_space = self.host.scheduler.own_space();
+        let is_herd = self.kernel.has_woken_herd(own_space, HERD);
         loop {
             while let Some(tid) = self.kernel.poll_woken() {
                 let space = self.kernel.space_of(tid);
-                let may_be_in_herd =
-                    self.host.scheduler.own_space() != Some(space) && self.kernel.may_be_in_herd(tid);
-                elsewhere += usize::from(may_be_in_herd);
-                let resumes_here = may_be_in_herd && elsewhere > HERD || self.kernel.is_at_rendezvous(tid);
+                let is_in_herd = is_herd && own_space != Some(space) && self.kernel.may_be_in_herd(tid);
+                let resumes_here = is_in_herd || self.kernel.is_at_rendezvous(tid);
                 if !resumes_here || self.kernel.resume(&mut self.host, tid) == Next::Resume {
                     self.host.scheduler.admit(
                         tid,

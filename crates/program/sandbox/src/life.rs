@@ -117,7 +117,7 @@ impl Sandbox {
         let machine = machine(&setup, &self.records);
         self.most_memory =
             self.most_memory.max(machine.memory_limit.saturating_add(self.memory.image.touched_bytes()));
-        self.most_disk = self.most_disk.max(machine.disk_limit);
+        self.most_disk = self.records.note_disk_limit(machine.disk_limit, self.most_disk);
         self.most_cpus = self.most_cpus.max(machine.cpus as usize);
         self.post(&Mail::Limits(machine));
         self.setup = setup;
@@ -163,7 +163,7 @@ impl Sandbox {
         parts: Result<(Parts, Vec<Vec<u8>>), Error>,
         launch: Option<Launch>,
     ) -> Result<Self, NotStarted> {
-        let (Parts { mut platform, live, records, format }, unsent_records) = match parts {
+        let (Parts { mut platform, live, mut records, format }, unsent_records) = match parts {
             Ok(parts) => parts,
             Err(error) => return Err(NotStarted { error, image: Box::new(image) }),
         };
@@ -176,13 +176,14 @@ impl Sandbox {
         status.from_kernel.page_limit.store(machine.memory_limit, SeqCst);
         let (most_memory, most_cpus) =
             (machine.memory_limit.saturating_add(image.touched_bytes()), machine.cpus as usize);
-        let most_disk = machine.disk_limit.max(image.file_bytes());
+        let most_disk = records.note_disk_limit(machine.disk_limit, image.file_bytes());
         let boot = Boot {
             launch,
             machine,
             boot_time: clock.boot_time,
             clock_step: clock.step_since(*records.clock),
             xsave: XsaveLayout::of_machine(),
+            signal_frames: records.signal_frames(),
             most_processes: platform.most_processes(),
             patches_calls: !setup.program.forbids_patches,
             patches_lose_register: sabotage::is(sabotage::Bug::PatchLosesRegister),

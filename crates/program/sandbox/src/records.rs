@@ -1,9 +1,10 @@
-//! The supervisor's own part of the saved state: what the program has been told of its processor, and its clock.
+//! The supervisor's own part of the saved state: what the program has been told of its processor, its clock and its
+//! disk limit.
 
-use platform::CpuFeatures;
 use platform::layout::MAX_CPUS;
+use platform::{CpuFeatures, XsaveLayout};
 use serde::{Deserialize, Serialize};
-use state::{RecordSource, Saved, Single};
+use state::{RecordSource, Saved, Single, Table};
 
 use crate::clock::{Clock, Reading};
 use crate::{Error, Setup};
@@ -21,6 +22,9 @@ state::saved! {
     pub(crate) struct Records {
         pub processor: Single<Processor, 128>,
         pub clock: Single<Reading, 129>,
+        /// Each of these has at most one row, since an image may lack it.
+        signal_frames: Table<u8, XsaveLayout, 130>,
+        highest_disk_limit: Table<u8, u64, 131>,
     }
 }
 
@@ -32,10 +36,14 @@ impl Records {
         let cpus = std::thread::available_parallelism().map_or(1, |count| count.get().min(USUAL_CPUS)) as u32;
         let all = CpuFeatures::of_machine();
         let features = setup.program.cpu_features.as_ref().map_or(all, |names| all.limited_to(names));
-        Self {
+        let mut records = Self {
+            signal_frames: Table::default(),
+            highest_disk_limit: Table::default(),
             processor: Single::new(Processor { cpus, features: features.as_seen_here() }),
             clock: Single::new(Clock::start().reading()),
-        }
+        };
+        records.signal_frames.insert(0, XsaveLayout::of_machine().for_signal_frames());
+        records
     }
 
     pub fn for_restore(saved: &dyn RecordSource) -> Result<Self, Error> {
@@ -51,7 +59,58 @@ impl Records {
         Ok(records)
     }
 
+    /// It is the same for life, since a frame may be on a stack when the program moves.
+    pub fn signal_frames(&self) -> XsaveLayout {
+        self.signal_frames.get(&0).map_or_else(XsaveLayout::standard, |layout| layout.for_signal_frames())
+    }
+
+    /// Notes a disk limit, and gives the highest that the program has had. What its files take says nothing of
+    /// that, unless the image has no record: they may have outgrown it.
+    pub fn note_disk_limit(&mut self, limit: u64, file_bytes: u64) -> u64 {
+        let known = self.highest_disk_limit.get(&0).copied();
+        let highest = limit.max(known.unwrap_or(file_bytes));
+        if known != Some(highest) {
+            self.highest_disk_limit.insert(0, highest);
+        }
+        highest
+    }
+
     pub fn cpus(&self, setup: &Setup) -> u32 {
         setup.program.cpus.unwrap_or(self.processor.cpus).clamp(1, MAX_CPUS as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use state::MemoryRecords;
+
+    use super::*;
+
+    fn restored(mut records: Records) -> Records {
+        let mut saved = MemoryRecords::default();
+        records.save_changes(&mut saved);
+        Records::load(&saved).unwrap()
+    }
+
+    fn without_rows() -> Records {
+        Records {
+            processor: Single::new(Processor::default()),
+            clock: Single::new(Clock::start().reading()),
+            signal_frames: Table::default(),
+            highest_disk_limit: Table::default(),
+        }
+    }
+
+    #[test]
+    fn files_that_outgrow_the_disk_limit_do_not_raise_it_at_a_restore() {
+        let mut records = without_rows();
+        assert_eq!(records.note_disk_limit(100, 0), 100);
+        assert_eq!(records.note_disk_limit(10, 0), 100);
+        assert_eq!(restored(records).note_disk_limit(10, 290), 100);
+    }
+
+    #[test]
+    fn an_image_with_no_record_of_its_disk_limit_may_keep_its_files() {
+        assert_eq!(restored(without_rows()).note_disk_limit(10, 290), 290);
     }
 }

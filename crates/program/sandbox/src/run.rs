@@ -56,6 +56,8 @@ pub(crate) struct Parked {
 pub(crate) struct Watch {
     /// Not before then is it kicked for being late.
     next_kick: Moment,
+    /// When the carriers' kicks of each other are next repeated.
+    next_repeat: Moment,
     /// Whether the carriers have been kicked since they were told to stop.
     has_kicked_for_hold: bool,
     /// How often we have seen it ignore us, and when that next counts.
@@ -283,6 +285,9 @@ impl Sandbox {
             watch.next_kick = now + TICK;
         } else if has_mail && is_idle && !was_told {
             _ = carriers.any(|carrier| self.memory.platform.kick(carrier));
+        } else if now >= watch.next_repeat {
+            carriers.for_each(|carrier| self.memory.platform.repeat_kick(carrier));
+            watch.next_repeat = now + TICK;
         }
 
         watch.look(now, is_held || was_told || holds_up_cut)

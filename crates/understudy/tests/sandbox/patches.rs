@@ -24,6 +24,7 @@ pub fn all() -> Vec<Trial> {
     }
     trials.extend(crate::trials![
         a_patch_that_loses_a_register_is_caught,
+        wide_registers_survive_while_the_host_switches_threads,
         a_program_can_have_more_children_than_there_are_host_processes,
         more_children_than_host_processes_get_on_when_all_are_ready,
     ]);
@@ -39,6 +40,19 @@ fn a_patch_that_loses_a_register_is_caught() {
     let complaint = check(&[]).stderr;
     assert!(complaint.contains("changes_across("), "{complaint}");
     check(&["--no-patching"]).expect_success();
+}
+
+fn wide_registers_survive_while_the_host_switches_threads() {
+    let cores = rustix::thread::sched_getaffinity(None).unwrap();
+    let core = (0..rustix::thread::CpuSet::MAX_CPU).rfind(|&core| cores.is_set(core)).unwrap().to_string();
+    let on_one_core = |command: &Command| {
+        let mut pinned = Command::new("taskset");
+        Running::start(pinned.args(["-c", &core]).arg(command.get_program()).args(command.get_args()))
+    };
+    let waking = "import time\nwhile True: time.sleep(0.0001)";
+    let _rival = on_one_core(Command::new("python3").args(["-c", waking]));
+    let mut sandbox = sandbox_with(&[], &compile(&folder("sandbox/wide_registers.c")));
+    on_one_core(sandbox.arg("survive_patched_calls")).finish().expect_success();
 }
 
 fn a_program_can_have_more_children_than_there_are_host_processes() {

@@ -13,5 +13,17 @@ pub fn all() -> Vec<Trial> {
             Running::start(&mut command).finish().expect_success();
         }));
     }
+    let program = compile(&folder("sandbox/kicks.c"));
+    for case in cases_of(&program) {
+        let mut command = sandbox_with(&["--cpus", "3"], &program);
+        command.arg(&case);
+        trials.push(crate::trial(
+            module_path!(),
+            &format!("a_thread_faults_and_computes::{case}"),
+            move || {
+                Running::start(&mut command).finish().expect_success();
+            },
+        ));
+    }
     trials
 }

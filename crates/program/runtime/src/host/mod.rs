@@ -43,6 +43,7 @@ pub(crate) struct Host {
 
     pub floats: Floats,
     xsave: XsaveLayout,
+    signal_frames: XsaveLayout,
     /// The vector registers of the threads that have run, and which of those are newer than `floats`.
     areas: FxHashMap<Tid, Box<XsaveArea>>,
     newer_areas: FxHashSet<Tid>,
@@ -105,6 +106,7 @@ impl Host {
             saves: 1,
             floats: Floats::default(),
             xsave: boot.xsave,
+            signal_frames: boot.signal_frames,
             areas: FxHashMap::default(),
             newer_areas: FxHashSet::default(),
             cache: Cache::default(),

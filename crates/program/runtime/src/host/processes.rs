@@ -219,7 +219,7 @@ impl Host {
         let others = self.scheduler.others().filter(|&(_, tid, space)| wanted(tid, space));
         let carriers: Vec<_> = others.map(|(id, ..)| Carrier::of(id)).collect();
         for carrier in &carriers {
-            carrier.is_kicked.store(1, SeqCst);
+            carrier.shared.is_kicked.store(1, SeqCst);
             if carrier.is_in(platform::Carrier::IN_PROGRAM) {
                 self.tell_before_running(&Message::Kick(carrier.id()));
             }

@@ -113,8 +113,8 @@ impl Processor for Host {
 
     fn float_state(&mut self, tid: Tid) -> Vec<u8> {
         match self.areas.get(&tid) {
-            Some(area) => Fpu::from_area(area, self.xsave).to_signal_frame(),
-            None => self.floats.get(tid).to_signal_frame(),
+            Some(area) => Fpu::from_area(area, self.xsave).to_signal_frame(self.signal_frames),
+            None => self.floats.get(tid).to_signal_frame(self.signal_frames),
         }
     }
 
@@ -122,7 +122,7 @@ impl Processor for Host {
         self.areas.remove(&tid);
         self.newer_areas.remove(&tid);
         match state {
-            Some(frame) => self.floats.set(tid, &Fpu::from_signal_frame(frame)),
+            Some(frame) => self.floats.set(tid, &Fpu::from_signal_frame(frame, self.signal_frames)),
             None => self.floats.reset(tid),
         }
     }
