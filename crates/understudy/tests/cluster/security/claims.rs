@@ -81,6 +81,7 @@ fn a_programs_links_lead_a_copy_to_none_of_the_operators_files() {
         assert_eq!(fs::read_to_string(cluster.scratch(copy).join("logs/new")).unwrap(), "text\n");
     }
     cluster.ok("exec web -- sh -c 'rm logs/old; mkdir logs/old; echo mine > logs/old/keys'");
-    cluster.refused("cp web:logs home", "is a link here");
+    cluster.command("cp web:logs home").output().unwrap();
     assert_eq!(fs::read_dir(private).unwrap().count(), 0);
+    cluster.refused("cp web:logs home", "is a link here");
 }
