@@ -1,12 +1,12 @@
 //! `understudy apply`
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Parser;
 use control::client::{Cluster, Launch};
-use control::fleet::{Scope, SpecDigest};
+use control::fleet::{Fleet, Scope, SpecDigest};
 use control::home::Home;
 use futures::future::join_all;
 use image::BlobStore;
@@ -16,7 +16,7 @@ use crate::lifecycle::Grace;
 use crate::operator::{progress_bar, with_cluster};
 use crate::program::{ProgramOptions, scratch_blobs};
 use crate::run::ServiceOptions;
-use crate::update::update;
+use crate::update::{keep_unchanged_files, update};
 
 /// Run the services in a file that don't exist yet, and update those whose lines have changed
 #[derive(clap::Args)]
@@ -55,9 +55,11 @@ struct Entry {
 
 pub fn main(home: &Home, Arguments { file, parallel, grace }: Arguments) -> Result<()> {
     let (blobs, _folder) = scratch_blobs()?;
-    let entries = read(&file, &blobs)?;
+    let mut entries = read(&file, &blobs)?;
     with_cluster(home, async |cluster| {
-        let (launches, outdated) = sort_out(cluster, &entries).await?;
+        let fleet = cluster.fleet(Scope::All).await?;
+        disregard_times(cluster, &fleet, &mut entries, &blobs).await?;
+        let (launches, outdated) = sort_out(cluster, &fleet, &entries).await?;
         update_all(cluster, &outdated, parallel.get(), grace, &blobs).await?;
         let progress = progress_bar("starting".to_owned(), launches.len() as u64);
         let mut failures = Vec::new();
@@ -152,9 +154,39 @@ async fn update_all(
     Ok(())
 }
 
+/// Keeps a line from counting as changed because its files have new times.
+async fn disregard_times(
+    cluster: &Cluster,
+    fleet: &Fleet,
+    entries: &mut [Entry],
+    blobs: &BlobStore,
+) -> Result<()> {
+    let running = fleet.services.values().filter(|service| !fleet.awaits_founding(service));
+    let running: BTreeMap<_, _> = running.map(|service| (service.name, service)).collect();
+    // Many services go from one spec to the same other.
+    let mut listings = BTreeMap::new();
+    for Entry { place, options, spec } in entries {
+        let wanted = SpecDigest::of(spec);
+        let Some(service) = running.get(&options.name).filter(|it| it.spec != wanted) else { continue };
+        match listings.entry((&service.spec, wanted)) {
+            btree_map::Entry::Occupied(known) => spec.program.listing = *known.get(),
+            btree_map::Entry::Vacant(unknown) => {
+                let old = cluster.spec(&service.spec).await?;
+                let kept = keep_unchanged_files(cluster, fleet, service, &old, spec, blobs).await;
+                kept.with_context(|| place.clone())?;
+                unknown.insert(spec.program.listing);
+            }
+        }
+    }
+    Ok(())
+}
+
 /// What is to be started, and what updated.
-async fn sort_out<'a>(cluster: &Cluster, entries: &'a [Entry]) -> Result<(Vec<Launch<'a>>, Vec<&'a Entry>)> {
-    let fleet = cluster.fleet(Scope::All).await?;
+async fn sort_out<'a>(
+    cluster: &Cluster,
+    fleet: &Fleet,
+    entries: &'a [Entry],
+) -> Result<(Vec<Launch<'a>>, Vec<&'a Entry>)> {
     let existing: BTreeMap<_, _> = fleet.services.values().map(|service| (service.name, service)).collect();
     let (mut launches, mut outdated, mut abandoned) = (Vec::new(), Vec::new(), Vec::new());
     for entry @ Entry { place, options, spec } in entries {

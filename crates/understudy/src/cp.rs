@@ -8,7 +8,7 @@ use std::sync::mpsc;
 use std::thread;
 
 use anyhow::{Context, Result, bail};
-use control::client::Cluster;
+use control::client::{Cluster, Source};
 use control::fleet::Scope;
 use control::home::Home;
 use model::{CopiedContent, CopiedFile};
@@ -98,17 +98,16 @@ async fn copy_out(
     to: &Path,
     keep_owners: bool,
 ) -> Result<()> {
-    let survey = cluster.survey(Scope::Service(name)).await?;
-    let (fleet, service) = (&survey.fleet, survey.service(name)?);
+    let warn = |source: Source| drop(source.warning(name).inspect(|warning| eprintln!("warning: {warning}")));
     if to == Path::new("-") {
-        return cluster.read_files(fleet, service, path, &mut io::stdout().lock()).await;
+        return cluster.read_files(name, path, &mut io::stdout().lock()).await.map(warn);
     }
     let top = sandbox::top_of_archive(path).map(ToOwned::to_owned);
     let ((reader, mut writer), destination) = (io::pipe()?, to.to_owned());
     let (verdict, is_whole) = mpsc::channel();
     let archive = reader.chain(Verdict(is_whole));
     let unpacker = thread::spawn(move || unpack(archive, top.as_deref(), &destination, keep_owners));
-    let read = cluster.read_files(fleet, service, path, &mut writer).await;
+    let read = cluster.read_files(name, path, &mut writer).await.map(warn);
     // The unpacker may have given up.
     let _ = verdict.send(read.is_ok());
     drop((writer, verdict));

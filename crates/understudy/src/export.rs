@@ -73,7 +73,7 @@ pub fn export(home: &Home, ExportArguments { name, file }: ExportArguments) -> R
     let folder = std::path::absolute(&file)?.with_file_name("");
     let temporary = tempfile::NamedTempFile::new_in(&folder).with_context(cant_write)?;
     let mut into = Gently { file: temporary.as_file(), unsynced: 0 };
-    let (node, is_current) = with_cluster(home, async |cluster| {
+    let (node, source) = with_cluster(home, async |cluster| {
         let survey = cluster.survey(Scope::Service(name)).await?;
         tokio::select! {
             outcome = cluster.export(&survey.fleet, survey.service(name)?, &mut into) => outcome,
@@ -85,9 +85,7 @@ pub fn export(home: &Home, ExportArguments { name, file }: ExportArguments) -> R
     temporary.as_file().sync_all().with_context(cant_write)?;
     temporary.persist(&file).with_context(cant_write)?;
     File::open(folder)?.sync_all()?;
-    if !is_current {
-        eprintln!("warning: {name} has no majority, so this copy may lack its last answers");
-    }
+    source.warning(name).inspect(|warning| eprintln!("warning: {warning}"));
     println!("{name} is exported to {} ({}, from {node})", file.display(), ByteSize(length));
     Ok(())
 }

@@ -62,6 +62,7 @@ pub fn main(home: &Home, Arguments { name, undo, unset, grace, policies, program
         spec.program.env.retain(|pair| unset.iter().all(|key| pair.split('=').next() != Some(key)));
         spec.program = listing::stow(spec.program, &blobs)?;
         policies.apply_to(&mut spec);
+        keep_unchanged_files(cluster, fleet, service, &old, &mut spec, &blobs).await?;
         let reserve = policies.reserve.unwrap_or(service.reserve);
         let outcome = match () {
             () if (&spec, reserve) == (&old, service.reserve) => "has those options already",
@@ -74,6 +75,28 @@ pub fn main(home: &Home, Arguments { name, undo, unset, grace, policies, program
         println!("{name} {outcome}");
         Ok(())
     })
+}
+
+/// Gives `new` the old list of files if only their times differ. Another list would restart the program,
+/// and change no file.
+pub async fn keep_unchanged_files(
+    cluster: &Cluster,
+    fleet: &Fleet,
+    service: &Service,
+    old: &ServiceSpec,
+    new: &mut ServiceSpec,
+    blobs: &BlobStore,
+) -> Result<()> {
+    let Some(held) = old.program.listing.filter(|held| new.program.listing.is_some_and(|it| it != *held))
+    else {
+        return Ok(());
+    };
+    let fetched = cluster.fetch_blob(fleet, service, held, blobs).await;
+    fetched.with_context(|| format!("can't tell whether the files of {} have changed", service.name))?;
+    if listing::have_same_files(&old.program, &new.program, blobs)? {
+        new.program.listing = Some(held);
+    }
+    Ok(())
 }
 
 pub async fn update(

@@ -7,7 +7,7 @@ use model::bounds::{Bounded, Cuts};
 use model::{NodeAddress, ProgramState, Signature};
 use serde::{Deserialize, Serialize};
 use state::StateVersion;
-use wire::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec};
+use wire::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec, Term};
 
 use crate::events::Time;
 use crate::health::{Health, Report};
@@ -136,6 +136,7 @@ impl Fleet {
         service.founder().is_some_and(founder_has_nothing)
             && service.holders().all(|node| self.is_alive(node))
             && *self.health(service).program() == ProgramState::Starting
+            && self.health(service).term() == Term::default()
     }
 
     /// Where each of `nodes` listens.

@@ -135,18 +135,28 @@ pub enum Question {
     /// Comes with the file to write the archive to.
     Files {
         path: String,
+        extent: Extent,
     },
     /// Only a primary answers, once the outcome is committed.
     Operate(OperationId, Operation),
     Details,
     NextCommit,
-    /// Comes with the pipe to write it to.
+    /// Comes with the pipe to write it to. With no index, it is of all that is [logged](Extent::Logged).
     Export {
-        from_index: u64,
+        from_index: Option<u64>,
     },
     Surviving,
     Recover,
     TrustDisks,
+}
+
+/// How much of a replica's history to read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Extent {
+    /// All that clients have been told so far. Only a primary with a majority can vouch for that.
+    Committed,
+    /// All of its log. A backup learns only from a later epoch that one is committed.
+    Logged,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

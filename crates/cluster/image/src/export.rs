@@ -123,8 +123,10 @@ impl Export {
     }
 
     /// A private image of a whole export's state, for reading. Its files are shared, and not copied.
+    /// What later epochs change in them stays in memory.
     pub fn into_image(mut self) -> Result<Image, Error> {
-        let (mut image, files) = (Image::new()?, std::mem::take(&mut self.files.files));
+        let (mut image, files) =
+            (Image::with_page_file(Arc::default())?, std::mem::take(&mut self.files.files));
         self.try_for_each(|chunk| image.import(&chunk).map(drop))?;
         image.adopt_files(files);
         Ok(image)

@@ -5,7 +5,7 @@
 use std::io::Read;
 
 use anyhow::{Context, Result};
-use model::ProgramSpec;
+use model::{CopiedFile, ProgramSpec};
 
 use crate::BlobStore;
 
@@ -25,4 +25,16 @@ pub fn unstow(program: &ProgramSpec, blobs: &BlobStore) -> Result<ProgramSpec> {
     let read = blobs.open_blob(listing).and_then(|mut file| file.read_to_end(&mut bytes));
     read.context("can't read the list of files")?;
     Ok(ProgramSpec { copies: postcard::from_bytes(&bytes)?, ..program.clone() })
+}
+
+/// Whether two programs' files differ in nothing but their times, which each checkout or download makes anew.
+pub fn have_same_files(one: &ProgramSpec, other: &ProgramSpec, blobs: &BlobStore) -> Result<bool> {
+    let timeless = |program| -> Result<Vec<_>> {
+        Ok(unstow(program, blobs)?
+            .copies
+            .into_iter()
+            .map(|file| CopiedFile { modified: 0, ..file })
+            .collect())
+    };
+    Ok(timeless(one)? == timeless(other)?)
 }

@@ -106,6 +106,9 @@ pub struct Details {
     pub started: Option<u64>,
     /// The TCP ports at which clients can reach it.
     pub ports: Vec<u16>,
+    /// Whether anyone outside may ever have heard from it.
+    #[serde(default)]
+    pub has_spoken: bool,
 }
 
 /// What one copy of a service holds, for choosing the best: the greatest `(term, index)`.

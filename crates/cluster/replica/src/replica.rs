@@ -171,6 +171,12 @@ impl Replica {
         self.local.log().last()
     }
 
+    /// The epochs in the log that come after [`mark`](Self::mark), with their indexes. Some may be committed.
+    pub fn unsettled_epochs(&self) -> impl Iterator<Item = (u64, bytes::Bytes)> {
+        let later = self.local.settled.position.index + 1..=self.last().index;
+        later.filter_map(|index| Some((index, self.local.log().get(index)?.epoch()?)))
+    }
+
     pub fn uncommitted_bytes(&self) -> u64 {
         self.local.log().bytes_between(self.local.consensus.committed(), self.last().index)
     }

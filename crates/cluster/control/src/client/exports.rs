@@ -18,7 +18,9 @@ use tokio_util::io::ReaderStream;
 use wire::{NodeId, ServiceId, ServiceName};
 
 use super::blobs::{SLOWEST_UPLOAD, upload_missing};
-use super::{CALL_TIMEOUT, Cluster, POLL, within};
+use super::launch::unprotected;
+use super::replicas::SLOW_TIMEOUT;
+use super::{CALL_TIMEOUT, Cluster, POLL, Source, within};
 use crate::agent::Founding;
 use crate::daemon::{Admission, Wanted};
 use crate::fleet::{COPIES, Fleet, Scope, Service, SpecDigest};
@@ -30,28 +32,35 @@ const CATCH_UP: Duration = Duration::from_secs(3);
 const STUCK_AFTER: Duration = Duration::from_secs(300);
 
 impl Cluster {
-    /// Writes a service as it was at one instant since this was called, or if it has no primary, as far as one
-    /// copy has it. Returns whose copy that was, and which of the two. The caller checks what was written.
+    /// Writes a service as it was at one instant since this was called, or if it has no majority, as far as the
+    /// best copy has it. Returns whose copy that was. The caller checks what was written.
     pub async fn export(
         &self,
         fleet: &Fleet,
         service: &Service,
         into: &mut impl Write,
-    ) -> Result<(NodeId, bool)> {
-        let (health, path) = (fleet.health(service), format!("/v1/replicas/{}/export", service.id));
-        let primary = health.primary().filter(|_| health.is_serving());
-        let from_index: u64 = match primary {
-            Some(node) => within(CALL_TIMEOUT, self.agent(fleet, node).await?.get(&path)).await?,
-            None => 0,
+    ) -> Result<(NodeId, Source)> {
+        let (source, path) =
+            (self.source(fleet, service).await?, format!("/v1/replicas/{}/export", service.id));
+        let (from_index, pause): (Option<u64>, _) = match source {
+            Source::Primary(node) => {
+                (within(CALL_TIMEOUT, self.agent(fleet, node).await?.get(&path)).await?, CALL_TIMEOUT)
+            }
+            // It first makes a whole image of its own.
+            Source::BestCopy { .. } => (None, SLOW_TIMEOUT),
         };
+        let request = serde_json::to_vec(&from_index)?;
         let open = async |node| {
-            let request = from_index.to_string().into();
-            within(CALL_TIMEOUT, self.agent(fleet, node).await?.send(Method::POST, &path, request)).await
+            let mut agent = self.agent(fleet, node).await?;
+            within(CALL_TIMEOUT, agent.send(Method::POST, &path, request.clone().into())).await
         };
         let (began, mut trouble) = (Instant::now(), anyhow!("none of its nodes answers"));
         while began.elapsed() < 2 * CATCH_UP {
-            let is_asked = |node: &NodeId| {
-                fleet.is_alive(*node) && (primary != Some(*node) || began.elapsed() > CATCH_UP)
+            let is_asked = |node: &NodeId| match source {
+                Source::Primary(primary) => {
+                    fleet.is_alive(*node) && (primary != *node || began.elapsed() > CATCH_UP)
+                }
+                Source::BestCopy { node: best, .. } => best == *node,
             };
             for node in service.holders().filter(is_asked) {
                 let mut pieces = match open(node).await {
@@ -62,21 +71,19 @@ impl Cluster {
                     }
                 };
                 let broken = || format!("{node} broke off: try again");
-                while let Some(piece) = timeout(CALL_TIMEOUT, pieces.try_next())
-                    .await
-                    .with_context(broken)?
-                    .with_context(broken)?
+                while let Some(piece) =
+                    timeout(pause, pieces.try_next()).await.with_context(broken)?.with_context(broken)?
                 {
                     into.write_all(&piece)?;
                 }
-                return Ok((node, primary.is_some()));
+                return Ok((node, source));
             }
             sleep(POLL).await;
         }
         bail!("can't export {0} ({trouble:#}): see `understudy status {0}`", service.name)
     }
 
-    /// Returns once three replicas hold the new service. If it fails, there is none.
+    /// Returns once three replicas hold the new service. If it fails, there is none, unless its program has run.
     pub async fn import(
         &self,
         name: ServiceName,
@@ -108,15 +115,10 @@ impl Cluster {
         let admission =
             Admission { specs: [(wanted.spec.clone(), spec.clone())].into(), services: vec![wanted] };
         let [service]: [Service; 1] = self.decide(Method::POST, "/v1/services", &admission).await?;
-        let outcome = async {
-            self.send_import(&fleet, &service, header, snapshot, blobs).await?;
-            self.await_import(name).await
-        };
-        let outcome = outcome.await;
-        if outcome.is_err() {
-            self.remove(service.id).await?;
+        match self.send_import(&fleet, &service, header, snapshot, blobs).await {
+            Err(error) if self.withdraw(&service).await? => Err(error),
+            _ => self.await_import(name).await,
         }
-        outcome
     }
 
     async fn send_import(
@@ -153,11 +155,9 @@ impl Cluster {
             } else if std::mem::replace(&mut percent, fleet.copied_percent(service)) != percent {
                 since = Instant::now();
             }
-            let troubles = health.troubles(&status.members).join("; ");
-            ensure!(
-                since.elapsed() < STUCK_AFTER,
-                "{name} did not get its three copies ({troubles}): try again"
-            );
+            if since.elapsed() >= STUCK_AFTER {
+                return Err(unprotected(&status, STUCK_AFTER));
+            }
             sleep(POLL).await;
         }
     }

@@ -27,8 +27,7 @@ const ATTEMPTS: usize = 6;
 pub(super) const PROBATION: Duration = Duration::from_millis(500);
 /// Or this long, if it has not waited for anything yet: a server listens before it first waits.
 pub(super) const LONGEST_WARM_UP: Duration = Duration::from_secs(3);
-/// How long to wait while no service gets any further.
-const STUCK_AFTER: Duration = Duration::from_secs(120);
+pub(super) const STUCK_AFTER: Duration = Duration::from_secs(120);
 
 pub struct Launch<'a> {
     pub name: ServiceName,
@@ -37,7 +36,7 @@ pub struct Launch<'a> {
     pub address: Option<std::net::Ipv4Addr>,
 }
 
-/// What became of one service. One that failed has been removed again.
+/// What became of one service. One that failed has been removed again, unless it may have served anyone.
 pub type Launched = (ServiceName, Result<ServiceStatus>);
 
 impl Cluster {
@@ -67,9 +66,10 @@ impl Cluster {
             admission.services.iter_mut().for_each(|wanted| wanted.id = ServiceId(rand::random()));
             let admitted = self.decide(Method::POST, "/v1/services", &admission).await?;
             for (service, outcome) in self.found_all(admitted, &admission.specs, blobs).await? {
-                if outcome.is_err() {
-                    self.remove(service.id).await?;
-                }
+                let outcome = match outcome {
+                    Err(_) if !self.withdraw(&service).await? => Ok(()),
+                    outcome => outcome,
+                };
                 let name = service.name;
                 match outcome {
                     Ok(()) => founded.push(service),
@@ -84,6 +84,17 @@ impl Cluster {
             sleep(Duration::from_secs(1)).await;
         }
         self.await_protection(founded, done).await
+    }
+
+    /// Removes a service whose founding has failed, and says whether it has. Only the answer may have been
+    /// lost, and then the service stays.
+    pub(super) async fn withdraw(&self, service: &Service) -> Result<bool> {
+        let fleet = self.survey(Scope::Service(service.name)).await?.fleet;
+        let has_run = |it: &Service| it.started || *fleet.health(it).program() != ProgramState::Starting;
+        if fleet.services.get(&service.id).is_some_and(has_run) {
+            return Ok(false);
+        }
+        self.remove(service.id).await.map(|()| true)
     }
 
     async fn found_all(
@@ -137,7 +148,7 @@ impl Cluster {
         while let Some(first) = waiting.first() {
             let scope = if waiting.len() == 1 { Scope::Service(first.name) } else { Scope::All };
             let fleet = self.survey(scope).await?.fleet;
-            let stuck = last_progress.elapsed() > STUCK_AFTER;
+            let stuck = last_progress.elapsed() > self.patience;
             for asked in std::mem::take(&mut waiting) {
                 let Some(service) = fleet.services.get(&asked.id) else {
                     done((asked.name, Err(anyhow!("{} was removed while it was starting", asked.name))));
@@ -152,13 +163,7 @@ impl Cluster {
                     ProgramState::Exited(Exit { status: 0, .. }) => Ok(status),
                     ProgramState::Exited(exit) => Err(self.give_up(&fleet, service, &exit.reason).await),
                     _ if has_run && status.state == State::Protected => Ok(status),
-                    _ if stuck => {
-                        let reason = format!(
-                            "is not protected after {STUCK_AFTER:?} ({})",
-                            status.reason.unwrap_or_default()
-                        );
-                        Err(self.give_up(&fleet, service, &reason).await)
-                    }
+                    _ if stuck => Err(unprotected(&status, self.patience)),
                     _ => {
                         waiting.push(asked);
                         continue;
@@ -174,13 +179,18 @@ impl Cluster {
         Ok(())
     }
 
-    /// Removes a service that did not start, and explains, with the program's own words.
+    /// Explains why a service did not start, with the program's own words. It is removed only if it is known
+    /// to have sent nothing, and so to have promised nothing.
     async fn give_up(&self, fleet: &Fleet, service: &Service, reason: &str) -> anyhow::Error {
         let name = service.name;
         let output = self.logs(fleet, service, 0).await.map(|logs| logs.bytes).unwrap_or_default();
-        let advice = match self.remove(service.id).await {
-            Ok(()) => "Mend that, and run it again.".to_owned(),
-            Err(_) => format!("Mend that, remove it with `understudy rm {name}`, and run it again."),
+        let was_silent = self.details(fleet, service).await.is_ok_and(|(_, details)| !details.has_spoken);
+        let advice = match was_silent && self.remove(service.id).await.is_ok() {
+            true => "Mend that, and run it again.".to_owned(),
+            false => format!(
+                "It is kept, with its files: mend it with `understudy update {name}`, or remove it with \
+                 `understudy rm {name}`."
+            ),
         };
         // The node ends the log with a line of its own, which only repeats the reason.
         let output = String::from_utf8_lossy(&output);
@@ -190,6 +200,18 @@ impl Cluster {
             output => anyhow!("{name} {reason}. {advice} Its output was:{output}"),
         }
     }
+}
+
+/// For a new service that is waited for no longer. It may be serving with two copies, so it stays.
+pub(super) fn unprotected(
+    ServiceStatus { name, state, reason, .. }: &ServiceStatus,
+    waited: Duration,
+) -> anyhow::Error {
+    anyhow!(
+        "{name} is {state}, and not protected after {waited:?} ({}). It is kept, and gets its copies when it can: \
+         see `understudy status {name}`, or remove it with `understudy rm {name}`",
+        reason.as_deref().unwrap_or_default()
+    )
 }
 
 async fn found(

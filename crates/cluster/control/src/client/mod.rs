@@ -19,6 +19,7 @@ use axum::http::Method;
 use futures::future::select_ok;
 pub use launch::{Launch, Launched};
 pub use primary::Primary;
+pub use replicas::Source;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use survey::Survey;
@@ -47,11 +48,14 @@ pub struct Cluster {
     home: Home,
     config: ClusterConfig,
     credentials: Credentials,
+    /// How long a launch waits while no service gets any further.
+    pub patience: Duration,
 }
 
 impl Cluster {
     pub fn open(home: &Home) -> Result<Self> {
-        Ok(Self { config: home.cluster()?, credentials: home.credentials(Role::Admin)?, home: home.clone() })
+        let (config, credentials) = (home.cluster()?, home.credentials(Role::Admin)?);
+        Ok(Self { config, credentials, home: home.clone(), patience: launch::STUCK_AFTER })
     }
 
     /// Only begins the drains: they go on in the control plane, whatever becomes of the caller.

@@ -4,20 +4,43 @@ use std::io::Write;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use axum::body::Body;
 use axum::http::Method;
 use futures::TryStreamExt;
+use futures::future::join_all;
 use model::{Details, Logs, ServiceSpec, Surviving};
-use wire::NodeId;
+use wire::{NodeId, ServiceName};
 
 use super::{CALL_TIMEOUT, Cluster, within};
-use crate::fleet::{Fleet, Service};
+use crate::fleet::{Fleet, Scope, Service};
 use crate::https::{Failure, cut_to_size};
 use crate::status::ServiceDescription;
 
 const DETAILS_TIMEOUT: Duration = Duration::from_millis(300);
 const LOGS_TIMEOUT: Duration = Duration::from_secs(3);
 /// For calls that may read a whole image from disk.
-const SLOW_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const SLOW_TIMEOUT: Duration = Duration::from_secs(120);
+/// How often the primary may change under one command.
+const MOST_FAILOVERS: usize = 5;
+
+/// The copy that a service's state is read from.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Source {
+    /// It has a majority, and so all that clients have been told.
+    Primary(NodeId),
+    /// With no majority, the one that goes furthest of `among` that answer. It is read to the end of its log.
+    BestCopy { node: NodeId, among: usize },
+}
+
+impl Source {
+    pub fn warning(self, name: ServiceName) -> Option<String> {
+        let Self::BestCopy { node, among } = self else { return None };
+        Some(format!(
+            "{name} has no majority, so this is from {node}, the best copy of {among} that answered. It may lack its \
+             last answers, or have changes that no client was told of: see `understudy recover {name}`"
+        ))
+    }
+}
 
 impl Cluster {
     /// The program's committed output from an offset on, as far as it goes now.
@@ -27,6 +50,12 @@ impl Cluster {
             let path = format!("/v1/replicas/{}/logs/{from}", service.id);
             within(LOGS_TIMEOUT, agent.get(&path)).await.map(|logs| cut_to_size(node, logs))
         };
+        if fleet.health(service).primary().is_none() {
+            let answers = join_all(service.holders().filter(|node| fleet.is_alive(*node)).map(&read)).await;
+            if let Some(longest) = answers.into_iter().flatten().max_by_key(|logs: &Logs| logs.next) {
+                return Ok(longest);
+            }
+        }
         from_best_replica(fleet, service, read).await
     }
 
@@ -47,27 +76,59 @@ impl Cluster {
     }
 
     /// Writes a tar archive of a file or folder of the service.
-    pub async fn read_files(
-        &self,
-        fleet: &Fleet,
-        service: &Service,
-        path: &str,
-        into: &mut impl Write,
-    ) -> Result<()> {
-        let request = serde_json::to_vec(path)?;
-        let open = async |node| {
-            let mut agent = self.agent(fleet, node).await?;
-            let path = format!("/v1/replicas/{}/files", service.id);
-            within(SLOW_TIMEOUT, agent.send(Method::POST, &path, request.clone().into())).await
-        };
-        let mut archive = from_best_replica(fleet, service, open).await?.into_data_stream();
+    pub async fn read_files(&self, name: ServiceName, path: &str, into: &mut impl Write) -> Result<Source> {
+        let (source, archive) = self.open_files(name, path).await?;
+        let mut archive = archive.into_data_stream();
         let broken = "the copy broke off: try again";
         while let Some(piece) =
             tokio::time::timeout(CALL_TIMEOUT, archive.try_next()).await.context(broken)?.context(broken)?
         {
             into.write_all(&piece)?;
         }
-        Ok(())
+        Ok(source)
+    }
+
+    /// Any other replica than the source could only give an older answer. So after a failure this looks
+    /// again, and goes on only if there is another source by then.
+    async fn open_files(&self, name: ServiceName, path: &str) -> Result<(Source, Body)> {
+        let mut failed = None;
+        for _ in 0..=MOST_FAILOVERS {
+            let survey = self.survey(Scope::Service(name)).await?;
+            let (fleet, service) = (&survey.fleet, survey.service(name)?);
+            let source = self.source(fleet, service).await?;
+            let (node, files) = match source {
+                _ if failed.as_ref().is_some_and(|(tried, _)| *tried == source) => break,
+                Source::Primary(node) => (node, "files"),
+                Source::BestCopy { node, .. } => (node, "surviving/files"),
+            };
+            let (route, request) =
+                (format!("/v1/replicas/{}/{files}", service.id), serde_json::to_vec(path)?);
+            let open =
+                async { self.agent(fleet, node).await?.send(Method::POST, &route, request.into()).await };
+            match within(SLOW_TIMEOUT, open).await {
+                Ok(archive) => return Ok((source, archive)),
+                Err(failure) => failed = Some((source, failure)),
+            }
+        }
+        Err(failed.expect("each try has failed").1.into())
+    }
+
+    pub(super) async fn source(&self, fleet: &Fleet, service: &Service) -> Result<Source> {
+        let health = fleet.health(service);
+        if let Some(primary) = health.primary().filter(|_| health.is_serving()) {
+            return Ok(Source::Primary(primary));
+        }
+        let ask = async |node| Some((self.surviving(fleet, service, node).await.ok()??, node));
+        let copies = join_all(service.holders().filter(|node| fleet.is_alive(*node)).map(ask)).await;
+        // Only `recover` reads what was set aside.
+        let copies = Vec::from_iter(copies.into_iter().flatten().filter(|(copy, _)| !copy.was_set_aside));
+        let (_, node) = copies.iter().max().with_context(|| {
+            format!(
+                "no node that answers has a usable copy of {0}: see `understudy recover {0}`",
+                service.name
+            )
+        })?;
+        Ok(Source::BestCopy { node: *node, among: copies.len() })
     }
 
     pub async fn surviving(

@@ -12,6 +12,7 @@ use control::https::{self, Failure, Routes};
 use control::metrics::{self, Scrape};
 use control::overview::Sample;
 use futures::TryStreamExt;
+use hosting::channel::Extent;
 use model::{Details, Logs, ServiceSpec, Surviving, Usage};
 use operations::{Operation, OperationId, Outcome};
 use state::ContentHash;
@@ -34,7 +35,11 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/blobs/contents", post(download))
         .route("/v1/replicas", post(found))
         .route("/v1/replicas/{id}/logs/{from}", get(logs))
-        .route("/v1/replicas/{id}/files", post(files))
+        .route("/v1/replicas/{id}/files", post(|agent, id, path| files(agent, id, path, Extent::Committed)))
+        .route(
+            "/v1/replicas/{id}/surviving/files",
+            post(|agent, id, path| files(agent, id, path, Extent::Logged)),
+        )
         .route("/v1/replicas/{id}/operations", post(operate))
         .route("/v1/imports", post(import))
         .route("/v1/replicas/{id}/export", get(next_commit).post(export))
@@ -109,8 +114,9 @@ async fn files(
     State(agent): State<Agent>,
     Path(id): Path<String>,
     Json(path): Json<String>,
+    extent: Extent,
 ) -> Result<Body, Failure> {
-    let Json(mut archive) = agent.answer(move |node| node.read_files(id.parse()?, &path)).await?;
+    let Json(mut archive) = agent.answer(move |node| node.read_files(id.parse()?, &path, extent)).await?;
     std::io::Seek::rewind(&mut archive).map_err(Failure::refused)?;
     Ok(streamed(archive))
 }
@@ -138,7 +144,7 @@ async fn next_commit(State(agent): State<Agent>, Path(id): Path<String>) -> Answ
 async fn export(
     State(agent): State<Agent>,
     Path(id): Path<String>,
-    Json(from_index): Json<u64>,
+    Json(from_index): Json<Option<u64>>,
 ) -> Result<Body, Failure> {
     Ok(streamed(agent.ask(move |node| node.export(id.parse()?, from_index)).await?))
 }

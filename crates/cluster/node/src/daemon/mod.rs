@@ -27,7 +27,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
-use hosting::channel::{Answer, Order, Question};
+use hosting::channel::{Answer, Extent, Order, Question};
 use hosting::folder::{self, Folder};
 use hosting::marker::Markers;
 use hosting::shared_times::SharedTimes;
@@ -251,11 +251,13 @@ impl Node {
         }
     }
 
-    /// A tar archive of a file or folder of the service, from committed state, in an unnamed file.
-    pub fn read_files(&self, service: ServiceId, path: &str) -> Result<File> {
+    /// A tar archive of a file or folder of the service, in an unnamed file.
+    pub fn read_files(&self, service: ServiceId, path: &str, extent: Extent) -> Result<File> {
         ensure!(path.len() <= 4096, "the path is too long");
         let mut archive = tempfile::tempfile_in(&self.0.folder.0)?;
-        self.0.hosted(service)?.ask(Question::Files { path: path.to_owned() }, Some(archive.as_fd()))?;
+        self.0
+            .hosted(service)?
+            .ask(Question::Files { path: path.to_owned(), extent }, Some(archive.as_fd()))?;
         archive.rewind()?;
         Ok(archive)
     }

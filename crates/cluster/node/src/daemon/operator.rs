@@ -40,7 +40,7 @@ impl Node {
     }
 
     /// A pipe from which the export can be read, if the replica has come as far as `from_index`.
-    pub fn export(&self, service: ServiceId, from_index: u64) -> Result<File> {
+    pub fn export(&self, service: ServiceId, from_index: Option<u64>) -> Result<File> {
         let (reader, writer) = std::io::pipe()?;
         // It only saves system calls.
         let _ = rustix::pipe::fcntl_setpipe_size(&reader, 1 << 20);

@@ -59,6 +59,7 @@ struct Ledger {
     record: records::Record,
     spec: ServiceSpec,
     spec_changed: bool,
+    has_spoken: bool,
     update: Option<updates::Update>,
     stopping: Option<updates::Stopping>,
     requests: operator::Requests,
@@ -104,6 +105,7 @@ impl Program {
             record,
             spec: spec.clone(),
             spec_changed: saved_spec.is_none(),
+            has_spoken: records::has_spoken(&image),
             update: None,
             stopping: None,
             requests: Default::default(),
@@ -302,6 +304,7 @@ impl Program {
                 let cut = sandbox.cut_with(index, |image, output| {
                     output.console.iter().for_each(|(_, text)| ledger.log.append(image, text));
                     ledger.note_events(image, index, &output.events);
+                    ledger.note_packets(image, &output.packets);
                     output.exit.into_iter().for_each(|status| ledger.exited(image, status));
                     ledger.save(image);
                 })?;
@@ -389,6 +392,14 @@ impl Ledger {
             records::set_program_state(image, &self.state);
             records::set_record(image, &self.record);
             self.save_spec(image);
+        }
+    }
+
+    fn note_packets(&mut self, image: &mut Image, packets: &[impl AsRef<[u8]>]) {
+        let says_anything = |packet: &[u8]| Headers::of(packet).is_none_or(|headers| headers.matters());
+        if !self.has_spoken && packets.iter().any(|packet| says_anything(packet.as_ref())) {
+            self.has_spoken = true;
+            records::set_spoken(image);
         }
     }
 

@@ -16,6 +16,8 @@ const SPEC: RecordKey = RecordKey { kind: Kind(162), id: 0, part: 0 };
 const RECORD: RecordKey = RecordKey { kind: Kind(163), id: 0, part: 0 };
 /// For each record of the log: some offsets in it, and when what follows them was written.
 const TIMES: Kind = Kind(164);
+/// It is empty, and is written with the first packet that says anything.
+const SPOKEN: RecordKey = RecordKey { kind: Kind(165), id: 0, part: 0 };
 const MAX_TIMES_IN_A_CHUNK: usize = 128;
 const TIME_GRAIN_MS: u64 = 10;
 
@@ -66,6 +68,14 @@ pub(crate) fn program_state(records: &dyn RecordSource) -> ProgramState {
 
 pub(crate) fn set_program_state(records: &mut dyn RecordSink, state: &ProgramState) {
     records.put(PROGRAM, &postcard::to_stdvec(state).expect("plain data serializes"));
+}
+
+pub(crate) fn has_spoken(records: &dyn RecordSource) -> bool {
+    records.records(SPOKEN.kind).next().is_some()
+}
+
+pub(crate) fn set_spoken(records: &mut dyn RecordSink) {
+    records.put(SPOKEN, &[]);
 }
 
 /// The end of the log, where a primary writes.

@@ -4,6 +4,8 @@ use std::fs::File;
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
+use image::Export;
+use model::ServiceSpec;
 use replica::Replica;
 
 use super::Service;
@@ -20,17 +22,37 @@ impl Service {
     }
 
     /// Only begins it, on a copy-on-write view. If it fails later, the reader finds it cut off.
-    pub(super) fn export(&self, from_index: u64, into: File, replica: &Replica) -> Result<()> {
+    pub(super) fn export(&self, from_index: Option<u64>, into: File, replica: &Replica) -> Result<()> {
         let image = self.image();
-        ensure!(replica.mark().is_some() && image.settled_index() >= from_index, "{} is behind", self.node);
+        ensure!(
+            replica.mark().is_some() && Some(image.settled_index()) >= from_index,
+            "{} is behind",
+            self.node
+        );
+        if from_index.is_none() && replica.unsettled_epochs().next().is_some() {
+            let copy = self.whole_log(replica);
+            return self.write_aside(into, || {
+                let image = copy.into_image()?;
+                Ok((records::spec(&image).context("it is starting")?, image.export(0)))
+            });
+        }
         // A primary's spec is that of its open epoch.
         let is_settled = self.program().is_none_or(|program| !program.is_changing());
         let spec = records::spec(image).filter(|_| is_settled).context("it is starting, or being updated")?;
-        let (export, blobs) = (image.export(0), self.blobs.clone());
-        let state_version = self.assignment.placement.state_version;
+        let export = image.export(0);
+        self.write_aside(into, || Ok((spec, export)))
+    }
+
+    fn write_aside(
+        &self,
+        into: File,
+        contents: impl FnOnce() -> Result<(ServiceSpec, Export)> + Send + 'static,
+    ) -> Result<()> {
+        let (blobs, state_version) = (self.blobs.clone(), self.assignment.placement.state_version);
         thread::Builder::new().name("export".into()).spawn(move || {
             let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
-            if let Err(error) = image::bundle::write(into, spec, state_version, export, &blobs) {
+            let write = |(spec, export)| image::bundle::write(into, spec, state_version, export, &blobs);
+            if let Err(error) = contents().and_then(write) {
                 tracing::info!("an export ended early: {error:#}");
             }
         })?;

@@ -1,4 +1,4 @@
-//! Copies files out of committed state, for `understudy cp`.
+//! Copies files out of a replica, for `understudy cp`.
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -6,17 +6,19 @@ use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
-use hosting::channel::{Answer, Channel};
-use image::Export;
+use hosting::channel::{Answer, Channel, Extent};
 use replica::Replica;
 use sandbox::Setup;
 
 use super::Service;
 use super::questions::reply;
+use super::whole_log::WholeLog;
+use crate::program::records;
 
 pub(super) struct FilesRequest {
     id: u64,
     path: String,
+    extent: Extent,
     into: File,
     /// The image's index when the request came.
     asked_after: u64,
@@ -24,8 +26,8 @@ pub(super) struct FilesRequest {
 
 impl Service {
     /// A silent program's writes may be in no epoch yet, so a primary first commits one.
-    pub(super) fn request_files(&mut self, id: u64, path: String, into: File) {
-        self.files_requests.push(FilesRequest { id, path, into, asked_after: self.image().index() });
+    pub(super) fn request_files(&mut self, id: u64, path: String, extent: Extent, into: File) {
+        self.files_requests.push(FilesRequest { id, path, extent, into, asked_after: self.image().index() });
         if let Some(program) = self.program_mut() {
             program.want_epoch();
         }
@@ -48,23 +50,36 @@ impl Service {
 
     fn start_archive(
         &self,
-        FilesRequest { id, path, into, .. }: FilesRequest,
+        FilesRequest { id, path, extent, into, asked_after }: FilesRequest,
         replica: &Replica,
         daemon: &Arc<Channel>,
     ) -> Result<()> {
         ensure!(replica.mark().is_some(), "this replica is being copied to: ask another");
-        let (setup, export, daemon) = (self.running_setup()?, self.image().export(0), daemon.clone());
-        let work =
-            move || daemon.send(&reply(id, archive(&setup, export, &path, into).map(|()| Answer::Done)));
+        let is_current = self.program().is_some() && self.image().settled_index() > asked_after;
+        ensure!(
+            is_current || extent == Extent::Logged,
+            "{} has just lost its majority: try again",
+            self.node
+        );
+        let mut copy = self.whole_log(replica);
+        if extent == Extent::Committed {
+            copy.keep_to_settled();
+        }
+        let (setup, daemon) = (self.running_setup()?, daemon.clone());
+        let work = move || daemon.send(&reply(id, archive(setup, copy, &path, into).map(|()| Answer::Done)));
         thread::Builder::new().name("files".into()).spawn(work)?;
         Ok(())
     }
 }
 
 /// Reads from a private copy of the image, so that the service goes on meanwhile.
-fn archive(setup: &Setup, export: Export, path: &str, into: File) -> Result<()> {
-    let image = export.into_image()?;
+fn archive(mut setup: Setup, copy: WholeLog, path: &str, into: File) -> Result<()> {
+    let image = copy.into_image()?;
+    // An update may lie between it and the replica's own.
+    if let Some(spec) = records::spec(&image) {
+        setup.program = image::listing::unstow(&spec.program, &setup.blobs)?;
+    }
     let mut into = BufWriter::new(into);
-    sandbox::archive_files(setup, &image, path, &mut into).context("can't copy")?;
+    sandbox::archive_files(&setup, &image, path, &mut into).context("can't copy")?;
     Ok(into.flush()?)
 }

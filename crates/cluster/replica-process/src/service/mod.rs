@@ -4,6 +4,7 @@ mod exports;
 mod files;
 mod operator;
 mod questions;
+mod whole_log;
 
 use std::path::PathBuf;
 use std::time::Instant;

@@ -64,7 +64,8 @@ impl Service {
     pub(super) fn details(&self) -> Result<Details> {
         ensure!(!self.image().is_torn(), "this replica is being copied to: ask another");
         let records::Record { started, ports, .. } = records::record(self.image());
-        Ok(Details { started: Some(started).filter(|time| *time > 0), ports })
+        let has_spoken = records::has_spoken(self.image());
+        Ok(Details { started: Some(started).filter(|time| *time > 0), ports, has_spoken })
     }
 
     /// For the spec that the image's program runs, which the assignment may be ahead of or behind.

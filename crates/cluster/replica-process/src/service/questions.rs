@@ -36,8 +36,8 @@ impl Service {
                 let end = self.program().map_or(u64::MAX, |program| program.committed.log_end);
                 Answer::Logs(records::read_log(image, from, end, MAX_LOG))
             }
-            Question::Files { path } => {
-                self.request_files(id, path, file.context("nowhere to write")?.into());
+            Question::Files { path, extent } => {
+                self.request_files(id, path, extent, file.context("nowhere to write")?.into());
                 return Ok(None);
             }
             Question::Operate(operation_id, operation) => {

@@ -140,17 +140,29 @@ fn rebase_one(cx: &mut Call, change: &Change, existed: bool) -> Result<(), Errno
             _ => stay_deleted(cx),
         };
     };
-    let inode = &mut cx.kernel.fs.tree.inodes[id];
-    let is_untouched = match &inode.kind {
-        Kind::Regular(regular) => matches!(regular.data, Data::Unpinned(_) | Data::Blob(_)),
-        Kind::Symlink(_) | Kind::Directory { .. } => true,
-        _ => false,
-    };
+    let is_folder = cx.kernel.fs.tree.inodes[id].is_directory();
     match file {
-        Some(File { content: Content::Directory, .. }) if inode.is_directory() => Ok(()),
-        _ if !(existed && is_untouched) => Err(Errno::EEXIST),
+        Some(File { content: Content::Directory, .. }) if is_folder => Ok(()),
+        _ if !(existed && is_as_in_base(cx, id, path.as_bytes())) => Err(Errno::EEXIST),
         Some(file) => put(cx, directory, name, file).map(drop),
         None => take_away(cx, directory, name, id),
+    }
+}
+
+/// Whether a file holds what the old base has at its path. One that was never written may still be
+/// another: it may have been renamed, linked or copied in.
+fn is_as_in_base(cx: &mut Call, id: InodeId, path: &[u8]) -> bool {
+    let base = cx.host.base();
+    let Ok(Some(BaseEntry { kind, .. })) = base.entry(path) else { return false };
+    match (&cx.kernel.fs.tree.inodes[id].kind, kind) {
+        (Kind::Directory { .. }, BaseKind::Directory) => true,
+        (Kind::Symlink(own), BaseKind::Symlink { target }) => *own == target,
+        (Kind::Regular(regular), BaseKind::File { size }) => match &regular.data {
+            Data::Unpinned(origin) => origin == path,
+            Data::Blob(hash) => regular.size == size && base.pin(path).is_ok_and(|blob| blob.hash == *hash),
+            Data::Zeros | Data::Object(_) => false,
+        },
+        _ => false,
     }
 }
 

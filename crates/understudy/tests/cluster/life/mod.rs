@@ -3,6 +3,7 @@
 mod exports;
 mod inside;
 mod joining;
+mod unasked;
 mod updates;
 
 use std::process::{Output, Stdio};

@@ -1,0 +1,7 @@
+# `apply` restarted services whose files only had new times
+
+- **Showed.** After `touch` of a copied file, or a fresh checkout, `apply` of the same lines restarted every program. Memory and connections were lost, and no file changed.
+- **Cause.** A spec names its list of files by hash, and the list has each file's time. Another hash meant another program.
+- **Fix.** `apply` and `update` fetch the service's list, and keep it if the new one differs only in times. If it can't be fetched they fail, and restart nothing. Times stay in the list, since programs see them.
+- **Test.** `life::unasked::files_with_only_new_times_restart_nothing`
+- **Cost.** One download for each pair of old and new spec. Not measured. `apply` of a changed line for a service none of whose nodes answers now fails before it updates any other.
