@@ -198,6 +198,7 @@ async fn sort_out<'a>(
                 launches.push(launch);
             }
             Some(service) => {
+                fleet.require_latest(service).with_context(|| place.clone())?;
                 ensure!(
                     address.is_none_or(|address| address == service.address),
                     "{place}: {name} is at {}, and can move only by `understudy export` and `import`",

@@ -26,6 +26,7 @@ mod nodes;
 mod operator;
 mod program;
 mod publish;
+mod reclaim;
 mod recover;
 mod registry;
 mod renew;
@@ -92,6 +93,7 @@ enum Command {
     Export(export::ExportArguments),
     Import(export::ImportArguments),
     Recover(recover::Arguments),
+    Reclaim(reclaim::Arguments),
     Nodes(nodes::Arguments),
     Gateways(gateways::Arguments),
     /// Move every replica off some nodes, and return when they hold nothing
@@ -175,6 +177,7 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Update(arguments) => update::main(&home()?, arguments),
         Command::Rm(arguments) => rm::main(&home()?, arguments),
         Command::Recover(arguments) => recover::main(&home()?, arguments),
+        Command::Reclaim(arguments) => reclaim::main(&home()?, arguments),
         Command::Nodes(arguments) => nodes::main(&home()?, arguments),
         Command::Drain(arguments) => drain::main(&home()?, arguments),
         Command::Undrain(arguments) => drain::undo(&home()?, arguments),

@@ -33,8 +33,10 @@ pub fn main(home: &Home, Arguments { names, force, grace }: Arguments) -> Result
             cluster.fleet(if let [name] = names[..] { Scope::Service(name) } else { Scope::All }).await?;
         let services = names.iter().map(|name| {
             let service = fleet.service_named(*name);
-            service
-                .with_context(|| format!("there is no service named {name}: `understudy status` lists them"))
+            service.with_context(|| match fleet.unrecorded().flatten().any(|(_, held)| held.name == *name) {
+                true => format!("{name}: {}", control::ahead::ADVICE),
+                false => format!("there is no service named {name}: `understudy status` lists them"),
+            })
         });
         let services = services.collect::<Result<Vec<_>>>()?;
         cluster.retire(&fleet, &services, if force { Duration::ZERO } else { grace.grace }).await?;

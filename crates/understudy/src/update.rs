@@ -47,6 +47,7 @@ pub fn main(home: &Home, Arguments { name, undo, unset, grace, policies, program
     with_cluster(home, async |cluster| {
         let survey = cluster.survey(Scope::Service(name)).await?;
         let (fleet, service) = (&survey.fleet, survey.service(name)?);
+        fleet.require_latest(service)?;
         let old = cluster.spec(&service.spec).await?;
         let mut spec = match &service.history.previous_spec {
             _ if !undo => old.clone(),

@@ -25,9 +25,19 @@ impl Bounded for Holdings {
     }
 }
 
-/// The order to start a service's program. It must be given only once.
-#[derive(Debug, Serialize, Deserialize)]
+/// A whole record. As an order to start the service's program, it must be given only once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Founding {
     pub service: Service,
     pub spec: ServiceSpec,
+}
+
+impl Bounded for Founding {
+    fn bound(&mut self, cuts: &mut Cuts) {
+        let Self { service, spec: _ } = self;
+        (service.no_room, service.history, service.reserve) = Default::default();
+        [&mut service.placement.generation, &mut service.intent.revision, &mut service.intent.run]
+            .into_iter()
+            .for_each(|figure| cuts.figure(figure));
+    }
 }

@@ -31,6 +31,9 @@ pub struct Fleet {
     /// Not from etcd: whichever control daemon is asked fills this in.
     #[serde(default)]
     pub parts: crate::parts::Parts,
+    /// Nor is this, which follows from the reports.
+    #[serde(default)]
+    pub ahead: BTreeMap<ServiceId, crate::ahead::Ahead>,
 }
 
 /// What one node says of its replicas.
@@ -52,7 +55,8 @@ impl Fleet {
     }
 
     pub fn service_named(&self, name: ServiceName) -> Option<&Service> {
-        self.services.values().find(|service| service.name == name)
+        // A restored etcd may list a namesake that has been removed since.
+        self.services.values().filter(|it| it.name == name).max_by_key(|it| self.is_behind_on(it.id))
     }
 
     /// The same fleet, without the services that are outside `scope`.
@@ -68,7 +72,14 @@ impl Fleet {
             let kept = reports.iter().filter(|(id, _)| whole || services.contains_key(id));
             (node, kept.map(|(id, report)| (*id, report.clone())).collect())
         };
+        let ahead = self.ahead.iter().filter(|(id, ahead)| match scope {
+            _ if services.contains_key(id) => true,
+            Scope::All => true,
+            Scope::Service(name) => ahead.values().any(|held| held.name == name),
+            Scope::Node(node) => ahead.contains_key(&node),
+        });
         Self {
+            ahead: ahead.map(|(id, ahead)| (*id, ahead.clone())).collect(),
             nodes: self.nodes.clone(),
             draining: self.draining.clone(),
             gateways: self.gateways.clone(),
@@ -134,6 +145,7 @@ impl Fleet {
         let founder_has_nothing =
             |node| self.reports.get(&node).is_some_and(|it| !it.contains_key(&service.id));
         service.founder().is_some_and(founder_has_nothing)
+            && !self.is_behind_on(service.id)
             && service.holders().all(|node| self.is_alive(node))
             && *self.health(service).program() == ProgramState::Starting
             && self.health(service).term() == Term::default()
@@ -270,6 +282,12 @@ impl Service {
 
     pub fn specs(&self) -> impl Iterator<Item = &SpecDigest> {
         self.history.previous_spec.iter().chain([&self.spec])
+    }
+
+    /// Whether two records agree on what and where it is. Each write of a record has a signature of its own.
+    pub fn is_placed_like(&self, other: &Self) -> bool {
+        let gist = |it: &Self| (it.name, it.address, Placement { signature: None, ..it.placement.clone() });
+        gist(self) == gist(other)
     }
 
     pub fn is_held_by(&self, node: NodeId) -> bool {

@@ -8,6 +8,7 @@ use model::{MemberReport, ProgramState, ReplicaRole};
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, Term};
 
+use crate::ahead::Held;
 use crate::fleet::COPIES;
 
 /// What a node says of one replica. Nothing in it changes under steady load, since a change is a write to etcd.
@@ -22,11 +23,16 @@ pub struct Report {
     /// What it has lately used as a primary, roughly, in thousandths of a core.
     #[serde(default)]
     pub millicores: Option<u64>,
+    #[serde(default)]
+    pub held: Option<Held>,
 }
 
 impl Bounded for Report {
     fn bound(&mut self, cuts: &mut Cuts) {
-        let Self { replica, memory, disk, millicores } = self;
+        let Self { replica, memory, disk, millicores, held } = self;
+        if let Some(Held { generation, revision, name: _, address: _ }) = held {
+            [generation, revision].into_iter().for_each(|figure| cuts.figure(figure));
+        }
         replica.bound(cuts);
         [memory, disk].into_iter().chain(millicores).for_each(|figure| cuts.figure(figure));
     }

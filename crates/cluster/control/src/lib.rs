@@ -12,6 +12,7 @@
 #![forbid(unsafe_code)]
 
 pub mod agent;
+pub mod ahead;
 mod audit;
 pub mod client;
 pub mod daemon;
@@ -27,6 +28,7 @@ pub mod metrics;
 pub mod overview;
 pub mod parts;
 pub mod placement;
+mod route_table;
 pub mod routes;
 mod runtime;
 mod shown;

@@ -2,7 +2,7 @@
 //!
 //! The table is kept on disk, so a gateway starts and forwards without etcd.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -21,16 +21,15 @@ use wire::{Credentials, ServiceId, ServiceName};
 
 use crate::fleet::Service;
 use crate::home::{ClusterConfig, replace_file, second_port};
+use crate::route_table::{Table, Waiting};
 use crate::shown::{self, Shown};
-use crate::store::{Session, keys};
+use crate::store::{Change, Session, keys};
 use crate::{daemons, https, membership, metrics};
 
 /// Bounds the work that a stream of changes makes, since each hands over and saves the whole table.
 const BETWEEN_UPDATES: Duration = Duration::from_millis(20);
 const BETWEEN_SAVES: Duration = Duration::from_millis(200);
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(250);
-
-type Table = BTreeMap<ServiceId, Service>;
 
 pub struct Config {
     pub cluster: ClusterConfig,
@@ -92,25 +91,28 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
 
 async fn follow(session: &Session, table: &watch::Sender<Table>) -> Result<Infallible> {
     let mut changes = session.watch(keys::SERVICES.0).await?;
-    let mut listed = Table::new();
-    changes.next().await?.iter().try_for_each(|change| change.apply(keys::SERVICES.0, &mut listed))?;
+    let mut batch = records(changes.next().await?)?;
 
     // A service that etcd has forgotten, and not removed, is still running.
-    let unlisted: Vec<_> =
-        table.borrow().values().filter(|it| !listed.contains_key(&it.id)).cloned().collect();
-    for service in unlisted {
-        let removed = session.get::<ServiceName>(&keys::REMOVED.key(service.id)).await?.is_some();
-        if !removed && listed.values().all(|other| other.address != service.address) {
-            listed.insert(service.id, service);
+    let listed = BTreeSet::from_iter(batch.iter().map(|(id, _)| *id));
+    let unlisted = Vec::from_iter(table.borrow().keys().copied().filter(|id| !listed.contains(id)));
+    for id in unlisted {
+        if session.get::<ServiceName>(&keys::REMOVED.key(id)).await?.is_some() {
+            batch.insert(0, (id, None));
         }
     }
-    table.send_replace(listed);
+    let mut waiting = Waiting::default();
     loop {
-        let (batch, mut outcome) = (changes.next().await?, Ok(()));
-        table
-            .send_modify(|table| outcome = batch.iter().try_for_each(|it| it.apply(keys::SERVICES.0, table)));
-        outcome?;
+        table.send_modify(|table| {
+            batch.into_iter().for_each(|(id, record)| waiting.take_in(table, id, record))
+        });
+        batch = records(changes.next().await?)?;
     }
+}
+
+fn records(changes: Vec<Change>) -> Result<Vec<(ServiceId, Option<Service>)>> {
+    let named = changes.iter().filter_map(|change| Some((change.name(keys::SERVICES.0)?, change)));
+    named.map(|(id, change)| Ok((id, change.value()?))).collect()
 }
 
 fn load<T: DeserializeOwned>(file: &Path) -> Option<T> {

@@ -133,7 +133,9 @@ impl ServiceStatus {
                 (exit_status, reasons) = (Some(exit.status), vec![exit.reason.clone()])
             }
         }
-        if service.history.remove_by.is_some() {
+        if fleet.is_behind_on(service.id) {
+            reasons.push(crate::ahead::ADVICE.to_owned());
+        } else if service.history.remove_by.is_some() {
             reasons.push("being removed".to_owned());
         } else if health.is_serving() && health.revision() < service.intent.revision {
             reasons.push(

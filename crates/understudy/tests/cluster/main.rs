@@ -20,6 +20,7 @@ mod lagging;
 mod life;
 mod limits;
 mod local_cluster;
+mod lost_etcd;
 mod moves;
 mod neighbours;
 mod operating;

@@ -8,6 +8,7 @@ mod exports;
 mod launch;
 mod page;
 mod primary;
+mod reclaiming;
 mod replicas;
 mod revisions;
 mod survey;

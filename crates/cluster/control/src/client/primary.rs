@@ -51,7 +51,9 @@ impl Primary {
             // Its replicas may have moved. Without the control plane, they can't have.
             let scope = Scope::Service(name);
             let look = self.cluster.call::<Fleet>(Method::POST, "/v1/fleet", &scope);
-            if let Ok(fleet) = within(FIRST_TIMEOUT, look).await {
+            if let Ok(fleet) = within(FIRST_TIMEOUT, look).await
+                && !fleet.is_behind_on(self.service.id)
+            {
                 let service = fleet.services.get(&self.service.id).cloned();
                 (self.service, self.fleet) =
                     (service.ok_or_else(|| anyhow!("{name} has been removed"))?, fleet);

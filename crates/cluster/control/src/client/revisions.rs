@@ -34,6 +34,7 @@ impl Cluster {
         grace: Duration,
         blobs: &BlobStore,
     ) -> Result<()> {
+        fleet.require_latest(service)?;
         let (name, mut needed) = (service.name, BTreeSet::new());
         if let Change::Update { spec, .. } = &change {
             needed.extend(image::listing::unstow(&spec.program, blobs)?.blobs());

@@ -92,6 +92,7 @@ impl Cluster {
         match self.call::<Fleet>(Method::POST, "/v1/fleet", &scope).await {
             Ok(mut fleet) => {
                 self.remember_nodes(&fleet);
+                self.overlay_later_records(&mut fleet).await;
                 let concerned: BTreeSet<_> = match scope {
                     Scope::All => fleet.nodes.keys().copied().collect(),
                     _ => fleet.services.values().flat_map(Service::holders).collect(),
@@ -119,6 +120,38 @@ impl Cluster {
                 None => Err(trouble),
             },
         }
+    }
+
+    /// Puts what the nodes remember in the place of the records that etcd is [behind](crate::ahead) on, so
+    /// that those services can be seen and reached.
+    async fn overlay_later_records(&self, fleet: &mut Fleet) {
+        let ahead = fleet.ahead.values().flat_map(|ahead| ahead.keys().copied()).collect();
+        let answers = self.ask(fleet, ahead, |_| ANSWER_TIMEOUT).await;
+        let mut claims = BTreeMap::<_, Vec<_>>::new();
+        for (node, holdings) in &answers {
+            let later = holdings
+                .services
+                .iter()
+                .filter(|it| fleet.ahead.get(&it.id).is_some_and(|it| it.contains_key(node)));
+            later.for_each(|service| claims.entry(service.id).or_default().push((*node, service)));
+        }
+        for (id, claims) in claims {
+            // One node's word must not turn commands away from a service that it has no part in.
+            let is_credible = |(node, claim): &&(NodeId, &Service)| {
+                let agrees = |(other, it): &(NodeId, &Service)| other != node && it.is_placed_like(claim);
+                claims.iter().any(agrees)
+                    || match fleet.services.get(&id) {
+                        Some(known) => known.is_held_by(*node),
+                        None => fleet.service_named(claim.name).is_none(),
+                    }
+            };
+            let best = claims.iter().filter(is_credible).max_by_key(|(_, it)| it.placement.generation);
+            let Some(&(_, later)) = best else { continue };
+            let service = fleet.services.entry(id).or_insert_with(|| later.clone());
+            (service.placement, service.intent) = (later.placement.clone(), later.intent);
+            service.started |= later.started;
+        }
+        fleet.reports.extend(answers.into_iter().map(|(node, holdings)| (node, holdings.reports)));
     }
 
     /// Whether any of a service's nodes answers that it has a replica.

@@ -17,6 +17,7 @@ use wire::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec};
 
 use super::changes::Changes;
 use super::view::{Mirror, View};
+use crate::ahead::ADVICE;
 use crate::events::Time;
 use crate::fleet::{Fleet, History, Scope, Service, SpecDigest};
 use crate::home::second_port;
@@ -78,6 +79,7 @@ pub fn routes(api: Api) -> Router {
         .route("/v1/fleet", get(fleet).post(fleet))
         .route("/v1/services", post(admit))
         .route("/v1/services/{id}", delete(remove).patch(super::revisions::revise))
+        .route("/v1/reclaimed", post(super::reclaiming::reclaim))
         .route("/v1/specs", post(super::revisions::spec))
         .route("/v1/drains", post(drain).delete(undrain))
         .route("/v1/nodes", delete(forget_node))
@@ -97,13 +99,13 @@ async fn admit(
 ) -> Result<Json<Vec<Service>>, Failure> {
     let view = api.view().await?;
     let admitted =
-        view.change(None, |mirror, changes| place(&admission, &mirror.fleet, api.service_network, changes));
+        view.change(None, |mirror, changes| place(&admission, mirror, api.service_network, changes));
     admitted.await.map(Json)
 }
 
 fn place(
     admission: &Admission,
-    fleet: &Fleet,
+    Mirror { fleet, earlier_addresses, .. }: &Mirror,
     network: Ipv4Net,
     changes: &mut Changes,
 ) -> Result<Vec<Service>, Failure> {
@@ -112,13 +114,17 @@ fn place(
     let mut specs: BTreeSet<_> = fleet.services.values().flat_map(Service::specs).collect();
     let mut taken: BTreeMap<_, _> = fleet.services.values().map(|it| (it.address, it.name)).collect();
     let chosen: BTreeSet<_> = admission.services.iter().filter_map(|wanted| wanted.address).collect();
-    let mut addresses =
-        free_addresses(fleet, network, changes.plan.last_address).filter(|it| !chosen.contains(it));
+    let unrecorded = fleet.unrecorded().flat_map(|ahead| ahead.values());
+    let unrecorded: BTreeMap<_, _> = unrecorded.map(|held| (held.address, held.name)).collect();
+    let mut addresses = free_addresses(fleet, network, changes.plan.last_address)
+        .filter(|it| !chosen.contains(it) && !unrecorded.contains_key(it) && !earlier_addresses.contains(it));
     let mut admit_one = |Wanted { id, name, spec, reserve, address: choice }: &'_ Wanted| {
         if let Some(earlier) = fleet.services.get(id) {
             return Ok(earlier.clone());
         }
-        if !names.insert(*name) {
+        if fleet.unrecorded().any(|ahead| ahead.values().filter(|held| held.name == *name).count() > 1) {
+            return Err(Failure::Refused(format!("{name} already exists, and {ADVICE}")));
+        } else if !names.insert(*name) {
             let advice = format!("choose another name, or remove it with `understudy rm {name}`");
             return Err(Failure::Refused(format!("{name} already exists: {advice}")));
         }
@@ -136,6 +142,8 @@ fn place(
         let refuse = |why: String| Err(Failure::Refused(format!("{name} can't have {address}: {why}")));
         if let Some(holder) = taken.insert(address, *name) {
             return refuse(format!("{holder} has it. Choose another address, or remove {holder}"));
+        } else if let Some(holder) = unrecorded.get(&address) {
+            return refuse(format!("{holder} has it, and {ADVICE}"));
         } else if !network.contains(&address)
             || network.prefix_len() < 31 && [network.network(), network.broadcast()].contains(&address)
         {
@@ -189,6 +197,7 @@ async fn remove(State(api): State<Api>, Path(id): Path<String>) -> Result<Json<(
     let view = api.view().await?;
     let removed = view.change(None, |mirror, changes| {
         if let Some(service) = mirror.fleet.services.get(&id) {
+            mirror.fleet.require_latest(service).map_err(Failure::refused)?;
             changes.remove_service(&mirror.fleet, service);
         }
         Ok(())

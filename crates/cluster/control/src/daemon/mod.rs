@@ -12,10 +12,11 @@ mod holders;
 mod joining;
 mod observation;
 mod probes;
+mod reclaiming;
 mod revisions;
 mod view;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, Weak};
@@ -53,7 +54,7 @@ pub async fn run(
     routes.for_members = Some(holders::for_members(api.clone()));
     let (name, credentials, current, history) = (credentials.identity(), &credentials, &current, &history);
     let store = Store::new(&cluster.etcd, credentials);
-    let last_lease = &Cell::new(None);
+    let (last_lease, last_mirror) = (&Cell::new(None), &RefCell::new(None));
     let follow = store.while_connected(|session| async move {
         // What took this daemon's lease may have taken the nodes' too, and a new view would show them all as down.
         if last_lease.get().is_some_and(|lease| lease != session.lease()) {
@@ -62,7 +63,9 @@ pub async fn run(
         last_lease.set(Some(session.lease()));
         holders::repeat_revocations(&session, credentials).await?;
         session.transact(Vec::new(), vec![store::put(keys::VERSIONS, &Versions::of_this_build())]).await?;
-        let (view, feed) = View::load(session.clone(), credentials.clone()).await?;
+        let earlier = last_mirror.borrow().clone();
+        let (view, feed) = View::load(session.clone(), credentials.clone(), earlier).await?;
+        last_mirror.replace(Some(view.mirror.clone()));
         *current.lock().expect("nothing panics while holding it") = Arc::downgrade(&view);
         tokio::select! {
             outcome = feed => outcome,

@@ -71,6 +71,7 @@ fn apply(
     changes: &mut Changes,
 ) -> Result<Service, Failure> {
     let (name, health, mut service) = (before.name, fleet.health(before), before.clone());
+    fleet.require_latest(before).map_err(Failure::refused)?;
     let is_removal = matches!(revision.change, Change::Remove);
     if before.history.remove_by.is_some() && !is_removal {
         return Err(Failure::Refused(format!("{name} is being removed")));

@@ -1,6 +1,6 @@
 //! A control daemon's copy of the fleet, and the one way in which it changes the real one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -10,8 +10,8 @@ use anyhow::{Context, Result};
 use etcd_client::Compare;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
-use tokio::time::{Instant, timeout, timeout_at};
-use wire::{Credentials, NodeId};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use wire::{Credentials, NodeId, ServiceId};
 
 use super::changes::Changes;
 use crate::fleet::Fleet;
@@ -22,6 +22,8 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a node's reports outlive its lease. An etcd leader that wakes from a pause revokes every lease
 /// that it thinks is overdue, and the living take this long to notice and write their reports again.
 pub const LINGER: Duration = Duration::from_secs(2);
+/// How long the nodes take to report to an etcd that has come back. Until then it may be behind unnoticed.
+const FRESH_REPORTS: Duration = Duration::from_secs(5);
 
 /// The value at [`keys::PLAN`].
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -38,6 +40,11 @@ pub struct Mirror {
     pub controllers_lease: Option<i64>,
     /// When each node that has lost its lease is to be taken for down.
     lingering: BTreeMap<NodeId, Instant>,
+    removed: BTreeSet<ServiceId>,
+    /// Set if etcd has gone back, or has services and this daemon can't tell.
+    trusted_from: Option<Instant>,
+    /// Of the services that this daemon knew before etcd went back. Their nodes may be out of touch.
+    pub earlier_addresses: BTreeSet<Ipv4Addr>,
 }
 
 impl Mirror {
@@ -46,10 +53,14 @@ impl Mirror {
         change.apply_claim(keys::NODES.0, &mut fleet.nodes);
         change.apply_claim(keys::GATEWAYS.0, &mut fleet.gateways);
         change.apply(keys::SERVICES.0, &mut fleet.services)?;
-        if let Some(node) = change.name(keys::REPORTS.0) {
+        if let Some(id) = change.name(keys::SERVICES.0) {
+            self.removed.extend(Some(id).filter(|id| !fleet.services.contains_key(id)));
+            fleet.compare_record(id);
+        } else if let Some(node) = change.name(keys::REPORTS.0) {
             match change.claim() {
                 Some(reports) => {
                     fleet.reports.insert(node, reports);
+                    fleet.compare_reports(node, &self.removed);
                     self.lingering.remove(&node);
                 }
                 None => drop(self.lingering.insert(node, Instant::now() + LINGER)),
@@ -67,11 +78,22 @@ impl Mirror {
         Ok(())
     }
 
+    /// Takes over what the last view knew, and says whether etcd may have gone back since one that was trusted.
+    fn succeed(&mut self, earlier: &Self) -> bool {
+        self.earlier_addresses.clone_from(&earlier.earlier_addresses);
+        let has_gone_back = self.plan_revision < earlier.plan_revision;
+        if has_gone_back {
+            self.earlier_addresses.extend(earlier.fleet.services.values().map(|service| service.address));
+        }
+        has_gone_back || earlier.trusted_from.is_some_and(|from| Instant::now() < from)
+    }
+
     fn take_in(&mut self, changes: &[Change]) -> Result<()> {
         changes.iter().try_for_each(|change| self.apply(change))?;
         let now = Instant::now();
         for (node, _) in self.lingering.extract_if(.., |_, until| *until <= now) {
             self.fleet.reports.remove(&node);
+            self.fleet.compare_reports(node, &self.removed);
         }
         Ok(())
     }
@@ -83,16 +105,21 @@ pub struct View {
     credentials: Credentials,
     /// Saves this daemon's own decisions from losing to each other.
     deciding: Mutex<()>,
+    loaded: Instant,
 }
 
 impl View {
-    /// The view is up to date for as long as the future beside it runs.
+    /// The view is up to date for as long as the future beside it runs. `earlier` is this daemon's last one.
     pub async fn load(
         session: Session,
         credentials: Credentials,
+        earlier: Option<watch::Receiver<Mirror>>,
     ) -> Result<(Arc<Self>, impl Future<Output = Result<Infallible>>)> {
         let mut changes = session.watch(keys::FLEET).await?;
-        let mut mirror = Mirror::default();
+        // The watch shows whatever is removed after this.
+        let removed = session.watch(keys::REMOVED.0).await?.next().await?;
+        let removed = removed.iter().filter_map(|change| change.name(keys::REMOVED.0)).collect();
+        let mut mirror = Mirror { removed, ..Mirror::default() };
         // A new watch can be a tenth of a second behind, in which a whole cluster may have come up.
         let echo = session.transact(Vec::new(), vec![store::put(keys::ECHO, &())]).await?.unwrap_or_default();
         let mut seen = 0;
@@ -102,6 +129,12 @@ impl View {
                 seen = seen.max(change.revision());
             }
         }
+        let is_in_doubt = match earlier {
+            Some(earlier) => mirror.succeed(&earlier.borrow()),
+            None => !mirror.fleet.services.is_empty(),
+        };
+        let loaded = Instant::now();
+        mirror.trusted_from = is_in_doubt.then_some(loaded + FRESH_REPORTS);
         let (feeder, mirror) = watch::channel(mirror);
         let feed = async move {
             loop {
@@ -115,7 +148,15 @@ impl View {
                 outcome?;
             }
         };
-        Ok((Arc::new(Self { session, mirror, credentials, deciding: Mutex::new(()) }), feed))
+        Ok((Arc::new(Self { session, mirror, credentials, deciding: Mutex::new(()), loaded }), feed))
+    }
+
+    /// Waits until the reports would show it if etcd were behind the fleet.
+    async fn await_reports(&self) {
+        let is_in_doubt = |mirror: &Mirror| mirror.trusted_from.is_some() || !mirror.fleet.ahead.is_empty();
+        if is_in_doubt(&self.mirror.borrow()) {
+            sleep_until(self.loaded + FRESH_REPORTS).await;
+        }
     }
 
     /// Waits until the view holds every decision made so far, by any daemon.
@@ -131,6 +172,7 @@ impl View {
         guard: Option<Compare>,
         mut decide: impl FnMut(&Mirror, &mut Changes) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
+        self.await_reports().await;
         let _turn = self.deciding.lock().await;
         loop {
             let (changes, seen, outcome) = tokio::task::block_in_place(|| {

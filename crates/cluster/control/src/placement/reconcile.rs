@@ -22,8 +22,9 @@ const NEARLY_AS_EMPTY: i32 = 2;
 
 /// The services whose records should change, most urgent first.
 pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
-    let mut cases: Vec<_> =
-        fleet.services.values().map(|service| (service.clone(), fleet.health(service))).collect();
+    // A change to an old record would sooner or later outrank the true one, and leave out its replicas.
+    let known = fleet.services.values().filter(|service| !fleet.is_behind_on(service.id));
+    let mut cases: Vec<_> = known.map(|service| (service.clone(), fleet.health(service))).collect();
     cases.sort_by_cached_key(|(service, health)| exposure(fleet, service, health));
     // Without a majority a group can't change, and each replica that it has may hold the last good copy.
     let (mut cases, mut stuck): (Vec<_>, Vec<_>) =
@@ -67,7 +68,11 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
 }
 
 fn next_generation(fleet: &Fleet, mut service: Service) -> Option<Service> {
-    service.placement.addresses = fleet.addresses(service.holders());
+    // A node that has been down since etcd was lost is not listed.
+    let mut addresses = service.placement.addresses.clone();
+    addresses.retain(|node, _| service.is_held_by(*node));
+    addresses.extend(fleet.addresses(service.holders()));
+    service.placement.addresses = addresses;
     (service != fleet.services[&service.id]).then(|| {
         service.placement.generation += 1;
         service

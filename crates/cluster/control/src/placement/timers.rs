@@ -61,7 +61,9 @@ impl Timers {
 
     pub fn observe(&mut self, fleet: &Fleet, now: Instant) {
         (self.now, self.first_look) = (now, self.first_look.or(Some(now)));
-        for node in fleet.nodes.keys() {
+        // A node that has been down since etcd was lost is not listed.
+        let members = fleet.services.values().flat_map(|service| &service.placement.members);
+        for node in fleet.nodes.keys().chain(members.filter(|node| !fleet.nodes.contains_key(node))) {
             let (alive, draining) = (fleet.is_alive(*node), fleet.draining.contains(node));
             let period = self.nodes.entry(*node).or_insert(NodePeriod {
                 alive,

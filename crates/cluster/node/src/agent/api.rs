@@ -2,7 +2,7 @@
 
 use std::io::BufRead;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::routing::{get, post};
@@ -43,6 +43,7 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/replicas/{id}/operations", post(operate))
         .route("/v1/imports", post(import))
         .route("/v1/replicas/{id}/export", get(next_commit).post(export))
+        .route("/v1/replicas/{id}/record", get(record))
         .route("/v1/replicas/{id}/samples", get(samples))
         .route("/v1/replicas/{id}/details", get(details))
         .route("/v1/replicas/{id}/blobs", post(stock))
@@ -66,6 +67,18 @@ async fn holdings(State(agent): State<Agent>) -> Answer<Holdings> {
     let services =
         |node: &crate::Node| node.assignments().into_iter().filter_map(assignments::remembered).collect();
     agent.answer(move |node| Ok(Holdings { services: services(node), reports: reports::gather(node) })).await
+}
+
+async fn record(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<Founding> {
+    let read = move |node: &crate::Node| {
+        let assignment = node.assignment(id.parse()?).context("it has no replica of that service")?;
+        let spec = assignment.spec.clone();
+        Ok(Founding {
+            service: assignments::remembered(assignment).context("its placement is incomplete")?,
+            spec,
+        })
+    };
+    agent.answer(read).await
 }
 
 async fn usage(State(agent): State<Agent>) -> Answer<Usage> {

@@ -50,7 +50,8 @@ pub fn gather(node: &crate::Node) -> Reports {
     let report = |replica: model::Report| {
         let (memory, disk) =
             counters.get(&replica.service).map_or((0, 0), |it| (it.memory_bytes, it.file_bytes));
-        (replica.service, Report { replica, memory, disk, millicores: None })
+        let held = node.held(replica.service);
+        (replica.service, Report { replica, memory, disk, millicores: None, held })
     };
     node.reports().into_iter().map(report).collect()
 }

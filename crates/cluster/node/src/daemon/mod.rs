@@ -27,6 +27,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
+use control::ahead::Held;
 use hosting::channel::{Answer, Extent, Order, Question};
 use hosting::folder::{self, Folder};
 use hosting::marker::Markers;
@@ -199,6 +200,18 @@ impl Node {
 
     pub fn assignments(&self) -> Vec<Assignment> {
         self.0.all_hosted().iter().map(|hosted| hosted.assignment()).collect()
+    }
+
+    pub fn assignment(&self, service: ServiceId) -> Option<Assignment> {
+        Some(self.0.hosted(service).ok()?.assignment())
+    }
+
+    /// What tells one assignment from another, without the spec, which may be large.
+    pub fn held(&self, service: ServiceId) -> Option<Held> {
+        let hosted = self.0.hosted(service).ok()?;
+        let (Assignment { name, address, .. }, status) = (&hosted.original, hosted.status());
+        let (generation, revision) = (status.placement.generation, status.wanted.0.revision);
+        Some(Held { name: *name, address: *address, generation, revision })
     }
 
     /// The spec that another node of the service runs it by. That is only its word.
