@@ -70,16 +70,19 @@ async fn copy_in(
     let owners = if keep_owners { Owners::Kept } else { Owners::Program };
     let changes = Vec::from_iter(list_files(owners, &program, source, &blobs)?.into_iter().map(addition));
     let (hash, size) = blobs.ingest(&postcard::to_stdvec(&changes)?[..], None)?;
-    cluster
-        .stock(fleet, service, &BTreeSet::from_iter(operations::blobs_of(&changes).chain([hash])), &blobs)
-        .await?;
+    let needed = BTreeSet::from_iter(operations::blobs_of(&changes).chain([hash]));
+    let stock = cluster.stock(fleet, service, &needed, &blobs).await?;
 
     let wants_contents = source.to_string_lossy().ends_with("/.");
     let name = source.file_name().filter(|_| !wants_contents).map(|name| name.to_string_lossy().into_owned());
     let destination =
         Path::new("/").join(program.workdir.unwrap_or_default()).join(path).display().to_string();
     let copy = Operation::CopyIn { listing: Listing { hash, size }, name, destination };
-    cluster.primary(fleet, service).operate(OperationId(rand::random()), &copy).await.map(drop)
+    cluster
+        .primary(fleet, service)
+        .operate_with(OperationId(rand::random()), &copy, Some(stock))
+        .await
+        .map(drop)
 }
 
 fn addition(CopiedFile { path, mode, uid, gid, modified, content, .. }: CopiedFile) -> Change {

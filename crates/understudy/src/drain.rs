@@ -83,7 +83,10 @@ async fn follow(cluster: &Cluster, node: NodeId, bar: &ProgressBar) -> Result<()
 /// Names a service that is still on the node, and says what it is waiting for.
 fn holdup(fleet: &Fleet, node: NodeId) -> String {
     let Some(service) = fleet.services.values().min_by_key(|it| it.placement.leaving.is_empty()) else {
-        return String::new();
+        return match fleet.ahead.values().flat_map(|ahead| ahead.get(&node)).next() {
+            Some(held) => format!(" ({}: {})", held.name, control::ahead::ADVICE),
+            None => format!(" (waiting for it to delete them: see the log of {node})"),
+        };
     };
     let waiting = if service.placement.leaving.contains(&node) {
         "handing over"

@@ -34,7 +34,7 @@ fn row(node: NodeStatus) -> [String; 8] {
     [
         node.name.to_string(),
         node.rack,
-        node.state.to_string(),
+        if node.lacks_etcd { format!("{} (no etcd)", node.state) } else { node.state.to_string() },
         node.address.to_string(),
         node.primaries.to_string(),
         node.replicas.to_string(),

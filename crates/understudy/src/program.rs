@@ -29,7 +29,7 @@ pub struct ProgramOptions {
     #[arg(long, short, value_name = "NAME|UID[:GID]")]
     user: Option<String>,
     /// The folder to start in
-    #[arg(long, short, value_name = "DIR")]
+    #[arg(long, short, value_name = "DIR", value_parser = parse_path)]
     workdir: Option<String>,
     /// Take the files, and by default the command, from an image, and not from this machine
     #[arg(long, value_name = "OCI_LAYOUT|TAR|REGISTRY/NAME:TAG")]
@@ -140,6 +140,10 @@ fn parse_memory(text: &str) -> Result<u64, String> {
             Err(format!("that is {bytes} bytes, and no program fits in it: give a unit, as in 512M or 4G"))
         }
     }
+}
+
+fn parse_path(text: &str) -> Result<String, &'static str> {
+    if text.len() < 4096 { Ok(text.into()) } else { Err("a path can have at most 4095 bytes") }
 }
 
 pub fn parse_variable(text: &str) -> Result<String, &'static str> {

@@ -34,6 +34,9 @@ pub struct Fleet {
     /// Nor is this, which follows from the reports.
     #[serde(default)]
     pub ahead: BTreeMap<ServiceId, crate::ahead::Ahead>,
+    /// In a survey: the nodes that have answered, and whose reports etcd lacks.
+    #[serde(skip)]
+    pub lacking_etcd: BTreeSet<NodeId>,
 }
 
 /// What one node says of its replicas.
@@ -87,6 +90,7 @@ impl Fleet {
             services,
             controller: self.controller.clone(),
             parts: self.parts.clone(),
+            lacking_etcd: self.lacking_etcd.clone(),
         }
     }
 

@@ -99,6 +99,17 @@ impl<'a> Health<'a> {
         self.member(node).is_some_and(|member| member.voter && member.current) && !self.has_disk_error(node)
     }
 
+    /// Whether a replica never got its copy, and is out of the group. Both it and the primary must know of the
+    /// placement: one that is still loading reports nothing either.
+    pub fn has_left_with_nothing(&self, node: NodeId, generation: u64) -> bool {
+        let is_empty =
+            |it: &model::Report| it.generation == generation && it.program == ProgramState::Starting;
+        self.primarys_report().is_some_and(|(_, primary)| primary.generation == generation)
+            && self.is_serving()
+            && self.member(node).is_none()
+            && self.replicas().any(|(from, it)| from == node && is_empty(it))
+    }
+
     /// Such a replica may keep up from memory, but could not help to elect a primary.
     pub fn has_disk_error(&self, node: NodeId) -> bool {
         self.replicas().any(|(from, replica)| from == node && replica.disk_error.is_some())

@@ -17,6 +17,7 @@ use hyper::client::conn::http1::SendRequest;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use model::bounds::{Bounded, MOST_LETTERS, printable};
+use rustix::net::sockopt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -212,11 +213,20 @@ pub(crate) async fn identify(
 /// The client's end. It has no timeouts of its own: only the caller knows how long a call should take.
 pub struct Connection(SendRequest<Body>);
 
+/// A machine that loses its power ends no connection, and some answers are waited for for minutes.
+fn notice_silence(stream: &TcpStream) -> rustix::io::Result<()> {
+    sockopt::set_tcp_keepidle(stream, Duration::from_secs(2))?;
+    sockopt::set_tcp_keepintvl(stream, Duration::from_secs(1))?;
+    sockopt::set_tcp_keepcnt(stream, 8)?;
+    sockopt::set_socket_keepalive(stream, true)
+}
+
 impl Connection {
     /// `name` is one that the server's certificate must hold.
     pub async fn open(credentials: &Credentials, address: SocketAddr, name: String) -> Result<Self> {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
+        notice_silence(&stream)?;
         let stream =
             TlsConnector::from(credentials.client_config()).connect(name.try_into()?, stream).await?;
         Self::over(stream).await

@@ -1,12 +1,14 @@
 //! The daemons that hold no replica: gateways, etcd members and control daemons, and whether each answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use wire::{GatewayId, Role};
 
 use crate::status::{NodeState, natural_order};
+
+const NO_SPACE: &str = "NOSPACE";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Part {
@@ -17,6 +19,9 @@ pub struct Part {
     pub address: SocketAddr,
     /// `up` or `down`.
     pub state: NodeState,
+    /// Those of etcd's that this member knows of, such as `NOSPACE`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub alarms: Vec<String>,
 }
 
 /// As one control daemon finds them. There are none if no control daemon could be asked.
@@ -33,7 +38,7 @@ impl Parts {
         let known = BTreeMap::from_iter(self.of(Role::Gateway).map(|part| (part.name.as_str(), part.state)));
         let gateway = |(name, &address): (&GatewayId, &SocketAddr)| {
             let state = known.get(name.as_str()).copied().unwrap_or(NodeState::Up);
-            Part { name: name.to_string(), role: Role::Gateway, address, state }
+            Part { name: name.to_string(), role: Role::Gateway, address, state, alarms: Vec::new() }
         };
         let others = self.0.iter().filter(|part| part.role != Role::Gateway).cloned();
         let mut parts = Vec::from_iter(gateways.iter().map(gateway).chain(others));
@@ -43,7 +48,9 @@ impl Parts {
 
     /// Whether it is known that no client can reach any service.
     pub fn has_no_gateway(&self) -> bool {
-        !self.0.is_empty() && self.of(Role::Gateway).all(|gateway| gateway.state == NodeState::Down)
+        // A daemon that has never seen the list of gateways shows only etcd's alarms.
+        let is_whole = self.0.iter().any(|part| part.alarms.is_empty());
+        is_whole && self.of(Role::Gateway).all(|gateway| gateway.state == NodeState::Down)
     }
 
     /// Whatever is amiss, in words, the worst first.
@@ -67,7 +74,25 @@ impl Parts {
         };
         let kinds =
             [(Role::Gateway, "gateways"), (Role::Etcd, "etcd members"), (Role::Control, "control daemons")];
-        kinds.into_iter().filter_map(trouble).collect()
+        let advice = |alarm| match alarm {
+            NO_SPACE => {
+                "etcd is full, so nothing can be started, moved or repaired. The control daemons drop its \
+                         history: if this stays, raise its --quota-backend-bytes"
+                    .to_owned()
+            }
+            _ => format!(
+                "etcd has the alarm {alarm}, so nothing can be started, moved or repaired: see its log"
+            ),
+        };
+        kinds.into_iter().filter_map(trouble).chain(self.alarms().into_iter().map(advice)).collect()
+    }
+
+    pub fn is_etcd_full(&self) -> bool {
+        self.alarms().contains(NO_SPACE)
+    }
+
+    fn alarms(&self) -> BTreeSet<&str> {
+        self.0.iter().flat_map(|part| &part.alarms).map(String::as_str).collect()
     }
 }
 

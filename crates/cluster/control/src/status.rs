@@ -121,6 +121,12 @@ impl ServiceStatus {
         if service.started && health.are_most_empty(&members) {
             reasons.push("no replica that answers has a usable copy: see `understudy recover`".to_owned());
         }
+        if fleet.awaits_founding(service) {
+            let name = service.name;
+            reasons = vec![format!(
+                "its program has yet to be started: if that was interrupted, `understudy rm {name}`"
+            )];
+        }
         reasons.extend(service.no_room.iter().map(|why| format!("no room for another replica ({why})")));
         if racks < COPIES {
             reasons.push(format!("in only {racks} of {COPIES} racks"));
@@ -130,7 +136,8 @@ impl ServiceStatus {
             ProgramState::Starting => {}
             ProgramState::Running { restarts: count } => restarts = *count,
             ProgramState::Exited(exit) => {
-                (exit_status, reasons) = (Some(exit.status), vec![exit.reason.clone()])
+                exit_status = Some(exit.status);
+                reasons.insert(0, exit.reason.clone());
             }
         }
         if fleet.is_behind_on(service.id) {
@@ -200,6 +207,9 @@ pub struct NodeStatus {
     pub address: SocketAddr,
     /// Whether it is to hold nothing, even if it is down.
     pub cordoned: bool,
+    /// It answers, and its replicas count. But it is out of touch with etcd, and so is taken for down.
+    #[serde(default)]
+    pub lacks_etcd: bool,
     pub primaries: usize,
     /// Those that it holds or should hold, primaries included.
     pub replicas: usize,
@@ -219,7 +229,8 @@ impl NodeStatus {
             let (held, reports) = (held.remove(&name).unwrap_or_default(), fleet.reports.get(&name));
             let replicas = held.len().max(reports.map_or(0, |reports| reports.len()));
             let cordoned = fleet.draining.contains(&name);
-            let state = match (reports, cordoned, replicas) {
+            let lacks_etcd = fleet.lacking_etcd.contains(&name);
+            let state = match (reports.filter(|_| !lacks_etcd), cordoned, replicas) {
                 (None, ..) => NodeState::Down,
                 (_, false, _) => NodeState::Up,
                 (_, true, 0) => NodeState::Drained,
@@ -231,6 +242,7 @@ impl NodeStatus {
                 state,
                 address: node.address,
                 cordoned,
+                lacks_etcd,
                 primaries: held
                     .iter()
                     .filter(|service| fleet.health(service).primary() == Some(name))

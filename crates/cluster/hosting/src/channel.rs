@@ -1,6 +1,7 @@
 //! What the daemon and a replica process say to each other, over a socket pair. No request waits on it.
 
-use std::io::{self, IoSlice, IoSliceMut};
+use std::fs::File;
+use std::io::{self, IoSlice, IoSliceMut, Read, Seek, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
@@ -10,6 +11,7 @@ use jail::Jail;
 use model::{Counters, GatewayAddress, Logs, NodeAddress, Placement, Report, Surviving};
 use operations::{Operation, OperationId, Outcome};
 use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::fs::MemfdFlags;
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
@@ -24,6 +26,8 @@ use wire::{Delegation, GatewayId, NodeId, ServiceId};
 use crate::Config;
 
 const MAX_MESSAGE: usize = 64 << 10;
+/// A longer order goes in a file, since a few of them would fill the queue.
+const MAX_QUEUED_ORDER: usize = 8 << 10;
 /// The most hashes, and bytes of log, that one message carries.
 pub const MAX_BLOBS: usize = 1024;
 pub const MAX_LOG: usize = 16 << 10;
@@ -75,6 +79,8 @@ pub enum Order {
         sending: bool,
         receiving: bool,
     },
+    /// Comes with a file that holds the real order: see [`Channel::try_order`].
+    Enclosed,
     /// The machine is about to stop.
     Resign,
     Ping,
@@ -101,6 +107,8 @@ pub enum Notice {
         from: NodeAddress,
         blobs: Vec<ContentHash>,
     },
+    /// The assignment's spec names files that are not here. An [`Order::Reload`] follows, whether or not they came.
+    LacksFiles,
     /// Comes with a socket: see [`crate::blob_requests`].
     BlobRequest,
     /// Answers [`Order::TryJail`].
@@ -195,6 +203,29 @@ impl Channel {
     /// Fails if the other end's queue is full.
     pub fn try_send(&self, message: &impl Serialize, file: Option<BorrowedFd>) -> io::Result<()> {
         self.send_with(message, file, SendFlags::DONTWAIT)
+    }
+
+    /// As [`Self::try_send`], for an order of any size.
+    pub fn try_order(&self, order: &Order) -> io::Result<()> {
+        let bytes = postcard::to_stdvec(order).map_err(io::Error::other)?;
+        if bytes.len() <= MAX_QUEUED_ORDER {
+            return self.try_send(order, None);
+        }
+        let mut file = File::from(rustix::fs::memfd_create("order", MemfdFlags::CLOEXEC)?);
+        file.write_all(&bytes).and_then(|()| file.rewind())?;
+        self.try_send(&Order::Enclosed, Some(file.as_fd()))
+    }
+
+    /// The other end of [`Self::try_order`].
+    pub fn next_order(&self) -> io::Result<Option<(Order, Option<OwnedFd>)>> {
+        match self.try_receive()? {
+            Some((Order::Enclosed, Some(file))) => {
+                let mut bytes = Vec::new();
+                File::from(file).read_to_end(&mut bytes)?;
+                Ok(Some((postcard::from_bytes(&bytes).map_err(io::Error::other)?, None)))
+            }
+            other => Ok(other),
+        }
     }
 
     fn send_with(

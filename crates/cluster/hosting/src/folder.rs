@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! lock
+//! node
 //! gateways
 //! blobs/
 //! discarded/
@@ -15,10 +16,10 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use wire::ServiceId;
+use wire::{NodeId, ServiceId};
 
 /// In a replica's folder: the snapshot that a new service is to go on from, until it is in the store.
 pub const IMPORT: &str = "import";
@@ -46,6 +47,21 @@ impl Folder {
         lock.try_lock().with_context(|| format!("another node is using {}", self.0.display()))?;
         fs::read_dir(self.discarded()).into_iter().flatten().flatten().for_each(|it| delete_later(it.path()));
         Ok(lock)
+    }
+
+    /// Refuses another node's folder. Its replicas would count for nothing here, and be deleted.
+    pub fn mark_as_of(&self, node: NodeId) -> Result<()> {
+        let path = self.0.join("node");
+        match load::<NodeId>(&path) {
+            Ok(owner) if owner == node => {}
+            Ok(owner) if !self.services()?.is_empty() => bail!(
+                "{} has the replicas of {owner}: give {node} an empty folder, or start this one as {owner}",
+                self.0.display()
+            ),
+            // A full disk must not keep a node from starting.
+            _ => _ = save(&path, &node),
+        }
+        Ok(())
     }
 
     /// Takes a replica's folder away at once, and frees its room by and by.
@@ -145,6 +161,19 @@ mod tests {
     use std::time::{Duration, Instant};
 
     use super::*;
+
+    #[test]
+    fn a_folder_with_one_nodes_replicas_is_refused_to_another() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (folder, [one, other]) =
+            (Folder(scratch.path().into()), ["n1", "n2"].map(|it| it.parse().unwrap()));
+        let _claim = folder.claim().unwrap();
+        folder.mark_as_of(other).unwrap();
+        folder.mark_as_of(one).unwrap();
+        fs::create_dir_all(folder.store(ServiceId(7))).unwrap();
+        assert!(folder.mark_as_of(other).unwrap_err().to_string().contains("replicas of n1"));
+        folder.mark_as_of(one).unwrap();
+    }
 
     #[test]
     fn a_discarded_replica_is_gone_at_once_and_its_room_is_freed_even_after_a_restart() {

@@ -246,6 +246,7 @@ impl Process {
         let Self { daemon, gateways, replica, service, peers, .. } = self;
         match order {
             Order::Start { .. } | Order::Marker | Order::TryJail(_) => bail!("told to start twice"),
+            Order::Enclosed => bail!("an order came without its file"),
             Order::Found => replica.found(now, service.is_imported())?,
             Order::Resign => replica.tell(Input::Resign),
             Order::Reload => service.reload_assignment()?,

@@ -20,31 +20,56 @@ pub(super) const SLOWEST_UPLOAD: u64 = 1 << 20;
 /// For one blob to reach a disk.
 const SLOWEST_SYNC: Duration = Duration::from_millis(100);
 
+/// Blobs that a command needs on a service's primary, and the nodes that have them.
+pub struct Stock<'a> {
+    pub(super) needed: &'a BTreeSet<ContentHash>,
+    pub(super) blobs: &'a BlobStore,
+    pub(super) nodes: BTreeSet<NodeId>,
+}
+
 impl Cluster {
     /// Gives a service's nodes some blobs ahead of need, so that no client waits while they are passed on.
-    /// Those that the service has already need not be in `blobs`.
-    pub async fn stock(
+    /// Those that the service has already need not be in `blobs`. Returns the nodes that have them, a majority.
+    pub async fn stock<'a>(
         &self,
         fleet: &Fleet,
         service: &Service,
-        needed: &BTreeSet<ContentHash>,
-        blobs: &BlobStore,
-    ) -> Result<()> {
-        let stock = async |node: NodeId| {
-            let mut agent = self.agent(fleet, node).await?;
-            let sent = upload_missing(&mut agent, needed, blobs).await?;
-            let path = format!("/v1/replicas/{}/blobs", service.id);
-            let limit = CALL_TIMEOUT + sent + SLOWEST_SYNC * needed.len() as u32;
-            within(limit, agent.call::<()>(Method::POST, &path, needed)).await
-        };
+        needed: &'a BTreeSet<ContentHash>,
+        blobs: &'a BlobStore,
+    ) -> Result<Stock<'a>> {
+        let stock = async |node| self.stock_node(fleet, service, node, needed, blobs).await.map(|()| node);
         let outcomes = join_all(service.holders().filter(|node| fleet.is_alive(*node)).map(stock)).await;
         let (stocked, failures): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(Result::is_ok);
         if stocked.len() > COPIES / 2 {
-            return Ok(());
+            return Ok(Stock { needed, blobs, nodes: stocked.into_iter().flatten().collect() });
         }
         let (name, cause) = (service.name, failures.into_iter().find_map(Result::err));
         let cause = cause.map_or("too few of its nodes are up".to_owned(), |cause| cause.to_string());
         bail!("can't send files to {name} ({cause}), and nothing has changed: see `understudy status {name}`")
+    }
+
+    /// Sends them to a primary that was away, or is new, as far as that can be done now.
+    pub(super) async fn restock(&self, fleet: &Fleet, service: &Service, stock: &mut Stock<'_>) {
+        if let Some(primary) = fleet.health(service).primary().filter(|node| !stock.nodes.contains(node))
+            && self.stock_node(fleet, service, primary, stock.needed, stock.blobs).await.is_ok()
+        {
+            stock.nodes.insert(primary);
+        }
+    }
+
+    async fn stock_node(
+        &self,
+        fleet: &Fleet,
+        service: &Service,
+        node: NodeId,
+        needed: &BTreeSet<ContentHash>,
+        blobs: &BlobStore,
+    ) -> Result<(), Failure> {
+        let mut agent = self.agent(fleet, node).await?;
+        let sent = upload_missing(&mut agent, needed, blobs).await?;
+        let path = format!("/v1/replicas/{}/blobs", service.id);
+        let limit = CALL_TIMEOUT + sent + SLOWEST_SYNC * needed.len() as u32;
+        within(limit, agent.call(Method::POST, &path, needed)).await
     }
 
     /// Puts one of a service's small blobs in `blobs`.

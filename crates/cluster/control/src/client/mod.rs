@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use axum::http::Method;
+pub use blobs::Stock;
 use futures::future::select_ok;
 pub use launch::{Launch, Launched};
 pub use primary::Primary;

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use axum::http::Method;
-use futures::future::select_ok;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use operations::{Operation, OperationId, Outcome};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 use wire::NodeId;
 
-use super::{Cluster, POLL, within};
+use super::{Cluster, POLL, Stock, within};
 use crate::fleet::{Fleet, Scope, Service};
 use crate::https::{Connection, Failure, cut_to_size};
 
@@ -36,6 +37,16 @@ impl Cluster {
 impl Primary {
     /// Repeats the operation until it has an outcome. It is carried out only once.
     pub async fn operate(&mut self, id: OperationId, operation: &Operation) -> Result<Outcome> {
+        self.operate_with(id, operation, None).await
+    }
+
+    /// The same for one that needs files, which are sent to any primary that has missed them.
+    pub async fn operate_with(
+        &mut self,
+        id: OperationId,
+        operation: &Operation,
+        mut stock: Option<Stock<'_>>,
+    ) -> Result<Outcome> {
         let (name, began) = (self.service.name, Instant::now());
         loop {
             let limit = FIRST_TIMEOUT + began.elapsed() / 2;
@@ -58,6 +69,10 @@ impl Primary {
                 (self.service, self.fleet) =
                     (service.ok_or_else(|| anyhow!("{name} has been removed"))?, fleet);
             }
+            if let Some(stock) = &mut stock {
+                let restock = self.cluster.restock(&self.fleet, &self.service, stock);
+                let _ = timeout_at(began + OPERATION_TIMEOUT, restock).await;
+            }
         }
     }
 
@@ -76,9 +91,29 @@ impl Primary {
         let ask_anew = async |node: NodeId| ask(self.cluster.agent(&self.fleet, node).await?).await;
         let (agent, outcome) = match self.connection.take() {
             Some(agent) => ask(agent).await?,
-            None => select_ok(self.service.holders().map(|node| Box::pin(ask_anew(node)))).await?.0,
+            None => {
+                let asks =
+                    self.service.holders().map(|node| ask_anew(node).map(move |answer| (node, answer)));
+                first_answer(asks.collect(), self.fleet.health(&self.service).primary()).await?
+            }
         };
         self.connection = Some(agent);
         Ok(outcome)
     }
+}
+
+/// If none answers, the `primary`'s failure is the one to tell: the others only say that they are not the primary.
+async fn first_answer<T>(
+    mut asks: FuturesUnordered<impl Future<Output = (NodeId, Result<T, Failure>)>>,
+    primary: Option<NodeId>,
+) -> Result<T, Failure> {
+    let mut failure = None;
+    while let Some((node, answer)) = asks.next().await {
+        match answer {
+            Ok(answer) => return Ok(answer),
+            Err(cause) if failure.is_none() || primary == Some(node) => failure = Some(cause),
+            Err(_) => {}
+        }
+    }
+    Err(failure.expect("a service has members"))
 }

@@ -19,6 +19,11 @@ impl Cluster {
             let record: Founding = within(CALL_TIMEOUT, self.agent(fleet, node).await?.get(&path)).await?;
             let record = cut_to_size(node, record);
             ensure!(record.service.id == id, "{node} has answered for another service");
+            let placement = record.service.placement.located();
+            ensure!(
+                placement.signature.is_none() || self.credentials.can_trace(id, &placement),
+                "{node} has a placement that no control daemon signed: revoke that node"
+            );
             Ok((node, record))
         };
         let answers = join_all(fleet.ahead.get(&id).into_iter().flat_map(|it| it.keys()).map(ask)).await;

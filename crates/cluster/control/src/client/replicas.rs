@@ -11,7 +11,7 @@ use futures::future::join_all;
 use model::{Details, Logs, ServiceSpec, Surviving};
 use wire::{NodeId, ServiceName};
 
-use super::{CALL_TIMEOUT, Cluster, within};
+use super::{CALL_TIMEOUT, Cluster, Survey, within};
 use crate::fleet::{Fleet, Scope, Service};
 use crate::https::{Failure, cut_to_size};
 use crate::status::ServiceDescription;
@@ -105,12 +105,28 @@ impl Cluster {
                 (format!("/v1/replicas/{}/{files}", service.id), serde_json::to_vec(path)?);
             let open =
                 async { self.agent(fleet, node).await?.send(Method::POST, &route, request.into()).await };
-            match within(SLOW_TIMEOUT, open).await {
+            let opened = tokio::select! {
+                opened = within(SLOW_TIMEOUT, open) => opened,
+                () = self.await_another_primary(service, node) => Err(anyhow!("{node} has stopped answering").into()),
+            };
+            match opened {
                 Ok(archive) => return Ok((source, archive)),
                 Err(failure) => failed = Some((source, failure)),
             }
         }
         Err(failed.expect("each try has failed").1.into())
+    }
+
+    /// A machine that has lost its power ends no connection.
+    async fn await_another_primary(&self, service: &Service, node: NodeId) {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let Ok(Survey { fleet, .. }) = self.survey(Scope::Service(service.name)).await else { continue };
+            let primary = fleet.services.get(&service.id).and_then(|service| fleet.health(service).primary());
+            if !fleet.is_alive(node) && primary.is_some_and(|primary| primary != node) {
+                return;
+            }
+        }
     }
 
     pub(super) async fn source(&self, fleet: &Fleet, service: &Service) -> Result<Source> {

@@ -10,7 +10,7 @@ use model::{Exit, ProgramState, ServiceSpec};
 use tokio::time::{Instant, sleep};
 
 use super::launch::{LONGEST_WARM_UP, PROBATION};
-use super::{Cluster, POLL};
+use super::{Cluster, POLL, Stock};
 use crate::daemon::{Change, Revision, may_go};
 use crate::fleet::{Fleet, Scope, Service, SpecDigest};
 use crate::health::State;
@@ -36,28 +36,37 @@ impl Cluster {
     ) -> Result<()> {
         fleet.require_latest(service)?;
         let (name, mut needed) = (service.name, BTreeSet::new());
+        let mut are_new = false;
         if let Change::Update { spec, .. } = &change {
-            needed.extend(image::listing::unstow(&spec.program, blobs)?.blobs());
-            if self.spec(&service.spec).await?.program.listing == spec.program.listing {
-                needed.clear();
+            are_new = self.spec(&service.spec).await?.program.listing != spec.program.listing;
+            // An earlier update may be waiting for the same files.
+            if are_new || fleet.health(service).revision() < service.intent.revision {
+                needed.extend(image::listing::unstow(&spec.program, blobs)?.blobs());
             }
         }
-        if !needed.is_empty() {
-            self.stock(fleet, service, &needed, blobs).await?;
-        }
+        let mut stock = match are_new && !needed.is_empty() {
+            true => self.stock(fleet, service, &needed, blobs).await?,
+            false => Stock { needed: &needed, blobs, nodes: BTreeSet::new() },
+        };
         let log_end = self.logs(fleet, service, 0).await.map_or(0, |logs| logs.next);
         let revised = self.record(service, change.clone(), grace).await?;
         let intent = revised.with_context(|| format!("{name} has been removed"))?.intent;
         let has_started = intent.run > service.intent.run && !intent.stopped;
 
-        let (began, mut running_since, mut primary) = (Instant::now(), None, fleet.health(service).primary());
+        let (began, mut running_since) = (Instant::now(), None);
         loop {
             let survey = self.survey(Scope::Service(name)).await?;
             let (fleet, service) = (&survey.fleet, survey.service(name)?);
             let health = fleet.health(service);
-            if health.revision() >= intent.revision {
+            // Only a primary with a majority knows that a program needs no start.
+            let was_to_start = matches!(change, Change::Start) && !has_started;
+            if health.revision() >= intent.revision && (!was_to_start || health.is_serving()) {
                 let probation = if health.is_warming_up() { LONGEST_WARM_UP } else { PROBATION };
                 let reason = match health.program() {
+                    // The control plane can't know that in time, so it leaves the start to this.
+                    ProgramState::Exited(_) if was_to_start && service.intent == intent => {
+                        return Box::pin(self.change(fleet, service, Change::Restart, grace, blobs)).await;
+                    }
                     _ if !has_started || service.intent.revision > intent.revision => return Ok(()),
                     ProgramState::Exited(Exit { status: 0, .. }) => return Ok(()),
                     ProgramState::Exited(exit) => Some(exit.reason.as_str()),
@@ -74,9 +83,8 @@ impl Cluster {
                 bail!(
                     "the change is recorded, and {name} will make it when it can: see `understudy status {name}`"
                 );
-            } else if !needed.is_empty() && std::mem::replace(&mut primary, health.primary()) != primary {
-                // The new primary's node may have been away when they were sent.
-                let _ = self.stock(fleet, service, &needed, blobs).await;
+            } else if !needed.is_empty() {
+                self.restock(fleet, service, &mut stock).await;
             }
             sleep(POLL / 2).await;
         }
@@ -86,8 +94,18 @@ impl Cluster {
     pub async fn retire(&self, fleet: &Fleet, services: &[&Service], grace: Duration) -> Result<()> {
         let mut stopping = Vec::new();
         for service in services {
+            let is_up = |fleet: &Fleet| fleet.health(service).is_serving();
+            // Its primary may have lost only etcd.
+            let fleet =
+                if is_up(fleet) { fleet } else { &self.survey(Scope::Service(service.name)).await?.fleet };
             match fleet.health(service).state(service.started) {
                 State::Protected | State::Degraded => {
+                    stopping.extend(self.record(service, Change::Remove, grace).await?)
+                }
+                // It may have been started since its last report.
+                State::Exited
+                    if is_up(fleet) && fleet.health(service).revision() < service.intent.revision =>
+                {
                     stopping.extend(self.record(service, Change::Remove, grace).await?)
                 }
                 State::Starting | State::Holding | State::Exited => self.remove(service.id).await?,

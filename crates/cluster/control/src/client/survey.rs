@@ -107,6 +107,8 @@ impl Cluster {
                                 fleet.reports.get(node).and_then(|it| it.get(service)?.millicores);
                         }
                     }
+                    fleet.lacking_etcd =
+                        answers.keys().copied().filter(|node| !fleet.is_alive(*node)).collect();
                     fleet.reports =
                         answers.into_iter().map(|(node, holdings)| (node, holdings.reports)).collect();
                 }

@@ -14,6 +14,7 @@ mod observation;
 mod probes;
 mod reclaiming;
 mod revisions;
+mod upkeep;
 mod view;
 
 use std::cell::{Cell, RefCell};
@@ -77,6 +78,7 @@ pub async fn run(
     tokio::select! {
         outcome = follow => outcome,
         never = probes::run(&cluster, credentials, &api, history) => Ok(never),
+        never = upkeep::run(&store, &cluster.etcd, &api) => Ok(never),
         never = https::serve_openly(door, joining::for_strangers(api.clone())) => Ok(never),
         never = https::serve(listener, credentials, routes) => Ok(never),
     }

@@ -60,13 +60,19 @@ pub async fn run(
                 probes.entry(name).or_insert_with(|| Probe::new(Role::Gateway, name.to_string(), address));
             }
         }
-        let Some(gateways) = &mut gateways else { continue };
+        let Some(gateways) = &mut gateways else {
+            // A full etcd keeps a daemon from its first view.
+            join_all(fixed.iter_mut().map(|probe| probe.take(credentials, &store))).await;
+            let alarmed = fixed.iter().map(|probe| probe.part.clone()).filter(|part| !part.alarms.is_empty());
+            api.parts.send_replace(Parts(alarmed.collect()));
+            continue;
+        };
         let earlier = api.parts.borrow().clone();
         let was_reachable = !earlier.has_no_gateway() || earlier.of(Role::Gateway).next().is_none();
         let all = gateways.values_mut().chain(&mut fixed);
         let changed = join_all(all.map(|probe| probe.take(credentials, &store))).await;
         let mut parts = Parts(gateways.values().chain(&fixed).map(|probe| probe.part.clone()).collect());
-        for (Part { name, role, address, state }, _) in
+        for (Part { name, role, address, state, .. }, _) in
             parts.0.iter().zip(changed).filter(|(_, changed)| *changed)
         {
             history.tell(name, Kind::Node(*state), format!("{role} at {address}"));
@@ -86,7 +92,7 @@ pub async fn run(
 impl Probe {
     fn new(role: Role, name: String, address: SocketAddr) -> Self {
         Self {
-            part: Part { name, role, address, state: NodeState::Up },
+            part: Part { name, role, address, state: NodeState::Up, alarms: Vec::new() },
             misses: 0,
             connection: None,
             etcd: None,
@@ -97,6 +103,7 @@ impl Probe {
     async fn take(&mut self, credentials: &Credentials, store: &Store) -> bool {
         let answered = matches!(timeout(PROBE_EVERY, self.ask(credentials, store)).await, Ok(Ok(())));
         self.misses = if answered { 0 } else { self.misses.saturating_add(1) };
+        self.part.alarms.retain(|_| self.misses < MISSES);
         let state = if self.misses < MISSES { NodeState::Up } else { NodeState::Down };
         std::mem::replace(&mut self.part.state, state) != state
     }
@@ -108,7 +115,13 @@ impl Probe {
                 Some(member) => member,
                 None => store.client(address).await?,
             };
-            member.status().await?.header().context("it has no id")?;
+            let status = member.status().await?;
+            status.header().context("it has no id")?;
+            let alarms = status
+                .errors()
+                .iter()
+                .filter_map(|error| Some(error.split_once("alarm:")?.1.trim().to_owned()));
+            self.part.alarms = alarms.collect();
             self.etcd = Some(member);
             return Ok(());
         }

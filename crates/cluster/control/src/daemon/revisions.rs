@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use axum::Json;
 use axum::extract::{Path, State};
-use model::{ProgramState, ServiceId, ServiceSpec};
+use model::{ServiceId, ServiceSpec};
 use serde::{Deserialize, Serialize};
 
 use super::api::Api;
@@ -15,6 +15,8 @@ use crate::https::Failure;
 
 /// Beyond its grace, a program that is being removed has this long to be killed, with a failover on the way.
 const TIME_TO_KILL: Duration = Duration::from_secs(5);
+/// And this much more while it has a primary, which may have lost etcd, and must then be relieved first.
+const TIME_TO_RELIEVE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Revision {
@@ -70,7 +72,7 @@ fn apply(
     revision: &Revision,
     changes: &mut Changes,
 ) -> Result<Service, Failure> {
-    let (name, health, mut service) = (before.name, fleet.health(before), before.clone());
+    let (name, mut service, mut grace) = (before.name, before.clone(), revision.grace);
     fleet.require_latest(before).map_err(Failure::refused)?;
     let is_removal = matches!(revision.change, Change::Remove);
     if before.history.remove_by.is_some() && !is_removal {
@@ -80,9 +82,8 @@ fn apply(
     }
     let intent = &mut service.intent;
     match &revision.change {
-        Change::Start if !intent.stopped && !matches!(health.program(), ProgramState::Exited(_)) => {
-            return Ok(service);
-        }
+        // Whether it has exited is for the caller to find out, from the nodes: reports are late.
+        Change::Start if !intent.stopped => return Ok(service),
         Change::Start | Change::Restart => (intent.stopped, intent.run) = (false, intent.run + 1),
         Change::Stop => intent.stopped = true,
         Change::Remove => {
@@ -96,7 +97,11 @@ fn apply(
                 let advice = "copy its files out with `understudy cp`, and run it anew";
                 Failure::Refused(format!("{name} can't change {what}: {advice}"))
             })?;
-            intent.run += u64::from(!current.same_program(spec));
+            match current.same_program(spec) {
+                // A new limit must not hurry a stop that is under way.
+                true => grace = intent.grace,
+                false => intent.run += 1,
+            }
             (service.spec, service.reserve) = (SpecDigest::of(spec), *reserve);
             [current, spec].into_iter().for_each(|spec| service.history.note_limits(spec));
             service.connect_to.clone_from(&spec.connect_to);
@@ -106,7 +111,7 @@ fn apply(
             }
         }
     }
-    (service.intent.revision, service.intent.grace) = (before.intent.revision + 1, revision.grace);
+    (service.intent.revision, service.intent.grace) = (before.intent.revision + 1, grace);
     service.history.last_change = revision.token;
     changes.put_service(fleet, &service);
     let given_up = before.specs().filter(|old| service.specs().all(|kept| kept != *old));
@@ -131,6 +136,9 @@ fn check_fixed_options(old: &ServiceSpec, new: &ServiceSpec) -> Result<(), &'sta
 /// Whether a service is being removed, and its clients have been told, or can't be.
 pub fn may_go(fleet: &Fleet, service: &Service) -> bool {
     service.history.remove_by.is_some_and(|deadline| {
-        fleet.health(service).revision() >= service.intent.revision || Time::now() >= deadline
+        let health = fleet.health(service);
+        let extra = if health.followers().next().is_some() { TIME_TO_RELIEVE } else { Duration::ZERO };
+        health.revision() >= service.intent.revision
+            || Time::now().0 >= deadline.0.saturating_add(extra.as_millis() as u64)
     })
 }

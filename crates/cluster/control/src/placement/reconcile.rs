@@ -94,6 +94,9 @@ fn record_progress(fleet: &Fleet, service: &mut Service, health: &Health) {
     if all_are_current(&placement.members, health) {
         placement.leaving.retain(|node| health.member(*node).is_some());
     }
+    // Otherwise newcomers that can't catch up would pile up, each with a replica.
+    let generation = placement.generation;
+    placement.leaving.retain(|node| !health.has_left_with_nothing(*node, generation));
 }
 
 fn all_are_current(members: &[NodeId], health: &Health) -> bool {
@@ -125,8 +128,10 @@ impl Pass<'_> {
     /// A primary that has lost only etcd serves on, but nothing can be known of its group, and so nothing
     /// moved. Its backups pass this wish on to it.
     fn relieve_silent_primary(&self, service: &mut Service, health: &Health) {
-        let is_silent =
-            |primary| !self.planner.fleet.is_alive(primary) && self.timers.is_lost(service.id, primary);
+        // Nor does it hear of an operator's change, which can't wait.
+        let is_due =
+            |primary| self.timers.is_lost(service.id, primary) || health.revision() < service.intent.revision;
+        let is_silent = |primary| !self.planner.fleet.is_alive(primary) && is_due(primary);
         let followers = health.followers().filter(|(_, primary)| is_silent(*primary));
         let heirs: Vec<_> =
             followers.map(|(backup, _)| backup).filter(|it| service.placement.members.contains(it)).collect();

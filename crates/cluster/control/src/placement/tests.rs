@@ -8,6 +8,7 @@ use super::*;
 use crate::events::{EventTracker, Time};
 use crate::fleet::{Node, Reports, SpecDigest};
 use crate::health::tests::{node, report};
+use crate::status::ServiceStatus;
 use crate::versions::Versions;
 
 const GIB: u64 = 1 << 30;
@@ -159,6 +160,57 @@ impl World {
         let values: BTreeSet<_> = Planner::new(&self.fleet).loads.values().map(measure).collect();
         (*values.first().unwrap(), *values.last().unwrap())
     }
+}
+
+#[test]
+fn newcomers_that_never_catch_up_do_not_pile_up() {
+    let mut world = World::new(9, 3).with_services(1);
+    let (id, [primary, backup, dead]) = (ServiceId(0), world.members());
+    world.fleet.reports.remove(&dead);
+    for _ in 0..400 {
+        world.now += Duration::from_secs(1);
+        let service = world.fleet.services[&id].clone();
+        for (node, reports) in &mut world.fleet.reports {
+            let mut report = match [primary, backup].contains(node) {
+                true => report(*node, 1, primary, &[primary, backup, dead], &[primary, backup]),
+                false => Default::default(),
+            };
+            report.replica.generation = service.placement.generation;
+            *reports = service.is_held_by(*node).then_some((id, report)).into_iter().collect();
+        }
+        let decided = world.decide();
+        world.fleet.services.extend(decided.into_iter().map(|service| (id, service)));
+        let leaving = &world.fleet.services[&id].placement.leaving;
+        assert!(
+            leaving.len() <= 2 && (leaving.contains(&dead) || world.members().contains(&dead)),
+            "{leaving:?}"
+        );
+    }
+    assert!(world.fleet.services[&id].placement.generation > 8);
+}
+
+#[test]
+fn status_shows_the_lost_copies_of_a_service_that_has_exited() {
+    let mut world = World::new(3, 3).with_services(1);
+    world.set_rack("r3", false);
+    world.obey();
+    for report in world.fleet.reports.values_mut().flat_map(|reports| reports.values_mut()) {
+        report.replica.program =
+            model::ProgramState::Exited(model::Exit { status: 0, reason: "was stopped".into() });
+    }
+    assert_eq!(ServiceStatus::all(&world.fleet)[0].reason.as_deref(), Some("was stopped; no word from n3"));
+}
+
+#[test]
+fn status_says_how_to_be_rid_of_a_service_that_was_never_founded() {
+    let mut world = World::new(3, 3).with_services(1);
+    world
+        .fleet
+        .services
+        .values_mut()
+        .for_each(|service| (service.placement.generation, service.started) = (1, false));
+    world.fleet.reports.values_mut().for_each(Reports::clear);
+    assert!(ServiceStatus::all(&world.fleet)[0].reason.as_ref().unwrap().contains("understudy rm s0"));
 }
 
 #[test]

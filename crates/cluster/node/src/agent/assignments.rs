@@ -1,67 +1,102 @@
 //! Keeping a node's replicas, and its list of gateways, in line with etcd.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
 use control::fleet::{Placement, Service};
 use control::store::{Session, keys};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use model::{Assignment, GatewayAddress};
-use tokio::time::sleep;
+use tokio::time::{MissedTickBehavior, interval, sleep};
 use wire::{ServiceId, ServiceName, ServiceSpec};
 
 use super::{Agent, specs};
 
 /// After the node has failed to follow an order, as with a full disk.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// No change tells a node that a replica which it was never assigned may go.
+const SWEEP_EVERY: Duration = Duration::from_secs(5);
 
 pub async fn follow(agent: &Agent, session: &Session) -> Result<Infallible> {
-    let prefix = keys::assignments(agent.name);
-    let mut assignment_changes = session.watch(&prefix).await?;
-    let mut gateway_changes = session.watch(keys::GATEWAYS.0).await?;
-    let (mut assigned, mut gateways) = (BTreeMap::new(), BTreeMap::new());
-    let mut changes = gateway_changes.next().await?;
-    changes.extend(assignment_changes.next().await?);
-    let mut gateways_told = BTreeMap::new();
-    loop {
-        for change in &changes {
-            change.apply(&prefix, &mut assigned)?;
-            change.apply_claim(keys::GATEWAYS.0, &mut gateways);
-        }
-        let mut outcome = Ok(());
-        // A wiped etcd lists none, and the gateways that the node remembers are still out there.
-        if gateways != gateways_told && !gateways.is_empty() {
-            let list =
-                gateways.iter().map(|(&gateway, &address)| GatewayAddress { gateway, address }).collect();
-            outcome =
-                agent.ask(|node| node.set_gateways(list)).await.map(|()| gateways_told = gateways.clone());
-        }
-        let outcome = outcome.and(converge(agent, session, &assigned).await);
-        if let Err(error) = &outcome {
-            tracing::warn!("can't follow an assignment, and will try again: {error:#}");
-        }
-        changes = tokio::select! {
-            changes = assignment_changes.next() => changes?,
-            changes = gateway_changes.next() => changes?,
-            () = agent.founded.notified() => Vec::new(),
-            () = sleep(RETRY_AFTER), if outcome.is_err() => Vec::new(),
-        };
+    tokio::select! {
+        outcome = follow_gateways(agent, session) => outcome,
+        outcome = follow_assignments(agent, session) => outcome,
     }
 }
 
-/// One replica's trouble doesn't hold up the others. The first is returned.
-async fn converge(agent: &Agent, session: &Session, assigned: &BTreeMap<ServiceId, Service>) -> Result<()> {
-    let hosted = agent.ask(|node| Ok(node.assignments())).await?;
-    let mut hosted: BTreeMap<_, _> = hosted.into_iter().map(|it| (it.service, it)).collect();
-    let mut outcome = Ok(());
-    for service in assigned.values() {
-        outcome = outcome.and(host(agent, service, hosted.remove(&service.id)).await);
+async fn follow_gateways(agent: &Agent, session: &Session) -> Result<Infallible> {
+    let (mut changes, mut gateways) = (session.watch(keys::GATEWAYS.0).await?, BTreeMap::new());
+    let mut has_failed = false;
+    loop {
+        tokio::select! {
+            batch = changes.next() => batch?.iter().for_each(|it| it.apply_claim(keys::GATEWAYS.0, &mut gateways)),
+            () = sleep(RETRY_AFTER), if has_failed => {}
+        }
+        // A wiped etcd lists none, and the gateways that the node remembers are still out there.
+        if !gateways.is_empty() {
+            let list =
+                gateways.iter().map(|(&gateway, &address)| GatewayAddress { gateway, address }).collect();
+            let outcome = agent.ask(|node| node.set_gateways(list)).await;
+            has_failed =
+                outcome.inspect_err(|error| tracing::warn!("can't follow the gateways: {error:#}")).is_err();
+        }
     }
-    for unassigned in hosted.into_values() {
-        outcome = outcome.and(remove_if_unwanted(agent, session, unassigned).await);
+}
+
+/// Each service is looked after by itself, so that none waits for another. One that changes meanwhile is
+/// looked at again, as it is by then.
+async fn follow_assignments(agent: &Agent, session: &Session) -> Result<Infallible> {
+    let prefix = keys::assignments(agent.name);
+    let (mut changes, mut assigned) = (session.watch(&prefix).await?, BTreeMap::<ServiceId, Service>::new());
+    changes.next().await?.iter().try_for_each(|change| change.apply(&prefix, &mut assigned))?;
+    let (mut due, mut busy) = (BTreeSet::from_iter(assigned.keys().copied()), BTreeSet::new());
+    let (mut work, mut sweeps) = (FuturesUnordered::new(), interval(SWEEP_EVERY));
+    sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        for id in due.extract_if(.., |id| busy.insert(*id)) {
+            work.push(converge(agent, session, id, assigned.get(&id).cloned()));
+        }
+        tokio::select! {
+            batch = changes.next() => for change in batch? {
+                change.apply(&prefix, &mut assigned)?;
+                due.extend(change.name::<ServiceId>(&prefix));
+            },
+            Some((id, is_done)) = work.next() => {
+                busy.remove(&id);
+                due.extend((!is_done).then_some(id));
+            }
+            () = agent.founded.notified() => due.extend(agent.ask(|node| Ok(node.kept())).await?),
+            _ = sweeps.tick() => {
+                let kept = agent.ask(|node| Ok(node.kept())).await?;
+                due.extend(kept.into_iter().filter(|id| !assigned.contains_key(id)));
+            }
+        }
     }
-    outcome
+}
+
+/// Says whether the replica is now as it should be.
+async fn converge(
+    agent: &Agent,
+    session: &Session,
+    id: ServiceId,
+    assigned: Option<Service>,
+) -> (ServiceId, bool) {
+    let outcome = async {
+        let hosted = agent.ask(move |node| Ok(node.assignment(id))).await?;
+        match &assigned {
+            Some(service) => host(agent, service, hosted).await,
+            None => remove_if_unwanted(agent, session, id, hosted).await,
+        }
+    };
+    let outcome = outcome.await;
+    if let Err(error) = &outcome {
+        tracing::warn!("can't follow an assignment, and will try again: {error:#}");
+        sleep(RETRY_AFTER).await;
+    }
+    (id, outcome.is_ok())
 }
 
 async fn host(agent: &Agent, service: &Service, hosted: Option<Assignment>) -> Result<()> {
@@ -79,13 +114,21 @@ async fn host(agent: &Agent, service: &Service, hosted: Option<Assignment>) -> R
     agent.ask(|node| node.assign(assignment)).await
 }
 
-/// Deletes a replica if etcd says outright that it is no longer wanted here.
-async fn remove_if_unwanted(agent: &Agent, session: &Session, hosted: Assignment) -> Result<()> {
-    let id = hosted.service;
+/// Deletes a replica if etcd says outright that it is no longer wanted here. One whose own assignment is
+/// damaged is not `hosted`.
+async fn remove_if_unwanted(
+    agent: &Agent,
+    session: &Session,
+    id: ServiceId,
+    hosted: Option<Assignment>,
+) -> Result<()> {
     let unwanted = match session.get::<Service>(&keys::SERVICES.key(id)).await? {
-        Some(service) => {
-            service.placement.generation > hosted.placement.generation && !service.is_held_by(agent.name)
-        }
+        Some(service) if service.is_held_by(agent.name) => false,
+        Some(Service { placement: recorded, .. }) => match hosted.map(|hosted| hosted.placement) {
+            Some(own) if own.nodes().any(|it| it.node == agent.name) => recorded.generation > own.generation,
+            Some(own) => recorded.generation >= own.generation,
+            None => recorded.leaving.is_empty(),
+        },
         None => session.get::<ServiceName>(&keys::REMOVED.key(id)).await?.is_some(),
     };
     if unwanted {

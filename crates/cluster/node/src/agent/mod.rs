@@ -12,13 +12,14 @@ mod stopping;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use control::fleet;
 use control::home::{ClusterConfig, second_port};
 use control::https;
 use control::membership;
-use control::store::keys;
+use control::store::{Session, keys};
 use control::versions::Versions;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
@@ -74,6 +75,7 @@ pub async fn run(config: Config) -> Result<()> {
     let (agent, record, is_in_use) = (&agent, &record, || !agent.node.reports().is_empty());
     let follow =
         membership::take_part(&config.cluster, &config.credentials, is_in_use, |session| async move {
+            await_own_name(&session, agent.name, record).await?;
             session.register(&keys::NODES.key(agent.name), record).await?;
             tokio::select! {
                 outcome = reports::publish(agent, &session) => outcome,
@@ -97,6 +99,25 @@ pub async fn run(config: Config) -> Result<()> {
         never = samples::keep(agent) => match never {},
         never = https::serve(listener, &config.credentials, api::routes(agent.clone())) => match never {},
     }
+}
+
+/// Waits while a daemon at another address reports under this name, so that the two don't take turns.
+async fn await_own_name(session: &Session, name: NodeId, own: &fleet::Node) -> Result<()> {
+    for seconds in 1u64.. {
+        // Its own registration mends a record that can't be read.
+        let other = session.get::<fleet::Node>(&keys::NODES.key(name)).await.ok().flatten();
+        let Some(other) = other.filter(|it| it.address != own.address) else { break };
+        if session.revision_of(&keys::REPORTS.key(name)).await? == 0 {
+            break;
+        } else if seconds % 60 == 1 {
+            tracing::error!(
+                "{name} is running at {}, so this daemon takes no part: stop one of the two",
+                other.address
+            );
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    Ok(())
 }
 
 #[derive(Clone)]

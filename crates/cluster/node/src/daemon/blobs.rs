@@ -142,6 +142,23 @@ impl Blobs {
         outcome.with_context(|| format!("can't fetch base files from {}", from.node))
     }
 
+    /// Fetches what a service's spec names, from whichever of its other nodes has it.
+    pub fn fetch_named(&self, credentials: &Credentials, hosted: &Hosted, own: NodeId) -> Result<()> {
+        let assignment = hosted.assignment();
+        // The list of files comes first, and names the rest.
+        let fetch = |from| {
+            self.fetch(credentials, hosted, from, &Vec::from_iter(self.named_by(&assignment.spec.program)))
+        };
+        let mut outcome = Ok(());
+        for &peer in assignment.placement.nodes().filter(|peer| peer.node != own) {
+            outcome = fetch(peer).and_then(|()| fetch(peer));
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
+    }
+
     fn download(
         &self,
         credentials: &Credentials,

@@ -231,6 +231,13 @@ impl Keeper {
                 hosted.tell(&Order::BlobsFetched { from: from.node });
                 fetched
             }),
+            Notice::LacksFiles => self.aside(|daemon, hosted| {
+                let fetched = daemon.blobs.fetch_named(&daemon.credentials, hosted, daemon.name);
+                // The replica looks again, and may ask again.
+                thread::sleep(if fetched.is_ok() { FIRST_BACKOFF } else { 2 * LONGEST_BACKOFF });
+                hosted.tell(&Order::Reload);
+                fetched
+            }),
             Notice::Stock { from, blob } => self.aside(move |daemon, hosted| {
                 let fetched = daemon.blobs.fetch(&daemon.credentials, hosted, from, &[blob]);
                 let stocked =

@@ -18,7 +18,7 @@ mod recovery;
 mod replica_log;
 mod tickets;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Seek;
 use std::os::fd::{AsFd, OwnedFd};
@@ -86,6 +86,7 @@ impl Node {
             .with_context(|| format!("these are the credentials of {identity}, not of a node"))?;
         let folder = Folder(config.data.clone());
         let (claim, pool) = (folder.claim()?, Pool::open(&folder.blobs())?);
+        folder.mark_as_of(name)?;
         let _keeps_fault_logs_ready = platform::FaultLog::of_this_thread().ok();
         let tried = Jailer::new(&config).and_then(|jailer| Ok((jailer.try_out()?, jailer)));
         let (tracks_without_traps, jailer) =
@@ -200,6 +201,12 @@ impl Node {
 
     pub fn assignments(&self) -> Vec<Assignment> {
         self.0.all_hosted().iter().map(|hosted| hosted.assignment()).collect()
+    }
+
+    /// The services that it has a replica of, running or not.
+    pub fn kept(&self) -> BTreeSet<ServiceId> {
+        let running = self.0.all_hosted().into_iter().map(|hosted| hosted.service);
+        running.chain(self.0.folder.services().unwrap_or_default()).collect()
     }
 
     pub fn assignment(&self, service: ServiceId) -> Option<Assignment> {

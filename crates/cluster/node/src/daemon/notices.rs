@@ -167,7 +167,8 @@ mod tests {
         let holding = Report { holding: Some(text.clone()), differences: most, ..Report::default() };
         let report =
             health::Report { replica: holding.clone(), memory: most, disk: most, ..Default::default() };
-        let details = Ok(Answer::Details(Details { started: Some(1 << 50), ports: Vec::new() }));
+        let details =
+            Ok(Answer::Details(Details { started: Some(1 << 50), ports: Vec::new(), has_spoken: false }));
         let lies_of = |from| {
             [
                 Lie::OfReplica(from, 0, Notice::Pong(counters.clone())),

@@ -15,7 +15,6 @@ use crate::{Assignment, GatewayAddress};
 
 /// Gateways looked at in one tick, so that handshakes never keep heartbeats waiting for long.
 const GATEWAYS_A_TICK: usize = 8;
-const TICKETS_IN_AN_ORDER: usize = 256;
 
 /// One lock covers both who is there and what is new, so that each process gets each ticket exactly once.
 #[derive(Default)]
@@ -85,5 +84,7 @@ fn issue<'a>(masters: impl Iterator<Item = &'a Master>, holder: Holder, line: &L
             GatewayAddress { gateway: master.peer.identity.gateway()?, address: master.peer.address };
         Some((gateway, master.ticket(holder)))
     }));
-    tickets.chunks(TICKETS_IN_AN_ORDER).for_each(|some| line.tell(&Order::Tickets(some.to_vec())));
+    if !tickets.is_empty() {
+        line.tell(&Order::Tickets(tickets));
+    }
 }

@@ -25,7 +25,7 @@ impl Daemon {
         if !self.readable {
             return Ok(None);
         }
-        let order = self.channel.try_receive().context("the daemon has gone")?;
+        let order = self.channel.next_order().context("the daemon has gone")?;
         self.readable = order.is_some();
         Ok(order)
     }

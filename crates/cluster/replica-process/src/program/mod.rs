@@ -410,7 +410,8 @@ impl Ledger {
     }
 
     fn could_not_start(&mut self, image: &mut Image, cause: &dyn std::fmt::Display) {
-        let reason = format!("could not start: {cause}");
+        let mut reason = format!("could not start: {cause}");
+        records::shorten(&mut reason);
         self.remark(image, &reason);
         self.set(ProgramState::Exited(Exit { status: 127, reason }));
     }

@@ -1,6 +1,7 @@
 //! The node's own part of a service's replicated state: the program's spec and log, and how it is doing.
 
 use hosting::channel::LOG_BYTES;
+use model::bounds::MOST_LETTERS;
 use model::{Logs, ProgramState};
 use model::{ServiceId, ServiceSpec};
 use serde::{Deserialize, Serialize};
@@ -63,7 +64,21 @@ pub(crate) fn set_spec(records: &mut dyn RecordSink, spec: &ServiceSpec) {
 
 pub(crate) fn program_state(records: &dyn RecordSource) -> ProgramState {
     let saved = records.records(PROGRAM.kind).next();
-    saved.and_then(|(_, bytes)| postcard::from_bytes(bytes).ok()).unwrap_or_default()
+    let mut state = saved.and_then(|(_, bytes)| postcard::from_bytes(bytes).ok()).unwrap_or_default();
+    if let ProgramState::Exited(exit) = &mut state {
+        shorten(&mut exit.reason);
+    }
+    state
+}
+
+/// A reason may quote a path of any length, and has to fit in a report. What went wrong is at its end.
+pub(crate) fn shorten(reason: &mut String) {
+    const KEPT_AT_EACH_END: usize = MOST_LETTERS / 3;
+    if reason.len() > 3 * KEPT_AT_EACH_END {
+        let middle = reason.floor_char_boundary(KEPT_AT_EACH_END)
+            ..reason.floor_char_boundary(reason.len() - KEPT_AT_EACH_END);
+        reason.replace_range(middle, "...");
+    }
 }
 
 pub(crate) fn set_program_state(records: &mut dyn RecordSink, state: &ProgramState) {

@@ -51,7 +51,18 @@ impl Program {
     }
 
     /// Every blob that `setup` names must be on this node.
-    pub fn intend(&mut self, assignment: &Assignment, setup: Setup) {
+    pub fn intend(&mut self, now: Instant, assignment: &Assignment, setup: Setup) {
+        // Once the old program has been told to end, any replica must be able to start the new one.
+        if let Run::Sandbox(sandbox) = &mut self.run
+            && assignment.spec.program.listing != self.ledger.spec.program.listing
+        {
+            setup.program.blobs().for_each(|blob| sandbox.image_mut().need_blob(blob));
+            self.ledger.changed = true;
+        }
+        if let Some(Stopping { kill_at: Some(kill_at), .. }) = &mut self.ledger.stopping {
+            *kill_at =
+                now.checked_add(assignment.intent.grace).map_or(*kill_at, |sooner| sooner.min(*kill_at));
+        }
         self.ledger.update = Some(Update { intent: assignment.intent, spec: assignment.spec.clone(), setup });
     }
 

@@ -4,7 +4,7 @@ use std::io::Read;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use hosting::channel::{Answer, Channel};
+use hosting::channel::{Answer, Channel, Notice};
 use hosting::folder;
 use model::{Assignment, Details, ServiceSpec};
 use operations::{Change, Operation, OperationId};
@@ -27,11 +27,12 @@ impl Service {
         let news = (is_behind && !self.lacks_files).then(|| self.complete_setup(&self.assignment.spec));
         let Some(program) = self.role.program_mut() else { return Ok(()) };
         match news {
-            Some(Ok(setup)) => program.intend(&self.assignment, setup),
-            // The program goes on as it is, until the operator has sent them.
+            Some(Ok(setup)) => program.intend(now, &self.assignment, setup),
+            // The program goes on as it is, until they have come from the operator or from a peer.
             Some(Err(error)) => {
                 tracing::warn!("an update waits for its files: {error:#}");
                 self.lacks_files = true;
+                daemon.send(&Notice::LacksFiles)?;
             }
             None => {}
         }

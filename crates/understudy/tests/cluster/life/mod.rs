@@ -3,6 +3,8 @@
 mod exports;
 mod inside;
 mod joining;
+mod out_of_touch;
+mod overlapping;
 mod unasked;
 mod updates;
 

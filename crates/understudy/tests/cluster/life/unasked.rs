@@ -16,14 +16,15 @@ use crate::harness::{TestCluster, await_value};
 use crate::moves::prepare;
 
 /// Saves each line in `/tmp/saved` before it repeats it, and fails when it is told to.
-const SCRIBE: &str = "import os, socket
+const SCRIBE: &str = "import contextlib, os, socket
 door = socket.create_server(('', 9))
 saved = os.open('/tmp/saved', os.O_RDWR | os.O_CREAT)
 while True:
     client = door.accept()[0]
-    for line in client.makefile('rb'):
-        if line.strip() == b'fail': os._exit(3)
-        os.pwrite(saved, line, 0); os.fsync(saved); client.sendall(line)
+    with contextlib.suppress(ConnectionError):
+        for line in client.makefile('rb'):
+            if line.strip() == b'fail': os._exit(3)
+            os.pwrite(saved, line, 0); os.fsync(saved); client.sendall(line)
 ";
 const RUN_SCRIBE: &str = "scribe --copy scribe.py:/scribe.py -- /usr/bin/python3 /scribe.py";
 

@@ -11,3 +11,5 @@ mod placements;
 mod rights;
 mod strangers;
 mod visitor;
+
+pub use doors::credentials_of;

@@ -1,0 +1,104 @@
+//! Commands do what they say while a node is out of touch with etcd, or with the operator.
+
+use std::fs;
+use std::io::Read;
+use std::process::Stdio;
+
+use control::health::State;
+use control::status::NodeState;
+use lab::dev::{DiskFault, Machine, Target};
+use wire::NodeId;
+
+use super::three_nodes;
+use crate::harness::{TestCluster, await_value, machine};
+
+fn cut_from_etcd(cluster: &TestCluster, nodes: &[NodeId]) {
+    let nodes = Vec::from_iter(nodes.iter().map(|node| machine(*node).into()));
+    cluster.lab.partition(&nodes, &[Target::Etcd]).unwrap();
+}
+
+#[test]
+fn a_primary_without_etcd_is_shown_as_down_and_rm_still_ends_its_program() {
+    let cluster = three_nodes();
+    cluster.run_redis("kv", "");
+    let (mut client, primary) = (cluster.connect("kv", 6379), cluster.status("kv").primary.unwrap());
+    cut_from_etcd(&cluster, &[primary]);
+    await_value(|| cluster.fleet().is_alive(primary), |is_alive| !is_alive);
+    assert_eq!(cluster.node(primary).state, NodeState::Down);
+    cluster.await_state("kv", State::Protected);
+
+    cluster.ok("rm kv");
+    client.set_nonblocking(true).unwrap();
+    assert_eq!(client.read(&mut [0]).map_err(|error| error.kind()), Ok(0));
+}
+
+#[test]
+fn start_starts_a_program_whose_exit_has_not_reached_etcd() {
+    let cluster = three_nodes();
+    cluster.ok("run app -- sleep 600");
+    cut_from_etcd(&cluster, &cluster.status("app").members);
+    cluster.ok("kill app");
+    cluster.await_state("app", State::Exited);
+    let mut start = cluster.command("start app").spawn().unwrap();
+    let is_recorded = || cluster.fleet().services.values().any(|service| service.intent.run > 0);
+    await_value(|| is_recorded() || start.try_wait().unwrap().is_some(), |is_over| *is_over);
+    cluster.lab.heal_all().unwrap();
+    assert!(start.wait().unwrap().success());
+    assert_eq!(cluster.status("app").exit_status, None);
+}
+
+#[test]
+fn cp_and_update_reach_a_primary_that_missed_their_files() {
+    let cluster = three_nodes();
+    cluster.ok("run app -- sleep 600");
+    let primary = [machine(cluster.status("app").primary.unwrap()).into()];
+    fs::write(cluster.scratch("note"), "noted").unwrap();
+    fs::write(cluster.scratch("version"), "second").unwrap();
+
+    // The operator is among the clients. The command has given up on the primary by the time that a backup is asked to copy.
+    cluster.lab.partition(&[Machine::Clients.into()], &primary).unwrap();
+    let mut copy = cluster.command("cp note app:/tmp/").spawn().unwrap();
+    let logs = || {
+        String::from_iter(
+            (1..=3).map(|node| fs::read_to_string(cluster.lab.log(Machine::Node(node))).unwrap()),
+        )
+    };
+    await_value(|| logs().contains("CopyIn"), |is_asked| *is_asked);
+    cluster.lab.heal_all().unwrap();
+    assert!(copy.wait().unwrap().success());
+    assert_eq!(cluster.ok("exec app -- cat /tmp/note"), "noted");
+
+    cluster.lab.partition(&[Machine::Clients.into()], &primary).unwrap();
+    let mut update =
+        cluster.command("update app --copy version:/version").stderr(Stdio::null()).spawn().unwrap();
+    await_value(|| cluster.fleet(), |fleet| fleet.services.values().any(|service| service.intent.run > 0));
+    update.kill().and_then(|()| update.wait()).unwrap();
+    cluster.lab.heal_all().unwrap();
+    await_value(
+        || cluster.command("exec app -- cat /version").output().unwrap(),
+        |it| it.stdout == b"second",
+    );
+}
+
+#[test]
+fn cp_out_goes_on_when_the_primary_loses_power_before_it_answers() {
+    let cluster = three_nodes();
+    cluster.ok("run app -- sleep 600");
+    cluster.ok("exec app -- sh -c 'echo noted > /tmp/note'");
+    let status = cluster.status("app");
+    let primary = status.primary.unwrap();
+    // The request waits for a commit, which takes a disk.
+    let set_disks = |fault| {
+        status.members.iter().for_each(|node| cluster.lab.set_disk_fault(machine(*node), fault).unwrap())
+    };
+    set_disks(Some(DiskFault::Slow(800)));
+    let mut copy = cluster.command("cp app:/tmp/note note").spawn().unwrap();
+    await_value(
+        || fs::read_to_string(cluster.lab.log(machine(primary))).unwrap().contains("/files"),
+        |is_asked| *is_asked,
+    );
+    cluster.ok(&format!("dev fault kill {primary}"));
+    set_disks(None);
+    assert!(await_value(|| copy.try_wait().unwrap(), Option::is_some).unwrap().success());
+    assert_eq!(fs::read_to_string(cluster.scratch("note")).unwrap(), "noted\n");
+}

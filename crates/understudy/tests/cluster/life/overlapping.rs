@@ -1,0 +1,80 @@
+//! Commands that overlap each other, or a move.
+
+use std::fs;
+use std::io::Read;
+use std::process::Child;
+use std::time::{Duration, Instant};
+
+use lab::dev::{Layout, Machine};
+use rustix::process::{Signal, kill_process};
+
+use super::three_nodes;
+use crate::harness::{TestCluster, await_value};
+
+/// Starts a command, and ends it once the program has said that it got its `SIGTERM`.
+fn interrupt_after_sigterm(cluster: &TestCluster, arguments: &str) {
+    await_value(|| cluster.ok("logs app"), |log| log.contains("ready"));
+    let mut command: Child = cluster.command(arguments).spawn().unwrap();
+    await_value(|| cluster.ok("logs app"), |log| log.contains("got TERM"));
+    command.kill().and_then(|()| command.wait()).unwrap();
+}
+
+#[test]
+fn an_interrupted_update_is_finished_by_a_primary_that_joined_after_it() {
+    let cluster = TestCluster::with(Layout { nodes: 6, ..Layout::default() });
+    let program = "trap \"echo got TERM; told=1\" TERM; echo ready; until [ $told ] && [ -e /tmp/go ]; do sleep 0.1; done";
+    fs::write(cluster.scratch("version"), "1").unwrap();
+    cluster.ok(&format!("run app --copy version:/version -- sh -c '{program}'"));
+    fs::write(cluster.scratch("version"), "2").unwrap();
+    interrupt_after_sigterm(&cluster, "update app --grace 1h --copy version:/version");
+
+    cluster.ok(&format!("drain {}", cluster.status("app").members.map(|node| node.to_string()).join(" ")));
+    // The program may end before this has.
+    cluster.command("exec app -- touch /tmp/go").output().unwrap();
+    await_value(|| cluster.command("exec app -- cat /version").output().unwrap(), |it| it.stdout == b"2");
+}
+
+#[test]
+fn a_shorter_grace_hurries_a_stop_and_a_new_limit_does_not() {
+    let cluster = three_nodes();
+    let program = "import signal, socket, time; signal.signal(15, lambda *_: print('got TERM', flush=True)); \
+                   door = socket.create_server(('', 9)); print('ready', flush=True); time.sleep(600)";
+    cluster.ok(&format!("run app -- /usr/bin/python3 -c \"{program}\""));
+    let mut client = cluster.connect("app", 9);
+    interrupt_after_sigterm(&cluster, "stop app --grace 1h");
+
+    let mut update = cluster.command("update app --grace 0 --memory 3G").spawn().unwrap();
+    let intent = || cluster.fleet().services.into_values().next().unwrap().intent;
+    assert_eq!(await_value(intent, |intent| intent.revision == 2).grace, Duration::from_secs(3600));
+    update.kill().and_then(|()| update.wait()).unwrap();
+
+    cluster.ok("rm app --force");
+    client.set_nonblocking(true).unwrap();
+    assert_eq!(client.read(&mut [0]).map_err(|error| error.kind()), Err(std::io::ErrorKind::ConnectionReset));
+}
+
+#[test]
+fn a_node_takes_a_new_replica_at_once_after_many_were_removed_behind_its_back() {
+    let cluster = three_nodes();
+    let names = Vec::from_iter((0..16).map(|number| format!("s{number}")));
+    fs::write(
+        cluster.scratch("many"),
+        String::from_iter(names.iter().map(|name| format!("{name} -- sleep 600\n"))),
+    )
+    .unwrap();
+    cluster.ok("apply -f many");
+    // It then finds a new revision of each, whose spec nobody gives out any more.
+    let daemon = cluster.processes(Machine::Node(3), "understudy")[0];
+    kill_process(daemon, Signal::STOP).unwrap();
+    let fleet = cluster.fleet();
+    cluster.as_operator(async |operator| {
+        operator.retire(&fleet, &Vec::from_iter(fleet.services.values()), Duration::ZERO).await
+    });
+    kill_process(daemon, Signal::CONT).unwrap();
+
+    await_value(|| cluster.fleet().reports.len(), |alive| *alive == 3);
+    let began = Instant::now();
+    cluster.ok("run next -- sleep 600");
+    await_value(|| cluster.node("n3".parse().unwrap()).replicas, |replicas| *replicas == 1);
+    assert!(began.elapsed() < Duration::from_secs(20), "{:?}", began.elapsed());
+}
