@@ -1,7 +1,7 @@
 //! `understudy recover`
 
 use anyhow::{Context, Result, anyhow, ensure};
-use control::client::POLL;
+use control::client::{Cluster, POLL};
 use control::fleet::Scope;
 use control::health::State;
 use control::home::Home;
@@ -14,6 +14,9 @@ use crate::operator::{print_table, with_cluster};
 const ROLLBACK_WARNING: &str =
     "If either disk was rolled back, as from a snapshot or a backup, answered updates are lost.";
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+const REPEAT_EVERY: Duration = Duration::from_millis(250);
+/// How long an order may be refused before the command gives up.
+const REFUSED_FOR: Duration = Duration::from_secs(10);
 
 /// Show what each copy of a holding service has, and go on from the best if told to
 #[derive(clap::Args)]
@@ -63,17 +66,33 @@ pub fn main(home: &Home, Arguments { name, accept_loss, trust_disks }: Arguments
         let sound = Vec::from_iter(usable.filter(|(copy, _)| !copy.was_set_aside).map(|(_, node)| node));
         if trust_disks {
             println!("\nWarning: going on from the disks that answer. {ROLLBACK_WARNING}");
-            let ask = async |node: &NodeId| cluster.trust_disks(fleet, service, *node).await;
-            let answers = join_all(sound.iter().map(ask)).await.into_iter();
-            let answer = answers.reduce(Result::or).unwrap_or_else(|| Err(anyhow!("no sound copy answers")));
-            answer.with_context(|| format!("{name} can't go on so: see `understudy recover {name}`"))?;
+            let order = async || {
+                let ask = async |node: &NodeId| cluster.trust_disks(fleet, service, *node).await;
+                let answers = join_all(sound.iter().map(ask)).await.into_iter();
+                answers.reduce(Result::or).unwrap_or_else(|| Err(anyhow!("no sound copy answers")))
+            };
+            let cannot = || format!("{name} can't go on so: see `understudy recover {name}`");
+            order().await.with_context(cannot)?;
+            let state = insist(&cluster, name, order).await.with_context(cannot)?;
+            println!("\n{name} goes on from its disks, and is {state}");
         } else if accept_loss {
             cluster.recover(fleet, service, best).await?;
+            let prolong = async |span| cluster.prolong_recovery(fleet, service, best, span).await;
+            let outcome = insist(&cluster, name, async || Ok(prolong(RECOVERY_TIMEOUT).await?)).await;
+            // If this is not heard, the order lapses all the same.
+            let _ = prolong(Duration::ZERO).await;
+            match outcome.with_context(|| format!("the order to go on from {best} has ended"))? {
+                state if prolong(Duration::ZERO).await.is_ok() => {
+                    println!("\n{name} goes on from the copy on {best}, and is {state}")
+                }
+                state => println!("\n{name} goes on from a better copy than that on {best}, and is {state}"),
+            }
         } else {
             println!("\nThe best copy is on {best}. Nothing has been changed.");
-            if sound.len() > 1 && copies.iter().any(|(_, copy)| copy.is_err()) {
+            if sound.len() > 1 {
                 println!(
-                    "`understudy recover {name} --trust-disks` goes on from the copies that answer, with all connections.\n\
+                    "Unless `understudy status {name}` says that later answers were given, or were only in memory,\n\
+                     `understudy recover {name} --trust-disks` goes on from the copies that answer, with all connections.\n\
                      {ROLLBACK_WARNING}"
                 );
             }
@@ -81,23 +100,41 @@ pub fn main(home: &Home, Arguments { name, accept_loss, trust_disks }: Arguments
                 "If no better copy will come back, `understudy recover {name} --accept-loss` goes on from this one:\n\
                  later answers are forgotten, and connections are reset."
             );
-            return Ok(());
         }
+        Ok(())
+    })
+}
 
-        let source = if trust_disks { "its disks".to_owned() } else { format!("the copy on {best}") };
+/// Repeats an order until the service no longer holds. Replicas forget one that is not repeated.
+async fn insist(cluster: &Cluster, name: ServiceName, repeat: impl AsyncFn() -> Result<()>) -> Result<State> {
+    let keep_up = async {
+        let mut last_taken = Instant::now();
+        loop {
+            sleep(REPEAT_EVERY).await;
+            match repeat().await {
+                Ok(()) => last_taken = Instant::now(),
+                // It is also refused once the service is on its way back.
+                Err(error) if last_taken.elapsed() > REFUSED_FOR => return error,
+                Err(_) => {}
+            }
+        }
+    };
+    let watch = async {
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         loop {
             let survey = cluster.survey(Scope::Service(name)).await?;
-            let state = survey.fleet.health(survey.service(name)?).state(true);
-            if state != State::Holding {
-                println!("\n{name} goes on from {source}, and is {state}");
-                return Ok(());
+            let service = survey.service(name)?;
+            let health = survey.fleet.health(service);
+            if health.is_serving() {
+                return Ok(health.state(true));
             }
-            ensure!(
-                Instant::now() < deadline,
-                "{name} goes on from {source} once it has a backup: see `understudy status {name}`"
-            );
+            let troubles = health.troubles(&service.placement.members).join("; ");
+            ensure!(Instant::now() < deadline, "{name} still holds: {troubles}");
             sleep(POLL).await;
         }
-    })
+    };
+    tokio::select! {
+        state = watch => state,
+        refusal = keep_up => Err(refusal),
+    }
 }

@@ -127,13 +127,30 @@ impl<'a> Health<'a> {
         voting.map(|(node, _)| node).filter(is_current)
     }
 
-    /// Whether the group could take in a new member. A lone founder or recovered copy can.
+    /// Whether the group could take in a new member.
     /// This takes the primary's word, since a node that has lost only etcd still votes.
     pub fn can_change(&self) -> bool {
         self.primarys_report().is_some_and(|(_, primary)| {
             let voters = || primary.members.iter().filter(|member| member.voter);
             voters().filter(|voter| voter.current).count() > voters().count() / 2
         })
+    }
+
+    /// Whether an operator has told one copy to go on, which it can't without a second machine.
+    pub fn is_recovering(&self) -> bool {
+        self.replicas().any(|(_, replica)| replica.recovering)
+    }
+
+    pub fn is_forked(&self, node: NodeId) -> bool {
+        self.replicas().any(|(from, replica)| from == node && replica.forked)
+    }
+
+    /// Whether each of `members` has the group's membership on its disk, and knows this placement. Until then
+    /// one of them may need a replica that is leaving, to rally or to learn of the newcomer.
+    pub fn have_all_moved(&self, members: &[NodeId], generation: u64) -> bool {
+        let knows =
+            |node: &NodeId| self.replicas().any(|(from, it)| from == *node && it.generation >= generation);
+        self.primarys_report().is_some_and(|(_, primary)| !primary.changing) && members.iter().all(knows)
     }
 
     /// Whether output is being released.

@@ -11,6 +11,7 @@ use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::refusal::{self, Reason};
 use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Sought, Source, Stamp};
 use wire::{NodeId, Term};
+use wire::witness::Purpose;
 
 use crate::Service;
 use crate::clients::ClientPacket;
@@ -19,6 +20,7 @@ use crate::fence::Fence;
 use crate::gateway::Shared;
 use crate::late::LateAcks;
 use crate::replay::{KEPT_FOR, Replay, Urgency};
+use crate::witness::{Lineage, Witness};
 
 /// With no grant for this long, the primary is asked for one. After as long again, all replicas are.
 const FIRST_ASK: Duration = Duration::from_millis(100);
@@ -48,6 +50,7 @@ const LEAST_REPLAY_BYTES: usize = 256 << 10;
 pub(crate) struct Forwarder {
     pub service: Service,
     fence: Fence,
+    witness: Witness,
     hop: Option<Hop>,
     admitted: Admitted,
     held: VecDeque<Held>,
@@ -110,6 +113,7 @@ impl Forwarder {
         Self {
             service,
             fence: Fence::new(session),
+            witness: Witness::default(),
             hop: None,
             admitted: Admitted::default(),
             held: VecDeque::new(),
@@ -180,10 +184,16 @@ impl Forwarder {
         from: SocketAddr,
         message: Outbound,
     ) {
+        if self.bear_witness(now, shared, from, &message) {
+            return;
+        }
         let is_answer = message.body == OutboundBody::Answer;
         let mut must_replay = match self.fence.observe(message.term) {
             Ordering::Less => {
                 shared.counters.fenced += 1;
+                if matches!(message.body, OutboundBody::Announce { .. }) {
+                    self.show_record(now, shared, from, None);
+                }
                 return;
             }
             Ordering::Equal => self.choose_hop(now, from, message.relayed, is_answer),
@@ -197,6 +207,7 @@ impl Forwarder {
             }
         };
         let granted = message.grant.and_then(|stamp| self.fence.grant(now, stamp, is_answer));
+        granted.inspect(|_| self.witness.note_granted());
         // A grant on a packet may be for a stamp that went another way than the hop.
         let granted = granted.filter(|_| is_answer || !self.is_seeking());
         if granted.is_some_and(|made| self.note_granted(now, made)) {
@@ -229,8 +240,48 @@ impl Forwarder {
                 shared.clients.note_taken(self.service.id, flow, TcpSeqNumber(syn as i32))
             }
             OutboundBody::Probe => self.claim(now, shared, from, Vec::new()),
-            OutboundBody::Answer | OutboundBody::Placed(_) => {}
+            OutboundBody::Announce { .. } if !self.witness.is_complete() && self.wait.is_none() => {
+                self.send(now, shared, from, InboundBody::Ask)
+            }
+            OutboundBody::Answer
+| OutboundBody::Placed(_)
+            | OutboundBody::Announce { .. }
+            | OutboundBody::Record { .. }
+            | OutboundBody::Question(_) => {}
         }
+    }
+
+    /// Returns whether that is all that is to be done with the message.
+    fn bear_witness(
+        &mut self,
+        now: Moment,
+        shared: &mut Shared,
+        from: SocketAddr,
+        message: &Outbound,
+    ) -> bool {
+        if let OutboundBody::Question(question) = message.body {
+            self.witness.consider(question.purpose);
+            if let Some(hop) = self.hop.filter(|_| question.purpose == Purpose::Recover) {
+                self.send(now, shared, hop.address, InboundBody::Ask);
+            }
+            self.show_record(now, shared, from, Some(question.number));
+            return true;
+        }
+        let lineage = self.witness.hear(message);
+        let is_answered = lineage != Lineage::Sound || matches!(message.body, OutboundBody::Record { .. });
+        shared.counters.fenced += u64::from(lineage == Lineage::Forked);
+        match lineage {
+            // The earlier term in this makes the primary announce itself.
+            Lineage::Unknown => self.claim(now, shared, from, Vec::new()),
+            _ if is_answered => self.show_record(now, shared, from, None),
+            _ => {}
+        }
+        is_answered
+    }
+
+    fn show_record(&self, now: Moment, shared: &mut Shared, to: SocketAddr, question: Option<u64>) {
+        let record = self.witness.record(self.fence.is_open(now));
+        self.send(now, shared, to, InboundBody::Witness { question, record });
     }
 
     /// The service may have moved while this gateway had no etcd. The sender can prove that, and learns nothing here.

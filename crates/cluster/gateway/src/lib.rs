@@ -13,6 +13,7 @@ mod forwarder;
 mod gateway;
 mod late;
 mod replay;
+mod witness;
 
 pub use daemon::{Config, Daemon, Handle};
 pub use egress::Daemons;

@@ -155,6 +155,8 @@ pub enum Question {
     },
     Surviving,
     Recover,
+    /// Keeps that order good for so long from now.
+    ProlongRecovery(Duration),
     TrustDisks,
 }
 

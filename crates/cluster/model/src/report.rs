@@ -26,6 +26,15 @@ pub struct Report {
     pub revision: u64,
     /// Why no output can be released, when this replica knows that none can.
     pub holding: Option<String>,
+    /// Whether an operator's order stands to go on from this copy, which waits for a second machine.
+    #[serde(default)]
+    pub recovering: bool,
+    /// Whether its copy has epochs that the service went on without. Only an operator gives those up.
+    #[serde(default)]
+    pub forked: bool,
+    /// On a primary: whether some voter has yet to store the membership, and so may need a replica that has left.
+    #[serde(default)]
+    pub changing: bool,
     /// Why its disk takes no writes. The replica keeps what it has in memory, and can't vote meanwhile.
     #[serde(default)]
     pub disk_error: Option<String>,

@@ -325,7 +325,8 @@ impl Process {
         };
         let (path, program) = (self.path(), self.service.program_mut()?);
         program.budget.path = path;
-        Some(program.plan(Instant::now(), group))
+        let plan = program.plan(Instant::now(), group);
+        Some(Plan { takes_input: plan.takes_input || self.replica.awaits_gateways(), ..plan })
     }
 
     fn path(&self) -> Path {
@@ -356,13 +357,15 @@ impl Process {
 
     fn cut_if_due(&mut self) -> Result<()> {
         let index = self.plan().filter(|plan| plan.cuts).and(self.replica.next_epoch());
+        let is_awaited = self.service.has_files_requests();
         let (Some(index), Role::Primary(program, term)) = (index, &mut self.service.role) else {
             return Ok(());
         };
         if !program.prepare_cut() {
             return Ok(());
         }
-        let epoch = program.cut(index, &mut self.counters)?;
+        let mut epoch = program.cut(index, &mut self.counters)?;
+        epoch.is_reported |= is_awaited;
         if !epoch.output.is_empty() {
             self.sharing.note_work(Instant::now());
         }

@@ -1,7 +1,7 @@
 //! The [`Replica`], which reads no clock, on the host's time.
 
 use std::ops::Deref;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use replica::{Action, Epoch, Input, Replica};
@@ -50,7 +50,7 @@ impl TimedReplica {
     /// Starts a new service's group: from nothing, or from the image that `is_imported`.
     pub fn found(&mut self, now: Instant, is_imported: bool) -> Result<()> {
         if is_imported {
-            self.replica.recover(self.clock.moment(now), 0)?;
+            self.replica.found_on_import(self.clock.moment(now))?;
         } else if let Err(refusal) = self.replica.create(self.clock.moment(now)) {
             tracing::warn!("not founding a group: {refusal}");
         }
@@ -59,6 +59,10 @@ impl TimedReplica {
 
     pub fn trust_disks(&mut self) -> Result<()> {
         Ok(self.replica.trust_disks(self.clock.now())?)
+    }
+
+    pub fn prolong_recovery(&mut self, span: Duration) -> Result<()> {
+        Ok(self.replica.prolong_recovery(self.clock.now(), span)?)
     }
 
     pub fn recover(&mut self) -> Result<()> {

@@ -100,6 +100,14 @@ impl Replica {
             local.timeline = Timeline::of(leader_state.term);
         }
         local.note_leases(now, leader_state.leases);
+        // All that earlier terms have committed comes before a term's first entry.
+        let committed = local.consensus.committed_position();
+        local.forked |= committed.term < leader_state.term && committed.index >= leader_state.opening;
+        local.forked &= !local.is_foreign();
+        if local.forked {
+            self.following = None;
+            return None;
+        }
 
         self.following.take_if(|following| following.leader != from || !following.confirmed);
         let following = self.following.get_or_insert_with(|| Following {
@@ -136,6 +144,10 @@ impl Replica {
         if self.on_leader_state(now, from, leader_state).is_none() {
             return;
         }
+        if self.local.image_state() == ImageState::Whole && self.contradicts_commit(previous, &entries) {
+            (self.local.forked, self.following) = (true, None);
+            return;
+        }
         let takes_entries = self.local.image_state() == ImageState::Whole && !self.local.is_overfull();
         let outcome = takes_entries.then(|| self.append(previous, entries));
         let Some(following) = &mut self.following else { return };
@@ -156,6 +168,15 @@ impl Replica {
             following.applies_at = now + batches::LONGEST;
             self.commit_matched(leader_state.committed);
         }
+    }
+
+    /// Whether the primary's log has another entry in the place of one that is committed here.
+    fn contradicts_commit(&self, previous: Position, entries: &[Entry]) -> bool {
+        let (log, committed) = (self.local.log(), self.local.consensus.committed());
+        let differs =
+            |it: Position| log.term(it.index).map_or(it.term > log.base().term, |term| term != it.term);
+        let positions = [previous].into_iter().chain(entries.iter().map(Entry::position));
+        positions.take_while(|position| position.index <= committed).any(differs)
     }
 
     fn append(&mut self, mut previous: Position, mut entries: Vec<Entry>) -> Result<(), Gap> {

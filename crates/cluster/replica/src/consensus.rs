@@ -5,7 +5,7 @@
 
 use wire::Term;
 
-use crate::entry::{Kind, encode};
+use crate::entry::Kind;
 use crate::log::Log;
 use crate::membership::Membership;
 use crate::{Entry, Position, ReplicaId};
@@ -55,6 +55,18 @@ impl Consensus {
 
     pub fn committed(&self) -> u64 {
         self.committed
+    }
+
+    pub fn committed_position(&self) -> Position {
+        Position {
+            term: self.log.term(self.committed).expect("the log begins at a commit"),
+            index: self.committed,
+        }
+    }
+
+    /// The memberships that may be in force, for all that this replica knows.
+    pub fn possible_memberships(&self) -> impl Iterator<Item = &Membership> + Clone {
+        self.log.memberships_from(self.committed)
     }
 
     pub fn role(&self) -> RaftRole {
@@ -130,7 +142,7 @@ impl Consensus {
 
     /// Each term begins with a membership, since only an entry of its own can commit those of earlier terms.
     pub fn open_term(&mut self, membership: &Membership) -> &Entry {
-        self.propose(Kind::Membership, encode(membership))
+        self.propose(Kind::Membership, membership.encode())
     }
 
     pub fn propose(&mut self, kind: Kind, content: Vec<u8>) -> &Entry {
@@ -154,13 +166,15 @@ impl Consensus {
         Ok(Some(first_new))
     }
 
-    /// On a leader: commits what a quorum has stored. An earlier term's entry could still be replaced though
-    /// a quorum has it, so it commits only with one of this term.
-    pub fn commit_stored(&mut self, stored: impl Fn(ReplicaId) -> u64) {
+    /// On a leader: what a quorum has stored. An earlier term's entry could still be replaced though
+    /// a quorum has it, so it counts only with one of this term.
+    pub fn reached(&self, stored: impl Fn(ReplicaId) -> u64) -> Option<u64> {
         let reached = self.log.membership().quorum_reached(|voter| stored(voter.id));
-        if self.log.term(reached) == Some(self.term) {
-            self.commit_to(reached);
-        }
+        (self.log.term(reached) == Some(self.term)).then_some(reached)
+    }
+
+    pub fn commit_stored(&mut self, stored: impl Fn(ReplicaId) -> u64) {
+        self.commit_to(self.reached(stored).unwrap_or(0));
     }
 
     /// On a follower: `index` must be known to match the leader's log.
@@ -196,7 +210,7 @@ mod tests {
     fn follower(voters: &[u64], outgoing: &[u64]) -> Consensus {
         let member = |number: &u64| Member { node: format!("n{number}").parse().unwrap(), id: id(*number) };
         let [voters, outgoing] = [voters, outgoing].map(|set| set.iter().map(member).collect());
-        let membership = Membership { voters, outgoing, generation: 0 };
+        let membership = Membership { voters, outgoing, ..Membership::default() };
         let log = Log::after(&Summary { position: at(1, 1), membership, epoch_term: None });
         let mut consensus = Consensus::new(id(1), log, Term(1), None);
         assert!(consensus.append(at(1, 1), epochs(&[at(1, 2), at(1, 3)])).is_ok());

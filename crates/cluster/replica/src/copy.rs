@@ -3,6 +3,7 @@
 use sabotage::Bug;
 use state::Moment;
 use wire::NodeId;
+use wire::witness::TERMS_SKIPPED;
 
 use crate::consensus::Consensus;
 use crate::entry::{Summary, Timeline};
@@ -15,6 +16,7 @@ use crate::{Action, Mark, Position, Replica};
 pub(crate) struct Copying {
     source: NodeId,
     from_primary: bool,
+    whole: bool,
     timeline: Timeline,
 }
 
@@ -34,7 +36,8 @@ impl Replica {
         let whole = match local.image_state() {
             ImageState::Copying => return,
             ImageState::Whole if has_base => return self.note_matched(base.index),
-            ImageState::Whole => false,
+            // A rally that did without this replica may have left out the end of its image, which nobody ever saw.
+            ImageState::Whole => base.term.0 >= local.consensus.committed_position().term.0 + TERMS_SKIPPED,
             ImageState::Foreign => true,
         };
         let avoid = self.failed_copies % 2 == 1 || local.suspects(source) || source == local.config.node;
@@ -43,6 +46,7 @@ impl Replica {
         local.copying = Some(Copying {
             source,
             from_primary: source == from.node,
+            whole,
             timeline: Timeline::of(leader_state.term),
         });
         local.actions.push_back(Action::Copy { source, whole });
@@ -73,9 +77,9 @@ impl Replica {
             return self.on_copy_failed();
         } else {
             let (term, vote) = (local.term(), local.consensus.vote());
-            let kept = if same_history { local.consensus.committed() } else { 0 };
+            let kept = if same_history && !order.whole { local.consensus.committed() } else { 0 };
             local.consensus = Consensus::new(local.config.id, Log::after(&summary), term, vote);
-            local.disk.note_replaced(position.index, kept);
+            local.disk.note_replaced(position, kept);
         }
         (local.settled, local.timeline, local.spoiled) = (summary, order.timeline, false);
         self.failed_copies = 0;

@@ -5,20 +5,32 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use state::Moment;
 use wire::{Durability, Term};
 
-use crate::entry::{Summary, encode};
+use crate::entry::{Summary, decode_with_tail, encode};
+use crate::evidence::Evidence;
 use crate::log::Log;
-use crate::{Action, Config, Entry, Marker, Position, ReplicaId, SyncId};
+use crate::membership::StoreIdentity;
+use crate::{Action, Config, Entry, Malformed, Marker, Position, ReplicaId, SyncId};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct HardState {
     pub term: Term,
     pub vote: Option<ReplicaId>,
-    /// See [`PeerState::was_voter`](crate::message::PeerState::was_voter).
-    pub was_voter: bool,
+    pub store: StoreIdentity,
+}
+
+impl HardState {
+    fn encode(self, evidence: &Evidence) -> Vec<u8> {
+        encode(&((self.term, self.vote, self.store.voted_unnamed), (self.store.name, evidence)))
+    }
+
+    pub fn decode(meta: &[u8]) -> Result<(Self, Evidence), Malformed> {
+        let ((term, vote, voted_unnamed), (name, evidence)) =
+            decode_with_tail(meta).ok_or(Malformed("term and vote"))?;
+        Ok((Self { term, vote, store: StoreIdentity { voted_unnamed, name } }, evidence))
+    }
 }
 
 struct PendingSync {
@@ -38,7 +50,10 @@ pub(crate) struct Disk {
     durable: u64,
     written_hard_state: HardState,
     durable_hard_state: HardState,
+    written_evidence: Evidence,
     marker: Marker,
+    /// Whether the marker names less than the host was last told.
+    is_marker_lowered: bool,
     /// The first and last entry that wait for the disk although the service's durability is `memory`.
     demanded: Option<(u64, u64)>,
     /// Set while the disk needs the image. Up to this index, it has that image's past.
@@ -63,6 +78,8 @@ impl Disk {
             durable: 0,
             written_hard_state: hard_state,
             durable_hard_state: HardState::default(),
+            written_evidence: Evidence::default(),
+            is_marker_lowered: false,
             demanded: (last > 0).then_some((1, last)),
             basis: None,
             needs_sync: last > 0 || hard_state != HardState::default(),
@@ -86,8 +103,8 @@ impl Disk {
         (self.durability == Durability::Disk).then_some(self.marker)
     }
 
-    pub fn holds_vote(&self, term: Term, vote: Option<ReplicaId>) -> bool {
-        (self.durable_hard_state.term, self.durable_hard_state.vote) == (term, vote)
+    pub fn holds(&self, hard_state: HardState) -> bool {
+        self.durable_hard_state == hard_state
     }
 
     /// How far the disk's log goes, unless it has to be replaced.
@@ -107,12 +124,15 @@ impl Disk {
 
     /// Entries after `kept` that a later primary replaces can never commit, so the marker may let them go.
     pub fn note_dropped_after(&mut self, kept: Position) {
-        let pending = self.syncs.iter_mut().filter_map(|sync| sync.last.as_mut());
-        pending
-            .chain([&mut self.marker.stored])
-            .filter(|last| last.index > kept.index)
-            .for_each(|last| *last = kept);
+        self.lower_marker(kept);
         self.forget_after(kept.index);
+    }
+
+    /// The disk's log may soon end here, and must not be taken for an old copy then.
+    fn lower_marker(&mut self, to: Position) {
+        self.is_marker_lowered |= to < self.marker.stored;
+        let pending = self.syncs.iter_mut().filter_map(|sync| sync.last.as_mut());
+        pending.chain([&mut self.marker.stored]).for_each(|last| *last = to.min(*last));
     }
 
     fn forget_after(&mut self, index: u64) {
@@ -127,8 +147,10 @@ impl Disk {
             self.demanded.filter(|(first, _)| *first <= index).map(|(first, last)| (first, last.min(index)));
     }
 
-    /// The log was replaced by an image at `index`, which grew from the log's entries up to `kept`.
-    pub fn note_replaced(&mut self, index: u64, kept: u64) {
+    /// The log was replaced by an image at `position`, which grew from the log's entries up to `kept`.
+    pub fn note_replaced(&mut self, position: Position, kept: u64) {
+        let index = position.index;
+        self.lower_marker(position);
         self.basis = Some(self.basis.unwrap_or(self.written).min(kept));
         self.forget_after(0);
         self.demanded = (index > 0).then_some((1, index));
@@ -149,14 +171,21 @@ impl Disk {
     pub fn write(
         &mut self,
         now: Moment,
-        hard_state: HardState,
+        (hard_state, evidence): (HardState, &Evidence),
         log: &Log,
         image: Option<&Summary>,
         actions: &mut VecDeque<Action>,
     ) {
-        if hard_state != self.written_hard_state {
-            actions.push_back(Action::SetMeta(encode(&hard_state)));
-            (self.written_hard_state, self.needs_sync) = (hard_state, true);
+        if std::mem::take(&mut self.is_marker_lowered) {
+            actions.push_back(Action::SetMarker(self.marker()));
+        }
+        // How far the others are is not worth a write of its own.
+        let is_worth_writing = evidence.latest_term() != self.written_evidence.latest_term()
+            || (self.written < log.last().index && *evidence != self.written_evidence);
+        if hard_state != self.written_hard_state || is_worth_writing {
+            actions.push_back(Action::SetMeta(hard_state.encode(evidence)));
+            (self.written_hard_state, self.written_evidence) = (hard_state, evidence.clone());
+            self.needs_sync = true;
         }
         self.basis = self.basis.or((self.written < log.base().index).then_some(self.written));
         if let Some((image, basis)) = image.zip(self.basis).filter(|_| self.syncs.is_empty()) {

@@ -55,7 +55,7 @@ impl Election {
     }
 
     /// Grows with each try, and varies, so that two voters don't stay in step.
-    fn pause(&mut self) -> Duration {
+    pub fn pause(&mut self) -> Duration {
         self.noise = self.noise.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
         let longest = (FIRST_RETRY * (1 + self.tries.min(8))).min(LAST_RETRY);
         longest / 2 + longest * (self.noise >> 56) as u32 / 512
@@ -86,7 +86,7 @@ impl Replica {
         self.local.could_lead()
             && !self.local.lacks_files
             && self.local.is_voter()
-            && !self.regroup.is_rallying()
+            && !self.local.forked && self.rally.is_none()
     }
 
     fn is_candidate(&self, now: Moment) -> bool {
@@ -159,7 +159,7 @@ impl Replica {
             }
             following.doubt(now);
         }
-        self.trusted(now).is_none() && !self.is_candidate(now) && !self.regroup.is_rallying()
+        self.trusted(now).is_none() && !self.is_candidate(now) && self.rally.is_none()
     }
 
     pub(crate) fn on_vote(

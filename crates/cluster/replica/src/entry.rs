@@ -1,23 +1,17 @@
 //! Entries of the log, and places in it.
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use wire::Term;
 
-use crate::Malformed;
 use crate::membership::Membership;
+use crate::{Malformed, Position};
 
-/// Ordered as logs are compared: the later term wins, and then the longer log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Position {
-    pub term: Term,
-    pub index: u64,
-}
-
-impl Position {
-    pub(crate) fn is_valid(self) -> bool {
-        (self.index == 0) == (self.term.0 == 0) && self.index < 1 << 62 && is_valid_term(self.term)
-    }
+pub(crate) fn is_valid_position(position: Position) -> bool {
+    (position.index == 0) == (position.term.0 == 0)
+        && position.index < 1 << 62
+        && is_valid_term(position.term)
 }
 
 /// Leaves room above, so that no arithmetic on a peer's term can overflow.
@@ -32,7 +26,7 @@ pub(crate) struct Timeline(pub u64);
 
 impl Timeline {
     /// Until 2043, these two keep terms exact for readers of JSON that hold numbers as doubles.
-    const SHIFT: u32 = 24;
+    const SHIFT: u32 = Term::BITS;
     const START_OF_2026: u64 = 1_767_225_600;
 
     pub fn of_time(unix_seconds: u64) -> Self {
@@ -40,11 +34,15 @@ impl Timeline {
     }
 
     pub fn of(term: Term) -> Self {
-        Self(term.0 >> Self::SHIFT)
+        Self(term.timeline())
     }
 
     pub fn first_term(self) -> Term {
         Term(self.0 << Self::SHIFT | 1)
+    }
+
+    pub fn last_term(self) -> Term {
+        Term(self.0 << Self::SHIFT | ((1 << Self::SHIFT) - 1))
     }
 }
 
@@ -81,7 +79,7 @@ impl Entry {
     }
 
     pub(crate) fn membership(&self) -> Option<Membership> {
-        (self.kind()? == Kind::Membership).then(|| postcard::from_bytes(&self.content()).ok())?
+        (self.kind()? == Kind::Membership).then(|| Membership::decode(&self.content()))?
     }
 
     pub(crate) fn position(&self) -> Position {
@@ -116,7 +114,8 @@ impl Entry {
                 kind => kind.is_some(),
             };
             previous = entry.position();
-            if !(follows && readable && previous.is_valid() && entry.committed_before() < entry.index) {
+            if !(follows && readable && is_valid_position(previous) && entry.committed_before() < entry.index)
+            {
                 return Err(Malformed("log entry"));
             }
         }
@@ -165,8 +164,11 @@ impl Summary {
         if position == Position::default() {
             return Ok(Self::default());
         }
-        match postcard::from_bytes::<(Membership, Option<Term>)>(&mark.note) {
-            Ok((membership, epoch_term)) if membership.is_valid() && position.is_valid() => {
+        match decode_with_tail::<(Membership, Option<Term>), _>(&mark.note) {
+            Some(((membership, epoch_term), gateways))
+                if membership.is_valid() && is_valid_position(position) =>
+            {
+                let membership = Membership { gateways, ..membership };
                 Ok(Self { position, membership, epoch_term })
             }
             _ => Err(Malformed("mark")),
@@ -174,7 +176,7 @@ impl Summary {
     }
 
     pub fn to_mark(&self) -> Mark {
-        let note = encode(&(&self.membership, self.epoch_term));
+        let note = encode(&(&self.membership, self.epoch_term, &self.membership.gateways));
         Mark { index: self.position.index, term: self.position.term, note }
     }
 
@@ -185,6 +187,14 @@ impl Summary {
             None => self.epoch_term = Some(entry.term),
         }
     }
+}
+
+/// For what is stored: the first release wrote no tail.
+pub(crate) fn decode_with_tail<T: DeserializeOwned, Tail: DeserializeOwned + Default>(
+    bytes: &[u8],
+) -> Option<(T, Tail)> {
+    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+    Some((value, if rest.is_empty() { Tail::default() } else { postcard::from_bytes(rest).ok()? }))
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {

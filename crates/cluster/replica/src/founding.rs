@@ -1,26 +1,40 @@
 //! Starting a group on request: the service's first, or a new one from the best copy that is left.
 
+use std::time::Duration;
+
 use state::Moment;
 use wire::traffic::LONGEST_LEASE;
+use wire::witness::Purpose;
 use wire::{NodeId, Term};
 
 use crate::entry::Timeline;
+use crate::inquiry::Inquiry;
 use crate::membership::{Member, Membership};
-use crate::{Refusal, Replica, ReplicaId};
+use crate::{Holding, ORDER_LASTS, Refusal, Replica, ReplicaId};
 
 /// The founder waits to hear from a majority of the members-to-be.
-#[derive(Clone, Copy)]
 pub(crate) enum Founding {
     Creation,
-    /// The time of day keeps this timeline above any that the founder hasn't heard of.
+    /// From an image of another service.
+    Import,
     Recovery {
+        /// The time of day keeps this timeline above any that the founder hasn't heard of.
         at_least: Timeline,
+        until: Moment,
+        /// Whether the old group lives on out of this replica's reach.
+        inquiry: Inquiry,
     },
 }
 
 impl Founding {
-    pub fn is_recovery(self) -> bool {
-        matches!(self, Self::Recovery { .. })
+    pub fn holding(&self) -> Option<Holding> {
+        match self {
+            Self::Creation => None,
+            Self::Import => Some(Holding::Recovering),
+            Self::Recovery { inquiry, .. } => {
+                Some(inquiry.leased().map_or(Holding::Recovering, Holding::StillServed))
+            }
+        }
     }
 }
 
@@ -35,20 +49,44 @@ impl Replica {
         self.found(now, Founding::Creation)
     }
 
-    /// Forces a new group from this copy, accepting that answers may be forgotten.
+    /// Starts the group of a service whose image was imported here.
+    pub fn found_on_import(&mut self, now: Moment) -> Result<(), Refusal> {
+        self.check_recovery(now)?;
+        self.found(now, Founding::Import)
+    }
+
+    /// Forces a new group from this copy, accepting that answers may be forgotten. The order is good for
+    /// [`ORDER_LASTS`], and only while no better copy is heard of.
     pub fn recover(&mut self, now: Moment, unix_seconds: u64) -> Result<(), Refusal> {
+        self.check_recovery(now)?;
+        let (at_least, until) = (Timeline::of_time(unix_seconds), now + ORDER_LASTS);
+        let inquiry = Inquiry::new(now, &mut self.local, Purpose::Recover);
+        self.found(now, Founding::Recovery { at_least, until, inquiry })?;
+        self.order_ended = None;
+        Ok(())
+    }
+
+    /// Keeps that order good for `span` from now. Fails, and says why, if it has ended without being carried out.
+    pub fn prolong_recovery(&mut self, now: Moment, span: Duration) -> Result<(), Refusal> {
+        if let Some(Founding::Recovery { until, .. }) = &mut self.founding {
+            (*until, self.stirred) = (now + span.min(ORDER_LASTS), true);
+        }
+        self.order_ended.clone().map_or(Ok(()), Err)
+    }
+
+    fn check_recovery(&self, now: Moment) -> Result<(), Refusal> {
         let is_better = |node: &NodeId| {
             self.state_of(now, *node).is_some_and(|(_, other)| other.whole && other.last > self.last())
         };
-        if !self.is_leaderless(now) {
-            return Err(Refusal::NotHolding);
-        } else if let Some(node) = self.peers().into_iter().find(is_better) {
-            return Err(Refusal::BetterCopy(node));
+        if self.has_primary(now) && self.local.overtaken().is_none() {
+            Err(Refusal::NotHolding)
+        } else if let Some(node) = self.regroup.nodes().find(is_better) {
+            Err(Refusal::BetterCopy(node))
         } else if self.local.spoiled {
-            return Err(Refusal::NotWhole);
+            Err(Refusal::NotWhole)
+        } else {
+            Ok(())
         }
-        let at_least = Timeline::of_time(unix_seconds);
-        self.found(now, Founding::Recovery { at_least })
     }
 
     fn found(&mut self, now: Moment, founding: Founding) -> Result<(), Refusal> {
@@ -68,42 +106,54 @@ impl Replica {
     }
 
     pub(crate) fn advance_founding(&mut self, now: Moment) {
-        let Some(founding) = self.founding else { return };
+        let Some(founding) = &self.founding else { return };
         let nodes = self.founders();
         let present: Vec<_> = nodes.iter().filter_map(|node| self.state_of(now, *node)).collect();
-        let latest = present.iter().map(|(_, peer_state)| peer_state.term).max().unwrap_or_default();
-        let (timeline, overtaken) = match founding {
-            Founding::Creation => (Timeline(0), latest != Term::default()),
-            Founding::Recovery { at_least } => {
-                let has_primary = self.trusted(now).is_some_and(|following| following.confirmed)
-                    || self.primary.as_ref().is_some_and(|primary| !primary.is_isolated());
-                (at_least.max(Timeline(Timeline::of(latest).0 + 1)), has_primary || self.local.spoiled)
-            }
+        let latest =
+            present.iter().map(|(_, its)| its.term).fold(self.local.evidence.latest_term(), Term::max);
+        let next = Timeline(Timeline::of(latest).0 + 1);
+        let outcome = match founding {
+            Founding::Creation if latest == Term::default() => Ok(Timeline(0)),
+            Founding::Creation => Err(Refusal::Exists),
+            Founding::Import => self.check_recovery(now).map(|()| next),
+            Founding::Recovery { until, .. } if now >= *until => Err(Refusal::Lapsed),
+            Founding::Recovery { at_least, .. } => self.check_recovery(now).map(|()| next.max(*at_least)),
         };
+        let timeline = match outcome {
+            Ok(timeline) => timeline,
+            Err(refusal) => return (self.founding, self.order_ended) = (None, Some(refusal)),
+        };
+        if let Some(Founding::Recovery { inquiry, .. }) = &mut self.founding {
+            inquiry.advance(now, &mut self.local);
+            if !inquiry.has_waited(now) || inquiry.leased().is_some() {
+                return;
+            }
+        }
+        let membership = self.first_membership(now, &nodes);
+        if 2 * present.len() > nodes.len() && membership.is_valid() {
+            if !matches!(self.founding.take(), Some(Founding::Creation)) {
+                self.local.note_leases(now, LONGEST_LEASE);
+            }
+            self.abort_copy();
+            self.local.consensus.pledge(timeline.first_term(), self.local.config.id);
+            self.shed_old_roles();
+            self.local.timeline = timeline;
+            self.local.consensus.seize();
+            self.lead(now, &membership, None);
+        }
+    }
+
+    fn first_membership(&self, now: Moment, nodes: &[NodeId]) -> Membership {
         let seat = |(seat, node): (usize, &NodeId)| Member {
             node: *node,
             id: self.state_of(now, *node).map_or(ReplicaId::vacant(seat), |(id, _)| id),
         };
-        let generation =
-            self.local.placement().map_or(self.local.membership().generation, |desired| desired.generation);
-        let membership = Membership {
+        let local = &self.local;
+        Membership {
             voters: nodes.iter().enumerate().map(seat).collect(),
             outgoing: Vec::new(),
-            generation,
-        };
-        if overtaken {
-            self.founding = None;
-        } else if 2 * present.len() > nodes.len() && membership.is_valid() {
-            self.founding = None;
-            self.abort_copy();
-            self.local.consensus.pledge(timeline.first_term(), self.local.config.id);
-            self.shed_old_roles();
-            if founding.is_recovery() {
-                self.local.note_leases(now, LONGEST_LEASE);
-            }
-            self.local.timeline = timeline;
-            self.local.consensus.seize();
-            self.lead(now, &membership, None);
+            generation: local.placement().map_or(local.membership().generation, |desired| desired.generation),
+            gateways: Membership::witnesses(local.gateways.iter().copied()),
         }
     }
 }

@@ -1,11 +1,16 @@
 //! What a replica is told, and what it asks its host to do.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wire::traffic::{Inbound, Outbound};
 use wire::{Durability, GatewayId, NodeId, ServiceId, Term};
 
 use crate::{Entry, Mark, Marker, Message, ReplicaId};
+
+/// An operator's order is good for this long, and its command repeats it. So it ends with the command.
+pub const ORDER_LASTS: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -75,6 +80,8 @@ pub struct Epoch {
     pub payload: Vec<u8>,
     /// Whether the program asked in this epoch for data to be saved, as with `fsync`.
     pub synced: bool,
+    /// Whether an operator may learn of it, as from a command's result or the log. No gateway sees that happen.
+    pub is_reported: bool,
     /// IP packets, to be held until the epoch commits.
     pub output: Vec<Bytes>,
 }
@@ -211,6 +218,10 @@ pub enum Refusal {
     NoMajority,
     #[error("the last answers were only in memory that is lost")]
     MemoryLost,
+    #[error("{0} knows of later answers than these copies have")]
+    AnswersLost(String),
+    #[error("the order has run out")]
+    Lapsed,
 }
 
 /// Bytes from a disk or a peer that make no sense.

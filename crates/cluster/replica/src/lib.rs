@@ -10,7 +10,8 @@
 //! | a lost primary is replaced | `election`, `backoff` |
 //! | replicas are added, copied and removed | `primary/reconfiguration`, `copy` |
 //! | a replica keeps its vote through a restart | `marker` |
-//! | a group starts, survives a power cut, or is recovered | `regroup`, `founding` |
+//! | a group starts, survives a power cut, or is recovered | `regroup`, `rally`, `founding` |
+//! | an old disk is noticed | `evidence`, `inquiry`, `primary/witness` |
 
 #![forbid(unsafe_code)]
 
@@ -21,8 +22,10 @@ mod copy;
 mod disk;
 mod election;
 mod entry;
+mod evidence;
 mod founding;
 mod gone;
+mod inquiry;
 mod interface;
 mod local;
 mod log;
@@ -31,16 +34,18 @@ mod membership;
 mod message;
 mod output;
 mod primary;
+mod rally;
 mod regroup;
 mod replica;
 mod status;
 
-pub use entry::{Entry, Mark, Position};
+pub use entry::{Entry, Mark};
 pub use interface::{
-    APPLIED_AT_ONCE, Action, Config, Desired, Epoch, Input, Limits, Malformed, Refusal, Saved, Start, SyncId,
+APPLIED_AT_ONCE,     Action, Config, Desired, Epoch, Input, Limits, Malformed, ORDER_LASTS, Refusal, Saved, Start, SyncId,
 };
 pub use marker::Marker;
 pub use membership::ReplicaId;
 pub use message::Message;
 pub use replica::Replica;
 pub use status::{Holding, MemberStatus, Role, Status};
+pub use wire::witness::Position;

@@ -5,16 +5,18 @@ use std::time::Duration;
 
 use state::Moment;
 use wire::traffic::LONGEST_LEASE;
+use wire::witness::Record;
 use wire::{Durability, GatewayId, NodeId, Term};
 
 use crate::consensus::{Consensus, RaftRole};
 use crate::copy::Copying;
 use crate::disk::{Disk, HardState};
 use crate::entry::{Kind, Summary, Timeline};
+use crate::evidence::Evidence;
 use crate::log::Log;
-use crate::membership::{Member, Membership};
+use crate::membership::{Member, Membership, StoreIdentity};
 use crate::message::{Body, Hello, ImageState, PeerState};
-use crate::{APPLIED_AT_ONCE, Action, Config, Desired, Entry, Malformed, Message, ReplicaId, Saved, SyncId};
+use crate::{APPLIED_AT_ONCE, Action, Config, Desired, Entry, Malformed, Message, Position, ReplicaId, Saved, SyncId};
 
 /// Messages that wait for the disk. Their senders repeat them, so the oldest can go.
 const MAX_WAITING: usize = 32;
@@ -30,11 +32,18 @@ pub(crate) struct Local {
     pub copying: Option<Copying>,
     /// An import left the image in a state that the log can't vouch for.
     pub spoiled: bool,
-    pub was_voter: bool,
+    /// It has committed what its primary's log lacks, and keeps that until there is a new timeline.
+    pub forked: bool,
+    pub store: StoreIdentity,
+    pub evidence: Evidence,
     /// Whether it has the id of the process before it.
     pub is_resumed: bool,
     /// The last term that this replica led.
     pub authored: Option<Term>,
+    /// The entry before that term's first.
+    pub follows: Position,
+    /// How far a quorum has stored that term. It is committed once it has the witness that it needs.
+    pub reached: u64,
     /// Whether its predecessor chose to give it that term.
     pub handed_over: bool,
     /// See [`PeerState::electable`].
@@ -50,6 +59,8 @@ pub(crate) struct Local {
     pub busy: Vec<NodeId>,
     pub suspected: Vec<NodeId>,
     pub gateways: Vec<GatewayId>,
+    /// Starts at random, so that no answer to an earlier process passes for one to this.
+    pub last_question: u64,
 
     pub actions: VecDeque<Action>,
     waiting_for_disk: VecDeque<Action>,
@@ -58,8 +69,8 @@ pub(crate) struct Local {
 
 impl Local {
     pub fn new(mut config: Config, saved: Saved) -> Result<Self, Malformed> {
-        let read = |meta: Vec<u8>| postcard::from_bytes(&meta).map_err(|_| Malformed("term and vote"));
-        let hard_state: HardState = saved.meta.map(read).transpose()?.unwrap_or_default();
+        let (hard_state, evidence) =
+            saved.meta.as_deref().map(HardState::decode).transpose()?.unwrap_or_default();
         let settled = Summary::read(&saved.mark)?;
         Entry::check_all(settled.position, &saved.entries)?;
         let committed = saved.entries.iter().map(Entry::committed_before).max().unwrap_or(0);
@@ -67,8 +78,13 @@ impl Local {
         saved.entries.into_iter().for_each(|entry| log.push(entry));
         let last = log.last();
         // With durability `memory`, acknowledgements never waited for the disk.
-        let marker = saved.marker.filter(|it| config.durability == Durability::Disk && it.vouches_for(&log));
-        config.id = marker.map_or(config.id, |marker| marker.id);
+        let found = saved.marker.filter(|_| config.durability == Durability::Disk);
+        let marker = found.filter(|it| it.vouches_for(hard_state.store, last));
+        // A disk that its marker disproves is no longer the one that took the seats.
+        let kept = if found == marker { hard_state.store } else { StoreIdentity::default() };
+        let store = StoreIdentity { name: kept.name.or(config.id.store()), ..kept };
+        let fresh_id = store.name.map_or(config.id, |name| config.id.on(name));
+        config.id = marker.map_or(fresh_id, |marker| marker.id);
         let votes = [
             Some((hard_state.term, hard_state.vote)),
             marker.map(|it| (it.term, it.vote)),
@@ -85,14 +101,19 @@ impl Local {
             actions: [Action::SetMarker(disk.marker())].into(),
             disk,
             is_resumed: marker.is_some(),
+            last_question: fresh_id.number(),
             config,
             consensus,
             settled,
             timeline: Timeline::of(last.term),
             copying: None,
             spoiled: false,
-            was_voter: hard_state.was_voter,
+            forked: false,
+            store,
+            evidence,
             authored: None,
+            follows: Position::default(),
+            reached: 0,
             handed_over: false,
             electable: false,
             leases_until: Moment::default(),
@@ -193,11 +214,30 @@ impl Local {
         PeerState {
             term: self.term(),
             last,
-            was_voter: self.was_voter,
+            committed: self.consensus.committed_position(),
+            store: self.store,
             whole: self.is_whole(),
             author: self.authored == Some(last.term),
             electable: self.electable,
             leads: self.consensus.role() == RaftRole::Leader,
+        }
+    }
+
+    /// Who knows that a later term than this replica's has committed something.
+    pub fn overtaken(&self) -> Option<String> {
+        self.evidence.knows_better(Position { term: self.term(), index: u64::MAX })
+    }
+
+    pub fn hear_of_commit(&mut self, position: Position, witness: &str) {
+        if position > self.log().last() {
+            self.evidence.note_committed(position, witness);
+        }
+    }
+
+    pub fn hear_record(&mut self, gateway: GatewayId, record: Record) {
+        self.hear_of_commit(record.committed, gateway.as_str());
+        if record.is_contradicted {
+            self.evidence.note_fork(record.committed.term, gateway.as_str());
         }
     }
 
@@ -252,11 +292,9 @@ impl Local {
     }
 
     pub fn write_to_disk(&mut self, now: Moment) {
-        self.was_voter |= self.is_voter();
-        let hard_state =
-            HardState { term: self.term(), vote: self.consensus.vote(), was_voter: self.was_voter };
+        let meta = (self.hard_state(), &self.evidence);
         let image = Some(&self.settled).filter(|_| self.copying.is_none() && !self.spoiled);
-        self.disk.write(now, hard_state, self.consensus.log(), image, &mut self.actions);
+        self.disk.write(now, meta, self.consensus.log(), image, &mut self.actions);
         if self.is_vote_saved() {
             self.actions.append(&mut self.waiting_for_disk);
         }
@@ -268,9 +306,13 @@ impl Local {
         self.actions.extend(self.disk.marker().map(|marker| Action::SetMarker(Some(marker))));
     }
 
-    /// Nothing that rests on this replica's term or vote leaves before this holds.
+    /// Nothing that rests on this replica's term, its vote or its store's name leaves before this holds.
     pub fn is_vote_saved(&self) -> bool {
-        self.disk.holds_vote(self.term(), self.consensus.vote())
+        self.disk.holds(self.hard_state())
+    }
+
+    fn hard_state(&self) -> HardState {
+        HardState { term: self.term(), vote: self.consensus.vote(), store: self.store }
     }
 
     pub fn send(&mut self, to: Member, body: Body) {
@@ -290,7 +332,8 @@ impl Local {
     }
 
     pub fn greet(&mut self, node: NodeId, wants_answer: bool) {
-        let hello = Hello { peer_state: self.peer_state(), desired: self.desired.clone(), wants_answer };
+        let (desired, evidence) = (self.desired.clone(), self.evidence.clone());
+        let hello = Hello { peer_state: self.peer_state(), desired, evidence, wants_answer };
         self.send_to_node(node, Body::Hello(Box::new(hello)));
     }
 

@@ -51,6 +51,12 @@ impl Log {
         &self.latest_membership().1
     }
 
+    /// The membership in force at `index`, and all later ones.
+    pub fn memberships_from(&self, index: u64) -> impl Iterator<Item = &Membership> + Clone {
+        let in_force = self.memberships.partition_point(|(at, _)| *at <= index).saturating_sub(1);
+        self.memberships[in_force..].iter().map(|(_, membership)| membership)
+    }
+
     pub fn membership_index(&self) -> u64 {
         self.latest_membership().0
     }

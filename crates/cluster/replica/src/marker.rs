@@ -3,12 +3,12 @@
 //! A disk can't show that it is not an old copy of itself. So the host also keeps a marker, in the memory of
 //! its machine, which has each vote and acknowledgement before it leaves. A process that finds on its disk
 //! all that the marker names has forgotten nothing, and is the same voter as the last one.
+//! One that finds less has proof that its disk is old.
 
 use sabotage::Bug;
 use wire::Term;
 
-use crate::entry::Timeline;
-use crate::log::Log;
+use crate::membership::StoreIdentity;
 use crate::{Position, ReplicaId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,13 +35,8 @@ impl Marker {
         Some(Self { id, term: Term(term), vote, stored: Position { term: Term(stored_term), index } })
     }
 
-    /// A log that has an entry has all before it, whichever disk it is from. What is before its base is
-    /// committed, so any entry that the marker names there is in the image, or could never commit.
-    pub(crate) fn vouches_for(&self, log: &Log) -> bool {
-        let (stored, base) = (self.stored, log.base());
-        stored.index == 0
-            || log.contains(stored)
-            || (stored.index < base.index && Timeline::of(stored.term) == Timeline::of(base.term))
-            || sabotage::is(Bug::KeepVoteOnOldDisk)
+    /// A log that goes as far as `stored`, or into a later term, has all that was committed with this voter's help.
+    pub(crate) fn vouches_for(&self, store: StoreIdentity, last: Position) -> bool {
+        (store.was_of(self.id) && last >= self.stored) || sabotage::is(Bug::KeepVoteOnOldDisk)
     }
 }

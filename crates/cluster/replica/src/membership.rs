@@ -1,17 +1,57 @@
 //! Who votes.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
-use wire::NodeId;
+use wire::{GatewayId, NodeId};
+
+use crate::entry::{decode_with_tail, encode};
 
 /// A voter. A replica that restarts, and may have forgotten something, comes back with another id.
+/// The upper half is the name of the store that it runs on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReplicaId(NonZeroU64);
 
+/// Random, and kept until the store is lost or proved to be an old copy of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StoreName(u32);
+
+/// Which seats a store has held.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StoreIdentity {
+    /// Whether it was a voter's before stores had names.
+    pub voted_unnamed: bool,
+    pub name: Option<StoreName>,
+}
+
+impl StoreIdentity {
+    /// Whether the replica of that id, on this store's node, ran on this store.
+    pub fn was_of(self, id: ReplicaId) -> bool {
+        id.store().map_or(self.voted_unnamed && !id.is_vacant(), |name| self.name == Some(name))
+    }
+}
+
 impl ReplicaId {
+    /// The highest bit of every id that has a store's name.
+    const NAMED: u64 = 1 << 62;
+
     pub fn new(random: u64) -> Self {
-        Self(NonZeroU64::new(random | 1 << 63).expect("a bit is set"))
+        Self(NonZeroU64::new(random & (Self::NAMED - 1) | Self::NAMED).expect("a bit is set"))
+    }
+
+    /// The same process, on that store.
+    pub(crate) fn on(self, store: StoreName) -> Self {
+        Self::new(u64::from(store.0) << 32 | self.number() & u64::from(u32::MAX))
+    }
+
+    /// `None` for a vacant seat, and for an id of the first release, whose stores had no names.
+    pub(crate) fn store(self) -> Option<StoreName> {
+        (self.number() / Self::NAMED == 1).then_some(StoreName((self.number() >> 32) as u32))
+    }
+
+    pub(crate) fn is_vacant(self) -> bool {
+        self.number() < Self::NAMED
     }
 
     /// Holds a seat for a node that hasn't been heard from. No replica has such an id.
@@ -42,10 +82,29 @@ pub(crate) struct Membership {
     pub outgoing: Vec<Member>,
     /// Placements older than this have been overtaken.
     pub generation: u64,
+    /// The witnesses: no other gateway lets anything out. With none, any may, and none can vouch for a rally.
+    /// They are stored as a tail.
+    #[serde(skip)]
+    pub gateways: Vec<GatewayId>,
 }
 
 impl Membership {
     pub const MAX_VOTERS: usize = 7;
+    const MAX_GATEWAYS: usize = 64;
+
+    /// With too many, some would always be down, and could vouch for nothing.
+    pub fn witnesses(gateways: impl Iterator<Item = GatewayId>) -> Vec<GatewayId> {
+        let gateways = BTreeSet::from_iter(gateways);
+        if gateways.len() > Self::MAX_GATEWAYS { Vec::new() } else { Vec::from_iter(gateways) }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        encode(&(self, &self.gateways))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        decode_with_tail(bytes).map(|(membership, gateways)| Self { gateways, ..membership })
+    }
 
     pub fn is_joint(&self) -> bool {
         !self.outgoing.is_empty()
@@ -98,7 +157,7 @@ impl Membership {
         };
         let (voters, outgoing) = (rename(&self.voters), rename(&self.outgoing));
         let outgoing = if outgoing == voters { Vec::new() } else { outgoing };
-        Self { voters, outgoing, generation: self.generation }
+        Self { voters, outgoing, ..self.clone() }
     }
 
     /// Each set has two machines or more, so that every quorum does.

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use wire::traffic::{Inbound, Outbound};
 use wire::{GatewayId, NodeId, Term};
 
-use crate::entry::{encode, is_valid_term};
-use crate::membership::Membership;
+use crate::entry::{encode, is_valid_position, is_valid_term};
+use crate::evidence::Evidence;
+use crate::membership::{Membership, StoreIdentity};
 use crate::{Desired, Entry, Malformed, Position, ReplicaId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +28,7 @@ pub(crate) enum Body {
         /// Counts the times that the primary went back, so that it does so once for each loss.
         attempt: u32,
         previous: Position,
+        evidence: Option<Box<Evidence>>,
         #[serde(skip)]
         entries: Vec<Entry>,
     },
@@ -62,7 +64,6 @@ pub(crate) enum Body {
     },
     Rallied {
         term: Term,
-        was_voter: bool,
         leases: Duration,
     },
     /// The membership at `index`, made for placement `generation`, is complete without the receiver, says the primary of `term`.
@@ -87,6 +88,8 @@ pub(crate) enum Body {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct LeaderState {
     pub term: Term,
+    /// The index of the term's first entry.
+    pub opening: u64,
     pub committed: u64,
     /// Nobody needs entries up to here any more.
     pub floor: u64,
@@ -143,6 +146,7 @@ pub(crate) struct Leases {
 pub(crate) struct Hello {
     pub peer_state: PeerState,
     pub desired: Option<Desired>,
+    pub evidence: Evidence,
     pub wants_answer: bool,
 }
 
@@ -150,8 +154,8 @@ pub(crate) struct Hello {
 pub(crate) struct PeerState {
     pub term: Term,
     pub last: Position,
-    /// Whether its disk has been a voter's, and so is not a replacement for a lost one.
-    pub was_voter: bool,
+    pub committed: Position,
+    pub store: StoreIdentity,
     /// Whether it could run the program.
     pub whole: bool,
     /// Whether it was the primary of its last entry's term, and has not restarted since.
@@ -212,13 +216,14 @@ impl Message {
 impl Body {
     fn is_valid(&self) -> bool {
         let term_and_place = |term: Term, place: Position| {
-            term.0 > 0 && is_valid_term(term) && place.is_valid() && place.term <= term
+            term.0 > 0 && is_valid_term(term) && is_valid_position(place) && place.term <= term
         };
         let term_alone = |term| term_and_place(term, Position::default());
         let placement = |desired: &Option<Desired>| {
             desired.as_ref().is_none_or(|desired| desired.members.len() <= Membership::MAX_VOTERS)
         };
         match self {
+            Self::Append { evidence: Some(evidence), .. } if !evidence.is_valid() => false,
             Self::Append { leader_state, previous: place, .. }
             | Self::Copy { leader_state, base: place, .. } => term_and_place(leader_state.term, *place),
             Self::RequestVote { term, last, .. } | Self::Rally { term, last } => term_and_place(*term, *last),
@@ -229,7 +234,10 @@ impl Body {
             Self::Handover(handover) => term_alone(handover.term) && placement(&handover.desired),
             Self::Hello(hello) => {
                 let PeerState { term, last, .. } = hello.peer_state;
-                is_valid_term(term) && last.is_valid() && placement(&hello.desired)
+                is_valid_term(term)
+                    && is_valid_position(last)
+                    && placement(&hello.desired)
+                    && hello.evidence.is_valid()
             }
             Self::Dismiss { .. } | Self::FromGateway { .. } | Self::ForGateways { .. } => true,
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use detector::settings::replica::SKEW;
 use state::Moment;
-use wire::traffic::{Inbound, LONGEST_LEASE, Outbound};
+use wire::traffic::{Inbound, InboundBody, LONGEST_LEASE, Outbound};
 use wire::{Durability, GatewayId, NodeId, Term};
 
 use crate::backoff::Backoff;
@@ -16,8 +16,11 @@ use crate::local::Local;
 use crate::membership::{Member, Membership};
 use crate::message::{Body, Leases};
 use crate::primary::Primary;
+use crate::rally::Rally;
 use crate::regroup::Regroup;
-use crate::{Action, Config, Epoch, Holding, Input, Malformed, Mark, Message, Position, Role, Saved, Status};
+use crate::{
+    Action, Config, Epoch, Holding, Input, Malformed, Mark, Message, Position, Refusal, Role, Saved, Status,
+};
 
 /// Hand in any number of inputs, then `poll` until it gives `None`, and again at `deadline`.
 /// The methods that speak of the image assume that every action has been carried out.
@@ -28,7 +31,10 @@ pub struct Replica {
     pub(crate) election: Election,
     pub(crate) backoff: Backoff,
     pub(crate) regroup: Regroup,
+    pub(crate) rally: Option<Rally>,
     pub(crate) founding: Option<Founding>,
+    /// Why no order to recover stands, unless the last was carried out.
+    pub(crate) order_ended: Option<Refusal>,
     /// Copies alternate between sources after a failure.
     pub(crate) failed_copies: u32,
     /// Whether something has happened since the last `advance`.
@@ -53,7 +59,9 @@ impl Replica {
             backoff: Backoff::default(),
             following: None,
             regroup: Regroup::new(now),
+            rally: None,
             founding: None,
+            order_ended: Some(Refusal::Lapsed),
             failed_copies: 0,
             stirred: true,
             latest: now,
@@ -101,7 +109,10 @@ impl Replica {
             Input::LacksFiles(lacks_files) => self.local.lacks_files = lacks_files,
             Input::ProgramFailed => self.abdicate(now),
             Input::Resign => self.local.resigning = true,
-            Input::Gateways(gateways) => self.local.gateways = gateways,
+            Input::Gateways(gateways) => {
+                self.local.gateways = gateways;
+                self.primary.iter_mut().for_each(Primary::review_gateways);
+            }
             Input::Synced(id) => self.local.note_synced(id),
             Input::Copied(mark) => self.on_copied(&mark),
             Input::CopyFailed => self.on_copy_failed(),
@@ -125,6 +136,13 @@ impl Replica {
     /// If not, the host need not wake for [`Input::Synced`]: that can go in with the next other input.
     pub fn awaits_disk(&self) -> bool {
         !self.primary.as_ref().is_some_and(|primary| primary.awaits_backups(&self.local))
+    }
+
+    /// If so, what gateways send must not wait for the program to want input.
+    pub fn awaits_gateways(&self) -> bool {
+        self.regroup.inquiry.is_some()
+            || self.founding.is_some()
+            || self.primary.as_ref().is_some_and(Primary::awaits_witness)
     }
 
     /// Whether this is a backup that is of no use to its primary until its disk has synced, so that the
@@ -202,15 +220,20 @@ impl Replica {
         let leader = self.trusted(self.latest).filter(|following| following.confirmed);
         let role = match (running, leader) {
             (Some(_), _) => Role::Primary,
+            _ if local.forked => Role::Waiting,
             _ if local.membership().has_seated(local.config.id) => Role::Backup,
             (None, Some(_)) => Role::Learner,
             (None, None) => Role::Waiting,
         };
         let holding = match (&self.primary, leader) {
+            _ if self.founding.as_ref().is_some_and(|it| it.holding().is_some()) => {
+                self.obstacle(self.latest)
+            }
+            _ if local.forked => Some(Holding::Forked),
             (Some(primary), _) if primary.is_isolated() => Some(
                 self.obstacle(self.latest).unwrap_or_else(|| Holding::Unreachable(primary.unreachable())),
             ),
-            (Some(primary), _) => primary.holding(local),
+            (Some(primary), _) => primary.holding(self.latest, local),
             (None, Some(_)) => None,
             (None, None) => {
                 let backoff = || self.backoff.failures(self.latest).map(Holding::ProgramFails);
@@ -226,6 +249,7 @@ impl Replica {
             members: running.map_or_else(Vec::new, |primary| primary.members(local)),
             holding,
             handed_over: running.is_some() && local.handed_over,
+            is_changing: running.is_some_and(|primary| !primary.is_membership_everywhere(local)),
         }
     }
 
@@ -238,7 +262,8 @@ impl Replica {
             return self.answer_for_predecessor(now, node);
         }
         match message.body {
-            Body::Append { leader_state, attempt, previous, entries } => {
+            Body::Append { leader_state, attempt, previous, evidence, entries } => {
+                evidence.into_iter().for_each(|evidence| self.local.evidence.merge(*evidence));
                 self.on_append(now, from, leader_state, attempt, previous, entries);
             }
             Body::Probe(leader_state) => self.on_probe(now, from, leader_state),
@@ -260,7 +285,7 @@ impl Replica {
             Body::Handover(handover) => self.on_handover(now, from, *handover),
             Body::Hello(hello) => self.on_hello(now, from, *hello),
             Body::Rally { term, last } => self.on_rally(now, from, term, last),
-            Body::Rallied { term, was_voter, leases } => self.on_rallied(now, from, term, was_voter, leases),
+            Body::Rallied { term, leases } => self.on_rallied(now, from, term, leases),
             Body::Dismiss { term, generation, index } => self.on_dismiss(term, generation, index),
             Body::FromGateway { gateway, message } => {
                 if let Some(primary) = &mut self.primary {
@@ -276,8 +301,20 @@ impl Replica {
     }
 
     fn on_gateway(&mut self, now: Moment, gateway: GatewayId, message: Inbound) {
+        if message.service != self.local.config.service {
+            return;
+        }
+        if let InboundBody::Witness { question: Some(question), record } = message.body {
+            self.local.hear_record(gateway, record);
+            let of_recovery = match &mut self.founding {
+                Some(Founding::Recovery { inquiry, .. }) => Some(inquiry),
+                _ => None,
+            };
+            let of_rally = self.rally.as_mut().and_then(|rally| rally.inquiry.as_mut());
+            let inquiries = [self.regroup.inquiry.as_mut(), of_rally, of_recovery].into_iter().flatten();
+            return inquiries.for_each(|inquiry| inquiry.on_answer(now, gateway, question, record));
+        }
         match &mut self.primary {
-            _ if message.service != self.local.config.service => {}
             Some(primary) => primary.on_gateway(now, &mut self.local, gateway, None, message),
             None => self.relay_to_primary(now, gateway, message),
         }
@@ -336,6 +373,7 @@ impl Replica {
     /// Begins the term that Raft has just won or seized.
     pub(crate) fn lead(&mut self, now: Moment, membership: &Membership, handed_over: Option<Leases>) {
         let local = &mut self.local;
+        (local.follows, local.reached, local.forked) = (local.log().last(), 0, false);
         local.disk.note_entry(local.consensus.open_term(membership));
         (local.authored, local.handed_over) = (Some(local.term()), handed_over.is_some());
         let leases = handed_over.unwrap_or(Leases { known: Vec::new(), unknown: local.leases_until - now });
@@ -349,6 +387,7 @@ impl Replica {
         (self.stirred, self.latest, self.local.deadline) = (false, now, None);
         self.advance_founding(now);
         self.advance_regroup(now);
+        self.advance_rally(now);
         if self.local.lacks_files && self.primary.as_ref().is_some_and(Primary::is_running) {
             self.abdicate(now);
         }

@@ -1,6 +1,6 @@
 //! What a replica says about itself and its group.
 
-use wire::{NodeId, Term};
+use wire::{GatewayId, NodeId, Term};
 
 /// Changes with events, and not with each epoch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -17,6 +17,8 @@ pub struct Status {
     pub holding: Option<Holding>,
     /// On a primary: whether it came by a handover, and not by a failover.
     pub handed_over: bool,
+    /// On a primary: whether some voter has yet to store the membership, and so may count on a replica that has left.
+    pub is_changing: bool,
 }
 
 impl Status {
@@ -49,7 +51,7 @@ pub struct MemberStatus {
 pub enum Holding {
     #[error("no primary has taken this replica in")]
     NoGroup,
-    #[error("no majority: nothing is heard from {}", list(.0))]
+    #[error("no majority: nothing is heard from {}: bring one back, or see `understudy recover`", list(.0))]
     Unreachable(Vec<NodeId>),
     #[error("no majority has stored the last epochs")]
     CatchingUp,
@@ -63,10 +65,25 @@ pub enum Holding {
         "most replicas lost their memory, so the last answers may be forgotten: see `understudy recover`"
     )]
     MemoryLost,
-    #[error("{} lost their disks, so the last answers may be forgotten: see `understudy recover`", list(.0))]
+    #[error(
+        "the disks of {} were lost or rolled back, so the last answers may be forgotten: see `understudy recover`",
+        list(.0)
+    )]
     DisksLost(Vec<NodeId>),
     #[error("recovery needs a second machine")]
     Recovering,
+    #[error("recovery waits, because {0} still hears from a primary that has a majority")]
+    StillServed(GatewayId),
+    #[error(
+        "{0} knows of later answers than these copies have: bring back the node that has them, or see `understudy recover`"
+    )]
+    AnswersLost(String),
+    #[error("a copy is missing, and no gateway answers in its place: bring either back")]
+    NoWitness,
+    #[error(
+        "its copy has epochs that the service went on without, and is kept: to give them up, drain the node or empty its disk"
+    )]
+    Forked,
 }
 
 fn list(nodes: &[NodeId]) -> String {

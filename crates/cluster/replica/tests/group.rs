@@ -163,7 +163,12 @@ impl Group {
 
     fn propose(&mut self, synced: bool) -> u64 {
         let index = self.replicas[0].next_epoch().unwrap();
-        self.replicas[0].propose(Epoch { payload: vec![7; 1000], synced, output: Vec::new() });
+        self.replicas[0].propose(Epoch {
+            payload: vec![7; 1000],
+            synced,
+            is_reported: false,
+            output: Vec::new(),
+        });
         self.wait(Duration::from_millis(1));
         index
     }
@@ -301,7 +306,12 @@ fn a_far_backup_that_is_silent_for_two_seconds_needs_no_copy() {
     let mut group = Group::new(Durability::Disk);
     (group.lateness[2], group.cut_off[2]) = (Duration::from_millis(200), true);
     for _ in 0..2000 {
-        group.replicas[0].propose(Epoch { payload: vec![7; 25_000], synced: false, output: Vec::new() });
+        group.replicas[0].propose(Epoch {
+            payload: vec![7; 25_000],
+            synced: false,
+            is_reported: false,
+            output: Vec::new(),
+        });
         group.wait(Duration::from_millis(1));
     }
     group.cut_off[2] = false;
@@ -316,7 +326,12 @@ fn a_dead_backup_is_sent_no_more_than_a_window_however_far_the_log_moves_on() {
     group.cut_off[2] = true;
     group.replicas[0].handle(group.now, Input::Suspected(node(2)));
     for _ in 0..4000 {
-        group.replicas[0].propose(Epoch { payload: vec![7; 25_000], synced: false, output: Vec::new() });
+        group.replicas[0].propose(Epoch {
+            payload: vec![7; 25_000],
+            synced: false,
+            is_reported: false,
+            output: Vec::new(),
+        });
         group.wait(Duration::from_millis(1));
     }
     assert!(group.fed_bytes[2] as u64 <= Limits::default().window + 25_000, "{:?}", group.fed_bytes);
@@ -417,7 +432,12 @@ fn a_primary_without_a_majority_holds_within_its_bound_and_then_carries_on() {
 fn the_last_messages_of_a_dead_primary_do_not_delay_the_election() {
     let mut group = Group::new(Durability::Disk);
     (1..3).for_each(|backup| group.replicas[backup].handle(group.now, Input::Gone(node(0))));
-    group.replicas[0].propose(Epoch { payload: Vec::new(), synced: false, output: Vec::new() });
+    group.replicas[0].propose(Epoch {
+        payload: Vec::new(),
+        synced: false,
+        is_reported: false,
+        output: Vec::new(),
+    });
     while let Some(action) = group.replicas[0].poll(group.now) {
         if let Action::Send { to, message } = action {
             group.replicas[if to == node(1) { 1 } else { 2 }]

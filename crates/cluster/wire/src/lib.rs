@@ -17,6 +17,7 @@ mod revoked;
 pub mod tls;
 pub mod traffic;
 pub mod tunnel;
+pub mod witness;
 
 pub use authority::Authority;
 pub use credentials::{Credentials, CredentialsError};

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::packet::{Flow, Headers, TcpSeqNumber};
 use crate::{Placement, ServiceId, Term};
+use crate::witness::{self, Question, Record};
 
 /// The largest IP packet that fits one tunnel message, and so one 1500-byte datagram.
 pub const MTU: u16 = 1348;
@@ -140,6 +141,8 @@ pub enum InboundBody {
     Claim(Vec<Sought>),
     /// It knows of no replica on the receiver's node, and has dropped what came from there. Wants `Placed`.
     Stranger,
+    /// Answers the question of this number, or else a primary.
+    Witness { question: Option<u64>, record: Record },
 }
 
 /// From a primary to a gateway.
@@ -151,6 +154,8 @@ pub struct Outbound {
     pub relayed: bool,
     /// A majority followed this primary at some moment after it received this stamp.
     pub grant: Option<Stamp>,
+    /// A majority has stored the log up to this entry of `term`. 0 says nothing.
+    pub committed: u64,
     pub body: OutboundBody,
 }
 
@@ -160,7 +165,7 @@ pub enum OutboundBody {
     Packet { serial: u64, packet: Bytes },
     /// Answers an `Ask`.
     Answer,
-    /// Tells the term, and wants a `Claim` from a gateway that is what is sought for any of these.
+    /// Wants a `Claim` from a gateway that is what is sought for any of these.
     Locate(Vec<Sought>),
     /// Wants a `Claim` in any case.
     Probe,
@@ -168,6 +173,12 @@ pub enum OutboundBody {
     Taken { flow: Flow, syn: u32 },
     /// From any replica, and in no term: where the service is, for a gateway that etcd may not have told.
     Placed(Box<Placement>),
+    /// Tells the term, whose first entry `follows` this one.
+    Announce { follows: witness::Position },
+    /// Wants `committed` recorded, and a `Witness` to say so. The program may not be running yet.
+    Record { follows: witness::Position },
+    /// Wants a `Witness`, and changes neither the fence nor the way to the primary.
+    Question(Question),
 }
 
 macro_rules! encodings {
@@ -236,8 +247,10 @@ mod tests {
             assert_eq!(Inbound::decode_within(&buffer, &mut BytesMut::new()).as_ref(), Some(&message));
             assert_eq!(Inbound::decode(&buffer), Some(message));
         }
-        for body in [OutboundBody::Packet { serial: u64::MAX, packet }, OutboundBody::Locate(clients)] {
-            let message = Outbound { service, term, relayed: true, grant: Some(stamp), body };
+        // A thousand epochs a second take a century to get there.
+        let committed = (1 << 42) - 1;
+        for body in [OutboundBody::Packet { serial: (1 << 49) - 1, packet }, OutboundBody::Locate(clients)] {
+            let message = Outbound { service, term, relayed: true, grant: Some(stamp), committed, body };
             message.encode(&mut buffer);
             assert!(buffer.len() <= MAX_MESSAGE);
             assert_eq!(Outbound::decode(&buffer), Some(message));

@@ -25,6 +25,12 @@ pub enum Bug {
     PromoteHalfCopied,
     /// A replica whose process restarts keeps its vote, though its disk was rolled back.
     KeepVoteOnOldDisk,
+    /// A rally counts whatever disk is on a voter's node.
+    CountAnyDisk,
+    /// A gateway keeps no record of how far the log is committed.
+    GatewayForgetsCommits,
+    /// What no gateway lets out is committed with no witness.
+    CommitUnwitnessed,
     ClockGoesBack,
     /// A system call that comes through a patched site forgets one of the program's registers.
     PatchLosesRegister,

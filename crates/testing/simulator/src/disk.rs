@@ -79,6 +79,25 @@ impl Disk {
         synced
     }
 
+    /// Where its log ends, once all that is pending is written.
+    pub fn last_epoch(&self) -> EpochId {
+        let Contents { saved, image } = &self.contents;
+        let as_epoch = |entry: &Entry| (entry.index, entry.epoch().map(|payload| EpochId::of(&payload)));
+        let mut log = vec![(saved.mark.index, Some(*image))];
+        log.extend(saved.entries.iter().map(as_epoch));
+        for write in &self.pending {
+            match write {
+                Write::Append(entry) => {
+                    log.retain(|(index, _)| *index < entry.index);
+                    log.push(as_epoch(entry));
+                }
+                Write::Install { mark, image, .. } => log = vec![(mark.index, Some(*image))],
+                _ => {}
+            }
+        }
+        log.into_iter().rev().find_map(|(_, epoch)| epoch).unwrap_or_default()
+    }
+
     /// How many pending writes the syncs asked for so far cover.
     pub fn due(&self) -> usize {
         self.pending.iter().rposition(|write| matches!(write, Write::Sync(_))).map_or(0, |last| last + 1)

@@ -28,6 +28,10 @@ pub struct Edge {
     pub stopped_since: Option<Moment>,
     /// The machines in its table, which survives a restart.
     pub table: Vec<usize>,
+    /// The latest epoch that it has let out since it started.
+    pub let_out: EpochId,
+    /// When each machine was last unable to hear from it.
+    pub out_of_touch: [Option<Moment>; MACHINES],
     /// The last output that reached it.
     last_output: Option<Datagram>,
     clock: Clock,
@@ -42,6 +46,8 @@ impl Edge {
             gateway: None,
             stopped_since: None,
             table: Vec::new(),
+            let_out: EpochId::default(),
+            out_of_touch: Default::default(),
             last_output: None,
             clock: Clock::default(),
             wake_at: None,
@@ -69,6 +75,8 @@ impl World {
         self.edges[index].gateway = Some(gateway);
         self.edges[index].clock = Clock::boot(self.now, &mut self.random);
         self.edges[index].stopped_since = None;
+        self.edges[index].let_out = EpochId::default();
+        self.gateway_started = Some(self.now).filter(|_| self.is_loaded);
         self.set_table(index, self.edges[index].table.clone());
     }
 
@@ -138,6 +146,7 @@ impl World {
         while let Some(packet) = gateway.admit(now) {
             let Some(segment) = Segment::decode(&packet) else { continue };
             self.oracle.check_admission(EpochId(segment.epoch));
+            self.edges[index].let_out = EpochId(segment.epoch.max(self.edges[index].let_out.0));
             if self.setup.shared_gateways || home_gateway(segment.client) == index {
                 self.after(CLIENT_LATENCY, Event::ToClient(segment));
             }

@@ -1,4 +1,4 @@
-//! Faults that are never repaired, or not for long: a machine that is lost for good, an input that makes
+//! Faults that are never repaired, or not for long: machines that are lost for good, an input that makes
 //! every primary's sandbox fail, work that takes seconds wherever it is done, and a machine that goes deaf
 //! while another copies from it.
 
@@ -23,19 +23,20 @@ const MOST_TRIES: u64 = 3 * 6;
 
 impl World {
     pub fn ending(&mut self) -> Result<(), Failure> {
-        match self.random.random_range(0..8) {
+        match self.random.random_range(0..10) {
             0 => self.poison(),
             1..4 => self.lose_a_machine(),
             4 => self.be_slow(),
             5 => self.deafen_a_source(),
+            6 => self.lose_two_machines(),
+            7 => self.recover_in_vain(),
             _ => Ok(()),
         }
     }
 
     /// Before its replica is replaced, the other two restart.
     fn lose_a_machine(&mut self) -> Result<(), Failure> {
-        let mut members = self.members();
-        members.shuffle(&mut self.random);
+        let members = self.shuffled_members();
         self.inflict(Fault::PowerCut(members[0]));
         self.expect_service("a machine was lost")?;
         if self.setup.durability == Durability::Disk {
@@ -49,30 +50,70 @@ impl World {
         }
         let must_remember = self.primary().filter(|_| self.setup.durability == Durability::Memory);
         let victim = if must_remember == Some(members[1]) { members[2] } else { members[1] };
-        self.reboot_and_trust(victim)?;
+        self.reboot_beside_the_lost(victim)?;
         self.inflict(Fault::Drain(members[0]));
         self.await_protection()
     }
 
-    /// Nothing shows that its disk is not an old one, so the service must wait for an operator's word.
-    fn reboot_and_trust(&mut self, victim: usize) -> Result<(), Failure> {
-        let down = self.inflict(Fault::PowerCut(victim)).expect("a power cut needs repair");
-        self.repair(down);
+    /// Only the gateways can show that its disk is not an old one. If one has restarted, an operator must.
+    fn reboot_beside_the_lost(&mut self, victim: usize) -> Result<(), Failure> {
+        let restarts_gateway = self.gateway_started.is_some() || self.random.random();
+        let faults = [Some(Fault::PowerCut(victim)), restarts_gateway.then_some(Fault::KillGateway(0))];
+        let downs = Vec::from_iter(faults.into_iter().flatten().filter_map(|fault| self.inflict(fault)));
+        downs.into_iter().for_each(|down| self.repair(down));
+        if !restarts_gateway {
+            return self.expect_service("a machine rebooted beside a lost one");
+        }
         self.run_for(Duration::from_secs(3))?;
         let mut statuses = self.machines.iter().filter_map(|machine| machine.status());
         if !statuses.all(|status| matches!(status.holding, Some(Holding::AwaitingReturn(_)))) {
             return Err(self.failure("a rebooted replica did not wait for the lost machine"));
         }
-        let mut accepted = false;
-        for index in self.members() {
-            let now = self.machines[index].clock.read(self.now);
-            if let Some(process) = &mut self.machines[index].process {
-                accepted |= process.replica.trust_disks(now).is_ok();
-                self.drive(index);
-            }
-        }
-        self.oracle.require(accepted, "no replica took the operator's word");
+        let is_accepted = self.trust_disks();
+        self.oracle.require(is_accepted, "no replica took the operator's word");
+        self.clients.iter_mut().for_each(|client| client.stop_backing_off(self.now));
         self.expect_service("an operator vouched for the disks")
+    }
+
+    /// Two machines stay off, and the copy that is left goes on with new ones.
+    fn lose_two_machines(&mut self) -> Result<(), Failure> {
+        let [survivor, lost @ ..] = self.shuffled_members();
+        lost.iter().for_each(|index| _ = self.inflict(Fault::PowerCut(*index)));
+        self.gone.extend(lost);
+        self.oracle.saved_data_may_be_lost = true;
+        self.run_for(STALL_LIMIT)?;
+        if self.machines[survivor].status().is_none_or(|status| status.holding.is_none()) {
+            return Err(self.failure("a lone copy does not say that it holds"));
+        }
+        self.recover()?;
+        self.expect_service("one copy was told to go on")
+    }
+
+    /// A stale copy is told to go on while the other two are only cut off from it, and then they meet again.
+    fn recover_in_vain(&mut self) -> Result<(), Failure> {
+        let [stale, others @ ..] = self.shuffled_members();
+        let links = others.into_iter().flat_map(|other| [(stale, other), (other, stale)]);
+        let cut = self.inflict(Fault::Cut(links.collect())).expect("a cut is repaired");
+        self.expect_service("a machine was cut off")?;
+        let timeline = self.oracle.releasing.timeline();
+        self.order_recovery(stale)?;
+        // Control offers it a second machine, with which it could go on.
+        self.inflict(Fault::Drain(others[0]));
+        let span = self.up_to(Duration::from_secs(4));
+        let _ = self.insist(stale, span)?;
+        self.repair(cut);
+        self.await_protection()?;
+        self.expect_service("an order to recover came to nothing")?;
+        if self.oracle.releasing.timeline() != timeline {
+            return Err(self.failure("a stale copy was recovered beside a living majority"));
+        }
+        Ok(())
+    }
+
+    fn shuffled_members(&mut self) -> [usize; 3] {
+        let mut members = self.members();
+        members.shuffle(&mut self.random);
+        members.try_into().expect("there are three members")
     }
 
     fn expect_service(&mut self, cause: &str) -> Result<(), Failure> {

@@ -1,10 +1,10 @@
-//! What can go wrong, how it is put right, and what control does meanwhile.
+//! What can go wrong, and how it is put right.
 
 use std::time::Duration;
 
 use detector::ThreadState;
 use rand::Rng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IndexedRandom;
 use replica::{Input, Role};
 
 use crate::daemon::Daemon;
@@ -41,6 +41,8 @@ pub enum Fault {
         gone: bool,
     },
     KillGateway(usize),
+    /// It is killed and forgotten, and one of another name takes its place.
+    ReplaceGateway(usize),
     EtcdOutage,
     /// Control moves the replica on this machine elsewhere.
     Drain(usize),
@@ -111,6 +113,11 @@ impl World {
                 self.edges[index].stopped_since.get_or_insert(self.now);
                 Some(Damage::GatewayDown(index))
             }
+            Fault::ReplaceGateway(index) => {
+                self.edges[index].id = format!("g{index}-{}", self.now.0).parse().expect("a valid name");
+                self.spread_placement();
+                self.inflict(Fault::KillGateway(index))
+            }
             Fault::EtcdOutage => {
                 self.etcd_is_down = true;
                 Some(Damage::EtcdDown)
@@ -124,6 +131,21 @@ impl World {
                 self.place(self.desired.members.clone(), node);
                 None
             }
+        }
+    }
+
+    pub fn inflict_for_a_while(&mut self, fault: Fault) {
+        let longest = *[50, 500, 2_000, 2_000, 10_000].choose(&mut self.random).expect("five choices");
+        let duration = self.up_to(Duration::from_millis(longest));
+        if let Some(damage) = self.inflict(fault) {
+            // Some faults go on having effects after their repair.
+            let aftermath = match damage {
+                Damage::SlowDisk(index) => self.machines[index].disk.slowness,
+                Damage::Weather => self.network.weather.delay,
+                _ => Duration::ZERO,
+            };
+            self.calm_at = self.calm_at.max(self.now + duration + aftermath);
+            self.after(duration, Event::Repair(damage));
         }
     }
 
@@ -226,54 +248,8 @@ impl World {
             .map(|(_, index)| index)
     }
 
-    pub fn members(&self) -> Vec<usize> {
-        self.desired.members.iter().filter_map(|node| self.index_of(*node)).collect()
-    }
-
-    pub fn place(&mut self, members: Vec<wire::NodeId>, preferred_primary: Option<wire::NodeId>) {
-        if !self.etcd_is_down {
-            self.desired =
-                replica::Desired { generation: self.desired.generation + 1, members, preferred_primary };
-            self.spread_placement();
-        }
-    }
-
-    pub fn learn_placement(&mut self, host: usize) {
-        if self.etcd_is_down {
-            return;
-        }
-        let is_member =
-            |world: &Self, index: usize| world.desired.members.contains(&world.machines[index].node);
-        if let Some(gateway) = host.checked_sub(MACHINES) {
-            let table =
-                (0..MACHINES).filter(|index| is_member(self, *index) || self.machines[*index].is_assigned);
-            self.set_table(gateway, table.collect());
-        } else if self.machines[host].is_on {
-            self.machines[host].desired = Some(self.desired.clone());
-            if is_member(self, host) && !self.machines[host].is_assigned {
-                self.spawn(host);
-            }
-            self.happen(host, Happening::Input(Input::Desired(self.desired.clone())));
-        }
-    }
-
-    pub fn spread_placement(&mut self) {
-        for host in 0..HOSTS {
-            let delay = self.up_to(Duration::from_millis(100));
-            self.after(delay, Event::Placement(host));
-        }
-    }
-
-    fn drain(&mut self, index: usize) {
-        let (source, mut members) = (self.machines[index].node, self.desired.members.clone());
-        let spare = self.machines.iter().map(|machine| machine.node).filter(|node| !members.contains(node));
-        let target = spare.choose(&mut self.random).expect("there are more machines than replicas");
-        members.iter_mut().filter(|node| **node == source).for_each(|node| *node = target);
-        let preferred = self.desired.preferred_primary.map(|node| if node == source { target } else { node });
-        self.place(members, preferred);
-    }
-
     fn cut_power(&mut self, index: usize) -> Damage {
+        self.ruin.note_power_cut(index);
         (self.machines[index].is_on, self.machines[index].marker) = (false, None);
         self.kill_process(index)
     }
@@ -283,32 +259,6 @@ impl World {
         self.end_process(index, kept);
         self.lost_memory = true;
         Damage::Down(index)
-    }
-
-    /// One ruined disk must be survived, and any number of empty ones noticed. Nothing can notice an old
-    /// copy if the other disk that had the data is gone too, so that is not tried.
-    fn ruin_disk(
-        &mut self,
-        index: usize,
-        wipe: bool,
-        stop: fn(&mut Self, usize) -> Damage,
-    ) -> Option<Damage> {
-        let others_are_wiped = self.ruined_disks.iter().all(|other| self.machines[*other].was_wiped);
-        let is_fair = self.ruined_disks.is_empty() || (wipe && others_are_wiped);
-        if !is_fair {
-            return None;
-        }
-        let damage = stop(self, index);
-        self.ruined_disks.push(index);
-        self.oracle.saved_data_may_be_lost |= self.ruined_disks.len() > 1;
-        let machine = &mut self.machines[index];
-        machine.was_wiped = wipe;
-        if wipe {
-            (machine.disk.contents, machine.desired, machine.is_assigned) = (Default::default(), None, false);
-        } else {
-            machine.disk.contents = machine.disk.backup.clone();
-        }
-        Some(damage)
     }
 
     fn boot(&mut self, index: usize) {

@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod client;
+mod control;
 mod daemon;
 mod disk;
 mod edge;
@@ -13,8 +14,10 @@ mod endings;
 mod faults;
 mod machine;
 mod network;
+mod operator;
 mod oracle;
 mod program;
+mod ruin;
 mod scenario;
 mod segment;
 mod world;
@@ -24,6 +27,8 @@ use std::panic;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+pub use ruin::Mix;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
     /// Print what happens.
@@ -32,6 +37,7 @@ pub struct Options {
     pub garble: bool,
     /// Play only the faults that leave an old disk's marker as the one guard. At random they seldom come together.
     pub tries_markers: bool,
+    pub mix: Mix,
 }
 
 /// What a run that passed went through.
@@ -43,6 +49,10 @@ pub struct Summary {
     pub recoveries: u64,
     /// Processes that kept the vote of the one before them.
     pub resumptions: u64,
+    /// Rallies that went on without some voter's disk.
+    pub partial_rallies: u64,
+    /// Whether the run ended early, in the loss that nothing can notice.
+    pub ended_in_undetectable_loss: bool,
     /// The longest stall under each fault that came alone, by the fault's name.
     pub stalls: Vec<(&'static str, Duration)>,
 }

@@ -12,7 +12,8 @@ use replica::{
 };
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody, OutboundBody};
-use wire::{NodeId, Term};
+use wire::witness::TERMS_SKIPPED;
+use wire::{GatewayId, NodeId, Term};
 
 use crate::daemon::{self, Daemon};
 use crate::disk::{Disk, Write};
@@ -35,6 +36,9 @@ pub struct Machine {
     pub process: Option<Process>,
     /// What etcd last told it.
     pub desired: Option<Desired>,
+    pub gateways: Vec<GatewayId>,
+    /// Those two, as they were when its disk was backed up.
+    pub backed_up_orders: (Option<Desired>, Vec<GatewayId>),
     /// Whether it starts a replica by itself. One that was wiped does so when a peer asks.
     pub is_assigned: bool,
     pub was_wiped: bool,
@@ -63,6 +67,8 @@ struct Running {
     program: Program,
     budget: Budget,
     unsettled: VecDeque<(u64, EpochId)>,
+    /// The first of those at the last tick that found any.
+    oldest_at_tick: Option<u64>,
 }
 
 /// What happens to one process.
@@ -84,6 +90,8 @@ impl Machine {
             marker: None,
             process: None,
             desired: None,
+            gateways: Vec::new(),
+            backed_up_orders: Default::default(),
             is_assigned: false,
             was_wiped: false,
             clock: Clock::default(),
@@ -113,7 +121,7 @@ impl Process {
 
     /// Returns whether there was any, and the budget let it in.
     fn take_input(&mut self, now: Moment) -> bool {
-        if self.plan(now).is_some_and(|plan| !plan.takes_input) {
+        if self.plan(now).is_some_and(|plan| !plan.takes_input) && !self.replica.awaits_gateways() {
             return false;
         }
         self.running.iter_mut().for_each(|running| running.budget.note_intake(now));
@@ -144,7 +152,7 @@ impl World {
             return self.oracle.fail("a replica can't read what it wrote");
         };
         self.summary.resumptions += u64::from(replica.is_resumed());
-        let mut inputs = vec![Input::Gateways(self.edges.iter().map(|edge| edge.id).collect())];
+        let mut inputs = vec![Input::Gateways(machine.gateways.clone())];
         inputs.extend(machine.desired.clone().map(Input::Desired));
         machine.is_assigned = true;
         machine.incarnation += 1;
@@ -221,6 +229,10 @@ impl World {
                 let Some(running) = process.running.as_mut().filter(|running| running.term == term) else {
                     return;
                 };
+                let oldest = running.unsettled.front().map(|(index, _)| *index);
+                if oldest.is_some() && std::mem::replace(&mut running.oldest_at_tick, oldest) == oldest {
+                    running.program.note_held(now);
+                }
                 running.program.tick(now, self.is_loaded, &mut self.random);
                 self.happen_after(TICK, index, Happening::Tick(term));
             }
@@ -282,7 +294,6 @@ impl World {
         let now = clock.read(self.now);
         while self.backlogs[index].is_none() {
             match process.replica.poll(now) {
-                Some(Action::Retire) => return self.retire(index),
                 Some(action) => self.perform(index, &mut process, action),
                 None if process.take_input(now) || self.cut_epoch(index, &mut process) => {}
                 None => break,
@@ -317,6 +328,12 @@ impl World {
 
     fn perform(&mut self, index: usize, process: &mut Process, action: Action) {
         let now = self.machines[index].clock.read(self.now);
+        self.lie_in_wait(index, &action);
+        if let Action::Append(entry) = &action
+            && self.oracle.is_opening(entry.term)
+        {
+            self.note_opening(index, entry.term);
+        }
         let pending = &mut self.machines[index].disk.pending;
         match action {
             Action::Append(entry) => pending.push_back(Write::Append(entry)),
@@ -360,6 +377,7 @@ impl World {
             Action::Apply { epoch, .. } => {
                 self.oracle.require(process.running.is_none(), "an epoch was applied to a primary");
                 self.oracle.check_apply(process.whole_image(), EpochId::of(&epoch));
+                self.oracle.check_report(EpochId::of(&epoch));
                 process.image = Some(EpochId::of(&epoch));
             }
             Action::Promote { term, start } => self.promote(index, process, term, start),
@@ -368,6 +386,7 @@ impl World {
                     process.running.as_mut().expect("only a primary settles");
                 budget.note_commit(now, settled);
                 while let Some((_, epoch)) = unsettled.pop_front_if(|(index, _)| *index <= settled) {
+                    self.oracle.check_report(epoch);
                     process.image = Some(epoch);
                 }
             }
@@ -380,12 +399,16 @@ impl World {
                 self.happen_after(self.setup.latency, index, Happening::Export { copy, source, whole });
             }
             Action::AbortCopy => process.copy = None,
-            Action::Retire => unreachable!("the caller ends the process"),
+            // Only control deletes a replica.
+            Action::Retire => {}
         }
     }
 
     fn promote(&mut self, index: usize, process: &mut Process, term: Term, start: Start) {
         self.summary.promotions += 1;
+        let latest = self.oracle.releasing;
+        self.summary.partial_rallies +=
+            u64::from(term.timeline() == latest.timeline() && term.0 >= latest.0 + TERMS_SKIPPED);
         self.oracle.check_promotion(term, start, process.whole_image());
         if start != Start::Resume {
             self.clients.iter_mut().for_each(|client| client.reconnect());
@@ -393,8 +416,13 @@ impl World {
         let (now, state) =
             (self.machines[index].clock.read(self.now), self.oracle.state(process.image.unwrap_or_default()));
         let program = Program::restore(now, state, start == Start::Recovered);
-        process.running =
-            Some(Running { term, program, budget: Budget::new(now, None), unsettled: VecDeque::new() });
+        process.running = Some(Running {
+            term,
+            program,
+            budget: Budget::new(now, None),
+            unsettled: VecDeque::new(),
+            oldest_at_tick: None,
+        });
         self.happen_after(TICK, index, Happening::Tick(term));
         if !self.restore_time.is_zero() {
             let restored = self.inflict(Fault::Hang(index, ThreadState::Runnable)).expect("a hang ends");
@@ -410,13 +438,15 @@ impl World {
         let parent = running.unsettled.back().map(|(_, epoch)| *epoch).or(process.image).unwrap_or_default();
         let synced = self.random.random_bool(self.setup.fsync_share);
         let id = self.oracle.cut(machine, running.term, parent, running.program.state.clone(), synced);
+        let is_reported = self.random.random_bool(self.setup.reported_share);
+        self.oracle.reported.extend(is_reported.then_some(id));
         running.unsettled.push_back((index, id));
         running.program.is_dirty = false;
         let packets =
             running.program.output.drain(..).map(|segment| Segment { epoch: id.0, ..segment }.to_client());
         let output: Vec<Bytes> = packets.collect();
         running.budget.note_cut(Cut { index, began: now, packets: output.len(), ..Cut::default() });
-        process.replica.propose(Epoch { payload: id.0.to_le_bytes().into(), synced, output });
+        process.replica.propose(Epoch { payload: id.0.to_le_bytes().into(), synced, is_reported, output });
         true
     }
 
@@ -428,16 +458,5 @@ impl World {
             let duration = slowness + self.up_to(self.setup.sync_time);
             self.happen_after(duration, index, Happening::SyncDone(count));
         }
-    }
-
-    fn retire(&mut self, index: usize) {
-        self.trace(format_args!("n{index} retires"));
-        self.end_process(index, 0);
-        let machine = &mut self.machines[index];
-        (machine.disk.contents, machine.is_assigned, machine.was_wiped) = (Default::default(), false, false);
-        let copies =
-            self.machines.iter().filter(|machine| machine.disk.contents.saved.meta.is_some()).count();
-        self.oracle
-            .require(copies + self.ruined_disks.len() >= 3, "a replica left fewer than three copies behind");
     }
 }

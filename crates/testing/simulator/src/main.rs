@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Parser;
-use simulator::{Options, Summary};
+use simulator::{Mix, Options, Summary};
 
 const FAILURES_SHOWN: usize = 30;
 
@@ -24,14 +24,17 @@ struct Arguments {
     /// Damage messages, and look only for panics.
     #[arg(long)]
     garble: bool,
+    /// Which disks the storms may ruin.
+    #[arg(long, value_enum, default_value_t)]
+    mix: Mix,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, from, replay, garble } = Arguments::parse();
+    let Arguments { seeds, from, replay, garble, mix } = Arguments::parse();
     let seeds = replay.map_or(from..from + seeds, |seed| seed..seed + 1);
     let (mut passed, mut failed) = (Vec::new(), 0);
     for (seed, outcome) in
-        simulator::run_all(seeds, Options { trace: replay.is_some(), garble, ..Options::default() })
+        simulator::run_all(seeds, Options { trace: replay.is_some(), garble, mix, ..Options::default() })
     {
         match outcome {
             Ok(summary) => passed.push(summary),
@@ -46,12 +49,15 @@ fn main() -> ExitCode {
     print_stalls(&passed);
     let total = |count: fn(&Summary) -> u64| passed.iter().map(count).sum::<u64>();
     println!(
-        "{} seeds passed, with {} answers, {} promotions, {} copies and {} recoveries; {failed} failed",
+        "{} seeds passed, with {} answers, {} promotions, {} copies, {} rallies of a majority and {} recoveries; \
+         {} of them ended in a loss that nothing could notice; {failed} failed",
         passed.len(),
         total(|run| run.answers),
         total(|run| run.promotions),
         total(|run| run.copies),
+        total(|run| run.partial_rallies),
         total(|run| run.recoveries),
+        total(|run| run.ended_in_undetectable_loss.into()),
     );
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -9,7 +9,7 @@ use crate::Failure;
 use crate::program::State;
 
 /// An epoch's payload is just its id. The first stands for the empty image.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EpochId(pub u32);
 
 impl EpochId {
@@ -35,7 +35,15 @@ pub struct Oracle {
     epochs: Vec<Epoch>,
     /// The latest epoch whose output a client may have seen.
     visible: EpochId,
+    /// Epochs that an operator sees as soon as any replica takes them for committed.
+    pub reported: BTreeSet<EpochId>,
+    opened: BTreeSet<Term>,
+    /// Terms that began without something that was seen by then.
+    opened_after_loss: BTreeSet<Term>,
     promoted: BTreeSet<Term>,
+    /// Those of them in which nothing could show that, each with the epoch that it began with.
+    excused: Vec<(Term, EpochId)>,
+    pub has_undetectable_loss: bool,
     /// The latest term in which a primary has released output.
     pub releasing: Term,
     /// Set once more disks were destroyed than anything can survive.
@@ -49,7 +57,12 @@ impl Oracle {
             durability,
             epochs: vec![Epoch::default()],
             visible: EpochId::default(),
+            reported: BTreeSet::new(),
+            opened: BTreeSet::new(),
+            opened_after_loss: BTreeSet::new(),
             promoted: BTreeSet::new(),
+            excused: Vec::new(),
+            has_undetectable_loss: false,
             releasing: Term::default(),
             saved_data_may_be_lost: false,
             failure: None,
@@ -114,13 +127,36 @@ impl Oracle {
         self.require(image == Some(self.epoch(epoch).parent), "an epoch was applied to the wrong image");
     }
 
+    /// Whether an entry of this term is the first that any replica writes.
+    pub fn is_opening(&mut self, term: Term) -> bool {
+        self.opened.insert(term)
+    }
+
+    /// That entry follows the epoch `tip`. `is_undetectable` is whether nothing could show that more was seen.
+    pub fn note_opening(&mut self, term: Term, tip: EpochId, is_undetectable: bool) {
+        if !self.descends(tip, self.visible) {
+            self.opened_after_loss.insert(term);
+            self.excused.extend(is_undetectable.then_some((term, tip)));
+        }
+    }
+
     /// `image` is `None` if it is torn.
     pub fn check_promotion(&mut self, term: Term, start: Start, image: Option<EpochId>) {
+        let is_excused = |(opened, tip): &(Term, EpochId)| {
+            *opened <= term && opened.timeline() == term.timeline() && image == Some(*tip)
+        };
+        if start != Start::Recovered && self.excused.iter().any(is_excused) {
+            self.has_undetectable_loss |= self.failure.is_none();
+            return self.fail("two old disks passed for sound ones");
+        }
+        // A deposed primary may learn late that it had been elected. Its image is that of its own time.
         let is_latest = self.promoted.last().is_none_or(|latest| term > *latest);
         let is_first = self.promoted.insert(term);
         self.require(is_first, "two primaries in one term");
         let Some(image) = image else { return self.fail("a half-copied replica was promoted") };
-        if !is_latest {
+        if !is_latest && start == Start::Resume && self.opened_after_loss.contains(&term) {
+            return self.fail("a stale replica was promoted, in a term that was long past");
+        } else if !is_latest {
             return;
         }
         if start == Start::Resume || (start == Start::Fresh && !self.saved_data_may_be_lost) {
@@ -148,10 +184,25 @@ impl Oracle {
     /// A packet of this epoch passes a gateway.
     pub fn check_admission(&mut self, id: EpochId) {
         self.require(self.epoch(id).term >= self.releasing, "a gateway admitted zombie output");
+        self.show(id, "clients saw two histories");
+    }
+
+    /// A replica takes this epoch for committed.
+    pub fn check_report(&mut self, id: EpochId) {
+        let timeline = self.promoted.last().map_or(0, |term| term.timeline());
+        if self.durability == Durability::Disk
+            && self.reported.remove(&id)
+            && self.epoch(id).term.timeline() == timeline
+        {
+            self.show(id, "an operator saw another history than clients");
+        }
+    }
+
+    fn show(&mut self, id: EpochId, otherwise: &str) {
         if self.descends(id, self.visible) {
             self.visible = id;
         }
-        self.require(self.descends(self.visible, id), "clients saw two histories");
+        self.require(self.descends(self.visible, id), otherwise);
     }
 
     fn must_be_on_disk(&self, id: EpochId) -> EpochId {

@@ -75,6 +75,11 @@ impl Program {
         }
     }
 
+    /// As in the real kernel, a timer runs only from the release of what it times.
+    pub fn note_held(&mut self, now: Moment) {
+        self.timeouts.iter_mut().flatten().for_each(|(at, wait)| *at = now + *wait);
+    }
+
     pub fn tick(&mut self, now: Moment, pushes: bool, random: &mut impl Rng) {
         for client in 0..CLIENTS {
             if let Some((_, wait)) = self.timeouts[client].take_if(|(at, _)| now >= *at)

@@ -7,25 +7,31 @@ use std::time::Duration;
 use detector::ThreadState;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use replica::Holding;
-use wire::Durability;
 
 use crate::edge::GATEWAYS;
-use crate::faults::{Damage, Fault, isolation};
+use crate::faults::{Fault, isolation};
 use crate::machine::MACHINES;
 use crate::network::Weather;
-use crate::world::{Event, World};
-use crate::{Failure, Options, Summary};
+use crate::ruin::Ruin;
+use crate::world::World;
+use crate::{Failure, Mix, Options, Summary};
 
 pub const STALL_LIMIT: Duration = Duration::from_secs(3);
 const PROTECTION_LIMIT: Duration = Duration::from_secs(15);
 pub const LOOK: Duration = Duration::from_millis(100);
 const STORMS: usize = 2;
+/// By then a primary that is at work has announced itself to a gateway that has started.
+const ANNOUNCED_WITHIN: Duration = Duration::from_secs(12);
 
 pub fn play(seed: u64, options: Options) -> Result<Summary, Failure> {
     let mut world = World::new(seed, options);
     let outcome = world.play();
-    if options.garble { Ok(world.summary) } else { outcome.map(|()| world.summary) }
+    world.summary.ended_in_undetectable_loss = world.oracle.has_undetectable_loss;
+    if options.garble || world.oracle.has_undetectable_loss {
+        Ok(world.summary)
+    } else {
+        outcome.map(|()| world.summary)
+    }
 }
 
 impl World {
@@ -34,11 +40,18 @@ impl World {
         if self.options.tries_markers {
             return self.roll_back_the_only_other_copy();
         }
-        self.lone_fault()?;
+        if self.options.mix == Mix::Usual {
+            self.lone_fault()?;
+        } else {
+            self.back_up_disks();
+            self.storm()?;
+        }
         for _ in 0..STORMS {
             self.storm()?;
         }
-        self.ending()?;
+        if self.options.mix == Mix::Usual {
+            self.ending()?;
+        }
         self.fall_silent()
     }
 
@@ -143,24 +156,21 @@ impl World {
     fn storm(&mut self) -> Result<(), Failure> {
         let mean_gap =
             Duration::from_millis(*[30, 300, 1000].choose(&mut self.random).expect("three choices"));
-        let mut calm_at = self.now;
+        let is_usual = self.options.mix == Mix::Usual;
+        self.ambushes = if is_usual { 0 } else { self.random.random_range(0..8u32).saturating_sub(3) };
         for _ in 0..self.random.random_range(2..12) {
             if self.random.random_bool(0.2) {
                 self.back_up_disks();
             }
-            for fault in self.draw_fault() {
-                let longest =
-                    *[50, 500, 2_000, 2_000, 10_000].choose(&mut self.random).expect("five choices");
-                let duration = self.up_to(Duration::from_millis(longest));
-                if let Some(damage) = self.inflict(fault) {
-                    calm_at = calm_at.max(self.now + duration + aftermath(&damage, self));
-                    self.after(duration, Event::Repair(damage));
-                }
-            }
+            let faults = if is_usual { self.draw_fault() } else { self.draw_ruinous_fault() };
+            faults.into_iter().for_each(|fault| self.inflict_for_a_while(fault));
             let gap = self.up_to(mean_gap * 2);
             self.run_for(gap)?;
         }
-        self.run_for(calm_at - self.now)?;
+        // Ambushes also meet what follows the repairs.
+        self.run_for(self.calm_at - self.now + if self.ambushes > 0 { STALL_LIMIT } else { Duration::ZERO })?;
+        self.ambushes = 0;
+        self.run_for(self.calm_at - self.now)?;
         self.await_service()
     }
 
@@ -176,7 +186,12 @@ impl World {
         }
         self.run_for(STALL_LIMIT + LOOK)?;
         if self.has_lost_its_state() {
-            self.recover()?;
+            // An honest operator vouches only for disks that are sound.
+            if self.ruin.count == 1 && self.ruin.unmarked.is_empty() && self.trust_disks() {
+                self.run_for(STALL_LIMIT)?;
+            } else {
+                self.recover()?;
+            }
             self.clients.iter_mut().for_each(|client| client.restart_timing(self.now));
         }
         self.check_stalls("the storm's end")?;
@@ -185,43 +200,14 @@ impl World {
         self.check_stalls("the storm's end").map(drop)
     }
 
-    /// Whether the service says that it can't go on, and has a right to.
-    fn has_lost_its_state(&self) -> bool {
-        let is_excused = |holding| match holding {
-            Holding::MemoryLost => self.lost_memory && self.setup.durability == Durability::Memory,
-            Holding::DisksLost(_) => !self.ruined_disks.is_empty(),
-            _ => false,
-        };
-        let statuses: Vec<_> = self.machines.iter().filter_map(|machine| machine.status()).collect();
-        let has_no_group = statuses.iter().all(|status| status.holding == Some(Holding::NoGroup));
-        statuses.iter().all(|status| status.holding.is_some())
-            && (statuses.into_iter().filter_map(|status| status.holding).any(is_excused)
-                || (has_no_group || self.oracle.saved_data_may_be_lost) && self.ruined_disks.len() > 1)
-    }
-
-    /// Does what an operator would.
-    fn recover(&mut self) -> Result<(), Failure> {
-        let last =
-            |index: &usize| self.machines[*index].process.as_ref().map(|process| process.replica.last());
-        let best = (0..MACHINES).max_by_key(last).expect("there are machines");
-        self.trace(format_args!("RECOVER n{best}"));
-        self.summary.recoveries += 1;
-        let (now, unix_seconds) =
-            (self.machines[best].clock.read(self.now), 1_800_000_000 + self.now.0 / 1_000_000_000);
-        let process = self.machines[best].process.as_mut().expect("some machine has a replica");
-        if let Err(refusal) = process.replica.recover(now, unix_seconds) {
-            return Err(self.failure(&format!("recovery was refused: {refusal}")));
-        }
-        self.drive(best);
-        self.await_protection()?;
-        self.run_for(Duration::from_secs(2))
-    }
-
     pub fn check_stalls(&self, cause: &str) -> Result<Duration, Failure> {
         let (stall, client) =
             self.clients.iter().map(|client| client.stall(self.now)).zip(0..).max().expect("clients");
         if stall > STALL_LIMIT {
-            return Err(self.failure(&format!("client {client} stalled for over 3 s after {cause}")));
+            let holds = Vec::from_iter(self.machines.iter().filter_map(|machine| machine.status()?.holding));
+            return Err(
+                self.failure(&format!("client {client} stalled for over 3 s after {cause}: {holds:?}"))
+            );
         }
         Ok(stall)
     }
@@ -229,12 +215,14 @@ impl World {
     pub fn await_protection(&mut self) -> Result<(), Failure> {
         let limit = self.now + PROTECTION_LIMIT;
         while !self.is_protected() {
+            self.empty_forked_disks();
             if self.now >= limit {
                 return Err(self.failure("the service was not protected again, on the desired machines"));
             }
             self.run_for(LOOK)?;
         }
-        self.ruined_disks.clear();
+        self.ruin = Ruin::default();
+        self.gateway_started.take_if(|at| self.now >= *at + ANNOUNCED_WITHIN);
         (self.lost_memory, self.lost_a_gateway, self.oracle.saved_data_may_be_lost) = (false, false, false);
         Ok(())
     }
@@ -244,6 +232,7 @@ impl World {
         let Some(primary) = self.primary().map(|index| &self.machines[index]) else { return false };
         let status = primary.status().expect("a primary runs");
         (status.current_voters(), status.members.len(), status.holding) == (3, 3, None)
+            && self.leaving.is_empty()
             && self.desired.preferred_primary.is_none_or(|node| node == primary.node)
             && self.machines.iter().all(|machine| {
                 let is_desired = self.desired.members.contains(&machine.node);
@@ -262,18 +251,5 @@ impl World {
             return Err(self.failure("an idle service is not silent"));
         }
         Ok(())
-    }
-
-    fn back_up_disks(&mut self) {
-        self.machines.iter_mut().for_each(|machine| machine.disk.backup = machine.disk.contents.clone());
-    }
-}
-
-/// How long a fault goes on having effects after its repair.
-fn aftermath(damage: &Damage, world: &World) -> Duration {
-    match damage {
-        Damage::SlowDisk(index) => world.machines[*index].disk.slowness,
-        Damage::Weather => world.network.weather.delay,
-        _ => Duration::ZERO,
     }
 }

@@ -1,6 +1,6 @@
 //! Everything that is simulated, and the queue of events that moves it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Arguments, Debug};
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use replica::{Desired, Limits};
 use state::Moment;
-use wire::Durability;
+use wire::{Durability, NodeId};
 
 use crate::client::{CLIENTS, Client};
 use crate::daemon;
@@ -18,6 +18,7 @@ use crate::faults::Damage;
 use crate::machine::{Happening, MACHINES, Machine};
 use crate::network::{Datagram, HOSTS, Network};
 use crate::oracle::Oracle;
+use crate::ruin::Ruin;
 use crate::segment::Segment;
 use crate::{Failure, Options, Summary};
 
@@ -31,6 +32,8 @@ const MAX_EVENTS: u64 = 1_000_000;
 pub struct Setup {
     pub durability: Durability,
     pub fsync_share: f64,
+    /// Of the epochs, those that an operator sees.
+    pub reported_share: f64,
     /// Small, so that short faults reach the bounds.
     pub limits: Limits,
     /// A pair behind one route, or else each client has only one.
@@ -47,6 +50,7 @@ impl Setup {
         Self {
             durability: if pick(&[0, 1]) == 0 { Durability::Disk } else { Durability::Memory },
             fsync_share: pick(&[0, 5, 50]) as f64 / 100.0,
+            reported_share: pick(&[0, 10, 100]) as f64 / 100.0,
             limits: Limits {
                 uncommitted: pick(&[1_000, 1 << 20]),
                 window: pick(&[500, 1 << 20]),
@@ -108,7 +112,11 @@ pub enum Event {
     Heartbeats,
     /// Control's news reaches a host.
     Placement(usize),
+    /// The controller looks at the service.
+    Review,
     Repair(Damage),
+    /// This machine is in the middle of something.
+    Ambush(usize),
 }
 
 impl Event {
@@ -120,6 +128,7 @@ impl Event {
             | Self::Placement(host) => Some(*host),
             Self::FromClient(gateway, _) | Self::WakeGateway(gateway) => Some(MACHINES + gateway),
             Self::ToClient(_) | Self::ClientTurn(_) | Self::Heartbeats | Self::Repair(_) => None,
+            Self::Review | Self::Ambush(_) => None,
         }
     }
 }
@@ -145,9 +154,19 @@ pub struct World {
     pub is_poisoned: bool,
 
     pub desired: Desired,
+    /// Nodes that are no longer members, and keep their replicas for now.
+    pub leaving: BTreeSet<NodeId>,
+    pub last_drained: Option<usize>,
+    /// Machines that control has given up.
+    pub gone: Vec<usize>,
     pub etcd_is_down: bool,
-    /// Machines whose disks were wiped or rolled back since the service was last protected.
-    pub ruined_disks: Vec<usize>,
+    pub ruin: Ruin,
+    /// How many more faults may come at delicate moments.
+    pub ambushes: u32,
+    /// When the last fault so far will be over.
+    pub calm_at: Moment,
+    /// When a gateway last started, unless all have since had time to become witnesses.
+    pub gateway_started: Option<Moment>,
     pub lost_memory: bool,
     pub lost_a_gateway: bool,
 
@@ -176,7 +195,13 @@ impl World {
             is_poisoned: false,
             desired: Desired { generation: 0, members: Vec::new(), preferred_primary: None },
             etcd_is_down: false,
-            ruined_disks: Vec::new(),
+            leaving: BTreeSet::new(),
+            last_drained: None,
+            gone: Vec::new(),
+            ruin: Ruin::default(),
+            ambushes: 0,
+            calm_at: Moment::default(),
+            gateway_started: None,
             lost_memory: false,
             lost_a_gateway: false,
             oracle: Oracle::new(setup.durability),
@@ -190,6 +215,7 @@ impl World {
         (0..GATEWAYS).for_each(|index| world.start_gateway(index));
         (0..CLIENTS).for_each(|index| world.after(Duration::ZERO, Event::ClientTurn(index)));
         world.after(daemon::TICK, Event::Heartbeats);
+        world.after(Duration::ZERO, Event::Review);
         world
     }
 
@@ -256,10 +282,13 @@ impl World {
             Event::ClientTurn(client) => self.client_turn(client),
             Event::Heartbeats => {
                 self.tick_daemons();
+                self.note_contacts();
                 self.after(daemon::TICK, Event::Heartbeats);
             }
             Event::Placement(host) => self.learn_placement(host),
+            Event::Review => self.review_placement(),
             Event::Repair(damage) => self.repair(damage),
+            Event::Ambush(machine) => self.ambush(machine),
         }
     }
 

@@ -164,6 +164,19 @@ impl Cluster {
         Ok(within(CALL_TIMEOUT, agent.call(Method::POST, &path, &())).await?)
     }
 
+    /// Keeps the order of [`recover`](Self::recover) good for `span` more. Refused if it has ended in vain.
+    pub async fn prolong_recovery(
+        &self,
+        fleet: &Fleet,
+        service: &Service,
+        node: NodeId,
+        span: Duration,
+    ) -> Result<(), Failure> {
+        let mut agent = self.agent(fleet, node).await?;
+        let path = format!("/v1/replicas/{}/prolong-recovery", service.id);
+        within(CALL_TIMEOUT, agent.call(Method::POST, &path, &span)).await
+    }
+
     /// Goes on from the copy on `node`, and gives up whatever came after it.
     pub async fn recover(&self, fleet: &Fleet, service: &Service, node: NodeId) -> Result<()> {
         let mut agent = self.agent(fleet, node).await?;

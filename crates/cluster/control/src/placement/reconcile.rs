@@ -39,7 +39,10 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
             pass.count_copy(&service.placement.members);
         }
     }
-    stuck.iter_mut().for_each(|(service, health)| pass.relieve_silent_primary(service, health));
+    for (service, health) in &mut stuck {
+        pass.relieve_silent_primary(service, health);
+        pass.assist_recovery(service, health);
+    }
     let (mut urgent_moves_wait, mut homeless) = (false, Vec::new());
     for (index, (service, health)) in cases.iter_mut().enumerate() {
         service.no_room = None;
@@ -91,7 +94,9 @@ fn record_progress(fleet: &Fleet, service: &mut Service, health: &Health) {
     service.started |= health.is_serving();
     let placement = &mut service.placement;
     placement.hand_to.take_if(|heir| health.primary() == Some(*heir) || !fleet.is_alive(*heir));
-    if all_are_current(&placement.members, health) {
+    if all_are_current(&placement.members, health)
+        && health.have_all_moved(&placement.members, placement.generation)
+    {
         placement.leaving.retain(|node| health.member(*node).is_some());
     }
     // Otherwise newcomers that can't catch up would pile up, each with a replica.
@@ -137,6 +142,23 @@ impl Pass<'_> {
             followers.map(|(backup, _)| backup).filter(|it| service.placement.members.contains(it)).collect();
         if !heirs.is_empty() && service.placement.hand_to.is_none_or(|heir| !heirs.contains(&heir)) {
             service.placement.hand_to = Some(heirs[0]);
+        }
+    }
+
+    /// Finds machines for a copy that an operator has told to go on. Those that they replace are only leaving,
+    /// so nothing is deleted, and the old group can still rally if it returns first.
+    fn assist_recovery(&mut self, service: &mut Service, health: &Health) {
+        if !health.is_recovering() {
+            return;
+        }
+        service.no_room = None;
+        for member in service.placement.members {
+            if !self.planner.fleet.is_alive(member)
+                && self.timers.is_lost(service.id, member)
+                && self.try_move(service, member, usize::MAX, |_| true) == Outcome::Nowhere
+            {
+                service.no_room = Some(self.why_nowhere(service, member));
+            }
         }
     }
 

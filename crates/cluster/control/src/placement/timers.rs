@@ -98,6 +98,7 @@ impl Timers {
                 if (!progressing || health.has_disk_error(member))
                     && health.primary().is_some()
                     && fleet.is_alive(member)
+                    && !health.is_forked(member)
                 {
                     let replica = (service.id, member);
                     self.lagging_since.insert(replica, earlier.get(&replica).copied().unwrap_or(now));

@@ -1,5 +1,7 @@
 //! What operators ask of a node directly. None of it needs etcd or a control daemon.
 
+use std::time::Duration;
+
 use std::io::BufRead;
 
 use anyhow::{Context, Result, ensure};
@@ -49,6 +51,7 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/replicas/{id}/blobs", post(stock))
         .route("/v1/replicas/{id}/surviving", get(surviving))
         .route("/v1/replicas/{id}/recover", post(recover))
+        .route("/v1/replicas/{id}/prolong-recovery", post(prolong_recovery))
         .route("/v1/replicas/{id}/trust-disks", post(trust_disks))
         .with_state(agent);
     Routes { for_operators, for_onlookers, for_members: None }
@@ -196,6 +199,14 @@ fn streamed(file: std::fs::File) -> Body {
 
 async fn surviving(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<Option<Surviving>> {
     agent.answer(move |node| node.surviving(id.parse()?)).await
+}
+
+async fn prolong_recovery(
+    State(agent): State<Agent>,
+    Path(id): Path<String>,
+    Json(span): Json<Duration>,
+) -> Answer<()> {
+    agent.answer(move |node| node.prolong_recovery(id.parse::<ServiceId>()?, span)).await
 }
 
 async fn trust_disks(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<()> {

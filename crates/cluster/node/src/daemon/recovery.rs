@@ -41,6 +41,11 @@ impl Node {
         }
     }
 
+    /// That order lapses within seconds, unless this keeps it good for `span` more.
+    pub fn prolong_recovery(&self, service: ServiceId, span: Duration) -> Result<()> {
+        self.0.hosted(service)?.ask(Question::ProlongRecovery(span), None).map(drop)
+    }
+
     /// Lets a majority of the service's replicas go on, with its connections, on an operator's word that none
     /// of their disks is an old copy. Each of their nodes must be told.
     pub fn trust_disks(&self, service: ServiceId) -> Result<()> {

@@ -87,8 +87,12 @@ impl Daemon {
             differences: reported.differences,
             holding: status.holding.as_ref().map(|why| match why {
                 Holding::ProgramFails(_) => format!("on {}, {why}: {}", service.node, service.program_error),
+                Holding::Forked => format!("on {}, {why}", service.node),
                 _ => why.to_string(),
             }),
+            recovering: status.holding == Some(Holding::Recovering),
+            forked: status.holding == Some(Holding::Forked),
+            changing: status.is_changing,
             disk_error: disk.trouble(),
             throttled: standing.complaint(),
             presses_machine: standing.presses_machine(),

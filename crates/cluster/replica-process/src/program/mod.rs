@@ -295,6 +295,7 @@ impl Program {
         let (open, was_busy) = (self.open(), self.sandbox().is_some_and(|it| !it.is_asleep()));
         let (began, ledger) = (Instant::now(), &mut self.ledger);
         let mut disk = DiskUse::default();
+        let mut is_reported = ledger.changed;
         let (epoch, mark) = match &mut self.run {
             Run::Sandbox(sandbox) => {
                 let slice = self.scrub.take_slice(began, sandbox.image().scrub_cost());
@@ -306,6 +307,7 @@ impl Program {
                     ledger.note_events(image, index, &output.events);
                     ledger.note_packets(image, &output.packets);
                     output.exit.into_iter().for_each(|status| ledger.exited(image, status));
+                    is_reported |= ledger.changed || !output.console.is_empty() || !output.events.is_empty();
                     ledger.save(image);
                 })?;
                 disk = cut.output.disk;
@@ -314,11 +316,11 @@ impl Program {
                     counters.differences += cut.differences;
                 }
                 let sandbox::Output { packets: output, follows_fsync, mark, .. } = cut.output;
-                (Epoch { payload: cut.epoch, synced: follows_fsync, output }, Some(mark))
+                (Epoch { payload: cut.epoch, synced: follows_fsync, is_reported, output }, Some(mark))
             }
             Run::Stillborn(image) => {
                 ledger.save(image);
-                (Epoch { payload: image.cut(index), synced: false, output: Vec::new() }, None)
+                (Epoch { payload: image.cut(index), synced: false, is_reported, output: Vec::new() }, None)
             }
         };
         self.stopped_at = Some(began);

@@ -33,6 +33,10 @@ impl Service {
         }
     }
 
+    pub fn has_files_requests(&self) -> bool {
+        !self.files_requests.is_empty()
+    }
+
     pub fn serve_files(&mut self, replica: &Replica, daemon: &Arc<Channel>) -> Result<()> {
         while let Some(request) = self.files_requests.first() {
             let commits = self.program().is_some() && replica.status().holding.is_none();

@@ -62,6 +62,10 @@ impl Service {
                 replica.trust_disks()?;
                 Answer::Done
             }
+            Question::ProlongRecovery(span) => {
+                replica.prolong_recovery(span)?;
+                Answer::Done
+            }
             Question::Recover => {
                 replica.recover()?;
                 Answer::Done

@@ -26,15 +26,21 @@ use self::search::Unrouted;
 use crate::Action;
 use crate::local::Local;
 use crate::message::{Body, Leases};
+use crate::primary::is_enrolled;
 
 /// How often the holders of old leases are asked to show that they know of this term.
 const FENCE_RETRY: Duration = Duration::from_millis(20);
+/// The least time between two announcements grows from the one to the other.
+const FIRST_ANNOUNCEMENT: Duration = Duration::from_millis(250);
+const LAST_ANNOUNCEMENT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Output {
     began: Moment,
     held: Held,
     fence: Fence,
     next_fence_probe: Moment,
+    since: Moment,
+    next_announcement: Moment,
     links: Vec<Link>,
     link_ids: FxHashMap<GatewayId, LinkId>,
     routes: Routes,
@@ -52,6 +58,8 @@ impl Output {
             held: Held::default(),
             fence: Fence::new(now, earlier),
             next_fence_probe: now,
+            since: now,
+            next_announcement: now,
             links: Vec::new(),
             link_ids: FxHashMap::default(),
             routes: Routes::default(),
@@ -85,9 +93,23 @@ impl Output {
         packets.into_iter().for_each(|packet| self.held.hold(index, packet));
     }
 
-    /// Tells every gateway of this term, which makes those with clients replay what is unacknowledged.
-    pub fn announce(&mut self, local: &mut Local) {
-        send(local, local.gateways.clone(), None, None, OutboundBody::Locate(Vec::new()));
+    pub fn begin_round(&mut self) {
+        self.round += 1;
+    }
+
+    /// Tells every gateway of this term, which makes those with clients replay what is unacknowledged. A service
+    /// that is at work anyway repeats it, so that gateways which carry nothing of it can be witnesses too.
+    fn announce(&mut self, now: Moment, local: &mut Local) {
+        if now >= self.next_announcement {
+            self.next_announcement = now + (now - self.since).clamp(FIRST_ANNOUNCEMENT, LAST_ANNOUNCEMENT);
+            send(
+                local,
+                local.gateways.clone(),
+                None,
+                None,
+                OutboundBody::Announce { follows: local.follows },
+            );
+        }
     }
 
     pub fn on_gateway(
@@ -118,8 +140,8 @@ impl Output {
             if message.body != InboundBody::Ask {
                 link.way = way;
             }
-        } else if message.body != InboundBody::Ask {
-            send(local, [gateway], way, None, OutboundBody::Locate(Vec::new()));
+        } else {
+            send(local, [gateway], way, None, OutboundBody::Announce { follows: local.follows });
         }
 
         let (via, waited) =
@@ -147,6 +169,7 @@ impl Output {
                 }
                 claimed.into_iter().for_each(|sought| self.on_claim(now, local, via, sought));
             }
+            InboundBody::Witness { .. } => {}
         }
     }
 
@@ -158,6 +181,7 @@ impl Output {
         confirmed: u64,
         backups: impl Iterator<Item = NodeId> + Clone,
     ) {
+        self.announce(now, local);
         for link in &mut self.links {
             for way in link.confirm_round(confirmed) {
                 send(local, [link.gateway], way, link.grant, OutboundBody::Answer);
@@ -232,7 +256,10 @@ impl Output {
     fn send_packet(&mut self, now: Moment, local: &mut Local, id: LinkId, packet: Released) {
         let link = &mut self.links[id.0];
         let body = link.number(now, packet);
-        send(local, [link.gateway], link.way, link.grant, body);
+        // One that has been taken off is given up like a dead one.
+        if is_enrolled(local, link.gateway) {
+            send(local, [link.gateway], link.way, link.grant, body);
+        }
     }
 
     /// Follows up output that a gateway hasn't confirmed, and in the end sends it through another.
@@ -271,6 +298,16 @@ impl Output {
     }
 }
 
+pub(crate) fn ask_to_record(
+    local: &mut Local,
+    gateways: &[GatewayId],
+    backups: impl Iterator<Item = NodeId>,
+) {
+    for way in [None].into_iter().chain(backups.map(Some)) {
+        send(local, gateways.iter().copied(), way, None, OutboundBody::Record { follows: local.follows });
+    }
+}
+
 fn send(
     local: &mut Local,
     to: impl IntoIterator<Item = GatewayId>,
@@ -278,7 +315,8 @@ fn send(
     grant: Option<Stamp>,
     body: OutboundBody,
 ) {
-    let message = Outbound { service: local.config.service, term: local.term(), relayed: false, grant, body };
+    let (service, term, committed) = (local.config.service, local.term(), local.reached);
+    let message = Outbound { service, term, relayed: false, grant, committed, body };
     match way {
         None => {
             local.actions.extend(to.into_iter().map(|to| Action::ToGateway { to, message: message.clone() }))

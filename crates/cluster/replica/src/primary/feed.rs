@@ -39,6 +39,8 @@ pub(super) struct Feed {
     attempt: u32,
     /// New entries wait for a batch, since commits don't need this replica.
     pub spared: bool,
+    /// Whether the next append is to say how far the disks have come.
+    pub evidence_due: bool,
 
     // What the replica has reported.
     pub received: u64,
@@ -81,6 +83,7 @@ impl Feed {
             start: next - 1,
             attempt: 0,
             spared: false,
+            evidence_due: false,
             received: 0,
             stored: 0,
             committed: 0,
@@ -290,10 +293,11 @@ impl Feed {
             entries.extend(log.get(self.next).cloned());
             self.next += 1;
         }
-        (even_if_empty || !entries.is_empty()).then_some(Body::Append {
+        (even_if_empty || !entries.is_empty()).then(|| Body::Append {
             leader_state,
             attempt: self.attempt,
             previous,
+            evidence: std::mem::take(&mut self.evidence_due).then(|| local.evidence.clone().into()),
             entries,
         })
     }

@@ -3,6 +3,7 @@
 mod feed;
 mod hedge;
 mod reconfiguration;
+mod witness;
 
 use std::time::Duration;
 
@@ -10,20 +11,24 @@ use detector::settings::replica::OVERDUE;
 use sabotage::Bug;
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody};
-use wire::{GatewayId, NodeId};
+use wire::{Durability, GatewayId, NodeId};
 
 use self::feed::Feed;
 use self::hedge::Hedge;
 use self::reconfiguration::Succession;
+use self::witness::Witnesses;
+pub(crate) use self::witness::is_enrolled;
 use crate::entry::{Kind, Timeline};
 use crate::local::Local;
 use crate::membership::Member;
 use crate::message::{Ack, Body, LeaderState, Leases};
-use crate::output::Output;
-use crate::{Action, Epoch, Holding, MemberStatus, ReplicaId, Start};
+use crate::output::{self, Output};
+use crate::{Action, Epoch, Holding, MemberStatus, Position, ReplicaId, Start};
 
 /// A new primary sends this much of its log unasked. Learning that a backup lacks it would take a round trip.
 const LIKELY_LAG: u64 = 2 << 20;
+/// How often entries are sent with word of how far each disk has come.
+const EVIDENCE_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Primary {
     /// The term's first entry. Once it is committed, so is everything that earlier primaries released.
@@ -36,6 +41,8 @@ pub(crate) struct Primary {
     output: Output,
     succession: Succession,
     hedge: Hedge,
+    witnesses: Witnesses,
+    next_evidence: Moment,
 }
 
 impl Primary {
@@ -50,7 +57,10 @@ impl Primary {
             output: Output::new(now, leases),
             succession: Succession::default(),
             hedge: Hedge::new(opening),
+            witnesses: Witnesses::default(),
+            next_evidence: now,
         };
+        primary.witnesses.require_for(local, opening);
         primary.enlist(local, local.log().base_keeping(LIKELY_LAG, opening - 1).min(opening - 1) + 1);
         primary
     }
@@ -61,6 +71,14 @@ impl Primary {
 
     pub fn is_isolated(&self) -> bool {
         self.isolated
+    }
+
+    pub fn awaits_witness(&self) -> bool {
+        self.witnesses.is_asking()
+    }
+
+    pub fn review_gateways(&mut self) {
+        self.witnesses.review_gateways();
     }
 
     pub fn takes_epochs(&self, local: &Local) -> bool {
@@ -87,6 +105,10 @@ impl Primary {
     pub fn propose(&mut self, local: &mut Local, epoch: Epoch) {
         assert!(self.running, "only a promoted replica has epochs");
         let index = local.propose(if epoch.synced { Kind::SyncedEpoch } else { Kind::Epoch }, epoch.payload);
+        // With durability `memory`, only an epoch's author goes on from it.
+        if epoch.is_reported && local.config.durability == Durability::Disk {
+            self.witnesses.require_for(local, index);
+        }
         self.output.hold(index, epoch.output);
     }
 
@@ -104,8 +126,23 @@ impl Primary {
         via: Option<NodeId>,
         message: Inbound,
     ) {
+        if message.term > local.term() {
+            local.hear_of_commit(Position { term: message.term, index: 1 }, gateway.as_str());
+        }
+        if let InboundBody::Witness { record, .. } = message.body {
+            local.hear_record(gateway, record);
+            let Position { term, index } = record.committed;
+            if term == local.term()
+                && self.witnesses.note_recorded(local, gateway, index, self.output.round() + 1)
+            {
+                self.output.begin_round();
+                self.feeds.iter_mut().for_each(Feed::probe_soon);
+            }
+            return;
+        }
+        self.witnesses.note_heard(gateway);
         // Until then the gateway keeps what it sent, and will replay it when it learns of this term.
-        if !self.running {
+        if !self.running || !is_enrolled(local, gateway) || local.overtaken().is_some() {
             return;
         }
         if message.body == InboundBody::Ask {
@@ -146,19 +183,15 @@ impl Primary {
     /// Returns a successor when the time has come to hand over.
     pub fn advance(&mut self, now: Moment, local: &mut Local) -> Option<Member> {
         self.enlist(local, local.log().last().index + 1);
-        self.commit(local);
+        // It may have been deposed, or its group may have gone on from old disks. Either way nothing more gets out.
+        let is_overtaken = local.overtaken().is_some();
+        if !is_overtaken {
+            self.commit(now, local);
+        }
         self.judge(now, local);
-        let successor = self.reconcile(now, local);
-        if self.running {
-            let confirmed = local
-                .membership()
-                .quorum_reached(|member| self.of(local, member.id, u64::MAX, |feed| feed.round));
-            self.output.advance(
-                now,
-                local,
-                confirmed,
-                self.feeds.iter().filter(|feed| feed.reachable).map(|feed| feed.node),
-            );
+        let successor = if is_overtaken { None } else { self.reconcile(now, local) };
+        if self.running && !is_overtaken {
+            self.output.advance(now, local, self.confirmed_round(local), reachable(&self.feeds));
         }
         let floor = self.floor(local);
         local.compact(floor);
@@ -168,11 +201,37 @@ impl Primary {
         successor.filter(|_| self.output.held_bytes() == 0)
     }
 
-    fn commit(&mut self, local: &mut Local) {
-        let (me, own) = (local.config.id, local.disk.stored(local.log().last().index));
-        local
-            .consensus
-            .commit_stored(|id| if id == me { own } else { self.feed(id).map_or(0, |feed| feed.stored) });
+    fn confirmed_round(&self, local: &Local) -> u64 {
+        local.membership().quorum_reached(|member| self.of(local, member.id, u64::MAX, |feed| feed.round))
+    }
+
+    fn stored_by(&self, local: &Local, id: ReplicaId) -> u64 {
+        self.of(local, id, local.disk.stored(local.log().last().index), |feed| feed.stored)
+    }
+
+    fn stored_by_all(&self, local: &Local) -> u64 {
+        let voters = local.membership().members().filter(|voter| !voter.id.is_vacant());
+        voters.map(|voter| self.stored_by(local, voter.id)).min().unwrap_or(0)
+    }
+
+    /// Until then some voter may rally an earlier membership, and need its replicas for that.
+    pub fn is_membership_everywhere(&self, local: &Local) -> bool {
+        !local.membership().is_joint() && self.stored_by_all(local) >= local.log().membership_index()
+    }
+
+    fn commit(&mut self, now: Moment, local: &mut Local) {
+        local.reached =
+            local.reached.max(local.consensus.reached(|id| self.stored_by(local, id)).unwrap_or(0));
+        if self.witnesses.is_needed() {
+            let limit = self.witnesses.limit(self.stored_by_all(local), self.confirmed_round(local));
+            let committed = local.reached.min(limit);
+            local.consensus.commit_stored(|_| committed);
+        } else {
+            local.consensus.commit_to(local.reached);
+        }
+        if let Some((gateways, through_backups)) = self.witnesses.request(now, local) {
+            output::ask_to_record(local, &gateways, reachable(&self.feeds).filter(|_| through_backups));
+        }
         local.settle(self.running);
         let is_opened = local.consensus.committed() >= self.opening || sabotage::is(Bug::PromoteStale);
         if !self.running && is_opened && !local.has_unsettled() {
@@ -183,7 +242,17 @@ impl Primary {
                 Some(_) => Start::Recovered,
             };
             local.actions.push_back(Action::Promote { term: local.term(), start });
-            self.output.announce(local);
+        }
+    }
+
+    /// Notes how far each voter's disk has the committed log, for the backups to remember.
+    fn note_progress(&self, local: &mut Local) {
+        let (term, committed) = (local.term(), local.consensus.committed());
+        let stored = |voter: &Member| (*voter, self.stored_by(local, voter.id).min(committed));
+        for (voter, index) in Vec::from_iter(local.membership().members().map(stored)) {
+            if index >= self.opening && local.config.durability == Durability::Disk {
+                local.evidence.note_stored(voter, term, index);
+            }
         }
     }
 
@@ -219,6 +288,7 @@ impl Primary {
     fn feed_all(&mut self, now: Moment, local: &mut Local, floor: u64) {
         let leader_state = LeaderState {
             term: local.term(),
+            opening: self.opening,
             committed: local.consensus.committed(),
             floor,
             round: self.output.round(),
@@ -234,7 +304,15 @@ impl Primary {
                 && Timeline::of(base.term) == local.timeline
         };
         let source = self.feeds.iter().find(can_give).map_or(local.config.node, |feed| feed.node);
-        let hurry = !self.running || self.succession.is_under_way() || local.membership().is_joint();
+        let hurry = !self.running
+            || self.succession.is_under_way()
+            || local.membership().is_joint()
+            || self.witnesses.is_needed();
+        if now >= self.next_evidence {
+            self.next_evidence = now + EVIDENCE_INTERVAL;
+            self.note_progress(local);
+            self.feeds.iter_mut().for_each(|feed| feed.evidence_due = true);
+        }
         let spared = self.hedge.spared(now, local, &self.feeds, hurry);
         for feed in &mut self.feeds {
             feed.spared = Some(feed.node) == spared;
@@ -301,8 +379,12 @@ impl Primary {
         self.feeds.iter().map(|feed| local.log().last().index - feed.stored).max().unwrap_or(0)
     }
 
-    pub fn holding(&self, local: &Local) -> Option<Holding> {
-        if !self.running {
+    pub fn holding(&self, now: Moment, local: &Local) -> Option<Holding> {
+        if let Some(witness) = local.overtaken() {
+            return Some(Holding::AnswersLost(witness));
+        } else if self.witnesses.is_overdue(now) {
+            return Some(Holding::NoWitness);
+        } else if !self.running {
             return Some(Holding::Electing);
         }
         let keeps_up = |member: &Member| self.of(local, member.id, self.has_disk, Feed::is_current);
@@ -315,4 +397,9 @@ impl Primary {
         members.sort_by_key(|member| member.node);
         members
     }
+}
+
+/// The backups that can relay.
+fn reachable(feeds: &[Feed]) -> impl Iterator<Item = NodeId> + Clone {
+    feeds.iter().filter(|feed| feed.reachable).map(|feed| feed.node)
 }

@@ -2,7 +2,8 @@
 //!
 //! Each step follows from the membership, the placement and the feeds as they are now, so whoever is primary
 //! carries on where the last one stopped. A newcomer is fed until it is current, takes a seat under a joint
-//! membership, and then the seat's old holder is dropped. That one is fed until every voter is current.
+//! membership, and then the seat's old holder is dropped. That one is fed until every voter is current, and
+//! has stored that.
 
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use state::Moment;
 
 use super::Primary;
 use super::feed::Feed;
-use crate::entry::{Kind, encode};
+use crate::entry::Kind;
 use crate::local::Local;
 use crate::membership::{Member, Membership};
 
@@ -45,13 +46,14 @@ impl Primary {
         if self.succession.is_under_way() {
             return self.pursue_handover(now, local);
         }
-        if let Some(membership) = self.next_membership(local) {
-            local.propose(Kind::Membership, encode(&membership));
+        if let Some(membership) = self.next_membership(local).or_else(|| self.with_other_gateways(local)) {
+            let index = local.propose(Kind::Membership, membership.encode());
+            self.witnesses.require_for(local, index);
             return None;
         }
         let membership = local.membership();
         let is_complete = |voter: &Member| self.is_current(local, voter);
-        if !membership.is_joint() && membership.voters.iter().all(is_complete) {
+        if self.is_membership_everywhere(local) && membership.voters.iter().all(is_complete) {
             self.dismiss(local);
         }
         self.feeds.retain(|feed| feed.reachable || feed.belongs(local));
@@ -72,14 +74,20 @@ impl Primary {
         let next = if membership.is_joint() {
             // A primary that is losing its seat hands over, and leaves this step to its successor.
             membership.voters.contains(&local.me()).then_some(())?;
-            Membership { voters: membership.voters.clone(), outgoing: Vec::new(), generation }
+            Membership { outgoing: Vec::new(), generation, ..membership.clone() }
         } else {
             let newcomers = self.feeds.iter().filter(|feed| feed.is_current() && !feed.is_voter(local));
             let voters =
                 newcomers.filter_map(Feed::member).find_map(|newcomer| self.seat(local, newcomer))?;
-            Membership { voters, outgoing: membership.voters.clone(), generation }
+            Membership { voters, outgoing: membership.voters.clone(), generation, ..membership.clone() }
         };
         (next.is_valid() && next.is_quorum(|voter| self.is_current(local, voter))).then_some(next)
+    }
+
+    fn with_other_gateways(&mut self, local: &Local) -> Option<Membership> {
+        let (wanted, membership) = (self.witnesses.wanted(local), local.membership());
+        (*wanted != membership.gateways)
+            .then(|| Membership { gateways: wanted.clone(), ..membership.clone() })
     }
 
     /// The voters with `newcomer` among them, if there is a seat for it.

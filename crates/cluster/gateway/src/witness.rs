@@ -1,0 +1,75 @@
+//! The gateway as a witness: how far a service's log is known to be committed, and who may go on from there.
+
+use sabotage::Bug;
+use wire::Term;
+use wire::traffic::{Outbound, OutboundBody};
+use wire::witness::{Position, Purpose, Record};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lineage {
+    /// The sender has all that was recorded here, or is of an earlier term, which is the fence's concern.
+    Sound,
+    /// It is a new primary, and has yet to say what it goes on from.
+    Unknown,
+    /// It lacks something that clients may have seen.
+    Forked,
+}
+
+#[derive(Default)]
+pub(crate) struct Witness(Record);
+
+impl Witness {
+    pub fn record(&self, is_leased: bool) -> Record {
+        Record { is_leased, ..self.0 }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.0.is_complete
+    }
+
+    /// Records what a primary's message says is committed, before any packet of it can leave.
+    pub fn hear(&mut self, message: &Outbound) -> Lineage {
+        let follows = match message.body {
+            OutboundBody::Announce { follows } | OutboundBody::Record { follows } => Some(follows),
+            _ => None,
+        };
+        let lineage = self.judge(message.term, follows);
+        if lineage == Lineage::Sound && message.committed > 0 && !sabotage::is(Bug::GatewayForgetsCommits) {
+            let committed = Position { term: message.term, index: message.committed };
+            self.0.committed = self.0.committed.max(committed);
+        }
+        lineage
+    }
+
+    fn judge(&mut self, term: Term, follows: Option<Position>) -> Lineage {
+        let Record { committed, is_contradicted, backs, .. } = &mut self.0;
+        if term <= committed.term || committed.index == 0 {
+            return Lineage::Sound;
+        }
+        if term.timeline() > committed.term.timeline() {
+            *is_contradicted = false;
+            return Lineage::Sound;
+        }
+        // What was recorded after a rally was backed can have reached nobody: its primary had lost its majority.
+        *is_contradicted |= follows.is_some_and(|follows| follows < *committed) && term != backs.term;
+        match follows {
+            _ if *is_contradicted => Lineage::Forked,
+            Some(_) => Lineage::Sound,
+            None => Lineage::Unknown,
+        }
+    }
+
+    /// A grant comes from a primary that had a majority after this record began, and so has told of all before it.
+    pub fn note_granted(&mut self) {
+        self.0.is_complete = true;
+    }
+
+    pub fn consider(&mut self, purpose: Purpose) {
+        if let Purpose::Rally { candidacy, last } = purpose
+            && last >= self.0.committed
+            && candidacy.term >= self.0.backs.next_for(candidacy.candidate)
+        {
+            self.0.backs = candidacy;
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Asking the gateways how far the service had come, before anything is written that would hide it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use state::Moment;
+use wire::traffic::{Outbound, OutboundBody};
+use wire::witness::{Candidacy, Purpose, Question, Record};
+use wire::{GatewayId, Term};
+
+use crate::Action;
+use crate::local::Local;
+
+/// How long a gateway that may be dead is waited for, by those who can do without it.
+const PATIENCE: Duration = Duration::from_secs(1);
+const FIRST_INTERVAL: Duration = Duration::from_millis(50);
+const LAST_INTERVAL: Duration = Duration::from_millis(400);
+const ANSWER_LASTS: Duration = Duration::from_millis(1500);
+
+/// One question, repeated for as long as the answers matter.
+pub(crate) struct Inquiry {
+    question: Question,
+    since: Moment,
+    next_try: Moment,
+    answers: BTreeMap<GatewayId, (Moment, Record)>,
+}
+
+impl Inquiry {
+    pub fn new(now: Moment, local: &mut Local, purpose: Purpose) -> Self {
+        local.last_question = local.last_question.wrapping_add(1);
+        let question = Question { number: local.last_question, purpose };
+        Self { question, since: now, next_try: now, answers: BTreeMap::new() }
+    }
+
+    pub fn advance(&mut self, now: Moment, local: &mut Local) {
+        self.answers.retain(|_, (at, _)| now < *at + ANSWER_LASTS);
+        if now >= self.next_try {
+            self.next_try = now + ((now - self.since) / 4).clamp(FIRST_INTERVAL, LAST_INTERVAL);
+            let (service, body) = (local.config.service, OutboundBody::Question(self.question));
+            let message =
+                Outbound { service, term: Term::default(), relayed: false, grant: None, committed: 0, body };
+            for to in known_gateways(local) {
+                local.actions.push_back(Action::ToGateway { to, message: message.clone() });
+            }
+        }
+        local.wake_at(self.next_try);
+        local.is_due(now, self.since + PATIENCE);
+    }
+
+    pub fn on_answer(&mut self, now: Moment, gateway: GatewayId, question: u64, record: Record) {
+        if question == self.question.number {
+            self.answers.insert(gateway, (now, record));
+        }
+    }
+
+    pub fn has_waited(&self, now: Moment) -> bool {
+        now >= self.since + PATIENCE
+    }
+
+    /// Whether every gateway has answered, or has had its time.
+    pub fn is_done(&self, now: Moment, local: &Local) -> bool {
+        self.has_waited(now) || known_gateways(local).iter().all(|it| self.answers.contains_key(it))
+    }
+
+    /// Whether all that was ever let out or witnessed is in these answers.
+    pub fn is_complete(&self, local: &Local) -> bool {
+        let backs = |record: &Record| match self.question.purpose {
+            Purpose::Rally { candidacy, .. } => record.backs == candidacy,
+            _ => true,
+        };
+        let vouches = |gateway| self.answers.get(gateway).is_some_and(|(_, it)| it.is_complete && backs(it));
+        local
+            .consensus
+            .possible_memberships()
+            .all(|it| !it.gateways.is_empty() && it.gateways.iter().all(vouches))
+    }
+
+    pub fn backed(&self) -> impl Iterator<Item = Candidacy> {
+        self.answers.values().map(|(_, record)| record.backs)
+    }
+
+    /// A gateway whose primary has a majority.
+    pub fn leased(&self) -> Option<GatewayId> {
+        self.answers.iter().find(|(_, (_, record))| record.is_leased).map(|(gateway, _)| *gateway)
+    }
+}
+
+fn known_gateways(local: &Local) -> Vec<GatewayId> {
+    let mut gateways = local.gateways.clone();
+    gateways.extend(local.consensus.possible_memberships().flat_map(|it| &it.gateways));
+    gateways.sort();
+    gateways.dedup();
+    gateways
+}

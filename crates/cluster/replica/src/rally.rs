@@ -1,0 +1,267 @@
+//! Carrying on when most voters have restarted, so that no election can succeed.
+//!
+//! A disk counts only if it is the very one that took the seat, and is not known to have gone back. If all count,
+//! one may be old unnoticed. A majority needs more: the word of every gateway that nothing later has got out,
+//! or an operator's that no disk is old. `docs/replication.md` says why that is enough.
+
+use std::time::Duration;
+
+use sabotage::Bug;
+use state::Moment;
+use wire::traffic::LONGEST_LEASE;
+use wire::witness::{Candidacy, Purpose, TERMS_SKIPPED};
+use wire::{Durability, NodeId, Term};
+
+use crate::backup::Following;
+use crate::election::CANDIDACY;
+use crate::entry::{Timeline, is_valid_term};
+use crate::inquiry::Inquiry;
+use crate::membership::{Member, Membership};
+use crate::message::{Body, PeerState};
+use crate::{Holding, ORDER_LASTS, Position, Refusal, Replica};
+
+const RETRY: Duration = Duration::from_millis(100);
+
+/// Why the best log among those that rally has all that anyone was told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Proof {
+    AllDisks,
+    Gateways,
+    Operator,
+}
+
+struct Plan {
+    leader: NodeId,
+    proof: Proof,
+}
+
+pub(crate) struct Rally {
+    term: Term,
+    proof: Proof,
+    membership: Membership,
+    /// Those whose disks count, until they have pledged.
+    awaited: Vec<Member>,
+    /// The question whose answers decide, if the gateways are the proof.
+    pub inquiry: Option<Inquiry>,
+    next_try: Moment,
+    ends: Moment,
+}
+
+impl Replica {
+    /// Who runs on a seat's disk and what it has, if that disk counts.
+    fn heir_of(&self, now: Moment, seat: &Member) -> Option<(Member, PeerState)> {
+        let (id, its) = self.state_of(now, seat.node)?;
+        let counts = its.store.was_of(seat.id) && !self.local.evidence.shows_rolled_back(*seat, its.last);
+        (counts || sabotage::is(Bug::CountAnyDisk)).then_some((Member { node: seat.node, id }, its))
+    }
+
+    fn heirs(&self, now: Moment) -> impl Iterator<Item = (Member, PeerState)> {
+        self.local.membership().members().filter_map(move |seat| self.heir_of(now, seat))
+    }
+
+    /// A vacant seat has acknowledged nothing.
+    fn has_all_disks(&self, now: Moment) -> bool {
+        self.local.membership().members().all(|seat| seat.id.is_vacant() || self.heir_of(now, seat).is_some())
+    }
+
+    fn may_yet_elect(&self, now: Moment, absent: &[NodeId]) -> bool {
+        let membership = self.local.membership();
+        let is_stranger = |seat: &Member| self.state_of(now, seat.node).is_some_and(|(id, _)| id != seat.id);
+        let is_lost = |seat: &Member| absent.contains(&seat.node) && self.local.suspects(seat.node);
+        !membership.members().any(is_stranger) || membership.is_quorum(|it| !is_stranger(it) && !is_lost(it))
+    }
+
+    /// Who may rally the others. `None` if an ordinary election may yet succeed.
+    fn plan(&self, now: Moment, trusts_disks: bool) -> Result<Option<Plan>, Holding> {
+        let (local, membership) = (&self.local, self.local.membership());
+        if membership.voters.is_empty() {
+            return Err(Holding::NoGroup);
+        }
+        let absent = self.absent_voters(now);
+        let has_majority = membership.is_quorum(|seat| self.heir_of(now, seat).is_some());
+        let may_go_without = has_majority && (trusts_disks || self.has_all_disks(now));
+        let states = || membership.members().filter_map(|seat| Some(self.state_of(now, seat.node)?.1));
+        let is_early = !absent.is_empty() && !may_go_without && self.may_yet_elect(now, &absent);
+        if is_early || (has_majority || absent.is_empty()) && states().any(|its| its.electable) {
+            return Ok(None);
+        }
+        let lacking = || {
+            let lost = membership.members().filter(|seat| self.heir_of(now, seat).is_none());
+            let mut nodes = Vec::from_iter(lost.map(|seat| seat.node));
+            nodes.sort();
+            nodes.dedup();
+            if absent.is_empty() {
+                Holding::DisksLost(nodes)
+            } else {
+                Holding::AwaitingReturn(absent.clone())
+            }
+        };
+        if !has_majority {
+            return Err(lacking());
+        }
+
+        let best = self.heirs(now).map(|(_, its)| its.last).max().unwrap_or_default();
+        let latest = states().map(|its| its.term).max().unwrap_or_default();
+        // Epochs that were acknowledged from memory may be on no disk. Their author alone has them for sure.
+        let is_fit =
+            |its: &PeerState| its.last == best && (local.config.durability == Durability::Disk || its.author);
+        let fit = || self.heirs(now).filter(|(_, its)| is_fit(its));
+        if fit().next().is_none() || Timeline::of(best.term) != Timeline::of(latest) {
+            return Err(if may_go_without || absent.is_empty() { Holding::MemoryLost } else { lacking() });
+        }
+        if let Some(witness) = local.evidence.knows_better(best) {
+            return Err(Holding::AnswersLost(witness));
+        }
+        let proof = match &self.regroup.inquiry {
+            _ if self.has_all_disks(now) => Proof::AllDisks,
+            _ if trusts_disks => Proof::Operator,
+            Some(inquiry) if inquiry.is_complete(local) => Proof::Gateways,
+            _ => return Err(lacking()),
+        };
+        let leader = fit().filter(|(_, its)| its.whole).map(|(heir, _)| heir.node).min();
+        Ok(leader.map(|leader| Plan { leader, proof }))
+    }
+
+    /// Why neither an election nor a rally can succeed, if that is known.
+    pub(crate) fn obstacle(&self, now: Moment) -> Option<Holding> {
+        let recovering = self.founding.as_ref().and_then(|founding| founding.holding());
+        recovering.or_else(|| self.plan(now, self.regroup.trusts_disks(now)).err())
+    }
+
+    /// Takes an operator's word, for [`ORDER_LASTS`], that no disk that answers is an old copy, so that a majority
+    /// may rally. Each of them should be told, since which has the best log may yet change.
+    pub fn trust_disks(&mut self, now: Moment) -> Result<(), Refusal> {
+        if let Some(witness) = self.local.overtaken().filter(|_| !self.is_leaderless(now)) {
+            return Err(Refusal::AnswersLost(witness));
+        }
+        match self.plan(now, true) {
+            _ if !self.is_leaderless(now) => Err(Refusal::NotHolding),
+            Ok(Some(_)) => {
+                (self.regroup.trusted_until, self.stirred) = (now + ORDER_LASTS, true);
+                Ok(())
+            }
+            Err(Holding::MemoryLost) => Err(Refusal::MemoryLost),
+            Err(Holding::AnswersLost(witness)) => Err(Refusal::AnswersLost(witness)),
+            Ok(None) | Err(_) => Err(Refusal::NoMajority),
+        }
+    }
+
+    pub(crate) fn advance_rally(&mut self, now: Moment) {
+        if self.rally.as_ref().is_some_and(|rally| !self.is_still_open(now, rally)) {
+            self.rally = None;
+        }
+        let plan = self.is_leaderless(now).then(|| self.plan(now, self.regroup.trusts_disks(now)));
+        if matches!(plan, None | Some(Ok(None) | Err(Holding::NoGroup))) {
+            self.regroup.inquiry = None;
+        } else {
+            let ask = || Inquiry::new(now, &mut self.local, Purpose::Look);
+            self.regroup.inquiry.get_or_insert_with(ask).advance(now, &mut self.local);
+        }
+        if let Some(Ok(Some(Plan { leader, proof }))) = plan
+            && leader == self.local.config.node
+            && self.rally.is_none()
+            && self.local.is_vote_saved()
+            && self.regroup.inquiry.as_ref().is_some_and(|inquiry| inquiry.is_done(now, &self.local))
+            // After a power cut the last machine is often only a moment late.
+            && (proof != Proof::Gateways || !self.is_hopeful(now) || self.absent_voters(now).is_empty())
+        {
+            self.start_rally(now, proof);
+        }
+        self.pursue_rally(now);
+    }
+
+    fn is_still_open(&self, now: Moment, rally: &Rally) -> bool {
+        // A primary goes on cutting epochs while it is isolated, so what it said may have been overtaken.
+        let is_outdone = self.heirs(now).any(|(_, its)| its.last > self.last())
+            || self.local.evidence.knows_better(self.last()).is_some();
+        let has_better_proof = rally.proof != Proof::AllDisks && self.has_all_disks(now);
+        rally.term == self.local.term() && now < rally.ends && !is_outdone && !has_better_proof
+    }
+
+    fn start_rally(&mut self, now: Moment, proof: Proof) {
+        let heir = |seat: &Member| self.heir_of(now, seat).map_or(seat.id, |(heir, _)| heir.id);
+        let (membership, me) = (self.local.membership().renamed(heir), self.local.me());
+        let awaited = self.heirs(now).map(|(heir, _)| heir).filter(|heir| *heir != me).collect();
+        let Some(term) = self.term_for(now, proof).filter(|_| membership.is_valid() && membership.has(me.id))
+        else {
+            return;
+        };
+        self.regroup.skipped_to = (proof != Proof::AllDisks).then_some(term);
+        self.pledge(now, term, me);
+        // Two that rally at once need the same pledges, and must not start again in step.
+        let ends = now + 2 * CANDIDACY + self.election.pause();
+        self.rally = Some(Rally { term, proof, membership, awaited, inquiry: None, next_try: now, ends });
+    }
+
+    /// An old disk has forgotten its votes. If another is missing, nobody here may know what terms they led to.
+    fn term_for(&self, now: Moment, proof: Proof) -> Option<Term> {
+        let states = self.local.membership().members().filter_map(|seat| self.state_of(now, seat.node));
+        let latest = states.map(|(_, its)| its.term).fold(self.local.term(), Term::max);
+        if proof == Proof::AllDisks {
+            return Some(Term(latest.0 + 1));
+        }
+        let step = if self.regroup.skipped_to == Some(latest) { 1 } else { TERMS_SKIPPED };
+        let backed = self.regroup.inquiry.iter().flat_map(Inquiry::backed);
+        let term = backed
+            .map(|it| it.next_for(self.local.config.id.number()))
+            .fold(Term(latest.0 + step), Term::max);
+        (is_valid_term(term) && Timeline::of(term) == Timeline::of(latest)).then_some(term)
+    }
+
+    fn pursue_rally(&mut self, now: Moment) {
+        let (Some(rally), local) = (&mut self.rally, &mut self.local) else { return };
+        let (term, last) = (rally.term, local.log().last());
+        if now >= rally.next_try {
+            rally.next_try = now + RETRY;
+            rally.awaited.iter().for_each(|heir| local.send(*heir, Body::Rally { term, last }));
+        }
+        local.wake_at(rally.next_try);
+        if !rally.awaited.is_empty() || self.following.is_some() || !local.could_lead() {
+            return;
+        }
+        if rally.proof == Proof::Gateways {
+            // The missing voter may be a living primary. It has no majority now, but may still have leases.
+            if rally.inquiry.is_none() && !local.is_due(now, local.leases_until) {
+                return;
+            }
+            let candidacy = Candidacy { term, candidate: local.config.id.number() };
+            let ask = || Inquiry::new(now, local, Purpose::Rally { candidacy, last });
+            let inquiry = rally.inquiry.get_or_insert_with(ask);
+            if !inquiry.is_complete(local) {
+                return inquiry.advance(now, local);
+            }
+        }
+        let membership = std::mem::take(&mut rally.membership);
+        (self.rally, self.regroup.skipped_to) = (None, None);
+        self.local.consensus.seize();
+        self.lead(now, &membership, None);
+    }
+
+    fn pledge(&mut self, now: Moment, term: Term, candidate: Member) {
+        self.local.consensus.pledge(term, candidate.id);
+        self.shed_old_roles();
+        // This replica's predecessor may have backed a lease just before it ended.
+        self.local.note_leases(now, self.regroup.started + LONGEST_LEASE - now);
+    }
+
+    pub(crate) fn on_rally(&mut self, now: Moment, from: Member, term: Term, last: Position) {
+        if term > self.local.term() && last >= self.last() {
+            self.pledge(now, term, from);
+            self.following = Some(Following::awaiting(from, term, now + CANDIDACY));
+        }
+        // Each may be the best of its own membership. A later term settles it.
+        if (last, from.id) > (self.last(), self.local.config.id) {
+            self.rally.take_if(|rally| rally.term == term);
+        }
+        if (self.local.term(), self.local.consensus.vote()) == (term, Some(from.id)) {
+            self.local.send(from, Body::Rallied { term, leases: self.local.leases_until - now });
+        }
+    }
+
+    pub(crate) fn on_rallied(&mut self, now: Moment, from: Member, term: Term, leases: Duration) {
+        if let Some(rally) = self.rally.as_mut().filter(|it| it.term == term && it.awaited.contains(&from)) {
+            rally.awaited.retain(|heir| *heir != from);
+            self.local.note_leases(now, leases);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! What a gateway remembers of a service's log, and how replicas ask for it.
+//!
+//! Every answer to a client passes a gateway, so the gateways know what no disk can show: that it is old.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Term;
+
+/// A rally that lacks a voter's disk can't know which terms that voter has seen. It skips this many.
+pub const TERMS_SKIPPED: u64 = 1024;
+
+/// A place in the log. Ordered as logs are compared: the later term wins, and then the longer log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub term: Term,
+    pub index: u64,
+}
+
+/// A term, and the replica that wants to lead it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Candidacy {
+    pub term: Term,
+    pub candidate: u64,
+}
+
+impl Candidacy {
+    /// The first term that `candidate` may ask for after this, whatever has come of this one.
+    pub fn next_for(self, candidate: u64) -> Term {
+        Term(self.term.0.saturating_add(if candidate == self.candidate { 0 } else { TERMS_SKIPPED }))
+    }
+}
+
+/// From a replica that has no primary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Question {
+    /// Comes back with the answer.
+    pub number: u64,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    Look,
+    /// Before a recovery: the gateway also asks its primary for a lease, to see whether that still has a majority.
+    Recover,
+    /// The gateway backs this candidacy, unless it knows of something after `last`, or of a rival.
+    Rally {
+        candidacy: Candidacy,
+        last: Position,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// The latest position that it has heard to be committed.
+    pub committed: Position,
+    /// Whether that covers all that a gateway of this name has ever let out or recorded.
+    pub is_complete: bool,
+    /// Whether a primary has turned up that lacks `committed`. Only a recovery is let through after that.
+    pub is_contradicted: bool,
+    /// Whether some primary has a majority just now.
+    pub is_leased: bool,
+    /// The last rally that it has backed.
+    pub backs: Candidacy,
+}

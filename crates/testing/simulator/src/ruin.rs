@@ -1,0 +1,190 @@
+//! Disks that forget: the storms that dwell on them, and the one loss that nothing can notice.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use replica::Action;
+use wire::{Durability, Term};
+
+use crate::edge::GATEWAYS;
+use crate::faults::{Damage, Fault, isolation};
+use crate::machine::MACHINES;
+use crate::world::{Event, World};
+
+/// A rally waits a second for a gateway, and may take as long again to win.
+const OUT_OF_TOUCH_FOR: Duration = Duration::from_millis(3500);
+
+/// How many disks may be ruined before the service is protected again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Mix {
+    /// Every kind of fault. One disk is rolled back, or any number are wiped.
+    #[default]
+    Usual,
+    /// One is rolled back or wiped, among drains that return and backups that lag.
+    OneDisk,
+    /// The same, with one rolled back and any number wiped.
+    OldAndEmpty,
+    /// The same, with any number of either.
+    OldDisks,
+}
+
+/// What has been done to disks since the service was last protected.
+#[derive(Default)]
+pub struct Ruin {
+    pub count: usize,
+    roll_backs: usize,
+    /// Machines with an old disk that nothing on them shows to be old.
+    pub unmarked: BTreeSet<usize>,
+    /// Those whose marker shows it, for as long as they have power.
+    marked: BTreeSet<usize>,
+}
+
+impl Ruin {
+    pub fn note_power_cut(&mut self, index: usize) {
+        self.unmarked.extend(self.marked.take(&index));
+    }
+
+    fn allows(&self, mix: Mix, wipe: bool) -> bool {
+        match mix {
+            Mix::Usual => self.count == 0 || (wipe && self.roll_backs == 0),
+            Mix::OneDisk => self.count == 0,
+            Mix::OldAndEmpty => wipe || self.roll_backs == 0,
+            Mix::OldDisks => true,
+        }
+    }
+}
+
+impl World {
+    pub fn back_up_disks(&mut self) {
+        for machine in &mut self.machines {
+            machine.disk.backup = machine.disk.contents.clone();
+            machine.backed_up_orders = (machine.desired.clone(), machine.gateways.clone());
+        }
+    }
+
+    pub fn ruin_disk(
+        &mut self,
+        index: usize,
+        wipe: bool,
+        stop: fn(&mut Self, usize) -> Damage,
+    ) -> Option<Damage> {
+        if !self.ruin.allows(self.options.mix, wipe) {
+            return None;
+        }
+        let damage = stop(self, index);
+        let (machine, ruin) = (&mut self.machines[index], &mut self.ruin);
+        (ruin.count, ruin.roll_backs) = (ruin.count + 1, ruin.roll_backs + usize::from(!wipe));
+        self.oracle.saved_data_may_be_lost |= ruin.count > 1;
+        machine.was_wiped = wipe;
+        if wipe {
+            (machine.disk.contents, machine.desired, machine.gateways) = Default::default();
+            machine.is_assigned = false;
+        } else {
+            machine.disk.contents = machine.disk.backup.clone();
+            (machine.desired, machine.gateways) = machine.backed_up_orders.clone();
+            machine.is_assigned |= machine.disk.contents.saved.meta.is_some();
+            let is_marked = machine.marker.is_some() && self.setup.durability == Durability::Disk;
+            if is_marked { &mut ruin.marked } else { &mut ruin.unmarked }.insert(index);
+        }
+        Some(damage)
+    }
+
+    /// A term begins on this machine. It may lack what clients have seen only if two old disks pass for sound ones,
+    /// and no gateway that let any of that out is there to say so.
+    pub fn note_opening(&mut self, index: usize, term: Term) {
+        let tip = self.machines[index].disk.last_epoch();
+        let is_silent = |gateway: usize| {
+            let out_of_touch = self.edges[gateway].out_of_touch[index];
+            out_of_touch.is_some_and(|at| self.now < at + OUT_OF_TOUCH_FOR)
+                || self.oracle.descends(tip, self.edges[gateway].let_out)
+        };
+        let is_undetectable = self.ruin.unmarked.len() > 1 && (0..GATEWAYS).all(is_silent);
+        self.oracle.note_opening(term, tip, is_undetectable);
+    }
+
+    /// Notes which gateways some machine can't exchange messages with just now.
+    pub fn note_contacts(&mut self) {
+        for (edge, host) in self.edges.iter_mut().zip(MACHINES..) {
+            for (machine, out_of_touch) in edge.out_of_touch.iter_mut().enumerate() {
+                if self.network.cut[host][machine]
+                    || self.network.cut[machine][host]
+                    || edge.stopped_since.is_some()
+                    || !edge.table.contains(&machine)
+                {
+                    *out_of_touch = Some(self.now);
+                }
+            }
+        }
+    }
+
+    pub fn draw_ruinous_fault(&mut self) -> Vec<Fault> {
+        let members = self.members();
+        let member = *members.choose(&mut self.random).expect("there are members");
+        let primary = self.primary().unwrap_or(member);
+        let backups = Vec::from_iter(members.into_iter().filter(|it| *it != primary));
+        let backup = *backups.choose(&mut self.random).expect("there are backups");
+        let (any, gateway) = (self.random.random_range(0..MACHINES), self.random.random_range(0..GATEWAYS));
+        let victim = *[primary, primary, member, any].choose(&mut self.random).expect("four choices");
+        let most_machines = Vec::from_iter((0..MACHINES).filter(|_| self.random.random_bool(0.8)));
+        match self.random.random_range(0..30) {
+            0..3 => vec![Fault::Drain(member)],
+            3..6 => vec![Fault::Drain(backup)],
+            6 | 7 => vec![Fault::Pause(backup)],
+            8 => vec![isolation(backup, true, true)],
+            9 => vec![isolation(victim, true, true)],
+            10 => vec![Fault::SlowDisk(backup, self.up_to(Duration::from_millis(900)))],
+            11 => vec![Fault::Cut(self.draw_links(0.2))],
+            12 => vec![Fault::KillProgram(primary)],
+            13 => vec![Fault::Prefer(member)],
+            14 => vec![Fault::KillProcess(victim)],
+            15 | 16 => vec![Fault::PowerCut(victim)],
+            17 => most_machines.into_iter().map(Fault::PowerCut).collect(),
+            18 | 19 => vec![Fault::RollBack(victim)],
+            20 => vec![Fault::RollBackUnderProcess(victim)],
+            21 => vec![Fault::Wipe(victim)],
+            22 => vec![Fault::Drain(member), Fault::RollBack(primary)],
+            23 => vec![Fault::RollBack(primary), Fault::Wipe(backup)],
+            24 => vec![Fault::RollBack(primary), Fault::RollBack(backup)],
+            // The primary lives on, out of its backups' reach and within the gateways'.
+            25 | 26 => {
+                let links = (0..MACHINES).flat_map(|other| [(primary, other), (other, primary)]);
+                vec![Fault::RollBack(backup), Fault::Cut(links.collect())]
+            }
+            27 => vec![Fault::KillGateway(gateway)],
+            28 => vec![Fault::ReplaceGateway(gateway)],
+            // No answer gets out, and the operator still sees what the program does.
+            _ => (MACHINES..MACHINES + GATEWAYS).map(Fault::Pause).collect(),
+        }
+    }
+
+    /// Strikes soon after a step that is over in milliseconds, which faults at random times would seldom meet.
+    pub fn lie_in_wait(&mut self, index: usize, action: &Action) {
+        let is_delicate = match action {
+            Action::Append(entry) => entry.epoch().is_none(),
+            Action::Install { .. } | Action::Copy { .. } | Action::Promote { .. } => true,
+            _ => false,
+        };
+        if is_delicate && self.ambushes > 0 && self.random.random_bool(0.2) {
+            let delay = self.up_to(2 * (self.setup.sync_time + self.setup.latency));
+            self.after(delay, Event::Ambush(index));
+        }
+    }
+
+    pub fn ambush(&mut self, index: usize) {
+        let Some(left) = self.ambushes.checked_sub(1) else { return };
+        self.ambushes = left;
+        let faults = match self.random.random_range(0..9) {
+            0 => vec![Fault::KillProgram(index)],
+            1 => vec![isolation(index, false, true)],
+            2 => vec![Fault::Pause(index)],
+            3 => vec![Fault::PowerCut(index)],
+            4 => vec![Fault::KillProcess(index)],
+            5 => vec![Fault::RollBack(index)],
+            6 => (0..MACHINES).map(Fault::PowerCut).collect(),
+            _ => self.draw_ruinous_fault(),
+        };
+        faults.into_iter().for_each(|fault| self.inflict_for_a_while(fault));
+    }
+}
