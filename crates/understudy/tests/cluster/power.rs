@@ -221,7 +221,8 @@ fn after_a_power_cut_two_copies_wait_for_the_third_unless_told_to_go_on() {
     load.wait_for_answers(1000).unwrap();
     load.outage_begins();
     cluster.lab.fault(Action::Kill, &[Target::Nodes]).unwrap();
-    cut_power(&cluster, &[NODES[0].into(), NODES[1].into()]);
+    // Gateways that had stayed up would vouch for the two.
+    cut_power(&cluster, &[NODES[0].into(), NODES[1].into(), Target::Gateways]);
     await_holding(&cluster, "jobs", "need n3 back");
 
     let shown = cluster.ok("recover jobs --accept-loss");

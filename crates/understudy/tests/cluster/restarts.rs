@@ -71,10 +71,24 @@ fn a_replica_whose_disk_was_rolled_back_under_it_loses_its_vote() {
 }
 
 #[test]
+fn beside_a_dead_machine_the_gateways_vouch_for_another_that_reboots() {
+    let (cluster, load, survivors) = lose_a_machine(busy_load());
+    for victim in survivors {
+        load.outage_begins();
+        cluster.lab.fault(Action::Restart, &[victim.into()]).unwrap();
+        load.outage_ends();
+        load.wait_for_answers(500).unwrap();
+    }
+    assert_unharmed(load);
+}
+
+#[test]
 fn after_a_reboot_beside_a_dead_machine_an_operators_word_keeps_the_connections() {
     let (cluster, load, [primary, _]) = lose_a_machine(busy_load());
     load.outage_begins();
-    cluster.lab.fault(Action::Restart, &[primary.into()]).unwrap();
+    // A gateway that has restarted vouches for nothing.
+    cluster.lab.fault(Action::Kill, &[primary.into()]).unwrap();
+    cluster.lab.fault(Action::Restart, &[Machine::Gateway(1).into(), primary.into()]).unwrap();
     await_value(|| cluster.status("jobs"), |status| says(status, "back to compare logs"));
     let answers = load.answers();
     let offer = cluster.ok("recover jobs");

@@ -129,6 +129,7 @@ impl World {
             for node in &current {
                 let mut report = report(*node, 1, primary.unwrap(), &members, &current);
                 report.replica.handed_over = primary == hand_to;
+                report.replica.generation = service.placement.generation;
                 report.memory = self.memory.get(&service.id).copied().unwrap_or(0);
                 report.millicores = self.millicores.get(&service.id).copied();
                 reports.get_mut(node).unwrap().insert(service.id, report);
@@ -211,6 +212,36 @@ fn status_says_how_to_be_rid_of_a_service_that_was_never_founded() {
         .for_each(|service| (service.placement.generation, service.started) = (1, false));
     world.fleet.reports.values_mut().for_each(Reports::clear);
     assert!(ServiceStatus::all(&world.fleet)[0].reason.as_ref().unwrap().contains("understudy rm s0"));
+}
+
+#[test]
+fn a_replica_that_has_left_is_kept_until_every_member_knows_of_the_move() {
+    let misses: [fn(&mut model::Report); 2] = [|it| it.generation -= 1, |it| it.changing = true];
+    for miss in misses {
+        let mut world = World::new(4, 4).with_services(1);
+        let (id, leaver) = (ServiceId(0), world.members()[1]);
+        world.fleet.draining.insert(leaver);
+        world.pass(1);
+        world.obey();
+        let is_let_go = |world: &mut World| world.decide().iter().any(|it| it.placement.leaving.is_empty());
+        assert!(is_let_go(&mut world));
+        let primary = world.fleet.health(&world.fleet.services[&id]).primary().unwrap();
+        miss(&mut world.fleet.reports.get_mut(&primary).unwrap().get_mut(&id).unwrap().replica);
+        assert!(!is_let_go(&mut world));
+    }
+}
+
+#[test]
+fn a_lone_copy_gets_new_machines_only_while_an_operator_wants_it_recovered() {
+    let mut world = World::new(5, 5).with_services(1);
+    let (id, members @ [survivor, ..]) = (ServiceId(0), world.members());
+    members[1..].iter().for_each(|lost| _ = world.fleet.reports.remove(lost));
+    world.pass(20);
+    assert_eq!(world.members(), members);
+    world.fleet.reports.get_mut(&survivor).unwrap().get_mut(&id).unwrap().replica.recovering = true;
+    let placement = world.decide().remove(0).placement;
+    assert!(placement.members.iter().all(|member| world.fleet.is_alive(*member)));
+    assert_eq!(placement.leaving, members[1..].iter().copied().collect());
 }
 
 #[test]

@@ -1,0 +1,165 @@
+//! Disks that come back old or empty while the third copy lags: the service remembers every answer, or holds.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::process::Stdio;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use control::health::State;
+use control::status::ServiceStatus;
+use lab::dev::{Action, Layout, Machine, Target};
+
+use crate::harness::{TestCluster, await_value, machine};
+use crate::power::three_nodes;
+
+/// One connection to the service `kv`, which counts.
+pub struct Counter {
+    connection: BufReader<TcpStream>,
+    count: u64,
+}
+
+impl Counter {
+    /// Also returns the primary's machine, and then the backups'.
+    pub fn start(cluster: &TestCluster) -> (Self, [Machine; 3]) {
+        cluster.run_redis("kv", "--durability disk");
+        let mut counter = Self::resume(cluster, 0);
+        counter.count(5);
+        let status = cluster.await_state("kv", State::Protected);
+        (counter, [status.primary.unwrap(), status.backups[0], status.backups[1]].map(machine))
+    }
+
+    /// On a new connection, for a service that has counted so far.
+    pub fn resume(cluster: &TestCluster, count: u64) -> Self {
+        Self { connection: BufReader::new(cluster.connect("kv", 6379)), count }
+    }
+
+    /// Each answer must be the next number.
+    #[track_caller]
+    pub fn count(&mut self, times: u64) {
+        for _ in 0..times {
+            let mut answer = String::new();
+            self.connection.get_mut().write_all(b"INCR count\r\n").unwrap();
+            self.connection.read_line(&mut answer).unwrap();
+            self.count += 1;
+            assert_eq!(answer, format!(":{}\r\n", self.count));
+        }
+    }
+
+    /// Counts while one backup is paused, so that the other is sure to have stored it all.
+    pub fn count_without(&mut self, cluster: &TestCluster, paused: Machine, times: u64) {
+        strike(cluster, Action::Pause, [paused]);
+        self.count(times);
+        strike(cluster, Action::Resume, [paused]);
+        cluster.await_state("kv", State::Protected);
+    }
+}
+
+pub fn strike<const N: usize>(cluster: &TestCluster, action: Action, machines: [Machine; N]) {
+    cluster.lab.fault(action, &machines.map(Target::from)).unwrap();
+}
+
+#[track_caller]
+pub fn await_hold(cluster: &TestCluster, why: &str) {
+    let says_why = |it: &ServiceStatus| it.reason.as_ref().is_some_and(|reason| reason.contains(why));
+    await_value(|| cluster.status("kv"), |it| it.state == State::Holding && says_why(it));
+}
+
+/// For longer than any rally takes.
+#[track_caller]
+fn assert_keeps_holding(cluster: &TestCluster) {
+    let end = Instant::now() + Duration::from_secs(4);
+    while Instant::now() < end {
+        assert_eq!(cluster.status("kv").state, State::Holding);
+        thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// The primary and one backup have counted to 25 and are off. Their saved disks are at 11, and the third machine at 10.
+fn leave_one_behind(cluster: &TestCluster) -> [Machine; 3] {
+    let (mut counter, [primary, backup, lagging]) = Counter::start(cluster);
+    counter.count_without(cluster, backup, 5);
+    strike(cluster, Action::Kill, [lagging]);
+    counter.count(1);
+    [primary, backup].into_iter().for_each(|node| cluster.lab.save_disk(node).unwrap());
+    counter.count(14);
+    strike(cluster, Action::Kill, [primary, backup]);
+    [primary, backup, lagging]
+}
+
+#[test]
+fn an_old_disk_beside_an_empty_one_holds_the_service_though_no_gateway_remembers() {
+    let cluster = three_nodes();
+    let [old, empty, lagging] = leave_one_behind(&cluster);
+    cluster.lab.roll_back_disk(old).unwrap();
+    cluster.lab.fault(Action::Restart, &[Target::Gateways]).unwrap();
+    strike(&cluster, Action::Wipe, [empty]);
+    strike(&cluster, Action::Restart, [old, lagging]);
+    await_hold(&cluster, &format!("the disks of {empty} were lost"));
+    assert_keeps_holding(&cluster);
+}
+
+#[test]
+fn two_old_disks_hold_the_service_once_a_gateway_has_known_better_until_the_loss_is_accepted() {
+    let cluster = three_nodes();
+    let nodes @ [one, other, _] = leave_one_behind(&cluster);
+    [one, other].into_iter().for_each(|node| cluster.lab.roll_back_disk(node).unwrap());
+    strike(&cluster, Action::Restart, nodes);
+    await_hold(&cluster, "knows of later answers");
+    cluster.lab.fault(Action::Restart, &[Target::Gateways]).unwrap();
+    assert_keeps_holding(&cluster);
+    cluster.refused("recover kv --trust-disks", "knows of later answers");
+    cluster.ok("recover kv --accept-loss");
+    Counter::resume(&cluster, 11).count(1);
+}
+
+#[test]
+fn an_old_disk_beside_a_dead_machine_is_not_trusted_and_waits_for_that_machine() {
+    let cluster = three_nodes();
+    let [dead, old, lagging] = leave_one_behind(&cluster);
+    cluster.lab.roll_back_disk(old).unwrap();
+    strike(&cluster, Action::Restart, [old, lagging]);
+    await_hold(&cluster, "knows of later answers");
+    cluster.refused("recover kv --trust-disks", "knows of later answers");
+    strike(&cluster, Action::Restart, [dead]);
+    Counter::resume(&cluster, 25).count(1);
+}
+
+/// The backup that missed the first drain and the old disk would rally with the replica that the second puts on
+/// the node that had left.
+#[test]
+fn one_old_disk_and_two_drains_lose_nothing() {
+    let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
+    let (mut counter, members @ [old, drained, lagging]) = Counter::start(&cluster);
+    let newcomer = (1..=4).map(Machine::Node).find(|node| !members.contains(node)).unwrap();
+    let has_replica =
+        |node| fs::read_dir(cluster.lab.disk(node).join("replicas")).is_ok_and(|it| it.count() > 0);
+    let drain = |node| cluster.command(&format!("drain {node}")).stdout(Stdio::null()).spawn().unwrap();
+    let wait_at_most = |span, is_done: &dyn Fn() -> bool| {
+        let end = Instant::now() + span;
+        await_value(|| is_done() || Instant::now() >= end, |done| *done);
+    };
+    cluster.lab.save_disk(old).unwrap();
+    cluster.await_state("kv", State::Protected);
+
+    // It counts as current for a second more, in which a small service can move.
+    strike(&cluster, Action::Pause, [lagging]);
+    strike(&cluster, Action::Isolate, [lagging]);
+    let mut commands = vec![drain(drained)];
+    wait_at_most(Duration::from_secs(2), &|| !has_replica(drained));
+    counter.count(20);
+    cluster.ok(&format!("undrain {drained}"));
+    strike(&cluster, Action::Kill, [old, lagging]);
+    strike(&cluster, Action::Pause, [newcomer]);
+    commands.push(drain(newcomer));
+    wait_at_most(Duration::from_secs(2), &|| has_replica(drained));
+
+    cluster.lab.roll_back_disk(old).unwrap();
+    strike(&cluster, Action::Heal, [lagging]);
+    cluster.lab.fault(Action::Restart, &[Target::Gateways, old.into(), lagging.into()]).unwrap();
+    wait_at_most(Duration::from_secs(4), &|| cluster.status("kv").state != State::Holding);
+    strike(&cluster, Action::Resume, [newcomer]);
+    Counter::resume(&cluster, 25).count(1);
+    commands.iter_mut().for_each(|command| _ = command.kill().and_then(|()| command.wait()));
+}

@@ -1,0 +1,54 @@
+//! `recover --accept-loss` with one copy left: it works, and does only what it was told.
+
+use std::process::Stdio;
+
+use control::health::State;
+use lab::dev::{Action, Layout};
+
+use crate::harness::{TestCluster, await_value};
+use crate::old_disks::{Counter, await_hold, strike};
+use crate::power::three_nodes;
+
+#[test]
+fn a_service_that_has_lost_two_machines_for_good_goes_on_with_new_ones() {
+    let cluster = TestCluster::with(Layout { nodes: 5, ..Layout::default() });
+    let (mut counter, [primary, backup, _]) = Counter::start(&cluster);
+    counter.count_without(&cluster, backup, 5);
+    strike(&cluster, Action::Kill, [primary, backup]);
+    await_hold(&cluster, "understudy recover");
+    cluster.ok("recover kv --accept-loss");
+    cluster.await_state("kv", State::Protected);
+    Counter::resume(&cluster, 10).count(1);
+}
+
+#[test]
+fn an_order_to_recover_yields_to_a_better_copy_that_returns() {
+    let cluster = three_nodes();
+    let (mut counter, [primary, backup, stale]) = Counter::start(&cluster);
+    strike(&cluster, Action::Kill, [stale]);
+    counter.count(20);
+    strike(&cluster, Action::Kill, [primary, backup]);
+    strike(&cluster, Action::Restart, [stale]);
+    await_hold(&cluster, "nothing is heard");
+    let command = cluster.command("recover kv --accept-loss").stdout(Stdio::piped()).spawn().unwrap();
+    await_hold(&cluster, "recovery needs a second machine");
+    strike(&cluster, Action::Restart, [primary, backup]);
+    counter.count(1);
+    let said = String::from_utf8(command.wait_with_output().unwrap().stdout).unwrap();
+    assert!(said.contains("goes on from a better copy"), "{said}");
+}
+
+/// The machine that returns has no better copy, so only the end of the order keeps the connection.
+#[test]
+fn an_order_to_recover_ends_with_its_command() {
+    let cluster = three_nodes();
+    let (mut counter, [_, one, other]) = Counter::start(&cluster);
+    strike(&cluster, Action::Kill, [one, other]);
+    cluster.await_state("kv", State::Holding);
+    let mut command = cluster.command("recover kv --accept-loss").stdout(Stdio::null()).spawn().unwrap();
+    await_hold(&cluster, "recovery needs a second machine");
+    command.kill().and_then(|()| command.wait()).unwrap();
+    await_value(|| cluster.status("kv").reason.unwrap_or_default(), |why| !why.contains("recovery needs"));
+    strike(&cluster, Action::Restart, [one, other]);
+    counter.count(1);
+}
