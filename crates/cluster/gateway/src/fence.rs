@@ -32,6 +32,11 @@ impl Fence {
         now < self.open_until || sabotage::is(Bug::GatewayIgnoresTerms)
     }
 
+    /// Whether the last lease ran until lately, so that nothing shows its primary to have lost its majority.
+    pub fn was_open(&self, now: Moment) -> bool {
+        self.open_until > Moment::default() && now < self.open_until + LONGEST_LEASE
+    }
+
     pub fn stamp(&self, now: Moment) -> Stamp {
         Stamp { session: self.session, nanos: now.0, lease_millis: self.lease.as_millis() as u16 }
     }

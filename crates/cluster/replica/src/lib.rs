@@ -37,6 +37,8 @@ mod primary;
 mod rally;
 mod regroup;
 mod replica;
+#[cfg(test)]
+mod restart_tests;
 mod status;
 
 pub use entry::{Entry, Mark};

@@ -58,7 +58,7 @@ pub struct Record {
     pub is_complete: bool,
     /// Whether a primary has turned up that lacks `committed`. Only a recovery is let through after that.
     pub is_contradicted: bool,
-    /// Whether some primary has a majority just now.
+    /// Whether some primary has had a majority in the last second or two.
     pub is_leased: bool,
     /// The last rally that it has backed.
     pub backs: Candidacy,

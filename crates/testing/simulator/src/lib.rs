@@ -19,6 +19,8 @@ mod oracle;
 mod program;
 mod ruin;
 mod scenario;
+#[cfg(test)]
+mod scripts;
 mod segment;
 mod world;
 

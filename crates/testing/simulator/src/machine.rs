@@ -207,8 +207,9 @@ impl World {
         } else {
             let Ok(message) = Message::decode(bytes) else { return };
             self.trace_traffic(from, to, &message);
-            if self.machines[to].was_wiped {
+            if self.machines[to].was_wiped && self.machines[to].process.is_none() {
                 self.spawn(to);
+                self.after(Duration::from_millis(50), Event::Placement(to));
             }
             if self.machines[to].process.is_some() {
                 message.epochs().for_each(|payload| self.oracle.note_in_memory(EpochId::of(&payload), to));

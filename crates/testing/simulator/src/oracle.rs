@@ -189,7 +189,11 @@ impl Oracle {
 
     /// A replica takes this epoch for committed.
     pub fn check_report(&mut self, id: EpochId) {
-        let timeline = self.promoted.last().map_or(0, |term| term.timeline());
+        // A recovery, or a loss that nothing could notice, is judged at its promotion.
+        let timeline = self.opened.last().map_or(0, |term| term.timeline());
+        if self.excused.iter().any(|(_, tip)| self.descends(*tip, id) && !self.descends(id, self.visible)) {
+            return;
+        }
         if self.durability == Durability::Disk
             && self.reported.remove(&id)
             && self.epoch(id).term.timeline() == timeline

@@ -55,7 +55,7 @@ impl World {
         self.fall_silent()
     }
 
-    fn create(&mut self) -> Result<(), Failure> {
+    pub fn create(&mut self) -> Result<(), Failure> {
         let members: Vec<_> = self.machines[..3].iter().map(|machine| machine.node).collect();
         let preferred = self.random.random_bool(0.5).then_some(members[0]);
         self.place(members, preferred);

@@ -171,6 +171,7 @@ pub struct World {
     pub lost_a_gateway: bool,
 
     pub oracle: Oracle,
+    pub heeds_oracle: bool,
     pub summary: Summary,
 }
 
@@ -205,6 +206,7 @@ impl World {
             lost_memory: false,
             lost_a_gateway: false,
             oracle: Oracle::new(setup.durability),
+            heeds_oracle: !options.garble,
             summary: Summary::default(),
         };
         world.trace(format_args!("{setup:?}"));
@@ -253,7 +255,7 @@ impl World {
             if self.scheduled > MAX_EVENTS {
                 return Err(self.failure("messages are multiplying"));
             }
-            if let Some(failure) = self.oracle.failure.take().filter(|_| !self.options.garble) {
+            if let Some(failure) = self.oracle.failure.take().filter(|_| self.heeds_oracle) {
                 return Err(self.failure(&failure.0));
             }
         }

@@ -1,7 +1,7 @@
 //! Some hundreds of seeds, and proof that the checks can fail.
 
 use sabotage::Bug;
-use simulator::{Options, Summary, run, run_all};
+use simulator::{Mix, Options, Summary, run, run_all};
 
 fn passing(seeds: std::ops::Range<u64>, options: Options) -> Vec<Summary> {
     let expect = |(seed, outcome): (u64, Result<_, _>)| {
@@ -22,6 +22,14 @@ fn every_promise_holds_under_faults() {
 }
 
 #[test]
+fn no_answer_is_forgotten_however_many_disks_are_ruined() {
+    for mix in [Mix::OneDisk, Mix::OldAndEmpty, Mix::OldDisks] {
+        let runs = passing(0..200, Options { mix, ..Options::default() });
+        assert!(runs.iter().any(|run| run.partial_rallies > 0), "{mix:?}");
+    }
+}
+
+#[test]
 fn a_seed_replays_its_run() {
     for seed in 0..10 {
         assert_eq!(run(seed, Options::default()), run(seed, Options::default()));
@@ -35,8 +43,14 @@ fn garbled_messages_cause_no_panic() {
 
 /// The bug must make some seed fail with this complaint.
 fn assert_caught(bug: Bug, complaint: &str) {
+    assert_caught_in(Mix::Usual, bug, complaint);
+}
+
+fn assert_caught_in(mix: Mix, bug: Bug, complaint: &str) {
     sabotage::choose(bug);
-    let is_caught = |seed| run(seed, Options::default()).is_err_and(|failure| failure.0.contains(complaint));
+    let is_caught = |seed| {
+        run(seed, Options { mix, ..Options::default() }).is_err_and(|failure| failure.0.contains(complaint))
+    };
     assert!((0..1000).any(is_caught), "nothing noticed {bug:?}");
 }
 
@@ -77,4 +91,19 @@ fn a_replica_that_keeps_its_vote_on_a_rolled_back_disk_is_caught() {
     sabotage::choose(Bug::KeepVoteOnOldDisk);
     let is_caught = |seed| run(seed, options).is_err_and(|it| it.0.contains("a stale replica was promoted"));
     assert!((0..1000).any(is_caught), "nothing noticed it");
+}
+
+#[test]
+fn a_rally_that_counts_an_empty_disk_is_caught() {
+    assert_caught_in(Mix::OldAndEmpty, Bug::CountAnyDisk, "a stale replica was promoted");
+}
+
+#[test]
+fn a_gateway_that_is_no_witness_is_caught() {
+    assert_caught_in(Mix::OldDisks, Bug::GatewayForgetsCommits, "a stale replica was promoted");
+}
+
+#[test]
+fn a_report_to_an_operator_that_has_no_witness_is_caught() {
+    assert_caught_in(Mix::OldDisks, Bug::CommitUnwitnessed, "a stale replica was promoted");
 }

@@ -160,6 +160,12 @@ fn one_old_disk_and_two_drains_lose_nothing() {
     cluster.lab.fault(Action::Restart, &[Target::Gateways, old.into(), lagging.into()]).unwrap();
     wait_at_most(Duration::from_secs(4), &|| cluster.status("kv").state != State::Holding);
     strike(&cluster, Action::Resume, [newcomer]);
+    // The old disk may have been noticed. Then the others need an operator's word, as the gateways have restarted.
+    let trust = || cluster.command("recover kv --trust-disks").output().unwrap();
+    await_value(
+        || cluster.status("kv").state != State::Holding || trust().status.success(),
+        |serves| *serves,
+    );
     Counter::resume(&cluster, 25).count(1);
     commands.iter_mut().for_each(|command| _ = command.kill().and_then(|()| command.wait()));
 }

@@ -29,7 +29,7 @@ fn an_order_to_recover_yields_to_a_better_copy_that_returns() {
     counter.count(20);
     strike(&cluster, Action::Kill, [primary, backup]);
     strike(&cluster, Action::Restart, [stale]);
-    await_hold(&cluster, "nothing is heard");
+    await_hold(&cluster, "back to compare logs");
     let command = cluster.command("recover kv --accept-loss").stdout(Stdio::piped()).spawn().unwrap();
     await_hold(&cluster, "recovery needs a second machine");
     strike(&cluster, Action::Restart, [primary, backup]);

@@ -1,8 +1,9 @@
-//! The protocol's two ideas, checked in every order of events within small bounds. Each model is also
+//! The protocol's ideas, checked in every order of events within small bounds. Each model is also
 //! checked with one rule left out at a time, to show that the rule is needed and that the check can fail.
 
 mod fence;
 mod group;
+mod rally;
 
 use std::hash::Hash;
 

@@ -1,0 +1,212 @@
+//! Groups that start from disks which the test has written, with no gateways, on a perfect network.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use state::Moment;
+use wire::{Durability, NodeId, ServiceId, Term};
+
+use crate::entry::{Kind, encode};
+use crate::membership::{Member, Membership};
+use crate::{
+    Action, Config, Entry, Epoch, Holding, Input, Limits, Message, Position, Replica, ReplicaId, Role, Saved,
+};
+
+struct Group {
+    now: Moment,
+    disks: Vec<Saved>,
+    replicas: Vec<Option<Replica>>,
+    starts: u64,
+}
+
+fn node(index: usize) -> NodeId {
+    format!("n{index}").parse().unwrap()
+}
+
+/// As the first release made them: random, with the top bit set.
+fn unnamed(index: usize) -> Member {
+    Member { node: node(index), id: ReplicaId::from_number(1 << 63 | (index as u64) << 40).unwrap() }
+}
+
+/// A membership as the first release wrote it, with no tail.
+fn membership(term: u64, index: u64, voters: &[usize], outgoing: &[usize]) -> Entry {
+    let [voters, outgoing] = [voters, outgoing].map(|set| set.iter().copied().map(unnamed).collect());
+    let content = encode(&Membership { voters, outgoing, ..Membership::default() });
+    Entry::new(Position { term: Term(term), index }, Kind::Membership, content, index - 1)
+}
+
+fn disk_of_first_release(entries: &[Entry]) -> Saved {
+    let (term, vote, was_voter) = (entries.last().unwrap().term, None::<ReplicaId>, true);
+    Saved { meta: Some(encode(&(term, vote, was_voter))), entries: entries.to_vec(), ..Saved::default() }
+}
+
+impl Group {
+    fn start(disks: Vec<Saved>) -> Self {
+        let replicas = disks.iter().map(|_| None).collect();
+        let mut group = Self { now: Moment::default(), disks, replicas, starts: 0 };
+        (0..group.disks.len()).for_each(|index| group.restart_process(index));
+        group.wait(Duration::from_secs(1));
+        group
+    }
+
+    /// Led by n0, with a hundred epochs on each disk.
+    fn of_three() -> Self {
+        let mut group = Self::start(vec![disk_of_first_release(&[membership(1, 1, &[0, 1, 2], &[])]); 3]);
+        group.work(100);
+        group
+    }
+
+    fn restart_process(&mut self, index: usize) {
+        self.starts += 1;
+        let (id, durability) = (ReplicaId::new(self.starts << 32 | self.starts), Durability::Disk);
+        let config =
+            Config { service: ServiceId(1), node: node(index), id, durability, limits: Limits::default() };
+        self.replicas[index] = Some(Replica::new(self.now, config, self.disks[index].clone()).unwrap());
+    }
+
+    fn cut_power(&mut self, index: usize) {
+        (self.replicas[index], self.disks[index].marker) = (None, None);
+    }
+
+    fn reboot(&mut self, machines: &[usize]) {
+        for index in machines {
+            self.cut_power(*index);
+            self.restart_process(*index);
+        }
+        self.wait(Duration::from_secs(3));
+    }
+
+    fn work(&mut self, epochs: usize) {
+        for _ in 0..epochs {
+            let primary = self.replicas.iter_mut().flatten().find(|it| it.next_epoch().is_some()).unwrap();
+            primary.propose(Epoch {
+                payload: vec![7],
+                synced: false,
+                is_reported: false,
+                output: Vec::new(),
+            });
+            self.wait(Duration::from_millis(50));
+        }
+    }
+
+    /// All that is sent in one step arrives together in the next.
+    fn wait(&mut self, span: Duration) {
+        let (end, mut inputs) = (self.now + span, VecDeque::new());
+        loop {
+            for (index, (replica, disk)) in self.replicas.iter_mut().zip(&mut self.disks).enumerate() {
+                while let Some(action) = replica.as_mut().and_then(|it| it.poll(self.now)) {
+                    match action {
+                        Action::Send { to, message } => {
+                            let message = Message::decode(message.encode().concat().into()).unwrap();
+                            inputs.push_back((to, Input::Peer { from: node(index), message }));
+                        }
+                        Action::Append(entry) => {
+                            disk.entries.truncate(entry.index as usize - 1);
+                            disk.entries.push(entry);
+                        }
+                        Action::SetMeta(meta) => disk.meta = Some(meta),
+                        Action::SetMarker(marker) => disk.marker = marker,
+                        Action::Sync(id) => inputs.push_back((node(index), Input::Synced(id))),
+                        _ => {}
+                    }
+                }
+            }
+            if inputs.is_empty() {
+                let next = self.replicas.iter().flatten().filter_map(Replica::deadline).min();
+                let Some(next) = next.filter(|next| *next <= end) else { return self.now = end };
+                self.now = next;
+            }
+            for (to, input) in inputs.drain(..) {
+                let index = (0..self.disks.len()).find(|index| node(*index) == to).unwrap();
+                if let Some(replica) = &mut self.replicas[index] {
+                    replica.handle(self.now, input);
+                }
+            }
+        }
+    }
+
+    fn has_primary(&self) -> bool {
+        self.replicas.iter().flatten().any(|replica| replica.status().role == Role::Primary)
+    }
+
+    fn holding(&self, index: usize) -> Option<Holding> {
+        self.replicas[index].as_ref().unwrap().status().holding
+    }
+
+    fn trust_disks(&mut self) {
+        self.replicas.iter_mut().flatten().for_each(|replica| _ = replica.trust_disks(self.now));
+        self.wait(Duration::from_secs(3));
+    }
+}
+
+#[test]
+fn disks_of_the_first_release_hold_their_seats_and_an_empty_one_holds_none() {
+    let disk = disk_of_first_release(&[membership(1, 1, &[0, 1, 2], &[])]);
+    assert!(Group::start(vec![disk.clone(); 3]).has_primary());
+    let group = Group::start(vec![disk.clone(), Saved::default(), disk]);
+    assert_eq!(group.holding(0), Some(Holding::DisksLost(vec![node(1)])));
+}
+
+#[test]
+fn two_that_are_each_the_best_of_their_own_membership_do_not_rally_against_each_other() {
+    let entries = [membership(1, 1, &[0, 1, 2], &[]), membership(1, 2, &[0, 1, 3], &[0, 1, 2])];
+    let mut disks = vec![disk_of_first_release(&entries[..1]); 3];
+    disks.push(disk_of_first_release(&entries));
+    assert!(Group::start(disks).has_primary());
+}
+
+#[test]
+fn a_disk_that_its_marker_disproves_counts_for_nothing_even_after_a_reboot() {
+    let mut group = Group::of_three();
+    group.cut_power(2);
+    let old = group.disks[1].clone();
+    group.work(1);
+    group.cut_power(0);
+    group.disks[1] = Saved { marker: group.disks[1].marker, ..old };
+    group.restart_process(1);
+    group.wait(Duration::from_secs(1));
+    group.reboot(&[1, 2]);
+    group.trust_disks();
+    assert!(!group.has_primary());
+    group.reboot(&[0]);
+    assert_eq!(group.holding(0), Some(Holding::DisksLost(vec![node(1)])));
+}
+
+#[test]
+fn a_disk_with_less_than_another_knows_it_to_have_stored_counts_for_nothing() {
+    let mut group = Group::of_three();
+    let old = group.disks.clone();
+    group.work(10);
+    group.cut_power(2);
+    group.work(10);
+    group.disks[..2].clone_from_slice(&old[..2]);
+    group.reboot(&[0, 1, 2]);
+    assert_eq!(group.holding(2), Some(Holding::DisksLost(vec![node(0), node(1)])));
+}
+
+#[test]
+fn a_backup_that_has_committed_what_its_primary_lacks_stops_and_keeps_its_log() {
+    let mut group = Group::of_three();
+    group.cut_power(2);
+    let old = group.disks[1].clone();
+    group.work(10);
+    group.cut_power(0);
+    group.disks[1] = old;
+    group.reboot(&[1, 2]);
+    group.trust_disks();
+    group.work(20);
+    let kept = group.disks[0].entries.clone();
+    group.reboot(&[0]);
+    assert_eq!((group.holding(0), &group.disks[0].entries), (Some(Holding::Forked), &kept));
+}
+
+#[test]
+fn an_operators_word_for_the_disks_does_not_outlast_its_command() {
+    let mut group = Group::of_three();
+    group.cut_power(2);
+    group.reboot(&[0, 1]);
+    // Only the one that would not lead is told.
+    group.replicas[1].as_mut().unwrap().trust_disks(group.now).unwrap();
+    group.wait(crate::ORDER_LASTS);
+    assert_eq!(group.holding(1), Some(Holding::AwaitingReturn(vec![node(2)])));
+}

@@ -1,0 +1,111 @@
+//! The rare orders of events that the witness is for, played on purpose. The oracle watches them as it does a storm.
+
+use std::time::Duration;
+
+use replica::{Holding, Refusal};
+use wire::Durability;
+
+use crate::faults::{Damage, Fault, isolation};
+use crate::machine::MACHINES;
+use crate::world::World;
+use crate::{Mix, Options};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Plays it in several setups, with the primary, a backup, and another backup that has been off for a moment.
+/// The disks were backed up after it went off.
+fn with_one_left_behind(script: fn(&mut World, [usize; 3])) {
+    for seed in 0..20 {
+        let mut world = World::new(seed, Options { mix: Mix::OldDisks, ..Options::default() });
+        if world.setup.durability == Durability::Disk {
+            world.create().unwrap();
+            world.inflict(Fault::PowerCut(2));
+            world.run_for(SECOND).unwrap();
+            world.back_up_disks();
+            script(&mut world, [0, 1, 2]);
+        }
+    }
+}
+
+impl World {
+    fn strike(&mut self, faults: impl IntoIterator<Item = Fault>) -> Vec<Damage> {
+        faults.into_iter().filter_map(|fault| self.inflict(fault)).collect()
+    }
+
+    fn boot_and_wait(&mut self, machines: &[usize]) {
+        machines.iter().for_each(|index| self.repair(Damage::Down(*index)));
+        self.run_for(5 * SECOND).unwrap();
+    }
+
+    #[track_caller]
+    fn assert_answers_lost(&self, index: usize) {
+        let holding = self.machines[index].status().unwrap().holding;
+        assert!(matches!(holding, Some(Holding::AnswersLost(_))), "{holding:?}");
+    }
+}
+
+#[test]
+fn a_gateway_that_missed_the_rally_refuses_its_primary_and_the_service_says_so() {
+    with_one_left_behind(|world, all @ [primary, backup, _]| {
+        world.run_for(SECOND).unwrap();
+        world.strike([Fault::RollBack(primary), Fault::RollBack(backup)]);
+        let cuts = world.strike([isolation(MACHINES, true, true), isolation(MACHINES + 1, true, true)]);
+        all.into_iter().for_each(|index| world.repair(Damage::Down(index)));
+        world.run_for(2 * SECOND).unwrap_err();
+        assert!(world.oracle.has_undetectable_loss);
+
+        world.heeds_oracle = false;
+        let let_out = world.edges.each_ref().map(|edge| edge.let_out);
+        cuts.into_iter().for_each(|cut| world.repair(cut));
+        world.run_for(3 * SECOND).unwrap();
+        world.assert_answers_lost(world.primary().unwrap());
+        assert_eq!(world.edges.each_ref().map(|edge| edge.let_out), let_out);
+    });
+}
+
+#[test]
+fn what_only_an_operator_has_seen_is_not_forgotten_by_a_majority() {
+    with_one_left_behind(|world, [primary, backup, lagging]| {
+        world.setup.reported_share = 1.0;
+        // The gateways hear of nothing beyond the disks' backups.
+        let cuts = world.strike([isolation(MACHINES, true, true), isolation(MACHINES + 1, true, true)]);
+        world.run_for(SECOND / 10).unwrap();
+        world.back_up_disks();
+        world.run_for(3 * SECOND).unwrap();
+        assert_eq!(world.machines[primary].status().unwrap().holding, Some(Holding::NoWitness));
+        world.strike([Fault::PowerCut(primary), Fault::RollBack(backup)]);
+        cuts.into_iter().for_each(|cut| world.repair(cut));
+        world.boot_and_wait(&[backup, lagging]);
+        assert!(world.primary().is_some());
+    });
+}
+
+#[test]
+fn an_old_disks_list_of_gateways_vouches_for_nothing() {
+    with_one_left_behind(|world, [primary, backup, lagging]| {
+        let downs = world.strike([Fault::ReplaceGateway(1)]);
+        downs.into_iter().for_each(|down| world.repair(down));
+        world.run_for(3 * SECOND).unwrap();
+        world.strike([Fault::EtcdOutage, Fault::PowerCut(primary), Fault::RollBack(backup)]);
+        world.boot_and_wait(&[backup, lagging]);
+        assert_eq!(world.primary(), None);
+    });
+}
+
+#[test]
+fn a_recovery_waits_while_a_gateway_hears_from_a_majority_even_of_an_idle_service() {
+    with_one_left_behind(|world, [primary, backup, stale]| {
+        world.is_loaded = false;
+        let across = |near| [stale, 3, 4].into_iter().flat_map(move |far| [(near, far), (far, near)]);
+        world.strike([Fault::Cut([primary, backup].into_iter().flat_map(across).collect())]);
+        world.boot_and_wait(&[stale]);
+        world.order_recovery(stale).unwrap();
+        // It has a second machine, with which it could go on.
+        world.strike([Fault::Drain(primary)]);
+        assert_eq!(world.insist(stale, 3 * SECOND), Ok(Ok(())));
+        let holding = world.machines[stale].status().unwrap().holding;
+        assert!(matches!(holding, Some(Holding::StillServed(_))), "{holding:?}");
+        world.run_for(replica::ORDER_LASTS + SECOND).unwrap();
+        assert_eq!(world.insist(stale, SECOND), Ok(Err(Refusal::Lapsed)));
+    });
+}
