@@ -134,7 +134,7 @@ licences:
 	cargo deny --locked check licenses sources bans
 
 simulate: packages
-	cargo run --locked -p simulator -- --seeds 100000
+	for mix in usual one-disk old-and-empty old-disks; do cargo run --locked -p simulator -- --seeds 100000 --mix $$mix || exit; done
 
 soak: packages build
 	scripts/as-root scripts/soak

@@ -10,8 +10,8 @@ use state::Moment;
 use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::refusal::{self, Reason};
 use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Sought, Source, Stamp};
-use wire::{NodeId, Term};
 use wire::witness::Purpose;
+use wire::{NodeId, Term};
 
 use crate::Service;
 use crate::clients::ClientPacket;
@@ -244,7 +244,7 @@ impl Forwarder {
                 self.send(now, shared, from, InboundBody::Ask)
             }
             OutboundBody::Answer
-| OutboundBody::Placed(_)
+            | OutboundBody::Placed(_)
             | OutboundBody::Announce { .. }
             | OutboundBody::Record { .. }
             | OutboundBody::Question(_) => {}

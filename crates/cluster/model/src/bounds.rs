@@ -111,6 +111,9 @@ impl Bounded for Report {
             presses_machine: _,
             warming_up: _,
             handed_over: _,
+            recovering: _,
+            forked: _,
+            changing: _,
             disk_warnings: _,
         } = self;
         [generation, revision, differences].into_iter().for_each(|figure| cuts.figure(figure));

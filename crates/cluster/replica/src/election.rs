@@ -86,7 +86,8 @@ impl Replica {
         self.local.could_lead()
             && !self.local.lacks_files
             && self.local.is_voter()
-            && !self.local.forked && self.rally.is_none()
+            && !self.local.forked
+            && self.rally.is_none()
     }
 
     fn is_candidate(&self, now: Moment) -> bool {

@@ -43,7 +43,8 @@ mod status;
 
 pub use entry::{Entry, Mark};
 pub use interface::{
-APPLIED_AT_ONCE,     Action, Config, Desired, Epoch, Input, Limits, Malformed, ORDER_LASTS, Refusal, Saved, Start, SyncId,
+    APPLIED_AT_ONCE, Action, Config, Desired, Epoch, Input, Limits, Malformed, ORDER_LASTS, Refusal, Saved,
+    Start, SyncId,
 };
 pub use marker::Marker;
 pub use membership::ReplicaId;

@@ -16,7 +16,9 @@ use crate::evidence::Evidence;
 use crate::log::Log;
 use crate::membership::{Member, Membership, StoreIdentity};
 use crate::message::{Body, Hello, ImageState, PeerState};
-use crate::{APPLIED_AT_ONCE, Action, Config, Desired, Entry, Malformed, Message, Position, ReplicaId, Saved, SyncId};
+use crate::{
+    APPLIED_AT_ONCE, Action, Config, Desired, Entry, Malformed, Message, Position, ReplicaId, Saved, SyncId,
+};
 
 /// Messages that wait for the disk. Their senders repeat them, so the oldest can go.
 const MAX_WAITING: usize = 32;

@@ -6,8 +6,8 @@ use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
 use crate::packet::{Flow, Headers, TcpSeqNumber};
-use crate::{Placement, ServiceId, Term};
 use crate::witness::{self, Question, Record};
+use crate::{Placement, ServiceId, Term};
 
 /// The largest IP packet that fits one tunnel message, and so one 1500-byte datagram.
 pub const MTU: u16 = 1348;

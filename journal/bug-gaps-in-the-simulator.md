@@ -1,0 +1,8 @@
+# The simulator and the models never tried two bad disks, deletions, or a recovery with machines gone
+
+- **Showed.** They passed with all of those broken. Two seeds in a million also stalled, by a fault of the toy TCP.
+- **Cause.** Storms ruined one disk, replicas deleted themselves, and the operator waited for every machine. The toy's timer doubled while its output was held.
+- **Fix.** Three more mixes, with faults timed at delicate moments and gateways that are replaced; deletions by the controller's rule; two more endings; an oracle that also
+  watches what an operator sees, and knows the one loss that can't be noticed; and the model `rally`. The toy's timer runs from the release.
+- **Test.** `no_answer_is_forgotten_however_many_disks_are_ruined`, and three deliberate bugs that it must catch.
+- **Cost.** Every seed plays differently than before. Links still ignore the placement.
