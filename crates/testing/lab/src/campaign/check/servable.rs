@@ -22,6 +22,8 @@ const SOUND_DELAY_MS: u32 = 250;
 const SOUND_SYNC_MS: u32 = 400;
 /// How long after its end a fault can still be the cause of something.
 pub const AFTERMATH: Micros = 2 * SECOND;
+/// By then a service has announced itself to a gateway that has restarted.
+const WITNESS_AGAIN: Micros = 12 * SECOND;
 
 pub struct Circumstances<'a> {
     pub run: &'a Run,
@@ -158,8 +160,23 @@ impl<'a> Circumstances<'a> {
         };
         let last_primary = self.testimony.reigns.values().rfind(|reign| reign.began <= at);
         let remembers = last_primary.is_some_and(|reign| self.losses(reign.machine, at).next().is_none());
-        seats.iter().filter(lost_its_disk).count() < 2
+        seats.iter().filter(lost_its_disk).count() <= usize::from(self.can_gateways_vouch(seats, at))
             && (self.testimony.durability == Durability::Disk || remembers)
+    }
+
+    /// Whether every gateway runs, and has done so since well before the last of these copies forgot.
+    fn can_gateways_vouch(&self, seats: &BTreeSet<Machine>, at: Micros) -> bool {
+        let last_kill_of = |machine: &Machine| {
+            let kills = self.run.strikes.iter().filter(|it| matches!(it.fault, Fault::Kill { .. }));
+            kills
+                .filter(|it| it.micros.start <= at && self.strikes(&it.fault, *machine))
+                .max_by_key(|it| it.micros.start)
+        };
+        let forgot = seats.iter().filter_map(last_kill_of).map(|it| it.micros.start).max().unwrap_or(at);
+        self.run.gateways.iter().all(|gateway| {
+            self.is_running(*gateway, at)
+                && last_kill_of(gateway).is_none_or(|it| it.micros.end + WITNESS_AGAIN <= forgot)
+        })
     }
 
     fn seats(&self, at: Micros) -> BTreeSet<Machine> {
