@@ -76,8 +76,9 @@ impl World {
         self.inflict(Fault::Cut(vec![(primary, backups[0])]));
         self.run_for(LOOK * 2)?;
         self.inflict(isolation(primary, true, true));
-        if let Some(damage) = self.inflict(Fault::RollBackUnderProcess(backups[1])) {
-            self.repair(damage);
+        // Gateways that remembered would refuse a stale primary.
+        for fault in (0..GATEWAYS).map(Fault::KillGateway).chain([Fault::RollBackUnderProcess(backups[1])]) {
+            self.inflict(fault).into_iter().for_each(|damage| self.repair(damage));
         }
         self.run_for(STALL_LIMIT)
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use replica::{Holding, Refusal};
+use sabotage::Bug;
 use wire::Durability;
 
 use crate::faults::{Damage, Fault, isolation};
@@ -72,11 +73,12 @@ fn what_only_an_operator_has_seen_is_not_forgotten_by_a_majority() {
         world.run_for(SECOND / 10).unwrap();
         world.back_up_disks();
         world.run_for(3 * SECOND).unwrap();
-        assert_eq!(world.machines[primary].status().unwrap().holding, Some(Holding::NoWitness));
+        let holding = world.machines[primary].status().unwrap().holding;
         world.strike([Fault::PowerCut(primary), Fault::RollBack(backup)]);
         cuts.into_iter().for_each(|cut| world.repair(cut));
         world.boot_and_wait(&[backup, lagging]);
         assert!(world.primary().is_some());
+        assert_eq!(holding, Some(Holding::NoWitness));
     });
 }
 
@@ -108,4 +110,31 @@ fn a_recovery_waits_while_a_gateway_hears_from_a_majority_even_of_an_idle_servic
         world.run_for(replica::ORDER_LASTS + SECOND).unwrap();
         assert_eq!(world.insist(stale, SECOND), Ok(Err(Refusal::Lapsed)));
     });
+}
+
+#[test]
+fn an_old_disk_and_an_empty_one_hold_the_service_though_the_gateways_have_restarted() {
+    with_one_left_behind(|world, all @ [old, empty, lagging]| {
+        world.run_for(SECOND).unwrap();
+        world.strike([Fault::RollBack(old), Fault::Wipe(empty)]);
+        let downs = world.strike([Fault::KillGateway(0), Fault::KillGateway(1)]);
+        downs.into_iter().for_each(|down| world.repair(down));
+        world.boot_and_wait(&all);
+        let lost = vec![world.machines[empty].node];
+        assert_eq!(world.machines[lagging].status().unwrap().holding, Some(Holding::DisksLost(lost)));
+    });
+}
+
+#[test]
+#[should_panic = "a stale replica was promoted"]
+fn a_rally_that_counts_an_empty_disk_is_caught() {
+    sabotage::choose(Bug::CountAnyDisk);
+    an_old_disk_and_an_empty_one_hold_the_service_though_the_gateways_have_restarted();
+}
+
+#[test]
+#[should_panic = "a stale replica was promoted"]
+fn a_report_to_an_operator_that_has_no_witness_is_caught() {
+    sabotage::choose(Bug::CommitUnwitnessed);
+    what_only_an_operator_has_seen_is_not_forgotten_by_a_majority();
 }

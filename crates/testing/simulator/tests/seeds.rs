@@ -94,16 +94,6 @@ fn a_replica_that_keeps_its_vote_on_a_rolled_back_disk_is_caught() {
 }
 
 #[test]
-fn a_rally_that_counts_an_empty_disk_is_caught() {
-    assert_caught_in(Mix::OldAndEmpty, Bug::CountAnyDisk, "a stale replica was promoted");
-}
-
-#[test]
 fn a_gateway_that_is_no_witness_is_caught() {
     assert_caught_in(Mix::OldDisks, Bug::GatewayForgetsCommits, "a stale replica was promoted");
-}
-
-#[test]
-fn a_report_to_an_operator_that_has_no_witness_is_caught() {
-    assert_caught_in(Mix::OldDisks, Bug::CommitUnwitnessed, "a stale replica was promoted");
 }

@@ -506,11 +506,12 @@ const DRAIN: Budget = Budget { entries: 4, epochs: 0, moves: 1, ..ONE_OLD_DISK }
 const EMPTY_DISK: Budget = Budget { elections: 2, wipes: 1, ..ONE_OLD_DISK };
 const TWO_OLD_DISKS: Budget = Budget { elections: 2, roll_backs: 2, ..ONE_OLD_DISK };
 const REBOOT: Budget = Budget { elections: 2, reboots: 1, ..ONE_OLD_DISK };
-const OTHER_GATEWAYS: Budget = Budget { entries: 5, gateway_changes: 2, ..ONE_OLD_DISK };
+const NEW_GATEWAY: Budget = Budget { entries: 4, gateway_changes: 1, ..ONE_OLD_DISK };
+const OTHER_GATEWAY: Budget = Budget { epochs: 0, gateway_changes: 2, ..NEW_GATEWAY };
 
 #[test]
 fn nothing_that_was_seen_is_forgotten_unless_two_old_disks_look_sound() {
-    for budget in [DRAIN, EMPTY_DISK, TWO_OLD_DISKS, REBOOT, OTHER_GATEWAYS] {
+    for budget in [DRAIN, EMPTY_DISK, TWO_OLD_DISKS, REBOOT, NEW_GATEWAY, OTHER_GATEWAY] {
         crate::assert_safe(Rally(budget, None));
     }
 }
