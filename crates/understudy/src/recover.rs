@@ -73,12 +73,12 @@ pub fn main(home: &Home, Arguments { name, accept_loss, trust_disks }: Arguments
             };
             let cannot = || format!("{name} can't go on so: see `understudy recover {name}`");
             order().await.with_context(cannot)?;
-            let state = insist(&cluster, name, order).await.with_context(cannot)?;
+            let state = insist(cluster, name, order).await.with_context(cannot)?;
             println!("\n{name} goes on from its disks, and is {state}");
         } else if accept_loss {
             cluster.recover(fleet, service, best).await?;
             let prolong = async |span| cluster.prolong_recovery(fleet, service, best, span).await;
-            let outcome = insist(&cluster, name, async || Ok(prolong(RECOVERY_TIMEOUT).await?)).await;
+            let outcome = insist(cluster, name, async || Ok(prolong(RECOVERY_TIMEOUT).await?)).await;
             // If this is not heard, the order lapses all the same.
             let _ = prolong(Duration::ZERO).await;
             match outcome.with_context(|| format!("the order to go on from {best} has ended"))? {
@@ -113,7 +113,6 @@ async fn insist(cluster: &Cluster, name: ServiceName, repeat: impl AsyncFn() -> 
             sleep(REPEAT_EVERY).await;
             match repeat().await {
                 Ok(()) => last_taken = Instant::now(),
-                // It is also refused once the service is on its way back.
                 Err(error) if last_taken.elapsed() > REFUSED_FOR => return error,
                 Err(_) => {}
             }

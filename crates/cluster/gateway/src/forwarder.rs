@@ -280,7 +280,7 @@ impl Forwarder {
     }
 
     fn show_record(&self, now: Moment, shared: &mut Shared, to: SocketAddr, question: Option<u64>) {
-        let record = self.witness.record(self.fence.was_open(now));
+        let record = self.witness.record(self.fence.was_open(now)).into();
         self.send(now, shared, to, InboundBody::Witness { question, record });
     }
 

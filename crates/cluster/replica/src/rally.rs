@@ -135,9 +135,10 @@ impl Replica {
             return Err(Refusal::AnswersLost(witness));
         }
         match self.plan(now, true) {
-            _ if !self.is_leaderless(now) => Err(Refusal::NotHolding),
+            // The command repeats its order until the program runs again, which may take long.
+            _ if !self.is_leaderless(now) => self.regroup.trusted_until.map(drop).ok_or(Refusal::NotHolding),
             Ok(Some(_)) => {
-                (self.regroup.trusted_until, self.stirred) = (now + ORDER_LASTS, true);
+                (self.regroup.trusted_until, self.stirred) = (Some(now + ORDER_LASTS), true);
                 Ok(())
             }
             Err(Holding::MemoryLost) => Err(Refusal::MemoryLost),

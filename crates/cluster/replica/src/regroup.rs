@@ -31,7 +31,7 @@ pub(crate) struct Regroup {
     /// Runs while no election can succeed.
     pub inquiry: Option<Inquiry>,
     /// An operator vouches for the disks until then, or until there is a primary.
-    pub trusted_until: Moment,
+    pub trusted_until: Option<Moment>,
     /// The term of this replica's last rally, if that skipped terms and came to nothing.
     pub skipped_to: Option<Term>,
 }
@@ -45,7 +45,7 @@ impl Regroup {
             next_hello: Some(now),
             leaderless_since: None,
             inquiry: None,
-            trusted_until: Moment::default(),
+            trusted_until: None,
             skipped_to: None,
         }
     }
@@ -55,7 +55,7 @@ impl Regroup {
     }
 
     pub fn trusts_disks(&self, now: Moment) -> bool {
-        now < self.trusted_until
+        self.trusted_until.is_some_and(|until| now < until)
     }
 
     /// Every node that has been heard from.
@@ -117,7 +117,7 @@ impl Replica {
         self.regroup.leaderless_since =
             self.is_leaderless(now).then(|| self.regroup.leaderless_since.unwrap_or(now));
         if self.has_primary(now) {
-            self.regroup.trusted_until = Moment::default();
+            self.regroup.trusted_until = self.regroup.trusted_until.min(Some(now));
         }
         self.local.electable = self.is_electable(now);
         self.say_hello(now);

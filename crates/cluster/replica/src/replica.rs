@@ -304,7 +304,8 @@ impl Replica {
         if message.service != self.local.config.service {
             return;
         }
-        if let InboundBody::Witness { question: Some(question), record } = message.body {
+        if let InboundBody::Witness { question: Some(question), record } = &message.body {
+            let (question, record) = (*question, **record);
             self.local.hear_record(gateway, record);
             let of_recovery = match &mut self.founding {
                 Some(Founding::Recovery { inquiry, .. }) => Some(inquiry),

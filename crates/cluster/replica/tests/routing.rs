@@ -144,7 +144,7 @@ impl Bench {
     /// Returns how many packets each gateway gets, until `then_ms` have passed.
     fn service_sends(&mut self, sequence: u32, ack: u32, data: &[u8], then_ms: u64) -> [usize; 2] {
         let output = vec![segment(SERVICE, CLIENT, ACK, sequence, ack, data)];
-        self.replicas[0].propose(Epoch { payload: vec![7], synced: false, output });
+        self.replicas[0].propose(Epoch { payload: vec![7], synced: false, is_reported: false, output });
         self.wait_ms(then_ms);
         self.edges.each_mut().map(|edge| std::mem::take(&mut edge.packets))
     }

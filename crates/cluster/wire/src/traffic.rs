@@ -142,7 +142,7 @@ pub enum InboundBody {
     /// It knows of no replica on the receiver's node, and has dropped what came from there. Wants `Placed`.
     Stranger,
     /// Answers the question of this number, or else a primary.
-    Witness { question: Option<u64>, record: Record },
+    Witness { question: Option<u64>, record: Box<Record> },
 }
 
 /// From a primary to a gateway.

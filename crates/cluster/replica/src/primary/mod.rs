@@ -129,8 +129,8 @@ impl Primary {
         if message.term > local.term() {
             local.hear_of_commit(Position { term: message.term, index: 1 }, gateway.as_str());
         }
-        if let InboundBody::Witness { record, .. } = message.body {
-            local.hear_record(gateway, record);
+        if let InboundBody::Witness { record, .. } = &message.body {
+            local.hear_record(gateway, **record);
             let Position { term, index } = record.committed;
             if term == local.term()
                 && self.witnesses.note_recorded(local, gateway, index, self.output.round() + 1)
