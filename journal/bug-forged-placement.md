@@ -9,5 +9,8 @@
   the node's own disk needs no signature, and the controller signs older records in place. Where services name different addresses for a node, heartbeats go to each.
 - **Test.** `security::placements::a_replicas_forged_placement_is_refused_and_its_neighbours_notice_nothing`, and the tests in `wire/src/placement.rs`.
   `security::placements::unsigned_placements_in_etcd_and_on_disks_go_on_and_are_signed_in_place` is for state from before.
+- **Found on the way.** Saving an assignment raced with lending its folder to a starting replica. The start failed, which lost the order to found the group, or the
+  replica came to own the file. The signature made that common, by adding a save. The new file is now left alone by name, and the order is kept until a process
+  exists (`an_assignment_that_is_saved_while_its_folder_is_lent_stays_the_daemons`, in `hosting/tests/lending.rs`).
 - **Cost.** About 700 bytes more in each copy of a service's record and in each assignment, and 500 in a link's greeting. Speed was not measured. A signature
   counts only while its control daemon's certificate does; after that, the placement spreads through etcd alone.

@@ -141,7 +141,9 @@ pub fn save(path: &Path, value: &impl Serialize) -> Result<()> {
     let write = || -> Result<()> {
         let (folder, json) = (path.parent().context("no folder")?, serde_json::to_string(value)?);
         create_private(folder)?;
-        let mut temporary = tempfile::NamedTempFile::new_in(folder)?;
+        // By that name it is kept from a replica, if the folder is being lent just now.
+        let mut temporary =
+            tempfile::NamedTempFile::with_prefix_in(path.file_name().context("no name")?, folder)?;
         temporary.write_all(format!("{}\n{json}", checksum(&json)).as_bytes())?;
         // A jailed replica reads its assignment. The node's folder keeps all others out.
         temporary.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;

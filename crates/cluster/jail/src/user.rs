@@ -53,7 +53,7 @@ impl Users {
 
 impl User {
     /// Lets this user work in `folder`, and own all that is there but `kept`, which it can only read. No process
-    /// may be using the folder.
+    /// may be using the folder, except to replace `kept` with a file whose name begins with its own.
     pub fn lend(self, folder: &Path, kept: &Path) -> io::Result<()> {
         // In a sticky folder, nobody but root can remove or replace a file of root's.
         lchown(folder, Some(0), Some(self.0))?;
@@ -66,8 +66,12 @@ impl User {
         while let Some(folder) = folders.pop() {
             for entry in fs::read_dir(folder)? {
                 let entry = entry?;
-                let (path, found) = (entry.path(), entry.metadata()?);
-                if path != kept && found.uid() != self.0 {
+                let path = entry.path();
+                if path.as_os_str().as_encoded_bytes().starts_with(kept.as_os_str().as_encoded_bytes()) {
+                    continue;
+                }
+                let found = entry.metadata()?;
+                if found.uid() != self.0 {
                     lchown(&path, Some(self.0), Some(self.0))?;
                 }
                 folders.extend(found.is_dir().then_some(path));

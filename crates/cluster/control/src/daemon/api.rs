@@ -175,7 +175,8 @@ fn place(
         };
         changes.plan.last_address = if choice.is_some() { changes.plan.last_address } else { Some(address) };
         changes.put_service(fleet, &service);
-        Ok(service)
+        // Its founder has it from the operator, and would otherwise save it again for the signature.
+        Ok(changes.signed(service))
     };
     admission.services.iter().map(&mut admit_one).collect()
 }

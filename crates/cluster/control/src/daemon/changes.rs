@@ -79,7 +79,7 @@ impl Changes {
     }
 
     /// One that can't be signed still reaches all who have etcd, and the controller tries again.
-    fn signed(&self, mut service: Service) -> Service {
+    pub fn signed(&self, mut service: Service) -> Service {
         let signature = self.signer.sign_placement(service.id, &service.placement.located());
         service.placement.signature = signature.inspect_err(|error| tracing::error!("{error}")).ok();
         service

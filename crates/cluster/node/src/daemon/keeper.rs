@@ -54,9 +54,7 @@ impl Keeper {
         let (name, mut backoff) = (self.hosted.original.name, FIRST_BACKOFF);
         loop {
             let started = Instant::now();
-            let Some(outcome) =
-                self.hosted.unless_ended(|| self.run_process(std::mem::take(&mut found_group)))
-            else {
+            let Some(outcome) = self.hosted.unless_ended(|| self.run_process(&mut found_group)) else {
                 return;
             };
             let Err(cause) = outcome else { return };
@@ -73,15 +71,16 @@ impl Keeper {
         }
     }
 
-    /// Runs one process to its end, which is a failure unless the replica was ended on purpose.
-    fn run_process(&self, found_group: bool) -> Result<()> {
+    /// Runs one process to its end, which is a failure unless the replica was ended on purpose. The order to
+    /// found a group is kept until there is a process to give it to.
+    fn run_process(&self, found_group: &mut bool) -> Result<()> {
         let (daemon, assignment) = (&self.daemon, self.hosted.assignment());
         let mut cell =
             daemon.jailer.cell(&daemon.config, &assignment, &daemon.blobs.grant_spec(&self.hosted)?)?;
         let marker = daemon.markers.lend(self.hosted.service).context("can't open its marker")?;
         let (channel, theirs) = Channel::pair()?;
         let mut child = daemon.jailer.spawn(assignment.name.as_str(), theirs)?;
-        let outcome = self.attend(&child, channel, &mut cell, &marker, found_group);
+        let outcome = self.attend(&child, channel, &mut cell, &marker, std::mem::take(found_group));
         let _ = child.kill();
         self.hosted.status().watchdog.note_ending();
         self.daemon.early_tick.beat_now();
