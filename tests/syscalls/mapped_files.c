@@ -1,6 +1,10 @@
 // Mappings of files: their ends, and what other threads see while they change.
 #include "sleepers.h"
 
+#include <linux/magic.h>
+#include <sys/utsname.h>
+#include <sys/vfs.h>
+
 enum { PAGE = 4096, SIZE = 1 << 20, ACCESS = PROT_READ | PROT_WRITE };
 static volatile char *view;
 static volatile int is_over;
@@ -15,9 +19,13 @@ TEST(a_call_cannot_reach_past_the_end_of_a_mapped_file) {
     CHECK(pread(file, &byte, 1, PAGE) == 1 && byte == 0);
 }
 
-// Linux clears them when it writes the page back, if not before.
+// Linux clears them when it writes the page back, if not before. Its tmpfs never writes back.
 TEST(bytes_stored_past_a_files_end_do_not_show_when_it_grows) {
     char *memory = mmap(NULL, PAGE, ACCESS, MAP_SHARED, file = make_file("file", "x"), 0), byte;
+    struct statfs system;
+    struct utsname kernel;
+    CHECK(fstatfs(file, &system) == 0 && uname(&kernel) == 0);
+    if (system.f_type == TMPFS_MAGIC && !strstr(kernel.release, "understudy")) return;
     for (int way = 1; way <= 3; way++) {
         memory[100 * way] = 'y';
         CHECK_EQ(msync(memory, PAGE, MS_SYNC), 0);

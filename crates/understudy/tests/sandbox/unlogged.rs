@@ -53,6 +53,16 @@ impl Counter {
             .unwrap()
     }
 
+    /// The next cut then has no reason to scan.
+    fn let_fall_asleep(&mut self) {
+        let start = Instant::now();
+        while !self.sandbox.is_asleep() {
+            assert!(start.elapsed() < PATIENCE);
+            run_for(&mut self.sandbox, Duration::from_millis(1)).unwrap();
+        }
+        self.commit();
+    }
+
     fn ask_after_failover(mut self) -> String {
         let exchange = |demoted| Ok(std::mem::replace(&mut self.backup, demoted));
         Self { sandbox: self.sandbox.replace_image(exchange).unwrap(), ..self }.ask(b".")
@@ -74,6 +84,7 @@ fn a_page_that_the_scrub_has_repaired_is_tracked_again() {
     let on_its_own_thread = std::thread::spawn(|| {
         let mut counter = Counter::start(&["/counter"]);
         assert_eq!([(); 2].map(|()| counter.ask(b".")), ["1", "2"]);
+        counter.let_fall_asleep();
         let children = fs::read_to_string("/proc/thread-self/children").unwrap();
         let scribble =
             |child| fs::File::options().write(true).open(format!("/proc/{child}/mem"))?.write_at(b"!", PAGE);
