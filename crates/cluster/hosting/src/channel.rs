@@ -50,7 +50,7 @@ pub enum Order {
     /// Instead of `Start`: enter it, start a sandbox, and end.
     TryJail(Jail),
     Place(Placement),
-    /// The assignment on disk has another spec or intent, or files have come for it.
+    /// Comes with the assignment, in a file in memory. It has another spec or intent, or files have come for it.
     Reload,
     /// Start the service's group, on the nodes of the placement that came before.
     Found,

@@ -12,11 +12,12 @@
 //! ```
 
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
+use std::io::{self, Seek, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use rustix::fs::MemfdFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use wire::{NodeId, ServiceId};
@@ -152,6 +153,17 @@ pub fn save(path: &Path, value: &impl Serialize) -> Result<()> {
         Ok(File::open(folder)?.sync_all()?)
     };
     write().with_context(|| format!("can't write {}", path.display()))
+}
+
+/// For what is too large for a message. It is read with [`from_memory`].
+pub fn in_memory(value: &impl Serialize) -> io::Result<File> {
+    let mut file = File::from(rustix::fs::memfd_create("understudy-order", MemfdFlags::CLOEXEC)?);
+    file.write_all(&serde_json::to_vec(value)?)?;
+    file.rewind().map(|()| file)
+}
+
+pub fn from_memory<T: DeserializeOwned>(file: File) -> Result<T> {
+    Ok(serde_json::from_str(&io::read_to_string(file)?)?)
 }
 
 fn checksum(text: &str) -> String {

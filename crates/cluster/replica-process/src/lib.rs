@@ -194,7 +194,7 @@ impl Process {
                 &blobs,
                 waker,
             )?,
-            service: Service::new(name, assignment, folder.assignment(service), blobs, image),
+            service: Service::new(name, assignment, blobs, image),
             disk,
             sharing,
             heap_trim: HeapTrim::new(Instant::now()),
@@ -249,7 +249,7 @@ impl Process {
             Order::Enclosed => bail!("an order came without its file"),
             Order::Found => replica.found(now, service.is_imported())?,
             Order::Resign => replica.tell(Input::Resign),
-            Order::Reload => service.reload_assignment()?,
+            Order::Reload => service.reload_assignment(file.context("no assignment")?.into())?,
             Order::Place(placement) => {
                 peers.place(now, &placement, replica);
                 gateways.place(service.assignment.service, &placement);

@@ -332,3 +332,27 @@ fn base_files_go_when_the_last_service_that_used_them_has_gone() {
     assert!(!scene.log(primary).contains("damaged or missing"));
     assert_unharmed(scene.load);
 }
+
+/// The lab's full disk refuses only the store's writes. A real one refuses the daemon's too.
+#[test]
+fn a_primary_whose_daemon_cannot_save_its_assignment_can_be_stopped_started_and_drained() {
+    let cluster = TestCluster::with(lab::dev::Layout { nodes: 4, racks: 4, ..Default::default() });
+    cluster.run_redis("kv", "");
+    let primary = cluster.await_state("kv", State::Protected).primary.unwrap();
+    let assignment =
+        files(&cluster.lab.disk(machine(primary)).join("replicas"), "").remove(0).join("assignment");
+    let jam = || fs::remove_file(&assignment).and_then(|()| fs::create_dir(&assignment)).unwrap();
+    let ends = |command: &str| {
+        let mut child = cluster.command(command).spawn().unwrap();
+        assert!(await_value(|| child.try_wait().unwrap(), Option::is_some).unwrap().success(), "{command}");
+    };
+    jam();
+    ends("stop kv");
+    ends("start kv");
+    fs::remove_dir(&assignment).unwrap();
+    await_value(|| assignment.is_file(), |is_saved| *is_saved);
+
+    jam();
+    ends(&format!("drain {primary}"));
+    assert_ne!(cluster.await_state("kv", State::Protected).primary, Some(primary));
+}

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::net::TcpStream;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ pub(super) struct Hosted {
     status: Mutex<Status>,
     /// Signalled when the replica is ended, and when its process is gone.
     pub changed: Condvar,
+    /// Whether the disk has an older assignment.
+    is_unsaved: AtomicBool,
 }
 
 pub(super) struct Status {
@@ -95,6 +98,7 @@ impl Hosted {
             original: assignment,
             status: status.into(),
             changed: Condvar::new(),
+            is_unsaved: AtomicBool::new(false),
         }
     }
 
@@ -115,33 +119,53 @@ impl Hosted {
     }
 
     /// Remembers an assignment's intent and spec, unless later ones are known, and passes them on.
-    pub fn revise(
-        &self,
-        folder: &Folder,
-        Assignment { intent, spec, .. }: &Assignment,
-        blobs: &Blobs,
-    ) -> Result<()> {
+    pub fn revise(&self, folder: &Folder, Assignment { intent, spec, .. }: &Assignment, blobs: &Blobs) {
         if intent.revision > self.status().wanted.0.revision {
             let revised = Assignment { intent: *intent, spec: spec.clone(), ..self.assignment() };
-            folder::save(&folder.assignment(self.service), &revised)?;
+            self.try_to_save(folder, &revised);
             self.status().wanted = (*intent, Arc::new(revised.spec));
-            blobs.grant_spec(self)?;
-            self.tell(&Order::Reload);
+            // An update waits for the files that this could not give it.
+            let _ = blobs.grant_spec(self);
+            self.reload();
         }
-        Ok(())
     }
 
     /// Remembers a placement, unless a later one is known, and passes it on.
-    pub fn place(&self, folder: &Folder, placement: Placement) -> Result<()> {
+    pub fn place(&self, folder: &Folder, placement: Placement) {
         let known = self.status().placement.clone();
-        if placement.generation < known.generation || placement == known {
-            return Ok(());
+        if placement.generation >= known.generation && placement != known {
+            let assignment = Assignment { placement: placement.clone(), ..self.assignment() };
+            self.try_to_save(folder, &assignment);
+            self.status().placement = assignment.placement;
+            self.tell(&Order::Place(placement));
         }
-        let assignment = Assignment { placement: placement.clone(), ..self.assignment() };
-        folder::save(&folder.assignment(self.service), &assignment)?;
-        self.status().placement = assignment.placement;
-        self.tell(&Order::Place(placement));
-        Ok(())
+    }
+
+    /// A failure stops nothing: the assignment may be what takes the replica off a full disk.
+    fn try_to_save(&self, folder: &Folder, assignment: &Assignment) {
+        let saved = folder::save(&folder.assignment(self.service), assignment);
+        if let (false, Err(error)) = (self.is_unsaved.swap(saved.is_err(), Ordering::Relaxed), saved) {
+            tracing::warn!("{error:#}: going on from memory, and trying again");
+        }
+    }
+
+    pub fn is_unsaved(&self) -> bool {
+        self.is_unsaved.load(Ordering::Relaxed)
+    }
+
+    pub fn save_again(&self, folder: &Folder) {
+        if !self.status().ended {
+            self.try_to_save(folder, &self.assignment());
+        }
+    }
+
+    /// Tells the process the latest intent and spec, which the disk may not have taken.
+    pub fn reload(&self) {
+        let Some(line) = self.line() else { return };
+        let file = folder::in_memory(&self.assignment());
+        if file.and_then(|file| line.channel.try_send(&Order::Reload, Some(file.as_fd()))).is_err() {
+            line.kill();
+        }
     }
 
     /// Writes the assignment again if it has been damaged, since no process could start from it.

@@ -119,6 +119,8 @@ impl Keeper {
             return Ok(());
         }
         let (channel, mut allowance, mut cuts) = (&line.channel, COSTLY_NOTICES, 0u64);
+        // It reads an older one from the disk, if that has refused the latest.
+        self.hosted.reload();
         loop {
             let deadline = self.hosted.status().watchdog.deadline();
             if !channel.wait(deadline.map_or(Duration::MAX, |deadline| deadline - uptime())) {
@@ -234,7 +236,7 @@ impl Keeper {
                 let fetched = daemon.blobs.fetch_named(&daemon.credentials, hosted, daemon.name);
                 // The replica looks again, and may ask again.
                 thread::sleep(if fetched.is_ok() { FIRST_BACKOFF } else { 2 * LONGEST_BACKOFF });
-                hosted.tell(&Order::Reload);
+                hosted.reload();
                 fetched
             }),
             Notice::Stock { from, blob } => self.aside(move |daemon, hosted| {
@@ -267,11 +269,10 @@ impl Keeper {
         self.aside(move |daemon, hosted| {
             let _changing = daemon.changing.lock();
             let ended = hosted.status().ended;
-            if ended || !is_news(hosted, placement.generation) {
-                Ok(())
-            } else {
-                hosted.place(&daemon.folder, placement)
+            if !ended && is_news(hosted, placement.generation) {
+                hosted.place(&daemon.folder, placement);
             }
+            Ok(())
         });
         Ok(())
     }

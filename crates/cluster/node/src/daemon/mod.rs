@@ -25,6 +25,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use control::ahead::Held;
@@ -43,6 +44,8 @@ use self::jailer::Jailer;
 pub use self::jailer::try_jail;
 pub use self::machine::{can_hide_cpu_features, cpu_features};
 use crate::{Assignment, Config, GatewayAddress, Logs, ReplicaRole, Report, Usage};
+
+const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 /// A handle on the daemon, whose threads run until the process ends. Calls block, most only briefly.
 #[derive(Clone)]
@@ -128,6 +131,8 @@ impl Node {
                 Err(error) => tracing::warn!("{error:#}; waiting for it to be assigned again"),
             }
         }
+        let saver = daemon.clone();
+        thread::Builder::new().name("saver".into()).spawn(move || saver.keep_saving())?;
         blobs::start_collecting(daemon.clone())?;
         blobs::start_scrubbing(daemon.blobs.pool.clone())?;
         Ok(Self(daemon))
@@ -142,8 +147,9 @@ impl Node {
         let _changing = self.0.changing.lock();
         match self.0.hosted(assignment.service) {
             Ok(hosted) => {
-                hosted.revise(&self.0.folder, &assignment, &self.0.blobs)?;
-                hosted.place(&self.0.folder, assignment.placement)
+                hosted.revise(&self.0.folder, &assignment, &self.0.blobs);
+                hosted.place(&self.0.folder, assignment.placement);
+                Ok(())
             }
             Err(_) => {
                 folder::save(&self.0.folder.assignment(assignment.service), &assignment)?;
@@ -187,9 +193,12 @@ impl Node {
     pub fn set_gateways(&self, gateways: Vec<GatewayAddress>) -> Result<()> {
         let _changing = self.0.changing.lock();
         if *self.0.gateways.lock() != gateways {
-            folder::save(&self.0.folder.gateways(), &gateways)?;
             self.0.gateways.lock().clone_from(&gateways);
             self.0.all_hosted().iter().for_each(|hosted| hosted.tell(&Order::Gateways(gateways.clone())));
+        }
+        // Last, so that a full disk keeps no gateway from the replicas. The caller tries again.
+        if folder::load(&self.0.folder.gateways()).ok().as_ref() != Some(&gateways) {
+            folder::save(&self.0.folder.gateways(), &gateways)?;
         }
         Ok(())
     }
@@ -289,6 +298,17 @@ impl Daemon {
         keeper::start(self.clone(), hosted.clone(), found_group)?;
         self.replicas.lock().insert(hosted.service, hosted);
         Ok(())
+    }
+
+    /// Saves the assignments that the disk has refused.
+    fn keep_saving(&self) {
+        loop {
+            thread::sleep(SAVE_AGAIN_AFTER);
+            for hosted in self.all_hosted().iter().filter(|hosted| hosted.is_unsaved()) {
+                let _changing = self.changing.lock();
+                hosted.save_again(&self.folder);
+            }
+        }
     }
 
     fn unhost(&self, service: ServiceId) {

@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::SystemTime;
 
 use anyhow::{Result, bail, ensure};
-use hosting::channel::{Answer, Order, Question};
+use hosting::channel::{Answer, Question};
 use hosting::folder;
 use model::{Assignment, CpuTime, Details, ReplicaRole, ServiceId, ServiceSpec, Usage};
 use operations::{Operation, OperationId, Outcome};
@@ -81,7 +81,7 @@ impl Node {
     /// Gives a replica blobs that have been uploaded, on disk, so that the epoch that needs them waits for nothing.
     pub fn stock(&self, service: ServiceId, blobs: &[ContentHash]) -> Result<()> {
         let hosted = self.0.hosted(service)?;
-        self.grant(service, blobs).map(|()| hosted.tell(&Order::Reload))
+        self.grant(service, blobs).map(|()| hosted.reload())
     }
 
     fn grant(&self, service: ServiceId, blobs: &[ContentHash]) -> Result<()> {

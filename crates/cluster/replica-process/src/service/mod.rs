@@ -6,7 +6,6 @@ mod operator;
 mod questions;
 mod whole_log;
 
-use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -42,7 +41,6 @@ impl Role {
 pub(crate) struct Service {
     pub node: NodeId,
     pub assignment: Assignment,
-    assignment_file: PathBuf,
     /// Whether the assignment's spec names files that have yet to come.
     lacks_files: bool,
     blobs: BlobStore,
@@ -53,16 +51,10 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub fn new(
-        node: NodeId,
-        assignment: Assignment,
-        assignment_file: PathBuf,
-        blobs: BlobStore,
-        image: Image,
-    ) -> Self {
+    pub fn new(node: NodeId, assignment: Assignment, blobs: BlobStore, image: Image) -> Self {
         let (lacks_files, program_error, files_requests) = Default::default();
         let role = Role::Backup(Box::new(image));
-        Self { node, assignment, assignment_file, lacks_files, blobs, role, program_error, files_requests }
+        Self { node, assignment, lacks_files, blobs, role, program_error, files_requests }
     }
 
     pub fn image(&self) -> &Image {

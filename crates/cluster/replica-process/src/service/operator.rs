@@ -1,5 +1,6 @@
 //! What operators want of the program: changes of its assignment, and requests for its kernel.
 
+use std::fs::File;
 use std::io::Read;
 use std::time::Instant;
 
@@ -15,10 +16,14 @@ use super::questions::reply;
 use crate::program::records;
 
 impl Service {
-    /// The daemon has saved a new spec or intent, or has been sent files.
-    pub fn reload_assignment(&mut self) -> Result<()> {
-        let Assignment { spec, intent, .. } = folder::load(&self.assignment_file)?;
-        (self.assignment.spec, self.assignment.intent, self.lacks_files) = (spec, intent, false);
+    /// The daemon has a new spec or intent, or has been sent files.
+    pub fn reload_assignment(&mut self, file: File) -> Result<()> {
+        let Assignment { spec, intent, .. } = folder::from_memory(file)?;
+        // Two of the daemon's threads may have sent one at once.
+        if intent.revision >= self.assignment.intent.revision {
+            (self.assignment.spec, self.assignment.intent) = (spec, intent);
+        }
+        self.lacks_files = false;
         Ok(())
     }
 
