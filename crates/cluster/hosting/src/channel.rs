@@ -140,7 +140,7 @@ pub enum Question {
     Logs {
         from: u64,
     },
-    /// Comes with the file to write the archive to.
+    /// Comes with the pipe to write the archive to, in [frames](crate::frames), once it has been answered.
     Files {
         path: String,
         extent: Extent,

@@ -8,6 +8,7 @@ pub mod channel;
 mod config;
 pub mod damage;
 pub mod folder;
+pub mod frames;
 mod logging;
 pub mod marker;
 pub mod shared_times;

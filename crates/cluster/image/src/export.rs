@@ -122,6 +122,13 @@ impl Export {
         self.failure.map_or(Ok(()), Err)
     }
 
+    /// An image of a whole export's state that shares all its pages, and must only be read.
+    pub fn into_view(self) -> Image {
+        let mut image = Image::of(self.view, Arc::default());
+        image.adopt_files(self.files.files);
+        image
+    }
+
     /// A private image of a whole export's state, for reading. Its files are shared, and not copied.
     /// What later epochs change in them stays in memory.
     pub fn into_image(mut self) -> Result<Image, Error> {

@@ -1,14 +1,15 @@
 //! Copying a program's files out of an image, without running it.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::io::{self, Read, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use image::Image;
 use kernel::fs::{ExportedFile, ExportedKind};
 use kernel::{Backing, Kernel};
-use state::Format;
+use state::{Format, ObjectId};
 use tar::{EntryType, Header};
 
 use crate::Setup;
@@ -19,43 +20,66 @@ pub fn top_of_archive(path: &str) -> Option<&OsStr> {
     Path::new(path).file_name().filter(|_| !path.ends_with("/."))
 }
 
-/// Writes a tar archive of a file or folder.
-pub fn archive_files(setup: &Setup, image: &Image, path: &str, into: &mut dyn Write) -> io::Result<()> {
-    let mut kernel =
-        Format::of(image).and_then(|format| format.read(image, Kernel::restore)).map_err(io::Error::other)?;
-    image.use_blobs(setup.blobs.clone());
-    let mut base = BaseFiles::new(&setup.program, setup.blobs.clone());
-    let top = Path::new(top_of_archive(path).unwrap_or(".".as_ref()));
-    let path = Path::new(setup.program.workdir.as_deref().unwrap_or("/")).join(path);
-    let files = kernel.export_files(&mut base, path.as_os_str().as_bytes());
-    let files = files.map_err(|errno| io::Error::other(format!("{}: {errno}", path.display())))?;
+/// A file or folder that has been found in an image.
+pub struct Archive {
+    top: PathBuf,
+    files: Vec<ExportedFile>,
+    base: BaseFiles,
+}
 
-    let mut archive = tar::Builder::new(into);
-    for ExportedFile { path, permissions, uid, gid, modified, kind } in files {
-        let name = if path.is_empty() { top.to_owned() } else { top.join(OsStr::from_bytes(&path)) };
-        let mut header = Header::new_gnu();
-        header.set_mode(permissions);
-        header.set_mtime(modified.try_into().unwrap_or(0));
-        header.set_uid(uid.into());
-        header.set_gid(gid.into());
-        header.set_size(0);
-        match kind {
-            ExportedKind::Directory => {
-                header.set_entry_type(EntryType::Directory);
-                archive.append_data(&mut header, name, io::empty())?;
-            }
-            ExportedKind::Symlink { target } => {
-                header.set_entry_type(EntryType::Symlink);
-                archive.append_link(&mut header, name, OsStr::from_bytes(&target))?;
-            }
-            ExportedKind::File { size, backing } => {
-                header.set_size(size);
-                let contents = Contents { image, base: &mut base, backing, offset: 0 };
-                archive.append_data(&mut header, name, contents.take(size))?;
+impl Archive {
+    pub fn find(setup: &Setup, image: &Image, path: &str) -> io::Result<Self> {
+        let mut kernel = Format::of(image)
+            .and_then(|format| format.read(image, Kernel::restore))
+            .map_err(io::Error::other)?;
+        image.use_blobs(setup.blobs.clone());
+        let mut base = BaseFiles::new(&setup.program, setup.blobs.clone());
+        let top = Path::new(top_of_archive(path).unwrap_or(".".as_ref()));
+        let path = Path::new(setup.program.workdir.as_deref().unwrap_or("/")).join(path);
+        let files = kernel.export_files(&mut base, path.as_os_str().as_bytes());
+        let files = files.map_err(|errno| io::Error::other(format!("{}: {errno}", path.display())))?;
+        Ok(Self { top: top.to_owned(), files, base })
+    }
+
+    /// All that `write` needs of the image.
+    pub fn objects(&self) -> BTreeSet<ObjectId> {
+        let object = |file: &ExportedFile| match file.kind {
+            ExportedKind::File { backing: Some(Backing::Object(object)), .. } => Some(object),
+            _ => None,
+        };
+        self.files.iter().filter_map(object).collect()
+    }
+
+    /// Writes it as a tar archive.
+    pub fn write(self, image: &Image, into: &mut dyn Write) -> io::Result<()> {
+        let Self { top, files, mut base } = self;
+        let mut archive = tar::Builder::new(into);
+        for ExportedFile { path, permissions, uid, gid, modified, kind } in files {
+            let name = if path.is_empty() { top.to_owned() } else { top.join(OsStr::from_bytes(&path)) };
+            let mut header = Header::new_gnu();
+            header.set_mode(permissions);
+            header.set_mtime(modified.try_into().unwrap_or(0));
+            header.set_uid(uid.into());
+            header.set_gid(gid.into());
+            header.set_size(0);
+            match kind {
+                ExportedKind::Directory => {
+                    header.set_entry_type(EntryType::Directory);
+                    archive.append_data(&mut header, name, io::empty())?;
+                }
+                ExportedKind::Symlink { target } => {
+                    header.set_entry_type(EntryType::Symlink);
+                    archive.append_link(&mut header, name, OsStr::from_bytes(&target))?;
+                }
+                ExportedKind::File { size, backing } => {
+                    header.set_size(size);
+                    let contents = Contents { image, base: &mut base, backing, offset: 0 };
+                    archive.append_data(&mut header, name, contents.take(size))?;
+                }
             }
         }
+        archive.finish()
     }
-    archive.finish()
 }
 
 /// A file's bytes, and then zeros without end.

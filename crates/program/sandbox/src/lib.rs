@@ -34,7 +34,7 @@ use runtime::protocol::{Boot, Mail};
 use state::Format;
 pub use tcp::Mark;
 
-pub use crate::archive::{archive_files, top_of_archive};
+pub use crate::archive::{Archive, top_of_archive};
 use crate::base::BaseFiles;
 use crate::clock::Clock;
 pub use crate::cut::Cut;

@@ -3,9 +3,10 @@
 //! `UNDERSTUDY_TEST_MEGABYTES=5120` gives the first two their full size, which takes 25 GB of disk.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::ops::Range;
+use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use control::health::State;
@@ -179,4 +180,39 @@ fn a_file_page_lost_from_the_cache_is_caught_before_the_program_reads_it() {
     await_value(|| read_log().contains("it is not what was written"), |is_caught| *is_caught);
     log.server.get_ref().set_read_timeout(Some(Duration::from_secs(1))).unwrap();
     assert!(log.server.lines().map_while(Result::ok).all(|answer| answer == "True"));
+}
+
+#[test]
+fn many_copies_out_at_once_take_no_copy_of_the_heap() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.run_dispatch("log", "--memory 256M", "--heap 100M");
+    drop(cluster.connect("log", 7000));
+    cluster.ok("exec log -- sh -c 'echo in memory > /dev/shm/note'");
+    let before = cluster.await_state("log", State::Protected);
+    std::thread::scope(|scope| {
+        for copy in (0..24).map(|number| format!("note-{number}")) {
+            let cluster = &cluster;
+            scope.spawn(move || {
+                cluster.ok(&format!("cp log:/dev/shm/note {copy}"));
+                assert_eq!(fs::read_to_string(cluster.scratch(&copy)).unwrap(), "in memory\n");
+            });
+        }
+    });
+    assert_small(&cluster);
+    assert_eq!(cluster.status("log").term, before.term);
+}
+
+#[test]
+fn a_copy_out_is_streamed_and_fails_if_its_replica_ends() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.ok("run log --disk 16M -- sleep 600");
+    cluster.ok("exec log -- truncate -s 1G /tmp/hole");
+    let primary = cluster.await_state("log", State::Protected).primary.unwrap();
+    let mut copy = cluster.command("cp log:/tmp/hole -").stdout(Stdio::piped()).spawn().unwrap();
+    let mut archive = copy.stdout.take().unwrap();
+    archive.read_exact(&mut [0; 512]).unwrap();
+    // An archive that the node had stored would not need the replica any more.
+    rustix::process::kill_process(cluster.supervisor("log", primary), rustix::process::Signal::KILL).unwrap();
+    assert!(std::io::copy(&mut archive, &mut std::io::sink()).unwrap() < 1 << 29);
+    assert!(!copy.wait().unwrap().success());
 }

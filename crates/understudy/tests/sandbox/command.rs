@@ -1,6 +1,7 @@
 //! `understudy sandbox` as its user sees it.
 
 use std::io::{Seek, Write};
+use std::os::unix::fs::FileExt;
 use std::process::{Command, Stdio};
 
 use libtest_mimic::Trial;
@@ -13,6 +14,7 @@ pub fn all() -> Vec<Trial> {
         streams_and_exit_status_pass_through,
         a_static_program_runs,
         options_set_the_environment_folder_and_files,
+        a_mapped_base_file_may_be_larger_than_its_copies_in_memory,
         a_missing_program_is_named,
         a_signal_reaches_the_program,
         a_pipeline_gives_what_it_gives_natively,
@@ -62,6 +64,22 @@ fn options_set_the_environment_folder_and_files() {
     let finished = shell(&options, "echo $WORD $PWD $(cat note); echo changed > note");
     assert_eq!(finished.expect_success(), "set /data copied\n");
     assert_eq!(std::fs::read_to_string(folder.path().join("note")).unwrap(), "copied");
+}
+
+fn a_mapped_base_file_may_be_larger_than_its_copies_in_memory() {
+    const MEGABYTES: u64 = 300;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for number in 0..MEGABYTES {
+        file.as_file().write_all_at(&number.to_le_bytes(), (number << 20) + 12_345).unwrap();
+    }
+    let script = "import mmap, os
+m = mmap.mmap(os.open('/table', os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+for turn in range(2):
+    os.system('true')
+    print(sum(m[at] + 256 * m[at + 1] for at in range(12345, len(m), 4096)))";
+    let options = ["--memory", "64M", "--copy", &format!("{}:/table", file.path().display())];
+    let sum: u64 = (0..MEGABYTES).sum();
+    assert_eq!(python(&options, script).expect_success(), format!("{sum}\n{sum}\n"));
 }
 
 fn a_missing_program_is_named() {

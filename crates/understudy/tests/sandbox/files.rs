@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use std::time::Instant;
 
 use libtest_mimic::Trial;
-use sandbox::archive_files;
+use sandbox::Archive;
 
 use crate::embedded::{self, run_for};
 use crate::programs::{PATIENCE, Running, sandbox};
@@ -217,8 +217,8 @@ fn written_and_copied_files_are_archived_from_an_image() {
     sandbox.cut(1).unwrap();
 
     let mut archive = fs::File::create(folder.path().join("archive")).unwrap();
-    archive_files(&setup, sandbox.image(), "/data", &mut archive).unwrap();
-    assert!(archive_files(&setup, sandbox.image(), "/missing", &mut archive).is_err());
+    Archive::find(&setup, sandbox.image(), "/data").unwrap().write(sandbox.image(), &mut archive).unwrap();
+    assert!(Archive::find(&setup, sandbox.image(), "/missing").is_err());
     let unpack = "rm -r data; tar -xf archive; cd data; cat unopened hole; seq 9999 | cmp - link/written";
     let unpacked = Running::start(Command::new("sh").args(["-ec", unpack]).current_dir(&folder)).finish();
     assert_eq!(unpacked.expect_success(), "copied\0\0\0");

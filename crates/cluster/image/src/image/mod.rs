@@ -9,6 +9,7 @@ mod primary;
 mod scrub;
 mod shipping;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -50,9 +51,13 @@ impl Image {
     }
 
     pub(crate) fn with_page_file(page_file: Arc<PageFile>) -> io::Result<Self> {
-        Ok(Self {
+        Ok(Self::of(Contents::new(Arena::new()?, Role::Live), page_file))
+    }
+
+    pub(crate) fn of(contents: Contents, page_file: Arc<PageFile>) -> Self {
+        Self {
             files: FileVersions::new(page_file),
-            contents: Contents::new(Arena::new()?, Role::Live),
+            contents,
             index: 0,
             settled: 0,
             leap: 0..0,
@@ -61,7 +66,7 @@ impl Image {
             import: None,
             suspended: None,
             scrub: Scrub::default(),
-        })
+        }
     }
 
     /// The index of the last epoch that was cut, applied or imported.
@@ -201,6 +206,13 @@ impl Image {
     pub(crate) fn adopt_files(&mut self, files: Files) {
         self.files.live = files;
         self.files.settle_live();
+    }
+
+    /// For an image that is only read: lets go of all records, and of the memory of all other objects.
+    pub fn keep_only(&mut self, objects: &BTreeSet<ObjectId>) {
+        self.contents.records = Default::default();
+        self.contents.objects.retain(|object, _| objects.contains(object));
+        self.contents.granules.retain(|(object, _), _| objects.contains(object));
     }
 
     /// What to export since, for a receiver that has the log up to `entry`, which need not be an epoch.

@@ -132,9 +132,8 @@ async fn files(
     Json(path): Json<String>,
     extent: Extent,
 ) -> Result<Body, Failure> {
-    let Json(mut archive) = agent.answer(move |node| node.read_files(id.parse()?, &path, extent)).await?;
-    std::io::Seek::rewind(&mut archive).map_err(Failure::refused)?;
-    Ok(streamed(archive))
+    let Json(archive) = agent.answer(move |node| node.read_files(id.parse()?, &path, extent)).await?;
+    Ok(https::body_from(archive))
 }
 
 async fn operate(

@@ -20,7 +20,7 @@ mod tickets;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::Seek;
+use std::io::PipeReader;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -31,6 +31,7 @@ use anyhow::{Context, Result, bail, ensure};
 use control::ahead::Held;
 use hosting::channel::{Answer, Extent, Order, Question};
 use hosting::folder::{self, Folder};
+use hosting::frames::FrameReader;
 use hosting::marker::Markers;
 use hosting::shared_times::SharedTimes;
 use hosting::uplink::Uplink;
@@ -280,15 +281,19 @@ impl Node {
         }
     }
 
-    /// A tar archive of a file or folder of the service, in an unnamed file.
-    pub fn read_files(&self, service: ServiceId, path: &str, extent: Extent) -> Result<File> {
+    /// A tar archive of a file or folder of the service. Reading it fails if the replica breaks off.
+    pub fn read_files(
+        &self,
+        service: ServiceId,
+        path: &str,
+        extent: Extent,
+    ) -> Result<FrameReader<PipeReader>> {
         ensure!(path.len() <= 4096, "the path is too long");
-        let mut archive = tempfile::tempfile_in(&self.0.folder.0)?;
-        self.0
-            .hosted(service)?
-            .ask(Question::Files { path: path.to_owned(), extent }, Some(archive.as_fd()))?;
-        archive.rewind()?;
-        Ok(archive)
+        let ((reader, writer), path) = (std::io::pipe()?, path.to_owned());
+        // It only saves system calls.
+        let _ = rustix::pipe::fcntl_setpipe_size(&reader, 1 << 20);
+        self.0.hosted(service)?.ask(Question::Files { path, extent }, Some(writer.as_fd()))?;
+        Ok(FrameReader::new(reader))
     }
 }
 

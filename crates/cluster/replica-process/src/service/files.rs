@@ -1,19 +1,23 @@
 //! Copies files out of a replica, for `understudy cp`.
 
 use std::fs::File;
-use std::io::{BufWriter, Write};
-use std::sync::Arc;
+use std::io::{self, BufWriter};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use hosting::channel::{Answer, Channel, Extent};
+use hosting::frames::FrameWriter;
+use image::Image;
 use replica::Replica;
-use sandbox::Setup;
+use sandbox::{Archive, Setup};
 
 use super::Service;
 use super::questions::reply;
 use super::whole_log::WholeLog;
 use crate::program::records;
+
+const FRAME: usize = 256 << 10;
 
 pub(super) struct FilesRequest {
     id: u64,
@@ -70,20 +74,38 @@ impl Service {
             copy.keep_to_settled();
         }
         let (setup, daemon) = (self.running_setup()?, daemon.clone());
-        let work = move || daemon.send(&reply(id, archive(setup, copy, &path, into).map(|()| Answer::Done)));
+        let work = move || match find(setup, copy, &path) {
+            Err(error) => drop(daemon.send(&reply(id, Err(error)))),
+            Ok((archive, image)) => {
+                if let Err(error) =
+                    daemon.send(&reply(id, Ok(Answer::Done))).and_then(|()| send(archive, &image, into))
+                {
+                    tracing::info!("a copy of files ended early: {error}");
+                }
+            }
+        };
         thread::Builder::new().name("files".into()).spawn(work)?;
         Ok(())
     }
 }
 
-/// Reads from a private copy of the image, so that the service goes on meanwhile.
-fn archive(mut setup: Setup, copy: WholeLog, path: &str, into: File) -> Result<()> {
-    let image = copy.into_image()?;
+/// Returns no more of the image than the files need, since the reader may take any time over them.
+fn find(mut setup: Setup, copy: WholeLog, path: &str) -> Result<(Archive, Image)> {
+    // This loads all of the kernel's state, and the replica has memory for only one more of that.
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
+    let mut image = copy.into_view()?;
     // An update may lie between it and the replica's own.
     if let Some(spec) = records::spec(&image) {
         setup.program = image::listing::unstow(&spec.program, &setup.blobs)?;
     }
-    let mut into = BufWriter::new(into);
-    sandbox::archive_files(&setup, &image, path, &mut into).context("can't copy")?;
-    Ok(into.flush()?)
+    let archive = Archive::find(&setup, &image, path).context("can't copy")?;
+    image.keep_only(&archive.objects());
+    Ok((archive, image))
+}
+
+fn send(archive: Archive, image: &Image, into: File) -> io::Result<()> {
+    let mut into = BufWriter::with_capacity(FRAME, FrameWriter(into));
+    archive.write(image, &mut into)?;
+    into.into_inner()?.finish()
 }

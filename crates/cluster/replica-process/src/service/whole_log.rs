@@ -26,6 +26,11 @@ impl WholeLog {
         self.later.clear();
     }
 
+    /// An image that must only be read. It takes no memory of its own, unless there are later epochs to apply.
+    pub fn into_view(self) -> Result<Image> {
+        if self.later.is_empty() { Ok(self.settled.into_view()) } else { self.into_image() }
+    }
+
     pub fn into_image(self) -> Result<Image> {
         let mut image = self.settled.into_image()?;
         image.use_blobs(self.blobs.clone());
