@@ -77,7 +77,7 @@ impl Replica {
             return self.on_copy_failed();
         } else {
             let (term, vote) = (local.term(), local.consensus.vote());
-            let kept = if same_history && !order.whole { local.consensus.committed() } else { 0 };
+            let kept = if same_history && !order.whole { local.settled.position.index } else { 0 };
             local.consensus = Consensus::new(local.config.id, Log::after(&summary), term, vote);
             local.disk.note_replaced(position, kept);
         }
