@@ -25,7 +25,12 @@ enum Machine {
     /// A node that is down, and that no service counts on
     Node { name: NodeId },
     /// A gateway that is down
-    Gateway { name: GatewayId },
+    Gateway {
+        name: GatewayId,
+        /// One that only the nodes remember, since etcd was lost
+        #[arg(long)]
+        unlisted: bool,
+    },
 }
 
 pub fn main(home: &Home, Arguments { machine }: Arguments) -> Result<()> {
@@ -39,10 +44,10 @@ pub fn main(home: &Home, Arguments { machine }: Arguments) -> Result<()> {
                 );
                 cluster.forget_node(name).await.map(|()| println!("{name} is forgotten"))
             }
-            Machine::Gateway { name } => {
+            Machine::Gateway { name, unlisted } => {
                 let known = cell(fleet.gateways.keys());
                 ensure!(
-                    fleet.gateways.contains_key(&name),
+                    unlisted || fleet.gateways.contains_key(&name),
                     "there is no gateway named {name}: choose from {known}"
                 );
                 cluster.forget_gateway(name).await.map(|()| println!("{name} is forgotten"))

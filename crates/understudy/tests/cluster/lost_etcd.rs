@@ -1,8 +1,10 @@
 //! An etcd that is wiped, or restored from a backup, harms no service, and can be brought up to date.
 
+use std::fs;
+
 use control::health::State;
 use control::status::ServiceStatus;
-use lab::dev::{Layout, Machine};
+use lab::dev::{Layout, Machine, Target};
 
 use crate::harness::{TestCluster, assert_unharmed, await_value, light_load};
 
@@ -98,4 +100,38 @@ fn a_removed_service_that_comes_back_with_a_backup_does_not_take_its_successors_
     cluster.ok("reclaim");
     assert!(matches!(&cluster.services()[..], [kv] if kv.state == State::Protected));
     assert_unharmed(load);
+}
+
+#[test]
+fn nodes_keep_a_gateway_that_a_wiped_etcd_lacks_until_it_is_forgotten() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let knows_g2 = || {
+        fs::read_to_string(cluster.lab.disk(Machine::Node(1)).join("gateways"))
+            .is_ok_and(|it| it.contains("\"g2\""))
+    };
+    await_value(knows_g2, |knows| *knows);
+    cluster.lab.partition(&[Machine::Gateway(2).into()], &[Target::Etcd]).unwrap();
+    cluster.ok("dev fault wipe etcd");
+    await_value(|| cluster.command("undrain n1").status().unwrap(), |status| status.success());
+    await_value(|| cluster.fleet(), |fleet| fleet.gateways.len() == 1 && fleet.reports.len() == 3);
+    // By the time that it has a replica, it has seen the list.
+    cluster.ok("run app -- sleep 600");
+    assert!(knows_g2());
+
+    cluster.ok("dev fault kill g2");
+    cluster.ok("forget gateway g2 --unlisted");
+    await_value(knows_g2, |knows| !knows);
+}
+
+#[test]
+fn stop_fails_if_a_restored_etcd_hears_from_none_of_the_nodes_that_are_ahead_of_it() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.ok("run app -- sleep 600");
+    back_up(&cluster);
+    cluster.ok("update app --memory 5G");
+    let nodes = [1, 2, 3].map(|node| Machine::Node(node).into());
+    cluster.lab.partition(&nodes, &[Target::Etcd]).unwrap();
+    restore(&cluster);
+    await_value(|| cluster.command("undrain n1").status().unwrap(), |status| status.success());
+    cluster.refused("stop app", "etcd did not show");
 }

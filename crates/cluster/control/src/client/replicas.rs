@@ -11,7 +11,7 @@ use futures::future::join_all;
 use model::{Details, Logs, ServiceSpec, Surviving};
 use wire::{NodeId, ServiceName};
 
-use super::{CALL_TIMEOUT, Cluster, Survey, within};
+use super::{CALL_TIMEOUT, Cluster, POLL, Survey, within};
 use crate::fleet::{Fleet, Scope, Service};
 use crate::https::{Failure, cut_to_size};
 use crate::status::ServiceDescription;
@@ -20,8 +20,7 @@ const DETAILS_TIMEOUT: Duration = Duration::from_millis(300);
 const LOGS_TIMEOUT: Duration = Duration::from_secs(3);
 /// For calls that may read a whole image from disk.
 pub(super) const SLOW_TIMEOUT: Duration = Duration::from_secs(120);
-/// How often the primary may change under one command.
-const MOST_FAILOVERS: usize = 5;
+const MOST_TRIES: usize = 8;
 
 /// The copy that a service's state is read from.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -89,15 +88,15 @@ impl Cluster {
     }
 
     /// Any other replica than the source could only give an older answer. So after a failure this looks
-    /// again, and goes on only if there is another source by then.
+    /// again, and gives up only once the same source has failed twice: it may just have been between majorities.
     async fn open_files(&self, name: ServiceName, path: &str) -> Result<(Source, Body)> {
-        let mut failed = None;
-        for _ in 0..=MOST_FAILOVERS {
+        let (mut failed, mut last_failure) = (Vec::new(), None);
+        for _ in 0..MOST_TRIES {
             let survey = self.survey(Scope::Service(name)).await?;
             let (fleet, service) = (&survey.fleet, survey.service(name)?);
             let source = self.source(fleet, service).await?;
             let (node, files) = match source {
-                _ if failed.as_ref().is_some_and(|(tried, _)| *tried == source) => break,
+                _ if failed.ends_with(&[source, source]) => break,
                 Source::Primary(node) => (node, "files"),
                 Source::BestCopy { node, .. } => (node, "surviving/files"),
             };
@@ -111,10 +110,12 @@ impl Cluster {
             };
             match opened {
                 Ok(archive) => return Ok((source, archive)),
-                Err(failure) => failed = Some((source, failure)),
+                Err(failure) => last_failure = Some(failure),
             }
+            failed.push(source);
+            tokio::time::sleep(POLL).await;
         }
-        Err(failed.expect("each try has failed").1.into())
+        Err(last_failure.expect("each try has failed").into())
     }
 
     /// A machine that has lost its power ends no connection.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use axum::http::Method;
 use image::BlobStore;
 use model::{Exit, ProgramState, ServiceSpec};
@@ -35,6 +35,12 @@ impl Cluster {
         blobs: &BlobStore,
     ) -> Result<()> {
         fleet.require_latest(service)?;
+        // Its nodes may be out of touch with an etcd that has gone back, and would take the change for one that they have made.
+        ensure!(
+            fleet.health(service).revision() <= service.intent.revision,
+            "{} has made a change that etcd did not show: try again, and if this stays, see `understudy nodes`",
+            service.name
+        );
         let (name, mut needed) = (service.name, BTreeSet::new());
         let mut are_new = false;
         if let Change::Update { spec, .. } = &change {

@@ -68,7 +68,10 @@ impl Changes {
     }
 
     pub fn forget_gateway(&mut self, gateway: GatewayId) {
-        self.step(vec![store::delete(&keys::GATEWAYS.key(gateway))]);
+        self.step(vec![
+            store::delete(&keys::GATEWAYS.key(gateway)),
+            store::put(&keys::FORGOTTEN.key(gateway), &()),
+        ]);
     }
 
     pub fn into_transactions(self) -> impl Iterator<Item = Vec<TxnOp>> {

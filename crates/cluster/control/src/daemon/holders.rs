@@ -58,10 +58,13 @@ pub async fn repeat_revocations(session: &Session, credentials: &Credentials) ->
 
 async fn shut_out(session: &Session, holder: Identity) -> Result<()> {
     session.transact(Vec::new(), vec![store::put(&keys::REVOKED.key(holder.dns_name()), &())]).await?;
-    let sign_of_life = match holder.role() {
-        Role::Node => keys::REPORTS.key(holder.name()),
-        Role::Gateway => keys::GATEWAYS.key(holder.name()),
+    let name = holder.name();
+    let writes = match holder.role() {
+        Role::Node => vec![store::delete(&keys::REPORTS.key(name))],
+        Role::Gateway => {
+            vec![store::delete(&keys::GATEWAYS.key(name)), store::put(&keys::FORGOTTEN.key(name), &())]
+        }
         _ => return Ok(()),
     };
-    session.transact(Vec::new(), vec![store::delete(&sign_of_life)]).await.map(drop)
+    session.transact(Vec::new(), writes).await.map(drop)
 }

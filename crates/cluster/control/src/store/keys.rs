@@ -29,6 +29,8 @@ pub const SERVICES: Folder = Folder("understudy/fleet/services/");
 /// The ids of services that were removed. A replica is deleted only on such evidence, and never because
 /// a record is missing: etcd may have been wiped, or restored from a backup.
 pub const REMOVED: Folder = Folder("understudy/removed/");
+/// The same evidence for gateways that were forgotten or revoked. It counts only while one is not listed.
+pub const FORGOTTEN: Folder = Folder("understudy/removed/gateways/");
 
 /// The holders whose certificates no longer count, by their DNS names.
 pub const REVOKED: Folder = Folder("understudy/revoked/");

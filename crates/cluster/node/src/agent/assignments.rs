@@ -1,4 +1,4 @@
-//! Keeping a node's replicas, and its list of gateways, in line with etcd.
+//! Keeping a node's replicas in line with etcd.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -9,46 +9,20 @@ use control::fleet::{Placement, Service};
 use control::store::{Session, keys};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use model::{Assignment, GatewayAddress};
+use model::Assignment;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use wire::{ServiceId, ServiceName, ServiceSpec};
 
 use super::{Agent, specs};
 
 /// After the node has failed to follow an order, as with a full disk.
-const RETRY_AFTER: Duration = Duration::from_secs(2);
+pub(super) const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// No change tells a node that a replica which it was never assigned may go.
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
 
-pub async fn follow(agent: &Agent, session: &Session) -> Result<Infallible> {
-    tokio::select! {
-        outcome = follow_gateways(agent, session) => outcome,
-        outcome = follow_assignments(agent, session) => outcome,
-    }
-}
-
-async fn follow_gateways(agent: &Agent, session: &Session) -> Result<Infallible> {
-    let (mut changes, mut gateways) = (session.watch(keys::GATEWAYS.0).await?, BTreeMap::new());
-    let mut has_failed = false;
-    loop {
-        tokio::select! {
-            batch = changes.next() => batch?.iter().for_each(|it| it.apply_claim(keys::GATEWAYS.0, &mut gateways)),
-            () = sleep(RETRY_AFTER), if has_failed => {}
-        }
-        // A wiped etcd lists none, and the gateways that the node remembers are still out there.
-        if !gateways.is_empty() {
-            let list =
-                gateways.iter().map(|(&gateway, &address)| GatewayAddress { gateway, address }).collect();
-            let outcome = agent.ask(|node| node.set_gateways(list)).await;
-            has_failed =
-                outcome.inspect_err(|error| tracing::warn!("can't follow the gateways: {error:#}")).is_err();
-        }
-    }
-}
-
 /// Each service is looked after by itself, so that none waits for another. One that changes meanwhile is
 /// looked at again, as it is by then.
-async fn follow_assignments(agent: &Agent, session: &Session) -> Result<Infallible> {
+pub async fn follow(agent: &Agent, session: &Session) -> Result<Infallible> {
     let prefix = keys::assignments(agent.name);
     let (mut changes, mut assigned) = (session.watch(&prefix).await?, BTreeMap::<ServiceId, Service>::new());
     changes.next().await?.iter().try_for_each(|change| change.apply(&prefix, &mut assigned))?;

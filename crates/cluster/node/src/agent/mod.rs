@@ -5,6 +5,7 @@
 
 mod api;
 mod assignments;
+mod gateways;
 mod reports;
 mod samples;
 mod specs;
@@ -79,6 +80,7 @@ pub async fn run(config: Config) -> Result<()> {
             session.register(&keys::NODES.key(agent.name), record).await?;
             tokio::select! {
                 outcome = reports::publish(agent, &session) => outcome,
+                outcome = gateways::follow(agent, &session) => outcome,
                 outcome = assignments::follow(agent, &session) => outcome,
             }
         });

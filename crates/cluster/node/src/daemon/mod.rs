@@ -191,6 +191,10 @@ impl Node {
         Ok(())
     }
 
+    pub fn gateways(&self) -> Vec<GatewayAddress> {
+        self.0.gateways.lock().clone()
+    }
+
     pub fn set_gateways(&self, gateways: Vec<GatewayAddress>) -> Result<()> {
         let _changing = self.0.changing.lock();
         if *self.0.gateways.lock() != gateways {
