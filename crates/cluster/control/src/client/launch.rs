@@ -89,7 +89,7 @@ impl Cluster {
     /// Removes a service whose founding has failed, and says whether it has. Only the answer may have been
     /// lost, and then the service stays.
     pub(super) async fn withdraw(&self, service: &Service) -> Result<bool> {
-        let fleet = self.survey(Scope::Service(service.name)).await?.fleet;
+        let fleet = self.survey_patiently(service.name).await?;
         let has_run = |it: &Service| it.started || *fleet.health(it).program() != ProgramState::Starting;
         if fleet.services.get(&service.id).is_some_and(has_run) {
             return Ok(false);

@@ -35,9 +35,13 @@ impl Cluster {
         blobs: &BlobStore,
     ) -> Result<()> {
         fleet.require_latest(service)?;
-        // Its nodes may be out of touch with an etcd that has gone back, and would take the change for one that they have made.
+        let made = match fleet.health(service) {
+            health if health.is_serving() => health.revision(),
+            _ => self.survey_patiently(service.name).await?.health(service).revision(),
+        };
+        // Nodes that are out of touch with an etcd that has gone back would take this change for one of those.
         ensure!(
-            fleet.health(service).revision() <= service.intent.revision,
+            made <= service.intent.revision,
             "{} has made a change that etcd did not show: try again, and if this stays, see `understudy nodes`",
             service.name
         );
@@ -102,8 +106,7 @@ impl Cluster {
         for service in services {
             let is_up = |fleet: &Fleet| fleet.health(service).is_serving();
             // Its primary may have lost only etcd.
-            let fleet =
-                if is_up(fleet) { fleet } else { &self.survey(Scope::Service(service.name)).await?.fleet };
+            let fleet = if is_up(fleet) { fleet } else { &self.survey_patiently(service.name).await? };
             match fleet.health(service).state(service.started) {
                 State::Protected | State::Degraded => {
                     stopping.extend(self.record(service, Change::Remove, grace).await?)

@@ -71,7 +71,7 @@ impl Cluster {
     /// In the milliseconds of a handover, replicas' reports don't add up to a primary and two backups.
     /// So a service that looks short of copies although all its nodes are there gets a second look.
     pub async fn survey(&self, scope: Scope) -> Result<Survey> {
-        let look = |scope| persist(move || self.survey_once(scope));
+        let look = |scope| persist(move || self.survey_once(scope, BRIEF_TIMEOUT));
         let mut survey = look(scope).await?;
         let deadline = Instant::now() + HANDOVER;
         while survey.doubtful().next().is_some() && Instant::now() < deadline {
@@ -88,7 +88,13 @@ impl Cluster {
         Ok(survey)
     }
 
-    async fn survey_once(&self, scope: Scope) -> Result<Survey, Failure> {
+    /// For a decision about a service that seems not to serve. Its nodes may only have lost etcd, so each has
+    /// the whole time to answer.
+    pub(super) async fn survey_patiently(&self, name: ServiceName) -> Result<Fleet> {
+        Ok(persist(|| self.survey_once(Scope::Service(name), ANSWER_TIMEOUT)).await?.fleet)
+    }
+
+    async fn survey_once(&self, scope: Scope, without_lease: Duration) -> Result<Survey, Failure> {
         match self.call::<Fleet>(Method::POST, "/v1/fleet", &scope).await {
             Ok(mut fleet) => {
                 self.remember_nodes(&fleet);
@@ -98,7 +104,7 @@ impl Cluster {
                     _ => fleet.services.values().flat_map(Service::holders).collect(),
                 };
                 if concerned.len() <= MAX_TO_ASK {
-                    let timeout = |node| if fleet.is_alive(node) { ANSWER_TIMEOUT } else { BRIEF_TIMEOUT };
+                    let timeout = |node| if fleet.is_alive(node) { ANSWER_TIMEOUT } else { without_lease };
                     let mut answers = self.ask(&fleet, concerned, timeout).await;
                     // Only what the nodes publish has their use of CPU.
                     for (node, holdings) in &mut answers {
