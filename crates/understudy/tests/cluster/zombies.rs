@@ -110,7 +110,13 @@ fn assert_only_fresh_output(cluster: &TestCluster, service: SocketAddrV4, load: 
     await_flow(load, 1);
     let at_clients = Capture::start(&cluster.lab, Machine::Clients);
     await_flow(load, 2);
-    let received = furthest(sent_by(service, &at_clients.take()));
+    // A backlog's answers may all come before some connection has had any.
+    let mut packets = Vec::new();
+    let look = || {
+        packets.extend(at_clients.take());
+        furthest(sent_by(service, &packets))
+    };
+    let received = await_value(look, |received| received.len() >= Plan::default().connections);
     await_flow(load, 1);
     at_clients.take();
 
