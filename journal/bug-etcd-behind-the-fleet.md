@@ -5,4 +5,4 @@
 - **Fix.** Each report says which record its node holds: name, address, generation and revision. A node is never ahead of etcd unless etcd went back, so a service on which one of its holders is ahead, or any two nodes are, is left alone: no move, change or removal. Its name and address stay taken. Commands see it as its nodes have it, and `status` says what to do. A gateway's routes only go forward, and an address stays with its service until that is removed. A node drops a gateway only if it was forgotten or revoked. A control daemon that sees etcd go back, or starts and finds services, decides nothing for five seconds, in which nodes report afresh. `understudy reclaim` writes the records back, each on the word of two nodes.
 - **Test.** `lost_etcd::*`
 - **Cost.** About 80 bytes in each replica's report. Those five seconds, after each start of a control daemon; repairs wait eight in any case. A holder that lies can stop changes to its own service until it is revoked.
-- **Left.** If etcd and all control daemons start empty, and none of a service's nodes has reported yet, `run` can still pick its address. Gateways that know the first service then keep it, and the new one gets no traffic.
+- **Left.** [One case](bug-address-of-an-unheard-service.md) in which `run` still picks an address that is in use.

@@ -6,7 +6,7 @@ use control::health::State;
 use control::status::ServiceStatus;
 use lab::dev::{Layout, Machine, Target};
 
-use crate::harness::{TestCluster, assert_unharmed, await_value, light_load};
+use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
 
 const ADVICE: &str = "understudy reclaim";
 
@@ -134,4 +134,22 @@ fn stop_fails_if_a_restored_etcd_hears_from_none_of_the_nodes_that_are_ahead_of_
     restore(&cluster);
     await_value(|| cluster.command("undrain n1").status().unwrap(), |status| status.success());
     cluster.refused("stop app", "etcd did not show");
+}
+
+#[test]
+fn run_avoids_the_address_of_a_service_that_only_gateways_know() {
+    let cluster = TestCluster::start();
+    let load = cluster.load(&[cluster.run_redis("old", "")], light_load());
+    let old = cluster.status("old");
+    cluster.lab.partition(&old.members.map(|node| machine(node).into()), &[Target::Etcd]).unwrap();
+    cluster.ok("dev fault wipe etcd control");
+    await_value(|| cluster.command("reclaim").status().unwrap(), |status| status.success());
+    await_value(|| cluster.fleet(), |fleet| (fleet.reports.len(), fleet.gateways.len()) == (3, 2));
+
+    cluster.ok("run new -- sleep 600");
+    let address = cluster.status("new").address;
+    load.wait_for_answers(200).unwrap();
+    assert_unharmed(load);
+    let verdict = if address == old.address { Err(format!("both have {address}")) } else { Ok(()) };
+    known_bug::shows("address-of-an-unheard-service", verdict);
 }
