@@ -72,12 +72,11 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
             tokio::time::sleep(BETWEEN_UPDATES).await;
         }
     };
-    let (table, key) = (&table, &keys::GATEWAYS.key(config.credentials.identity().name()));
+    let (table, identity) = (&table, &config.credentials.identity());
     let is_in_use = || !table.borrow().is_empty();
     let follow =
         membership::take_part(&config.cluster, &config.credentials, is_in_use, |session| async move {
-            session.register(key, &config.listen).await?;
-            follow(&session, table).await
+            follow(&session, identity.name(), config.listen, table).await
         });
     tokio::select! {
         dismissal = follow => Err(dismissal),
@@ -89,18 +88,32 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
     }
 }
 
-async fn follow(session: &Session, table: &watch::Sender<Table>) -> Result<Infallible> {
+async fn follow(
+    session: &Session,
+    name: &str,
+    listen: SocketAddr,
+    table: &watch::Sender<Table>,
+) -> Result<Infallible> {
     let mut changes = session.watch(keys::SERVICES.0).await?;
     let mut batch = records(changes.next().await?)?;
 
     // A service that etcd has forgotten, and not removed, is still running.
     let listed = BTreeSet::from_iter(batch.iter().map(|(id, _)| *id));
     let unlisted = Vec::from_iter(table.borrow().keys().copied().filter(|id| !listed.contains(id)));
+    let mut in_use = BTreeSet::new();
     for id in unlisted {
         if session.get::<ServiceName>(&keys::REMOVED.key(id)).await?.is_some() {
             batch.insert(0, (id, None));
+        } else {
+            in_use.extend(table.borrow().get(&id).map(|service| service.address));
         }
     }
+    // Its nodes may be out of touch, and its address must not be given out again.
+    let key = keys::UNLISTED.key(name);
+    if !in_use.is_empty() || session.revision_of(&key).await? != 0 {
+        session.register(&key, &in_use).await?;
+    }
+    session.register(&keys::GATEWAYS.key(name), &listen).await?;
     let mut waiting = Waiting::default();
     loop {
         table.send_modify(|table| {

@@ -136,20 +136,34 @@ fn stop_fails_if_a_restored_etcd_hears_from_none_of_the_nodes_that_are_ahead_of_
     cluster.refused("stop app", "etcd did not show");
 }
 
-#[test]
-fn run_avoids_the_address_of_a_service_that_only_gateways_know() {
+/// Loses the whole control plane while a service's nodes, and perhaps the gateways, can't reach etcd.
+fn run_beside_an_unheard_service(with_gateways: bool) -> Result<(), String> {
     let cluster = TestCluster::start();
     let load = cluster.load(&[cluster.run_redis("old", "")], light_load());
     let old = cluster.status("old");
-    cluster.lab.partition(&old.members.map(|node| machine(node).into()), &[Target::Etcd]).unwrap();
+    let gateways = [1, 2].map(Machine::Gateway).into_iter().filter(|_| !with_gateways);
+    let unheard = Vec::from_iter(old.members.map(machine).into_iter().chain(gateways).map(Target::from));
+    cluster.lab.partition(&unheard, &[Target::Etcd]).unwrap();
     cluster.ok("dev fault wipe etcd control");
     await_value(|| cluster.command("reclaim").status().unwrap(), |status| status.success());
-    await_value(|| cluster.fleet(), |fleet| (fleet.reports.len(), fleet.gateways.len()) == (3, 2));
+    let heard = (3, if with_gateways { 2 } else { 0 });
+    await_value(|| cluster.fleet(), |fleet| (fleet.reports.len(), fleet.gateways.len()) == heard);
+    load.wait_for_answers(200).unwrap();
 
     cluster.ok("run new -- sleep 600");
     let address = cluster.status("new").address;
-    load.wait_for_answers(200).unwrap();
+    cluster.lab.heal_all().unwrap();
+    load.wait_for_answers(400).unwrap();
     assert_unharmed(load);
-    let verdict = if address == old.address { Err(format!("both have {address}")) } else { Ok(()) };
-    known_bug::shows("address-of-an-unheard-service", verdict);
+    if address == old.address { Err(format!("both have {address}")) } else { Ok(()) }
+}
+
+#[test]
+fn run_avoids_the_address_of_a_service_that_only_gateways_report() {
+    run_beside_an_unheard_service(true).unwrap();
+}
+
+#[test]
+fn run_avoids_the_address_of_a_service_that_nobody_reports() {
+    known_bug::shows("address-of-an-unheard-service", run_beside_an_unheard_service(false));
 }

@@ -105,7 +105,7 @@ async fn admit(
 
 fn place(
     admission: &Admission,
-    Mirror { fleet, earlier_addresses, .. }: &Mirror,
+    mirror @ Mirror { fleet, .. }: &Mirror,
     network: Ipv4Net,
     changes: &mut Changes,
 ) -> Result<Vec<Service>, Failure> {
@@ -117,7 +117,7 @@ fn place(
     let unrecorded = fleet.unrecorded().flat_map(|ahead| ahead.values());
     let unrecorded: BTreeMap<_, _> = unrecorded.map(|held| (held.address, held.name)).collect();
     let mut addresses = free_addresses(fleet, network, changes.plan.last_address)
-        .filter(|it| !chosen.contains(it) && !unrecorded.contains_key(it) && !earlier_addresses.contains(it));
+        .filter(|it| !chosen.contains(it) && !unrecorded.contains_key(it) && !mirror.may_be_in_use(it));
     let mut admit_one = |Wanted { id, name, spec, reserve, address: choice }: &'_ Wanted| {
         if let Some(earlier) = fleet.services.get(id) {
             return Ok(earlier.clone());

@@ -70,6 +70,7 @@ impl Changes {
     pub fn forget_gateway(&mut self, gateway: GatewayId) {
         self.step(vec![
             store::delete(&keys::GATEWAYS.key(gateway)),
+            store::delete(&keys::UNLISTED.key(gateway)),
             store::put(&keys::FORGOTTEN.key(gateway), &()),
         ]);
     }

@@ -62,7 +62,11 @@ async fn shut_out(session: &Session, holder: Identity) -> Result<()> {
     let writes = match holder.role() {
         Role::Node => vec![store::delete(&keys::REPORTS.key(name))],
         Role::Gateway => {
-            vec![store::delete(&keys::GATEWAYS.key(name)), store::put(&keys::FORGOTTEN.key(name), &())]
+            vec![
+                store::delete(&keys::GATEWAYS.key(name)),
+                store::delete(&keys::UNLISTED.key(name)),
+                store::put(&keys::FORGOTTEN.key(name), &()),
+            ]
         }
         _ => return Ok(()),
     };

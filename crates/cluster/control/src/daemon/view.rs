@@ -11,7 +11,7 @@ use etcd_client::Compare;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
-use wire::{Credentials, NodeId, ServiceId};
+use wire::{Credentials, GatewayId, NodeId, ServiceId};
 
 use super::changes::Changes;
 use crate::fleet::Fleet;
@@ -44,7 +44,8 @@ pub struct Mirror {
     /// Set if etcd has gone back, or has services and this daemon can't tell.
     trusted_from: Option<Instant>,
     /// Of the services that this daemon knew before etcd went back. Their nodes may be out of touch.
-    pub earlier_addresses: BTreeSet<Ipv4Addr>,
+    earlier_addresses: BTreeSet<Ipv4Addr>,
+    unlisted: BTreeMap<GatewayId, BTreeSet<Ipv4Addr>>,
 }
 
 impl Mirror {
@@ -52,6 +53,9 @@ impl Mirror {
         let fleet = &mut self.fleet;
         change.apply_claim(keys::NODES.0, &mut fleet.nodes);
         change.apply_claim(keys::GATEWAYS.0, &mut fleet.gateways);
+        if let Some(gateway) = change.name(keys::UNLISTED.0) {
+            self.unlisted.insert(gateway, change.value().ok().flatten().unwrap_or_default());
+        }
         change.apply(keys::SERVICES.0, &mut fleet.services)?;
         if let Some(id) = change.name(keys::SERVICES.0) {
             self.removed.extend(Some(id).filter(|id| !fleet.services.contains_key(id)));
@@ -86,6 +90,11 @@ impl Mirror {
             self.earlier_addresses.extend(earlier.fleet.services.values().map(|service| service.address));
         }
         has_gone_back || earlier.trusted_from.is_some_and(|from| Instant::now() < from)
+    }
+
+    /// Whether a service that etcd has lost may be at this address, though none of its nodes says so.
+    pub fn may_be_in_use(&self, address: &Ipv4Addr) -> bool {
+        self.earlier_addresses.contains(address) || self.unlisted.values().any(|it| it.contains(address))
     }
 
     fn take_in(&mut self, changes: &[Change]) -> Result<()> {

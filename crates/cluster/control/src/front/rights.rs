@@ -27,9 +27,13 @@ impl Rights {
                 [&for_all[..], &[keys::GATEWAYS.0.to_owned(), keys::assignments(node)]].concat(),
                 vec![(keys::NODES.key(node), LARGEST_NODE), (keys::REPORTS.key(node), LARGEST_REPORTS)],
             ),
-            (Role::Gateway, _) => {
-                (for_all.to_vec(), vec![(keys::GATEWAYS.key(holder.name()), LARGEST_ADDRESS)])
-            }
+            (Role::Gateway, _) => (
+                for_all.to_vec(),
+                vec![
+                    (keys::GATEWAYS.key(holder.name()), LARGEST_ADDRESS),
+                    (keys::UNLISTED.key(holder.name()), LARGEST_REPORTS),
+                ],
+            ),
             _ => Default::default(),
         };
         let hash = blake3::hash(holder.dns_name().as_bytes());

@@ -165,7 +165,7 @@ impl World {
 
 #[test]
 fn newcomers_that_never_catch_up_do_not_pile_up() {
-    let mut world = World::new(9, 3).with_services(1);
+    let mut world = World::new(18, 3).with_services(1);
     let (id, [primary, backup, dead]) = (ServiceId(0), world.members());
     world.fleet.reports.remove(&dead);
     for _ in 0..400 {

@@ -24,6 +24,8 @@ pub const NODES: Folder = Folder("understudy/fleet/nodes/");
 pub const REPORTS: Folder = Folder("understudy/fleet/reports/");
 pub const DRAINS: Folder = Folder("understudy/fleet/drains/");
 pub const GATEWAYS: Folder = Folder("understudy/fleet/gateways/");
+/// The addresses of the services that each gateway routes to, and that etcd lacked when it last connected.
+pub const UNLISTED: Folder = Folder("understudy/fleet/unlisted/");
 /// By id.
 pub const SERVICES: Folder = Folder("understudy/fleet/services/");
 /// The ids of services that were removed. A replica is deleted only on such evidence, and never because
