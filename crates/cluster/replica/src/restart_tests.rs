@@ -9,8 +9,11 @@ use wire::{Durability, NodeId, ServiceId, Term};
 use crate::entry::{Kind, encode};
 use crate::membership::{Member, Membership};
 use crate::{
-    Action, Config, Entry, Epoch, Holding, Input, Limits, Message, Position, Replica, ReplicaId, Role, Saved,
+    Action, Config, Desired, Entry, Epoch, Holding, Input, Limits, Message, Position, Replica, ReplicaId,
+    Role, Saved,
 };
+
+const MOST_STEPS: usize = 100_000;
 
 struct Group {
     now: Moment,
@@ -61,7 +64,10 @@ impl Group {
         let (id, durability) = (ReplicaId::new(self.starts << 32 | self.starts), Durability::Disk);
         let config =
             Config { service: ServiceId(1), node: node(index), id, durability, limits: Limits::default() };
-        self.replicas[index] = Some(Replica::new(self.now, config, self.disks[index].clone()).unwrap());
+        let mut replica = Replica::new(self.now, config, self.disks[index].clone()).unwrap();
+        let desired = Desired { generation: 1, members: (0..3).map(node).collect(), preferred_primary: None };
+        replica.handle(self.now, Input::Desired(desired));
+        self.replicas[index] = Some(replica);
     }
 
     fn cut_power(&mut self, index: usize) {
@@ -92,7 +98,7 @@ impl Group {
     /// All that is sent in one step arrives together in the next.
     fn wait(&mut self, span: Duration) {
         let (end, mut inputs) = (self.now + span, VecDeque::new());
-        loop {
+        for _ in 0..MOST_STEPS {
             for (index, (replica, disk)) in self.replicas.iter_mut().zip(&mut self.disks).enumerate() {
                 while let Some(action) = replica.as_mut().and_then(|it| it.poll(self.now)) {
                     match action {
@@ -123,6 +129,7 @@ impl Group {
                 }
             }
         }
+        panic!("messages go back and forth without end");
     }
 
     fn has_primary(&self) -> bool {
@@ -149,9 +156,10 @@ fn disks_of_the_first_release_hold_their_seats_and_an_empty_one_holds_none() {
 
 #[test]
 fn two_that_are_each_the_best_of_their_own_membership_do_not_rally_against_each_other() {
-    let entries = [membership(1, 1, &[0, 1, 2], &[]), membership(1, 2, &[0, 1, 3], &[0, 1, 2])];
-    let mut disks = vec![disk_of_first_release(&entries[..1]); 3];
-    disks.push(disk_of_first_release(&entries));
+    // The newcomer is heard first, and so takes the pledges that the other needs.
+    let entries = [membership(1, 1, &[1, 2, 3], &[]), membership(1, 2, &[1, 2, 0], &[1, 2, 3])];
+    let mut disks = vec![disk_of_first_release(&entries[..1]); 4];
+    disks[0] = disk_of_first_release(&entries);
     assert!(Group::start(disks).has_primary());
 }
 

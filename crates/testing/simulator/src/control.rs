@@ -49,7 +49,7 @@ impl World {
         if !self.machines[host].is_on {
             return;
         }
-        let gateways = Vec::from_iter(self.edges.iter().map(|edge| edge.id));
+        let gateways = Vec::from_iter(self.edges.iter().filter(|edge| edge.is_listed).map(|edge| edge.id));
         if std::mem::replace(&mut self.machines[host].gateways, gateways.clone()) != gateways {
             self.happen(host, Happening::Input(Input::Gateways(gateways)));
         }

@@ -24,6 +24,8 @@ const REROUTE: Duration = Duration::from_millis(700);
 
 pub struct Edge {
     pub id: GatewayId,
+    /// Whether etcd has it.
+    pub is_listed: bool,
     pub gateway: Option<Gateway>,
     pub stopped_since: Option<Moment>,
     /// The machines in its table, which survives a restart.
@@ -43,6 +45,7 @@ impl Edge {
         let id = format!("g{index}").parse().expect("a valid name");
         Self {
             id,
+            is_listed: true,
             gateway: None,
             stopped_since: None,
             table: Vec::new(),

@@ -234,6 +234,7 @@ impl World {
         let status = primary.status().expect("a primary runs");
         (status.current_voters(), status.members.len(), status.holding) == (3, 3, None)
             && self.leaving.is_empty()
+            && !status.is_changing
             && self.desired.preferred_primary.is_none_or(|node| node == primary.node)
             && self.machines.iter().all(|machine| {
                 let is_desired = self.desired.members.contains(&machine.node);

@@ -16,9 +16,14 @@ const SECOND: Duration = Duration::from_secs(1);
 /// Plays it in several setups, with the primary, a backup, and another backup that has been off for a moment.
 /// The disks were backed up after it went off.
 fn with_one_left_behind(script: fn(&mut World, [usize; 3])) {
+    prepared_so(|_| {}, script);
+}
+
+fn prepared_so(prepare: fn(&mut World), script: fn(&mut World, [usize; 3])) {
     for seed in 0..20 {
         let mut world = World::new(seed, Options { mix: Mix::OldDisks, ..Options::default() });
         if world.setup.durability == Durability::Disk {
+            prepare(&mut world);
             world.create().unwrap();
             world.inflict(Fault::PowerCut(2));
             world.run_for(SECOND).unwrap();
@@ -83,7 +88,29 @@ fn what_only_an_operator_has_seen_is_not_forgotten_by_a_majority() {
 }
 
 #[test]
-fn an_old_disks_list_of_gateways_vouches_for_nothing() {
+fn a_new_gateway_lets_nothing_out_that_an_old_disks_gateways_would_not_know_of() {
+    let leave_one_out = |world: &mut World| {
+        (world.edges[1].is_listed, world.setup.reported_share) = (false, 0.0);
+        world.strike([Fault::KillGateway(1)]);
+    };
+    prepared_so(leave_one_out, |world, [primary, backup, lagging]| {
+        let cuts = world.strike([isolation(MACHINES, true, true)]);
+        world.run_for(SECOND / 10).unwrap();
+        world.back_up_disks();
+        world.edges[1].is_listed = true;
+        world.repair(Damage::GatewayDown(1));
+        world.spread_placement();
+        world.run_for(4 * SECOND).unwrap();
+        world.strike([Fault::EtcdOutage, Fault::PowerCut(primary), Fault::RollBack(backup)]);
+        world.strike([Fault::KillGateway(1)]);
+        cuts.into_iter().for_each(|cut| world.repair(cut));
+        world.boot_and_wait(&[backup, lagging]);
+        assert!(world.primary().is_some());
+    });
+}
+
+#[test]
+fn a_gateway_that_was_forgotten_since_an_old_disks_time_vouches_for_nothing() {
     with_one_left_behind(|world, [primary, backup, lagging]| {
         let downs = world.strike([Fault::ReplaceGateway(1)]);
         downs.into_iter().for_each(|down| world.repair(down));
