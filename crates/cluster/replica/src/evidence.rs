@@ -65,6 +65,11 @@ impl Evidence {
         self.note_committed(Position { term: Timeline::of(term).last_term(), index: 1 }, witness);
     }
 
+    /// A recovery gives up whatever was known to be missing. Whoever still knows better will say so again.
+    pub fn forget_committed(&mut self) {
+        self.committed = None;
+    }
+
     pub fn merge(&mut self, other: Self) {
         other.stored.into_iter().for_each(|stored| self.insert(stored));
         other.committed.into_iter().for_each(|(position, witness)| self.note_committed(position, &witness));

@@ -12,6 +12,9 @@ use crate::inquiry::Inquiry;
 use crate::membership::{Member, Membership};
 use crate::{Holding, ORDER_LASTS, Refusal, Replica, ReplicaId};
 
+/// In seconds. A timeline that is further in the future is a lie, and following it might leave no terms.
+const WORST_CLOCK: u64 = 10 * 365 * 86_400;
+
 /// The founder waits to hear from a majority of the members-to-be.
 pub(crate) enum Founding {
     Creation,
@@ -109,15 +112,18 @@ impl Replica {
         let Some(founding) = &self.founding else { return };
         let nodes = self.founders();
         let present: Vec<_> = nodes.iter().filter_map(|node| self.state_of(now, *node)).collect();
-        let latest =
-            present.iter().map(|(_, its)| its.term).fold(self.local.evidence.latest_term(), Term::max);
+        let latest = present.iter().map(|(_, its)| its.term).max().unwrap_or_default();
         let next = Timeline(Timeline::of(latest).0 + 1);
         let outcome = match founding {
             Founding::Creation if latest == Term::default() => Ok(Timeline(0)),
             Founding::Creation => Err(Refusal::Exists),
             Founding::Import => self.check_recovery(now).map(|()| next),
             Founding::Recovery { until, .. } if now >= *until => Err(Refusal::Lapsed),
-            Founding::Recovery { at_least, .. } => self.check_recovery(now).map(|()| next.max(*at_least)),
+            Founding::Recovery { at_least, .. } => {
+                let heard = Some(Timeline::of(self.local.evidence.latest_term()).0);
+                let above_heard = heard.filter(|it| *it < at_least.0 + WORST_CLOCK).map_or(0, |it| it + 1);
+                self.check_recovery(now).map(|()| next.max(*at_least).max(Timeline(above_heard)))
+            }
         };
         let timeline = match outcome {
             Ok(timeline) => timeline,

@@ -47,10 +47,13 @@ impl Inquiry {
         local.is_due(now, self.since + PATIENCE);
     }
 
-    pub fn on_answer(&mut self, now: Moment, gateway: GatewayId, question: u64, record: Record) {
-        if question == self.question.number {
-            self.answers.insert(gateway, (now, record));
-        }
+    pub fn has_asked(&self, question: u64) -> bool {
+        question == self.question.number
+    }
+
+    pub fn on_answer(&mut self, now: Moment, local: &mut Local, gateway: GatewayId, record: Record) {
+        local.hear_record(gateway, record);
+        self.answers.insert(gateway, (now, record));
     }
 
     pub fn has_waited(&self, now: Moment) -> bool {

@@ -38,6 +38,8 @@ pub(crate) struct Local {
     pub forked: bool,
     pub store: StoreIdentity,
     pub evidence: Evidence,
+    /// That of the term in which it was gathered.
+    evidence_timeline: Timeline,
     /// Whether it has the id of the process before it.
     pub is_resumed: bool,
     /// The last term that this replica led.
@@ -113,6 +115,7 @@ impl Local {
             forked: false,
             store,
             evidence,
+            evidence_timeline: Timeline::of(term),
             authored: None,
             follows: Position::default(),
             reached: 0,
@@ -233,6 +236,20 @@ impl Local {
     pub fn hear_of_commit(&mut self, position: Position, witness: &str) {
         if position > self.log().last() {
             self.evidence.note_committed(position, witness);
+        }
+    }
+
+    pub fn hear_evidence(&mut self, evidence: Evidence, gathered_in: Term) {
+        if Timeline::of(gathered_in) >= self.evidence_timeline {
+            self.evidence.merge(evidence);
+        }
+    }
+
+    /// Follows any change of the term.
+    pub fn review_evidence(&mut self) {
+        let timeline = Timeline::of(self.term());
+        if std::mem::replace(&mut self.evidence_timeline, timeline) < timeline {
+            self.evidence.forget_committed();
         }
     }
 

@@ -83,7 +83,7 @@ impl Replica {
 
     pub(crate) fn on_hello(&mut self, now: Moment, from: Member, hello: Hello) {
         self.regroup.heard.insert(from.node, (now, from.id, hello.peer_state));
-        self.local.evidence.merge(hello.evidence);
+        self.local.hear_evidence(hello.evidence, hello.peer_state.term);
         self.local.hear_of_commit(hello.peer_state.committed, from.node.as_str());
         if let Some(desired) = hello.desired {
             self.local.learn_desired(desired);

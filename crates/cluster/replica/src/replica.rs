@@ -263,7 +263,9 @@ impl Replica {
         }
         match message.body {
             Body::Append { leader_state, attempt, previous, evidence, entries } => {
-                evidence.into_iter().for_each(|evidence| self.local.evidence.merge(*evidence));
+                evidence
+                    .into_iter()
+                    .for_each(|evidence| self.local.hear_evidence(*evidence, leader_state.term));
                 self.on_append(now, from, leader_state, attempt, previous, entries);
             }
             Body::Probe(leader_state) => self.on_probe(now, from, leader_state),
@@ -306,14 +308,14 @@ impl Replica {
         }
         if let InboundBody::Witness { question: Some(question), record } = &message.body {
             let (question, record) = (*question, **record);
-            self.local.hear_record(gateway, record);
             let of_recovery = match &mut self.founding {
                 Some(Founding::Recovery { inquiry, .. }) => Some(inquiry),
                 _ => None,
             };
             let of_rally = self.rally.as_mut().and_then(|rally| rally.inquiry.as_mut());
             let inquiries = [self.regroup.inquiry.as_mut(), of_rally, of_recovery].into_iter().flatten();
-            return inquiries.for_each(|inquiry| inquiry.on_answer(now, gateway, question, record));
+            let asked = inquiries.filter(|inquiry| inquiry.has_asked(question));
+            return asked.for_each(|inquiry| inquiry.on_answer(now, &mut self.local, gateway, record));
         }
         match &mut self.primary {
             Some(primary) => primary.on_gateway(now, &mut self.local, gateway, None, message),
@@ -365,6 +367,7 @@ impl Replica {
     /// Follows anything that may have changed Raft's term or role.
     pub(crate) fn shed_old_roles(&mut self) {
         let local = &mut self.local;
+        local.review_evidence();
         if let Some(primary) = self.primary.take_if(|_| local.consensus.role() != RaftRole::Leader) {
             primary.demote(local);
         }

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use replica::{Holding, Refusal};
+use replica::{Holding, Input, Refusal};
 use sabotage::Bug;
-use wire::Durability;
+use wire::traffic::{Inbound, InboundBody, Stamp};
+use wire::{Durability, Term};
 
+use crate::edge::SERVICE_ID;
 use crate::faults::{Damage, Fault, isolation};
-use crate::machine::MACHINES;
+use crate::machine::{Happening, MACHINES};
 use crate::world::World;
 use crate::{Mix, Options};
 
@@ -164,4 +166,23 @@ fn a_rally_that_counts_an_empty_disk_is_caught() {
 fn a_report_to_an_operator_that_has_no_witness_is_caught() {
     sabotage::choose(Bug::CommitUnwitnessed);
     what_only_an_operator_has_seen_is_not_forgotten_by_a_majority();
+}
+
+#[test]
+fn what_a_gateway_lies_about_the_last_term_of_all_is_undone_by_a_recovery() {
+    with_one_left_behind(|world, [primary, _, lagging]| {
+        world.boot_and_wait(&[lagging]);
+        let message = Inbound {
+            service: SERVICE_ID,
+            term: Term((u64::MAX << 40) - 1),
+            stamp: Stamp { session: 0, nanos: 0, lease_millis: 0 },
+            admitted: Default::default(),
+            source: Default::default(),
+            body: InboundBody::Ask,
+        };
+        world.happen(primary, Happening::Input(Input::Gateway { from: world.edges[0].id, message }));
+        world.run_for(SECOND).unwrap();
+        world.assert_answers_lost(primary);
+        world.recover().unwrap();
+    });
 }

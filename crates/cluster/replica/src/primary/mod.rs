@@ -126,11 +126,18 @@ impl Primary {
         via: Option<NodeId>,
         message: Inbound,
     ) {
+        // A certificate alone must not be enough to stop a service.
+        let is_listed = |local: &Local| local.gateways.contains(&gateway);
         if message.term > local.term() {
-            local.hear_of_commit(Position { term: message.term, index: 1 }, gateway.as_str());
+            if is_listed(local) {
+                local.hear_of_commit(Position { term: message.term, index: 1 }, gateway.as_str());
+            }
+            return;
         }
         if let InboundBody::Witness { record, .. } = &message.body {
-            local.hear_record(gateway, **record);
+            if is_listed(local) {
+                local.hear_record(gateway, **record);
+            }
             let Position { term, index } = record.committed;
             if term == local.term()
                 && self.witnesses.note_recorded(local, gateway, index, self.output.round() + 1)
