@@ -2,6 +2,7 @@
 
 - **Showed.** One of two gateways was cut off or paused during an upload, which went on through the other. It returned just as the sequence numbers had come round.
   The program read half a megabyte from 4 GiB earlier, or the connection hung. An old ACK could likewise free data that the client never got.
+  In a download, a paused gateway gave the client 1,000 bytes from 4 GiB earlier.
 - **Cause.** A gateway keeps segments for replay, and Linux keeps the queues of one that is paused. We send no timestamps, so TCP had only 32 bits to go by.
 - **Fix.** Each packet reaches TCP with a bound on its age, and a connection takes nothing that is older than the third last GiB that it passed (`tcp/src/provenance.rs`).
   The bound has three parts. The time in the host's queue counts from when that was last found empty (`gateway/src/daemon/backlog.rs`). The gateway adds the time that it has kept the packet.

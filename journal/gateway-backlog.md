@@ -1,7 +1,7 @@
 # A gateway that falls behind
 
 - **Problem.** A gateway that lost its CPU for one second never recovered, though it then had about as much as it had needed before. Copies of what was in its queue filled that queue.
-- **Choice.** None yet. In dbd6775 a primary sent no copy of what a gateway had queued, and the gateway gave a backlog in its tunnel two turns in three. That was taken out again.
+- **Choice.** [A later one](bug-starved-gateway.md) stands. In dbd6775 a primary sent no copy of what a gateway had queued, and the gateway gave a backlog in its tunnel two turns in three. That was taken out again.
 - **Result.** It took that stall from 4.9-6.8 s to 1.0-1.3. But a lasting shortage got worse, and the test of a flapping gateway stalled for over 3 s in 3 runs of 9, against 2 of 32 without it.
 
 ## How it was found

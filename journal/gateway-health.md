@@ -18,7 +18,7 @@ A probe is a sealed, empty message that the tunnel itself answers. A new handsha
 
 **A gateway that has stood still is now held down for 600 ms.** The test of a flapping gateway stalled for 3.2 s in 2 runs of 32. Our reading, from the times alone: a client's second try lay in
 the paused gateway, which was killed as soon as it was healthy again, and its third met that outage. The fourth comes after 3 s. With the hold-down no run of 24 passed 1.6 s, which is
-too few to prove it. That test waits for the route, so it now gets 600 ms more calm after each pause: a flap on a fixed clock should be added. A gateway that has just started is not held down, since it may be the only one.
+too few to prove it. A flap on a fixed clock, and a hold-down after a start, [came later](bug-crashing-gateway.md).
 
 `a_gateway_that_reaches_no_node_is_not_healthy` failed once in a full run, where the gateway stayed in the route, and once in 48 runs alone. A gateway that carries none of the test's eight
 connections never probes, but that would explain only one run in 256. The cause is not known.

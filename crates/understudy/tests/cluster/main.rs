@@ -38,6 +38,7 @@ mod scale;
 mod scrub;
 mod security;
 mod shipped;
+mod shortages;
 mod sizes;
 mod strays;
 mod turns;
