@@ -2,7 +2,7 @@
 
 - **Showed.** After one second with little CPU, a gateway never recovered, even with a third more than it had needed. Beside a sound one, a starved gateway kept returning to the route. Stalls were 4 to 20 s.
 - **Cause.** [Copies filled its queue](gateway-backlog.md): the primary's, whenever a probe was answered, our TCP's, and the ACKs that its own replays drew. And its health ignored its queues.
-- **Open.** It now recovers, within about 4 s in most runs. While it is behind, it drops data that the client has acknowledged, and replays nothing but to a new primary or way.
+- **Open.** It now carries its load again within 2 to 3 s. While it is behind, it drops data that the client has acknowledged, and replays nothing but to a new primary or way.
   The primary sends no copies to a gateway that is making progress, and a segment that has lain in a gateway takes no route. A thread that lags with less than half a core makes its gateway unhealthy,
   for twice as long at each relapse. But with only one gateway, the longest wait was still 2.8 to 4.1 s, and up to 10 s on cores that were too slow for the load before the fault too.
   One early run left a request unanswered for 60 s. Its cause was not found; retries now go on after a time of being behind, and it was not seen again.

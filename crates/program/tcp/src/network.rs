@@ -18,6 +18,8 @@ const RECENT: Duration = Duration::from_secs(10);
 const CROWD: usize = 1024;
 /// So one that was idle, and is less likely to have lost any, is then told later, by this part of its idle time.
 const IDLE_TO_DELAY: u32 = 16;
+/// A client whose segment has waited this long has timeouts of seconds. Before that, news of a gap helps it more.
+const BACKED_OFF: Duration = Duration::from_millis(2500);
 /// The most that waits for a cut besides connections' own data. More is dropped.
 const OUTBOX_BYTES: usize = 8 << 20;
 const PACKET_OVERHEAD: usize = 48;
@@ -147,7 +149,7 @@ impl Stack {
             return false;
         }
         // News of it would make Linux take its timeout for a mistake (RFC 5682), and leave the gap until the next.
-        if journey.is_late()
+        if journey.waited >= BACKED_OFF
             && !segment.payload.is_empty()
             && self.saved.connections[id].is_beyond_gap(segment.seq)
         {
