@@ -7,7 +7,7 @@ use control::health::State;
 use lab::dev::{Lag, Layout, Machine};
 use rustix::process::{Signal, kill_process};
 
-use crate::harness::{TestCluster, stall_verdict};
+use crate::harness::{TestCluster, assert_unharmed, stall_verdict};
 use crate::sizes::{Size, at_both_sizes};
 
 /// It runs for 1 ms in every 100 for a second, and then for half of the time.
@@ -23,7 +23,7 @@ fn the_only_gateway_gets_over_a_shortage_of_cpu(size: Size) {
         }
     }
     size.await_flow(&load, 1);
-    known_bug::may_show("starved-gateway", stall_verdict(load));
+    assert_unharmed(load);
 }
 at_both_sizes!(the_only_gateway_gets_over_a_shortage_of_cpu);
 
