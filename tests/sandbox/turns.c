@@ -221,3 +221,27 @@ TEST(a_short_write_gets_in_between_long_ones) {
     }
     if (passed > SHORT_WRITES * 4 * WRITERS) FAIL("%ld long writes went first", passed);
 }
+
+/* As the child for a new client does, while those for the old ones end. */
+TEST(a_new_process_passes_idle_ones_that_wake_together) {
+    enum { IDLE = 100 };
+    long *woken = mmap(NULL, sizeof *woken, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0), passed_by;
+    int gate[2];
+    CHECK(!pipe(gate) && !pipe(back));
+    for (int i = 0; i < IDLE; i++) {
+        IN_CHILD({
+            prctl(PR_SET_PDEATHSIG, SIGKILL);
+            close(gate[1]);
+            CHECK_EQ(write(back[1], "", 1), 1);
+            CHECK_EQ(read(gate[0], &passed_by, 1), 0);
+            __atomic_add_fetch(woken, 1, __ATOMIC_RELAXED);
+            spin(&(struct spinner){0});
+        });
+        CHECK_EQ(read(back[0], &passed_by, 1), 1);
+    }
+    usleep(500000);
+    close(gate[1]);
+    IN_CHILD(CHECK_EQ(write(back[1], &(long){__atomic_load_n(woken, __ATOMIC_RELAXED)}, sizeof(long)), sizeof(long)));
+    CHECK_EQ(read(back[0], &passed_by, sizeof passed_by), sizeof passed_by);
+    CHECK(passed_by < IDLE * 3 / 4);
+}

@@ -70,6 +70,8 @@ unsafe impl Sync for Arena {}
 #[derive(Default)]
 struct Ledger {
     slots: Vec<Slot>,
+    /// Of all slots together.
+    used_pages: usize,
     /// Slots that are all hole. The lowest goes first, which keeps our page tables small.
     free: BTreeSet<usize>,
     spill: Option<usize>,
@@ -90,8 +92,14 @@ struct Slot {
 impl Ledger {
     fn claim(&mut self, place: Place) {
         let slot = &mut self.slots[place.slot()];
+        self.used_pages += usize::from(!slot.used.get(place.page()));
         slot.frames.set(place.page(), true);
         slot.used.set(place.page(), true);
+    }
+
+    fn set_used(&mut self, slot: usize, used: Bitmap) {
+        let before = std::mem::replace(&mut self.slots[slot].used, used);
+        self.used_pages = self.used_pages + used.count() - before.count();
     }
 
     fn attach_slot(&mut self) -> usize {
@@ -146,13 +154,10 @@ impl Arena {
     /// more than `allowed`. Only for the thread that has the image.
     pub fn free_strays(&self, allowed: u64) -> io::Result<()> {
         let resident = self.resident_bytes()?;
-        if resident > self.charged_frames() * PAGE + allowed {
+        let used_pages = self.ledger().used_pages as u64;
+        if resident > used_pages.max(self.charged_frames()) * PAGE + allowed {
             let used = Vec::from_iter(self.ledger().slots.iter().map(|slot| slot.used));
-            if resident > used.iter().map(Bitmap::count).sum::<usize>() as u64 * PAGE + allowed {
-                (0..)
-                    .zip(used)
-                    .for_each(|(slot, used)| used.clear_runs().for_each(|run| self.punch(slot, run)));
-            }
+            (0..).zip(used).for_each(|(slot, used)| used.clear_runs().for_each(|run| self.punch(slot, run)));
         }
         Ok(())
     }
@@ -248,7 +253,7 @@ impl Arena {
             drop(ledger);
             frames.clear_runs().for_each(|pages| self.punch(slot, pages));
             let mut ledger = self.ledger();
-            ledger.slots[slot].used = frames;
+            ledger.set_used(slot, frames);
             if frames.is_empty() && pins == 0 {
                 ledger.free.insert(slot);
             }
@@ -345,7 +350,7 @@ impl Home {
                 self.arena.punch(self.slot, run);
             }
         }
-        self.arena.ledger().slots[self.slot].used = used;
+        self.arena.ledger().set_used(self.slot, used);
     }
 }
 

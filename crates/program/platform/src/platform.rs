@@ -253,10 +253,13 @@ impl Platform {
 
     /// Frees the place of a process that has been reaped.
     pub(crate) fn forget(&mut self, id: ProcessId) -> Result<()> {
-        if let Some(process) = self.processes[usize::from(id.0)].take() {
-            self.controls.remove(&process.pid.as_raw_pid());
+        let Some(process) = self.processes[usize::from(id.0)].take() else { return Ok(()) };
+        self.controls.remove(&process.pid.as_raw_pid());
+        // Not by a hole, for which the host would visit every process. One more carrier may have been half made.
+        for index in 0..MAX_CPUS.min(process.carriers.len() + 1) {
+            self.memory.write(CarrierId::new(id, index).place(), &[0u8; layout::CARRIER_SIZE as usize]);
         }
-        self.memory.erase(CarrierId::new(id, 0).place()..CarrierId::new(id, MAX_CPUS).place())
+        Ok(())
     }
 
     /// The id may come from the sandbox.

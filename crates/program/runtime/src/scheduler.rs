@@ -211,7 +211,9 @@ impl Scheduler {
 
     /// Lines up a thread that has been asleep.
     pub fn admit(&mut self, tid: Tid, space: SpaceId, has_timed_out: bool, now: Moment) {
-        let thread = self.threads.entry(tid).or_default();
+        // A new thread hasn't slept at all, and must not wait behind a crowd that has.
+        let thread =
+            self.threads.entry(tid).or_insert_with(|| Thread { blocked_at: now, ..Thread::default() });
         thread.space = space;
         thread.last_sleep = (!thread.has_yielded).then(|| now - thread.blocked_at);
         thread.contends_since.take_if(|_| has_timed_out);
