@@ -30,7 +30,7 @@ next primary's node for 0.55 s. No answer was wrong, and no connection was reset
 ## Not mended
 
 On the emulated machines etcd could fall behind and stay so. Each daemon gave up its TLS handshake after 1.5 s and began another, and those handshakes kept etcd's
-cores busy. Services went on, and failed over. A longer back-off would end that, and would delay every return to a healthy etcd.
+cores busy. Services went on, and failed over. They now [wait longer for a slow etcd](bug-slow-etcd-handshakes.md).
 
 ## The page
 

@@ -231,3 +231,16 @@ fn a_node_that_returns_with_an_old_disk_neither_votes_nor_answers() {
 fn a_node_that_returns_without_its_memory_neither_votes_nor_answers() {
     a_returning_node_waits(Disk::Old, "memory");
 }
+
+/// Its round trips are short enough for a lease, and a connection takes several of them.
+#[test]
+fn a_node_gets_through_to_an_etcd_whose_handshakes_are_slow() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.ok("dev fault kill n3");
+    await_value(|| cluster.fleet().reports.len(), |alive| *alive == 2);
+    let lag = lab::dev::Lag { delay_ms: 600, jitter_ms: 0, duplicate_percent: 0 };
+    let slow = |member| cluster.lab.lag(Machine::Etcd(member), &[Machine::Node(3)], lag).unwrap();
+    let _lagging = [1, 2, 3].map(slow);
+    cluster.ok("dev fault restart n3");
+    await_value(|| cluster.fleet().reports.len(), |alive| *alive == 3);
+}

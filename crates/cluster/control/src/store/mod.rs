@@ -26,6 +26,9 @@ pub use watch::Change;
 pub(crate) const LEASE_SECONDS: i64 = 5;
 const RENEW_EVERY: Duration = Duration::from_secs(1);
 const RENEW_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Connecting takes several round trips, and a handshake that is given up has cost a busy etcd as much as any.
+/// So each time that every member was too slow, the next tries have twice as long, up to this.
+const LONGEST_CONNECT: Duration = Duration::from_secs(6);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The largest value that etcd is set to take: more than any command line and environment.
 pub const LARGEST_VALUE: usize = 10 << 20;
@@ -61,17 +64,18 @@ impl Store {
     {
         let mut lease = None;
         let mut next = rand::random_range(0..self.members.len());
-        let mut failures = 0;
+        let (mut failures, mut too_slow) = (0, 0);
         loop {
             let member = self.members[next];
             next = (next + 1) % self.members.len();
-            match timeout(RENEW_TIMEOUT, self.connect(member, &mut lease))
-                .await
-                .unwrap_or_else(|late| Err(late.into()))
-            {
+            let rounds = (too_slow / self.members.len()) as u32;
+            let patience = RENEW_TIMEOUT.saturating_mul(2u32.saturating_pow(rounds)).min(LONGEST_CONNECT);
+            let connected = timeout(patience, self.connect(member, &mut lease)).await;
+            too_slow += usize::from(connected.is_err());
+            match connected.unwrap_or_else(|late| Err(late.into())) {
                 Ok(session) => {
                     tracing::info!(%member, "connected to etcd");
-                    failures = 0;
+                    (failures, too_slow) = (0, 0);
                     let outcome = tokio::select! {
                         Err(error) = session.keep_lease() => Err(error),
                         outcome = work(session.clone()) => outcome,
