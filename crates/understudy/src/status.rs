@@ -89,6 +89,12 @@ fn print_details(service: ServiceDescription) -> io::Result<()> {
         ];
         Vec::from_iter(all.into_iter().flatten()).join(", ")
     };
+    let foreign = (!service.status.foreign_files.is_empty()).then(|| {
+        let files = service.status.foreign_files.join(", ");
+        format!(
+            "these were first opened after a move, and may differ between machines (see --image): {files}"
+        )
+    });
     let details = [
         ("Command", service.command.and_then(|words| shlex::try_join(words.iter().map(String::as_str)).ok())),
         ("Image", service.image),
@@ -99,6 +105,7 @@ fn print_details(service: ServiceDescription) -> io::Result<()> {
         ("Restart", service.limits.map(|it| it.restart.to_string())),
         ("Created", service.created.map(ago)),
         ("Started", service.started.map(ago)),
+        ("System files", foreign),
     ];
     let lines = details.into_iter().filter_map(|(name, value)| Some(format!("{name:13}{}\n", value?)));
     write!(io::stdout(), "\n{}", String::from_iter(lines))

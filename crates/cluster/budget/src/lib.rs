@@ -56,6 +56,8 @@ pub struct Group {
 pub struct Path {
     /// To the nearest backup. Nothing makes a commit quicker than that.
     pub round_trip: Duration,
+    /// How long the disks that a commit needs take over a flush, if they are slow. Otherwise zero.
+    pub slow_flush: Duration,
     pub bottleneck: Bottleneck,
     /// The part of the primary's machine that has nothing to do.
     pub idle_share: f64,
@@ -158,6 +160,8 @@ impl Budget {
     pub fn note_cut(&mut self, cut: Cut) {
         let newly_dirty = self.window.newly_dirty(cut.dirty_bytes);
         let is_bulk = newly_dirty >= settings::usage::BULK || cut.dirty_bytes >= self.window.full_epoch();
+        // Behind a slow disk any server's epochs are full, and its packets few.
+        let is_bulk = is_bulk && (self.path.slow_flush.is_zero() || self.usage.standing.is_heavy);
         self.usage.note_cut(if is_bulk { newly_dirty } else { 0 }, cut.packets, cut.was_busy);
         self.clients.note_cut(cut.began);
         self.interval.note_cut(cut.began, cut.pause, cut.packets);

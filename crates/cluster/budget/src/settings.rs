@@ -74,6 +74,11 @@ pub mod window {
     /// Such a commit may have met a hiccup, and a busy program has no other to correct it.
     pub const UNLOADED_TRUSTED_FOR: Duration = ms(5000);
     pub const LONGEST_UNLOADED: Duration = ms(250);
+    /// Commits that wait for flushes as slow as this take longer than that, so the replicas tell of their disks.
+    pub const SLOW_FLUSH: Duration = ms(200);
+    /// A flush may also be slow for its bytes, and a larger window would make that worse. This bounds how much.
+    pub const SLOWEST_FLUSH: Duration = ms(500);
+    pub const FLUSH_STEP: Duration = ms(50);
 }
 
 /// Slowing down for a backup that falls behind.

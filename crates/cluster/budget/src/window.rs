@@ -11,8 +11,8 @@ use std::time::Duration;
 use state::Moment;
 
 use crate::settings::window::{
-    COMMIT_TIME, EPOCHS, LARGEST, LEAST_DENSITY, LONGEST_UNLOADED, MAX_IN_FLIGHT, SMALLEST, UNLOADED,
-    UNLOADED_TRUSTED_FOR, USUAL,
+    COMMIT_TIME, EPOCHS, LARGEST, LEAST_DENSITY, LONGEST_UNLOADED, MAX_IN_FLIGHT, SLOWEST_FLUSH, SMALLEST,
+    UNLOADED, UNLOADED_TRUSTED_FOR, USUAL,
 };
 use crate::{Bottleneck, Cut, Path};
 
@@ -61,7 +61,7 @@ impl Window {
 
     pub fn note_path(&mut self, path: Path) {
         if self.adjusted_at.is_none() {
-            self.size = first_size(path.round_trip, path);
+            self.size = first_size(path.round_trip + wait_for_disks(path), path);
         }
     }
 
@@ -144,8 +144,14 @@ impl Window {
     fn least_commit(&self, now: Moment, path: Path) -> Duration {
         let (at, took) = self.unloaded;
         let is_telling = path.bottleneck == Bottleneck::Backups && now < at + UNLOADED_TRUSTED_FOR;
-        if is_telling { took.max(path.round_trip) } else { path.round_trip }
+        let known = path.round_trip + wait_for_disks(path);
+        if is_telling { took.max(known) } else { known }
     }
+}
+
+/// An epoch waits for the rest of the flush that is under way, and then for its own.
+fn wait_for_disks(path: Path) -> Duration {
+    path.slow_flush.min(SLOWEST_FLUSH) * 3 / 2
 }
 
 /// A new primary begins with its clients' backlog, and can't wait for the window to open step by step. So a path on
@@ -160,7 +166,12 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
-    const NEAR: Path = Path { round_trip: Duration::ZERO, bottleneck: Bottleneck::Backups, idle_share: 0.0 };
+    const NEAR: Path = Path {
+        round_trip: Duration::ZERO,
+        slow_flush: Duration::ZERO,
+        bottleneck: Bottleneck::Backups,
+        idle_share: 0.0,
+    };
 
     fn cut(began: Moment, index: u64, dirty_bytes: u64, shipped_bytes: u64, still_dirty_bytes: u64) -> Cut {
         Cut { index, began, dirty_bytes, shipped_bytes, still_dirty_bytes, ..Cut::default() }
@@ -250,6 +261,22 @@ mod tests {
             while window.commit_next(now, flushed, NEAR).is_some() {}
         }
         assert!(bytes / 20 > 15_000_000, "{} bytes a second", bytes / 20);
+    }
+
+    #[test]
+    fn a_disk_that_says_how_slow_it_is_gets_the_whole_window() {
+        let Pipe { mut window, mut now, mut last_index, .. } = Pipe::new();
+        let (path, mut flushing) = (Path { slow_flush: 400 * MS, ..NEAR }, 0);
+        for _ in 0..30 {
+            while window.has_room() {
+                last_index += 1;
+                window.note_cut(&cut(now, last_index, window.full_epoch(), window.full_epoch(), 0));
+            }
+            now = now + path.slow_flush;
+            let flushed = std::mem::replace(&mut flushing, last_index);
+            while window.commit_next(now, flushed, path).is_some() {}
+        }
+        assert_eq!(window.size, LARGEST);
     }
 
     #[test]

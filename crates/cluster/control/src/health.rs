@@ -182,6 +182,10 @@ impl<'a> Health<'a> {
         self.primarys_report().map_or(&[], |(_, report)| &report.unsupported_calls)
     }
 
+    pub fn foreign_files(&self) -> &'a [String] {
+        self.primarys_report().map_or(&[], |(_, report)| &report.foreign_files)
+    }
+
     pub fn is_warming_up(&self) -> bool {
         self.primarys_report().is_some_and(|(_, primary)| primary.warming_up)
     }

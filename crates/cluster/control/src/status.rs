@@ -47,6 +47,9 @@ pub struct ServiceStatus {
     pub throttled: Option<String>,
     /// The system calls that the program has tried, and that failed because the sandbox lacks them.
     pub unsupported_calls: Vec<String>,
+    /// The last few system files that the program took from other machines than its first, where they may differ.
+    #[serde(default)]
+    pub foreign_files: Vec<String>,
     /// How many differences between its copies each node has found, and had repaired.
     #[serde(default)]
     pub differences: BTreeMap<NodeId, u64>,
@@ -174,6 +177,7 @@ impl ServiceStatus {
             throttled: health.throttled().map(str::to_owned),
             differences: health.differences(),
             unsupported_calls: health.unsupported_calls().to_vec(),
+            foreign_files: health.foreign_files().to_vec(),
         }
     }
 

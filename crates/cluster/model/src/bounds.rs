@@ -13,6 +13,7 @@ pub const MOST_LETTERS: usize = 600;
 /// A node has ports for fewer.
 pub const MOST_REPLICAS: usize = 4096;
 const MOST_MEMBERS: usize = 32;
+const MOST_FILES: usize = 8;
 pub const MOST_CALLS: usize = 64;
 pub const MOST_LETTERS_OF_A_CALL: usize = 80;
 /// In milliseconds since 1970. The year 10000 can't be printed.
@@ -103,6 +104,7 @@ impl Bounded for Report {
             throttled,
             members,
             unsupported_calls,
+            foreign_files,
             program,
             service: _,
             role: _,
@@ -122,6 +124,8 @@ impl Bounded for Report {
         members.iter_mut().flat_map(|it| &mut it.copied_percent).for_each(|it| cuts.at_most(it, 100));
         cuts.list(unsupported_calls, MOST_CALLS);
         unsupported_calls.iter_mut().for_each(|call| cuts.text(call, MOST_LETTERS_OF_A_CALL));
+        cuts.list(foreign_files, MOST_FILES);
+        foreign_files.iter_mut().for_each(|path| cuts.text(path, MOST_LETTERS_OF_A_CALL));
         match program {
             ProgramState::Starting | ProgramState::Running { restarts: _ } => {}
             ProgramState::Exited(Exit { reason, status: _ }) => reason.bound(cuts),

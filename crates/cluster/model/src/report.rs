@@ -45,6 +45,9 @@ pub struct Report {
     pub presses_machine: bool,
     /// The system calls that the program has tried and that the sandbox lacks. Only a primary fills this in.
     pub unsupported_calls: Vec<String>,
+    /// On a primary: the last few system files that the program took from other machines than its first.
+    #[serde(default)]
+    pub foreign_files: Vec<String>,
     /// On a primary: whether the program has been busy ever since it was started, and so may not listen yet.
     pub warming_up: bool,
     /// On a primary: whether it came by a handover, and not by a failover.

@@ -79,6 +79,10 @@ impl Process {
             self.sharing.note_work(now);
             epochs.drain(..).try_for_each(|(index, epoch)| image.apply(index, &epoch))?;
             self.disk.tell_backlog(image, &mut self.replica);
+            let asked = self.replica.clock.moment(now);
+            if self.timekeeper.is_time_to_ask(asked) {
+                self.peers.links.send_to_all(Header::AskTime(asked));
+            }
             for region in image.take_differences() {
                 tracing::error!(?region, "the scrub found that this image differs from the primary's");
                 self.counters.differences += 1;
@@ -100,12 +104,16 @@ impl Process {
     fn promote(&mut self, term: Term, start: Start) -> Result<()> {
         // The gateways and peers can start on the new term while the program is restored.
         self.flush();
-        let setup = match self.service.running_setup() {
+        let mut setup = match self.service.running_setup() {
             Ok(setup) => setup,
             Err(error) => return self.give_up_program(&error),
         };
         self.sharing.start_afresh()?;
-        let began = Instant::now();
+        if self.service.has_ended() {
+            self.timekeeper.forget_service();
+        }
+        let (began, machine) = (Instant::now(), sandbox::wall_clock());
+        setup.known_time = Some((began, self.timekeeper.judge(self.replica.clock.moment(began), machine)));
         if let Err(error) = self.service.promote(began, term, start, setup, self.peers.large_files.preparer())
         {
             return self.give_up_program(&error);
@@ -138,6 +146,9 @@ impl Process {
     fn demote(&mut self) {
         // A successor need not wait for the program to be ended.
         self.flush();
+        if let Some(running) = self.service.time_of_day() {
+            self.timekeeper.remember(self.replica.clock.now(), running);
+        }
         self.service.demote();
     }
 

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Result, anyhow};
+use budget::settings::window::{FLUSH_STEP, SLOW_FLUSH, SLOWEST_FLUSH};
 use hosting::damage::{self, blobs_added, epoch_in, lost_blobs, set_aside};
 use hosting::folder;
 use hosting::marker::MarkerFile;
@@ -134,6 +135,12 @@ impl Disk {
         self.store.note_image(image);
         let need = self.store.checkpoint_need();
         self.turns.has_come(now, need == Need::Due, peer_is_writing, rank) || need == Need::Overdue
+    }
+
+    /// See [`budget::Path::slow_flush`]. It changes in steps, so that the peers are seldom told.
+    pub fn slow_flush(&self) -> Duration {
+        let steps = self.store.flush_time().min(SLOWEST_FLUSH).div_duration_f64(FLUSH_STEP) as u32;
+        Some(steps * FLUSH_STEP).filter(|flush| *flush >= SLOW_FLUSH).unwrap_or_default()
     }
 
     pub fn is_checkpointing(&self) -> bool {

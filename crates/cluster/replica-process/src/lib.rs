@@ -26,6 +26,7 @@ mod program;
 mod service;
 mod sharing;
 mod timed_replica;
+mod timekeeping;
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -64,6 +65,7 @@ pub use self::peers::{Header, Offer};
 use self::service::{Role, Service};
 use self::sharing::Sharing;
 use self::timed_replica::TimedReplica;
+use self::timekeeping::Timekeeper;
 
 const WAKER: Token = Token(0);
 const DAEMON: Token = Token(1);
@@ -80,6 +82,7 @@ struct Process {
     disk: Disk,
 
     sharing: Sharing,
+    timekeeper: Timekeeper,
     heap_trim: HeapTrim,
     counters: Counters,
     trace: Trace,
@@ -197,6 +200,7 @@ impl Process {
             service: Service::new(name, assignment, blobs, image),
             disk,
             sharing,
+            timekeeper: Timekeeper::default(),
             heap_trim: HeapTrim::new(Instant::now()),
             counters: Counters::default(),
             trace,
@@ -227,6 +231,7 @@ impl Process {
         self.review_sharing(now)?;
         self.checkpoint_if_due(now);
         self.gateways.flush();
+        self.peers.links.announce_flush_time(self.disk.slow_flush());
         self.peers.links.finish_turn(Instant::now());
 
         self.peers.fetch_blobs(&mut self.replica, &self.daemon.channel)?;
@@ -285,7 +290,10 @@ impl Process {
     }
 
     fn hear_peers(&mut self, now: Instant) -> Result<()> {
-        for arrival in self.peers.links.receive(now) {
+        let arrivals = self.peers.links.receive(now);
+        // Before anything else, so that the answers are here by the end of any election over these links.
+        self.peers.links.ask_new_links_the_time(self.replica.clock.moment(now));
+        for arrival in arrivals {
             match arrival {
                 Arrived::Message(from, frame) => {
                     self.peers.hear(from, frame, &mut self.replica, &mut self.trace)
@@ -303,6 +311,14 @@ impl Process {
                 }
                 Arrived::Stocked(node, blob) => self.peers.large_files.note_stocked(node, blob),
                 Arrived::Differs(node, region) => self.service.repair(node, region),
+                Arrived::AskTime(from, asked) => {
+                    let (now, running) = (self.replica.clock.now(), self.service.time_of_day());
+                    let answer = self.timekeeper.answer(now, running, sandbox::wall_clock());
+                    self.peers.links.send(from, Header::Time(asked, answer));
+                }
+                Arrived::Time(from, asked, time) => {
+                    self.timekeeper.hear(self.replica.clock.now(), from, asked, time)
+                }
                 Arrived::Heavy => self.sharing.hear_heavy(now),
                 Arrived::CopyRequest(request, connection) => {
                     self.act()?;
@@ -332,6 +348,7 @@ impl Process {
     fn path(&self) -> Path {
         Path {
             round_trip: self.peers.links.round_trip(),
+            slow_flush: self.peers.links.slow_flush(self.disk.slow_flush()),
             bottleneck: self.sharing.bottleneck(self.peers.links.is_contended()),
             idle_share: self.sharing.machine.idle_share(),
         }

@@ -56,7 +56,14 @@ fn setup(workloads: &Path, arguments: &[&str], folder: &Path) -> Setup {
     let mut program = ProgramSpec { command, memory: 4 << 30, ..ProgramSpec::default() };
     let copy = format!("{}:/workloads", workloads.display()).parse().unwrap();
     sandbox::base::add_copy(&mut program, &copy, &blobs).unwrap();
-    Setup { program, blobs, hostname: "bench".into(), address: Ipv4Addr::new(10, 0, 0, 1), mtu: 1500 }
+    Setup {
+        program,
+        blobs,
+        hostname: "bench".into(),
+        address: Ipv4Addr::new(10, 0, 0, 1),
+        mtu: 1500,
+        known_time: None,
+    }
 }
 
 fn start(setup: Setup) -> Sandbox {

@@ -117,7 +117,8 @@ fn measure(name: &str, command: &str, (connections, busy): (usize, usize)) {
     let mut program = ProgramSpec { command, memory: 4 << 30, ..ProgramSpec::default() };
     let copy = concat!(env!("CARGO_TARGET_TMPDIR"), "/../release/dispatch:/dispatch").parse().unwrap();
     sandbox::base::add_copy(&mut program, &copy, &blobs).unwrap();
-    let setup = Setup { program, blobs, hostname: "bench".into(), address: SERVER, mtu: 1500 };
+    let setup =
+        Setup { program, blobs, hostname: "bench".into(), address: SERVER, mtu: 1500, known_time: None };
     let mut bench = Bench {
         sandbox: Sandbox::start(setup, Image::new().unwrap()).map_err(|failure| failure.error).unwrap(),
         clients: Stack::new(Config { address: Ipv4Addr::new(10, 0, 0, 2), mtu: 1500, secret: [2; 32] }),

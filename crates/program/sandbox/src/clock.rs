@@ -10,7 +10,7 @@ use state::Moment;
 /// Some programs take a reading of zero to mean that there is none.
 const AT_LAUNCH: Moment = Moment(60_000_000_000);
 
-/// A longer time away can't be told from a machine whose clock is ahead, and would end every timeout at once. So
+/// A longer time away would end every timeout at once. So
 /// the rest passes only by the wall clock, as if someone had set that. `CLOCK_BOOTTIME` doesn't show it either.
 const LONGEST_STEP: Duration = Duration::from_secs(30);
 
@@ -32,16 +32,16 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
-    pub fn start() -> Self {
-        Self::set_to(AT_LAUNCH, wall_clock().saturating_sub(AT_LAUNCH - Moment(0)))
+    pub fn start(time_of_day: Duration) -> Self {
+        Self::set_to(AT_LAUNCH, time_of_day.saturating_sub(AT_LAUNCH - Moment(0)))
     }
 
-    /// The time that has passed is judged by the two machines' wall clocks. If this one's is behind, none has.
-    pub fn resume(saved: Reading) -> Self {
+    /// The time that has passed is judged by the time of day. If that is behind the saved one, none has.
+    pub fn resume(saved: Reading, time_of_day: Duration) -> Self {
         if sabotage::is(Bug::ClockGoesBack) {
             return Self::set_to(Moment(saved.now.0.saturating_sub(10_000_000_000)), saved.boot_time);
         }
-        let by_wall_clock = Moment(0) + wall_clock().saturating_sub(saved.boot_time);
+        let by_wall_clock = Moment(0) + time_of_day.saturating_sub(saved.boot_time);
         let away = saved.now.max(by_wall_clock) - saved.now;
         Self::set_to(saved.now + away.min(LONGEST_STEP), saved.boot_time + away.saturating_sub(LONGEST_STEP))
     }
@@ -60,6 +60,10 @@ impl Clock {
         Moment(host_clock().wrapping_add(self.offset))
     }
 
+    pub fn time_of_day(self) -> Duration {
+        self.boot_time + (self.now() - Moment(0))
+    }
+
     /// The clock reads this no earlier than the instant.
     pub fn moment_of(self, instant: Instant) -> Moment {
         self.anchor.1 + instant.saturating_duration_since(self.anchor.0)
@@ -76,7 +80,8 @@ impl Clock {
     }
 }
 
-fn wall_clock() -> Duration {
+/// The time since 1970 by this machine.
+pub fn wall_clock() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
@@ -88,15 +93,15 @@ mod tests {
 
     #[test]
     fn the_clock_does_not_go_back_on_a_machine_that_is_behind() {
-        let here = Clock::start().reading();
+        let here = Clock::start(wall_clock()).reading();
         let ahead = Reading { now: here.now + HOUR, ..here };
-        assert!(Clock::resume(ahead).now() >= ahead.now);
+        assert!(Clock::resume(ahead, wall_clock()).now() >= ahead.now);
     }
 
     #[test]
     fn a_long_time_away_passes_whole_only_by_the_wall_clock() {
-        let here = Clock::start().reading();
-        let after = |away| Clock::resume(Reading { boot_time: here.boot_time - away, ..here });
+        let here = Clock::start(wall_clock()).reading();
+        let after = |away| Clock::resume(Reading { boot_time: here.boot_time - away, ..here }, wall_clock());
         assert!(after(LONGEST_STEP / 2).now() >= here.now + LONGEST_STEP / 2);
         let late = after(2 * HOUR);
         assert!((here.now + LONGEST_STEP..here.now + 2 * LONGEST_STEP).contains(&late.now()));

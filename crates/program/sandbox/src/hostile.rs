@@ -247,8 +247,14 @@ fn a_hostile_sandbox_ends_only_itself() {
     std::fs::write(folder.path().join("secret"), SECRET).unwrap();
     let (secret, _) = blobs.ingest_file(&std::fs::File::open(folder.path().join("secret")).unwrap()).unwrap();
     let program = ProgramSpec { command: vec!["true".into()], memory: 8 << 20, ..ProgramSpec::default() };
-    let setup =
-        Setup { program, blobs, hostname: "test".into(), address: Ipv4Addr::new(10, 0, 0, 1), mtu: 1500 };
+    let setup = Setup {
+        program,
+        blobs,
+        hostname: "test".into(),
+        address: Ipv4Addr::new(10, 0, 0, 1),
+        mtu: 1500,
+        known_time: None,
+    };
 
     let first = setting("UNDERSTUDY_FUZZ_SEED", 0);
     let seeds = (first..).take_while(|seed| seed - first < 30 || Instant::now() < end);
@@ -265,7 +271,14 @@ fn a_sandbox_is_not_believed_about_more_files_than_it_may_have() {
     let folder = tempfile::tempdir().unwrap();
     let program = ProgramSpec { command: vec!["true".into()], memory: 8 << 20, ..ProgramSpec::default() };
     let (limit, blobs) = (program.disk_limit(), BlobStore::open(folder.path()).unwrap());
-    let setup = Setup { program, blobs, hostname: "test".into(), address: Ipv4Addr::LOCALHOST, mtu: 1500 };
+    let setup = Setup {
+        program,
+        blobs,
+        hostname: "test".into(),
+        address: Ipv4Addr::LOCALHOST,
+        mtu: 1500,
+        known_time: None,
+    };
     let mut sandbox = Sandbox::start(setup, Image::new().unwrap()).map_err(|it| it.error).unwrap();
     let mut disk = sandbox.output.disk;
     disk.bytes = u64::MAX;

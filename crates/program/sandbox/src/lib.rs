@@ -23,6 +23,7 @@ mod run;
 mod scrub;
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 pub use abi::Signal;
 use image::Image;
@@ -37,6 +38,7 @@ pub use tcp::Mark;
 pub use crate::archive::{Archive, top_of_archive};
 use crate::base::BaseFiles;
 use crate::clock::Clock;
+pub use crate::clock::wall_clock;
 pub use crate::cut::Cut;
 pub use crate::error::{Error, NotStarted};
 pub use crate::life::{Setup, environment};
@@ -175,6 +177,16 @@ impl Sandbox {
     /// The names of the calls that the program has tried and that we lack.
     pub fn unsupported_calls(&self) -> Vec<String> {
         self.unsupported.clone()
+    }
+
+    /// What the program's wall clock reads.
+    pub fn time_of_day(&self) -> Duration {
+        self.clock.time_of_day()
+    }
+
+    /// The last few files that the program has taken from this machine's system folders since the last call.
+    pub fn take_system_files(&mut self) -> Vec<String> {
+        self.base.take_system_files()
     }
 
     /// Lines for the operator about the files that the program can't see.

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::Ipv4Addr;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
 use abi::GuestAddr;
 use image::{BlobStore, Image};
@@ -13,7 +14,7 @@ use runtime::protocol::{Boot, HOLD, Mail, Record};
 use state::{Format, Kind, RecordSource};
 
 use crate::base::BaseFiles;
-use crate::clock::Clock;
+use crate::clock::{Clock, wall_clock};
 use crate::memory::{LivePages, Memory};
 use crate::records::{KERNEL_KINDS, Records};
 use crate::{Error, NotStarted, Sandbox};
@@ -32,6 +33,8 @@ pub struct Setup {
     pub address: Ipv4Addr,
     /// The largest IP packet that the program may send.
     pub mtu: u16,
+    /// The time since 1970 at some instant, where that is known better than by this machine's wall clock.
+    pub known_time: Option<(Instant, Duration)>,
 }
 
 /// What a program starts with, each as `KEY=VALUE`.
@@ -41,6 +44,10 @@ pub fn environment(program: &ProgramSpec) -> impl Iterator<Item = &str> {
 }
 
 impl Setup {
+    pub(crate) fn time_of_day(&self) -> Duration {
+        self.known_time.map_or_else(wall_clock, |(at, time)| time + at.elapsed())
+    }
+
     fn launch(&self) -> Launch {
         let ProgramSpec { command, workdir, user, .. } = &self.program;
         let bytes = |text: &str| text.as_bytes().to_vec();
@@ -167,7 +174,8 @@ impl Sandbox {
             Ok(parts) => parts,
             Err(error) => return Err(NotStarted { error, image: Box::new(image) }),
         };
-        let (clock, machine) = (Clock::resume(*records.clock), machine(&setup, &records));
+        let (clock, machine) =
+            (Clock::resume(*records.clock, setup.time_of_day()), machine(&setup, &records));
         image.use_blobs(setup.blobs.clone());
         platform.set_clock_offsets(clock.offset, clock.boot_time.as_nanos() as u64);
         let status = platform.status();

@@ -40,7 +40,7 @@ impl Records {
             signal_frames: Table::default(),
             highest_disk_limit: Table::default(),
             processor: Single::new(Processor { cpus, features: features.as_seen_here() }),
-            clock: Single::new(Clock::start().reading()),
+            clock: Single::new(Clock::start(setup.time_of_day()).reading()),
         };
         records.signal_frames.insert(0, XsaveLayout::of_machine().for_signal_frames());
         records
@@ -95,7 +95,7 @@ mod tests {
     fn without_rows() -> Records {
         Records {
             processor: Single::new(Processor::default()),
-            clock: Single::new(Clock::start().reading()),
+            clock: Single::new(Clock::start(crate::wall_clock()).reading()),
             signal_frames: Table::default(),
             highest_disk_limit: Table::default(),
         }

@@ -66,7 +66,14 @@ pub fn main(arguments: Arguments) -> Result<ExitCode> {
         tempfile::Builder::new().prefix("understudy-").tempdir().context("can't make a temporary folder")?;
     let blobs = BlobStore::open(&folder.path().join("blobs"))?;
     let program = arguments.program.into_spec(&blobs)?;
-    let setup = Setup { program, blobs, hostname: "sandbox".into(), address: arguments.address, mtu: MTU };
+    let setup = Setup {
+        program,
+        blobs,
+        hostname: "sandbox".into(),
+        address: arguments.address,
+        mtu: MTU,
+        known_time: None,
+    };
     let mut outside = Outside::new(arguments.tun.as_deref(), arguments.address)?;
     let mut chain = Chain::new(folder.path());
 

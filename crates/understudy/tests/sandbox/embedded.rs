@@ -20,7 +20,14 @@ pub fn setup(command: &[&str], copies: &[(&Path, &str)], blobs: &Path) -> Setup 
     for &(host, guest) in copies {
         add_copy(&mut program, &CopySpec { host: host.into(), guest: guest.into() }, &blobs).unwrap();
     }
-    Setup { program, blobs, hostname: "test".into(), address: Ipv4Addr::new(10, 0, 0, 1), mtu: 1500 }
+    Setup {
+        program,
+        blobs,
+        hostname: "test".into(),
+        address: Ipv4Addr::new(10, 0, 0, 1),
+        mtu: 1500,
+        known_time: None,
+    }
 }
 
 pub fn start(setup: Setup) -> Sandbox {

@@ -161,6 +161,8 @@ struct Progress {
     /// How much of that has gone to make the image larger. A checkpoint would only write it again.
     growth: AtomicU64,
     checkpoint_size: AtomicU64,
+    /// In microseconds, of the quicker of the log's last two flushes.
+    flush_time: AtomicU64,
     checkpointing: AtomicBool,
     installs_gently: AtomicBool,
     forgone: Mutex<HashSet<ContentHash>>,
@@ -306,6 +308,11 @@ impl Store {
     /// Why the disk takes no writes just now. They are tried again, and syncs finish when it does.
     pub fn trouble(&self) -> Option<StoreError> {
         self.disk.retries.error()
+    }
+
+    /// What a flush of the log has lately taken, but for a single hiccup.
+    pub fn flush_time(&self) -> Duration {
+        Duration::from_micros(self.progress.flush_time.load(Ordering::Relaxed))
     }
 
     /// The latest sync that is done. An error is for good, as when the store's files have been taken away.

@@ -65,6 +65,7 @@ pub struct Writer {
     gathered_size: u64,
     ticket: Option<Ticket>,
     quick_flushes: u32,
+    last_flush: Duration,
     checkpoints: u64,
     background: Option<Background>,
 }
@@ -90,6 +91,7 @@ impl Writer {
             gathered_size: 0,
             ticket: None,
             quick_flushes: 0,
+            last_flush: Duration::ZERO,
             checkpoints: 0,
             background: None,
         }
@@ -187,7 +189,10 @@ impl Writer {
         if !self.gathered.is_empty() {
             let (began, quick_flushes) = (Instant::now(), std::mem::take(&mut self.quick_flushes));
             let room = self.log.write(&self.gathered)?;
-            self.quick_flushes = if began.elapsed() < QUICK { quick_flushes.saturating_add(1) } else { 0 };
+            let took = began.elapsed();
+            let lately = took.min(std::mem::replace(&mut self.last_flush, took));
+            self.progress.flush_time.store(lately.as_micros() as u64, Ordering::Relaxed);
+            self.quick_flushes = if took < QUICK { quick_flushes.saturating_add(1) } else { 0 };
             self.progress.log_size.fetch_add(room, Ordering::Relaxed);
             self.progress.written.fetch_add(std::mem::take(&mut self.gathered_size), Ordering::Relaxed);
             self.gathered.clear();

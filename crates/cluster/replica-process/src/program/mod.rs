@@ -1,5 +1,6 @@
 //! The program, on a primary: runs it, cuts its epochs, and restarts it if its policy says so.
 
+mod machines;
 mod operator;
 pub mod records;
 mod scrub;
@@ -19,6 +20,7 @@ use state::StateVersion;
 use wire::packet::Headers;
 use wire::{RestartPolicy, ServiceSpec};
 
+use self::machines::Origins;
 use self::records::LogTail;
 use self::scrub::ScrubPace;
 use super::clock::Clock;
@@ -57,6 +59,7 @@ struct Ledger {
     changed: bool,
     log: LogTail,
     record: records::Record,
+    origins: Origins,
     spec: ServiceSpec,
     spec_changed: bool,
     has_spoken: bool,
@@ -103,6 +106,7 @@ impl Program {
             changed: false,
             log,
             record,
+            origins: Origins::load(&image),
             spec: spec.clone(),
             spec_changed: saved_spec.is_none(),
             has_spoken: records::has_spoken(&image),
@@ -174,6 +178,10 @@ impl Program {
             Run::Sandbox(sandbox) => sandbox.unsupported_calls(),
             Run::Stillborn(_) => Vec::new(),
         }
+    }
+
+    pub fn time_of_day(&self) -> Option<Duration> {
+        if let Run::Sandbox(sandbox) = &self.run { Some(sandbox.time_of_day()) } else { None }
     }
 
     pub fn sandbox(&mut self) -> Option<&mut Sandbox> {
@@ -302,7 +310,9 @@ impl Program {
                 sandbox.scrub(slice);
                 sandbox.image_mut().scrub(slice);
                 sandbox.take_remarks().iter().for_each(|text| ledger.remark(sandbox.image_mut(), text));
+                ledger.origins.note_opened(sandbox.take_system_files());
                 let cut = sandbox.cut_with(index, |image, output| {
+                    ledger.origins.save(image);
                     output.console.iter().for_each(|(_, text)| ledger.log.append(image, text));
                     ledger.note_events(image, index, &output.events);
                     ledger.note_packets(image, &output.packets);
@@ -469,8 +479,8 @@ mod tests {
         let copy = "/usr/bin/true:/lost".parse().unwrap();
         sandbox::base::add_copy(&mut spec.program, &copy, &BlobStore::open(elsewhere.path())?)?;
         let (program, blobs) = (spec.program.clone(), BlobStore::open(here.path())?);
-        let setup =
-            Setup { program, blobs, hostname: "test".into(), address: Ipv4Addr::new(10, 0, 0, 1), mtu: 1500 };
+        let (hostname, address) = ("test".into(), Ipv4Addr::new(10, 0, 0, 1));
+        let setup = Setup { program, blobs, hostname, address, mtu: 1500, known_time: None };
         let (service, name, address) = (Default::default(), "test".parse()?, setup.address);
         let (placement, intent) = Default::default();
         let assignment = model::Assignment { service, name, address, spec, placement, intent };

@@ -6,11 +6,11 @@ mod operator;
 mod questions;
 mod whole_log;
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use image::{BlobStore, Image, Region};
-use model::{Assignment, Placement};
+use model::{Assignment, Placement, ProgramState};
 use replica::Start;
 use sandbox::base::LargeFile;
 use sandbox::{NotStarted, Setup};
@@ -83,6 +83,15 @@ impl Service {
         records::record(self.image()).is_of_another(self.assignment.service)
     }
 
+    /// What the program's wall clock reads, if it runs here.
+    pub fn time_of_day(&self) -> Option<Duration> {
+        self.program()?.time_of_day()
+    }
+
+    pub fn has_ended(&self) -> bool {
+        matches!(records::program_state(self.image()), ProgramState::Exited(_))
+    }
+
     pub fn place(&mut self, placement: Placement) {
         if let Some(program) = self.program_mut() {
             program.upgrade_state(placement.state_version);
@@ -115,6 +124,7 @@ impl Service {
         if let Some(sandbox) = program.sandbox() {
             sandbox.prepare_large_files(prepare_large_file);
         }
+        program.arrive_on(self.node);
         program.upgrade_state(self.assignment.placement.state_version);
         self.role = Role::Primary(Box::new(program), term);
         Ok(())

@@ -89,6 +89,7 @@ impl Service {
     fn setup(&self, spec: &ServiceSpec) -> Result<Setup> {
         let Assignment { name, address, .. } = &self.assignment;
         let (program, blobs) = (image::listing::unstow(&spec.program, &self.blobs)?, self.blobs.clone());
-        Ok(Setup { program, blobs, hostname: name.to_string(), address: *address, mtu: wire::traffic::MTU })
+        let (hostname, mtu) = (name.to_string(), wire::traffic::MTU);
+        Ok(Setup { program, blobs, hostname, address: *address, mtu, known_time: None })
     }
 }

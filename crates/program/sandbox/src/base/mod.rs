@@ -29,6 +29,9 @@ pub use self::oci::{ImageError, OciImage};
 use self::system::SystemFolders;
 
 const MAX_PRIVATE_FILES_TOLD: usize = 16;
+pub const MAX_SYSTEM_FILES_TOLD: usize = 8;
+/// Of a longer path, the end is told.
+const LONGEST_PATH_TOLD: usize = 80;
 
 /// A directory that the manifest only passes through, and that the machine lacks.
 const IMPLIED_DIRECTORY: BaseEntry =
@@ -43,6 +46,8 @@ pub struct BaseFiles {
     failure: Option<io::Error>,
     /// The private files that the program has looked for, each with whether that has been told.
     private: BTreeMap<Vec<u8>, bool>,
+    /// The last few that were pinned, and not yet told of.
+    system_files: Vec<String>,
 }
 
 impl BaseFiles {
@@ -56,6 +61,7 @@ impl BaseFiles {
             large: None,
             failure: None,
             private: BTreeMap::new(),
+            system_files: Vec::new(),
         }
     }
 
@@ -71,6 +77,16 @@ impl BaseFiles {
     /// The blobs pinned since the last call. The image must need them before its next epoch is cut.
     pub fn take_pinned(&mut self) -> Vec<ContentHash> {
         std::mem::take(&mut self.pinned)
+    }
+
+    pub(crate) fn take_system_files(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.system_files)
+    }
+
+    fn note_system_file(&mut self, path: &[u8]) {
+        let text = path.escape_ascii().to_string();
+        self.system_files.push(text[text.len().saturating_sub(LONGEST_PATH_TOLD)..].to_owned());
+        self.system_files.drain(..self.system_files.len().saturating_sub(MAX_SYSTEM_FILES_TOLD));
     }
 
     /// What the operator should know, and has not been told yet.
@@ -169,6 +185,7 @@ impl Base for BaseFiles {
             None => {
                 let file =
                     self.ask_system(path, |system| system.open(path))?.ok_or(io::ErrorKind::NotFound)?;
+                self.note_system_file(path);
                 self.blobs.store.ingest_file(&file).map_err(|cause| self.fail(path, cause))?
             }
         };

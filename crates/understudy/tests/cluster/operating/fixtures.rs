@@ -114,7 +114,14 @@ fn setup(folder: &Path, scratch: &Path) -> Setup {
         ProgramSpec { command, cpu_features, memory: 1 << 30, whole_base: true, ..ProgramSpec::default() };
     let copy = format!("{}:/program", folder.join("program").display()).parse().unwrap();
     sandbox::base::add_copy(&mut program, &copy, &blobs).unwrap();
-    Setup { program, blobs, hostname: "stored".into(), address: [10, 200, 0, 1].into(), mtu: MTU }
+    Setup {
+        program,
+        blobs,
+        hostname: "stored".into(),
+        address: [10, 200, 0, 1].into(),
+        mtu: MTU,
+        known_time: None,
+    }
 }
 
 /// Commits epoch after epoch, and returns what the program said.

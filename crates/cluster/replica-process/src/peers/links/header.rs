@@ -6,12 +6,13 @@ use hosting::channel::Incarnation;
 use image::Region;
 use model::Placement;
 use serde::{Deserialize, Serialize};
-use state::ContentHash;
+use state::{ContentHash, Moment};
 use wire::NodeId;
 use wire::tls::Connection;
 
 use crate::peers::copies::CopyRequest;
 use crate::peers::far_copies::Step;
+use crate::timekeeping::TimeOfDay;
 
 /// Starts each frame. In `Message`, the rest of the frame is the payload.
 #[derive(Debug, Serialize, Deserialize)]
@@ -38,6 +39,11 @@ pub enum Header {
     Differs(Region),
     /// Of the copy with this number, which goes over the link itself.
     FarCopy(u64, Step),
+    /// With a moment of the asker's, which the answer repeats.
+    AskTime(Moment),
+    Time(Moment, TimeOfDay),
+    /// How many milliseconds the sender's disk now takes over a flush, or 0 if it isn't slow.
+    SlowFlush(u16),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -64,6 +70,8 @@ pub(crate) enum Arrived {
     Placement(NodeId, Placement),
     Copied(NodeId, u8),
     Heavy,
+    AskTime(NodeId, Moment),
+    Time(NodeId, Moment, TimeOfDay),
     Differs(NodeId, Region),
     Stock(NodeId, ContentHash),
     Stocked(NodeId, ContentHash),

@@ -22,6 +22,7 @@ use hosting::uplink::Uplink;
 use mio::{Registry, Token};
 use model::{NodeAddress, Placement};
 use replica::Message;
+use state::Moment;
 use wire::quic::{self, Lane};
 use wire::tls::{self, Connection, Route};
 use wire::{Credentials, NodeId, Role, ServiceId};
@@ -186,6 +187,32 @@ impl Links {
         for link in self.peers.values_mut().filter_map(|peer| peer.link.as_mut()) {
             if std::mem::replace(&mut link.told_checkpointing, is_writing) != is_writing {
                 link.send(Lane::Urgent, &[Header::Checkpointing(is_writing).encode()]);
+            }
+        }
+    }
+
+    /// Tells the peers that don't know it yet how slow this replica's disk is.
+    pub fn announce_flush_time(&mut self, flush: Duration) {
+        for link in self.peers.values_mut().filter_map(|peer| peer.link.as_mut()) {
+            if std::mem::replace(&mut link.told_flush, flush) != flush {
+                link.send(Lane::Urgent, &[Header::SlowFlush(flush.as_millis() as u16).encode()]);
+            }
+        }
+    }
+
+    /// That of the second quickest disk, since a commit needs two.
+    pub fn slow_flush(&self, own: Duration) -> Duration {
+        let all = self.live_links().map(|link| link.peers_flush);
+        let (_, second) = all.fold((own, None), |(first, second): (_, Option<Duration>), next| {
+            (first.min(next), Some(first.max(next).min(second.unwrap_or(Duration::MAX))))
+        });
+        second.unwrap_or_default()
+    }
+
+    pub fn ask_new_links_the_time(&mut self, now: Moment) {
+        for link in self.peers.values_mut().filter_map(|peer| peer.link.as_mut()) {
+            if !std::mem::replace(&mut link.has_asked_time, true) {
+                link.send(Lane::Urgent, &[Header::AskTime(now).encode()]);
             }
         }
     }

@@ -133,6 +133,9 @@ impl Peer {
                 (Header::Copied(percent), _) => arrived.push(Arrived::Copied(node, percent)),
                 (Header::Differs(region), _) => arrived.push(Arrived::Differs(node, region)),
                 (Header::FarCopy(id, step), frame) => arrived.push(Arrived::FarCopy(node, id, step, frame)),
+                (Header::AskTime(asked), _) => arrived.push(Arrived::AskTime(node, asked)),
+                (Header::Time(asked, time), _) => arrived.push(Arrived::Time(node, asked, time)),
+                (Header::SlowFlush(millis), _) => link.peers_flush = Duration::from_millis(millis.into()),
                 (Header::Heavy, _) => arrived.push(Arrived::Heavy),
                 (Header::Link(_) | Header::Copy(_), _) => bail!("{node} sent an opening frame on its link"),
             }

@@ -1,0 +1,168 @@
+//! What time it is for the service, so that a new primary needn't believe its own machine's wall clock.
+//!
+//! A clock that is ahead would end the program's timeouts at once, and with them its connections. So a backup asks the
+//! primary for the service's time, and counts on from there by its monotonic clock. Where nobody remembers
+//! that time, as after a power cut, the machines' wall clocks vote.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use state::Moment;
+use wire::NodeId;
+
+/// The rates of two machines' monotonic clocks differ by at most one part in this many.
+const DRIFT: u32 = 1000;
+/// An answer that took longer says too little about when it was true.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(2);
+/// A backup asks again with the first epoch after this long, so an idle service stays silent.
+const FRESH_FOR: Duration = Duration::from_secs(10);
+
+/// A replica's best knowledge of the time, in nanoseconds since 1970.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum TimeOfDay {
+    /// What the program that it runs would read.
+    Running(u64),
+    Remembered {
+        earliest: u64,
+        latest: u64,
+    },
+    /// It knows only its machine's wall clock.
+    Machine(u64),
+}
+
+/// Bounds on what some wall clock read at a moment of ours.
+#[derive(Clone, Copy)]
+struct Bounds {
+    at: Moment,
+    earliest: Duration,
+    latest: Duration,
+}
+
+impl Bounds {
+    fn carried_to(self, now: Moment) -> Self {
+        let (passed, doubt) = (now - self.at, (now - self.at) / DRIFT);
+        Self { at: now, earliest: self.earliest + passed - doubt, latest: self.latest + passed + doubt }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Timekeeper {
+    service: Option<Bounds>,
+    machines: BTreeMap<NodeId, Bounds>,
+    asks_again_at: Moment,
+}
+
+impl Timekeeper {
+    /// For a backup that has applied an epoch. Says whether to ask the peers now.
+    pub fn is_time_to_ask(&mut self, now: Moment) -> bool {
+        let is_due = now >= self.asks_again_at;
+        if is_due {
+            self.asks_again_at = now + LONGEST_ROUND_TRIP;
+        }
+        is_due
+    }
+
+    /// `running` is the program's time, on a primary.
+    pub fn answer(&self, now: Moment, running: Option<Duration>, machine: Duration) -> TimeOfDay {
+        let nanos = |time: Duration| time.as_nanos() as u64;
+        match (running, self.service.map(|bounds| bounds.carried_to(now))) {
+            (Some(time), _) => TimeOfDay::Running(nanos(time)),
+            (_, Some(it)) => TimeOfDay::Remembered { earliest: nanos(it.earliest), latest: nanos(it.latest) },
+            _ => TimeOfDay::Machine(nanos(machine)),
+        }
+    }
+
+    /// The answer was true at some moment between `asked` and `now`.
+    pub fn hear(&mut self, now: Moment, from: NodeId, asked: Moment, answer: TimeOfDay) {
+        if asked > now || now - asked > LONGEST_ROUND_TRIP {
+            return;
+        }
+        let bounds = |earliest: u64, latest: u64| Bounds {
+            at: now,
+            earliest: Duration::from_nanos(earliest),
+            latest: Duration::from_nanos(latest.max(earliest)) + (now - asked),
+        };
+        match answer {
+            TimeOfDay::Running(time) => {
+                (self.service, self.asks_again_at) = (Some(bounds(time, time)), now + FRESH_FOR)
+            }
+            TimeOfDay::Remembered { earliest, latest } => {
+                _ = self.service.get_or_insert(bounds(earliest, latest))
+            }
+            TimeOfDay::Machine(time) => _ = self.machines.insert(from, bounds(time, time)),
+        }
+    }
+
+    /// For a primary that steps down.
+    pub fn remember(&mut self, now: Moment, running: Duration) {
+        self.service = Some(Bounds { at: now, earliest: running, latest: running });
+    }
+
+    /// For a program that has ended, and so has no timeouts to protect. It goes by the machines again.
+    pub fn forget_service(&mut self) {
+        self.service = None;
+    }
+
+    /// The time for a new primary, whose own wall clock reads `machine`.
+    pub fn judge(&self, now: Moment, machine: Duration) -> Duration {
+        if let Some(Bounds { earliest, latest, .. }) = self.service.map(|bounds| bounds.carried_to(now)) {
+            return machine.clamp(earliest, latest);
+        }
+        let nearest =
+            |bounds: &Bounds| machine.clamp(bounds.carried_to(now).earliest, bounds.carried_to(now).latest);
+        let mut votes = Vec::from_iter(self.machines.values().map(nearest).chain([machine]));
+        votes.sort();
+        // Of two, the earlier: a timeout that ends late harms less than one that ends early.
+        votes[(votes.len() - 1) / 2]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+    const HOUR: Duration = Duration::from_secs(3600);
+    const NOON: Duration = Duration::from_secs(1_800_000_000);
+
+    fn hear(
+        keeper: &mut Timekeeper,
+        from: &str,
+        took: Duration,
+        answer: fn(u64) -> TimeOfDay,
+        time: Duration,
+    ) {
+        keeper.hear(Moment(0) + took, from.parse().unwrap(), Moment(0), answer(time.as_nanos() as u64));
+    }
+
+    #[test]
+    fn the_time_away_is_counted_and_a_right_clock_is_believed() {
+        let (mut keeper, later) = (Timekeeper::default(), Moment(0) + 100 * SECOND);
+        hear(&mut keeper, "n1", SECOND / 100, TimeOfDay::Running, NOON);
+        let truth = NOON + 100 * SECOND;
+        assert_eq!(keeper.judge(later, truth), truth);
+        for wrong in [truth + HOUR, truth - HOUR] {
+            assert!(keeper.judge(later, wrong).abs_diff(truth) < SECOND / 5);
+        }
+    }
+
+    #[test]
+    fn an_answer_that_was_long_on_its_way_sets_no_clock_back() {
+        let mut keeper = Timekeeper::default();
+        hear(&mut keeper, "n1", HOUR, TimeOfDay::Running, NOON);
+        assert_eq!(keeper.judge(Moment(0) + HOUR, NOON + HOUR), NOON + HOUR);
+    }
+
+    #[test]
+    fn with_no_word_of_the_service_one_wrong_machine_is_outvoted() {
+        for wrong in [NOON + HOUR, NOON - HOUR] {
+            for [own, one, other] in [[wrong, NOON, NOON], [NOON, wrong, NOON]] {
+                let mut keeper = Timekeeper::default();
+                hear(&mut keeper, "n1", Duration::ZERO, TimeOfDay::Machine, one);
+                hear(&mut keeper, "n2", Duration::ZERO, TimeOfDay::Machine, other);
+                assert_eq!(keeper.judge(Moment(0), own), NOON);
+            }
+        }
+    }
+}
