@@ -133,3 +133,29 @@ fn what_cannot_be_replicated_is_refused_by_name_when_it_is_asked_for() {
     let logs = await_value(|| cluster.ok("logs curious"), |logs| logs.contains("mount"));
     assert!(logs.contains("/dev/kvm: No such file") && logs.contains("/tmp/kvm: No such device"), "{logs}");
 }
+
+#[test]
+fn a_system_file_that_is_first_opened_after_a_move_is_the_same_or_named() {
+    const FILE: &str = "/etc/issue";
+    let stand_ins = tempfile::tempdir().unwrap();
+    let oddity = |node: Machine| {
+        let stand_in = stand_ins.path().join(node.to_string());
+        fs::write(&stand_in, node.to_string()).unwrap();
+        (node, Oddity { replaced_files: vec![(stand_in, FILE.into())], ..Oddity::default() })
+    };
+    let oddities = (1..=3).map(Machine::Node).map(oddity).collect();
+    let cluster = TestCluster::with(Layout { nodes: 3, oddities, ..Layout::default() });
+    cluster.ok("run reader -- sleep 600");
+    let first = cluster.await_state("reader", State::Protected).primary.unwrap();
+    cluster.ok("exec reader -- cat /etc/passwd");
+    cluster.ok(&format!("dev fault kill {first}"));
+    let read = cluster.ok(&format!("exec reader -- cat {FILE}"));
+
+    let status = await_value(|| cluster.ok("status reader"), |status| status.contains(FILE));
+    assert!(status.contains("--image") && !status.contains("/etc/passwd"), "{status}");
+    let is_same = read == first.to_string();
+    known_bug::shows(
+        "late-system-file",
+        is_same.then_some(()).ok_or(format!("it is {read}'s, not {first}'s")),
+    );
+}

@@ -1,0 +1,87 @@
+//! Machines whose wall clocks are wrong.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::time::{Duration, SystemTime};
+
+use control::health::State;
+use lab::dev::{Layout, Machine};
+use wire::NodeId;
+
+use crate::harness::{TestCluster, await_value, machine};
+
+const HOUR_MS: i64 = 3_600_000;
+/// Far more than a failover can add, and far less than the machines' errors.
+const NEAR: Duration = Duration::from_secs(1);
+
+/// Redis, which closes a connection after ten idle minutes, with a key that lasts as long.
+struct Scene {
+    client: BufReader<TcpStream>,
+    cluster: TestCluster,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let cluster = TestCluster::with(Layout { nodes: 3, instrumented: true, ..Layout::default() });
+        cluster.ok("run kv -- redis-server --protected-mode no --save '' --timeout 600");
+        let mut scene = Self { client: BufReader::new(cluster.connect("kv", 6379)), cluster };
+        assert_eq!(scene.ask("SET session open EX 600", 1), ["+OK"]);
+        scene
+    }
+
+    fn ask(&mut self, command: &str, lines: usize) -> Vec<String> {
+        write!(self.client.get_mut(), "{command}\r\n").unwrap();
+        let answer = Vec::from_iter((&mut self.client).lines().take(lines).map(Result::unwrap));
+        assert_eq!(answer.len(), lines, "it closed the connection");
+        answer
+    }
+
+    fn set_errors(&self, nodes: &[NodeId], millis: i64) {
+        nodes.iter().for_each(|node| self.cluster.lab.set_clock_error(machine(*node), millis).unwrap());
+    }
+
+    #[track_caller]
+    fn assert_on_time(&mut self) {
+        let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap();
+        let (asked, time) = (now(), self.ask("TIME", 5));
+        let told =
+            Duration::from_secs(time[2].parse().unwrap()) + Duration::from_micros(time[4].parse().unwrap());
+        assert!((asked - NEAR..now() + NEAR).contains(&told), "it is {asked:?}, and not {told:?}");
+        assert_eq!(self.ask("EXISTS session", 1), [":1"]);
+    }
+}
+
+#[test]
+fn a_service_keeps_its_time_on_machines_whose_clocks_are_wrong() {
+    let mut scene = Scene::new();
+    for error in [HOUR_MS, HOUR_MS, -HOUR_MS] {
+        let status = scene.cluster.await_state("kv", State::Protected);
+        let primary = status.primary.unwrap();
+        scene.set_errors(&status.backups, error);
+        scene.cluster.ok(&format!("dev fault kill {primary}"));
+        scene.assert_on_time();
+        await_value(|| scene.cluster.status("kv").primary, |now| now.is_some_and(|now| now != primary));
+        scene.cluster.ok(&format!("dev fault restart {primary}"));
+    }
+    let logs = scene.cluster.ok("logs kv");
+    assert!(logs.contains("s ahead of the service's") && logs.contains("s behind the service's"), "{logs}");
+}
+
+/// No replica remembers the service's clock then. Each machine has its turn, since any may be the next primary.
+#[test]
+fn after_a_power_cut_two_right_clocks_outvote_a_wrong_one() {
+    let mut scene = Scene::new();
+    for wrong in 1..=3 {
+        scene.cluster.await_state("kv", State::Protected);
+        scene.cluster.ok("dev fault kill n1 n2 n3");
+        for node in 1..=3 {
+            scene
+                .cluster
+                .lab
+                .set_clock_error(Machine::Node(node), HOUR_MS * i64::from(node == wrong))
+                .unwrap();
+        }
+        scene.cluster.ok("dev fault restart n1 n2 n3");
+        scene.assert_on_time();
+    }
+}

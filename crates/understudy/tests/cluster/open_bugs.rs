@@ -1,0 +1,230 @@
+//! Stalls and wrong answers that are not mended. Each test hands only its verdict on one to [`known_bug`].
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use control::health::State;
+use lab::dev::{Action, DiskFault, Layout, Target};
+use lab::load::{Load, Plan, Protocol};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::harness::{
+    PROMISED_STALL, TestCluster, await_flow, await_value, light_load, machine, stall_verdict,
+};
+use crate::moves::prepare;
+use crate::sizes::Size;
+
+const HEAP: u64 = 200 << 20;
+/// These stalls grow on a crowded machine, and must not be taken for hangs there.
+const SLOWEST: Duration = Duration::from_secs(300);
+
+fn three_nodes() -> TestCluster {
+    TestCluster::with(Layout { nodes: 3, ..Layout::default() })
+}
+
+/// The reference load's requests, without the connections that are there to be caught in other states.
+fn requests() -> Plan {
+    Plan { idle: 0, opening: 0, half_closed: 0, transfers: 0, patience: SLOWEST, ..Size::full().load() }
+}
+
+fn in_time(what: &str, waited: Duration) -> Result<(), String> {
+    if waited <= PROMISED_STALL { Ok(()) } else { Err(format!("{what} took {waited:.1?}")) }
+}
+
+fn exchange(client: &mut TcpStream, letter: u8) -> io::Result<u8> {
+    let mut answer = [0];
+    client.write_all(&[letter])?;
+    client.read_exact(&mut answer).map(|()| answer[0])
+}
+
+/// Returns once the server has closed its side too.
+fn hang_up(mut client: TcpStream) -> Duration {
+    let began = Instant::now();
+    client.set_read_timeout(Some(SLOWEST)).unwrap();
+    client.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(client.read(&mut [0]).unwrap(), 0);
+    began.elapsed()
+}
+
+/// Redis, filled and under the reference load.
+fn busy_redis(cluster: &TestCluster) -> Load {
+    let target = cluster.run_redis("kv", "--workdir /tmp");
+    assert!(
+        cluster
+            .load(&[target], Plan { heap: Some(HEAP), rate: 1, patience: SLOWEST, ..Plan::default() })
+            .finish()
+            .unwrap()
+            .ok
+    );
+    cluster.await_state("kv", State::Protected);
+    let load = cluster.load(&[target], requests());
+    await_flow(&load, 1);
+    load
+}
+
+/// Returns a connection that the saving child has inherited.
+fn start_saving(cluster: &TestCluster) -> TcpStream {
+    const STARTED: &[u8] = b"+Background saving started\r\n";
+    let (mut client, mut answer) = (cluster.connect("kv", 6379), [0; STARTED.len()]);
+    client.write_all(b"BGSAVE\r\n").unwrap();
+    client.read_exact(&mut answer).unwrap();
+    assert_eq!(answer, STARTED);
+    client
+}
+
+fn kill_the_primary(cluster: &TestCluster, name: &str) {
+    let primary = cluster.await_state(name, State::Protected).primary.unwrap();
+    cluster.ok(&format!("dev fault kill {primary}"));
+}
+
+#[test]
+#[cfg_attr(feature = "few-cores", ignore = "needs four cores")]
+fn redis_keeps_up_beside_a_lost_machine_and_a_disk_that_is_400_ms_slow() {
+    let cluster = three_nodes();
+    let load = busy_redis(&cluster);
+    let status = cluster.await_state("kv", State::Protected);
+    let slow = machine(status.backups[0]);
+    cluster.lab.set_disk_fault(slow, Some(DiskFault::Slow(400))).unwrap();
+    await_flow(&load, 1);
+    cluster.lab.fault(Action::Kill, &[machine(status.primary.unwrap()).into()]).unwrap();
+    // Not a count of answers, which may hardly come until the disk is mended.
+    thread::sleep(Duration::from_secs(8));
+    cluster.lab.set_disk_fault(slow, None).unwrap();
+    known_bug::may_show("slow-disk-window", stall_verdict(load));
+}
+
+#[test]
+#[cfg_attr(feature = "few-cores", ignore = "needs four cores")]
+fn a_forking_server_takes_and_ends_a_thousand_connections_in_time() {
+    let cluster = three_nodes();
+    prepare(&cluster, "cc -w -o echo $PROGRAMS/forking_echo.c");
+    cluster.ok("run echo --copy echo:/echo -- /echo");
+    let address = cluster.connect("echo", 7000).peer_addr().unwrap();
+    let most_files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files }).unwrap();
+
+    let join = move || {
+        let (began, mut client) = (Instant::now(), TcpStream::connect(address).unwrap());
+        client.set_read_timeout(Some(SLOWEST)).unwrap();
+        assert_eq!(exchange(&mut client, b'!').unwrap(), b'!');
+        (client, began.elapsed())
+    };
+    let joining = cluster.among_clients(|| Vec::from_iter((0..1000).map(|_| thread::spawn(join))));
+    let (crowd, starts): (Vec<_>, Vec<_>) = joining.into_iter().map(|it| it.join().unwrap()).unzip();
+    let leaving = Vec::from_iter(crowd.into_iter().map(|client| thread::spawn(|| hang_up(client))));
+    let end = leaving.into_iter().map(|it| it.join().unwrap()).max().unwrap();
+    let start = starts.into_iter().max().unwrap();
+    let what = format!("a first answer ({start:.1?}) or a close ({end:.1?})");
+    known_bug::may_show("forking-flood", in_time(&what, start.max(end)));
+}
+
+/// In 6 s the clients ask what the reference load does in a minute, which spares the test that minute.
+#[test]
+#[cfg_attr(feature = "few-cores", ignore = "needs four cores")]
+fn the_backlog_of_a_power_cut_is_served_in_time() {
+    let cluster = three_nodes();
+    let load = cluster.load(&[cluster.run_dispatch("jobs", "", &format!("--heap {HEAP}"))], requests());
+    await_value(|| cluster.status("jobs"), |it| it.state == State::Protected && it.memory > HEAP / 10 * 9);
+    load.outage_begins();
+    cluster.lab.fault(Action::Kill, &[Target::Nodes]).unwrap();
+    let backlog = load.requests()[0] + 60 * u64::from(requests().rate);
+    load.set_rate(10 * requests().rate);
+    await_value(|| load.requests()[0], |asked| *asked >= backlog);
+    load.set_rate(0);
+    cluster.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
+    load.outage_ends();
+    known_bug::may_show("backlog-after-outage", stall_verdict(load));
+}
+
+#[test]
+#[cfg_attr(feature = "few-cores", ignore = "needs four cores")]
+fn a_connection_that_a_saving_child_holds_ends_in_time() {
+    let cluster = three_nodes();
+    let load = busy_redis(&cluster);
+    let waited = hang_up(start_saving(&cluster));
+    known_bug::may_show("close-behind-a-child", in_time("the close", waited).and(stall_verdict(load)));
+}
+
+#[test]
+#[cfg_attr(feature = "few-cores", ignore = "needs four cores")]
+fn redis_answers_in_time_after_a_failover_in_the_middle_of_a_save() {
+    let cluster = three_nodes();
+    let load = busy_redis(&cluster);
+    let _client = start_saving(&cluster);
+    kill_the_primary(&cluster, "kv");
+    await_flow(&load, 5);
+    known_bug::may_show("unexplained-stalls", stall_verdict(load));
+}
+
+#[test]
+#[cfg_attr(feature = "few-cores", ignore = "needs four cores")]
+fn a_java_server_that_has_just_started_keeps_up() {
+    let cluster = three_nodes();
+    prepare(&cluster, "mkdir store; javac -d store $PROGRAMS/../../crates/testing/lab/src/bench/Store.java");
+    cluster.ok("run store --copy store:/srv --workdir /srv -- java -XX:+UseG1GC -Xmx2g Store threads 4096");
+    let target = cluster.target("store", Protocol::Redis, 6379);
+    let load = cluster.load(&[target], Plan { heap: Some(3 * HEAP), ..requests() });
+    await_flow(&load, 8);
+    known_bug::may_show("young-java", stall_verdict(load));
+}
+
+#[test]
+fn a_new_load_starts_in_time_after_both_backups_were_paused() {
+    let cluster = three_nodes();
+    let (target, mut verdict) = (cluster.run_dispatch("jobs", "", ""), Ok(()));
+    for _ in 0..3 {
+        let backups = cluster.await_state("jobs", State::Protected).backups;
+        let began = Instant::now();
+        let load = cluster.load(&[target], Plan { patience: SLOWEST, ..light_load() });
+        verdict = verdict.and(in_time("the start of a load", began.elapsed()));
+        load.outage_begins();
+        cluster.ok(&format!("dev fault pause {} {}", backups[0], backups[1]));
+        cluster.await_state("jobs", State::Holding);
+        cluster.ok(&format!("dev fault resume {}", backups[0]));
+        load.outage_ends();
+        verdict = verdict.and(stall_verdict(load));
+        cluster.ok(&format!("dev fault resume {}", backups[1]));
+    }
+    known_bug::may_show("late-second-load", verdict);
+}
+
+/// Each of its clients gets a process that runs `reckless.c`.
+fn run_reckless(cluster: &TestCluster) {
+    prepare(cluster, "cc -w -o reckless $PROGRAMS/reckless.c");
+    cluster.ok("run reckless --copy reckless:/reckless -- /bin/busybox nc -ll -p 7000 -e /reckless");
+}
+
+#[test]
+fn an_input_that_fails_the_sandbox_everywhere_holds_up_no_other_client() {
+    let cluster = three_nodes();
+    run_reckless(&cluster);
+    let [mut culprit, mut other] = [(); 2].map(|()| cluster.connect("reckless", 7000));
+    [&mut culprit, &mut other].into_iter().for_each(|it| assert_eq!(exchange(it, b'!').unwrap(), b'!'));
+    let before = cluster.await_state("reckless", State::Protected).term;
+    culprit.write_all(b"f").unwrap();
+    await_value(|| cluster.status("reckless").term, |term| term.0 >= before.0 + 3);
+
+    other.set_read_timeout(Some(PROMISED_STALL)).unwrap();
+    let (began, mut verdict) = (Instant::now(), Ok(()));
+    while verdict.is_ok() && began.elapsed() < 3 * PROMISED_STALL {
+        match exchange(&mut other, b'!') {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => verdict = Err("no answer came".into()),
+            answer => assert_eq!(answer.unwrap(), b'!'),
+        }
+    }
+    known_bug::may_show("fatal-input", verdict);
+}
+
+#[test]
+fn a_stray_write_to_the_kernel_is_not_committed() {
+    let cluster = three_nodes();
+    run_reckless(&cluster);
+    let mut client = cluster.connect("reckless", 7000);
+    assert_eq!(exchange(&mut client, b's').unwrap(), b's');
+    kill_the_primary(&cluster, "reckless");
+    let first = char::from(exchange(&mut client, b'r').unwrap());
+    let verdict = if first == 'k' { Ok(()) } else { Err(format!("a pipe gave {first:?} for 'k'")) };
+    known_bug::may_show("stray-write", verdict);
+}

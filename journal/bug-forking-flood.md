@@ -1,0 +1,10 @@
+# A thousand connections stall a forking server
+
+- **Showed.** When 1,000 clients came at once, the last waited 15 to 31 s for its first answer, where Linux takes 0.07 s. When they all closed, the last waited 4 to 5 s, and so did a new client.
+- **Cause.** A child takes about 10 ms to start and 4 ms to end, in round trips that the supervisor's one thread makes one after another. Three things made it worse.
+  A new process counted as one that had slept for ever, and so went behind the whole crowd. Each host process that ended had a hole punched in memory that all the others map.
+  And while many pages waited to be freed, each fault counted all of the image's pages.
+- **Fix.** For those three: a new thread counts as not having slept, a process's carriers are overwritten with zeros, and the image keeps a running count.
+- **Open.** The crowd's own start and end. Untried: host processes that are made ahead on another thread, and opening a child's mappings in one request.
+- **Test.** `open_bugs::a_forking_server_takes_and_ends_a_thousand_connections_in_time`. For the first of the three, the sandbox's `turns::a_new_process_passes_idle_ones_that_wake_together`. The other two change only speed, and have no test of their own.
+- **Cost.** A page or so stays allocated for each host process that there has been, up to 1,024 of them.

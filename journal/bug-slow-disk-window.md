@@ -1,0 +1,10 @@
+# A slow disk beside a lost copy stalled Redis for 14 s
+
+- **Showed.** With one machine lost and another's flushes 400 ms slower, Redis under the reference load answered almost nothing until the disk was mended.
+- **Cause.** Commits took 0.8 to 1.2 s, and the window never aimed for more than 550 ms, since it can't tell a slow disk from a queue on a thin path. So it fell to 1 MB.
+  The server then sent few packets for its full epochs, was taken for a heavy writer, and got less still.
+- **Fix.** Each replica times its log's flushes, and tells its peers when they take 200 ms or more. The window allows for those of the second quickest disk, up to 500 ms, whatever the bottleneck.
+  A service doesn't become heavy while it waits for such a disk.
+- **Test.** `open_bugs::redis_keeps_up_beside_a_lost_machine_and_a_disk_that_is_400_ms_slow`, and the budget's `a_disk_that_says_how_slow_it_is_gets_the_whole_window`.
+- **Cost.** A new frame on links. A real heavy writer that starts behind such a disk isn't made to give way until the disk recovers, and its output may be held for up to 1.6 s.
+- **Tried in vain.** Raising the aim's limit alone gave 2.8 and 13.2 s. Holding the window open whenever commits are slow works, but lets a heavy writer queue 8 MB on a thin path.

@@ -1,0 +1,18 @@
+# A stray write to our kernel can be committed
+
+- **Showed.** A program changes one byte of a pipe's buffer in the kernel's heap. The next epoch has it, and after a failover the pipe gives the wrong byte.
+- **Cause.** The kernel [lives in the program's address space](kernel-in-place.md), and its heap is writable while the program runs.
+- **Open.** What guards it is distance: a few megabytes in use, at a random place in 128 TB, to which the program has no pointer. The test's program has to work the address out.
+  A write that makes the kernel fail is never committed, and the scrub reports one to a record that the kernel has not changed since.
+- **Test.** `open_bugs::a_stray_write_to_the_kernel_is_not_committed`.
+- **Cost.** None.
+- **Tried in vain.** To the host, the program's store and the kernel's are the same thread's store to the same page. So the two can be told apart only at each entry and exit, where a call now takes 0.33 µs.
+  The figures are processor time on a busy machine, for a heap of 1 and of 4 MB.
+
+  | | |
+  |---|---|
+  | Close the heap with `mprotect` while the program runs | 37 and 145 µs for each call. And it stays open to the program's other threads while one is in the kernel, so it closes nothing for a threaded server. |
+  | Sum the heap at each exit, and compare at each entry | 11 and 50 µs for each sum. It misses the same writes of other threads. |
+  | A checksum on each record, checked at the cut | It misses a write to a record that the kernel then changes, and whatever was already read from it. Not built. |
+  | Protection keys | The one sound way, at a few nanoseconds for each thread. `pkey_alloc` fails on the machines that we have, so it could not be tried, and it would not help on such machines. |
+  | The kernel in a process of its own | That was the first design, at 11 to 14 µs for each call. |

@@ -1,0 +1,16 @@
+# Stalls of over 3 s with no known cause
+
+- **Showed.** Each of these was seen a few times at most, and none cost an answer.
+
+  | | |
+  |---|---|
+  | Redis with 200 MB, which was saving, after a failover | 3.1 to 4.5 s, in [four rounds](failures-second-design.md#the-third-check) |
+  | One service [among 2,400](../docs/capacity.md) on one machine | 4.5 and 6.8 s |
+  | Gigabytes of shared memory after a failover, whose [pages are cold](live-pages.md) | 3.3 s |
+  | A replica that is busy or has no core, and so [is not deposed](../docs/promises.md#slow-is-not-dead) | up to 10 and 60 s |
+  | The campaign's seeds 9317025, 9320012 and 9322009 | 3.0 to 5.3 s |
+
+- **Cause.** Not known for the first, second and last. The other two are suspected from the design, and were not looked into.
+- **Open.** None has a known way to be reproduced at a size that `make test` can hold. A seed doesn't fix what real daemons do.
+- **Test.** `open_bugs::redis_answers_in_time_after_a_failover_in_the_middle_of_a_save` is the nearest to the first: it has that program, load and fault. The other four have no test of their own.
+- **Cost.** None.

@@ -1,0 +1,41 @@
+/* Damages its own sandbox on request. It answers each letter on its input with one letter. */
+#define _GNU_SOURCE
+#include <string.h>
+#include <sys/auxv.h>
+#include <unistd.h>
+
+enum { PAGE = 4096, HEAP_SEARCHED = 64 << 20 };
+
+/* No input is known that makes the kernel fail, so this leaves through the stub, behind the kernel's back. */
+static void *way_out(void) {
+    char *stub = (char *)getauxval(AT_SYSINFO_EHDR) - PAGE;
+    return memmem(stub, PAGE, "\xb8\xe7\x00\x00\x00\x0f\x05", 7);
+}
+
+/* Once a call site is patched, the gs base is at a fixed distance from the kernel's heap. */
+static char *kernels_heap(void) {
+    unsigned long base = 0;
+    while (!base) {
+        close(-1);
+        __asm__ volatile("rdgsbase %0" : "=r"(base));
+    }
+    return (char *)(base & -(1ul << 20)) - (296 << 20) + (1 << 30);
+}
+
+/* Changes the first letter of a text, wherever the kernel has it. */
+static void stray_onto(const char *text) {
+    char *at = kernels_heap(), *end = at + HEAP_SEARCHED;
+    while ((at = memmem(at, end - at, text, strlen(text)))) *at = '?';
+}
+
+int main(void) {
+    static const char kept[] = "kept in a pipe, by the kernel";
+    void (*end_the_host_process)(void) = way_out();
+    int ends[2];
+    if (pipe(ends)) return 1;
+    for (char letter; read(0, &letter, 1) == 1; write(1, &letter, 1)) {
+        if (letter == 'f') end_the_host_process();
+        if (letter == 's' && write(ends[1], kept, sizeof kept) > 0) stray_onto(kept);
+        if (letter == 'r') read(ends[0], &letter, 1);
+    }
+}
