@@ -6,12 +6,13 @@
 //!
 //! The last batch has none after it. So a small one is written twice in a row, with one flush, and the next
 //! overwrites its double. A large one is *exposed*, and counts as durable only once another has followed it.
+//! On a disk that is slow over any flush, a second one would cost more than the bytes, so all batches are doubled.
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::thread::JoinHandle;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,8 @@ const LARGEST_SEGMENT: u64 = 16 << 20;
 const ZEROS_AT_ONCE: u64 = 256 << 10;
 /// Writing this much again costs about as much as another flush.
 const LARGEST_DOUBLED: usize = 256 << 10;
+/// A disk that takes this long over a small batch is slow for its flushes, and not for their bytes.
+const SLOW_FLUSH: Duration = Duration::from_millis(100);
 /// How many spare segments are kept though a whole round of the log didn't need them.
 const SLACK: usize = 2;
 /// A log with fewer batches a second than this gains too little from spare segments to pay for their room.
@@ -73,10 +76,11 @@ impl Salt {
     const HEADER: usize = 32;
 
     /// The batch is the end of the buffer, from the start of a block in memory. The disk can take it from there.
-    /// There is capacity for its double.
-    fn seal(self, number: u64, records: &[Record]) -> (Vec<u8>, usize) {
+    /// There is capacity for its double, if it is small or `is_doubled` anyway.
+    fn seal(self, number: u64, records: &[Record], is_doubled: bool) -> (Vec<u8>, usize) {
         let size = records.iter().map(Record::size).sum::<u64>() as usize;
-        let mut buffer = Vec::<u8>::with_capacity(4 * BLOCK + size + size.min(LARGEST_DOUBLED));
+        let double = if is_doubled { size } else { size.min(LARGEST_DOUBLED) };
+        let mut buffer = Vec::<u8>::with_capacity(4 * BLOCK + size + double);
         let start = buffer.as_ptr().align_offset(BLOCK);
         buffer.resize(start + Self::HEADER, 0);
         records.iter().for_each(|record| envelope::push(&mut buffer, record));
@@ -137,6 +141,8 @@ pub struct Log {
     disk: Arc<Disk>,
     salt: Salt,
     is_exposed: bool,
+    /// What a flush takes whatever its size, as far as that is known.
+    latency: Duration,
     next_batch: u64,
     next_file: u64,
     /// Oldest first. The last is being written.
@@ -164,6 +170,7 @@ impl Log {
             disk,
             salt,
             is_exposed,
+            latency: Duration::ZERO,
             next_batch,
             next_file,
             live,
@@ -194,9 +201,10 @@ impl Log {
     /// Makes the records durable, and returns the room that they took. After an error, the same records
     /// must be written next: the batch may have landed, and must not also turn up in another place.
     pub fn write(&mut self, records: &[Record]) -> io::Result<u64> {
-        let (mut buffer, start) = self.salt.seal(self.next_batch, records);
+        let (mut buffer, start) = self.salt.seal(self.next_batch, records, self.latency >= SLOW_FLUSH);
         let room = (buffer.len() - start).next_multiple_of(BLOCK);
-        let is_doubled = room <= LARGEST_DOUBLED;
+        let is_small = room <= LARGEST_DOUBLED;
+        let is_doubled = is_small || self.latency >= SLOW_FLUSH;
         if is_doubled {
             buffer.resize(start + room, 0);
             buffer.extend_from_within(start..);
@@ -208,7 +216,14 @@ impl Log {
             self.start_segment()?;
         }
         let (segment, file) = self.live.back_mut().zip(self.writing.as_mut()).expect("a segment was started");
+        let began = Instant::now();
         file.save(segment.used, batch)?;
+        self.latency = match began.elapsed() {
+            took if is_small => took,
+            // Its bytes were the larger part after all. The next small batch will tell.
+            took if took > 2 * self.latency => Duration::ZERO,
+            took => took.min(self.latency),
+        };
         segment.size = segment.size.max(segment.used + needed);
         segment.used += room;
         segment.note_entries(records);

@@ -554,6 +554,27 @@ fn damage_to_the_last_synced_batch_is_mended_or_reported_and_never_taken_for_a_t
 }
 
 #[test]
+fn a_slow_disk_gets_a_large_batch_twice_and_not_a_second_flush() {
+    const NAME: &[u8] = b"the last entry";
+    let machine = Machine::new();
+    let (mut running, _) = machine.start();
+    machine.set_fault("slow 150");
+    let entries = [entry(1, 100), Entry { bytes: [NAME, &vec![3; 2 << 20]].concat().into(), ..entry(2, 0) }];
+    for entry in &entries {
+        running.store.append(entry.clone());
+        running.sync().unwrap();
+    }
+    machine.set_fault("full");
+    drop(running);
+
+    let places = places_of(&machine, NAME);
+    assert_eq!(places.len(), 2);
+    let (path, at) = &places[0];
+    OpenOptions::new().write(true).open(path).unwrap().write_all_at(&[0; 512], *at).unwrap();
+    assert!(machine.start().1.entries == entries);
+}
+
+#[test]
 fn a_sector_of_the_log_or_the_checkpoint_that_cannot_be_read_is_damage() {
     let machine = Machine::new();
     let (mut running, recovered) = machine.start();
