@@ -148,8 +148,9 @@ impl<'a> Health<'a> {
     /// Whether each of `members` has the group's membership on its disk, and knows this placement. Until then
     /// one of them may need a replica that is leaving, to rally or to learn of the newcomer.
     pub fn have_all_moved(&self, members: &[NodeId], generation: u64) -> bool {
-        let knows =
-            |node: &NodeId| self.replicas().any(|(from, it)| from == *node && it.generation >= generation);
+        // A deposed primary takes its backups for current for a second more, and knows nothing of later seats.
+        let is_level = |it: &model::Report| it.generation >= generation && it.term == self.term();
+        let knows = |node: &NodeId| self.replicas().any(|(from, it)| from == *node && is_level(it));
         self.primarys_report().is_some_and(|(_, primary)| !primary.changing) && members.iter().all(knows)
     }
 

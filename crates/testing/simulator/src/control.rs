@@ -87,7 +87,9 @@ impl World {
         let has_moved = |index: usize| {
             let machine = &self.machines[index];
             status.members.iter().any(|it| it.node == machine.node && it.voter && it.current)
-                && machine.status().is_some_and(|own| own.generation >= self.desired.generation)
+                && machine
+                    .status()
+                    .is_some_and(|own| own.generation >= self.desired.generation && own.term == status.term)
         };
         let is_fed = |node: &NodeId| status.members.iter().any(|member| member.node == *node);
         if !self.etcd_is_down

@@ -410,6 +410,7 @@ impl World {
         let latest = self.oracle.releasing;
         self.summary.partial_rallies +=
             u64::from(term.timeline() == latest.timeline() && term.0 >= latest.0 + TERMS_SKIPPED);
+        self.note_promotion(index, term);
         self.oracle.check_promotion(term, start, process.whole_image());
         if start != Start::Resume {
             self.clients.iter_mut().for_each(|client| client.reconnect());

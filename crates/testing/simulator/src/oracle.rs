@@ -140,14 +140,28 @@ impl Oracle {
         }
     }
 
+    pub fn excuse_repeated_term(&mut self, term: Term) {
+        if self.promoted.contains(&term) {
+            self.end_in_undetectable_loss();
+        }
+    }
+
+    fn end_in_undetectable_loss(&mut self) {
+        self.has_undetectable_loss |= self.failure.is_none();
+        self.fail("two old disks passed for sound ones");
+    }
+
+    pub fn term_of(&self, id: EpochId) -> Term {
+        self.epoch(id).term
+    }
+
     /// `image` is `None` if it is torn.
     pub fn check_promotion(&mut self, term: Term, start: Start, image: Option<EpochId>) {
         let is_excused = |(opened, tip): &(Term, EpochId)| {
             *opened <= term && opened.timeline() == term.timeline() && image == Some(*tip)
         };
         if start != Start::Recovered && self.excused.iter().any(is_excused) {
-            self.has_undetectable_loss |= self.failure.is_none();
-            return self.fail("two old disks passed for sound ones");
+            return self.end_in_undetectable_loss();
         }
         // A deposed primary may learn late that it had been elected. Its image is that of its own time.
         let is_latest = self.promoted.last().is_none_or(|latest| term > *latest);

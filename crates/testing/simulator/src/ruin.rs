@@ -8,9 +8,10 @@ use rand::seq::IndexedRandom;
 use replica::Action;
 use wire::{Durability, Term};
 
-use crate::edge::GATEWAYS;
+use crate::edge::{Edge, GATEWAYS};
 use crate::faults::{Damage, Fault, isolation};
 use crate::machine::MACHINES;
+use crate::oracle::EpochId;
 use crate::world::{Event, World};
 
 /// A rally waits a second for a gateway, and may take as long again to win.
@@ -95,13 +96,22 @@ impl World {
     /// and no gateway that let any of that out is there to say so.
     pub fn note_opening(&mut self, index: usize, term: Term) {
         let tip = self.machines[index].disk.last_epoch();
-        let is_silent = |gateway: usize| {
-            let out_of_touch = self.edges[gateway].out_of_touch[index];
-            out_of_touch.is_some_and(|at| self.now < at + OUT_OF_TOUCH_FOR)
-                || self.oracle.descends(tip, self.edges[gateway].let_out)
-        };
-        let is_undetectable = self.ruin.unmarked.len() > 1 && (0..GATEWAYS).all(is_silent);
+        let is_undetectable = self.can_go_unnoticed(index, |let_out| self.oracle.descends(tip, let_out));
         self.oracle.note_opening(term, tip, is_undetectable);
+    }
+
+    /// The same goes for a term that has had a primary before.
+    pub fn note_promotion(&mut self, index: usize, term: Term) {
+        if self.can_go_unnoticed(index, |let_out| self.oracle.term_of(let_out) < term) {
+            self.oracle.excuse_repeated_term(term);
+        }
+    }
+
+    fn can_go_unnoticed(&self, index: usize, agrees_with: impl Fn(EpochId) -> bool) -> bool {
+        let is_silent =
+            |edge: &Edge| edge.out_of_touch[index].is_some_and(|at| self.now < at + OUT_OF_TOUCH_FOR);
+        self.ruin.unmarked.len() > 1
+            && self.edges.iter().all(|edge| is_silent(edge) || agrees_with(edge.let_out))
     }
 
     /// Notes which gateways some machine can't exchange messages with just now.

@@ -232,6 +232,19 @@ fn a_replica_that_has_left_is_kept_until_every_member_knows_of_the_move() {
 }
 
 #[test]
+fn a_deposed_primarys_word_deletes_no_replica() {
+    let mut world = World::new(4, 4).with_services(1);
+    let id = ServiceId(0);
+    world.fleet.draining.insert(world.members()[1]);
+    world.pass(1);
+    world.obey();
+    let (backup, _) = world.fleet.health(&world.fleet.services[&id]).followers().next().unwrap();
+    let report = &mut world.fleet.reports.get_mut(&backup).unwrap().get_mut(&id).unwrap().replica;
+    (report.term.0, report.primary) = (2, None);
+    assert!(world.decide().iter().all(|it| !it.placement.leaving.is_empty()));
+}
+
+#[test]
 fn a_lone_copy_gets_new_machines_only_while_an_operator_wants_it_recovered() {
     let mut world = World::new(5, 5).with_services(1);
     let (id, members @ [survivor, ..]) = (ServiceId(0), world.members());
