@@ -14,7 +14,7 @@ use wire::{Durability, NodeId, Term};
 
 use crate::backup::Following;
 use crate::election::CANDIDACY;
-use crate::entry::{Timeline, is_valid_term};
+use crate::entry::Timeline;
 use crate::inquiry::Inquiry;
 use crate::membership::{Member, Membership};
 use crate::message::{Body, PeerState};
@@ -163,6 +163,10 @@ impl Replica {
             && self.rally.is_none()
             && self.local.is_vote_saved()
             && self.regroup.inquiry.as_ref().is_some_and(|inquiry| inquiry.is_done(now, &self.local))
+            // A candidate that is still suspected has its time too, or the two would outbid each other at once.
+            && self.following.as_ref().is_none_or(|it| it.confirmed || it.expected_by.is_none_or(|by| now >= by))
+            // One that has just won may only have yet to hear from those that it still suspects.
+            && !(self.is_hopeful(now) && self.primary.as_ref().is_some_and(|primary| !primary.is_running()))
             // After a power cut the last machine is often only a moment late.
             && (proof != Proof::Gateways || !self.is_hopeful(now) || self.absent_voters(now).is_empty())
         {
@@ -206,7 +210,9 @@ impl Replica {
         let term = backed
             .map(|it| it.next_for(self.local.config.id.number()))
             .fold(Term(latest.0 + step), Term::max);
-        (is_valid_term(term) && Timeline::of(term) == Timeline::of(latest)).then_some(term)
+        // Half of a timeline's terms are kept for elections, which must never run into the next.
+        let limit = Timeline::of(latest).first_term().0 + (1 << (Term::BITS - 1));
+        (term.0 < limit).then_some(term)
     }
 
     fn pursue_rally(&mut self, now: Moment) {

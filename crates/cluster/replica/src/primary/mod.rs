@@ -192,7 +192,9 @@ impl Primary {
         self.enlist(local, local.log().last().index + 1);
         // It may have been deposed, or its group may have gone on from old disks. Either way nothing more gets out.
         let is_overtaken = local.overtaken().is_some();
-        if !is_overtaken {
+        if is_overtaken {
+            local.settle(self.running);
+        } else {
             self.commit(now, local);
         }
         self.judge(now, local);
