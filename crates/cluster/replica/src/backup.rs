@@ -110,6 +110,9 @@ impl Replica {
         }
 
         self.following.take_if(|following| following.leader != from || !following.confirmed);
+        if self.following.is_none() {
+            self.regroup.note_new_leader();
+        }
         let following = self.following.get_or_insert_with(|| Following {
             confirmed: true,
             matched: if local.is_foreign() { 0 } else { local.consensus.committed() },

@@ -54,6 +54,11 @@ impl Regroup {
         self.heard.remove(&node);
     }
 
+    /// It may still be suspected, and must have its time before anyone rallies without it.
+    pub fn note_new_leader(&mut self) {
+        self.leaderless_since = None;
+    }
+
     pub fn trusts_disks(&self, now: Moment) -> bool {
         self.trusted_until.is_some_and(|until| now < until)
     }
