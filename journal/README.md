@@ -126,3 +126,126 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [What other people's tests found in the new sandbox](failures-conformance.md). An `epoll_wait` that reported too little, and a fault that only a release build repeated.
 - [Failures found by reading](failures-review.md). State that was missing from an epoch, and a machine's faults that passed for the program's.
 - [What an independent check of the second design found](failures-second-design.md). Three checks: the long stalls, mended and not, and answers lost to a rolled-back disk.
+
+## Single bugs
+
+Each says how it showed, its cause, its fix, its test and what it cost. See also [what they cost together](cost-of-the-fixes.md).
+
+### Still open
+
+- [A failover beside a far backup that is copying takes over 3 s](bug-far-backup-that-copies.md).
+- [After a power cut, a busy service needs over 3 s for what has piled up](bug-backlog-after-outage.md).
+- [`run` can pick the address of a service that the control plane has not heard of](bug-address-of-an-unheard-service.md).
+- [A little loss on a long path stalls a busy service](bug-long-lossy-path.md).
+- [A system file that is first opened after a move comes from the new machine](bug-late-system-file.md).
+- [A stray write to our kernel can be committed](bug-stray-write.md).
+- [One client's fatal input holds the service for all](bug-fatal-input.md).
+- [A slow disk beside a lost copy stalled Redis for 14 s](bug-slow-disk-window.md).
+- [A thousand connections stall a forking server](bug-forking-flood.md).
+- [A connection that a saving child holds ends late](bug-close-behind-a-child.md).
+- [Stalls of over 3 s with no known cause](bug-unexplained-stalls.md).
+- [A Java server that has just started falls behind](bug-young-java.md).
+- [New clients once waited 60 s for a service that was protected](bug-late-second-load.md).
+
+### Replication, and going on after a loss
+
+- [One rolled-back disk and two drains lost confirmed saves](bug-one-old-disk-and-drains.md).
+- [An old disk beside an empty or old one forked the history, though there was proof](bug-two-bad-disks.md).
+- [A backup acknowledged a history that contradicted what it had committed](bug-unnoticed-fork.md).
+- [An order to recover that had failed struck later, and overwrote better copies](bug-stale-order-to-recover.md).
+- [A service that had lost two machines for good could never be recovered](bug-recover-from-one-copy.md).
+- [`--trust-disks` on an old disk, and `recover` beside a living majority, went ahead though a gateway knew better](bug-orders-that-a-gateway-contradicts.md).
+- [Two replicas rallied against each other after a power cut](bug-two-rallies.md).
+- [Two sound voters could not fail over without etcd](bug-missed-move.md).
+- [With one machine dead, a second's reboot waited for an operator](bug-reboot-beside-a-dead-machine.md).
+
+### Disks and files
+
+- [Sound replicas could not load their own logs](bug-long-replay.md).
+- [Damage to a log's last batch passed for a torn write](bug-last-batch.md).
+- [A damaged base file was served, replicated and exported](bug-damaged-base-file.md).
+- [One unreadable sector held a service after a power cut](bug-unreadable-sector.md).
+- [A primary whose disk was really full could not be drained, replaced or stopped](bug-really-full-disk.md).
+- [`read` into a mapping passed `--disk` and the file's end](bug-calls-into-mappings.md).
+- [Copies out of a service could kill its primary, or fill its node's disk](bug-copies-out.md).
+- [Many base files stalled clients, and rebuilds were given up](bug-many-base-files.md).
+
+### Commands and control
+
+- [`apply` restarted services whose files only had new times](bug-apply-restarts-for-times.md).
+- [A wiped or restored etcd cut services off, deleted their copies and gave their addresses away](bug-etcd-behind-the-fleet.md).
+- [`run` and `import` deleted services that had served](bug-run-deletes-served.md).
+- [`update` overwrote files that had been renamed, linked or copied in](bug-update-overwrites-moved-files.md).
+- [An interrupted `update` was carried out by half](bug-update-by-half.md).
+- [`cp` and `export` of a holding service took an old copy](bug-stale-copy-out.md).
+- [A long list of gateways, or one long path, put replicas in a crash loop](bug-orders-too-long.md).
+- [After a large `rm`, a node followed no assignment for minutes](bug-deaf-after-rm.md).
+- [An etcd that was full once stopped all repairs for good](bug-etcd-full-once.md).
+- [Daemons never got through to a slow etcd](bug-slow-etcd-handshakes.md).
+- [Commands that misled, did nothing, or waited in vain](bug-commands-that-mislead.md).
+- [Replicas and daemons that had no place stayed](bug-strays.md).
+
+### TCP and gateways
+
+- [After 4 GiB, a gateway's old segments passed for new](bug-old-segments-after-wrap.md).
+- [An earlier connection's last ACK took another machine's route](bug-stolen-route.md).
+- [A second client with the same address and port could end the first's handshake](bug-foreign-reset.md).
+- [A reset looked like a clean end](bug-reset-reads-as-end.md).
+- [Output went for ever to a gateway that had lost its clients](bug-withdrawn-gateway.md).
+- [A reset that was committed and not released was never sent](bug-lost-reset.md).
+- [A port whose reset died with a gateway could not connect again](bug-refused-port.md).
+- [A service could open only 28,232 connections a minute to one server](bug-outbound-ports.md).
+- [A path MTU under 576 hung a download](bug-small-path-mtu.md).
+- [A gateway that kept crashing stalled clients for up to 112 s](bug-crashing-gateway.md).
+- [A gateway that was short of CPU collapsed](bug-starved-gateway.md).
+- [A client that paused its reading waited 22 s if a gateway died](bug-closed-window.md).
+- [After a long outage, one lost datagram cost 18 s](bug-lost-replay.md).
+- [Junk from many ports crowded out a client's lost segment](bug-junk-crowds-replay.md).
+- [Late segments made a client forget a gap, and what only its own timer can mend](bug-hidden-gap.md).
+
+### The kernel and memory
+
+- [A store that the host made for the program ended the tracking of its page](bug-host-store-ends-tracking.md).
+- [A call that slept went on with whatever file had got its number](bug-reused-descriptors.md).
+- [A write of over 256 kB could be torn](bug-torn-long-writes.md).
+- [Other threads saw a private mapping of a file half made](bug-half-made-mappings.md).
+- [A patched call could bring back old vector registers](bug-stale-vector-registers.md).
+- [On AMD a handler found the AVX-512 registers in the wrong place](bug-signal-frame-layout.md).
+- [A program that put its gs base back entered the kernel as another carrier](bug-borrowed-gs-base.md).
+- [A stack could grow over a trampoline](bug-trampoline-in-stack.md).
+- [`rdtsc` could raise `SIGSEGV`](bug-rdtsc-faults.md).
+- [A periodic timer that was set in the past lost its phase](bug-timer-loses-phase.md).
+- [A failover to a machine whose clock was ahead ended the program's timeouts](bug-clock-ahead.md).
+- [A lost kick stopped the whole service](bug-lost-kick.md).
+- [`sendfile` and `splice` ignored a socket's timeouts](bug-sendfile-ignores-timeout.md).
+- [A thread that waited for an inheriting mutex ran no handler](bug-inheriting-mutex-takes-no-signal.md).
+- [A blocking write to a pipe failed with `ENOMEM`](bug-pipe-write-out-of-memory.md).
+- [Most of ten processes starved for one `flock`](bug-herd-starves.md).
+- [A long call stalled the other processes](bug-long-call-stalls-others.md).
+- [A short write starved behind long ones](bug-short-write-starves.md).
+
+### Security
+
+- [Any certificate could read and write all of etcd](bug-etcd-rights.md).
+- [One false figure ended every control daemon](bug-false-figures.md).
+- [`cp` out let a program write the operator's other files](bug-copy-out-follows-links.md).
+- [A gateway that had lost etcd believed any node](bug-gateway-trusts-strangers.md).
+- [One replica's forged placement made its neighbours fail over without end](bug-forged-placement.md).
+- [A replica's sparse file ended its daemon at every start](bug-sparse-file-ends-daemon.md).
+- [A replica could hang its daemon, and grow its marker](bug-marker-lock-left-behind.md).
+- [A log that could not be written ended the daemon](bug-shared-log.md).
+- [One service's reports filled etcd, and drove the operator's terminal](bug-reports-fill-etcd.md).
+- [`--connect-to HOST:PORT` opened every UDP port of that host](bug-connect-to-opens-ports.md).
+- [An operator could remove a service with no line in the audit log](bug-unlogged-removal.md).
+- [An export could name another service's files](bug-import-names-others-files.md).
+- [An image's layer could unpack without bound](bug-layer-without-bound.md).
+
+### Checks that could pass a bug
+
+- [On under four cores, twenty fault tests passed whatever happened](bug-tests-that-could-not-fail.md).
+- [A campaign passed though copies differed and commands failed](bug-lenient-campaign.md).
+- [A load passed while its requests waited 6 s](bug-stall-measured-as-silence.md).
+- [No cluster test saw a daemon panic, and none ran what is shipped](bug-unseen-panics.md).
+- [The simulator and the models never tried two bad disks, deletions, or a recovery with machines gone](bug-gaps-in-the-simulator.md).
+- [Tests that had been eased, or did not check what they were cited for](bug-eased-tests.md).
+- [Tests that failed by chance, or could hang](bug-chance-failures.md).

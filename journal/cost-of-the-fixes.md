@@ -1,0 +1,21 @@
+# What the fixes of the bugs cost, all together
+
+The fixes add checks to the path of every answer: a commit's position in each message to a gateway, checksums of base files, and the age of each packet.
+**No cost stands out of the noise,** which is large. Each bug's own file says what it costs in availability and in formats.
+
+803c1e8 and 41b8ee9 ran in turn, three times each, on a virtual machine with 32 AMD EPYC cores and nothing else to do. Its disk flushed in 0.2 to 0.4 ms.
+
+| | 803c1e8 | 41b8ee9 |
+|---|---|---|
+| Worst service's p99, ms | 42, 75, 80 | 16, 84, 63 |
+| Cores a service | 0.78, 0.78, 0.74 | 0.71, 0.84, 0.80 |
+| Longest wait when a node is killed, s | 1.0, 1.3, 0.5 | 0.5, 1.4, 0.7 |
+| When it is drained, s | 0.4, 1.3, 0.4 | 0.3, 2.6, 0.8 |
+| After a power cut: a threaded server, s | 2.9, 2.3, 3.4 | 4.0, 3.4, 3.3 |
+| Redis | 4.2, 3.2, 4.7 | 6.2, 4.3, 4.3 |
+| A forking server | 8.8, 7.4, 9.7 | 12.1, 8.8, 8.8 |
+
+The first four rows are a full machine's, from `understudy bench machine --test steady,kill,drain`. In the last three, three services of 200 MB under 4,000 requests a second
+share eight cores, all their machines lose power for 15 s, and a wait counts from its return. Those waits are [an open bug](bug-backlog-after-outage.md).
+
+The ranges overlap in every row. The drain's and the power cut's lean the wrong way, by up to a second in the median, and three runs can't tell whether that is real.
