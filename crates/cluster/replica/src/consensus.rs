@@ -86,9 +86,13 @@ impl Consensus {
         self.knows_leader = true;
     }
 
-    /// Gives the vote of a new term outside an ordinary election.
+    pub fn may_pledge(&self, term: Term) -> bool {
+        term > self.term || (term == self.term && self.vote.is_none() && !self.knows_leader)
+    }
+
+    /// Gives a term's vote outside an ordinary election.
     pub fn pledge(&mut self, term: Term, candidate: ReplicaId) {
-        assert!(term > self.term, "a term has one vote");
+        assert!(self.may_pledge(term), "a term has one vote");
         self.step_down(term);
         self.vote = Some(candidate);
     }

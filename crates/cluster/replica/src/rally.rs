@@ -252,7 +252,8 @@ impl Replica {
     }
 
     pub(crate) fn on_rally(&mut self, now: Moment, from: Member, term: Term, last: Position) {
-        if term > self.local.term() && last >= self.last() {
+        // Word of the term may have come ahead of the rally.
+        if self.local.consensus.may_pledge(term) && last >= self.last() {
             self.pledge(now, term, from);
             self.following = Some(Following::awaiting(from, term, now + CANDIDACY));
         }

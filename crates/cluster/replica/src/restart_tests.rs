@@ -8,6 +8,7 @@ use wire::{Durability, NodeId, ServiceId, Term};
 
 use crate::entry::{Kind, encode};
 use crate::membership::{Member, Membership};
+use crate::message::{Ack, Body};
 use crate::{
     Action, Config, Desired, Entry, Epoch, Holding, Input, Limits, Message, Position, Replica, ReplicaId,
     Role, Saved,
@@ -217,4 +218,18 @@ fn an_operators_word_for_the_disks_does_not_outlast_its_command() {
     group.replicas[1].as_mut().unwrap().trust_disks(group.now).unwrap();
     group.wait(crate::ORDER_LASTS);
     assert_eq!(group.holding(1), Some(Holding::AwaitingReturn(vec![node(2)])));
+}
+
+#[test]
+fn a_primary_that_a_candidates_term_has_deposed_still_pledges_to_its_rally() {
+    let mut group = Group::of_three();
+    let (candidate, primary) = (ReplicaId::new(99), group.replicas[0].as_mut().unwrap());
+    let (term, last) = (Term(primary.status().term.0 + 1), primary.last());
+    for body in [Body::Ack(Ack { term, ..Ack::default() }), Body::Rally { term, last }] {
+        primary.handle(
+            group.now,
+            Input::Peer { from: node(1), message: Message { from: candidate, to: None, body } },
+        );
+    }
+    assert_eq!(primary.local.consensus.vote(), Some(candidate));
 }

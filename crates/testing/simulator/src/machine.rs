@@ -331,7 +331,7 @@ impl World {
         let now = self.machines[index].clock.read(self.now);
         self.lie_in_wait(index, &action);
         if let Action::Append(entry) = &action
-            && self.oracle.is_opening(entry.term)
+            && self.oracle.is_opening(entry.term, entry.index)
         {
             self.note_opening(index, entry.term);
         }

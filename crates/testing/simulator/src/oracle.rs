@@ -1,6 +1,6 @@
 //! Knows every epoch that was ever cut, and checks the safety promises against what really happened.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use replica::Start;
 use wire::{Durability, Term};
@@ -37,7 +37,8 @@ pub struct Oracle {
     visible: EpochId,
     /// Epochs that an operator sees as soon as any replica takes them for committed.
     pub reported: BTreeSet<EpochId>,
-    opened: BTreeSet<Term>,
+    /// Each term's first index.
+    opened: BTreeMap<Term, u64>,
     /// Terms that began without something that was seen by then.
     opened_after_loss: BTreeSet<Term>,
     promoted: BTreeSet<Term>,
@@ -58,7 +59,7 @@ impl Oracle {
             epochs: vec![Epoch::default()],
             visible: EpochId::default(),
             reported: BTreeSet::new(),
-            opened: BTreeSet::new(),
+            opened: BTreeMap::new(),
             opened_after_loss: BTreeSet::new(),
             promoted: BTreeSet::new(),
             excused: Vec::new(),
@@ -127,9 +128,12 @@ impl Oracle {
         self.require(image == Some(self.epoch(epoch).parent), "an epoch was applied to the wrong image");
     }
 
-    /// Whether an entry of this term is the first that any replica writes.
-    pub fn is_opening(&mut self, term: Term) -> bool {
-        self.opened.insert(term)
+    /// Whether an entry of this term is the first that any replica writes. Old disks may begin a term again, earlier.
+    pub fn is_opening(&mut self, term: Term, index: u64) -> bool {
+        let first = self.opened.entry(term).or_insert(u64::MAX);
+        let is_opening = index < *first;
+        *first = index.min(*first);
+        is_opening
     }
 
     /// That entry follows the epoch `tip`. `is_undetectable` is whether nothing could show that more was seen.
@@ -204,7 +208,7 @@ impl Oracle {
     /// A replica takes this epoch for committed.
     pub fn check_report(&mut self, id: EpochId) {
         // A recovery, or a loss that nothing could notice, is judged at its promotion.
-        let timeline = self.opened.last().map_or(0, |term| term.timeline());
+        let timeline = self.opened.last_key_value().map_or(0, |(term, _)| term.timeline());
         if self.excused.iter().any(|(_, tip)| self.descends(*tip, id) && !self.descends(id, self.visible)) {
             return;
         }
