@@ -9,3 +9,4 @@
   `no_answer_is_forgotten_however_many_disks_are_ruined`, and `rally::each_rule_of_the_rally_is_needed`, which finds the loss again when an empty disk counts.
 - **Cost.** An empty or damaged disk, together with a restart of another copy and of a gateway, now waits for `recover --trust-disks`. The hard state has a tail.
   A voter's disk from before has no name, and counts for seats whose ids have none (`restart_tests::disks_of_the_first_release_*`).
+- **Later.** The cluster test raced a drain against a backup's second of silence, and showed the loss in only one run of five. With a slow disk in place of the pause, it showed it in three of three.

@@ -7,7 +7,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use control::fleet::Scope;
 use control::home::Home;
 use image::bundle;
 use wire::ServiceName;
@@ -74,9 +73,8 @@ pub fn export(home: &Home, ExportArguments { name, file }: ExportArguments) -> R
     let temporary = tempfile::NamedTempFile::new_in(&folder).with_context(cant_write)?;
     let mut into = Gently { file: temporary.as_file(), unsynced: 0 };
     let (node, source) = with_cluster(home, async |cluster| {
-        let survey = cluster.survey(Scope::Service(name)).await?;
         tokio::select! {
-            outcome = cluster.export(&survey.fleet, survey.service(name)?, &mut into) => outcome,
+            outcome = cluster.export(name, &mut into) => outcome,
             _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted, and nothing is written"),
         }
     })?;

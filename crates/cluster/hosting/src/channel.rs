@@ -148,10 +148,11 @@ pub enum Question {
     /// Only a primary answers, once the outcome is committed.
     Operate(OperationId, Operation),
     Details,
-    NextCommit,
-    /// Comes with the pipe to write it to. With no index, it is of all that is [logged](Extent::Logged).
+    /// Only a primary answers, once it has committed one more epoch, and no rally can forget that.
+    Commit,
+    /// Comes with the pipe to write it to. With no position, it is of all that is [logged](Extent::Logged).
     Export {
-        from_index: Option<u64>,
+        at_least: Option<wire::witness::Position>,
     },
     Surviving,
     Recover,
@@ -174,7 +175,7 @@ pub enum Answer {
     Done,
     Logs(Logs),
     Outcome(Outcome),
-    Index(u64),
+    Committed(wire::witness::Position),
     Details(model::Details),
     Surviving(Option<Surviving>),
 }

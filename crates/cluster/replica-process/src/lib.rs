@@ -236,6 +236,7 @@ impl Process {
 
         self.peers.fetch_blobs(&mut self.replica, &self.daemon.channel)?;
         self.service.serve_files(&self.replica, &self.daemon.channel)?;
+        self.service.answer_commits(&self.replica, &self.daemon.channel)?;
         self.heap_trim.trim_if_quiet(now);
         self.report()
     }

@@ -8,8 +8,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use control::health::State;
-use control::status::ServiceStatus;
-use lab::dev::{Action, Layout, Machine, Target};
+use control::status::{NodeState, ServiceStatus};
+use lab::dev::{Action, DiskFault, Layout, Machine, Target};
 
 use crate::harness::{TestCluster, await_value, machine};
 use crate::power::three_nodes;
@@ -143,20 +143,20 @@ fn one_old_disk_and_two_drains_lose_nothing() {
     cluster.lab.save_disk(old).unwrap();
     cluster.await_state("kv", State::Protected);
 
-    // It counts as current for a second more, in which a small service can move.
-    strike(&cluster, Action::Pause, [lagging]);
-    strike(&cluster, Action::Isolate, [lagging]);
+    // It counts as current, and yet a move can end before it has stored any of that.
+    cluster.lab.set_disk_fault(lagging, Some(DiskFault::Slow(900))).unwrap();
     let mut commands = vec![drain(drained)];
-    wait_at_most(Duration::from_secs(2), &|| !has_replica(drained));
+    wait_at_most(Duration::from_secs(3), &|| !has_replica(drained));
+    strike(&cluster, Action::Kill, [lagging]);
+    cluster.lab.set_disk_fault(lagging, None).unwrap();
     counter.count(20);
     cluster.ok(&format!("undrain {drained}"));
-    strike(&cluster, Action::Kill, [old, lagging]);
+    strike(&cluster, Action::Kill, [old]);
     strike(&cluster, Action::Pause, [newcomer]);
     commands.push(drain(newcomer));
     wait_at_most(Duration::from_secs(2), &|| has_replica(drained));
 
     cluster.lab.roll_back_disk(old).unwrap();
-    strike(&cluster, Action::Heal, [lagging]);
     cluster.lab.fault(Action::Restart, &[Target::Gateways, old.into(), lagging.into()]).unwrap();
     wait_at_most(Duration::from_secs(4), &|| cluster.status("kv").state != State::Holding);
     strike(&cluster, Action::Resume, [newcomer]);
@@ -168,4 +168,44 @@ fn one_old_disk_and_two_drains_lose_nothing() {
     );
     Counter::resume(&cluster, 25).count(1);
     commands.iter_mut().for_each(|command| _ = command.kill().and_then(|()| command.wait()));
+}
+
+#[test]
+fn a_copy_that_the_service_went_on_without_is_not_exported() {
+    let cluster = three_nodes();
+    let (mut counter, [forked, old, lagging]) = Counter::start(&cluster);
+    strike(&cluster, Action::Kill, [lagging]);
+    cluster.lab.save_disk(old).unwrap();
+    counter.count(300);
+    strike(&cluster, Action::Kill, [forked, old]);
+    cluster.lab.roll_back_disk(old).unwrap();
+    cluster.lab.fault(Action::Restart, &[Target::Gateways, old.into(), lagging.into()]).unwrap();
+    await_hold(&cluster, "back to compare logs");
+    cluster.ok("recover kv --trust-disks");
+    strike(&cluster, Action::Restart, [forked]);
+    let is_known = |why: &String| why.contains("went on without");
+    await_value(|| cluster.status("kv").reason.unwrap_or_default(), is_known);
+    let said = cluster.ok("export kv kv.export");
+    assert!(!said.contains(&format!("from {forked}")), "{said}");
+}
+
+/// An idle service's backup learns of a commit a second late. By then no gateway is left to record a later one.
+#[test]
+fn an_export_that_has_no_witness_says_so() {
+    let cluster = three_nodes();
+    let (_counter, [primary, _, dead]) = Counter::start(&cluster);
+    strike(&cluster, Action::Kill, [dead]);
+    await_value(|| cluster.lab.nodes().unwrap(), |nodes| nodes.iter().any(|it| it.state != NodeState::Up));
+    let fleet = cluster.fleet();
+    let (service, node) = (fleet.services.values().next().unwrap(), primary.to_string().parse().unwrap());
+    let last = || cluster.as_operator(async |it| it.surviving(&fleet, service, node).await).unwrap().index;
+    let before = last();
+    let mut export = cluster.command("export kv kv.export");
+    let export = export.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    await_value(last, |last| *last > before);
+    thread::sleep(Duration::from_millis(200));
+    cluster.lab.fault(Action::Pause, &[Target::Gateways]).unwrap();
+    let said = String::from_utf8(export.wait_with_output().unwrap().stderr).unwrap();
+    let was_in_time = said.is_empty() && last() > before + 1;
+    assert!(said.contains("changes that no client was told of") || was_in_time, "{said}");
 }

@@ -15,11 +15,12 @@ use image::bundle::Header;
 use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::io::ReaderStream;
+use wire::witness::Position;
 use wire::{NodeId, ServiceId, ServiceName};
 
 use super::blobs::{SLOWEST_UPLOAD, upload_missing};
 use super::launch::unprotected;
-use super::replicas::SLOW_TIMEOUT;
+use super::replicas::{MOST_TRIES, SLOW_TIMEOUT};
 use super::{CALL_TIMEOUT, Cluster, POLL, Source, within};
 use crate::agent::Founding;
 use crate::daemon::{Admission, Wanted};
@@ -31,28 +32,72 @@ const CATCH_UP: Duration = Duration::from_secs(3);
 /// How long an import may get no further. Its first node has a whole image to load and write.
 const STUCK_AFTER: Duration = Duration::from_secs(300);
 
+fn route(service: &Service) -> String {
+    format!("/v1/replicas/{}/export", service.id)
+}
+
 impl Cluster {
     /// Writes a service as it was at one instant since this was called, or if it has no majority, as far as the
     /// best copy has it. Returns whose copy that was. The caller checks what was written.
-    pub async fn export(
+    pub async fn export(&self, name: ServiceName, into: &mut impl Write) -> Result<(NodeId, Source)> {
+        let (source, (node, body)) = self.open_export(name).await?;
+        // The best copy first makes a whole image of its own.
+        let pause = if matches!(source, Source::Primary(_)) { CALL_TIMEOUT } else { SLOW_TIMEOUT };
+        let (mut pieces, broken) = (body.into_data_stream(), || format!("{node} broke off: try again"));
+        while let Some(piece) =
+            timeout(pause, pieces.try_next()).await.with_context(broken)?.with_context(broken)?
+        {
+            into.write_all(&piece)?;
+        }
+        Ok((node, source))
+    }
+
+    /// The instant lies between two commits of one primary. The first has all that clients have been told, and
+    /// the second has a witness, so that the service never goes on without what the export shows.
+    async fn open_export(&self, name: ServiceName) -> Result<(Source, (NodeId, Body))> {
+        let mut trouble = anyhow!("its primary keeps changing");
+        for _ in 0..MOST_TRIES {
+            let survey = self.survey(Scope::Service(name)).await?;
+            let (fleet, service) = (&survey.fleet, survey.service(name)?);
+            let source = self.source(fleet, service).await?;
+            let Source::Primary(primary) = source else {
+                return Ok((source, self.open_copy(fleet, service, source, None).await?));
+            };
+            match self.commit(fleet, service, primary).await {
+                Ok(before) => {
+                    let opened = self.open_copy(fleet, service, source, Some(before)).await?;
+                    match self.commit(fleet, service, primary).await {
+                        Ok(after) if after.term == before.term => return Ok((source, opened)),
+                        Ok(_) => {}
+                        Err(failure) => trouble = failure,
+                    }
+                }
+                Err(failure) => trouble = failure,
+            }
+            sleep(POLL).await;
+        }
+        bail!("can't export {name} ({trouble:#}): see `understudy status {name}`")
+    }
+
+    async fn commit(&self, fleet: &Fleet, service: &Service, primary: NodeId) -> Result<Position> {
+        let ask = async { self.agent(fleet, primary).await?.get(&route(service)).await };
+        tokio::select! {
+            position = within(CALL_TIMEOUT, ask) => Ok(position?),
+            () = self.await_another_primary(service, primary) => bail!("{primary} has stopped answering"),
+        }
+    }
+
+    async fn open_copy(
         &self,
         fleet: &Fleet,
         service: &Service,
-        into: &mut impl Write,
-    ) -> Result<(NodeId, Source)> {
-        let (source, path) =
-            (self.source(fleet, service).await?, format!("/v1/replicas/{}/export", service.id));
-        let (from_index, pause): (Option<u64>, _) = match source {
-            Source::Primary(node) => {
-                (within(CALL_TIMEOUT, self.agent(fleet, node).await?.get(&path)).await?, CALL_TIMEOUT)
-            }
-            // It first makes a whole image of its own.
-            Source::BestCopy { .. } => (None, SLOW_TIMEOUT),
-        };
-        let request = serde_json::to_vec(&from_index)?;
+        source: Source,
+        at_least: Option<Position>,
+    ) -> Result<(NodeId, Body)> {
+        let (route, request) = (route(service), serde_json::to_vec(&at_least)?);
         let open = async |node| {
             let mut agent = self.agent(fleet, node).await?;
-            within(CALL_TIMEOUT, agent.send(Method::POST, &path, request.clone().into())).await
+            within(CALL_TIMEOUT, agent.send(Method::POST, &route, request.clone().into())).await
         };
         let (began, mut trouble) = (Instant::now(), anyhow!("none of its nodes answers"));
         while began.elapsed() < 2 * CATCH_UP {
@@ -63,20 +108,10 @@ impl Cluster {
                 Source::BestCopy { node: best, .. } => best == *node,
             };
             for node in service.holders().filter(is_asked) {
-                let mut pieces = match open(node).await {
-                    Ok(body) => body.into_data_stream(),
-                    Err(failure) => {
-                        trouble = failure.into();
-                        continue;
-                    }
-                };
-                let broken = || format!("{node} broke off: try again");
-                while let Some(piece) =
-                    timeout(pause, pieces.try_next()).await.with_context(broken)?.with_context(broken)?
-                {
-                    into.write_all(&piece)?;
+                match open(node).await {
+                    Ok(body) => return Ok((node, body)),
+                    Err(failure) => trouble = failure.into(),
                 }
-                return Ok((node, source));
             }
             sleep(POLL).await;
         }

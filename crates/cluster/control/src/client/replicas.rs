@@ -20,7 +20,7 @@ const DETAILS_TIMEOUT: Duration = Duration::from_millis(300);
 const LOGS_TIMEOUT: Duration = Duration::from_secs(3);
 /// For calls that may read a whole image from disk.
 pub(super) const SLOW_TIMEOUT: Duration = Duration::from_secs(120);
-const MOST_TRIES: usize = 8;
+pub(super) const MOST_TRIES: usize = 8;
 
 /// The copy that a service's state is read from.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -119,7 +119,7 @@ impl Cluster {
     }
 
     /// A machine that has lost its power ends no connection.
-    async fn await_another_primary(&self, service: &Service, node: NodeId) {
+    pub(super) async fn await_another_primary(&self, service: &Service, node: NodeId) {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
             let Ok(Survey { fleet, .. }) = self.survey(Scope::Service(service.name)).await else { continue };

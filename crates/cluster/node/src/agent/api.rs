@@ -20,6 +20,7 @@ use operations::{Operation, OperationId, Outcome};
 use state::ContentHash;
 use tokio_util::io::{ReaderStream, StreamReader, SyncIoBridge};
 use wire::ServiceId;
+use wire::witness::Position;
 
 use super::{Agent, assignments, reports};
 
@@ -44,7 +45,7 @@ pub fn routes(agent: Agent) -> Routes {
         )
         .route("/v1/replicas/{id}/operations", post(operate))
         .route("/v1/imports", post(import))
-        .route("/v1/replicas/{id}/export", get(next_commit).post(export))
+        .route("/v1/replicas/{id}/export", get(commit).post(export))
         .route("/v1/replicas/{id}/record", get(record))
         .route("/v1/replicas/{id}/samples", get(samples))
         .route("/v1/replicas/{id}/details", get(details))
@@ -152,16 +153,16 @@ async fn samples(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<V
     Ok(Json(agent.samples.of(id.parse().map_err(Failure::refused)?)))
 }
 
-async fn next_commit(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<u64> {
-    agent.answer(move |node| node.next_commit(id.parse()?)).await
+async fn commit(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<Position> {
+    agent.answer(move |node| node.commit(id.parse()?)).await
 }
 
 async fn export(
     State(agent): State<Agent>,
     Path(id): Path<String>,
-    Json(from_index): Json<Option<u64>>,
+    Json(at_least): Json<Option<Position>>,
 ) -> Result<Body, Failure> {
-    Ok(streamed(agent.ask(move |node| node.export(id.parse()?, from_index)).await?))
+    Ok(streamed(agent.ask(move |node| node.export(id.parse()?, at_least)).await?))
 }
 
 /// The body is a line of JSON, and then a snapshot.

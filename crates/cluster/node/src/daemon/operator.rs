@@ -12,6 +12,7 @@ use hosting::folder;
 use model::{Assignment, CpuTime, Details, ReplicaRole, ServiceId, ServiceSpec, Usage};
 use operations::{Operation, OperationId, Outcome};
 use state::ContentHash;
+use wire::witness::Position;
 
 use super::{Node, cpu_time};
 
@@ -32,19 +33,19 @@ impl Node {
         }
     }
 
-    pub fn next_commit(&self, service: ServiceId) -> Result<u64> {
-        match self.0.hosted(service)?.ask(Question::NextCommit, None)? {
-            Answer::Index(index) => Ok(index),
+    pub fn commit(&self, service: ServiceId) -> Result<Position> {
+        match self.0.hosted(service)?.ask(Question::Commit, None)? {
+            Answer::Committed(position) => Ok(position),
             _ => bail!("the replica answered another question"),
         }
     }
 
-    /// A pipe from which the export can be read, if the replica has come as far as `from_index`.
-    pub fn export(&self, service: ServiceId, from_index: Option<u64>) -> Result<File> {
+    /// A pipe from which the export can be read, if the replica has come as far as `at_least`.
+    pub fn export(&self, service: ServiceId, at_least: Option<Position>) -> Result<File> {
         let (reader, writer) = std::io::pipe()?;
         // It only saves system calls.
         let _ = rustix::pipe::fcntl_setpipe_size(&reader, 1 << 20);
-        self.0.hosted(service)?.ask(Question::Export { from_index }, Some(writer.as_fd()))?;
+        self.0.hosted(service)?.ask(Question::Export { at_least }, Some(writer.as_fd()))?;
         Ok(OwnedFd::from(reader).into())
     }
 

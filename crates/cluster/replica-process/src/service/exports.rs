@@ -3,33 +3,59 @@
 use std::fs::File;
 use std::thread;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use hosting::channel::{Answer, Channel};
 use image::Export;
 use model::ServiceSpec;
-use replica::Replica;
+use replica::{Position, Replica};
 
 use super::Service;
+use super::questions::reply;
 use crate::program::records;
 
 const NICENESS: i32 = 19;
 
+pub(super) struct CommitRequest {
+    id: u64,
+    /// The term and the image's index when the request came.
+    asked_after: Position,
+}
+
 impl Service {
-    /// The index of an epoch that will have all that clients have been told so far.
-    pub(super) fn next_commit(&mut self) -> Result<u64> {
+    /// An epoch that is cut on request has a witness.
+    pub(super) fn request_commit(&mut self, id: u64, replica: &Replica) -> Result<()> {
         let program = self.role.program_on(self.node)?;
         program.want_epoch();
-        Ok(program.image().index() + 1)
+        let asked_after = Position { term: replica.status().term, index: program.image().index() };
+        self.commit_requests.push_back(CommitRequest { id, asked_after });
+        Ok(())
+    }
+
+    pub fn answer_commits(&mut self, replica: &Replica, daemon: &Channel) -> Result<()> {
+        while let Some(&CommitRequest { id, asked_after }) = self.commit_requests.front() {
+            let (status, index) = (replica.status(), self.image().settled_index());
+            let answer = if self.program().is_none() || status.term != asked_after.term {
+                Err(anyhow!("{} is no longer the primary", self.node))
+            } else if index > asked_after.index {
+                Ok(Answer::Committed(Position { term: status.term, index }))
+            } else if let Some(why) = status.holding {
+                Err(anyhow!("{why}"))
+            } else {
+                break;
+            };
+            self.commit_requests.pop_front();
+            daemon.send(&reply(id, answer))?;
+        }
+        Ok(())
     }
 
     /// Only begins it, on a copy-on-write view. If it fails later, the reader finds it cut off.
-    pub(super) fn export(&self, from_index: Option<u64>, into: File, replica: &Replica) -> Result<()> {
+    pub(super) fn export(&self, at_least: Option<Position>, into: File, replica: &Replica) -> Result<()> {
         let image = self.image();
-        ensure!(
-            replica.mark().is_some() && Some(image.settled_index()) >= from_index,
-            "{} is behind",
-            self.node
-        );
-        if from_index.is_none() && replica.unsettled_epochs().next().is_some() {
+        // A copy that the service went on without may have a higher index, and has an earlier term.
+        let settled = replica.mark().map(|mark| Position { term: mark.term, index: mark.index });
+        ensure!(settled.is_some() && settled >= at_least, "{} is behind", self.node);
+        if at_least.is_none() && replica.unsettled_epochs().next().is_some() {
             let copy = self.whole_log(replica);
             return self.write_aside(into, || {
                 let image = copy.into_image()?;

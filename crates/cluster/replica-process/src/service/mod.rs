@@ -6,6 +6,7 @@ mod operator;
 mod questions;
 mod whole_log;
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -16,6 +17,7 @@ use sandbox::base::LargeFile;
 use sandbox::{NotStarted, Setup};
 use wire::{NodeId, Term};
 
+use self::exports::CommitRequest;
 use self::files::FilesRequest;
 use crate::program::Program;
 use crate::program::records;
@@ -48,13 +50,14 @@ pub(crate) struct Service {
     /// Why the sandbox last failed here.
     pub program_error: String,
     files_requests: Vec<FilesRequest>,
+    commit_requests: VecDeque<CommitRequest>,
 }
 
 impl Service {
     pub fn new(node: NodeId, assignment: Assignment, blobs: BlobStore, image: Image) -> Self {
-        let (lacks_files, program_error, files_requests) = Default::default();
+        let (lacks_files, program_error, files_requests, commit_requests) = Default::default();
         let role = Role::Backup(Box::new(image));
-        Self { node, assignment, lacks_files, blobs, role, program_error, files_requests }
+        Self { node, assignment, lacks_files, blobs, role, program_error, files_requests, commit_requests }
     }
 
     pub fn image(&self) -> &Image {

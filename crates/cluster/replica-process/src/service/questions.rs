@@ -44,9 +44,12 @@ impl Service {
                 self.operate(id, operation_id, operation)?;
                 return Ok(None);
             }
-            Question::NextCommit => Answer::Index(self.next_commit()?),
-            Question::Export { from_index } => {
-                self.export(from_index, file.context("nowhere to write")?.into(), replica)?;
+            Question::Commit => {
+                self.request_commit(id, replica)?;
+                return Ok(None);
+            }
+            Question::Export { at_least } => {
+                self.export(at_least, file.context("nowhere to write")?.into(), replica)?;
                 Answer::Done
             }
             Question::Details => Answer::Details(self.details()?),
