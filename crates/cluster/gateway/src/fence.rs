@@ -15,13 +15,21 @@ pub(crate) struct Fence {
     session: u64,
     term: Term,
     open_until: Moment,
+    /// The end of the last lease of any term.
+    was_open_until: Option<Moment>,
     /// The lease to ask for. It must outlast the time that a grant takes to come.
     lease: Duration,
 }
 
 impl Fence {
     pub fn new(session: u64) -> Self {
-        Self { session, term: Term::default(), open_until: Moment::default(), lease: SHORTEST_LEASE }
+        Self {
+            session,
+            term: Term::default(),
+            open_until: Moment::default(),
+            was_open_until: None,
+            lease: SHORTEST_LEASE,
+        }
     }
 
     pub fn term(&self) -> Term {
@@ -32,9 +40,9 @@ impl Fence {
         now < self.open_until || sabotage::is(Bug::GatewayIgnoresTerms)
     }
 
-    /// Whether the last lease ran until lately, so that nothing shows its primary to have lost its majority.
+    /// Whether the last lease ran until lately, so that nothing shows the service to have lost its majority.
     pub fn was_open(&self, now: Moment) -> bool {
-        self.open_until > Moment::default() && now < self.open_until + LONGEST_LEASE
+        self.was_open_until.is_some_and(|end| now < end + LONGEST_LEASE)
     }
 
     pub fn stamp(&self, now: Moment) -> Stamp {
@@ -66,6 +74,7 @@ impl Fence {
         }
         let end = made + (stamp.lease() - stamp.lease() / DRIFT);
         self.open_until = self.open_until.max(end);
+        self.was_open_until = self.was_open_until.max(Some(end));
         (now < end).then_some(made)
     }
 }

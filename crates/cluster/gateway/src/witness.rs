@@ -51,7 +51,10 @@ impl Witness {
             return Lineage::Sound;
         }
         // What was recorded after a rally was backed can have reached nobody: its primary had lost its majority.
-        *is_contradicted |= follows.is_some_and(|follows| follows < *committed) && term != backs.term;
+        let is_earlier = |follows: Position| follows < *committed && term != backs.term;
+        // A successor of the primary that lacked it follows a later term, and may still have too short a log.
+        let is_shorter = |follows: Position| follows.index < committed.index && backs.term <= committed.term;
+        *is_contradicted |= follows.is_some_and(|follows| is_earlier(follows) || is_shorter(follows));
         match follows {
             _ if *is_contradicted => Lineage::Forked,
             Some(_) => Lineage::Sound,

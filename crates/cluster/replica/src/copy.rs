@@ -37,7 +37,10 @@ impl Replica {
             ImageState::Copying => return,
             ImageState::Whole if has_base => return self.note_matched(base.index),
             // A rally that did without this replica may have left out the end of its image, which nobody ever saw.
-            ImageState::Whole => base.term.0 >= local.consensus.committed_position().term.0 + TERMS_SKIPPED,
+            // It may have skipped from an earlier term than this replica's last.
+            ImageState::Whole => {
+                base.term.0 >= local.consensus.committed_position().term.0 + TERMS_SKIPPED / 2
+            }
             ImageState::Foreign => true,
         };
         let avoid = self.failed_copies % 2 == 1 || local.suspects(source) || source == local.config.node;
@@ -56,14 +59,26 @@ impl Replica {
         }
     }
 
+    /// Whether the copy that is under way is of any use if it stands for `mark`. Its source may have lost or rolled
+    /// back its disk since it was chosen, and the image that the copy would replace may then be the last good one.
+    pub fn takes_copy(&self, mark: &Mark) -> bool {
+        let (local, position) = (&self.local, Position { term: mark.term, index: mark.index });
+        let is_behind = !local.log().contains(position) && position.index <= local.consensus.committed();
+        local.copying.is_some_and(|order| {
+            (order.from_primary || Timeline::of(position.term) == order.timeline)
+                && !(local.timeline == order.timeline && is_behind)
+        })
+    }
+
     pub(crate) fn on_copied(&mut self, mark: &Mark) {
+        let is_of_use = self.takes_copy(mark);
         let (order, summary) = (self.local.copying.take(), Summary::read(mark));
         // Until it is shown otherwise, nothing is known about the image.
         self.local.spoiled = true;
         self.note_matched(0);
         let (Some(order), Ok(summary)) = (order, summary) else { return };
         let position = summary.position;
-        if !order.from_primary && Timeline::of(position.term) != order.timeline {
+        if !is_of_use {
             return self.on_copy_failed();
         }
         self.observe_term(position.term);
@@ -73,8 +88,6 @@ impl Replica {
         if same_history && local.log().contains(position) {
             // The entries after it may have been acknowledged, so they stay.
             local.consensus.commit_to(position.index);
-        } else if same_history && position.index <= local.consensus.committed() {
-            return self.on_copy_failed();
         } else {
             let (term, vote) = (local.term(), local.consensus.vote());
             let kept = if same_history && !order.whole { local.settled.position.index } else { 0 };

@@ -23,16 +23,24 @@ pub(crate) struct Inquiry {
     since: Moment,
     next_try: Moment,
     answers: BTreeMap<GatewayId, (Moment, Record)>,
+    /// The last answer that told of a lease. Later ones don't undo it: a majority has none while it changes primaries.
+    leased: Option<(Moment, GatewayId)>,
 }
 
 impl Inquiry {
     pub fn new(now: Moment, local: &mut Local, purpose: Purpose) -> Self {
         local.last_question = local.last_question.wrapping_add(1);
         let question = Question { number: local.last_question, purpose };
-        Self { question, since: now, next_try: now, answers: BTreeMap::new() }
+        Self { question, since: now, next_try: now, answers: BTreeMap::new(), leased: None }
     }
 
     pub fn advance(&mut self, now: Moment, local: &mut Local) {
+        // While this replica was held up, it asked nothing and read nothing. That time counts against no gateway.
+        let late = now - self.next_try;
+        let answered = self.answers.values_mut().map(|(at, _)| at);
+        let leased = self.leased.iter_mut().map(|(at, _)| at);
+        answered.chain(leased).chain([&mut self.since]).for_each(|at| *at = *at + late);
+        self.leased.take_if(|(at, _)| now >= *at + ANSWER_LASTS);
         self.answers.retain(|_, (at, _)| now < *at + ANSWER_LASTS);
         if now >= self.next_try {
             self.next_try = now + ((now - self.since) / 4).clamp(FIRST_INTERVAL, LAST_INTERVAL);
@@ -54,6 +62,7 @@ impl Inquiry {
     pub fn on_answer(&mut self, now: Moment, local: &mut Local, gateway: GatewayId, record: Record) {
         local.hear_record(gateway, record);
         self.answers.insert(gateway, (now, record));
+        self.leased = record.is_leased.then_some((now, gateway)).or(self.leased);
     }
 
     pub fn has_waited(&self, now: Moment) -> bool {
@@ -71,11 +80,12 @@ impl Inquiry {
             Purpose::Rally { candidacy, .. } => record.backs == candidacy,
             _ => true,
         };
-        let vouches = |gateway| self.answers.get(gateway).is_some_and(|(_, it)| it.is_complete && backs(it));
-        local
-            .consensus
-            .possible_memberships()
-            .all(|it| !it.gateways.is_empty() && it.gateways.iter().all(vouches))
+        let vouches = |gateway: &GatewayId| {
+            self.answers.get(gateway).is_some_and(|(_, it)| it.is_complete && backs(it))
+        };
+        // One that only the node lists may have taken over from all that an old disk knows of.
+        local.consensus.possible_memberships().all(|it| !it.gateways.is_empty())
+            && known_gateways(local).iter().all(vouches)
     }
 
     pub fn backed(&self) -> impl Iterator<Item = Candidacy> {
@@ -84,7 +94,7 @@ impl Inquiry {
 
     /// A gateway whose primary has a majority.
     pub fn leased(&self) -> Option<GatewayId> {
-        self.answers.iter().find(|(_, (_, record))| record.is_leased).map(|(gateway, _)| *gateway)
+        self.leased.map(|(_, gateway)| gateway)
     }
 }
 

@@ -1,14 +1,15 @@
-//! Groups that start from disks which the test has written, with no gateways, on a perfect network.
+//! Groups that start from disks which the test has written, with no gateway that answers, on a perfect network.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use state::Moment;
+use wire::witness::TERMS_SKIPPED;
 use wire::{Durability, NodeId, ServiceId, Term};
 
 use crate::entry::{Kind, encode};
 use crate::membership::{Member, Membership};
-use crate::message::{Ack, Body};
+use crate::message::{Ack, Body, LeaderState};
 use crate::{
     Action, Config, Desired, Entry, Epoch, Holding, Input, Limits, Message, Position, Replica, ReplicaId,
     Role, Saved,
@@ -21,6 +22,8 @@ struct Group {
     disks: Vec<Saved>,
     replicas: Vec<Option<Replica>>,
     starts: u64,
+    /// The last commit that a message to a gateway has named.
+    told: u64,
 }
 
 fn node(index: usize) -> NodeId {
@@ -47,7 +50,7 @@ fn disk_of_first_release(entries: &[Entry]) -> Saved {
 impl Group {
     fn start(disks: Vec<Saved>) -> Self {
         let replicas = disks.iter().map(|_| None).collect();
-        let mut group = Self { now: Moment::default(), disks, replicas, starts: 0 };
+        let mut group = Self { now: Moment::default(), disks, replicas, starts: 0, told: 0 };
         (0..group.disks.len()).for_each(|index| group.restart_process(index));
         group.wait(Duration::from_secs(1));
         group
@@ -107,6 +110,7 @@ impl Group {
                             let message = Message::decode(message.encode().concat().into()).unwrap();
                             inputs.push_back((to, Input::Peer { from: node(index), message }));
                         }
+                        Action::ToGateway { message, .. } => self.told = self.told.max(message.committed),
                         Action::Append(entry) => {
                             disk.entries.truncate(entry.index as usize - 1);
                             disk.entries.push(entry);
@@ -232,4 +236,41 @@ fn a_primary_that_a_candidates_term_has_deposed_still_pledges_to_its_rally() {
         );
     }
     assert_eq!(primary.local.consensus.vote(), Some(candidate));
+}
+
+#[test]
+fn gateways_are_told_of_what_an_operator_sees_though_every_voter_has_stored_it_at_once() {
+    let mut group = Group::of_three();
+    let gateways = vec!["g1".parse().unwrap()];
+    group.replicas[0].as_mut().unwrap().handle(group.now, Input::Gateways(gateways));
+    group.wait(Duration::from_secs(20));
+    // This one takes the announcement that is due.
+    group.work(1);
+    let primary = group.replicas[0].as_mut().unwrap();
+    primary.propose(Epoch { payload: vec![7], synced: false, is_reported: true, output: Vec::new() });
+    let index = primary.last().index;
+    group.wait(Duration::from_secs(1));
+    assert_eq!(group.told, index);
+}
+
+/// The old disk in that rally had forgotten the last two terms, so it skipped from before them.
+#[test]
+fn a_copy_that_a_rally_did_without_takes_no_increment() {
+    let mut group = Group::of_three();
+    let backup = group.replicas[1].as_mut().unwrap();
+    let base = Position { term: Term(backup.last().term.0 - 2 + TERMS_SKIPPED), index: 1000 };
+    let leader_state = LeaderState {
+        term: base.term,
+        opening: 500,
+        committed: base.index,
+        floor: base.index,
+        round: 0,
+        leases: Duration::ZERO,
+        isolated: false,
+    };
+    let body = Body::Copy { leader_state, base, source: node(2) };
+    let message = Message { from: ReplicaId::new(99), to: None, body };
+    backup.handle(group.now, Input::Peer { from: node(2), message });
+    let mut actions = std::iter::from_fn(|| backup.poll(group.now));
+    assert!(actions.any(|action| matches!(action, Action::Copy { whole: true, .. })));
 }

@@ -78,7 +78,9 @@ pub enum Holding {
         "{0} knows of later answers than these copies have: bring back the node that has them, or see `understudy recover`"
     )]
     AnswersLost(String),
-    #[error("a copy is missing, and no gateway answers in its place: bring either back")]
+    #[error(
+        "a copy is missing, and no gateway answers in its place: bring either back, or `understudy forget` gateways that were replaced"
+    )]
     NoWitness,
     #[error(
         "its copy has epochs that the service went on without, and is kept: to give them up, drain the node or empty its disk"

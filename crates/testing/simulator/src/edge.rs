@@ -26,6 +26,8 @@ pub struct Edge {
     pub id: GatewayId,
     /// Whether etcd has it.
     pub is_listed: bool,
+    /// Whether a log may list another in its place.
+    pub is_replacement: bool,
     pub gateway: Option<Gateway>,
     pub stopped_since: Option<Moment>,
     /// The machines in its table, which survives a restart.
@@ -46,6 +48,7 @@ impl Edge {
         Self {
             id,
             is_listed: true,
+            is_replacement: false,
             gateway: None,
             stopped_since: None,
             table: Vec::new(),

@@ -115,6 +115,7 @@ impl World {
             }
             Fault::ReplaceGateway(index) => {
                 self.edges[index].id = format!("g{index}-{}", self.now.0).parse().expect("a valid name");
+                self.edges[index].is_replacement = true;
                 self.spread_placement();
                 self.inflict(Fault::KillGateway(index))
             }

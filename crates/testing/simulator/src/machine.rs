@@ -53,7 +53,7 @@ pub struct Process {
     /// The settled image. `None` is garbage, from an increment on the wrong basis.
     image: Option<EpochId>,
     /// The number of the copy that is under way, during which the image is torn.
-    copy: Option<u64>,
+    pub copy: Option<u64>,
     source: usize,
     running: Option<Running>,
     /// From gateways, until the budget lets it in.
@@ -254,6 +254,7 @@ impl World {
             }
             Happening::Imported { copy, outcome } => {
                 if process.copy.take_if(|current| *current == copy).is_some() {
+                    let outcome = outcome.filter(|(mark, _)| process.replica.takes_copy(mark));
                     process.image = outcome.as_ref().map_or(process.image, |(_, image)| *image);
                     process
                         .replica

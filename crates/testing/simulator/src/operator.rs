@@ -7,8 +7,10 @@ use state::Moment;
 use wire::Durability;
 
 use crate::Failure;
+use crate::edge::Edge;
 use crate::faults::Fault;
 use crate::machine::MACHINES;
+use crate::oracle::EpochId;
 use crate::scenario::LOOK;
 use crate::world::World;
 
@@ -19,7 +21,10 @@ impl World {
     pub fn has_lost_its_state(&self) -> bool {
         let ruined = self.ruin.count;
         // Gateways stand in for one disk, unless they have lost their own memory.
-        let lacks_proof = ruined > usize::from(self.gateway_started.is_none());
+        let has_had_no_grant = |edge: &Edge| edge.let_out == EpochId::default();
+        let can_vouch = self.gateway_started.is_none()
+            || !self.edges.iter().any(|edge| has_had_no_grant(edge) || edge.is_replacement);
+        let lacks_proof = ruined > usize::from(can_vouch);
         let is_excused = |holding| match holding {
             Holding::MemoryLost => self.lost_memory && self.setup.durability == Durability::Memory,
             Holding::DisksLost(_) | Holding::AwaitingReturn(_) => lacks_proof,

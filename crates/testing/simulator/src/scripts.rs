@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use replica::{Holding, Input, Refusal};
+use replica::{Holding, Input, Mark, Refusal, Role};
 use sabotage::Bug;
 use wire::traffic::{Inbound, InboundBody, Stamp};
 use wire::{Durability, Term};
@@ -10,6 +10,7 @@ use wire::{Durability, Term};
 use crate::edge::SERVICE_ID;
 use crate::faults::{Damage, Fault, isolation};
 use crate::machine::{Happening, MACHINES};
+use crate::oracle::EpochId;
 use crate::world::World;
 use crate::{Mix, Options};
 
@@ -35,6 +36,11 @@ fn prepared_so(prepare: fn(&mut World), script: fn(&mut World, [usize; 3])) {
     }
 }
 
+fn leave_one_gateway_out(world: &mut World) {
+    (world.edges[1].is_listed, world.setup.reported_share) = (false, 0.0);
+    world.strike([Fault::KillGateway(1)]);
+}
+
 impl World {
     fn strike(&mut self, faults: impl IntoIterator<Item = Fault>) -> Vec<Damage> {
         faults.into_iter().filter_map(|fault| self.inflict(fault)).collect()
@@ -43,6 +49,25 @@ impl World {
     fn boot_and_wait(&mut self, machines: &[usize]) {
         machines.iter().for_each(|index| self.repair(Damage::Down(*index)));
         self.run_for(5 * SECOND).unwrap();
+    }
+
+    /// The service is idle, and the stale copy reaches only the gateways and the spare machines.
+    fn recover_beside_a_majority(&mut self, [primary, backup, stale]: [usize; 3]) {
+        self.is_loaded = false;
+        let across = |near| [stale, 3, 4].into_iter().flat_map(move |far| [(near, far), (far, near)]);
+        self.strike([Fault::Cut([primary, backup].into_iter().flat_map(across).collect())]);
+        self.boot_and_wait(&[stale]);
+        self.order_recovery(stale).unwrap();
+        // It has a second machine, with which it could go on.
+        self.strike([Fault::Drain(primary)]);
+        self.assert_recovery_waits(stale);
+    }
+
+    #[track_caller]
+    fn assert_recovery_waits(&mut self, index: usize) {
+        assert_eq!(self.insist(index, 3 * SECOND), Ok(Ok(())));
+        let holding = self.machines[index].status().unwrap().holding;
+        assert!(matches!(holding, Some(Holding::StillServed(_))), "{holding:?}");
     }
 
     #[track_caller]
@@ -91,11 +116,7 @@ fn what_only_an_operator_has_seen_is_not_forgotten_by_a_majority() {
 
 #[test]
 fn a_new_gateway_lets_nothing_out_that_an_old_disks_gateways_would_not_know_of() {
-    let leave_one_out = |world: &mut World| {
-        (world.edges[1].is_listed, world.setup.reported_share) = (false, 0.0);
-        world.strike([Fault::KillGateway(1)]);
-    };
-    prepared_so(leave_one_out, |world, [primary, backup, lagging]| {
+    prepared_so(leave_one_gateway_out, |world, [primary, backup, lagging]| {
         let cuts = world.strike([isolation(MACHINES, true, true)]);
         world.run_for(SECOND / 10).unwrap();
         world.back_up_disks();
@@ -125,17 +146,8 @@ fn a_gateway_that_was_forgotten_since_an_old_disks_time_vouches_for_nothing() {
 
 #[test]
 fn a_recovery_waits_while_a_gateway_hears_from_a_majority_even_of_an_idle_service() {
-    with_one_left_behind(|world, [primary, backup, stale]| {
-        world.is_loaded = false;
-        let across = |near| [stale, 3, 4].into_iter().flat_map(move |far| [(near, far), (far, near)]);
-        world.strike([Fault::Cut([primary, backup].into_iter().flat_map(across).collect())]);
-        world.boot_and_wait(&[stale]);
-        world.order_recovery(stale).unwrap();
-        // It has a second machine, with which it could go on.
-        world.strike([Fault::Drain(primary)]);
-        assert_eq!(world.insist(stale, 3 * SECOND), Ok(Ok(())));
-        let holding = world.machines[stale].status().unwrap().holding;
-        assert!(matches!(holding, Some(Holding::StillServed(_))), "{holding:?}");
+    with_one_left_behind(|world, machines @ [.., stale]| {
+        world.recover_beside_a_majority(machines);
         world.run_for(replica::ORDER_LASTS + SECOND).unwrap();
         assert_eq!(world.insist(stale, SECOND), Ok(Err(Refusal::Lapsed)));
     });
@@ -184,5 +196,87 @@ fn what_a_gateway_lies_about_the_last_term_of_all_is_undone_by_a_recovery() {
         world.run_for(SECOND).unwrap();
         world.assert_answers_lost(primary);
         world.recover().unwrap();
+    });
+}
+
+#[test]
+fn a_recovery_that_was_held_up_asks_the_gateways_again() {
+    with_one_left_behind(|world, machines @ [.., stale]| {
+        world.recover_beside_a_majority(machines);
+        let pauses = world.strike([Fault::Pause(stale)]);
+        world.run_for(2 * SECOND).unwrap();
+        pauses.into_iter().for_each(|pause| world.repair(pause));
+        world.assert_recovery_waits(stale);
+    });
+}
+
+#[test]
+fn a_gateway_that_missed_the_rally_refuses_its_primarys_successor_too() {
+    with_one_left_behind(|world, all @ [primary, backup, _]| {
+        world.run_for(5 * SECOND).unwrap();
+        world.strike([Fault::RollBack(primary), Fault::RollBack(backup)]);
+        let cuts = world.strike([isolation(MACHINES, true, true), isolation(MACHINES + 1, true, true)]);
+        (world.heeds_oracle, world.is_loaded) = (false, false);
+        world.boot_and_wait(&all);
+        world.strike([Fault::KillProgram(world.primary().unwrap())]);
+        world.run_for(3 * SECOND).unwrap();
+
+        let let_out = world.edges.each_ref().map(|edge| edge.let_out);
+        cuts.into_iter().for_each(|cut| world.repair(cut));
+        world.is_loaded = true;
+        world.run_for(10 * SECOND).unwrap();
+        assert_eq!(world.edges.each_ref().map(|edge| edge.let_out), let_out);
+        world.assert_answers_lost(world.primary().unwrap());
+    });
+}
+
+#[test]
+fn a_gateway_that_was_forgotten_while_it_was_only_cut_off_does_not_vouch_for_its_successor() {
+    prepared_so(leave_one_gateway_out, |world, [primary, backup, lagging]| {
+        let cuts = world.strike([isolation(MACHINES, true, true)]);
+        world.run_for(SECOND / 10).unwrap();
+        world.back_up_disks();
+        (world.edges[0].is_listed, world.edges[1].is_listed) = (false, true);
+        world.repair(Damage::GatewayDown(1));
+        world.spread_placement();
+        world.run_for(4 * SECOND).unwrap();
+        world.strike([Fault::PowerCut(primary), Fault::RollBack(backup), Fault::KillGateway(1)]);
+        world.edges[0].is_listed = true;
+        cuts.into_iter().chain([Damage::GatewayDown(1)]).for_each(|damage| world.repair(damage));
+        world.boot_and_wait(&[backup, lagging]);
+        assert_eq!(world.primary(), None);
+    });
+}
+
+#[test]
+fn a_whole_copy_from_a_source_that_has_just_lost_its_disk_spoils_no_image() {
+    with_one_left_behind(|world, [primary, backup, lagging]| {
+        world.strike([Fault::PowerCut(backup)]);
+        world.boot_and_wait(&[backup]);
+        world.repair(Damage::Down(lagging));
+        for _ in 0..2000 {
+            if let Some(copy) = world.machines[lagging].process.as_ref().and_then(|it| it.copy) {
+                let outcome = Some((Mark::default(), Some(EpochId::default())));
+                world.happen(lagging, Happening::Imported { copy, outcome });
+                world.strike([Fault::PowerCut(primary), Fault::PowerCut(backup)]);
+                (world.gone, world.oracle.saved_data_may_be_lost) = (vec![primary, backup], true);
+                world.run_for(3 * SECOND).unwrap();
+                return world.recover().unwrap();
+            }
+            world.run_for(SECOND / 2000).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_recovery_waits_while_a_living_majority_changes_its_primary() {
+    with_one_left_behind(|world, machines @ [.., stale]| {
+        world.recover_beside_a_majority(machines);
+        for _ in 0..3 {
+            world.restore_time = 2 * SECOND;
+            let primary = (0..2).find(|it| world.machines[*it].status().unwrap().role == Role::Primary);
+            world.strike(primary.map(Fault::KillProgram));
+            world.assert_recovery_waits(stale);
+        }
     });
 }

@@ -99,6 +99,7 @@ impl Import {
         &mut self,
         image: &mut Image,
         links: &mut Links,
+        is_of_use: impl FnOnce(&Mark) -> bool,
         has_blobs: impl FnOnce(&[ContentHash]) -> bool,
     ) -> Result<Progress> {
         self.is_busy = false;
@@ -108,6 +109,7 @@ impl Import {
         {
             self.offer = Some(postcard::from_bytes(&offer)?);
         }
+        ensure!(self.offer.as_ref().is_none_or(|offer| is_of_use(&offer.mark)), "its source has gone back");
         let Some(offer) = self.offer.as_mut().filter(|offer| has_blobs(&offer.blobs)) else {
             return Ok(Progress::Waiting);
         };

@@ -248,7 +248,9 @@ impl Peers {
             return Ok(false);
         };
         let (source, received) = (import.source, import.received);
-        let progress = import.advance(image, &mut self.links, |blobs| self.blob_gate.has_all(source, blobs));
+        let is_of_use = |mark: &_| replica.takes_copy(mark);
+        let progress =
+            import.advance(image, &mut self.links, is_of_use, |blobs| self.blob_gate.has_all(source, blobs));
         counters.copied_bytes += import.received - received;
         match progress {
             Ok(Progress::Waiting) => return Ok(false),

@@ -21,6 +21,9 @@ const LAST_RETRY: Duration = Duration::from_millis(200);
 pub(super) struct Witnesses {
     /// The entries that have none yet.
     waiting: VecDeque<u64>,
+    /// The last that has got one, and the last entry that gateways have been asked to record.
+    last_witnessed: u64,
+    last_asked: u64,
     request: Option<Request>,
     /// What gateways have recorded, each with the round that a quorum must repeat for it to count. A rally asks
     /// only after its voters have left this term, so it will see any record that was made before they repeated that.
@@ -75,7 +78,9 @@ impl Witnesses {
     pub fn limit(&mut self, stored_by_all: u64, confirmed: u64) -> u64 {
         let counting = std::iter::from_fn(|| self.recorded.pop_front_if(|(round, _)| *round <= confirmed));
         let witnessed = counting.map(|(_, index)| index).fold(stored_by_all, u64::max);
-        while self.waiting.pop_front_if(|index| *index <= witnessed).is_some() {}
+        while let Some(index) = self.waiting.pop_front_if(|index| *index <= witnessed) {
+            self.last_witnessed = index;
+        }
         self.waiting.front().map_or(u64::MAX, |index| index - 1)
     }
 
@@ -89,7 +94,10 @@ impl Witnesses {
     pub fn request(&mut self, now: Moment, local: &mut Local) -> Option<(Vec<GatewayId>, bool)> {
         if self.unrecorded(local).is_none() {
             self.request = None;
-            return None;
+            // What every voter has stored waits for no gateway. They are told all the same, in case two disks go back.
+            let is_untold = self.last_witnessed > self.last_asked;
+            self.last_asked = self.last_asked.max(self.last_witnessed);
+            return is_untold.then(|| (fit_to_record(local), false));
         }
         let request = self.request.get_or_insert(Request { since: now, next_try: now });
         if !local.is_due(now, request.next_try) {
@@ -97,6 +105,7 @@ impl Witnesses {
         }
         request.next_try = now + (now - request.since).clamp(FIRST_RETRY, LAST_RETRY);
         local.wake_at(request.next_try);
+        self.last_asked = local.reached;
         Some((fit_to_record(local), now > request.since))
     }
 
