@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use replica::{Action, Config, Desired, Epoch, Input, Limits, Replica, ReplicaId, Saved};
 use state::{Journey, Moment};
-use wire::traffic::{Admitted, Inbound, InboundBody, OutboundBody, Source, Stamp};
+use wire::packet::Headers;
+use wire::traffic::{Admitted, Inbound, InboundBody, OutboundBody, Position, Source, Stamp};
 use wire::{Durability, GatewayId, NodeId, ServiceId, Term};
 
 const SERVICE: [u8; 4] = [10, 200, 0, 1];
@@ -35,6 +36,8 @@ fn gateway(index: usize) -> GatewayId {
 struct Edge {
     /// Whether it says that it has seen the connection.
     knows_connection: bool,
+    /// Where it last saw the client, if the test has shown it that. It then knows no other connection.
+    heard: Option<Position>,
     /// Whether the test, and not the bench, says when it lets packets out.
     is_slow: bool,
     admitted: Admitted,
@@ -109,7 +112,8 @@ impl Bench {
                 edge.admitted.insert(serial);
             }
             OutboundBody::Locate(mut sought) => {
-                sought.retain(|it| it.position.is_none() || edge.knows_connection);
+                let knows = |sought| edge.knows_connection && edge.heard.is_none_or(|it| it.is_near(sought));
+                sought.retain(|it| it.position.is_none_or(knows));
                 if !sought.is_empty() {
                     self.edge_says(index, InboundBody::Claim(sought));
                 }
@@ -136,14 +140,19 @@ impl Bench {
     /// Returns whether the program gets it.
     fn client_sends(&mut self, through: usize, flags: u8, sequence: u32, ack: u32) -> bool {
         let before = self.delivered.len();
-        self.edge_says(through, InboundBody::Packet(segment(CLIENT, SERVICE, flags, sequence, ack, b"")));
+        let (packet, edge) = (segment(CLIENT, SERVICE, flags, sequence, ack, b""), &mut self.edges[through]);
+        edge.heard = Position::of_inbound(&Headers::of(&packet).unwrap()).or(edge.heard);
+        self.edge_says(through, InboundBody::Packet(packet));
         self.wait_ms(1);
         self.delivered.len() > before
     }
 
     /// Returns how many packets each gateway gets, until `then_ms` have passed.
     fn service_sends(&mut self, sequence: u32, ack: u32, data: &[u8], then_ms: u64) -> [usize; 2] {
-        let output = vec![segment(SERVICE, CLIENT, ACK, sequence, ack, data)];
+        self.service_cuts(vec![segment(SERVICE, CLIENT, ACK, sequence, ack, data)], then_ms)
+    }
+
+    fn service_cuts(&mut self, output: Vec<Bytes>, then_ms: u64) -> [usize; 2] {
         self.replicas[0].propose(Epoch { payload: vec![7], synced: false, is_reported: false, output });
         self.wait_ms(then_ms);
         self.edges.each_mut().map(|edge| std::mem::take(&mut edge.packets))
@@ -246,4 +255,45 @@ fn a_gateway_that_is_working_through_its_queue_gets_no_copies() {
         bench.wait_ms(50);
     }
     assert_eq!(bench.edges.each_ref().map(|edge| edge.packets), [0, 0]);
+}
+
+#[test]
+fn a_packet_that_was_lost_far_back_in_a_download_does_not_hold_up_the_rest() {
+    let mut bench = Bench::new(true);
+    bench.edges[0].knows_connection = true;
+    bench.edges[0].is_slow = true;
+    bench.client_sends(0, ACK, 1, 1);
+    assert_eq!(bench.service_sends(1, 1, b"lost", 2), [1, 0]);
+    bench.edges[0].is_slow = false;
+    assert_eq!(bench.service_sends(1, 1, b"lost", 2), [1, 0]);
+
+    // The download goes on at speed, while the primary follows up the first copy.
+    for sequence in (1..=200).map(|step| step << 20) {
+        bench.client_sends(0, ACK, 1, sequence);
+        assert_eq!(bench.service_sends(sequence, 1, b"more", 2), [1, 0], "at {} MiB", sequence >> 20);
+    }
+}
+
+#[test]
+fn a_reset_that_still_seeks_its_way_does_not_hold_up_a_new_connection_between_its_ports() {
+    let mut bench = Bench::new(true);
+    bench.service_cuts(vec![segment(SERVICE, CLIENT, RESET | ACK, 1, 1, b"")], 1);
+    bench.client_sends(0, SYN, FAR, 0);
+    assert_eq!(bench.service_cuts(vec![segment(SERVICE, CLIENT, SYN | ACK, FAR, FAR + 1, b"")], 1), [1, 0]);
+    bench.client_sends(0, ACK, FAR + 1, FAR + 1);
+    bench.edges[0].knows_connection = true;
+    assert_eq!(bench.service_sends(FAR + 1, FAR + 1, b"answer", 1000), [1, 0]);
+}
+
+#[test]
+fn a_reset_which_nothing_would_repeat_is_tried_through_the_other_shared_gateways() {
+    let reset = |ack| vec![segment(SERVICE, CLIENT, RESET | ACK, 1, ack, b"")];
+    for (are_private, tries) in [(false, 1), (true, 0)] {
+        let mut bench = Bench::new(are_private);
+        bench.client_sends(0, ACK, 1, 1);
+        assert_eq!(bench.service_cuts(reset(1), 5000), [1, tries]);
+        // A client whose SYN is refused asks again by itself.
+        bench.client_sends(0, SYN, FAR, 0);
+        assert_eq!(bench.service_cuts(reset(FAR + 1), 5000), [1, 0]);
+    }
 }

@@ -165,7 +165,8 @@ impl Output {
             InboundBody::Claim(claimed) => {
                 // It is there, and yet lacks these: they were lost on the way.
                 if link.is_probed() {
-                    link.take_unconfirmed().into_iter().for_each(|packet| self.route(now, local, packet));
+                    let packets = link.take_unconfirmed();
+                    self.route_again(now, local, packets);
                 }
                 claimed.into_iter().for_each(|sought| self.on_claim(now, local, via, sought));
             }
@@ -227,7 +228,16 @@ impl Output {
     fn stop_waiting(&mut self, now: Moment, local: &mut Local, flow: Flow, id: LinkId) {
         let waiting = self.unrouted.take(flow);
         if let Some(waiting) = waiting.filter(|it| !it.guesses.contains(&id) && it.doubted != Some(id)) {
-            waiting.packets.into_iter().for_each(|packet| self.route(now, local, packet));
+            self.route_again(now, local, waiting.packets);
+        }
+    }
+
+    /// An obsolete packet would make the carrier look like another connection's, and so hold up all behind it.
+    fn route_again(&mut self, now: Moment, local: &mut Local, packets: Vec<Released>) {
+        for packet in packets {
+            if !self.routes.is_obsolete(packet.headers()) {
+                self.route(now, local, packet);
+            }
         }
     }
 
@@ -276,7 +286,8 @@ impl Output {
             Some(Step::GiveUp) => {
                 link.way = None;
                 self.routes.forget(id);
-                link.take_unconfirmed().into_iter().for_each(|packet| self.route(now, local, packet));
+                let packets = link.take_unconfirmed();
+                self.route_again(now, local, packets);
             }
         }
     }

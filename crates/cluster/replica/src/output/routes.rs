@@ -51,6 +51,8 @@ struct Route {
     carrier: Option<Carrier>,
     /// The one before, if the two saw different connections. The service's next packet shows which is real.
     rival: Option<Carrier>,
+    /// Where the service's last packet stood.
+    sent: Option<Position>,
     /// A SYN takes no route from a connection that is there, until the service has answered it.
     opener: Option<Opener>,
     /// What the service's last packet acknowledged, if that was a SYN-ACK and its way was no mere guess.
@@ -70,7 +72,7 @@ pub(super) struct Opener {
 #[derive(Default)]
 pub(super) struct Choice {
     pub link: Option<LinkId>,
-    /// The service is asking a silent client again, and other gateways may reach that client better.
+    /// The service is asking a silent client again, or saying its last word, and other gateways may reach that client better.
     pub is_doubtful: bool,
     /// An opener that this packet shows to have come too late.
     pub too_late: Option<Opener>,
@@ -85,11 +87,13 @@ impl Route {
     fn choose(&mut self, now: Moment, headers: &Headers) -> Choice {
         let position = Position::of_outbound(headers);
         let answers = |opener: &mut Opener| headers.tcp.is_some_and(|it| it.ack == Some(opener.syn + 1));
-        if let Some(opener) = self.opener.take_if(answers) {
+        let answered = self.opener.take_if(answers);
+        if let Some(opener) = answered {
             (self.carrier, self.rival, self.unanswered) =
                 (Some(Carrier::new(opener.via, position)), None, None);
         }
         if position.is_some() {
+            self.sent = position;
             self.carrier =
                 [self.carrier, self.rival.take()].into_iter().flatten().find(|it| it.is_near(position));
         }
@@ -108,7 +112,9 @@ impl Route {
         let too_late = too_late.and_then(|it| (!std::mem::replace(&mut it.is_refused, true)).then_some(*it));
         let is_repeat =
             headers.tcp.filter(|it| !it.syn && !it.reset).is_some_and(|it| self.note_sent(now, it));
-        Choice { link: Some(via.link), is_doubtful: is_repeat && !via.is_private, too_late }
+        // Any other reset answers a segment, which its client will send again.
+        let is_abort = answered.is_none() && headers.tcp.is_some_and(|it| it.reset && it.ack.is_some());
+        Choice { link: Some(via.link), is_doubtful: (is_repeat || is_abort) && !via.is_private, too_late }
     }
 
     /// Returns whether it is a retransmission or a probe, with nothing from the client in between.
@@ -152,6 +158,12 @@ impl Routes {
         // What the service opens is a new connection, whoever carried the last one between those ports.
         let opens = headers.tcp.is_some_and(|segment| segment.opens());
         Choice { link: choice.link.filter(|_| !opens).or_else(host), ..choice }
+    }
+
+    /// Whether the service has since sent something far from this packet: much later, or of a new connection.
+    pub fn is_obsolete(&self, headers: &Headers) -> bool {
+        let sent = self.flows.get(&headers.outbound_flow()).and_then(|route| route.sent);
+        sent.zip(Position::of_outbound(headers)).is_some_and(|(sent, position)| !sent.is_near(position))
     }
 
     /// Whether the client's segment is of a connection that goes through another gateway than `link`.

@@ -4,7 +4,8 @@
 //! the primary guesses: it tries one that can reach the client's address, and if the client says nothing, all of them.
 //!
 //! A shared gateway may also confirm every packet, and have lost its link to the clients. So when the service asks a
-//! silent client again, and still nothing comes, the other shared gateways are tried in the same way.
+//! silent client again, and still nothing comes, the other shared gateways are tried in the same way. So they are
+//! with the reset of a connection that the service aborts, which it sends only once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
