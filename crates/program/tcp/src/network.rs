@@ -181,9 +181,7 @@ impl Stack {
             _ if opens && (was_reset || ended.is_none_or(|ended| ended.peer_isn != segment.seq)) => {
                 !self.receive_syn(now, route, segment, ended)
             }
-            // The peer has missed our reset, or what came before it.
-            _ if was_reset => !segment.is_reset(),
-            Some(ended) => {
+            Some(ended) if !was_reset => {
                 // Our last ACK may be lost, and what comes again need not be the FIN.
                 if ended.last_ack.is_some() && segment.length() > 0 && !opens && !segment.is_reset() {
                     let ack = Segment::bare(Control::None, ended.next_seq, ended.last_ack);
@@ -192,7 +190,7 @@ impl Stack {
                 false
             }
             // Only a connection's first segment shows its cookie, and this may have overtaken it.
-            None => !segment.is_reset() && redeemed.is_none(),
+            _ => !segment.is_reset() && redeemed.is_none(),
         }
     }
 

@@ -14,6 +14,8 @@ use crate::packet::{Control, Route, Segment};
 
 const LIFETIME: Duration = Duration::from_secs(60);
 const MAX_ENTRIES: usize = 65_536;
+/// A new primary has room for about 25,000 packets whose way it must seek, and live connections need some of that.
+const MAX_REPEATED_RESETS: usize = 20_000;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Ended {
@@ -102,7 +104,8 @@ impl TimeWait {
             let ack = self.resets.get(&key)?;
             Some((route(own, key), Segment::bare(Control::Rst, self.entries[key].next_seq, Some(*ack))))
         };
-        self.by_age.iter().rev().take_while(|(at, _)| latest - *at < LIFETIME).filter_map(reset).collect()
+        let recent = self.by_age.iter().rev().take_while(|(at, _)| latest - *at < LIFETIME);
+        recent.filter_map(reset).take(MAX_REPEATED_RESETS).collect()
     }
 
     pub fn remove(&mut self, route: Route) {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use lab::dev::Layout;
 use lab::load::Plan;
 
-use crate::harness::{PATIENCE, TestCluster, assert_unharmed, await_value, light_load};
+use crate::harness::{PATIENCE, PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load};
 
 /// Says how many bytes it has read, and how many of them were not zero.
 const COUNTER: &str = "
@@ -75,4 +75,25 @@ fn a_gateway_that_flaps_by_the_clock_stalls_no_client() {
     cluster.await_route_via(&[1, 2]);
     load.wait_for_answers(200).unwrap();
     assert_unharmed(load);
+}
+
+/// Linux sends again after about 6.5 s, and then after 13.
+#[test]
+fn a_client_goes_on_soon_after_seconds_with_no_gateway() {
+    const OUTAGE: Duration = Duration::from_millis(7500);
+    let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });
+    cluster.run_redis("kv", "");
+    let mut stream = cluster.connect("kv", 6379);
+    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    cluster.ok("dev fault kill g1");
+    stream.write_all(b"INCR count\r\n").unwrap();
+    thread::sleep(OUTAGE);
+    cluster.ok("dev fault restart g1");
+
+    let (returned, mut answer) = (Instant::now(), [0; 4]);
+    stream.read_exact(&mut answer).unwrap();
+    assert_eq!(&answer, b":1\r\n");
+    let waited = returned.elapsed();
+    let verdict = if waited <= PROMISED_STALL { Ok(()) } else { Err(format!("it waited {waited:.1?} more")) };
+    known_bug::may_show("client-back-off", verdict);
 }

@@ -53,6 +53,23 @@ fn a_client_gets_in_during_a_syn_flood_though_a_long_outage_splits_its_handshake
 }
 
 #[test]
+fn a_cookies_connection_is_not_taken_for_one_that_was_reset_between_its_ports() {
+    let (mut script, id) = Script::connected();
+    script.inject(". 1:3 ack 1");
+    script.stack.close(script.now, id);
+    assert_eq!(answers(&mut script).last().unwrap(), "R. 1 ack 3");
+    flood_with_syns(&mut script);
+    script.peer_isn = 1 << 20;
+    script.inject("S 0");
+    assert_eq!(answers(&mut script), ["S. 0 ack 1"]);
+
+    script.inject(". 4:6 ack 1");
+    assert_eq!(answers(&mut script), [""; 0]);
+    script.inject(". 1:4 ack 1");
+    script.stack.accept(script.listener).unwrap();
+}
+
+#[test]
 fn a_cookie_lasts_while_it_is_held_and_is_given_again_though_there_is_room() {
     let mut script = Script::listening();
     flood_with_syns(&mut script);
@@ -79,7 +96,7 @@ fn a_cookie_opens_one_connection_only() {
     answers(&mut script);
     script.inject(". 1:4 ack 1");
     let (id, _) = script.stack.accept(script.listener).unwrap();
-    // With data unread this resets the connection, which leaves no TIME-WAIT to stop the replay.
+    // With data unread this resets the connection, whose TIME-WAIT does not stop a cookie.
     script.stack.close(script.now, id);
     for wait in [0, 200_000] {
         script.take_over();

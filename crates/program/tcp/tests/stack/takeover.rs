@@ -201,3 +201,25 @@ fn a_reset_that_may_not_have_been_released_is_sent_again() {
     script.inject(". 3 ack 1");
     script.expect(&["R 1"]);
 }
+
+#[test]
+fn the_latest_resets_of_a_crowd_are_sent_again() {
+    const CROWD: u16 = 30_000;
+    let mut script = Script::listening();
+    for port in 1..=CROWD {
+        (script.peer_port, script.own_isn) = (port, 0);
+        let id = script.handshake();
+        script.inject(". 1:3 ack 1");
+        script.stack.close(script.now, id);
+        script.cut();
+    }
+    script.take_over();
+    let mut ports = Vec::new();
+    script.stack.transmit(script.now, &mut |packet| ports.push(u16::from_be_bytes([packet[22], packet[23]])));
+    assert!(ports.iter().copied().take(20_000).eq((CROWD - 19_999..=CROWD).rev()));
+    let left_out = usize::from(CROWD) - ports.len();
+    known_bug::shows(
+        "crowd-of-resets",
+        if left_out == 0 { Ok(()) } else { Err(format!("{left_out} got none")) },
+    );
+}
