@@ -35,7 +35,8 @@ impl Times {
         } else if now >= self.until {
             self.length = LONGEST.min(2 * self.length);
         }
-        self.until = self.until.max(now + self.length);
+        // It was out of the route while it stood still, and the others may need it back.
+        self.until = self.until.max(now + HELD_DOWN_FOR).max(trouble_began + self.length);
     }
 
     fn is_over(&mut self, now: Instant) -> bool {
@@ -83,6 +84,14 @@ mod tests {
         let mut times = Times { last_look: zero, until, length: LONGEST };
         let looks = [50, 250, 650, 850, 1050, 1250].map(|ms| times.is_over(zero + Duration::from_millis(ms)));
         assert_eq!(looks, [true, true, false, false, false, true]);
+    }
+
+    #[test]
+    fn a_long_standstill_counts_towards_the_time_of_a_relapse() {
+        let start = Instant::now();
+        let (mut times, back) = (Times::after_start(start), start + Duration::from_secs(5));
+        let looks = [0, 200, 400, 600].map(|ms| times.is_over(back + Duration::from_millis(ms)));
+        assert_eq!(looks, [false, false, false, true]);
     }
 
     #[test]
