@@ -82,6 +82,10 @@ impl Held {
     pub fn flow(&self) -> Flow {
         self.headers.outbound_flow()
     }
+
+    fn has_expired(&self, now: Moment) -> bool {
+        now >= self.came + HELD_FOR
+    }
 }
 
 /// The replica that packets are sent to.
@@ -316,12 +320,15 @@ impl Forwarder {
         self.held.front().map(|held| &held.packet)
     }
 
-    /// The next packet that may go to a client at `now`, and to which. Without a lease, one is asked for.
-    pub fn admit(&mut self, now: Moment, shared: &mut Shared) -> Option<(Ipv4Addr, Bytes)> {
-        while self.held.pop_front_if(|held| now >= held.came + HELD_FOR).is_some() {
+    pub fn drop_expired(&mut self, now: Moment, shared: &mut Shared) {
+        while self.held.pop_front_if(|held| held.has_expired(now)).is_some() {
             shared.counters.unleased += 1;
         }
-        self.held.front()?;
+    }
+
+    /// The [next output](Self::next_output) and its client, if it may go at `now`. Without a lease, one is asked for.
+    pub fn admit(&mut self, now: Moment, shared: &mut Shared) -> Option<(Ipv4Addr, Bytes)> {
+        self.held.front().filter(|held| !held.has_expired(now))?;
         if !self.fence.is_open(now) {
             self.need_at_once(now, shared);
             return None;

@@ -233,9 +233,11 @@ impl Gateway {
                 return Some(refusal);
             }
             let id = *self.ready.front()?;
-            let Some((to, packet)) =
-                self.with(id, |forwarder, shared| forwarder.admit(now, shared)).flatten()
-            else {
+            let next = self.with(id, |forwarder, shared| {
+                forwarder.drop_expired(now, shared);
+                forwarder.admit(now, shared)
+            });
+            let Some((to, packet)) = next.flatten() else {
                 self.ready.pop_front();
                 continue;
             };

@@ -446,3 +446,20 @@ fn a_gateway_that_is_behind_makes_no_more_work_for_itself() {
     assert_eq!(bench.sent_packets(replica(1)), [request]);
     assert!(bench.output(1, stamp, 1), "a copy draws the client's ACK again");
 }
+
+#[test]
+fn a_packet_that_expires_in_the_middle_of_a_write_lets_no_other_take_its_place() {
+    let mut bench = Bench::new(1);
+    bench.wait_ms(1999);
+    let stamp = bench.stamp(1);
+    let [first, second] = [0, 4].map(|sequence| segment(SERVICE, CLIENT, ACK, sequence, 0, b"ours"));
+    let others = segment(SERVICE, [10, 1, 0, 2], ACK, 0, 0, b"hers");
+    for (came, packet) in [(Moment(0), &first), (Moment(0), &second), (bench.now, &others)] {
+        bench.gateway.note_queued_since(came);
+        bench.primary_says(1, stamp, OutboundBody::Packet { serial: 1, packet: packet.clone() });
+    }
+    assert_eq!(bench.gateway.admit(bench.now), Some(first));
+    let later = bench.now + Duration::from_millis(1);
+    assert_eq!(bench.gateway.admit_if(|| later, |next| next == second), None);
+    assert_eq!(bench.gateway.admit(later), Some(others));
+}
