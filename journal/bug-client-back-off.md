@@ -2,7 +2,7 @@
 
 - **Showed.** The only gateway is down for 7.5 s, and a client sends a request meanwhile. It gets the right answer, but about 6 s after the gateway is back.
 - **Cause.** The request exists only in the client, whose TCP doubles its wait at each try.
-- **Open.** Only the client can send it again. [The guide](../docs/operations.md#routing-to-the-gateways) gives the setting that caps its timer. What we added to that wait is mended: [a hidden gap](bug-hidden-gap.md), and [junk in the replay](bug-junk-crowds-replay.md).
-- **Test.** `returning_gateways::a_client_goes_on_soon_after_seconds_with_no_gateway`, which may fail.
+- **Open.** Only the client can send it again. [The guide](../docs/operations.md#routing-to-the-gateways) gives the setting that caps its timer. In the test a client with that setting has its answer after 0.3 s, and one without it after 5.9 s. What we added to that wait is mended: [a hidden gap](bug-hidden-gap.md), and [junk in the replay](bug-junk-crowds-replay.md).
+- **Test.** `returning_gateways::a_client_goes_on_soon_after_seconds_with_no_gateway`, which asserts the bound for the first, and may fail for the second.
 - **Cost.** None.
 - **Tried in vain.** [No segment hurries](client-timers.md) a client that has backed off. ICMP does, but shows some clients an error.

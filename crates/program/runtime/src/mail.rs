@@ -23,7 +23,12 @@ impl World {
     fn obey(&mut self, mail: Mail) {
         let Self { kernel, host, .. } = self;
         match mail {
-            Mail::Packet(packet, journey) => kernel.deliver(host.now(), packet, journey),
+            Mail::Packet(packet, mut journey, posted) => {
+                // This process may have stood still since.
+                let now = host.now();
+                journey.age = journey.age.saturating_add(now - posted);
+                kernel.deliver(now, packet, journey)
+            }
             Mail::Released { mark, at } => kernel.released(Mark(mark), at),
             Mail::Input(bytes) => kernel.give_input(bytes),
             Mail::Signal(signal) => kernel.signal_program(signal),

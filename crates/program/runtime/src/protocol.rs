@@ -184,7 +184,8 @@ pub struct Boot {
 /// From the supervisor.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Mail<'a> {
-    Packet(#[serde(with = "serde_bytes")] &'a [u8], state::Journey),
+    /// With the moment at which it had the journey's age.
+    Packet(#[serde(with = "serde_bytes")] &'a [u8], state::Journey, Moment),
     Released {
         mark: u64,
         at: Moment,

@@ -23,7 +23,7 @@ mod run;
 mod scrub;
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub use abi::Signal;
 use image::Image;
@@ -122,12 +122,12 @@ impl Sandbox {
 
     /// Takes an IP packet from outside. The kernel gets it when `run` is next called.
     pub fn deliver(&mut self, packet: &[u8]) {
-        self.deliver_after(packet, state::Journey::default());
+        self.deliver_after(Instant::now(), packet, state::Journey::default());
     }
 
     /// As `deliver`, for a packet that has come through a gateway.
-    pub fn deliver_after(&mut self, packet: &[u8], journey: state::Journey) {
-        self.post(&Mail::Packet(packet, journey));
+    pub fn deliver_after(&mut self, now: Instant, packet: &[u8], journey: state::Journey) {
+        self.post(&Mail::Packet(packet, journey, self.clock.moment_of(now)));
     }
 
     /// Resets every connection with the outside. Listeners stay.

@@ -235,7 +235,7 @@ impl Program {
             _ => {}
         }
         if let Some(sandbox) = self.sandbox() {
-            sandbox.deliver_after(packet, journey);
+            sandbox.deliver_after(now, packet, journey);
             self.has_input = true;
         }
     }
