@@ -228,9 +228,49 @@ fn a_port_whose_reset_was_lost_can_be_used_again_through_another_shared_gateway(
             bench.client_sends(0, ACK, 1, 1);
         }
         bench.client_sends(1, SYN, FAR, 0);
-        assert_eq!(bench.service_sends(1, 1, b"", 50), [0, 1]);
+        assert_eq!(bench.service_sends(0, 1, b"", 1000), [1, 0]);
+        bench.client_sends(1, SYN, FAR, 0);
+        assert_eq!(bench.service_sends(0, 1, b"", 50), [0, 1]);
         assert!(bench.client_sends(1, RESET, 1, 0) && !bench.edges[1].was_told_taken);
     }
+}
+
+/// Another machine's SYN comes again and again, and the service answers each with a probe.
+/// Returns whether that machine has got one, and so has ended the connection.
+fn is_ended_by_other_machine(bench: &mut Bench, answered: impl Fn(usize) -> bool) -> bool {
+    (0..20).any(|try_number| {
+        bench.client_sends(1, SYN, FAR, 0);
+        let [_, shown] = bench.service_sends(0, 1, b"", 200);
+        let is_ended = shown > 0 && bench.client_sends(1, RESET, 1, 0);
+        if answered(try_number) {
+            bench.client_sends(0, ACK, 1, 1);
+        }
+        is_ended
+    })
+}
+
+#[test]
+fn behind_shared_gateways_a_client_that_answers_keeps_its_port() {
+    for is_new_primary in [false, true] {
+        let mut bench = Bench::new(false);
+        if !is_new_primary {
+            bench.client_sends(0, ACK, 1, 1);
+        }
+        // Its gateway doesn't claim it, and only one answer arrives.
+        assert!(!is_ended_by_other_machine(&mut bench, |try_number| try_number == 3));
+        assert!(bench.edges[1].was_told_taken);
+    }
+}
+
+#[test]
+fn behind_shared_gateways_a_client_that_is_cut_off_keeps_its_port() {
+    let mut bench = Bench::new(false);
+    bench.client_sends(0, ACK, 1, 1);
+    let is_ended = is_ended_by_other_machine(&mut bench, |_| false);
+    known_bug::shows(
+        "port-clash",
+        if is_ended { Err("another machine's reset was believed".into()) } else { Ok(()) },
+    );
 }
 
 #[test]

@@ -24,11 +24,15 @@ fn run_both(cluster: &TestCluster) -> [Target; 2] {
 }
 
 fn start_own_gateway(cluster: &TestCluster, machine: Machine) {
+    start_gateway(cluster, machine, "--local");
+}
+
+fn start_gateway(cluster: &TestCluster, machine: Machine, options: &str) {
     let (name, network) = (format!("own-{machine}"), cluster.lab.network(machine).unwrap());
     if !cluster.scratch(&name).exists() {
         cluster.ok(&format!("issue gateway {name} --address {} --out {name}", machine.address()));
     }
-    let mut gateway = cluster.command("gateway --local");
+    let mut gateway = cluster.command(&format!("gateway {options}"));
     cluster.lab.spawn(machine, gateway.env("UNDERSTUDY_HOME", cluster.scratch(&name))).unwrap();
     let health = second_port(SocketAddr::new(machine.address().into(), default_port(Role::Gateway)));
     await_value(|| network.within(|| Ok(TcpStream::connect(health)?)), Result::is_ok).unwrap();
@@ -186,6 +190,33 @@ fn clients_on_two_machines_with_one_private_address_are_told_apart() {
     assert!(fs::read_to_string(cluster.lab.log(MACHINES[1])).unwrap().contains("same address and port"));
     publish();
     hear();
+}
+
+#[test]
+fn containers_with_one_address_behind_shared_gateways_are_told_apart() {
+    const MACHINES: [Machine; 2] = [Machine::Control(2), Machine::Control(3)];
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let service = cluster.run_redis("kv", "").address;
+    cluster.connect("kv", 6379);
+    let [first, second] = MACHINES.map(|machine| {
+        // Sockets there may use the address, and yet it is none of the gateway's own.
+        cluster.ok(&format!("dev exec --on {machine} -- ip route add local 192.168.7.0/24 dev lo"));
+        start_gateway(&cluster, machine, "--clients 192.168.7.0/24");
+        let new_socket = || Ok(Socket::new(Domain::IPV4, Type::STREAM, None)?);
+        let socket = cluster.lab.network(machine).unwrap().within(new_socket).unwrap();
+        socket.bind(&SocketAddr::from(([192, 168, 7, 7], 5000)).into()).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket
+    });
+    let ping = |mut stream: &Socket| {
+        stream.write_all(b"PING\r\n").unwrap();
+        stream.read_exact(&mut [0; b"+PONG\r\n".len()]).unwrap();
+    };
+    first.connect_timeout(&service.into(), PATIENCE).unwrap();
+    ping(&first);
+    let refusal = second.connect_timeout(&service.into(), PATIENCE).unwrap_err();
+    assert_eq!(refusal.kind(), io::ErrorKind::ConnectionRefused);
+    ping(&first);
 }
 
 #[test]

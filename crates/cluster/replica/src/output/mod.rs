@@ -155,7 +155,7 @@ impl Output {
                 // What has lain in a gateway says nothing of the way to its client now.
                 if journey.is_late() && self.routes.has_other_carrier(&headers, id) {
                     local.actions.push_back(Action::Deliver(packet, journey));
-                } else if self.routes.heard(&headers, via) {
+                } else if self.routes.heard(now, &headers, via) {
                     self.stop_waiting(now, local, headers.inbound_flow(), id);
                     local.actions.push_back(Action::Deliver(packet, journey));
                 }
@@ -216,6 +216,9 @@ impl Output {
         if let Some(position) = position {
             self.routes.claim_flow(flow, position, via);
         } else if self.unrouted.awaits_carrier(flow) {
+            if self.routes.is_contested(now, flow) {
+                return;
+            }
             let packets = self.unrouted.guess(flow, via);
             return packets.into_iter().for_each(|packet| self.send_packet(now, local, id, packet));
         } else {

@@ -15,6 +15,9 @@ use wire::traffic::Position;
 const ROUTES: usize = 1 << 16;
 /// Bare ACKs that are closer together than this are one answer.
 const ONE_ANSWER: Duration = Duration::from_millis(100);
+/// For this long a connection's client may answer before another's SYN is shown anything. The gateway repeats that
+/// SYN, each copy draws a probe, and Linux answers one of those in 500 ms. The SYN's own timer takes a second.
+const TIME_TO_ANSWER: Duration = Duration::from_millis(900);
 
 /// A gateway's place among the primary's links.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +68,22 @@ struct Route {
 pub(super) struct Opener {
     pub via: Via,
     pub syn: TcpSeqNumber,
+    /// When it first came.
+    since: Moment,
+    /// The connection's own client has been heard since, so this is another machine's.
+    is_second: bool,
     is_refused: bool,
+}
+
+impl Opener {
+    /// Whether it may be from the client that had the connection, and has given that up.
+    fn may_succeed(self, carrier: Option<Carrier>) -> bool {
+        !(self.is_second || self.via.is_private || carrier.is_some_and(|it| it.via.is_private))
+    }
+
+    fn must_wait(self, now: Moment, carrier: Option<Carrier>) -> bool {
+        self.may_succeed(carrier) && now < self.since + TIME_TO_ANSWER
+    }
 }
 
 /// The way for a service's packet.
@@ -97,10 +115,10 @@ impl Route {
             self.carrier =
                 [self.carrier, self.rival.take()].into_iter().flatten().find(|it| it.is_near(position));
         }
-        // Between shared gateways it is one client, which has given up the old connection, and will say so.
-        if let Some((carrier, opener)) = self.carrier.as_mut().zip(self.opener.as_mut())
-            && !(carrier.via.is_private || opener.via.is_private)
-            && !std::mem::replace(&mut opener.is_refused, true)
+        // If the old client stays silent it is the same one, which has given up its connection, and will say so.
+        let successor = self.opener.filter(|it| it.may_succeed(self.carrier));
+        if let Some(opener) = successor.filter(|it| !it.must_wait(now, self.carrier))
+            && let Some(carrier) = &mut self.carrier
         {
             (carrier.via, carrier.is_lost) = (opener.via, false);
         }
@@ -108,7 +126,8 @@ impl Route {
         let is_known = via.is_some() || self.opener.is_some();
         self.handshake = headers.tcp.filter(|it| it.syn && is_known).and_then(|it| it.ack);
         let Some(via) = via else { return Choice::default() };
-        let too_late = self.opener.as_mut().filter(|opener| opener.via.link != via.link);
+        let too_late =
+            self.opener.as_mut().filter(|opener| opener.via.link != via.link && successor.is_none());
         let too_late = too_late.and_then(|it| (!std::mem::replace(&mut it.is_refused, true)).then_some(*it));
         let is_repeat =
             headers.tcp.filter(|it| !it.syn && !it.reset).is_some_and(|it| self.note_sent(now, it));
@@ -133,8 +152,7 @@ impl Route {
     /// handshake may say so through any gateway, and can't use that port again until it is believed.
     fn believes_reset(&self, via: Via, start: TcpSeqNumber) -> bool {
         let mut carriers = [self.carrier, self.rival].into_iter().flatten();
-        let opens_anew = self.opener.is_some_and(|opener| opener.via == via) && !via.is_private;
-        let is_one_client = opens_anew && carriers.clone().all(|it| !it.via.is_private);
+        let is_one_client = self.opener.is_some_and(|it| it.via == via && it.may_succeed(self.carrier));
         carriers.any(|it| it.via.link == via.link) || is_one_client || self.handshake == Some(start)
     }
 }
@@ -166,6 +184,13 @@ impl Routes {
         sent.zip(Position::of_outbound(headers)).is_some_and(|(sent, position)| !sent.is_near(position))
     }
 
+    /// Whether a guess could show the connection to a machine that wants its port, before its own client has answered.
+    pub fn is_contested(&self, now: Moment, flow: Flow) -> bool {
+        self.flows
+            .get(&flow)
+            .is_some_and(|route| route.opener.is_some_and(|it| it.must_wait(now, route.carrier)))
+    }
+
     /// Whether the client's segment is of a connection that goes through another gateway than `link`.
     pub fn has_other_carrier(&self, headers: &Headers, link: LinkId) -> bool {
         let carrier = self.flows.get(&headers.inbound_flow()).and_then(|route| route.carrier);
@@ -175,7 +200,7 @@ impl Routes {
     }
 
     /// Returns whether the client's packet is to be believed.
-    pub fn heard(&mut self, headers: &Headers, via: Via) -> bool {
+    pub fn heard(&mut self, now: Moment, headers: &Headers, via: Via) -> bool {
         let flow = headers.inbound_flow();
         match headers.tcp {
             // This is how a machine answers a segment for a connection that it doesn't have.
@@ -183,13 +208,19 @@ impl Routes {
                 return self.flows.get(&flow).is_some_and(|route| route.believes_reset(via, segment.start));
             }
             Some(segment) if segment.opens() => {
-                let opener = Opener { via, syn: segment.start, is_refused: false };
-                self.flows.entry(flow, Route::default).opener = Some(opener);
+                let (route, syn) = (self.flows.entry(flow, Route::default), segment.start);
+                // A client that gives up sooner than that, and tries anew, must get its port in the end.
+                let earlier = route
+                    .opener
+                    .filter(|it| it.syn == syn || now < it.since + 2 * TIME_TO_ANSWER && !it.is_second);
+                let (since, is_second) = earlier.map_or((now, false), |it| (it.since, it.is_second));
+                route.opener = Some(Opener { via, syn, since, is_second, is_refused: false });
             }
             _ => {
                 let route = self.flows.entry(flow, Route::default);
                 route.carry(Carrier::new(via, Position::of_inbound(headers)));
                 (route.handshake, route.unanswered) = (None, None);
+                route.opener.iter_mut().for_each(|it| it.is_second = true);
             }
         }
         *self.hosts.entry(*flow.client.ip(), || via.link) = via.link;
@@ -243,23 +274,23 @@ mod tests {
     #[test]
     fn a_handshake_can_be_reset_through_any_gateway_until_it_is_complete() {
         let mut routes = Routes::default();
-        routes.heard(&from_client('S', 100, None), OWN);
+        routes.heard(Moment(0), &from_client('S', 100, None), OWN);
         routes.choose(Moment(0), &syn_ack(101));
-        assert!(routes.heard(&from_client('R', 101, None), OTHER));
-        assert!(!routes.heard(&from_client('R', 102, None), OTHER));
+        assert!(routes.heard(Moment(0), &from_client('R', 101, None), OTHER));
+        assert!(!routes.heard(Moment(0), &from_client('R', 102, None), OTHER));
 
-        routes.heard(&from_client('.', 101, Some(1)), OWN);
-        assert!(!routes.heard(&from_client('R', 101, None), OTHER));
+        routes.heard(Moment(0), &from_client('.', 101, Some(1)), OWN);
+        assert!(!routes.heard(Moment(0), &from_client('R', 101, None), OTHER));
     }
 
     #[test]
     fn a_new_primary_believes_the_reset_of_a_handshake_only_once_its_port_is_used_again() {
         let mut routes = Routes::default();
         routes.choose(Moment(0), &syn_ack(101));
-        assert!(!routes.heard(&from_client('R', 101, None), OWN));
+        assert!(!routes.heard(Moment(0), &from_client('R', 101, None), OWN));
 
-        routes.heard(&from_client('S', 5000, None), OWN);
+        routes.heard(Moment(0), &from_client('S', 5000, None), OWN);
         routes.choose(Moment(0), &syn_ack(101));
-        assert!(routes.heard(&from_client('R', 101, None), OWN));
+        assert!(routes.heard(Moment(0), &from_client('R', 101, None), OWN));
     }
 }

@@ -66,6 +66,8 @@ pub(super) struct RoundTrip {
 
 impl RoundTrip {
     pub fn measured(&mut self, sample: Duration) {
+        // A much longer one has spanned an outage. A path that is really so slow shows that again.
+        let sample = sample.min(2 * self.timeout());
         let Some(smoothed) = self.smoothed else {
             *self = Self { smoothed: Some(sample), variation: sample / 2 };
             return;

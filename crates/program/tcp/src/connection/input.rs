@@ -17,7 +17,11 @@ impl Stream<'_> {
             (State::SynSent, _) => return self.input_while_connecting(segment),
             (_, Control::Rst) => self.input_reset(segment),
             (State::SynReceived, Control::Syn) => self.input_second_syn(segment),
-            (_, Control::Syn) => self.ack_now(),
+            (_, Control::Syn) => {
+                // It may be another machine's. A probe shows the primary whether the first is still there.
+                self.unsaved.is_challenged |= segment.seq != self.connection.peer_isn;
+                self.ack_now();
+            }
             _ => self.input_ordinary(segment),
         }
         false

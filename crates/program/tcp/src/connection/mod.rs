@@ -187,6 +187,8 @@ pub(crate) struct Unsaved {
     ack_due: AckDue,
     /// Segments with data since our last ACK.
     arrivals: usize,
+    /// Whether another connection's SYN has come since then.
+    is_challenged: bool,
     /// Until when `TCP_CORK` may hold back a partial segment.
     corked_until: Option<Moment>,
     /// This connection's entry in the stack's timers.
@@ -204,6 +206,7 @@ impl Unsaved {
             autotuning: Autotuning::new(buffers.incoming(id).len() + window),
             ack_due: if owes_ack { AckDue::Now } else { AckDue::Never },
             arrivals: 0,
+            is_challenged: false,
             corked_until: None,
             deadline: None,
         }

@@ -46,10 +46,11 @@ impl Stream<'_> {
         if self.owes_ack() {
             self.emit_acks(window, asked, emit);
         }
-        if self.unsaved.retries.send_probe(mark) {
+        let is_probing = self.unsaved.retries.send_probe(mark);
+        if std::mem::take(&mut self.unsaved.is_challenged) || is_probing {
             // An old sequence number draws an ACK, with the peer's present window.
             emit(&self.segment(Control::None, self.connection.acked - 1, window));
-            asked = true;
+            asked |= is_probing;
         }
         self.connection.announced = self.connection.received;
         self.connection.last_active = self.now;

@@ -353,7 +353,8 @@ fn blind_resets_syns_and_data_are_challenged() {
     for guess in ["R 100", "S 100", ". 1:5 ack 1000", ". 1:5 ack 3000000000"] {
         script.inject(guess);
         script.wait_ms(5);
-        script.expect(&[". 1 ack 1"]);
+        // A SYN also draws a probe, which shows whether the first client is still there.
+        script.expect(if guess == "S 100" { &[". 1 ack 1", ". 0 ack 1"] } else { &[". 1 ack 1"] });
         assert_eq!(script.read(id), Err(Error::WouldBlock));
     }
     script.inject("R 1");
@@ -454,5 +455,30 @@ fn connections_to_one_server_do_not_run_out_of_ports() {
         script.stack.close(script.now, id);
         script.cut();
         script.inject(". 2 ack 2");
+    }
+}
+
+#[test]
+fn an_outage_is_not_taken_for_the_length_of_a_round_trip() {
+    let (mut script, id) = Script::connected();
+    script.write(id, 8000);
+    script.cut();
+    script.release();
+    script.inject(". 1 ack 1001");
+    // The next segment is timed, and is neither the first in flight nor the last. So it is not sent again.
+    script.write(id, 2000);
+    let back = script.now + Duration::from_secs(40);
+    while script.now < back {
+        script.cut();
+        script.release();
+        script.wait_for_timer();
+    }
+    script.inject(". 1 ack 10001");
+
+    script.write(id, 5);
+    for _ in 0..8 {
+        script.expect(&[". 10001:10006 ack 1"]);
+        let waited = script.wait_for_timer();
+        assert!(waited < Duration::from_secs(1), "{waited:?}");
     }
 }

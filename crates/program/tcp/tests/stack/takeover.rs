@@ -124,7 +124,7 @@ fn replaying_an_earlier_connection_does_not_disturb_a_later_one_on_the_same_port
     script.expect(&["S. 0 ack 1"]);
     script.inject(". 1 ack 1");
     old.iter().for_each(|packet| script.stack.receive(script.now, packet));
-    script.expect(&[". 1 ack 1"]);
+    script.expect(&[". 1 ack 1", ". 0 ack 1"]);
     let (id, _) = script.stack.accept(script.listener).unwrap();
     assert_eq!(script.read(id), Err(Error::WouldBlock));
 }
