@@ -10,7 +10,7 @@ use lab::dev::{Action, Machine};
 use lab::load::{Load, Plan};
 use rustix::process::{Signal, kill_process};
 
-use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
+use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load, machine};
 use crate::power::{busy_load, three_nodes};
 
 /// Returns the primary and the backup that are left.
@@ -53,7 +53,9 @@ fn a_replica_that_the_group_needs_is_restarted_in_time_however_often_it_has_died
         load.wait_for_answers(50).unwrap();
         cluster.await_state("jobs", State::Degraded);
     }
-    assert_unharmed(load);
+    // But each connection hears something between two deaths.
+    let report = assert_unharmed(load);
+    assert!(report.total.longest_stall_ms <= PROMISED_STALL.as_millis() as f64, "{report}");
 }
 
 #[test]

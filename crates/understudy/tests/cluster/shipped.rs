@@ -7,7 +7,7 @@ use std::time::Duration;
 use control::health::State;
 use control::status::ServiceStatus;
 use lab::dev::{Action, Layout, Target};
-use lab::load::Plan;
+use lab::load::{Load, Plan};
 
 use crate::harness::{TestCluster, Turn, UNDERSTUDY, assert_unharmed, await_value, stall_verdict_up_to};
 use crate::sizes::{Size, at_both_sizes};
@@ -19,29 +19,34 @@ fn the_release_build_survives_a_crash_a_drain_and_a_power_cut(size: Size) {
     let cluster = TestCluster::of_program(&program, Turn::on(8), layout);
     let jobs = cluster.run_dispatch("jobs", "--durability disk", "--heap 16M --journal /tmp/journal");
     let targets = [jobs, cluster.run_redis("kv", "--durability disk")];
-    let load = cluster.load(&targets, Plan { saves: 0.02, ..size.load() });
-    let settle = || {
-        size.await_flow(&load, 1);
+    let start_load = || cluster.load(&targets, Plan { saves: 0.02, ..size.load() });
+    let settle = |load: &Load| {
+        size.await_flow(load, 1);
         let is_settled = |it: &ServiceStatus| it.state == State::Protected && it.leaving.is_empty();
         await_value(|| cluster.services(), |all| all.iter().all(is_settled));
     };
 
-    settle();
+    let load = start_load();
+    settle(&load);
     let crashed = cluster.status("jobs").primary.unwrap();
     cluster.ok(&format!("dev fault kill {crashed}"));
     size.await_flow(&load, 1);
     cluster.ok(&format!("dev fault restart {crashed}"));
 
-    settle();
+    settle(&load);
     let drained = cluster.status("kv").primary.unwrap();
     cluster.ok(&format!("drain {drained}"));
     assert!(!cluster.status("kv").members.contains(&drained));
+    settle(&load);
+    assert_unharmed(load);
 
-    settle();
+    // A load of its own, so that the known bug excuses nothing above.
+    let load = start_load();
+    settle(&load);
     load.outage_begins();
     cluster.lab.fault(Action::Restart, &[Target::Nodes, Target::Etcd, Target::Control]).unwrap();
     load.outage_ends();
-    settle();
+    settle(&load);
     match size {
         Size::Full => {
             known_bug::may_show("backlog-after-outage", stall_verdict_up_to(Duration::from_secs(20), load))

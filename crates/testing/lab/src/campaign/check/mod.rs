@@ -274,13 +274,12 @@ impl Verdict {
         for machine in &self.run.stuck_drains {
             findings.add(Promise::Drain, self.span.end, format!("the drain of {machine} never ended"));
         }
-        let outages = Vec::from_iter(self.outages.iter().map(|(_, outage)| outage.clone()));
         let mut remarks = Findings::about("the cluster");
         for refusal in &self.run.refusals {
             let asked = &refusal.strike.fault;
             let promise =
                 if matches!(asked, Fault::Drain { .. }) { Promise::Drain } else { Promise::CommandsSucceed };
-            let has_cause = refusals::has_cause(refusal, &self.run.strikes, &outages);
+            let has_cause = refusals::has_cause(refusal, &self.run.strikes, &self.outages);
             let list = if has_cause { &mut remarks } else { &mut findings };
             list.add(promise, refusal.strike.micros.end, format!("{asked} failed: {}", refusal.error));
         }

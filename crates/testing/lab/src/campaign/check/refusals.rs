@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 
+use wire::ServiceName;
+
 use super::servable::AFTERMATH;
 use crate::campaign::record::{Micros, Refusal};
 use crate::campaign::{Fault, Strike};
 use crate::dev::Machine;
 
-/// `outages` are those of any service.
-pub fn has_cause(refusal: &Refusal, strikes: &[Strike], outages: &[Range<Micros>]) -> bool {
+pub fn has_cause(refusal: &Refusal, strikes: &[Strike], outages: &[(ServiceName, Range<Micros>)]) -> bool {
     let Strike { fault: asked, micros } = &refusal.strike;
     let is_near = |other: &Range<Micros>| {
         other.start <= micros.end && micros.start < other.end.saturating_add(AFTERMATH)
@@ -20,8 +21,14 @@ pub fn has_cause(refusal: &Refusal, strikes: &[Strike], outages: &[Range<Micros>
         Machine::Node(_) => needs_nodes,
         Machine::Gateway(_) | Machine::Clients => false,
     };
+    // Any service may have a copy on a drained node.
+    let concerns = |service: &ServiceName| match asked {
+        Fault::Command { words } => words.split([' ', ':']).any(|word| word == service.as_str()),
+        _ => true,
+    };
     let mut faults = strikes.iter().filter(|strike| is_near(&strike.micros));
-    outages.iter().any(is_near) || faults.any(|strike| strike.fault.machines().iter().any(is_needed))
+    outages.iter().any(|(service, outage)| concerns(service) && is_near(outage))
+        || faults.any(|strike| strike.fault.machines().iter().any(is_needed))
 }
 
 #[cfg(test)]
@@ -46,6 +53,13 @@ mod tests {
         assert_eq!(excused(Machine::Etcd(1), 5), [false, false]);
         assert_eq!(excused(Machine::Node(2), 10), [false, true]);
         assert_eq!(excused(Machine::Gateway(1), 10), [false, false]);
-        assert!(has_cause(&command, &[], &[0..SECOND, 9 * SECOND..Micros::MAX]));
+
+        let excused = |service: &str, outage| {
+            let outages = [(service.parse().unwrap(), outage)];
+            [&command, &drain].map(|refusal| has_cause(refusal, &[], &outages))
+        };
+        assert_eq!(excused("kv", 9 * SECOND..Micros::MAX), [true, true]);
+        assert_eq!(excused("kv", 0..SECOND), [false, false]);
+        assert_eq!(excused("jobs", 9 * SECOND..Micros::MAX), [false, true]);
     }
 }
