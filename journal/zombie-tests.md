@@ -32,3 +32,13 @@ process was a backup by then, and most likely relaying. Beside busy loops a back
 
 **No fence failed,** and TCP allows a late packet, so the system is unchanged. The tests now look in the logs for a successor, while they trace and once more after
 pausing the gateway. If there is one they let go and catch that one. What they assert is the same.
+
+## One connection silent for 5 s while others are answered
+
+**Symptom.** Once, at a load average of 120, `a_woken_dispatch_*` failed so. The suspects were the gateway's replay and a client's backoff.
+
+**Cause, as far as it was reproduced.** The program was short of CPU. With 28 busy loops on the test's four cores, 3 runs of 8 failed alike, with silences of 3.2 to 4.6 s. With 14 loops or fewer, none of 16 did.
+In the three silent connections that were read in a capture at the clients, requests went on being acknowledged, and only the answers were missing. `dispatch` answers all that one connection has
+before it turns to the next, so when it falls behind, each connection is silent for a whole round. In those runs, as in the first, the service was reported as overloaded.
+
+`stall` does not hold on a machine that is out of CPU, so neither the system nor the test has changed.
