@@ -81,6 +81,18 @@ TEST(a_thread_that_yields_lets_computing_ones_go_first) {
     CHECK(yields <= 2 * TURNS * SPINNERS);
 }
 
+/* The test above can't tell whether a yield lets one go first or all, since it watches one at a time. */
+TEST(a_thread_that_yields_goes_behind_all_computing_ones) {
+    struct spinner *all = start_spinners(0);
+    for (int round = 0; round < TURNS; round++) {
+        long before[SPINNERS];
+        for (int i = 0; i < SPINNERS; i++) before[i] = all[i].count;
+        for (int i = 0; i < SPINNERS; i++)
+            while (all[i].count == before[i]) yield();
+    }
+    if (sysconf(_SC_NPROCESSORS_ONLN) == 1) CHECK(yields < SPINNERS);
+}
+
 static long nanoseconds(clockid_t clock) {
     struct timespec now;
     CHECK_EQ(clock_gettime(clock, &now), 0);

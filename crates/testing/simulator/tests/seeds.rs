@@ -13,7 +13,7 @@ fn passing(seeds: std::ops::Range<u64>, options: Options) -> Vec<Summary> {
 
 #[test]
 fn every_promise_holds_under_faults() {
-    let runs = passing(0..800, Options::default());
+    let runs = passing(0..1000, Options::default());
     let total = |count: fn(&Summary) -> u64| runs.iter().map(count).sum::<u64>();
     assert!(total(|run| run.promotions) > 2 * runs.len() as u64, "too few failovers to prove anything");
     assert!(

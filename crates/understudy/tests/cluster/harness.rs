@@ -304,7 +304,6 @@ pub fn assert_unharmed(load: Load) -> Report {
 
 /// The same, but too long a stall is returned, for [`known_bug`]. Anything else still fails the test.
 #[track_caller]
-#[allow(dead_code, reason = "only the test of an open bug needs it")]
 pub fn stall_verdict(load: Load) -> Result<(), String> {
     stall_verdict_up_to(PATIENCE, load)
 }

@@ -11,7 +11,7 @@ use lab::load::{Load, Plan, Protocol};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::harness::{
-    PROMISED_STALL, TestCluster, await_flow, await_value, light_load, machine, stall_verdict,
+    PROMISED_STALL, TestCluster, assert_unharmed, await_flow, await_value, light_load, machine, stall_verdict,
 };
 use crate::moves::prepare;
 use crate::sizes::Size;
@@ -144,7 +144,8 @@ fn a_connection_that_a_saving_child_holds_ends_in_time() {
     let cluster = three_nodes();
     let load = busy_redis(&cluster);
     let waited = hang_up(start_saving(&cluster));
-    known_bug::may_show("close-behind-a-child", in_time("the close", waited).and(stall_verdict(load)));
+    assert_unharmed(load);
+    known_bug::may_show("close-behind-a-child", in_time("the close", waited));
 }
 
 #[test]
@@ -184,7 +185,7 @@ fn a_new_load_starts_in_time_after_both_backups_were_paused() {
         cluster.await_state("jobs", State::Holding);
         cluster.ok(&format!("dev fault resume {}", backups[0]));
         load.outage_ends();
-        verdict = verdict.and(stall_verdict(load));
+        assert_unharmed(load);
         cluster.ok(&format!("dev fault resume {}", backups[1]));
     }
     known_bug::may_show("late-second-load", verdict);
@@ -219,12 +220,17 @@ fn an_input_that_fails_the_sandbox_everywhere_holds_up_no_other_client() {
 
 #[test]
 fn a_stray_write_to_the_kernel_is_not_committed() {
-    let cluster = three_nodes();
+    let mut cluster = three_nodes();
+    // The scrub may come upon the write first.
+    cluster.is_sabotaged = true;
     run_reckless(&cluster);
     let mut client = cluster.connect("reckless", 7000);
     assert_eq!(exchange(&mut client, b's').unwrap(), b's');
     kill_the_primary(&cluster, "reckless");
-    let first = char::from(exchange(&mut client, b'r').unwrap());
-    let verdict = if first == 'k' { Ok(()) } else { Err(format!("a pipe gave {first:?} for 'k'")) };
+    let verdict = match char::from(exchange(&mut client, b'r').unwrap()) {
+        'k' => Ok(()),
+        '?' => Err("a pipe gave '?' for 'k'".into()),
+        other => panic!("nobody wrote {other:?}"),
+    };
     known_bug::may_show("stray-write", verdict);
 }

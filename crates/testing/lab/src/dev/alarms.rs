@@ -6,7 +6,7 @@ use super::{Lab, Machine};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Alarm {
-    /// A test build may lose only a thread by it, where a release build loses the process.
+    /// Or an abort. A test build may lose only a thread by a panic, where a release build loses the process.
     Panic,
     /// Between copies. The scrub repairs it, so no client need ever see it.
     Difference,
@@ -14,7 +14,12 @@ pub enum Alarm {
 
 impl Alarm {
     pub fn in_line(line: &str) -> Option<Self> {
-        let signs = [("panicked at", Self::Panic), ("the scrub found", Self::Difference)];
+        let signs = [
+            ("panicked at", Self::Panic),
+            ("memory allocation of ", Self::Panic),
+            ("has overflowed its stack", Self::Panic),
+            ("the scrub found", Self::Difference),
+        ];
         signs.into_iter().find_map(|(words, alarm)| line.contains(words).then_some(alarm))
     }
 }
@@ -30,5 +35,12 @@ impl Lab {
             }
         }
         alarms
+    }
+
+    /// For when its logs are about to be deleted.
+    pub(crate) fn print_first_alarm(&self) {
+        if let Some((_, line)) = self.alarms().first() {
+            eprintln!("in the log of {line}");
+        }
     }
 }

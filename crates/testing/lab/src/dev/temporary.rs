@@ -72,11 +72,8 @@ impl TemporaryLab {
 }
 
 impl Drop for TemporaryLab {
-    /// Its logs are about to be deleted.
     fn drop(&mut self) {
-        if let Some((_, line)) = self.alarms().first() {
-            eprintln!("in the log of {line}");
-        }
+        self.print_first_alarm();
     }
 }
 

@@ -23,7 +23,7 @@ pub use self::cores::Cores;
 use self::disk::Disk;
 pub use self::usage::Usage;
 use super::program::{CommandLine, succeed};
-use crate::dev::{Cgroup, Namespace, Tool, Undertaker, cgroup_of};
+use crate::dev::{Cgroup, Lab, Namespace, Tool, Undertaker, cgroup_of};
 
 /// Enough to copy a large heap on a slow machine.
 pub const PATIENCE: Duration = Duration::from_secs(300);
@@ -127,6 +127,13 @@ pub struct Rig {
     servers: AtomicU8,
     _undertaker: Undertaker,
     folder: TempDir,
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        // Only a protected one has a cluster.
+        Lab::open(&self.home).iter().for_each(Lab::print_first_alarm);
+    }
 }
 
 impl Rig {
