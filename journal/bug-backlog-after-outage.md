@@ -2,8 +2,9 @@
 
 - **Showed.** Two services in `disk` mode at the reference load each, with the whole cluster on eight busy cores: requests waited up to 3.5 s after the machines' return. Campaigns at 200 MB have seen 3.3 to 11.6 s.
 - **Cause.** The images are loaded and old leases run out before anything is answered. The program then has every request of the outage before it, beside the new ones.
-- **Open.** Nothing has been tried since [loading was made faster](restart-and-copy-stalls.md#loading). One lead: until 79a46fd a new primary gave the program its backlog in slices, oldest first,
-  so that no connection waited for all the others. That went without a reason or a measurement.
+- **Open.** Nothing has helped since [loading was made faster](restart-and-copy-stalls.md#loading).
 - **Test.** `shipped::the_release_build_survives_a_crash_a_drain_and_a_power_cut::full_size`. It excuses a wait of up to 20 s around its power cut, the outage included, and nothing else. Its twin `small` excuses nothing.
-  `open_bugs::the_backlog_of_a_power_cut_is_served_in_time` has 200 MB, and the requests of a minute's outage, which it sends in 6 s.
+  `open_bugs::the_backlog_of_a_power_cut_is_served_in_time` has 200 MB, and the requests of a minute's outage, which it sends in 6 s. It excuses 60 s, and sees 11 to 17, those 6 included.
 - **Cost.** Time only: no connection or answer is lost.
+- **Tried in vain.** Until 79a46fd a new primary gave the program its backlog in slices, oldest first. That was put back, and switched on and off in one build, on four cores.
+  The second test waited 21.4 and 15.0 s with it, and 17.2 and 15.9 s without. Four plain failovers at the reference load took 0.37 to 0.55 s with it, and 0.40 to 0.85 s without. So it stays out.

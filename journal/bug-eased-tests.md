@@ -19,7 +19,7 @@
 | `--memory` and `--disk` unchecked after a move | `limits::the_limits_on_memory_and_disk_*` |
 | A repeated `cp`, `kill` or `update` looked like one, and none was interrupted | `life::inside::a_signal_a_copy_and_an_update_*`, `a_copy_that_is_interrupted_*` |
 | No failover to a copy that the scrub had repaired | `scrub::a_failover_to_a_repaired_copy_*` |
+| A yielding thread had 96 yields, and once 15 on one CPU, which its test could not meet: it waited 48 times, for one thread each | 15 again, in a test that waits for all at once (`turns::*goes_behind_all*`) |
 | `whole-epochs` cited a simulation that shows only that nothing panics | It cites the tests of the image and of the ports. |
 
-**Not put back.** `turns.c` allows a yielding thread 96 yields, where it once allowed 15 on one CPU. It takes 48, one for each turn of another thread, and no promise depends on it.
-The pacing of a backlog [went with its test](bug-backlog-after-outage.md).
+**Not put back.** The pacing of a backlog went with its test, and [did not help](bug-backlog-after-outage.md) when it was tried again.

@@ -6,6 +6,6 @@
 - **Fix.** Each replica times its log's flushes, and tells its peers when they take 200 ms or more. The window allows for those of the second quickest disk, up to 500 ms, whatever the bottleneck.
   A service doesn't become heavy while it waits for such a disk. And a log whose small batches take 100 ms writes the large ones twice too, in place of [a second flush](bug-last-batch.md), which had doubled each commit.
 - **Open.** On four crowded cores the test's longest wait was 9.0 s before, 5.9 and 6.9 s with the window alone, and 3.0 and 3.7 s with all. That is the failover, and three or four commits of up to 0.8 s for its backlog.
-- **Test.** `open_bugs::redis_keeps_up_beside_a_lost_machine_and_a_disk_that_is_400_ms_slow`, which excuses the wait; the budget's `a_disk_that_says_how_slow_it_is_gets_the_whole_window`; and the image's `store::a_slow_disk_gets_a_large_batch_twice_and_not_a_second_flush`.
+- **Test.** `open_bugs::redis_keeps_up_beside_a_lost_machine_and_a_disk_that_is_400_ms_slow`, which excuses a wait of up to 7 s; the budget's `a_disk_that_says_how_slow_it_is_gets_the_whole_window`; and the image's `store::a_slow_disk_gets_a_large_batch_twice_and_not_a_second_flush`.
 - **Cost.** A new frame on links, and twice the bytes for a slow disk. A real heavy writer that starts behind such a disk isn't made to give way until the disk recovers, and its output may be held for up to 1.6 s.
 - **Tried in vain.** Raising the aim's limit alone gave 2.8 and 13.2 s. Holding the window open whenever commits are slow works, but lets a heavy writer queue 8 MB on a thin path.

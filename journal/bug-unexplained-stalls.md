@@ -12,5 +12,5 @@
 
 - **Cause.** Not known for the first, second and last. The other two are suspected from the design, and were not looked into.
 - **Open.** None has a known way to be reproduced at a size that `make test` can hold. A seed doesn't fix what real daemons do.
-- **Test.** `open_bugs::redis_answers_in_time_after_a_failover_in_the_middle_of_a_save` is the nearest to the first: it has that program, load and fault, and has not shown it. The other four have no test of their own.
+- **Test.** `open_bugs::redis_answers_in_time_after_a_failover_in_the_middle_of_a_save` is the nearest to the first: it has that program, load and fault, and has not shown it. It excuses 10 s. The other four have no test of their own.
 - **Cost.** None.

@@ -31,7 +31,7 @@ failover's backlog at once, it answered the last connection's oldest request onl
 after a start, packets are given in slices of 256, oldest first. Then a handshake waited for
 the backlog at each of its steps, so a connection's first eight packets pass. With all this, `dispatch` with 2 GB stalled for 2.1 s, and not 4.2;
 with more runnable threads than cores, and without the last change, for 3.3 s. Warming takes 0.7 s of it, half of that on a lock in the host.
-The slices went again in 79a46fd, with their test, and [what that cost](bug-backlog-after-outage.md) was not measured.
+The slices went again in 79a46fd, with their test, which [cost little](bug-backlog-after-outage.md) where it was measured.
 That is still far from the first design's 0.34 s, which had no cold pages, and too near the promise.
 
 The bulk copy is done between two requests, with its windows closed, so no thread can see half a page and nothing can change

@@ -11,7 +11,8 @@ use lab::load::{Load, Plan, Protocol};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::harness::{
-    PROMISED_STALL, TestCluster, assert_unharmed, await_flow, await_value, light_load, machine, stall_verdict,
+    PROMISED_STALL, TestCluster, assert_unharmed, await_flow, await_value, light_load, machine,
+    stall_verdict_up_to,
 };
 use crate::moves::prepare;
 use crate::sizes::Size;
@@ -89,10 +90,10 @@ fn redis_keeps_up_beside_a_lost_machine_and_a_disk_that_is_400_ms_slow() {
     cluster.lab.set_disk_fault(slow, Some(DiskFault::Slow(400))).unwrap();
     await_flow(&load, 1);
     cluster.lab.fault(Action::Kill, &[machine(status.primary.unwrap()).into()]).unwrap();
-    // Not a count of answers, which may hardly come until the disk is mended.
+    // Not a count of answers, which may hardly come until the disk is mended. To wait that long is not excused.
     thread::sleep(Duration::from_secs(8));
     cluster.lab.set_disk_fault(slow, None).unwrap();
-    known_bug::may_show("slow-disk-window", stall_verdict(load));
+    known_bug::may_show("slow-disk-window", stall_verdict_up_to(Duration::from_secs(7), load));
 }
 
 #[test]
@@ -135,7 +136,7 @@ fn the_backlog_of_a_power_cut_is_served_in_time() {
     load.set_rate(0);
     cluster.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
     load.outage_ends();
-    known_bug::may_show("backlog-after-outage", stall_verdict(load));
+    known_bug::may_show("backlog-after-outage", stall_verdict_up_to(Duration::from_secs(60), load));
 }
 
 #[test]
@@ -156,7 +157,7 @@ fn redis_answers_in_time_after_a_failover_in_the_middle_of_a_save() {
     let _client = start_saving(&cluster);
     kill_the_primary(&cluster, "kv");
     await_flow(&load, 5);
-    known_bug::may_show("unexplained-stalls", stall_verdict(load));
+    known_bug::may_show("unexplained-stalls", stall_verdict_up_to(Duration::from_secs(10), load));
 }
 
 #[test]
@@ -168,7 +169,7 @@ fn a_java_server_that_has_just_started_keeps_up() {
     let target = cluster.target("store", Protocol::Redis, 6379);
     let load = cluster.load(&[target], Plan { heap: Some(3 * HEAP), ..requests() });
     await_flow(&load, 8);
-    known_bug::may_show("young-java", stall_verdict(load));
+    known_bug::may_show("young-java", stall_verdict_up_to(Duration::from_secs(20), load));
 }
 
 #[test]
