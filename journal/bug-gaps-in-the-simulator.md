@@ -6,3 +6,5 @@
   watches what an operator sees, and knows the one loss that can't be noticed; and the model `rally`. The toy's timer runs from the release.
 - **Test.** `no_answer_is_forgotten_however_many_disks_are_ruined`, and three deliberate bugs that it must catch.
 - **Cost.** Every seed plays differently than before. Links still ignore the placement.
+- **Later.** A gateway that records nothing was caught by a stale promotion in about one seed of thousands, so a change of timing lost it. A script now plays that order of events.
+  The right to hold after one lost disk no longer counts a restarted gateway that has let something out since.

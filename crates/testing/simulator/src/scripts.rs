@@ -167,6 +167,25 @@ fn an_old_disk_and_an_empty_one_hold_the_service_though_the_gateways_have_restar
 }
 
 #[test]
+fn two_old_disks_hold_the_service_when_only_the_gateways_know_better() {
+    let report_nothing = |world: &mut World| world.setup.reported_share = 0.0;
+    prepared_so(report_nothing, |world, all @ [primary, backup, _]| {
+        // The oracle counts a gateway as silent for some seconds after it has learnt of the service.
+        world.run_for(4 * SECOND).unwrap();
+        world.strike([Fault::RollBack(primary), Fault::RollBack(backup)]);
+        world.boot_and_wait(&all);
+        world.assert_answers_lost(primary);
+    });
+}
+
+#[test]
+#[should_panic = "a stale replica was promoted"]
+fn a_gateway_that_is_no_witness_is_caught() {
+    sabotage::choose(Bug::GatewayForgetsCommits);
+    two_old_disks_hold_the_service_when_only_the_gateways_know_better();
+}
+
+#[test]
 #[should_panic = "a stale replica was promoted"]
 fn a_rally_that_counts_an_empty_disk_is_caught() {
     sabotage::choose(Bug::CountAnyDisk);

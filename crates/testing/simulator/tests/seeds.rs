@@ -43,14 +43,8 @@ fn garbled_messages_cause_no_panic() {
 
 /// The bug must make some seed fail with this complaint.
 fn assert_caught(bug: Bug, complaint: &str) {
-    assert_caught_in(Mix::Usual, bug, complaint);
-}
-
-fn assert_caught_in(mix: Mix, bug: Bug, complaint: &str) {
     sabotage::choose(bug);
-    let is_caught = |seed| {
-        run(seed, Options { mix, ..Options::default() }).is_err_and(|failure| failure.0.contains(complaint))
-    };
+    let is_caught = |seed| run(seed, Options::default()).is_err_and(|failure| failure.0.contains(complaint));
     assert!((0..1000).any(is_caught), "nothing noticed {bug:?}");
 }
 
@@ -91,9 +85,4 @@ fn a_replica_that_keeps_its_vote_on_a_rolled_back_disk_is_caught() {
     sabotage::choose(Bug::KeepVoteOnOldDisk);
     let is_caught = |seed| run(seed, options).is_err_and(|it| it.0.contains("a stale replica was promoted"));
     assert!((0..1000).any(is_caught), "nothing noticed it");
-}
-
-#[test]
-fn a_gateway_that_is_no_witness_is_caught() {
-    assert_caught_in(Mix::OldDisks, Bug::GatewayForgetsCommits, "a stale replica was promoted");
 }
