@@ -9,6 +9,7 @@ use replica::{Input, Role};
 
 use crate::daemon::Daemon;
 use crate::edge::GATEWAYS;
+use crate::files::FileTrouble;
 use crate::machine::{Happening, MACHINES};
 use crate::network::{HOSTS, Weather};
 use crate::world::{Clock, Event, World};
@@ -32,6 +33,7 @@ pub enum Fault {
     Hang(usize, ThreadState),
     SlowDisk(usize, Duration),
     FullDisk(usize),
+    Files(usize, FileTrouble),
     /// One way each.
     Cut(Vec<(usize, usize)>),
     Weather(Weather),
@@ -56,6 +58,7 @@ pub enum Damage {
     Paused(usize),
     SlowDisk(usize),
     FullDisk(usize),
+    Files(usize),
     Cut(Vec<(usize, usize)>),
     Weather,
     GatewayDown(usize),
@@ -83,6 +86,10 @@ impl World {
             Fault::FullDisk(index) => {
                 self.machines[index].disk.is_full = true;
                 Some(Damage::FullDisk(index))
+            }
+            Fault::Files(index, trouble) => {
+                self.set_file_trouble(index, Some(trouble));
+                Some(Damage::Files(index))
             }
             Fault::Pause(host) => Some(self.pause(host, None)),
             Fault::Hang(index, state) => Some(self.pause(index, Some(state))),
@@ -160,6 +167,7 @@ impl World {
                 self.machines[index].disk.is_full = false;
                 self.happen_after(Duration::ZERO, index, Happening::Wake);
             }
+            Damage::Files(index) => self.set_file_trouble(index, None),
             Damage::Cut(links) => links.iter().for_each(|(from, to)| self.network.cut[*from][*to] = false),
             Damage::Weather => self.network.weather = Weather::default(),
             Damage::GatewayDown(index) if self.edges[index].gateway.is_none() => {

@@ -12,6 +12,7 @@ mod disk;
 mod edge;
 mod endings;
 mod faults;
+mod files;
 mod machine;
 mod network;
 mod operator;
@@ -39,6 +40,8 @@ pub struct Options {
     pub garble: bool,
     /// Play only the faults that leave an old disk's marker as the one guard. At random they seldom come together.
     pub tries_markers: bool,
+    /// Storms also bring backlogs of files, and losses of base files.
+    pub troubles_files: bool,
     pub mix: Mix,
 }
 

@@ -19,6 +19,7 @@ use crate::daemon::{self, Daemon};
 use crate::disk::{Disk, Write};
 use crate::edge::SERVICE_ID;
 use crate::faults::Fault;
+use crate::files::{self, FileTrouble};
 use crate::network::Datagram;
 use crate::oracle::EpochId;
 use crate::program::{Program, TICK};
@@ -31,6 +32,7 @@ pub struct Machine {
     pub node: NodeId,
     pub is_on: bool,
     pub disk: Disk,
+    pub file_trouble: Option<FileTrouble>,
     /// Lost with the power.
     pub marker: Option<Marker>,
     pub process: Option<Process>,
@@ -74,6 +76,8 @@ struct Running {
 /// What happens to one process.
 pub enum Happening {
     Input(Input),
+    /// That of its machine has changed.
+    FileTrouble,
     Wake,
     Tick(Term),
     SyncDone(usize),
@@ -87,6 +91,7 @@ impl Machine {
             node: format!("n{index}").parse().expect("a valid name"),
             is_on: true,
             disk: Disk::default(),
+            file_trouble: None,
             marker: None,
             process: None,
             desired: None,
@@ -154,6 +159,7 @@ impl World {
         self.summary.resumptions += u64::from(replica.is_resumed());
         let mut inputs = vec![Input::Gateways(machine.gateways.clone())];
         inputs.extend(machine.desired.clone().map(Input::Desired));
+        inputs.extend(files::inputs(machine.file_trouble));
         machine.is_assigned = true;
         machine.incarnation += 1;
         let verdicts = self.machines.iter().zip(self.machines[index].daemon.verdicts);
@@ -225,6 +231,9 @@ impl World {
         match happening {
             Happening::Input(input @ Input::Gateway { .. }) => process.gathered.push(input),
             Happening::Input(input) => process.replica.handle(now, input),
+            Happening::FileTrouble => {
+                files::inputs(machine.file_trouble).into_iter().for_each(|it| process.replica.handle(now, it))
+            }
             Happening::Wake => _ = process.wake_at.take_if(|at| self.now >= *at),
             Happening::Tick(term) => {
                 let Some(running) = process.running.as_mut().filter(|running| running.term == term) else {

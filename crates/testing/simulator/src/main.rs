@@ -24,18 +24,20 @@ struct Arguments {
     /// Damage messages, and look only for panics.
     #[arg(long)]
     garble: bool,
+    /// Add backlogs of files, and losses of base files, to the storms.
+    #[arg(long)]
+    files: bool,
     /// Which disks the storms may ruin.
     #[arg(long, value_enum, default_value_t)]
     mix: Mix,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, from, replay, garble, mix } = Arguments::parse();
+    let Arguments { seeds, from, replay, garble, files, mix } = Arguments::parse();
     let seeds = replay.map_or(from..from + seeds, |seed| seed..seed + 1);
     let (mut passed, mut failed) = (Vec::new(), 0);
-    for (seed, outcome) in
-        simulator::run_all(seeds, Options { trace: replay.is_some(), garble, mix, ..Options::default() })
-    {
+    let options = Options { trace: replay.is_some(), garble, troubles_files: files, mix, ..Options::default() };
+    for (seed, outcome) in simulator::run_all(seeds, options) {
         match outcome {
             Ok(summary) => passed.push(summary),
             Err(failure) => {

@@ -163,6 +163,9 @@ impl World {
             if self.random.random_bool(0.2) {
                 self.back_up_disks();
             }
+            if self.options.troubles_files {
+                self.trouble_files();
+            }
             let faults = if is_usual { self.draw_fault() } else { self.draw_ruinous_fault() };
             faults.into_iter().for_each(|fault| self.inflict_for_a_while(fault));
             let gap = self.up_to(mean_gap * 2);

@@ -30,6 +30,13 @@ fn no_answer_is_forgotten_however_many_disks_are_ruined() {
 }
 
 #[test]
+fn every_promise_holds_while_images_lag_behind_logs_and_base_files_are_lost() {
+    for mix in [Mix::Usual, Mix::OneDisk] {
+        passing(0..300, Options { troubles_files: true, mix, ..Options::default() });
+    }
+}
+
+#[test]
 fn a_seed_replays_its_run() {
     for seed in 0..10 {
         assert_eq!(run(seed, Options::default()), run(seed, Options::default()));
