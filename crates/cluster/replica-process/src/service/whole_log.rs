@@ -34,13 +34,34 @@ impl WholeLog {
     pub fn into_image(self) -> Result<Image> {
         let mut image = self.settled.into_image()?;
         image.use_blobs(self.blobs.clone());
+        // An epoch whose base file is missing may well have been acknowledged: the file was here when it was logged.
         for (index, epoch) in self.later {
-            // The replica has not acknowledged an epoch whose base files it still waits for.
-            if !image::blobs_needed(&epoch)?.into_iter().all(|blob| self.blobs.contains(blob)) {
-                break;
-            }
             image.apply(index, &epoch)?;
         }
         Ok(image)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use state::{ContentHash, ObjectId};
+
+    use super::*;
+
+    #[test]
+    fn a_base_file_that_is_lost_hides_nothing_that_was_written_after_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut primary, file) = (Image::new().unwrap(), ObjectId(7));
+        primary.need_blob(ContentHash([1; 32]));
+        let mut later = vec![(1, primary.cut(1).into())];
+        primary.create_file(file, None).unwrap();
+        primary.write(file, 0, b"confirmed").unwrap();
+        later.push((2, primary.cut(2).into()));
+
+        let (settled, blobs) = (Image::new().unwrap().export(0), BlobStore::open(folder.path()).unwrap());
+        let (image, mut read) = (WholeLog { settled, later, blobs }.into_view().unwrap(), [0; 9]);
+        assert_eq!(image.index(), 2);
+        image.read(file, 0, &mut read).unwrap();
+        assert_eq!(&read, b"confirmed");
     }
 }
