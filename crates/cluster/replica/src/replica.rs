@@ -400,8 +400,13 @@ impl Replica {
         {
             self.hand_over(now, successor);
         }
-        // One that waits for its own disk before it can run the program makes way for another.
-        if self.local.hampered && self.local.has_unsettled() {
+        // One that waits for its own disk before it can run the program makes way for another. Nobody with a
+        // shorter log would get its vote, so it first has to pass its own on.
+        let could_make_way = |primary: &Primary| primary.has_equal(&self.local);
+        if self.local.hampered
+            && self.local.has_unsettled()
+            && self.primary.as_ref().is_some_and(could_make_way)
+        {
             self.abdicate(now);
         }
         if self.primary.is_none() {

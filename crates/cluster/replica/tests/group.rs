@@ -9,7 +9,8 @@ use replica::{
     Saved, SyncId,
 };
 use state::Moment;
-use wire::{Durability, NodeId, ServiceId};
+use wire::traffic::{Inbound, InboundBody, Stamp};
+use wire::{Durability, NodeId, ServiceId, Term};
 
 struct Group {
     now: Moment,
@@ -521,4 +522,50 @@ fn a_replica_that_lacks_a_base_file_is_no_copy_and_no_primary() {
     group.replicas[0].handle(group.now, Input::LacksFiles(true));
     group.wait(Duration::from_secs(3));
     assert!(group.replicas[0].status().primary.is_some_and(|primary| primary != node(0)));
+}
+
+/// The first primary is gone. Replica 1 has the longer log, and its image is behind that.
+fn group_whose_best_copy_is_backlogged() -> Group {
+    let mut group = Group::new(Durability::Disk);
+    group.cut_off[2] = true;
+    group.work(Duration::from_secs(3));
+    group.replicas[1].handle(group.now, Input::Backlogged(true));
+    group.wait(Duration::from_secs(2));
+    assert!(group.replicas[1].last() > group.replicas[2].last());
+    group.cut_off = [true, false, false];
+    (1..3).for_each(|backup| group.replicas[backup].handle(group.now, Input::Suspected(node(0))));
+    group
+}
+
+#[test]
+fn a_leader_that_waits_for_its_disk_passes_its_log_on_before_it_makes_way() {
+    let mut group = group_whose_best_copy_is_backlogged();
+    group.replicas[1].handle(group.now, Input::Hampered(true));
+    group.wait(Duration::from_secs(20));
+    assert_eq!(group.replicas[1].status().primary, Some(node(2)));
+
+    group.replicas[1].handle(group.now, Input::Backlogged(false));
+    group.replicas[1].handle(group.now, Input::Hampered(false));
+    group.wait(Duration::from_millis(500));
+    assert_eq!(group.replicas[2].status().role, Role::Primary);
+}
+
+#[test]
+fn a_leader_that_is_overtaken_before_its_image_has_caught_up_does_not_spin() {
+    let mut group = group_whose_best_copy_is_backlogged();
+    group.wait(Duration::from_secs(2));
+    let (now, leader, gateway) = (group.now, &mut group.replicas[1], "g1".parse().unwrap());
+    let message = Inbound {
+        service: ServiceId(1),
+        term: Term(100),
+        stamp: Stamp { session: 1, nanos: 1, lease_millis: 300 },
+        admitted: Default::default(),
+        source: Default::default(),
+        body: InboundBody::Ask,
+    };
+    leader.handle(now, Input::Gateways(vec![gateway]));
+    leader.handle(now, Input::Gateway { from: gateway, message });
+    leader.handle(now, Input::Backlogged(false));
+    while leader.poll(now).is_some() {}
+    assert!(leader.deadline().is_none_or(|deadline| deadline > now));
 }

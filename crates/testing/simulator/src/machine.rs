@@ -81,8 +81,15 @@ pub enum Happening {
     Wake,
     Tick(Term),
     SyncDone(usize),
-    Export { copy: u64, source: usize, whole: bool },
-    Imported { copy: u64, outcome: Option<(Mark, Option<EpochId>)> },
+    Export {
+        copy: u64,
+        source: usize,
+        whole: bool,
+    },
+    Imported {
+        copy: u64,
+        outcome: Option<(Mark, Option<EpochId>)>,
+    },
 }
 
 impl Machine {

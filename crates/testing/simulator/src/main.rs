@@ -36,7 +36,8 @@ fn main() -> ExitCode {
     let Arguments { seeds, from, replay, garble, files, mix } = Arguments::parse();
     let seeds = replay.map_or(from..from + seeds, |seed| seed..seed + 1);
     let (mut passed, mut failed) = (Vec::new(), 0);
-    let options = Options { trace: replay.is_some(), garble, troubles_files: files, mix, ..Options::default() };
+    let options =
+        Options { trace: replay.is_some(), garble, troubles_files: files, mix, ..Options::default() };
     for (seed, outcome) in simulator::run_all(seeds, options) {
         match outcome {
             Ok(summary) => passed.push(summary),

@@ -210,6 +210,12 @@ impl Primary {
         successor.filter(|_| self.output.held_bytes() == 0)
     }
 
+    /// Whether another voter has the whole log, and would stand for election.
+    pub fn has_equal(&self, local: &Local) -> bool {
+        let is_fit = |feed: &&Feed| feed.is_voter(local) && feed.is_current() && !feed.backs_off;
+        self.feeds.iter().filter(is_fit).any(|feed| feed.stored == local.log().last().index)
+    }
+
     fn confirmed_round(&self, local: &Local) -> u64 {
         local.membership().quorum_reached(|member| self.of(local, member.id, u64::MAX, |feed| feed.round))
     }
