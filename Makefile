@@ -135,6 +135,7 @@ licences:
 
 simulate: packages
 	for mix in usual one-disk old-and-empty old-disks; do cargo run --locked -p simulator -- --seeds 100000 --mix $$mix || exit; done
+	cargo run --locked -p simulator -- --seeds 20000 --files
 
 soak: packages build
 	scripts/as-root scripts/soak

@@ -7,5 +7,5 @@
 - **Test.** `store::damage_to_the_last_synced_batch_is_mended_or_reported_and_never_taken_for_a_torn_write`, in `image`.
 - **Cost.** Small batches write twice the bytes, and large ones take a second flush. Neither was measured. An earlier release takes the double for damage, so there is no way back to it.
   A disk that loses both copies, or the whole end of a file, looks like an old disk, which only the other machines can notice. So does
-  damage to a batch together with a power cut that tears the next one so that the double is gone and no header has landed.
+  [damage to a batch together with a power cut that tears the next one](bug-damage-beside-a-torn-write.md).
 - **Tried in vain.** On paper only: marking a batch as whole some time after its flush leaves the last moments before a power cut open, and under load those always have a batch.

@@ -35,6 +35,16 @@ impl Scene {
         [status.primary.unwrap(), status.backups[0], status.backups[1]].map(machine)
     }
 
+    /// Has the primary's table spoiled and then used, which must cost it its role and get the file repaired.
+    fn depose_by(&mut self, spoil_and_use: impl FnOnce(&mut Self, Machine)) {
+        let before = self.cluster.await_state("log", State::Protected);
+        let primary = machine(before.primary.unwrap());
+        spoil_and_use(self, primary);
+        // Until then the status may still name the old primary.
+        await_value(|| self.cluster.status("log").term, |term| *term > before.term);
+        self.await_repair(primary);
+    }
+
     /// The table's names on a node: the pool's, and the service's.
     fn links(&self, node: Machine) -> [PathBuf; 2] {
         let (pool, name) = (self.cluster.lab.disk(node).join("blobs"), blake3::hash(&self.table).to_string());
@@ -73,23 +83,21 @@ impl Scene {
 #[test]
 fn a_damaged_base_file_is_neither_read_nor_replicated_and_is_fetched_again() {
     let mut scene = Scene::new();
-    let primary = scene.await_protected()[0];
-    scene.flip(primary, 5000);
-    scene.assert_byte("read_byte", 5000);
-    scene.await_repair(primary);
-
-    let primary = scene.await_protected()[0];
-    scene.assert_byte("read_byte", 0);
-    scene.spoil(primary, |file| file.set_len(8192).unwrap());
-    scene.assert_byte("read_byte", 2 << 20);
-    scene.await_repair(primary);
-
+    scene.depose_by(|scene, primary| {
+        scene.flip(primary, 5000);
+        scene.assert_byte("read_byte", 5000);
+    });
+    scene.depose_by(|scene, primary| {
+        scene.assert_byte("read_byte", 0);
+        scene.spoil(primary, |file| file.set_len(8192).unwrap());
+        scene.assert_byte("read_byte", 2 << 20);
+    });
     // The write ships its whole page.
-    let primary = scene.await_protected()[0];
-    scene.flip(primary, (1 << 20) + 3000);
-    assert_eq!(scene.log.ask(&format!("poke /table {}", (1 << 20) + 100)), "True");
-    scene.assert_byte("read_byte", (1 << 20) + 3000);
-    scene.await_repair(primary);
+    scene.depose_by(|scene, primary| {
+        scene.flip(primary, (1 << 20) + 3000);
+        assert_eq!(scene.log.ask(&format!("poke /table {}", (1 << 20) + 100)), "True");
+        scene.assert_byte("read_byte", (1 << 20) + 3000);
+    });
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! One replica's disk is damaged, full, failing or slow: the service goes on, and the replica is repaired.
 
 use std::fs::{self, OpenOptions};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use control::health::State;
@@ -24,6 +24,7 @@ enum Damage {
     TruncatedLog,
     TruncatedCheckpoint,
     RolledBack,
+    UnreadableLog,
 }
 
 const DAMAGES: [Damage; 7] = [
@@ -104,6 +105,11 @@ impl Scene {
             Damage::TruncatedLog => segments.iter().for_each(|file| truncate(file)),
             Damage::TruncatedCheckpoint => truncate(&checkpoint),
             Damage::RolledBack => lab.roll_back_disk(victim).unwrap(),
+            Damage::UnreadableLog => {
+                let found = segments.iter().map(|file| fs::metadata(file).unwrap());
+                let inode = found.max_by_key(fs::Metadata::len).unwrap().ino();
+                fs::write(lab.disk_fault_file(victim), format!("unreadable {inode} 10")).unwrap();
+            }
         }
         self.await_return(victim, || {
             lab.fault(Action::Restart, &[outage]).unwrap();
@@ -175,7 +181,7 @@ fn survive_every_damage(durability: &str) {
     }
     let logs = [1, 2, 3].map(|number| scene.log(Machine::Node(number))).concat();
     let noticed = ["moved the replica's data to", "starting without"].map(|text| logs.matches(text).count());
-    assert!(noticed[0] + noticed[1] >= 4, "damage went unnoticed");
+    assert!(noticed[0] + noticed[1].min(1) >= 4, "damage went unnoticed");
     scene.rely_on(victim);
 }
 
@@ -196,6 +202,15 @@ fn one_disk_may_be_damaged_in_a_power_cut_of_all() {
     for (turn, damage) in DAMAGES.into_iter().enumerate() {
         scene.damage(scene.await_protected()[turn % 3], damage, Target::Nodes);
     }
+    assert_unharmed(scene.load);
+}
+
+#[test]
+fn one_disk_may_have_an_unreadable_sector_after_a_power_cut_of_all() {
+    let scene = Scene::new("disk", busy_load());
+    let victim = scene.await_protected()[0];
+    scene.damage(victim, Damage::UnreadableLog, Target::Nodes);
+    assert!(scene.log(victim).contains("part of it can't be read"));
     assert_unharmed(scene.load);
 }
 

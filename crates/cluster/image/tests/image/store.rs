@@ -554,6 +554,36 @@ fn damage_to_the_last_synced_batch_is_mended_or_reported_and_never_taken_for_a_t
 }
 
 #[test]
+fn damage_to_a_synced_batch_is_noticed_even_if_a_power_cut_has_torn_the_next() {
+    const NAME: &[u8] = b"the last entry";
+    let machine = Machine::new();
+    let (mut running, _) = machine.start();
+    let entries = [entry(1, 100), Entry { bytes: [NAME, &[3; 20_000]].concat().into(), ..entry(2, 0) }];
+    for entry in &entries {
+        running.store.append(entry.clone());
+        running.sync().unwrap();
+    }
+    machine.set_fault("full");
+    drop(running);
+
+    // One sector of the batch goes bad. Of the next, which goes where its double is, only a later sector has landed.
+    let [(path, batch), (_, double)] = places_of(&machine, NAME).try_into().unwrap();
+    let file = OpenOptions::new().write(true).open(path).unwrap();
+    [batch, double]
+        .into_iter()
+        .for_each(|at| file.write_all_at(&[9; 512], at.next_multiple_of(4096)).unwrap());
+    let verdict = match machine.start_with(None) {
+        Ok((_, recovered)) if recovered.entries != entries => {
+            assert!(recovered.entries == entries[..1]);
+            Err("the store starts without a synced entry, and says nothing".into())
+        }
+        Ok(_) | Err(StoreError::Corrupt(_)) => Ok(()),
+        Err(error) => panic!("{error}"),
+    };
+    known_bug::shows("damage-beside-a-torn-write", verdict);
+}
+
+#[test]
 fn a_slow_disk_gets_a_large_batch_twice_and_not_a_second_flush() {
     const NAME: &[u8] = b"the last entry";
     let machine = Machine::new();
