@@ -11,6 +11,7 @@ use replica::{Position, Replica};
 
 use super::Service;
 use super::questions::reply;
+use super::whole_log::Turn;
 use crate::program::records;
 
 const NICENESS: i32 = 19;
@@ -58,26 +59,27 @@ impl Service {
         if at_least.is_none() && replica.unsettled_epochs().next().is_some() {
             let copy = self.whole_log(replica);
             return self.write_aside(into, || {
-                let image = copy.into_image()?;
-                Ok((records::spec(&image).context("it is starting")?, image.export(0)))
+                let (turn, image) = copy.into_view()?;
+                Ok((turn, records::spec(&image).context("it is starting")?, image.export(0)))
             });
         }
         // A primary's spec is that of its open epoch.
         let is_settled = self.program().is_none_or(|program| !program.is_changing());
         let spec = records::spec(image).filter(|_| is_settled).context("it is starting, or being updated")?;
         let export = image.export(0);
-        self.write_aside(into, || Ok((spec, export)))
+        self.write_aside(into, || Ok((None, spec, export)))
     }
 
     fn write_aside(
         &self,
         into: File,
-        contents: impl FnOnce() -> Result<(ServiceSpec, Export)> + Send + 'static,
+        contents: impl FnOnce() -> Result<(Option<Turn>, ServiceSpec, Export)> + Send + 'static,
     ) -> Result<()> {
         let (blobs, state_version) = (self.blobs.clone(), self.assignment.placement.state_version);
         thread::Builder::new().name("export".into()).spawn(move || {
             let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
-            let write = |(spec, export)| image::bundle::write(into, spec, state_version, export, &blobs);
+            let write =
+                |(_turn, spec, export)| image::bundle::write(into, spec, state_version, export, &blobs);
             if let Err(error) = contents().and_then(write) {
                 tracing::info!("an export ended early: {error:#}");
             }

@@ -91,10 +91,10 @@ impl Service {
 
 /// Returns no more of the image than the files need, since the reader may take any time over them.
 fn find(mut setup: Setup, copy: WholeLog, path: &str) -> Result<(Archive, Image)> {
+    let (_private, mut image) = copy.into_view()?;
     // This loads all of the kernel's state, and the replica has memory for only one more of that.
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
     let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
-    let mut image = copy.into_view()?;
     // An update may lie between it and the replica's own.
     if let Some(spec) = records::spec(&image) {
         setup.program = image::listing::unstow(&spec.program, &setup.blobs)?;

@@ -1,5 +1,7 @@
 //! A replica's copy as far as its log goes, for reading while the service has no majority.
 
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
 use anyhow::Result;
 use bytes::Bytes;
 use image::{BlobStore, Export, Image};
@@ -14,6 +16,9 @@ pub(super) struct WholeLog {
     blobs: BlobStore,
 }
 
+/// The right to a private image. The replica has memory for only one, so the next is made once this is dropped.
+pub(super) type Turn = MutexGuard<'static, ()>;
+
 impl Service {
     pub(super) fn whole_log(&self, replica: &Replica) -> WholeLog {
         let later = replica.unsettled_epochs().collect();
@@ -27,23 +32,27 @@ impl WholeLog {
     }
 
     /// An image that must only be read. It takes no memory of its own, unless there are later epochs to apply.
-    pub fn into_view(self) -> Result<Image> {
-        if self.later.is_empty() { Ok(self.settled.into_view()) } else { self.into_image() }
-    }
-
-    pub fn into_image(self) -> Result<Image> {
+    pub fn into_view(self) -> Result<(Option<Turn>, Image)> {
+        if self.later.is_empty() {
+            return Ok((None, self.settled.into_view()));
+        }
+        static PRIVATE_IMAGE: Mutex<()> = Mutex::new(());
+        let turn = PRIVATE_IMAGE.lock().unwrap_or_else(PoisonError::into_inner);
         let mut image = self.settled.into_image()?;
         image.use_blobs(self.blobs.clone());
         // An epoch whose base file is missing may well have been acknowledged: the file was here when it was logged.
         for (index, epoch) in self.later {
             image.apply(index, &epoch)?;
         }
-        Ok(image)
+        Ok((Some(turn), image))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
     use state::{ContentHash, ObjectId};
 
     use super::*;
@@ -59,9 +68,25 @@ mod tests {
         later.push((2, primary.cut(2).into()));
 
         let (settled, blobs) = (Image::new().unwrap().export(0), BlobStore::open(folder.path()).unwrap());
-        let (image, mut read) = (WholeLog { settled, later, blobs }.into_view().unwrap(), [0; 9]);
+        let ((_, image), mut read) = (WholeLog { settled, later, blobs }.into_view().unwrap(), [0; 9]);
         assert_eq!(image.index(), 2);
         image.read(file, 0, &mut read).unwrap();
         assert_eq!(&read, b"confirmed");
+    }
+
+    #[test]
+    fn there_is_one_private_image_at_a_time() {
+        let folder = tempfile::tempdir().unwrap();
+        let whole_log = || WholeLog {
+            settled: Image::new().unwrap().export(0),
+            later: vec![(1, Image::new().unwrap().cut(1).into())],
+            blobs: BlobStore::open(folder.path()).unwrap(),
+        };
+        let (first, second, (made, is_made)) =
+            (whole_log().into_view().unwrap(), whole_log(), mpsc::channel());
+        std::thread::spawn(move || made.send(second.into_view().is_ok()));
+        assert!(is_made.recv_timeout(Duration::from_millis(300)).is_err());
+        drop(first);
+        assert_eq!(is_made.recv_timeout(Duration::from_secs(30)), Ok(true));
     }
 }
