@@ -1,15 +1,19 @@
 //! One replica's disk is damaged, full, failing or slow: the service goes on, and the replica is repaired.
 
 use std::fs::{self, OpenOptions};
+use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use control::health::State;
-use control::status::ServiceStatus;
+use control::status::{NodeState, ServiceStatus};
 use lab::dev::{Action, DiskFault, Machine, Target};
 use lab::load::{Load, Plan};
 use rand::Rng;
+use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 
+use crate::files::Log;
 use crate::harness::{
     PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load, machine, seeded_random,
 };
@@ -143,21 +147,15 @@ fn flip_bits(path: &Path, random: &mut impl Rng) {
     }
 }
 
-/// A batch starts a block, with its number and length. The very last one has a double, which mends it.
+/// A batch starts a block, with a header that ends in its own checksum. It may have a double, which would mend it.
 fn damage_last_batch_but_one(store: &Path) {
-    let mut batches = Vec::new();
+    let field = |bytes: &[u8], at: usize| u64::from_le_bytes(bytes[at..at + 8].try_into().unwrap());
+    let (salt, mut batches) = (field(&fs::read(store.join("format")).unwrap(), 2), Vec::new());
     for segment in files(store, "segment-") {
-        let (bytes, mut offset) = (fs::read(&segment).unwrap(), 0);
-        let field = |at: usize| bytes.get(at..at + 8).map(|it| u64::from_le_bytes(it.try_into().unwrap()));
-        // After the last batch comes what is left of earlier doubles.
-        let mut previous = field(0).unwrap_or(0);
-        while let Some((number, length)) = field(offset).zip(field(offset + 8))
-            && field(offset + 24) != Some(0)
-            && matches!(number.checked_sub(previous), Some(0 | 1))
-        {
-            batches.push((number, segment.clone(), offset as u64));
-            previous = number;
-            offset += (32 + length as usize).next_multiple_of(4096);
+        for (offset, block) in (0..).step_by(4096).zip(fs::read(&segment).unwrap().chunks_exact(4096)) {
+            if xxhash_rust::xxh3::xxh3_64_with_seed(&block[..24], salt) == field(block, 24) {
+                batches.push((field(block, 0), segment.clone(), offset));
+            }
         }
     }
     let victim = batches.iter().map(|(number, ..)| *number).max().unwrap() - 1;
@@ -370,4 +368,38 @@ fn a_primary_whose_daemon_cannot_save_its_assignment_can_be_stopped_started_and_
     jam();
     ends(&format!("drain {primary}"));
     assert_ne!(cluster.await_state("kv", State::Protected).primary, Some(primary));
+}
+
+#[test]
+fn a_primary_whose_file_system_is_full_makes_way_for_a_new_base_file_and_can_be_drained() {
+    let cluster = TestCluster::with(lab::dev::Layout { nodes: 4, racks: 4, ..Default::default() });
+    let on_small_disks = || {
+        // SAFETY: only `FILES` can invalidate descriptors that other threads hold, and it is not set.
+        unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
+        mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC).unwrap();
+        cluster.lab.fault(Action::Kill, &[Target::Nodes]).unwrap();
+        for disk in (1..=4).map(|number| cluster.lab.disk(Machine::Node(number))) {
+            mount("none", disk, "tmpfs", MountFlags::empty(), c"size=100M").unwrap();
+        }
+        cluster.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
+        await_value(|| cluster.lab.nodes().unwrap(), |all| all.iter().all(|it| it.state == NodeState::Up));
+
+        let mut log = Log::start(&cluster, "");
+        log.each("append", 0..1);
+        let full = cluster.await_state("log", State::Protected).primary.unwrap();
+        let mut filler = fs::File::create(cluster.lab.disk(machine(full)).join("filler")).unwrap();
+        let mut fill = || io::copy(&mut io::repeat(0), &mut filler).unwrap_err().kind();
+        assert_eq!(fill(), io::ErrorKind::StorageFull);
+        let first_byte = fs::read("/usr/bin/sort").unwrap()[0];
+        assert_eq!(log.ask("read_byte /usr/bin/sort 0"), first_byte.to_string());
+        await_value(|| cluster.status("log").primary, |primary| primary.is_some_and(|it| it != full));
+
+        fill();
+        let mut drain = cluster.command(&format!("drain {full}")).spawn().unwrap();
+        assert!(await_value(|| drain.try_wait().unwrap(), Option::is_some).unwrap().success());
+        assert!(!cluster.await_state("log", State::Protected).members.contains(&full));
+        log.each("check", 0..1);
+    };
+    // The nodes inherit that thread's mounts, and nothing else sees them.
+    std::thread::scope(|scope| scope.spawn(on_small_disks).join().unwrap());
 }

@@ -4,12 +4,16 @@
 //! and are never renamed: only the batches' numbers give their order. Each batch is synced before the
 //! next is written. So a bad batch with a later one after it is damage, and can't be a torn write.
 //!
-//! The last batch has none after it. So a small one is written twice in a row, with one flush, and the next
-//! overwrites its double. A large one is *exposed*, and counts as durable only once another has followed it.
+//! The last batch has none after it. So a small one is written twice in a row, with one flush.
+//! A large one is *exposed*, and counts as durable only once another has followed it.
 //! On a disk that is slow over any flush, a second one would cost more than the bytes, so all batches are doubled.
+//!
+//! A double must outlast the next write, which may be torn. So batches take turns at a segment's two ends, and
+//! each overwrites the double of the one before last.
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -115,8 +119,10 @@ impl Salt {
 pub struct Segment {
     pub file: u64,
     pub size: u64,
-    /// Where its batches end. Beyond are zeros, or batches from an earlier use.
+    /// The room that its batches take.
     pub used: u64,
+    /// Where more can go. It holds zeros, doubles, or batches from an earlier use.
+    pub gap: Range<u64>,
     pub first_batch: u64,
     pub highest_index: u64,
 }
@@ -124,6 +130,13 @@ pub struct Segment {
 impl Segment {
     pub fn note_entries(&mut self, records: &[Record]) {
         self.highest_index = records.iter().filter_map(Record::index).fold(self.highest_index, u64::max);
+    }
+
+    /// For recovery, which keeps the widest.
+    pub fn note_gap(&mut self, gap: Range<u64>) {
+        if gap.end.saturating_sub(gap.start) > self.gap.end - self.gap.start {
+            self.gap = gap;
+        }
     }
 }
 
@@ -141,6 +154,9 @@ pub struct Log {
     disk: Arc<Disk>,
     salt: Salt,
     is_exposed: bool,
+    /// Which end of the gap has the last batch, and the room that its double takes there.
+    last_was_in_front: bool,
+    last_double: u64,
     /// What a flush takes whatever its size, as far as that is known.
     latency: Duration,
     next_batch: u64,
@@ -170,6 +186,8 @@ impl Log {
             disk,
             salt,
             is_exposed,
+            last_was_in_front: false,
+            last_double: 0,
             latency: Duration::ZERO,
             next_batch,
             next_file,
@@ -193,9 +211,13 @@ impl Log {
 
     /// Whether records of about this size fit the segment that is being written, with their double.
     pub fn has_room(&self, bytes: u64) -> bool {
+        self.fits(2 * Salt::room(bytes as usize) as u64)
+    }
+
+    fn fits(&self, needed: u64) -> bool {
         self.live
             .back()
-            .is_some_and(|segment| segment.used + 2 * Salt::room(bytes as usize) as u64 <= segment.size)
+            .is_some_and(|segment| segment.gap.start + self.last_double + needed <= segment.gap.end)
     }
 
     /// Makes the records durable, and returns the room that they took. After an error, the same records
@@ -212,19 +234,27 @@ impl Log {
         let (batch, room) = (&buffer[start..], room as u64);
         let needed = batch.len().next_multiple_of(BLOCK) as u64;
         // An empty segment was started for this very batch, and grows to fit it.
-        if self.live.back().is_none_or(|segment| segment.used > 0 && segment.used + needed > segment.size) {
+        if !self.fits(needed) && self.live.back().is_none_or(|segment| segment.used > 0) {
             self.start_segment()?;
         }
         let (segment, file) = self.live.back_mut().zip(self.writing.as_mut()).expect("a segment was started");
-        let began = Instant::now();
-        file.save(segment.used, batch)?;
+        if segment.used == 0 {
+            segment.size = segment.size.max(needed);
+            segment.gap = 0..segment.size;
+        }
+        let (began, is_in_front) = (Instant::now(), !self.last_was_in_front);
+        file.save(if is_in_front { segment.gap.start } else { segment.gap.end - needed }, batch)?;
         self.latency = match began.elapsed() {
             took if is_small => took,
             // Its bytes were the larger part after all. The next small batch will tell.
             took if took > 2 * self.latency => Duration::ZERO,
             took => took.min(self.latency),
         };
-        segment.size = segment.size.max(segment.used + needed);
+        match is_in_front {
+            true => segment.gap.start += room,
+            false => segment.gap.end -= room,
+        }
+        (self.last_was_in_front, self.last_double) = (is_in_front, needed - room);
         segment.used += room;
         segment.note_entries(records);
         (self.next_batch, self.is_exposed) = (self.next_batch + 1, !is_doubled);
@@ -296,7 +326,7 @@ impl Log {
                 (self.disk.create(&segment_name(segment.file))?, segment)
             }
         };
-        self.writing = Some(file);
+        (self.writing, self.last_was_in_front, self.last_double) = (Some(file), false, 0);
         self.live.push_back(Segment { used: 0, first_batch: self.next_batch, highest_index: 0, ..segment });
         Ok(())
     }

@@ -216,6 +216,7 @@ impl<'a> Scan<'a> {
 
         let size = bytes.len().next_multiple_of(BLOCK) as u64;
         let mut segment = Segment { file, size, first_batch: u64::MAX, ..Segment::default() };
+        let mut end = 0;
         for offset in (0..bytes.len()).step_by(BLOCK) {
             let batch = self.salt.unseal(&bytes[offset..]).filter(|(number, _)| *number >= self.first);
             let Some((number, body)) = batch else { continue };
@@ -224,11 +225,14 @@ impl<'a> Scan<'a> {
 
             let records: Result<Vec<Record>, _> = envelope::items(body).collect();
             let records = records.map_err(|error| corrupt(self.disk, &name, &error.to_string()))?;
-            segment.used = (offset + Salt::room(body.len())) as u64;
+            let (offset, room) = (offset as u64, Salt::room(body.len()) as u64);
+            segment.note_gap(std::mem::replace(&mut end, offset + room)..offset);
+            segment.used += room;
             segment.first_batch = segment.first_batch.min(number);
             segment.note_entries(&records);
             self.add(number, Batch { records, checksum: checksum::of(body), is_doubled: false })?;
         }
+        segment.note_gap(end..size);
         self.segments.push(segment);
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! The disk store under power cuts, disk faults and damage.
 
+use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
@@ -450,11 +451,8 @@ fn a_log_is_salvaged_as_far_as_its_damage() {
         running.sync().unwrap();
     }
     drop(running);
-    for file in machine.files() {
-        let third = entry(6, 100).bytes;
-        if let Some(at) = fs::read(&file).unwrap().windows(third.len()).position(|bytes| bytes == third) {
-            OpenOptions::new().write(true).open(file).unwrap().write_all_at(&[0], at as u64 + 50).unwrap();
-        }
+    for (file, at) in places_of(&machine, &entry(6, 100).bytes) {
+        OpenOptions::new().write(true).open(file).unwrap().write_all_at(&[0], at + 50).unwrap();
     }
     assert!(matches!(machine.start_with(None), Err(StoreError::Corrupt(_))));
     assert_eq!(
@@ -554,33 +552,49 @@ fn damage_to_the_last_synced_batch_is_mended_or_reported_and_never_taken_for_a_t
 }
 
 #[test]
-fn damage_to_a_synced_batch_is_noticed_even_if_a_power_cut_has_torn_the_next() {
-    const NAME: &[u8] = b"the last entry";
-    let machine = Machine::new();
-    let (mut running, _) = machine.start();
-    let entries = [entry(1, 100), Entry { bytes: [NAME, &[3; 20_000]].concat().into(), ..entry(2, 0) }];
-    for entry in &entries {
-        running.store.append(entry.clone());
-        running.sync().unwrap();
-    }
-    machine.set_fault("full");
-    drop(running);
-
-    // One sector of the batch goes bad. Of the next, which goes where its double is, only a later sector has landed.
-    let [(path, batch), (_, double)] = places_of(&machine, NAME).try_into().unwrap();
-    let file = OpenOptions::new().write(true).open(path).unwrap();
-    [batch, double]
-        .into_iter()
-        .for_each(|at| file.write_all_at(&[9; 512], at.next_multiple_of(4096)).unwrap());
-    let verdict = match machine.start_with(None) {
-        Ok((_, recovered)) if recovered.entries != entries => {
-            assert!(recovered.entries == entries[..1]);
-            Err("the store starts without a synced entry, and says nothing".into())
-        }
-        Ok(_) | Err(StoreError::Corrupt(_)) => Ok(()),
-        Err(error) => panic!("{error}"),
+fn damage_to_a_synced_batch_is_mended_even_if_a_power_cut_has_torn_the_next() {
+    const SYNCED: &[u8] = b"the last synced entry";
+    const TORN: &[u8] = b"the torn entry";
+    let named = |index, name: &[u8], len| Entry {
+        bytes: [name, &vec![index as u8; len]].concat().into(),
+        ..entry(index, 0)
     };
-    known_bug::shows("damage-beside-a-torn-write", verdict);
+    // As far as the first segment's end, and beyond.
+    for (last, restarts) in (1..=16).flat_map(|last| [(last, false), (last, true)]) {
+        let machine = Machine::new();
+        let (mut running, _) = machine.start();
+        let entries =
+            Vec::from_iter((1..last).map(|index| entry(index, 100)).chain([named(last, SYNCED, 6000)]));
+        for entry in &entries {
+            running.store.append(entry.clone());
+            running.sync().unwrap();
+        }
+        if restarts {
+            drop(running);
+            running = machine.start().0;
+        }
+        let before =
+            BTreeMap::from_iter(machine.files().into_iter().map(|it| (it.clone(), fs::read(it).unwrap())));
+        let copies = places_of(&machine, SYNCED);
+        running.store.append(named(last + 1, TORN, 10_000));
+        running.sync().unwrap();
+        drop(running);
+
+        // All of that write has landed, but for the sectors with its headers.
+        let put = |path, at, bytes: &[u8]| {
+            OpenOptions::new().write(true).open(path).unwrap().write_all_at(bytes, at).unwrap()
+        };
+        for (path, at) in places_of(&machine, TORN).into_iter().map(|(path, at)| (path, at - at % 512)) {
+            let old = before.get(&path).and_then(|bytes| bytes.get(at as usize..at as usize + 512));
+            put(path, at, old.unwrap_or(&[0; 512]));
+        }
+        for (path, at) in copies {
+            let intact = fs::read(&path).unwrap();
+            put(path.clone(), at, b"damage");
+            assert!(machine.start().1.entries == entries, "entry {last} is forgotten");
+            fs::write(path, intact).unwrap();
+        }
+    }
 }
 
 #[test]
