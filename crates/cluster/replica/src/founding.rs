@@ -79,7 +79,7 @@ impl Replica {
 
     fn check_recovery(&self, now: Moment) -> Result<(), Refusal> {
         let is_better = |node: &NodeId| {
-            self.state_of(now, *node).is_some_and(|(_, other)| other.whole && other.last > self.last())
+            self.word_of(now, *node).is_some_and(|(_, other)| other.whole && other.last > self.last())
         };
         if self.has_primary(now) && self.local.overtaken().is_none() {
             Err(Refusal::NotHolding)

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use detector::settings::replica::OVERDUE;
 use state::Moment;
 use wire::traffic::LONGEST_LEASE;
 use wire::witness::Record;
@@ -52,6 +53,8 @@ pub(crate) struct Local {
     pub handed_over: bool,
     /// See [`PeerState::electable`].
     pub electable: bool,
+    /// See [`PeerState::cannot_save`].
+    cannot_save: bool,
     /// Every lease that this replica helped to grant has run out by then.
     pub leases_until: Moment,
 
@@ -121,6 +124,7 @@ impl Local {
             reached: 0,
             handed_over: false,
             electable: false,
+            cannot_save: false,
             leases_until: Moment::default(),
             desired: None,
             resigning: false,
@@ -224,6 +228,7 @@ impl Local {
             whole: self.is_whole(),
             author: self.authored == Some(last.term),
             electable: self.electable,
+            cannot_save: self.cannot_save,
             leads: self.consensus.role() == RaftRole::Leader,
         }
     }
@@ -314,6 +319,7 @@ impl Local {
         let meta = (self.hard_state(), &self.evidence);
         let image = Some(&self.settled).filter(|_| self.copying.is_none() && !self.spoiled);
         self.disk.write(now, meta, self.consensus.log(), image, &mut self.actions);
+        self.cannot_save = !self.is_vote_saved() && self.disk.is_stuck(now, OVERDUE);
         if self.is_vote_saved() {
             self.actions.append(&mut self.waiting_for_disk);
         }

@@ -163,6 +163,8 @@ pub(crate) struct PeerState {
     /// Whether it could win an ordinary election, for all it knows.
     pub electable: bool,
     pub leads: bool,
+    /// Whether its term or vote has long been waiting for its disk, so that it can promise nothing.
+    pub cannot_save: bool,
 }
 
 impl Message {

@@ -70,8 +70,13 @@ impl Regroup {
 }
 
 impl Replica {
-    /// Who runs on a node and what it has, if that was heard lately.
+    /// Who runs on a node and what it has. One that can neither vote nor pledge is as good as absent.
     pub(crate) fn state_of(&self, now: Moment, node: NodeId) -> Option<(ReplicaId, PeerState)> {
+        self.word_of(now, node).filter(|(_, its)| !its.cannot_save || node == self.local.config.node)
+    }
+
+    /// What was lately heard from a node.
+    pub(crate) fn word_of(&self, now: Moment, node: NodeId) -> Option<(ReplicaId, PeerState)> {
         if node == self.local.config.node {
             return Some((self.local.config.id, self.local.peer_state()));
         }

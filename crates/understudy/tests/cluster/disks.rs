@@ -212,6 +212,24 @@ fn one_disk_may_have_an_unreadable_sector_after_a_power_cut_of_all() {
     assert_unharmed(scene.load);
 }
 
+/// The first node would lead the rally, and the last only has to pledge.
+#[test]
+fn one_disk_may_be_full_after_a_power_cut_of_all() {
+    let cluster = three_nodes();
+    let mut log = Log::start(&cluster, "--durability disk");
+    for (megabyte, full) in (0..).zip([1, 3].map(Machine::Node)) {
+        log.each("append_plain", megabyte..megabyte + 1);
+        cluster.await_state("log", State::Protected);
+        cluster.lab.fault(Action::Kill, &[Target::Nodes]).unwrap();
+        cluster.lab.set_disk_fault(full, Some(DiskFault::Full)).unwrap();
+        cluster.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
+        log.each("check_plain", 0..megabyte + 1);
+        cluster.await_state("log", State::Degraded);
+        cluster.lab.set_disk_fault(full, None).unwrap();
+    }
+    cluster.await_state("log", State::Protected);
+}
+
 fn survive_broken_disks(durability: &str) {
     let scene = Scene::new(durability, light_load());
     let mut victim = Machine::Clients;
