@@ -184,7 +184,11 @@ impl Cluster {
     async fn give_up(&self, fleet: &Fleet, service: &Service, reason: &str) -> anyhow::Error {
         let name = service.name;
         let output = self.logs(fleet, service, 0).await.map(|logs| logs.bytes).unwrap_or_default();
-        let was_silent = self.details(fleet, service).await.is_ok_and(|(_, details)| !details.has_spoken);
+        // Any other replica may be behind, or empty.
+        let was_silent = match fleet.health(service).primary() {
+            Some(node) => self.details_from(fleet, service, node).await.is_ok_and(|(_, it)| !it.has_spoken),
+            None => false,
+        };
         let advice = match was_silent && self.remove(service.id).await.is_ok() {
             true => "Mend that, and run it again.".to_owned(),
             false => format!(

@@ -59,13 +59,19 @@ impl Cluster {
     }
 
     pub async fn details(&self, fleet: &Fleet, service: &Service) -> Result<(ServiceSpec, Details)> {
-        let read = async |node| {
-            let mut agent = self.agent(fleet, node).await?;
-            let path = format!("/v1/replicas/{}/details", service.id);
-            let (spec, details) = within(LOGS_TIMEOUT, agent.get(&path)).await?;
-            Ok((spec, cut_to_size(node, details)))
-        };
-        from_best_replica(fleet, service, read).await
+        from_best_replica(fleet, service, async |node| self.details_from(fleet, service, node).await).await
+    }
+
+    pub(super) async fn details_from(
+        &self,
+        fleet: &Fleet,
+        service: &Service,
+        node: NodeId,
+    ) -> Result<(ServiceSpec, Details), Failure> {
+        let mut agent = self.agent(fleet, node).await?;
+        let path = format!("/v1/replicas/{}/details", service.id);
+        let (spec, details) = within(LOGS_TIMEOUT, agent.get(&path)).await?;
+        Ok((spec, cut_to_size(node, details)))
     }
 
     /// Waits only briefly for what a replica adds, since it is wanted most when they are in trouble.

@@ -144,9 +144,25 @@ fn rebase_one(cx: &mut Call, change: &Change, existed: bool) -> Result<(), Errno
     match file {
         Some(File { content: Content::Directory, .. }) if is_folder => Ok(()),
         _ if !(existed && is_as_in_base(cx, id, path.as_bytes())) => Err(Errno::EEXIST),
-        Some(file) => put(cx, directory, name, file).map(drop),
+        Some(file) => {
+            let file = with_own_rights(cx, id, path.as_bytes(), file);
+            put(cx, directory, name, &file).map(drop)
+        }
         None => take_away(cx, directory, name, id),
     }
+}
+
+/// A new version of a file, with the mode, owner and group that the program has given the old one, if it has.
+/// Leaving the old version instead would let one `chown -R` stop all updates.
+fn with_own_rights(cx: &mut Call, id: InodeId, path: &[u8], new: &File) -> File {
+    let (mut file, entry) = (new.clone(), cx.host.base().entry(path));
+    let own = &cx.kernel.fs.tree.inodes[id];
+    if let (Ok(Some(old)), Kind::Regular(_), Content::File { .. }) = (entry, &own.kind, &new.content) {
+        let pick = |own: u32, old: u32, new: u32| if own == old { new } else { own };
+        file.mode = pick(own.permissions, old.permissions, new.mode);
+        (file.uid, file.gid) = (pick(own.uid, old.uid, new.uid), pick(own.gid, old.gid, new.gid));
+    }
+    file
 }
 
 /// Whether a file holds what the old base has at its path. One that was never written may still be

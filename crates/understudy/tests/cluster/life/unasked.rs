@@ -7,9 +7,11 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use control::client::Launch;
-use control::health::State;
+use control::fleet::Reports;
+use control::health::{Report, State};
 use image::BlobStore;
-use model::{NodeId, ServiceSpec};
+use model::{NodeId, ProgramState, ServiceSpec};
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::three_nodes;
 use crate::harness::{TestCluster, await_value};
@@ -81,6 +83,23 @@ fn an_update_leaves_files_that_were_renamed_linked_or_copied_in() {
 }
 
 #[test]
+fn an_update_keeps_the_modes_and_owners_that_the_program_has_set() {
+    let cluster = three_nodes();
+    let fill = |version: u32, mode: &str| {
+        let script = "mkdir -p seed; cd seed; for name in hidden given plain; do echo $v > $name; done";
+        prepare(&cluster, &format!("v={version}; {script}; chmod {mode} *"));
+    };
+    let shell = |line: &str| cluster.ok(&format!("exec app -- sh -c '{line}'"));
+    fill(1, "644");
+    cluster.ok("run app --copy seed:/data --workdir /data -- sleep 600");
+    shell("chmod 600 hidden; chown 7:8 given");
+    fill(2, "664");
+    cluster.ok("update app --copy seed:/data");
+    let seen = shell("echo $(cat hidden given plain; stat -c %a:%u:%g hidden given plain)");
+    assert_eq!(seen, "2 2 2 600:0:0 664:7:8 664:0:0\n");
+}
+
+#[test]
 fn run_keeps_a_service_that_has_served_and_then_failed() {
     let cluster = with_scribe();
     cut_off_a_backup(&cluster);
@@ -94,6 +113,32 @@ fn run_keeps_a_service_that_has_served_and_then_failed() {
     assert!(said.contains("exited with status 3"), "{said}");
     cluster.ok("cp scribe:/tmp/saved saved");
     assert_eq!(fs::read_to_string(cluster.scratch("saved")).unwrap(), "confirmed\n");
+}
+
+#[test]
+fn run_does_not_take_a_stale_replicas_word_that_a_program_never_served() {
+    let cluster = with_scribe();
+    cut_off_a_backup(&cluster);
+    let run = cluster.command(&format!("run {RUN_SCRIBE}")).stderr(Stdio::piped()).spawn().unwrap();
+    await_value(|| cluster.services(), |all| all.iter().any(|it| it.state == State::Degraded));
+    kill_process(Pid::from_child(&run), Signal::STOP).unwrap();
+    cluster.lab.heal_all().unwrap();
+    let status = cluster.await_state("scribe", State::Protected);
+    let primary = status.primary.unwrap();
+    let backups = Vec::from_iter(status.members.into_iter().filter(|node| *node != primary).map(target));
+    cluster.lab.partition(&backups[..1], &[target(primary), backups[1]]).unwrap();
+    let mut client = cluster.connect("scribe", 9);
+    save(&client, "confirmed");
+    client.write_all(b"fail\n").unwrap();
+    let has_exited = |it: &&Report| matches!(it.replica.program, ProgramState::Exited(_));
+    let exits = || cluster.survey().reports.values().flat_map(Reports::values).filter(has_exited).count();
+    await_value(exits, |count| *count == 2);
+    cluster.ok(&format!("dev fault kill {primary}"));
+    kill_process(Pid::from_child(&run), Signal::CONT).unwrap();
+
+    let said = String::from_utf8(run.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("It is kept"), "{said}");
+    assert_eq!(cluster.services().len(), 1);
 }
 
 #[test]
@@ -134,7 +179,8 @@ fn cp_and_export_of_a_holding_service_have_all_that_it_confirmed() {
     cluster.ok(&format!("dev fault kill {stale}"));
     save(&client, "mid");
     save(&client, "new");
-    let primary = cluster.await_state("scribe", State::Degraded).primary.unwrap();
+    let degraded = cluster.await_state("scribe", State::Degraded);
+    let primary = degraded.primary.unwrap();
     let backup = status.members.into_iter().find(|node| ![stale, primary].contains(node)).unwrap();
     cluster.ok(&format!("dev fault kill {all}"));
     // Apart, neither can bring the other up to date.
@@ -151,7 +197,12 @@ fn cp_and_export_of_a_holding_service_have_all_that_it_confirmed() {
     cluster.ok("export scribe scribe.export");
     cluster.lab.heal_all().unwrap();
     cluster.ok(&format!("dev fault restart {primary}"));
-    await_value(|| cluster.fleet().reports.len(), |alive| *alive == 3);
+    // What it reported before it was killed may only now be lapsing.
+    let is_new = |it: &&Report| it.replica.term > degraded.term;
+    await_value(
+        || cluster.fleet().reports.values().flat_map(Reports::values).filter(is_new).count(),
+        |it| *it == 3,
+    );
     cluster.ok("import twin scribe.export");
     assert_eq!(cluster.ok("exec twin -- cat /tmp/saved"), "new\n");
 }
