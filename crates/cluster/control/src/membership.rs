@@ -29,8 +29,7 @@ pub async fn take_part<F: Future<Output = Result<Infallible>>>(
         let standard = await_standard(&session).await?;
         let own = Versions::of_this_build();
         if !own.works_with(&standard) {
-            let clash =
-                format!("it runs {own} and the control plane {standard}: upgrade one release at a time");
+            let clash = format!("it runs {own} and the control plane {standard}: {}", own.way_to(&standard));
             if !is_in_use() {
                 return Ok(anyhow!("{name} is turned away, because {clash}"));
             }

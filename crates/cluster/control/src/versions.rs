@@ -33,6 +33,16 @@ impl Versions {
         Protocol::is_shared(self.protocol, other.protocol)
             && (self.reads(other.newest_state) || other.reads(self.newest_state))
     }
+
+    /// What to do about a release that this one doesn't work with.
+    pub fn way_to(&self, other: &Self) -> &'static str {
+        match self.protocol.min(other.protocol) {
+            1 => {
+                "no later release speaks protocol 1, so stop all daemons, install the new one everywhere, and start them"
+            }
+            _ => "upgrade one release at a time",
+        }
+    }
 }
 
 impl fmt::Display for Versions {
