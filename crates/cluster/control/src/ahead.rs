@@ -3,7 +3,7 @@
 //! A node gets each record from etcd before it reports it, so it is never ahead otherwise. Nothing is
 //! decided about such a service until `understudy reclaim` has taken its record back from the nodes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
 use anyhow::{Result, ensure};
@@ -24,9 +24,38 @@ pub struct Held {
 }
 
 impl Held {
-    fn is_ahead_of(&self, record: Option<&Service>) -> bool {
-        record
-            .is_none_or(|it| self.generation > it.placement.generation || self.revision > it.intent.revision)
+    fn is_ahead_of(&self, record: Option<&Service>, tombstone: Option<&Tombstone>) -> bool {
+        match record {
+            Some(it) => self.generation > it.placement.generation || self.revision > it.intent.revision,
+            None => tombstone.is_none_or(|it| !it.covers(self.generation)),
+        }
+    }
+}
+
+/// What a gateway says of a service that it routes to, and that etcd lacks: its id, address and generation.
+pub type Route = (ServiceId, Ipv4Addr, u64);
+
+/// What a service's removal leaves in etcd.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Tombstone {
+    /// Of the record that was removed. One out of a backup shows a service with no copy, if that has moved since
+    /// to nodes that are out of touch.
+    UpTo { generation: u64 },
+    /// As earlier builds wrote it.
+    Named(ServiceName),
+}
+
+pub type Tombstones = BTreeMap<ServiceId, Tombstone>;
+
+impl Tombstone {
+    pub fn of(service: &Service) -> Self {
+        Self::UpTo { generation: service.placement.generation }
+    }
+
+    /// Whether a replica or a route of this generation is to go.
+    pub fn covers(self, held: u64) -> bool {
+        !matches!(self, Self::UpTo { generation } if held > generation)
     }
 }
 
@@ -54,14 +83,14 @@ impl Fleet {
     }
 
     /// After a node's reports have changed, or vanished.
-    pub(crate) fn compare_reports(&mut self, node: NodeId, removed: &BTreeSet<ServiceId>) {
+    pub(crate) fn compare_reports(&mut self, node: NodeId, removed: &Tombstones) {
         self.ahead.retain(|_, ahead| {
             ahead.remove(&node);
             !ahead.is_empty()
         });
         for (id, report) in self.reports.get(&node).into_iter().flatten() {
             if let Some(held) =
-                report.held.filter(|it| it.is_ahead_of(self.services.get(id)) && !removed.contains(id))
+                report.held.filter(|it| it.is_ahead_of(self.services.get(id), removed.get(id)))
             {
                 self.ahead.entry(*id).or_default().insert(node, held);
             }
@@ -69,9 +98,9 @@ impl Fleet {
     }
 
     /// After a service's record has been written, or removed.
-    pub(crate) fn compare_record(&mut self, id: ServiceId) {
+    pub(crate) fn compare_record(&mut self, id: ServiceId, removed: &Tombstones) {
         let (Some(ahead), record) = (self.ahead.get_mut(&id), self.services.get(&id)) else { return };
-        ahead.retain(|_, held| record.is_some() && held.is_ahead_of(record));
+        ahead.retain(|_, held| held.is_ahead_of(record, removed.get(&id)));
         if ahead.is_empty() {
             self.ahead.remove(&id);
         }

@@ -180,6 +180,9 @@ pub struct Node {
     /// Whether it can show a program fewer features than it has.
     pub hides_cpu: bool,
     pub versions: Versions,
+    /// One of the gateways that it remembers, and that etcd neither lists nor says are forgotten.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unlisted_gateway: Option<GatewayId>,
 }
 
 impl Node {
@@ -191,7 +194,18 @@ impl Node {
 
 impl Bounded for Node {
     fn bound(&mut self, cuts: &mut Cuts) {
-        let Self { rack, memory, disk, cpu, versions, address: _, agent: _, cores: _, hides_cpu: _ } = self;
+        let Self {
+            rack,
+            memory,
+            disk,
+            cpu,
+            versions,
+            address: _,
+            agent: _,
+            cores: _,
+            hides_cpu: _,
+            unlisted_gateway: _,
+        } = self;
         [rack, &mut versions.release].into_iter().for_each(|text| text.bound(cuts));
         [memory].into_iter().chain(disk).for_each(|figure| cuts.figure(figure));
         cuts.text(&mut cpu.0, MOST_LETTERS_OF_FEATURES);

@@ -170,6 +170,19 @@ impl<'a> Health<'a> {
         self.furthest_on().map_or(0, |replica| replica.revision)
     }
 
+    /// The latest revision that the service's nodes have been given, if enough of them answer to tell. A replica
+    /// with no copy doesn't count: a restored etcd may just have brought it back.
+    pub fn latest_revision(&self) -> Option<u64> {
+        let copies = self.replicas().filter(|(_, it)| it.program != ProgramState::Starting).count();
+        let given = self.reports.iter().filter_map(|(_, report)| Some(report.held?.revision));
+        (copies > COPIES / 2).then(|| given.fold(self.revision(), u64::max))
+    }
+
+    /// The latest placement that any of these nodes has been given.
+    pub fn latest_generation(&self) -> u64 {
+        self.reports.iter().filter_map(|(_, report)| Some(report.held?.generation)).max().unwrap_or(0)
+    }
+
     fn furthest_on(&self) -> Option<&'a model::Report> {
         let knowing = self.replicas().map(|(_, it)| it).filter(|it| it.program != ProgramState::Starting);
         knowing.max_by_key(|it| (it.term, it.role == ReplicaRole::Primary))

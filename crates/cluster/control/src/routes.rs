@@ -2,7 +2,7 @@
 //!
 //! The table is kept on disk, so a gateway starts and forwards without etcd.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -17,8 +17,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
-use wire::{Credentials, ServiceId, ServiceName};
+use wire::{Credentials, ServiceId};
 
+use crate::ahead::{Route, Tombstone};
 use crate::fleet::Service;
 use crate::home::{ClusterConfig, replace_file, second_port};
 use crate::route_table::{Table, Waiting};
@@ -30,6 +31,8 @@ use crate::{daemons, https, membership, metrics};
 const BETWEEN_UPDATES: Duration = Duration::from_millis(20);
 const BETWEEN_SAVES: Duration = Duration::from_millis(200);
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(250);
+/// So many fit in one value.
+const MOST_UNLISTED: usize = 16_000;
 
 pub struct Config {
     pub cluster: ClusterConfig,
@@ -94,24 +97,30 @@ async fn follow(
     listen: SocketAddr,
     table: &watch::Sender<Table>,
 ) -> Result<Infallible> {
-    let mut changes = session.watch(keys::SERVICES.0).await?;
+    let (mut changes, mut roll_calls) =
+        (session.watch(keys::SERVICES.0).await?, session.watch(keys::ECHO).await?);
     let mut batch = records(changes.next().await?)?;
+    let route_of = |it: &Service| -> Route { (it.id, it.address, it.placement.generation) };
 
     // A service that etcd has forgotten, and not removed, is still running.
-    let listed = BTreeSet::from_iter(batch.iter().map(|(id, _)| *id));
-    let unlisted = Vec::from_iter(table.borrow().keys().copied().filter(|id| !listed.contains(id)));
-    let mut in_use = BTreeSet::new();
-    for id in unlisted {
-        if session.get::<ServiceName>(&keys::REMOVED.key(id)).await?.is_some() {
-            batch.insert(0, (id, None));
-        } else {
-            in_use.extend(table.borrow().get(&id).map(|service| service.address));
+    let mut listed =
+        BTreeMap::from_iter(batch.iter().flat_map(|(_, it)| it).map(|it| (it.id, it.placement.generation)));
+    let lacking =
+        Vec::from_iter(table.borrow().values().filter(|it| !listed.contains_key(&it.id)).map(route_of));
+    let mut unlisted = Vec::new();
+    for route @ (id, _, generation) in lacking {
+        match session.get::<Tombstone>(&keys::REMOVED.key(id)).await? {
+            Some(tombstone) if tombstone.covers(generation) => batch.insert(0, (id, None)),
+            _ => unlisted.push(route),
         }
     }
     // Its nodes may be out of touch, and its address must not be given out again.
     let key = keys::UNLISTED.key(name);
-    if !in_use.is_empty() || session.revision_of(&key).await? != 0 {
-        session.register(&key, &in_use).await?;
+    let tell = async |unlisted: &[Route]| {
+        session.register(&key, &&unlisted[..unlisted.len().min(MOST_UNLISTED)]).await
+    };
+    if !unlisted.is_empty() || session.revision_of(&key).await? != 0 {
+        tell(&unlisted).await?;
     }
     session.register(&keys::GATEWAYS.key(name), &listen).await?;
     let mut waiting = Waiting::default();
@@ -119,7 +128,31 @@ async fn follow(
         table.send_modify(|table| {
             batch.into_iter().for_each(|(id, record)| waiting.take_in(table, id, record))
         });
-        batch = records(changes.next().await?)?;
+        batch = loop {
+            tokio::select! {
+                changes = changes.next() => break records(changes?)?,
+                call = roll_calls.next() => call?,
+            };
+            session
+                .transact(Vec::new(), vec![session.put_while_alive(&keys::PRESENT.key(name), &())])
+                .await?;
+        };
+        // So is one that has moved on from the record that was removed.
+        let told = unlisted.len();
+        batch.retain(|(id, record)| {
+            if let Some(service) = record {
+                listed.insert(*id, service.placement.generation);
+                return true;
+            }
+            let removed = listed.remove(id);
+            let later =
+                table.borrow().get(id).filter(|it| Some(it.placement.generation) > removed).map(route_of);
+            unlisted.extend(later);
+            later.is_none()
+        });
+        if unlisted.len() > told {
+            tell(&unlisted).await?;
+        }
     }
 }
 

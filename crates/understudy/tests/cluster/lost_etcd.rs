@@ -1,10 +1,15 @@
 //! An etcd that is wiped, or restored from a backup, harms no service, and can be brought up to date.
 
-use std::fs;
+use std::net::Ipv4Addr;
+use std::process::Stdio;
+use std::time::Duration;
+use std::{fs, thread};
 
-use control::health::State;
+use control::fleet::Reports;
+use control::health::{Report, State};
 use control::status::ServiceStatus;
 use lab::dev::{Layout, Machine, Target};
+use lab::load::Load;
 
 use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
 
@@ -48,6 +53,7 @@ fn a_restored_etcd_leaves_a_service_that_has_moved_and_changed_alone_until_it_is
     }
     load.wait_for_answers(200).unwrap();
 
+    await_value(|| cluster.fleet().ahead.values().flatten().count(), |nodes| *nodes >= 3);
     assert_eq!(cluster.ok("reclaim"), "kv is reclaimed\n");
     assert_eq!(cluster.ok("update kv --memory 6G"), "kv has those options already\n");
     cluster.ok(&format!("drain {}", moved[0]));
@@ -85,6 +91,23 @@ fn a_service_that_etcd_has_forgotten_keeps_its_name_and_address_and_is_reclaimed
 }
 
 #[test]
+fn the_line_that_made_a_service_restarts_nothing_after_it_is_reclaimed() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let features = Vec::from_iter(cluster.fleet().cpu_for(None).names().map(str::to_owned)).join(",");
+    fs::write(cluster.scratch("file"), "contents").unwrap();
+    let line = format!("app --cpu-features {features} --reserve 1M --copy file:/file -- sleep 600");
+    fs::write(cluster.scratch("lines"), line).unwrap();
+    cluster.ok("apply -f lines");
+    cluster.ok("dev fault wipe etcd");
+    await_value(|| cluster.command("undrain n1").status().unwrap(), |status| status.success());
+    await_value(|| cluster.fleet().unrecorded().flatten().count(), |nodes| *nodes == 3);
+    cluster.ok("reclaim");
+    cluster.ok("apply -f lines");
+    assert_eq!(cluster.ok("apply -f lines"), "0 started, 1 unchanged\n");
+    assert!(!cluster.ok("logs app").contains("starts again"));
+}
+
+#[test]
 fn a_removed_service_that_comes_back_with_a_backup_does_not_take_its_successors_place() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     cluster.ok("run kv --address 10.200.0.9 -- sleep 600");
@@ -115,12 +138,13 @@ fn nodes_keep_a_gateway_that_a_wiped_etcd_lacks_until_it_is_forgotten() {
     await_value(|| cluster.command("undrain n1").status().unwrap(), |status| status.success());
     await_value(|| cluster.fleet(), |fleet| fleet.gateways.len() == 1 && fleet.reports.len() == 3);
     // By the time that it has a replica, it has seen the list.
-    cluster.ok("run app -- sleep 600");
+    cluster.ok("run app --address 10.200.0.9 -- sleep 600");
     assert!(knows_g2());
 
     cluster.ok("dev fault kill g2");
     cluster.ok("forget gateway g2 --unlisted");
     await_value(knows_g2, |knows| !knows);
+    await_value(|| cluster.command("run next -- sleep 600").status().unwrap(), |status| status.success());
 }
 
 #[test]
@@ -136,34 +160,208 @@ fn stop_fails_if_a_restored_etcd_hears_from_none_of_the_nodes_that_are_ahead_of_
     cluster.refused("stop app", "etcd did not show");
 }
 
-/// Loses the whole control plane while a service's nodes, and perhaps the gateways, can't reach etcd.
-fn run_beside_an_unheard_service(with_gateways: bool) -> Result<(), String> {
-    let cluster = TestCluster::start();
+#[test]
+fn a_change_waits_for_the_nodes_that_may_be_ahead_of_a_restored_etcd() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.ok("run app -- sleep 600");
+    back_up(&cluster);
+    cluster.ok("update app --env VERSION=new");
+    cluster.ok("dev fault kill nodes");
+    restore(&cluster);
+    await_value(|| cluster.command("undrain n1").status().unwrap(), |status| status.success());
+    await_value(|| cluster.fleet().reports.len(), |alive| *alive == 0);
+
+    let stop = cluster.command("stop app").stderr(Stdio::piped()).spawn().unwrap();
+    // Time to record it, if it were going to.
+    thread::sleep(Duration::from_secs(4));
+    cluster.ok("dev fault restart nodes");
+    let stop = stop.wait_with_output().unwrap();
+    assert!(!stop.status.success(), "{stop:?}");
+    await_advice(&cluster, "app");
+    await_value(|| cluster.fleet().ahead.values().flatten().count(), |nodes| *nodes == 3);
+    cluster.ok("reclaim");
+    cluster.ok("restart app");
+    assert_eq!(cluster.ok("exec app -- printenv VERSION"), "new\n");
+}
+
+#[test]
+fn a_replica_with_a_damaged_assignment_is_not_deleted_on_a_restored_etcds_word() {
+    let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
+    cluster.ok("run app -- sleep 600");
+    let first = cluster.status("app").members;
+    back_up(&cluster);
+    cluster.ok(&format!("drain {}", first[2]));
+    let members = cluster.await_state("app", State::Protected).members;
+    let newcomer = members.into_iter().find(|node| !first.contains(node)).unwrap();
+    cluster.ok(&format!("dev fault kill {newcomer}"));
+    let replicas = cluster.lab.disk(machine(newcomer)).join("replicas");
+    let folder = fs::read_dir(replicas).unwrap().next().unwrap().unwrap().path();
+    fs::write(folder.join("assignment"), "damaged").unwrap();
+    restore(&cluster);
+    cluster.ok(&format!("dev fault restart {newcomer}"));
+    await_value(|| cluster.command("undrain n1").status().unwrap(), |status| status.success());
+
+    // Time for a control daemon to have an opinion, and for the node to ask for it.
+    thread::sleep(Duration::from_secs(16));
+    assert_eq!(fs::read(folder.join("assignment")).ok(), Some(b"damaged".to_vec()));
+    cluster.ok("reclaim");
+    cluster.await_state("app", State::Protected);
+}
+
+/// A service under load, whose nodes are then kept from etcd, as are `gateways`.
+fn unheard_service(cluster: &TestCluster, gateways: &[u16]) -> (Load, Ipv4Addr) {
     let load = cluster.load(&[cluster.run_redis("old", "")], light_load());
     let old = cluster.status("old");
-    let gateways = [1, 2].map(Machine::Gateway).into_iter().filter(|_| !with_gateways);
-    let unheard = Vec::from_iter(old.members.map(machine).into_iter().chain(gateways).map(Target::from));
-    cluster.lab.partition(&unheard, &[Target::Etcd]).unwrap();
+    let unheard = old.members.map(machine).into_iter().chain(gateways.iter().copied().map(Machine::Gateway));
+    cluster.lab.partition(&Vec::from_iter(unheard.map(Target::from)), &[Target::Etcd]).unwrap();
+    (load, old.address)
+}
+
+fn wipe_the_control_plane(cluster: &TestCluster, gateways_heard: usize) {
     cluster.ok("dev fault wipe etcd control");
     await_value(|| cluster.command("reclaim").status().unwrap(), |status| status.success());
-    let heard = (3, if with_gateways { 2 } else { 0 });
-    await_value(|| cluster.fleet(), |fleet| (fleet.reports.len(), fleet.gateways.len()) == heard);
-    load.wait_for_answers(200).unwrap();
+    await_value(|| cluster.fleet(), |it| (it.reports.len(), it.gateways.len()) == (3, gateways_heard));
+}
 
-    cluster.ok("run new -- sleep 600");
-    let address = cluster.status("new").address;
+fn assert_kept_apart(cluster: &TestCluster, (load, taken): (Load, Ipv4Addr)) {
+    assert_ne!(cluster.status("new").address, taken);
     cluster.lab.heal_all().unwrap();
     load.wait_for_answers(400).unwrap();
     assert_unharmed(load);
-    if address == old.address { Err(format!("both have {address}")) } else { Ok(()) }
 }
 
 #[test]
 fn run_avoids_the_address_of_a_service_that_only_gateways_report() {
-    run_beside_an_unheard_service(true).unwrap();
+    let cluster = TestCluster::start();
+    let old = unheard_service(&cluster, &[]);
+    wipe_the_control_plane(&cluster, 2);
+    old.0.wait_for_answers(200).unwrap();
+    cluster.refused(&format!("run other --address {} -- sleep 600", old.1), "a gateway routes it");
+    cluster.ok("run new -- sleep 600");
+    assert_kept_apart(&cluster, old);
+}
+
+/// `run` must wait for g1, and then go on.
+fn assert_run_needs_g1(cluster: &TestCluster, old: (Load, Ipv4Addr)) {
+    cluster.refused("run new -- sleep 600", "until gateway g1 is in touch");
+    cluster.lab.heal_all().unwrap();
+    await_value(|| cluster.command("run new -- sleep 600").status().unwrap(), |status| status.success());
+    assert_kept_apart(cluster, old);
 }
 
 #[test]
 fn run_avoids_the_address_of_a_service_that_nobody_reports() {
-    known_bug::shows("address-of-an-unheard-service", run_beside_an_unheard_service(false));
+    let cluster = TestCluster::start();
+    let old = unheard_service(&cluster, &[1, 2]);
+    wipe_the_control_plane(&cluster, 0);
+    assert_run_needs_g1(&cluster, old);
+}
+
+#[test]
+fn run_does_not_take_the_gateways_in_a_backup_for_present() {
+    let cluster = TestCluster::start();
+    back_up(&cluster);
+    let old = unheard_service(&cluster, &[1, 2]);
+    cluster.ok("dev fault kill control");
+    restore(&cluster);
+    cluster.ok("dev fault restart control");
+    await_value(|| cluster.command("reclaim").status().unwrap(), |status| status.success());
+    assert_run_needs_g1(&cluster, old);
+}
+
+/// etcd is lost while only g1 knows of a service, and only g2 is in touch.
+fn assert_a_gateway_that_never_knew_is_not_enough(lose_etcd: fn(&TestCluster)) {
+    let cluster = TestCluster::start();
+    back_up(&cluster);
+    cluster.ok("dev fault kill g2");
+    cluster.await_route_via(&[1]);
+    let (load, taken) = unheard_service(&cluster, &[1]);
+    cluster.ok("dev fault kill control");
+    lose_etcd(&cluster);
+    cluster.ok("dev fault restart control");
+    assert_unharmed(load);
+    cluster.ok("dev fault restart g2");
+    await_value(|| cluster.command("reclaim").status().unwrap(), |status| status.success());
+    await_value(|| cluster.fleet(), |it| it.reports.len() >= 3 && !it.gateways.is_empty());
+    cluster.refused("run new -- sleep 600", "until gateway g1 is in touch");
+
+    cluster.lab.heal_all().unwrap();
+    await_value(|| cluster.command("run new -- sleep 600").status().unwrap(), |status| status.success());
+    assert_ne!(cluster.status("new").address, taken);
+}
+
+#[test]
+fn after_a_wipe_run_waits_for_each_gateway_that_the_nodes_remember() {
+    assert_a_gateway_that_never_knew_is_not_enough(|cluster| drop(cluster.ok("dev fault wipe etcd")));
+}
+
+#[test]
+fn after_a_restore_run_waits_for_each_gateway_while_three_nodes_are_silent() {
+    assert_a_gateway_that_never_knew_is_not_enough(restore);
+}
+
+#[test]
+fn a_dead_gateway_and_new_control_daemons_do_not_stop_run() {
+    let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
+    cluster.ok("dev fault kill g1 n4 control");
+    cluster.ok("dev fault restart control");
+    cluster.ok("run app -- sleep 600");
+}
+
+#[test]
+fn run_avoids_the_address_of_a_service_of_which_no_machine_in_touch_has_a_trace() {
+    let cluster = TestCluster::start();
+    let (load, taken) = unheard_service(&cluster, &[]);
+    assert_unharmed(load);
+    cluster.ok("dev fault kill g1 g2");
+    wipe_the_control_plane(&cluster, 0);
+    cluster.ok("dev fault wipe g1 g2");
+    await_value(|| cluster.command("run new -- sleep 600").status().unwrap(), |status| status.success());
+    let is_shared = cluster.status("new").address == taken;
+    let verdict = if is_shared { Err(format!("both have {taken}")) } else { Ok(()) };
+    known_bug::shows("address-of-an-unheard-service", verdict);
+}
+
+#[test]
+fn a_service_that_has_moved_out_of_touch_outlives_the_removal_of_its_old_record() {
+    let cluster = TestCluster::start();
+    let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+    back_up(&cluster);
+    let first = cluster.status("kv").members.map(|node| node.to_string()).join(" ");
+    cluster.ok(&format!("drain {first}"));
+    let moved = cluster.status("kv").members.map(|node| Target::from(machine(node)));
+    cluster.lab.partition(&moved, &[Target::Etcd]).unwrap();
+    restore(&cluster);
+    // It looks just like one that was removed after the backup.
+    await_value(|| cluster.command("rm kv").status().unwrap(), |status| status.success());
+    load.wait_for_answers(200).unwrap();
+
+    cluster.lab.heal_all().unwrap();
+    await_value(|| cluster.fleet().unrecorded().flatten().count(), |nodes| *nodes == 3);
+    assert_eq!(cluster.ok("reclaim"), "kv is reclaimed\n");
+    cluster.await_state("kv", State::Protected);
+    assert_unharmed(load);
+    cluster.ok("rm kv");
+    await_value(|| cluster.fleet(), |fleet| fleet.reports.values().all(|held| held.is_empty()));
+}
+
+#[test]
+fn a_restored_etcd_takes_no_change_or_removal_that_its_silent_nodes_would_ignore() {
+    let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
+    cluster.ok("run app -- sh -c 'trap : TERM; while :; do sleep 1; done'");
+    back_up(&cluster);
+    cluster.ok(&format!("drain {}", cluster.status("app").backups[0]));
+    let mut stop = cluster.command("stop app --grace 1h").spawn().unwrap();
+    let has_heard = |it: &&Report| it.held.is_some_and(|held| held.revision == 1);
+    await_value(
+        || cluster.survey().reports.values().flat_map(Reports::values).filter(has_heard).count(),
+        |it| *it == 3,
+    );
+    stop.kill().and_then(|()| stop.wait()).unwrap();
+    cluster.lab.partition(&[1, 2, 3, 4].map(|node| Machine::Node(node).into()), &[Target::Etcd]).unwrap();
+    restore(&cluster);
+    await_value(|| cluster.command("undrain n1").status().unwrap(), |status| status.success());
+    cluster.refused("restart app --grace 0", "etcd did not show");
+    await_value(|| cluster.fleet().reports.len(), |alive| *alive == 0);
+    cluster.refused("rm app --force", ADVICE);
 }

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use super::launch::{LONGEST_WARM_UP, PROBATION};
 use super::{Cluster, POLL, Stock};
+use crate::ahead::ADVICE;
 use crate::daemon::{Change, Revision, may_go};
 use crate::fleet::{Fleet, Scope, Service, SpecDigest};
 use crate::health::State;
@@ -36,8 +37,8 @@ impl Cluster {
     ) -> Result<()> {
         fleet.require_latest(service)?;
         let made = match fleet.health(service) {
-            health if health.is_serving() => health.revision(),
-            _ => self.survey_patiently(service.name).await?.health(service).revision(),
+            health if health.is_serving() => health.latest_revision().unwrap_or(health.revision()),
+            _ => self.await_latest_revision(service).await?,
         };
         // Nodes that are out of touch with an etcd that has gone back would take this change for one of those.
         ensure!(
@@ -100,6 +101,26 @@ impl Cluster {
         }
     }
 
+    /// Only its nodes know whether etcd has a service's latest record. A change to an older one would get a
+    /// revision that has been used, and be skipped; or a later one, and undo all that came between.
+    async fn await_latest_revision(&self, service: &Service) -> Result<u64> {
+        let (name, began) = (service.name, Instant::now());
+        loop {
+            let fleet = self.survey_patiently(name).await?;
+            fleet.require_latest(service)?;
+            let now = fleet.services.get(&service.id).with_context(|| format!("{name} has been removed"))?;
+            match fleet.health(now).latest_revision() {
+                Some(revision) => return Ok(revision),
+                None if !now.started => return Ok(fleet.health(now).revision()),
+                None => ensure!(
+                    began.elapsed() < UPDATE_TIMEOUT,
+                    "nothing is changed, since no two copies of {name} answer: see `understudy status {name}`"
+                ),
+            }
+            sleep(POLL).await;
+        }
+    }
+
     /// Ends programs as `stop` does, so that their clients learn of it, and then removes their services.
     pub async fn retire(&self, fleet: &Fleet, services: &[&Service], grace: Duration) -> Result<()> {
         let mut stopping = Vec::new();
@@ -107,6 +128,7 @@ impl Cluster {
             let is_up = |fleet: &Fleet| fleet.health(service).is_serving();
             // Its primary may have lost only etcd.
             let fleet = if is_up(fleet) { fleet } else { &self.survey_patiently(service.name).await? };
+            self.require_generation(service, fleet.health(service).latest_generation()).await?;
             match fleet.health(service).state(service.started) {
                 State::Protected | State::Degraded => {
                     stopping.extend(self.record(service, Change::Remove, grace).await?)
@@ -129,6 +151,17 @@ impl Cluster {
                 self.remove(service.id).await?;
             }
             sleep(POLL / 4).await;
+        }
+        Ok(())
+    }
+
+    /// Nodes would keep a service that has moved on from its record, though that is removed.
+    async fn require_generation(&self, service: &Service, given: u64) -> Result<()> {
+        if given > service.placement.generation {
+            let fleet = self.fleet(Scope::Service(service.name)).await?;
+            let is_recorded =
+                fleet.services.get(&service.id).is_none_or(|it| it.placement.generation >= given);
+            ensure!(is_recorded, "{}: {ADVICE}, once they are in touch with it", service.name);
         }
         Ok(())
     }

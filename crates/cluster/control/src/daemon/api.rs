@@ -12,12 +12,13 @@ use axum::{Json, Router};
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use wire::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec};
 
 use super::changes::Changes;
 use super::view::{Mirror, View};
 use crate::ahead::ADVICE;
+use crate::client::POLL;
 use crate::events::Time;
 use crate::fleet::{Fleet, History, Scope, Service, SpecDigest};
 use crate::home::second_port;
@@ -98,14 +99,23 @@ async fn admit(
     Json(admission): Json<Admission>,
 ) -> Result<Json<Vec<Service>>, Failure> {
     let view = api.view().await?;
-    let admitted =
-        view.change(None, |mirror, changes| place(&admission, mirror, api.service_network, changes));
+    let picks = admission.services.iter().any(|wanted| wanted.address.is_none());
+    let awaited = |Mirror { fleet, addresses, .. }: &Mirror| {
+        addresses.awaited(fleet, view.has_only_fresh_reports()).filter(|_| picks)
+    };
+    while !view.has_only_fresh_reports() && awaited(&view.mirror.borrow()).is_some() {
+        sleep(POLL).await;
+    }
+    let admitted = view.change(None, |mirror, changes| {
+        place(&admission, mirror, awaited(mirror), api.service_network, changes)
+    });
     admitted.await.map(Json)
 }
 
 fn place(
     admission: &Admission,
     mirror @ Mirror { fleet, .. }: &Mirror,
+    awaited: Option<GatewayId>,
     network: Ipv4Net,
     changes: &mut Changes,
 ) -> Result<Vec<Service>, Failure> {
@@ -116,8 +126,10 @@ fn place(
     let chosen: BTreeSet<_> = admission.services.iter().filter_map(|wanted| wanted.address).collect();
     let unrecorded = fleet.unrecorded().flat_map(|ahead| ahead.values());
     let unrecorded: BTreeMap<_, _> = unrecorded.map(|held| (held.address, held.name)).collect();
+    let routed = BTreeSet::from_iter(mirror.routed_elsewhere());
     let mut addresses = free_addresses(fleet, network, changes.plan.last_address)
-        .filter(|it| !chosen.contains(it) && !unrecorded.contains_key(it) && !mirror.may_be_in_use(it));
+        .filter(|it| !chosen.contains(it) && !unrecorded.contains_key(it))
+        .filter(|it| !routed.contains(it) && !mirror.addresses.earlier.contains(it));
     let mut admit_one = |Wanted { id, name, spec, reserve, address: choice }: &'_ Wanted| {
         if let Some(earlier) = fleet.services.get(id) {
             return Ok(earlier.clone());
@@ -127,6 +139,13 @@ fn place(
         } else if !names.insert(*name) {
             let advice = format!("choose another name, or remove it with `understudy rm {name}`");
             return Err(Failure::Refused(format!("{name} already exists: {advice}")));
+        }
+        if let Some(gateway) = awaited.filter(|_| choice.is_none()) {
+            return Err(Failure::Refused(format!(
+                "{name} gets no address until gateway {gateway} is in touch, since it may route to a service that etcd \
+                 has lost. Bring it back, or choose an --address that you know to be free. If it is gone for good: \
+                 `understudy forget gateway {gateway} --unlisted`"
+            )));
         }
         let (digest, contents) =
             admission.specs.get_key_value(spec).ok_or(Failure::refused("a spec is missing"))?;
@@ -144,6 +163,8 @@ fn place(
             return refuse(format!("{holder} has it. Choose another address, or remove {holder}"));
         } else if let Some(holder) = unrecorded.get(&address) {
             return refuse(format!("{holder} has it, and {ADVICE}"));
+        } else if routed.contains(&address) {
+            return refuse(format!("a gateway routes it to another service, for which {ADVICE}"));
         } else if !network.contains(&address)
             || network.prefix_len() < 31 && [network.network(), network.broadcast()].contains(&address)
         {

@@ -5,6 +5,7 @@ use etcd_client::TxnOp;
 use wire::{Credentials, GatewayId, NodeId, ServiceSpec};
 
 use super::view::Plan;
+use crate::ahead::Tombstone;
 use crate::fleet::{Fleet, Service, SpecDigest};
 use crate::store::{self, keys};
 
@@ -43,11 +44,16 @@ impl Changes {
     pub fn remove_service(&mut self, fleet: &Fleet, service: &Service) {
         let mut writes = vec![
             store::delete(&keys::SERVICES.key(service.id)),
-            store::put(&keys::REMOVED.key(service.id), &service.name),
+            store::put(&keys::REMOVED.key(service.id), &Tombstone::of(service)),
         ];
         writes.extend(service.holders().map(|node| store::delete(&keys::assignment(node, service.id))));
         self.step(writes);
         service.specs().for_each(|spec| self.release_spec(fleet, service, spec));
+    }
+
+    /// For a service that has outlived the removal of an older record.
+    pub fn revoke_tombstone(&mut self, service: &Service) {
+        self.step(vec![store::delete(&keys::REMOVED.key(service.id))]);
     }
 
     /// Deletes a spec that `service` has given up, unless another has it.

@@ -1,4 +1,4 @@
-//! Giving nodes their specs, and shutting out those whose certificates are revoked.
+//! Answering nodes about their replicas, and shutting out those whose certificates are revoked.
 
 use anyhow::Result;
 use axum::extract::State;
@@ -7,12 +7,12 @@ use axum::{Extension, Json, Router};
 use wire::{Credentials, Identity, Role, ServiceId, ServiceSpec};
 
 use super::api::Api;
-use crate::fleet::{Service, SpecDigest};
+use crate::fleet::{COPIES, Service, SpecDigest};
 use crate::https::Failure;
 use crate::store::{self, Session, keys};
 
 pub fn for_members(api: Api) -> Router {
-    Router::new().route("/v1/own-spec", post(own_spec)).with_state(api)
+    Router::new().route("/v1/own-spec", post(own_spec)).route("/v1/is-spare", post(is_spare)).with_state(api)
 }
 
 pub fn for_operators(api: Api) -> Router {
@@ -30,6 +30,20 @@ async fn own_spec(
         (&api.view_as_it_is()?.session, keys::assignment(member.node().ok_or_else(refusal)?, id));
     session.get::<Service>(&key).await?.filter(|service| service.spec == digest).ok_or_else(refusal)?;
     session.spec(&digest).await?.map(Json).ok_or_else(refusal)
+}
+
+/// Whether a service has all its copies on other nodes than the one that asks.
+async fn is_spare(
+    State(api): State<Api>,
+    Extension(member): Extension<Identity>,
+    Json(id): Json<ServiceId>,
+) -> Result<Json<bool>, Failure> {
+    let (node, view) =
+        (member.node().ok_or(Failure::refused("only a node has replicas"))?, api.view_as_it_is()?);
+    let fleet = &view.mirror.borrow().fleet;
+    let is_protected = |it: &Service| !it.is_held_by(node) && fleet.health(it).copies().len() >= COPIES;
+    let is_known = view.has_only_fresh_reports() && !fleet.is_behind_on(id);
+    Ok(Json(is_known && fleet.services.get(&id).is_some_and(is_protected)))
 }
 
 async fn revoke(

@@ -4,6 +4,7 @@
 //! in touch with etcd.
 
 mod activity;
+mod addresses;
 mod api;
 mod changes;
 mod controller;

@@ -51,6 +51,7 @@ fn write(
     // A new generation reaches every node, and lets those that are not named delete what they have.
     service.placement.generation = service.placement.generation.saturating_add(1);
     (service.placement.hand_to, service.started) = (None, service.started || held.started);
+    changes.revoke_tombstone(&service);
     changes.put_service(fleet, &service);
     let given_up =
         known.into_iter().flat_map(Service::specs).filter(|old| service.specs().all(|it| it != *old));

@@ -93,7 +93,12 @@ fn apply(
         }
         Change::Update { spec, reserve } => {
             let current = current.ok_or(Failure::Refused(format!("{name} has just changed: try again")))?;
-            check_fixed_options(current, spec).map_err(|what| {
+            // A record that was reclaimed has only the features that were granted.
+            let asked = spec.program.cpu_features.as_deref();
+            let keeps_cpu = asked.is_none()
+                || asked == current.program.cpu_features.as_deref()
+                || fleet.cpu_for(asked) == before.cpu;
+            check_fixed_options(current, spec, keeps_cpu).map_err(|what| {
                 let advice = "copy its files out with `understudy cp`, and run it anew";
                 Failure::Refused(format!("{name} can't change {what}: {advice}"))
             })?;
@@ -104,6 +109,7 @@ fn apply(
             }
             (service.spec, service.reserve) = (SpecDigest::of(spec), *reserve);
             [current, spec].into_iter().for_each(|spec| service.history.note_limits(spec));
+            service.asked_cpu = spec.program.cpu_features.clone().or(service.asked_cpu);
             service.connect_to.clone_from(&spec.connect_to);
             if service.spec != before.spec {
                 service.history.previous_spec = Some(before.spec.clone());
@@ -120,14 +126,11 @@ fn apply(
 }
 
 /// Names an option that differs, of those that are built into a service's replicas or its saved state.
-fn check_fixed_options(old: &ServiceSpec, new: &ServiceSpec) -> Result<(), &'static str> {
+fn check_fixed_options(old: &ServiceSpec, new: &ServiceSpec, keeps_cpu: bool) -> Result<(), &'static str> {
     let differences = [
         (old.durability != new.durability, "its --durability"),
         (old.epoch != new.epoch, "its --epoch"),
-        (
-            new.program.cpu_features.is_some() && old.program.cpu_features != new.program.cpu_features,
-            "its --cpu-features",
-        ),
+        (!keeps_cpu, "its --cpu-features"),
         (old.program.whole_base != new.program.whole_base, "between an image and the machine's folders"),
     ];
     differences.into_iter().find(|(differs, _)| *differs).map_or(Ok(()), |(_, what)| Err(what))

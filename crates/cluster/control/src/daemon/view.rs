@@ -1,6 +1,6 @@
 //! A control daemon's copy of the fleet, and the one way in which it changes the real one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -11,9 +11,11 @@ use etcd_client::Compare;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
-use wire::{Credentials, GatewayId, NodeId, ServiceId};
+use wire::{Credentials, NodeId};
 
+use super::addresses::Addresses;
 use super::changes::Changes;
+use crate::ahead::{Route, Tombstone, Tombstones};
 use crate::fleet::Fleet;
 use crate::https::Failure;
 use crate::store::{self, Change, Revision, Session, keys};
@@ -24,6 +26,8 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 pub const LINGER: Duration = Duration::from_secs(2);
 /// How long the nodes take to report to an etcd that has come back. Until then it may be behind unnoticed.
 const FRESH_REPORTS: Duration = Duration::from_secs(5);
+/// A restored etcd has the leases of its backup, and gives each its whole time again once it has a leader.
+const RESTORED_LEASES: Duration = Duration::from_secs(store::LEASE_SECONDS as u64 + 3);
 
 /// The value at [`keys::PLAN`].
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -40,12 +44,10 @@ pub struct Mirror {
     pub controllers_lease: Option<i64>,
     /// When each node that has lost its lease is to be taken for down.
     lingering: BTreeMap<NodeId, Instant>,
-    removed: BTreeSet<ServiceId>,
+    removed: Tombstones,
     /// Set if etcd has gone back, or has services and this daemon can't tell.
     trusted_from: Option<Instant>,
-    /// Of the services that this daemon knew before etcd went back. Their nodes may be out of touch.
-    earlier_addresses: BTreeSet<Ipv4Addr>,
-    unlisted: BTreeMap<GatewayId, BTreeSet<Ipv4Addr>>,
+    pub addresses: Addresses,
 }
 
 impl Mirror {
@@ -53,13 +55,15 @@ impl Mirror {
         let fleet = &mut self.fleet;
         change.apply_claim(keys::NODES.0, &mut fleet.nodes);
         change.apply_claim(keys::GATEWAYS.0, &mut fleet.gateways);
-        if let Some(gateway) = change.name(keys::UNLISTED.0) {
-            self.unlisted.insert(gateway, change.value().ok().flatten().unwrap_or_default());
-        }
-        change.apply(keys::SERVICES.0, &mut fleet.services)?;
+        self.addresses.apply(change);
         if let Some(id) = change.name(keys::SERVICES.0) {
-            self.removed.extend(Some(id).filter(|id| !fleet.services.contains_key(id)));
-            fleet.compare_record(id);
+            if let Some(service) = change.value()? {
+                fleet.services.insert(id, service);
+                self.removed.remove(&id);
+            } else if let Some(service) = fleet.services.remove(&id) {
+                self.removed.insert(id, Tombstone::of(&service));
+            }
+            fleet.compare_record(id, &self.removed);
         } else if let Some(node) = change.name(keys::REPORTS.0) {
             match change.claim() {
                 Some(reports) => {
@@ -84,17 +88,18 @@ impl Mirror {
 
     /// Takes over what the last view knew, and says whether etcd may have gone back since one that was trusted.
     fn succeed(&mut self, earlier: &Self) -> bool {
-        self.earlier_addresses.clone_from(&earlier.earlier_addresses);
         let has_gone_back = self.plan_revision < earlier.plan_revision;
-        if has_gone_back {
-            self.earlier_addresses.extend(earlier.fleet.services.values().map(|service| service.address));
-        }
+        self.addresses.succeed(&earlier.addresses, has_gone_back.then_some(&earlier.fleet));
         has_gone_back || earlier.trusted_from.is_some_and(|from| Instant::now() < from)
     }
 
-    /// Whether a service that etcd has lost may be at this address, though none of its nodes says so.
-    pub fn may_be_in_use(&self, address: &Ipv4Addr) -> bool {
-        self.earlier_addresses.contains(address) || self.unlisted.values().any(|it| it.contains(address))
+    /// The addresses that gateways route to services of which etcd knows nothing.
+    pub fn routed_elsewhere(&self) -> impl Iterator<Item = Ipv4Addr> {
+        let is_known = |(id, _, generation): &Route| {
+            self.fleet.services.contains_key(id)
+                || self.removed.get(id).is_some_and(|it| it.covers(*generation))
+        };
+        self.addresses.unlisted().filter(move |route| !is_known(route)).map(|(_, address, _)| *address)
     }
 
     fn take_in(&mut self, changes: &[Change]) -> Result<()> {
@@ -126,11 +131,12 @@ impl View {
     ) -> Result<(Arc<Self>, impl Future<Output = Result<Infallible>>)> {
         let mut changes = session.watch(keys::FLEET).await?;
         // The watch shows whatever is removed after this.
-        let removed = session.watch(keys::REMOVED.0).await?.next().await?;
-        let removed = removed.iter().filter_map(|change| change.name(keys::REMOVED.0)).collect();
-        let mut mirror = Mirror { removed, ..Mirror::default() };
+        let (tombstones, mut removed) =
+            (session.watch(keys::REMOVED.0).await?.next().await?, Tombstones::new());
+        tombstones.iter().try_for_each(|change| change.apply(keys::REMOVED.0, &mut removed))?;
         // A new watch can be a tenth of a second behind, in which a whole cluster may have come up.
         let echo = session.transact(Vec::new(), vec![store::put(keys::ECHO, &())]).await?.unwrap_or_default();
+        let mut mirror = Mirror { removed, addresses: Addresses::new(echo), ..Mirror::default() };
         let mut seen = 0;
         while seen < echo {
             for change in changes.next().await? {
@@ -166,6 +172,11 @@ impl View {
         if is_in_doubt(&self.mirror.borrow()) {
             sleep_until(self.loaded + FRESH_REPORTS).await;
         }
+    }
+
+    /// Whether every report that may have come out of a backup has been replaced, or has lapsed.
+    pub fn has_only_fresh_reports(&self) -> bool {
+        self.loaded.elapsed() >= RESTORED_LEASES + LINGER
     }
 
     /// Waits until the view holds every decision made so far, by any daemon.

@@ -28,10 +28,11 @@ impl Rights {
                 vec![(keys::NODES.key(node), LARGEST_NODE), (keys::REPORTS.key(node), LARGEST_REPORTS)],
             ),
             (Role::Gateway, _) => (
-                for_all.to_vec(),
+                [&for_all[..], &[keys::ECHO.to_owned()]].concat(),
                 vec![
                     (keys::GATEWAYS.key(holder.name()), LARGEST_ADDRESS),
                     (keys::UNLISTED.key(holder.name()), LARGEST_REPORTS),
+                    (keys::PRESENT.key(holder.name()), LARGEST_ADDRESS),
                 ],
             ),
             _ => Default::default(),

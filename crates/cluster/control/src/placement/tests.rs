@@ -44,6 +44,7 @@ impl World {
                 cores: 8,
                 cpu: ["sse2"].into_iter().collect(),
                 hides_cpu: true,
+                unlisted_gateway: None,
                 versions: Versions::of_this_build(),
             };
             fleet.nodes.insert(node(number), record);

@@ -17,15 +17,18 @@ pub const PLAN: &str = "understudy/fleet/plan";
 pub const CONTROLLER: &str = "understudy/fleet/controller";
 
 /// Written by a control daemon that has begun to watch, which is up to date once it sees this come back.
-pub const ECHO: &str = "understudy/fleet/echo";
+/// It is also a roll call, which gateways answer in [`PRESENT`]. It is named as a folder, so that they can watch it.
+pub const ECHO: &str = "understudy/fleet/echo/";
 
 pub const NODES: Folder = Folder("understudy/fleet/nodes/");
 /// Each node's reports, under its lease.
 pub const REPORTS: Folder = Folder("understudy/fleet/reports/");
 pub const DRAINS: Folder = Folder("understudy/fleet/drains/");
 pub const GATEWAYS: Folder = Folder("understudy/fleet/gateways/");
-/// The addresses of the services that each gateway routes to, and that etcd lacked when it last connected.
+/// The services that each gateway routes to, and that etcd has lacked since it last connected.
 pub const UNLISTED: Folder = Folder("understudy/fleet/unlisted/");
+/// Under its lease, each gateway's word that this list is up to date.
+pub const PRESENT: Folder = Folder("understudy/fleet/present/");
 /// By id.
 pub const SERVICES: Folder = Folder("understudy/fleet/services/");
 /// The ids of services that were removed. A replica is deleted only on such evidence, and never because

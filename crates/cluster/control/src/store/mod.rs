@@ -20,7 +20,7 @@ use wire::{Credentials, Role, ServiceSpec};
 
 use crate::fleet::SpecDigest;
 use crate::home::ClusterConfig;
-pub use watch::Change;
+pub use watch::{Change, Watch};
 
 /// Long enough to give up on a dead member and renew through the next.
 pub(crate) const LEASE_SECONDS: i64 = 5;

@@ -5,13 +5,16 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
+use axum::http::Method;
+use control::ahead::Tombstone;
 use control::fleet::{Placement, Service};
+use control::https::Connection;
 use control::store::{Session, keys};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use model::Assignment;
-use tokio::time::{MissedTickBehavior, interval, sleep};
-use wire::{ServiceId, ServiceName, ServiceSpec};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use wire::{Role, ServiceId, ServiceSpec};
 
 use super::{Agent, specs};
 
@@ -101,15 +104,33 @@ async fn remove_if_unwanted(
         Some(Service { placement: recorded, .. }) => match hosted.map(|hosted| hosted.placement) {
             Some(own) if own.nodes().any(|it| it.node == agent.name) => recorded.generation > own.generation,
             Some(own) => recorded.generation >= own.generation,
-            None => recorded.leaving.is_empty(),
+            None => recorded.leaving.is_empty() && is_spare(agent, id).await,
         },
-        None => session.get::<ServiceName>(&keys::REMOVED.key(id)).await?.is_some(),
+        None => {
+            let own = hosted.map_or(0, |hosted| hosted.placement.generation);
+            session.get::<Tombstone>(&keys::REMOVED.key(id)).await?.is_some_and(|it| it.covers(own))
+        }
     };
     if unwanted {
         agent.ask(move |node| node.remove(id)).await?;
         agent.reports_changed.notify_one();
     }
     Ok(())
+}
+
+/// With no generation of its own to compare, a node can't tell whether etcd has gone back to before it had
+/// this replica. So it must be told that three others are current.
+async fn is_spare(agent: &Agent, id: ServiceId) -> bool {
+    for &address in agent.control.iter() {
+        let ask = async {
+            let mut daemon = Connection::open(&agent.credentials, address, Role::Control.dns_name()).await?;
+            anyhow::Ok(daemon.call(Method::POST, "/v1/is-spare", &id).await?)
+        };
+        if let Ok(Ok(answer)) = timeout(RETRY_AFTER, ask).await {
+            return answer;
+        }
+    }
+    false
 }
 
 pub fn assignment(service: &Service, mut spec: ServiceSpec) -> Assignment {

@@ -5,45 +5,82 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::net::SocketAddr;
 
 use anyhow::Result;
-use control::store::{Session, keys};
+use control::fleet;
+use control::store::{Change, Session, Watch, keys};
 use model::GatewayAddress;
 use tokio::time::sleep;
-use wire::GatewayId;
+use wire::{GatewayId, NodeId};
 
 use super::Agent;
 use super::assignments::RETRY_AFTER;
 
-pub async fn follow(agent: &Agent, session: &Session) -> Result<Infallible> {
-    let (mut records, mut tombstones) =
-        (session.watch(keys::GATEWAYS.0).await?, session.watch(keys::FORGOTTEN.0).await?);
-    let remembered = agent.ask(|node| Ok(node.gateways())).await?;
-    let mut gateways = BTreeMap::from_iter(remembered.iter().map(|it| (it.gateway, it.address)));
-    let mut unlisted = BTreeSet::from_iter(gateways.keys().copied());
-    let mut changes = records.next().await?;
-    changes.extend(tombstones.next().await?);
-    loop {
-        for change in &changes {
-            change.apply_claim(keys::GATEWAYS.0, &mut gateways);
-            if let Some(listed) = change.name::<GatewayId>(keys::GATEWAYS.0) {
-                unlisted.remove(&listed);
-            } else if let Some(forgotten) =
-                change.name(keys::FORGOTTEN.0).filter(|name| unlisted.remove(name))
-            {
-                gateways.remove(&forgotten);
+pub struct Gateways {
+    records: Watch,
+    tombstones: Watch,
+    known: BTreeMap<GatewayId, SocketAddr>,
+    unlisted: BTreeSet<GatewayId>,
+}
+
+impl Gateways {
+    pub async fn load(agent: &Agent, session: &Session) -> Result<Self> {
+        let (mut records, mut tombstones) =
+            (session.watch(keys::GATEWAYS.0).await?, session.watch(keys::FORGOTTEN.0).await?);
+        let mut changes = records.next().await?;
+        changes.extend(tombstones.next().await?);
+        let remembered = agent.ask(|node| Ok(node.gateways())).await?;
+        let known = BTreeMap::from_iter(remembered.iter().map(|it| (it.gateway, it.address)));
+        let mut gateways = Self { records, tombstones, unlisted: known.keys().copied().collect(), known };
+        gateways.take_in(&changes);
+        Ok(gateways)
+    }
+
+    /// Writes the node's record, which says whether etcd has lost a gateway.
+    pub async fn register(&self, session: &Session, name: NodeId, record: &fleet::Node) -> Result<()> {
+        let record = fleet::Node { unlisted_gateway: self.unlisted.first().copied(), ..record.clone() };
+        session.register(&keys::NODES.key(name), &record).await
+    }
+
+    pub async fn follow(
+        &mut self,
+        agent: &Agent,
+        session: &Session,
+        record: &fleet::Node,
+    ) -> Result<Infallible> {
+        loop {
+            let list = Vec::from_iter(
+                self.known.iter().map(|(&gateway, &address)| GatewayAddress { gateway, address }),
+            );
+            let outcome =
+                agent.ask(|node| if list.is_empty() { Ok(()) } else { node.set_gateways(list) }).await;
+            if let Err(error) = &outcome {
+                tracing::warn!("can't follow the gateways, and will try again: {error:#}");
+            }
+            let changes = tokio::select! {
+                changes = self.records.next() => changes?,
+                changes = self.tombstones.next() => changes?,
+                () = sleep(RETRY_AFTER), if outcome.is_err() => Vec::new(),
+            };
+            let told = self.unlisted.first().copied();
+            self.take_in(&changes);
+            if self.unlisted.first() != told.as_ref() {
+                self.register(session, agent.name, record).await?;
             }
         }
-        let list =
-            Vec::from_iter(gateways.iter().map(|(&gateway, &address)| GatewayAddress { gateway, address }));
-        let outcome = agent.ask(|node| if list.is_empty() { Ok(()) } else { node.set_gateways(list) }).await;
-        if let Err(error) = &outcome {
-            tracing::warn!("can't follow the gateways, and will try again: {error:#}");
+    }
+
+    fn take_in(&mut self, changes: &[Change]) {
+        for change in changes {
+            change.apply_claim(keys::GATEWAYS.0, &mut self.known);
+            if let Some(listed) = change.name::<GatewayId>(keys::GATEWAYS.0) {
+                self.unlisted.remove(&listed);
+            } else if let Some(forgotten) =
+                change.name(keys::FORGOTTEN.0).filter(|name| self.unlisted.remove(name))
+            {
+                self.known.remove(&forgotten);
+            }
         }
-        changes = tokio::select! {
-            changes = records.next() => changes?,
-            changes = tombstones.next() => changes?,
-            () = sleep(RETRY_AFTER), if outcome.is_err() => Vec::new(),
-        };
     }
 }

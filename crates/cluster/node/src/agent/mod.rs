@@ -26,6 +26,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
 use wire::{Credentials, NodeId};
 
+use self::gateways::Gateways;
+
 pub struct Config {
     pub cluster: ClusterConfig,
     pub credentials: Credentials,
@@ -60,6 +62,7 @@ pub async fn run(config: Config) -> Result<()> {
             .collect(),
         hides_cpu: crate::can_hide_cpu_features(),
         versions: Versions::of_this_build(),
+        unlisted_gateway: None,
     };
     let credentials = config.credentials.clone();
     let control = config.cluster.control.as_slice().into();
@@ -77,10 +80,11 @@ pub async fn run(config: Config) -> Result<()> {
     let follow =
         membership::take_part(&config.cluster, &config.credentials, is_in_use, |session| async move {
             await_own_name(&session, agent.name, record).await?;
-            session.register(&keys::NODES.key(agent.name), record).await?;
+            let mut gateways = Gateways::load(agent, &session).await?;
+            gateways.register(&session, agent.name, record).await?;
             tokio::select! {
                 outcome = reports::publish(agent, &session) => outcome,
-                outcome = gateways::follow(agent, &session) => outcome,
+                outcome = gateways.follow(agent, &session, record) => outcome,
                 outcome = assignments::follow(agent, &session) => outcome,
             }
         });

@@ -68,7 +68,18 @@ mod tests {
         let (address, versions) = ("127.0.0.1:1".parse().unwrap(), Versions::of_this_build());
         let (rack, cpu) = (format!("r{}", number % 3), Default::default());
         let (memory, disk) = (64 << 30, Some(1 << 40));
-        fleet::Node { rack, address, agent: address, memory, disk, cores: 8, cpu, hides_cpu: true, versions }
+        fleet::Node {
+            rack,
+            address,
+            agent: address,
+            memory,
+            disk,
+            cores: 8,
+            cpu,
+            hides_cpu: true,
+            versions,
+            unlisted_gateway: None,
+        }
     }
 
     fn report(service: &Service, from: NodeId) -> health::Report {
