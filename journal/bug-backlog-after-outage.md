@@ -3,8 +3,8 @@
 - **Showed.** Two services in `disk` mode at the reference load each, with the whole cluster on eight busy cores: requests waited up to 3.5 s after the machines' return. Campaigns at 200 MB have seen 3.3 to 11.6 s.
 - **Cause.** The images are loaded and old leases run out before anything is answered. The program then has every request of the outage before it, beside the new ones.
 - **Open.** Nothing has helped since [loading was made faster](restart-and-copy-stalls.md#loading).
-- **Test.** `shipped::the_release_build_survives_a_crash_a_drain_and_a_power_cut::full_size`. It excuses a wait of up to 20 s around its power cut, the outage included, and nothing else. Its twin `small` excuses nothing.
-  `open_bugs::the_backlog_of_a_power_cut_is_served_in_time` has 200 MB, and the requests of a minute's outage, which it sends in 6 s. It excuses 60 s, and sees 11 to 17, those 6 included.
+- **Test.** `shipped::the_release_build_survives_a_crash_a_drain_and_a_power_cut::full_size`. It excuses a wait of up to 20 s after its power cut, and nothing else. Its twin `small` excuses nothing.
+  `open_bugs::the_backlog_of_a_power_cut_is_served_in_time` has 200 MB, and the requests of a minute's outage, which it sends in 6 s. It excuses 60 s more, and sees 5 to 12.
 - **Cost.** Time only: no connection or answer is lost.
 - **Tried in vain.** Until 79a46fd a new primary gave the program its backlog in slices, oldest first. That was put back, and switched on and off in one build, on four cores.
-  The second test waited 21.4 and 15.0 s with it, and 17.2 and 15.9 s without. Four plain failovers at the reference load took 0.37 to 0.55 s with it, and 0.40 to 0.85 s without. So it stays out.
+  With its outage, the second test waited 21.4 and 15.0 s with it, and 17.2 and 15.9 s without. Four plain failovers at the reference load took 0.37 to 0.55 s with it, and 0.40 to 0.85 s without. So it stays out.

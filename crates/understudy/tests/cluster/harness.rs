@@ -312,8 +312,7 @@ pub fn stall_verdict(load: Load) -> Result<(), String> {
 #[track_caller]
 pub fn stall_verdict_up_to(worst: Duration, load: Load) -> Result<(), String> {
     let report = assert_rightly_answered(load);
-    let longest =
-        Duration::from_secs_f64(report.total.longest_stall_ms.max(report.total.latency.max_ms) / 1000.0);
+    let longest = Duration::from_secs_f64(report.total.longest_wait_ms / 1000.0);
     assert!(report.ok || longest <= worst, "{report}");
     if report.ok { Ok(()) } else { Err(format!("a client waited {longest:.1?}")) }
 }
@@ -327,6 +326,7 @@ fn assert_rightly_answered(load: Load) -> Report {
     let stalls =
         report.services.iter().flat_map(|service| &service.stalls).map(|stall| stall.length_ms as u64);
     println!("{report}\nstalls over 200 ms: {:?}", stalls.filter(|length| *length > 200).collect::<Vec<_>>());
+    println!("longest wait outside outages: {:.0} ms", report.total.longest_wait_ms);
     report
 }
 

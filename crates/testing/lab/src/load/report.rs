@@ -62,6 +62,9 @@ pub struct Figures {
     pub latency: Latency,
     /// The longest that any connection waited for something and got nothing.
     pub longest_stall_ms: f64,
+    /// What the plan's `max_stall` limits: the longest such stall or request's wait, outside outages.
+    #[serde(default)]
+    pub longest_wait_ms: f64,
     /// Connections that were reset, refused, closed early or timed out.
     pub resets: u64,
     pub wrong_answers: u64,
@@ -251,9 +254,13 @@ impl Tally {
     }
 
     fn judge_wait(&mut self, what: &str, from: Instant, until: Instant) {
-        let Some(most) = self.max_stall.filter(|most| until > from + *most) else { return };
+        let (whole, longest) = (until - from, &mut self.report.figures.longest_wait_ms);
+        if milliseconds(whole) <= *longest && self.max_stall.is_none_or(|most| whole <= most) {
+            return;
+        }
         let length = self.outages.longest_outside(from, until);
-        if length > most {
+        *longest = longest.max(milliseconds(length));
+        if self.max_stall.is_some_and(|most| length > most) {
             self.violation(ViolationKind::LongStall, format!("{what} for {length:.2?}"));
         }
     }
@@ -309,6 +316,7 @@ impl Figures {
         self.answers += other.answers;
         self.answers_per_second += other.answers_per_second;
         self.longest_stall_ms = self.longest_stall_ms.max(other.longest_stall_ms);
+        self.longest_wait_ms = self.longest_wait_ms.max(other.longest_wait_ms);
         self.resets += other.resets;
         self.wrong_answers += other.wrong_answers;
         self.unanswered += other.unanswered;

@@ -176,7 +176,9 @@ fn requests_that_wait_ever_longer_are_a_stall_though_answers_keep_coming() {
     let load = Load::start(&[meddle(dispatch(Mode::Pool, None), Fault::Dawdle, armed)], &plan).unwrap();
     armed.store(true, Ordering::Relaxed);
     load.wait_for_answers(8).unwrap();
-    assert_caught(&load.finish().unwrap(), ViolationKind::LongStall, "a request waited");
+    let report = load.finish().unwrap();
+    assert_caught(&report, ViolationKind::LongStall, "a request waited");
+    assert!(report.total.longest_wait_ms > 1000.0, "{report}");
 }
 
 #[test]
