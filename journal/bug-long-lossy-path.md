@@ -3,8 +3,10 @@
 - **Showed.** With 100 ms between nodes and 2% loss, the reference load got a sixth of its answers, and waited 15 s.
 - **Cause.** Every loss shrank a link's window, which grows only after four round trips with none. So it stayed at 128 KiB for each round trip.
 - **Open.** A loss now shrinks the window only if a queue shows in the round trip, or if a tenth of the last 1 to 2 MB was lost (`wire/src/quic/congestion.rs`). That case now waits 1.7 s at most, and 40 ms with 1% loss 0.7 s.
-  At the edge of the promise, 200 ms and 5%, the reference load still gets a sixth of its answers, and waits 25 s. The cause is not proven. Nearly every epoch then
-  waits for a packet that was lost once or twice, a few round trips each time, and the [budget](budget.md) may take such commits for overload. Sending each packet twice on such a path was not tried.
-- **Test.** `shortages::a_service_goes_on_with_200_ms_between_its_nodes_and_one_packet_in_twenty_lost`, which may fail. The mended part: `a_long_path_that_loses_a_little_still_carries_much`, in `wire`.
-- **Cost.** On a full link with a short queue, a replica now backs off only at 10% loss. That was not measured.
+  At the edge of the promise, 200 ms and 5%, there was a second cause. Commits take 0.4 to 1 s there, since nearly every epoch waits for a packet that was lost. The [budget](budget.md) took that for a queue, and shrank its window.
+  It now allows two more round trips on a link that loses packets. In three runs of 20 s the reference load then got 85 to 95% of its answers, where it had got a sixth, and no connection was silent for over 2.3 s.
+  But requests still waited up to 6, 14 and 16 s. The window is no longer full. What waits lies unsent in the busiest clients, whose own congestion windows (BBR) mostly stay at 11 to 62 segments after their round trip has grown 400 times.
+  Some also see gaps, perhaps since their gateway takes the slow answers for a broken way, and relays over the lossy path. That was not followed up.
+- **Test.** `shortages::a_service_goes_on_with_200_ms_between_its_nodes_and_one_packet_in_twenty_lost`, which may fail. The mended part: `a_long_path_that_loses_a_little_still_carries_much`, in `wire`, and the budget's `the_wait_for_lost_packets_is_not_taken_for_a_queue`.
+- **Cost.** On a full link with a short queue, a replica now backs off only at 10% loss. That was not measured. On a path that is long, lossy and thin, output may be held 0.8 s longer.
 - **Tried in vain.** Judging a queue by QUIC's shortest round trip. That is never forgotten, so a path that had become longer looked queued for good.

@@ -56,6 +56,8 @@ pub struct Group {
 pub struct Path {
     /// To the nearest backup. Nothing makes a commit quicker than that.
     pub round_trip: Duration,
+    /// How much longer an epoch takes because the path loses packets, however few are sent.
+    pub repair: Duration,
     /// How long the disks that a commit needs take over a flush, if they are slow. Otherwise zero.
     pub slow_flush: Duration,
     pub bottleneck: Bottleneck,

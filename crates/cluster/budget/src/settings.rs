@@ -185,6 +185,8 @@ pub mod link {
     /// Round trips from the first of these are put down to distance, up to the second.
     pub const FAR: Duration = ms(20);
     pub const FARTHEST: Duration = ms(700);
+    /// A lossy path may be thin too, and allowing for more than this would queue output for seconds.
+    pub const LONGEST_REPAIR: Duration = ms(400);
 }
 
 /// Copies of an image, which share the node's budget for rebuilds.

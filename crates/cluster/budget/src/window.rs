@@ -144,7 +144,7 @@ impl Window {
     fn least_commit(&self, now: Moment, path: Path) -> Duration {
         let (at, took) = self.unloaded;
         let is_telling = path.bottleneck == Bottleneck::Backups && now < at + UNLOADED_TRUSTED_FOR;
-        let known = path.round_trip + wait_for_disks(path);
+        let known = path.round_trip + path.repair + wait_for_disks(path);
         if is_telling { took.max(known) } else { known }
     }
 }
@@ -168,6 +168,7 @@ mod tests {
     const MS: Duration = Duration::from_millis(1);
     const NEAR: Path = Path {
         round_trip: Duration::ZERO,
+        repair: Duration::ZERO,
         slow_flush: Duration::ZERO,
         bottleneck: Bottleneck::Backups,
         idle_share: 0.0,
@@ -283,6 +284,14 @@ mod tests {
     fn a_long_path_whose_round_trip_is_known_is_kept_full() {
         let (longest, achieved) = Pipe::new().run(10e6, 200 * MS, Path { round_trip: 200 * MS, ..NEAR });
         assert!(longest < 800 * MS && achieved > 9e6, "{longest:?}, {achieved}");
+    }
+
+    #[test]
+    fn the_wait_for_lost_packets_is_not_taken_for_a_queue() {
+        let achieved =
+            |repair| Pipe::new().run(10e6, 700 * MS, Path { round_trip: 200 * MS, repair, ..NEAR }).1;
+        let (unaware, aware) = (achieved(Duration::ZERO), achieved(400 * MS));
+        assert!(unaware < 3e6 && aware > 6e6, "{unaware}, {aware}");
     }
 
     #[test]

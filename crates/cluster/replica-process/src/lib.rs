@@ -349,6 +349,7 @@ impl Process {
     fn path(&self) -> Path {
         Path {
             round_trip: self.peers.links.round_trip(),
+            repair: self.peers.links.repair(),
             slow_flush: self.peers.links.slow_flush(self.disk.slow_flush()),
             bottleneck: self.sharing.bottleneck(self.peers.links.is_contended()),
             idle_share: self.sharing.machine.idle_share(),

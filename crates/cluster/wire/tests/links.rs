@@ -162,4 +162,5 @@ fn a_long_path_that_loses_a_little_still_carries_much() {
     }
     pair.run(3000 * MS).unwrap();
     assert_eq!(pair.ends[1].frames.len(), 10_000);
+    assert!(pair.ends[0].link.is_lossy() && !Pair::established().ends[0].link.is_lossy());
 }

@@ -20,7 +20,9 @@ const AFTER_LOSS: f64 = 0.7;
 const CAREFUL_ROUND_TRIPS: u32 = 4;
 /// Loss is taken for the path's own while it is less than one part in this many, and no queue shows.
 const STRAY_LOSS: u64 = 10;
-/// That part is of about this many of the latest bytes.
+/// A path is lossy from one part in this many.
+const LOSSY: u64 = 200;
+/// Those parts are of about this many of the latest bytes.
 const REMEMBERED: u64 = 2 << 20;
 /// A round trip that is this many times the shortest shows a queue.
 const QUEUED: f64 = 1.5;
@@ -65,6 +67,12 @@ impl State {
         }
         *this = round_trip.min(*this);
         self.has_queue = round_trip > (*last).min(*this).mul_f64(QUEUED);
+    }
+
+    /// Whether the path loses so much by itself that nearly every large frame must wait for a repair.
+    pub fn is_lossy(&self) -> bool {
+        let (acknowledged, lost) = self.fates;
+        lost * LOSSY > acknowledged + lost && !self.is_congested()
     }
 
     fn is_congested(&self) -> bool {

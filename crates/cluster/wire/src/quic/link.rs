@@ -180,6 +180,11 @@ impl Link {
         Some((connection.rtt(), connection.min_rtt()))
     }
 
+    /// Whether the path itself loses packets, though it has room for them.
+    pub fn is_lossy(&self) -> bool {
+        self.congestion.state().is_lossy()
+    }
+
     /// Since when the peer has owed an acknowledgement, and given none.
     pub fn silent_since(&self) -> Option<Instant> {
         self.congestion.state().owed_since

@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use budget::settings::link::{CONTENDED_FOR, FAR, FARTHEST, LEVEL_WITHIN, TELLING_WAIT, WORTH_PACKING};
+use budget::settings::link::{
+    CONTENDED_FOR, FAR, FARTHEST, LEVEL_WITHIN, LONGEST_REPAIR, TELLING_WAIT, WORTH_PACKING,
+};
 use budget::settings::window::COMMIT_TIME;
 use bytes::Bytes;
 use hosting::channel::Incarnation;
@@ -89,6 +91,12 @@ impl Link {
         self.quic
             .round_trips()
             .map(|(usual, shortest)| if usual < FAR { shortest } else { usual.min(FARTHEST) })
+    }
+
+    /// How much longer than a round trip an epoch takes, for the packets that it loses.
+    pub fn repair(&self) -> Option<Duration> {
+        let round_trip = self.round_trip()?;
+        Some(if self.quic.is_lossy() { LONGEST_REPAIR.min(2 * round_trip) } else { Duration::ZERO })
     }
 
     pub fn deadline(&self) -> Option<Instant> {

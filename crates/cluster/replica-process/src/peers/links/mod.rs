@@ -150,6 +150,11 @@ impl Links {
         self.live_links().filter_map(Link::round_trip).min().unwrap_or_default()
     }
 
+    /// What it adds beyond that, by losing packets on the way to every backup.
+    pub fn repair(&self) -> Duration {
+        self.live_links().filter_map(Link::repair).min().unwrap_or_default()
+    }
+
     fn links(&self) -> impl Iterator<Item = &Link> {
         self.peers.values().filter_map(|peer| peer.link.as_ref())
     }
