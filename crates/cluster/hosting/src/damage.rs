@@ -53,13 +53,8 @@ pub fn blobs_added(entries: &[store::Entry]) -> Result<Vec<(u64, ContentHash)>> 
 
 /// Hashes each, which removes the damaged ones. Returns those, and the ones that were missing.
 pub fn lost_blobs(blobs: &BlobStore, needed: &BTreeSet<ContentHash>) -> Result<BTreeSet<ContentHash>> {
-    let mut lost = BTreeSet::new();
-    for &blob in needed {
-        if !blobs.verify(blob).with_context(|| format!("can't check the base file {blob}"))? {
-            lost.insert(blob);
-        }
-    }
-    Ok(lost)
+    let lost = image::failing_blobs(&Vec::from_iter(needed.iter().copied()), |blob| blobs.verify(blob));
+    Ok(BTreeSet::from_iter(lost.context("can't check the base files")?))
 }
 
 /// The sound part of the files that were set aside.

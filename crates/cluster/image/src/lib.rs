@@ -40,7 +40,7 @@ mod undo;
 
 pub use arena::Pin;
 pub use bitmap::Bitmap;
-pub use blobs::{Blob, BlobStore, BlobWriter, OpenBlobs, Pool, Portion};
+pub use blobs::{Blob, BlobStore, BlobWriter, OpenBlobs, Pool, Portion, failing_blobs};
 pub use cores::on_cores;
 pub use epoch::{Encoding, blobs_needed};
 pub use error::Error;

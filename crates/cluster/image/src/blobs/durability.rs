@@ -7,19 +7,14 @@ use std::collections::HashSet;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::thread;
 
 use rustix::io::Errno;
 use state::ContentHash;
 
 use super::pool::{Pool, Portion, parse_hash};
 use super::sums::Sums;
-use super::{missing, unless_missing};
+use super::{failing_blobs, missing, unless_missing};
 use crate::store::{BLOCK, bypass_cache};
-
-/// Syncs that wait together share a commit of the file system's journal.
-const MOST_SYNCS_AT_ONCE: usize = 32;
-const BLOBS_FOR_A_THREAD: usize = 4;
 
 impl Portion {
     pub(super) fn sync(&self, blobs: &[ContentHash]) -> io::Result<()> {
@@ -29,16 +24,7 @@ impl Portion {
         }
         let is_synced = |blob| self.pool.synced_note(blob).exists() && self.has_the_pools(blob);
         let unsynced = Vec::from_iter(blobs.iter().copied().filter(|blob| !is_synced(*blob)));
-        thread::scope(|scope| {
-            let start = |share: &[ContentHash]| {
-                let share = share.to_vec();
-                let work = move || share.into_iter().try_for_each(|blob| self.sync_one(blob));
-                thread::Builder::new().name("sync-blobs".into()).spawn_scoped(scope, work)
-            };
-            let shares = unsynced.chunks(unsynced.len().div_ceil(MOST_SYNCS_AT_ONCE).max(BLOBS_FOR_A_THREAD));
-            let threads = shares.map(start).collect::<io::Result<Vec<_>>>()?;
-            threads.into_iter().try_for_each(|thread| thread.join().expect("syncing doesn't panic"))
-        })?;
+        failing_blobs(&unsynced, |blob| self.sync_one(blob).map(|()| true))?;
         // A note says nothing of this portion's link.
         let above = self.pool.0.portions.ancestors().take(2);
         above.chain([self.folder()]).try_for_each(|folder| File::open(folder)?.sync_all())

@@ -10,6 +10,7 @@ mod durability;
 mod pool;
 mod reading;
 mod sums;
+mod together;
 
 use std::fmt::Debug;
 use std::fs::{self, File};
@@ -24,6 +25,7 @@ use state::ContentHash;
 pub use self::pool::{Pool, Portion};
 pub use self::reading::{Blob, OpenBlobs};
 use self::sums::{SMALL, Sums};
+pub use self::together::failing_blobs;
 
 /// A program waits while its system file is copied in, so only a file of up to this size is also hashed then.
 const VERIFIED_WHEN_INGESTED: u64 = 8 << 20;

@@ -22,7 +22,7 @@ use std::time::{Duration, SystemTime};
 use state::ContentHash;
 
 use super::sums::{SMALL, Sums};
-use super::{BlobStore, BlobWriter, boot_id, stamp_of, unless_missing};
+use super::{BlobStore, BlobWriter, boot_id, failing_blobs, stamp_of, unless_missing};
 
 /// A file changed more recently than this could change again without its times showing it.
 const TIME_GRAIN: Duration = Duration::from_secs(2);
@@ -184,6 +184,11 @@ impl Portion {
     /// Gives this user a blob of the pool, and says whether it now has it intact.
     pub fn grant(&self, blob: ContentHash) -> bool {
         self.link(blob).unwrap_or(false)
+    }
+
+    /// The same for many. After a reboot each has to be hashed.
+    pub fn grant_all(&self, blobs: &[ContentHash]) {
+        let _ = failing_blobs(blobs, |blob| Ok(self.grant(blob)));
     }
 
     fn link(&self, blob: ContentHash) -> io::Result<bool> {

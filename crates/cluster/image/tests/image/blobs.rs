@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant, SystemTime};
 
 use image::{BlobStore, Pool};
 use rustix::fs::OFlags;
@@ -254,4 +254,26 @@ fn a_blob_is_synced_once_however_many_ask_for_it() {
         store.make_durable(&blobs).unwrap();
     }
     assert_eq!(FLUSHES.load(Ordering::Relaxed), 300);
+}
+
+/// A pipe stands for a file that the disk is slow over: opening it waits for its other end.
+#[test]
+fn after_a_reboot_one_slow_blob_does_not_keep_the_others_from_being_checked() {
+    let folder = tempfile::tempdir().unwrap();
+    let portion = Pool::open(folder.path()).unwrap().portion("user").unwrap();
+    let blobs =
+        Vec::from_iter((0..100).map(|len| portion.store().ingest(&pattern(len)[..], None).unwrap().0));
+    faulty_disk::forget_boot(folder.path()).unwrap();
+    let [slow, last] = [blobs[0], blobs[99]].map(|blob| portion.folder().join(blob.to_string()));
+    fs::remove_file(&slow).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &slow, rustix::fs::Mode::RWXU).unwrap();
+
+    let granting = std::thread::spawn(move || portion.grant_all(&blobs));
+    let began = Instant::now();
+    while fs::metadata(&last).unwrap().modified().unwrap() == SystemTime::UNIX_EPOCH {
+        assert!(began.elapsed() < Duration::from_secs(30), "the last blob waits for the first");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    drop(File::options().write(true).open(slow).unwrap());
+    granting.join().unwrap();
 }

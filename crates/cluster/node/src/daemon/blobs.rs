@@ -95,7 +95,7 @@ impl Blobs {
     /// Gives a service the blobs that its spec names, as far as they are here.
     pub fn grant_spec(&self, hosted: &Hosted) -> io::Result<Portion> {
         let portion = self.portion(hosted.service)?;
-        self.named_by(&hosted.assignment().spec.program).into_iter().for_each(|blob| _ = portion.grant(blob));
+        portion.grant_all(&Vec::from_iter(self.named_by(&hosted.assignment().spec.program)));
         Ok(portion)
     }
 
