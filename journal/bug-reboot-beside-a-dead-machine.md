@@ -9,3 +9,4 @@
   A failover takes those two as well. With a voter and all gateways away, such entries wait. A voter that was absent from such a rally copies the whole image if the log no longer reaches it.
   Memberships and marks have a tail, which lists the gateways. Speed was not measured.
 - **Tried in vain.** On paper: a gateway's answer that raises its term. It forgets that when it restarts, and a rally that fails would fence a sound primary. Outwaiting the leases has neither fault.
+- **Later.** Under load, clients waited 1.4 s after the machine's return, of which 1.2 s is the wait for leases. On cores that other work kept full, they often waited over 3 s.
