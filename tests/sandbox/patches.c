@@ -153,6 +153,39 @@ TEST(a_thread_can_set_the_gs_base_that_another_has_read) {
     CHECK_EQ(pthread_join(thread, NULL), 0);
 }
 
+struct loan {
+    volatile int is_wanted, is_made, is_over;
+    char *volatile base;
+    volatile long own, seen;
+};
+
+static int borrow_gs_base(void *argument) {
+    struct loan *loan = argument;
+    loan->own = call(SYS_gettid, 0, 0, 0);
+    for (int round = 0; round < OFTEN; round++) call(SYS_getpid, 0, 0, 0);
+    for (loan->is_wanted = 1; !loan->is_made;) {}
+    __asm__ volatile("wrgsbase %0" : : "r"(loan->base));
+    loan->seen = call(SYS_gettid, 0, 0, 0);
+    loan->is_over = 1;
+    return 0;
+}
+
+/* The borrower has the lender's fs base too. */
+static void lend_gs_base(int sharing) {
+    enum { STACK = 1 << 16 };
+    struct loan *loan = mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    warm_up();
+    pid_t borrower = clone(borrow_gs_base, (char *)malloc(STACK) + STACK, sharing | SIGCHLD, loan);
+    while (!loan->is_wanted) {}
+    __asm__ volatile("rdgsbase %0" : "=r"(loan->base));
+    for (loan->is_made = 1; !loan->is_over;) {}
+    CHECK_EQ(loan->seen, loan->own);
+    CHECK_EQ(outcome_of(borrower), 0);
+}
+
+TEST(a_thread_with_the_same_fs_base_can_set_the_gs_base_that_another_has_read) { lend_gs_base(CLONE_VM); }
+TEST(a_child_can_set_the_gs_base_that_its_parent_has_read) { lend_gs_base(0); }
+
 TEST(the_program_can_set_its_gs_base) {
     static long own = 77;
     warm_up();

@@ -29,8 +29,8 @@ pub(crate) struct Carrier {
     pub shared: platform::Carrier,
     /// A patched call site jumps through this, which it finds by the gs base.
     pub call_entry: Cell<u64>,
-    /// The complement of its thread's fs base while that is in the program, and else zero. A program can read the gs
-    /// base and set it again on another carrier, so a trampoline looks here before it trusts that.
+    /// While its thread is in the program, the complement of its fs base plus its process's number, and else zero.
+    /// A program can read the gs base and set it again on another carrier, so a trampoline looks here before it trusts that.
     pub thread_mark: AtomicU64,
     pub own_address: Cell<u64>,
     pub stack_top: Cell<u64>,
@@ -93,7 +93,8 @@ impl Carrier {
     }
 
     pub fn note_thread(&self, fs_base: u64) {
-        self.thread_mark.store(!fs_base, Relaxed);
+        // A forked child has its parent's fs base.
+        self.thread_mark.store(!fs_base.wrapping_add(self.id().process().0.into()), Relaxed);
     }
 
     /// Call it with the lock held.

@@ -12,8 +12,8 @@ use std::mem::offset_of;
 use std::ops::Range;
 
 use abi::{GuestAddr, PAGE_SIZE, Protection, Registers, Signal, USER_BOTTOM, USER_TOP};
-use kernel::{Backing, Processor as _, SpaceId};
-use platform::{Stop, executable_base};
+use kernel::{Backing, Processor as _, SpaceId, Tid};
+use platform::{ProcessId, Stop, executable_base};
 use rustc_hash::FxHashMap;
 
 use crate::carrier::{ABOVE_GS_BASE, Carrier};
@@ -24,7 +24,7 @@ use crate::world::World;
 const SYSCALL: [u8; 2] = [0x0f, 0x05];
 const JUMP: u8 = 0xe9;
 const JUMP_LENGTH: u64 = 5;
-const TRAMPOLINE_LENGTH: u64 = 56;
+const TRAMPOLINE_LENGTH: u64 = 59;
 /// Unwinders know a signal frame by the code that makes this call.
 const RT_SIGRETURN: u64 = 15;
 /// By then, traps have cost as much as the patch will.
@@ -39,7 +39,7 @@ pub(crate) struct Patches {
     traps: FxHashMap<u64, u32>,
     /// The site of each trampoline.
     sites: BTreeMap<u64, u64>,
-    /// The program uses the gs base, or takes single steps.
+    /// The program uses the gs base, takes single steps, or has threads that share an fs base.
     is_off: bool,
 }
 
@@ -61,11 +61,11 @@ impl Patches {
     }
 
     /// A page of trampolines, with `int3` between them.
-    fn trampolines_in(&self, page: u64) -> Vec<u8> {
+    fn trampolines_in(&self, process: ProcessId, page: u64) -> Vec<u8> {
         let mut bytes = vec![0xcc; PAGE_SIZE as usize];
         for (&address, &site) in self.sites.range(page..page + PAGE_SIZE) {
             bytes[(address - page) as usize..][..TRAMPOLINE_LENGTH as usize]
-                .copy_from_slice(&trampoline(address, site));
+                .copy_from_slice(&trampoline(process, address, site));
         }
         bytes
     }
@@ -78,12 +78,13 @@ fn page_of(address: u64) -> u64 {
 /// It changes only rcx and r11, as `syscall` would too, so a thread that is stopped in it can go back to the site.
 /// The program may have set the gs base itself. So that is checked, in a way that keeps the flags: it must lead to
 /// a carrier, and to the one that runs this thread.
-fn trampoline(address: u64, site: u64) -> Vec<u8> {
-    const AFTER_RETURN_ADDRESS: u64 = 48;
+fn trampoline(process: ProcessId, address: u64, site: u64) -> Vec<u8> {
+    const AFTER_RETURN_ADDRESS: u64 = 51;
     const CALL_ENTRY: u32 = (ABOVE_GS_BASE + offset_of!(Carrier, call_entry)) as u32;
     const THREAD_MARK: u32 = (ABOVE_GS_BASE + offset_of!(Carrier, thread_mark)) as u32;
     let our_half = ((executable_base() >> 32) as u32).swap_bytes();
     let back = (site + SYSCALL.len() as u64).wrapping_sub(address + AFTER_RETURN_ADDRESS) as u32;
+    let to_zero = 1 + u32::from(process.0);
     let instructions: [(&[u8], Option<u32>); 12] = [
         (&[0xf3, 0x48, 0x0f, 0xae, 0xc9], None),              // rdgsbase rcx
         (&[0x48, 0x0f, 0xc9], None),                          // bswap rcx
@@ -92,7 +93,7 @@ fn trampoline(address: u64, site: u64) -> Vec<u8> {
         (&[0x0f, 0x0b], None),                                // ud2
         (&[0xf3, 0x48, 0x0f, 0xae, 0xc1], None),              // rdfsbase rcx
         (&[0x65, 0x4c, 0x8b, 0x1c, 0x25], Some(THREAD_MARK)), // mov r11, gs:[thread_mark]
-        (&[0x4a, 0x8d, 0x4c, 0x19, 0x01], None),              // lea rcx, [rcx + r11 + 1]
+        (&[0x4a, 0x8d, 0x8c, 0x19], Some(to_zero)),           // lea rcx, [rcx + r11 + to_zero]
         (&[0xe3, 0x02], None),                                // jrcxz, over the next
         (&[0x0f, 0x0b], None),                                // ud2
         (&[0x48, 0x8d, 0x0d], Some(back)),                    // lea rcx, [rip + back]
@@ -122,6 +123,20 @@ impl World {
         }
     }
 
+    /// Call as a thread's turn begins. Threads that run with one fs base would pass for each other in a trampoline.
+    pub fn end_patching_for_twins(&mut self, tid: Tid) {
+        let Self { kernel, host, .. } = self;
+        let (space, fs_base) = (kernel.space_of(tid), kernel.registers(tid).fs_base);
+        let has_twin = |host: &Host| {
+            host.scheduler
+                .others()
+                .any(|(_, other, its)| its == space && kernel.registers(other).fs_base == fs_base)
+        };
+        if !host.own_patches().is_off && has_twin(host) {
+            host.end_patching();
+        }
+    }
+
     fn patch(&mut self, space: SpaceId, site: u64) -> Option<()> {
         let mapping = self.kernel.mapping_at(space, GuestAddr(site))?;
         let is_fixed =
@@ -133,6 +148,7 @@ impl World {
 
         let distance = |low: u8| i32::from_le_bytes([low, jump[2], jump[3], jump[4]]);
         let target = |low: u8| (site + JUMP_LENGTH).wrapping_add_signed(distance(low).into());
+        let process = self.host.scheduler.own_carrier().process();
         let patches = self.host.own_patches();
         // One jump's distance must not be made of another's bytes.
         patches.sites.values().all(|other| other.abs_diff(site) >= JUMP_LENGTH).then_some(())?;
@@ -146,7 +162,7 @@ impl World {
         })?;
         let trampoline = target(low);
         patches.sites.insert(trampoline, site);
-        let trampolines = patches.trampolines_in(page_of(trampoline));
+        let trampolines = patches.trampolines_in(process, page_of(trampoline));
         jump[..2].copy_from_slice(&[JUMP, low]);
         self.host.tell_before_running(&Message::Overlay(space, page_of(trampoline), &trampolines));
         self.host.tell_before_running(&Message::Overlay(space, page, &code));
@@ -169,10 +185,13 @@ impl Host {
         // A thread that was running when the first patch was made has yet to get its gs base.
         let is_stuck = rewind(self.own_patches(), carrier)
             && matches!(stop, Stop::Fault(fault) if fault.signal != Signal::SIGILL.number());
-        // Threads that share an fs base would pass for each other in a trampoline.
-        if (is_stuck || gs_base != 0 && !self.own_patches().is_off)
-            && let Some(space) = self.scheduler.own_space()
-        {
+        if is_stuck || gs_base != 0 && !self.own_patches().is_off {
+            self.end_patching();
+        }
+    }
+
+    fn end_patching(&mut self) {
+        if let Some(space) = self.scheduler.own_space() {
             self.unpatch(space, 0..USER_TOP.0);
             self.own_patches().is_off = true;
         }

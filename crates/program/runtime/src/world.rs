@@ -127,6 +127,7 @@ impl World {
                     self.host.recruit(&self.kernel);
                     return Step::Retry;
                 }
+                self.end_patching_for_twins(tid);
                 self.announce_lull();
             } else if let Some(step) = self.retire(is_held) {
                 return step;
