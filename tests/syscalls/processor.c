@@ -197,6 +197,21 @@ TEST(stores_that_follow_one_of_sidt_are_seen) {
     }
 }
 
+TEST(sidt_and_its_kin_can_store_across_two_pages) {
+    enum { PAGE = 4096, APART = 4 << 20 };
+    char *memory = mmap(NULL, 5 * APART, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    char *edge = (char *)(((uintptr_t)memory + APART) & -APART), whole[10];
+    __asm__ volatile("sidt %0; sidt -4(%1)" : "=m"(whole) : "r"(edge) : "memory");
+    CHECK_EQ(memcmp(edge - 4, whole, sizeof whole), 0);
+    __asm__ volatile("mov %0, %%r9; smsw -1(%%r9)" : : "r"(edge + APART) : "r9", "memory");
+
+    edge += 2 * APART;
+    CHECK_EQ(mprotect(edge, PAGE, PROT_READ), 0);
+    CHECK_EQ(outcome_of(IN_CHILD(__asm__ volatile("sidt -10(%0)" : : "r"(edge) : "memory"))), 0);
+    CHECK_EQ(outcome_of(IN_CHILD(__asm__ volatile("smsw -2(%0)" : : "r"(edge) : "memory"))), 0);
+    CHECK_EQ(outcome_of(IN_CHILD(__asm__ volatile("sidt -9(%0)" : : "r"(edge) : "memory"))), -SIGSEGV);
+}
+
 static void (*volatile generated)(void);
 
 static void *keep_running_generated(void *unused) {

@@ -14,6 +14,7 @@ mod contention;
 mod entry;
 mod floats;
 mod host;
+mod host_stores;
 mod imports;
 mod link;
 mod lock;

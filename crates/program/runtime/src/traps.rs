@@ -119,7 +119,13 @@ impl World {
             && (fault.signal, fault.code) != (Signal::SIGSEGV.number(), SEGV_PKUERR)
         {
             match self.page_in(space, GuestAddr(fault.address), needed) {
-                Ok(()) => return Trap::Interrupted,
+                Ok(()) if !fault.is_write() => return Trap::Interrupted,
+                Ok(()) => {
+                    let next = self.next_page_of_host_store(space, registers.rip, GuestAddr(fault.address));
+                    return next.map_or(Trap::Interrupted, |page| {
+                        self.serve_fault(space, &Fault { address: page.0, ..*fault }, registers)
+                    });
+                }
                 Err(Refusal::NoMemory) => return Trap::OutOfMemory,
                 Err(Refusal::NoDisk) => {
                     let (address, trap_number, error) =
@@ -152,14 +158,19 @@ impl World {
         has_room.then_some(()).ok_or(Refusal::NoMemory)
     }
 
+    /// Bytes that can't be read are zero.
+    pub fn code_at<const LENGTH: usize>(&mut self, space: SpaceId, rip: u64) -> [u8; LENGTH] {
+        let mut code = [0; LENGTH];
+        for (index, byte) in code.chunks_mut(1).enumerate() {
+            // Another thread may have had the page's window closed since the fault.
+            _ = self.kernel.read_memory(&mut self.host, space, GuestAddr(rip) + index as u64, byte);
+        }
+        code
+    }
+
     /// Carries out the instruction at `rip`, if it is one that would show the host's processor or clock.
     fn emulate(&mut self, space: SpaceId, registers: &mut Registers) -> bool {
-        let mut code = [0; 3];
-        for (index, byte) in code.chunks_mut(1).enumerate() {
-            let address = GuestAddr(registers.rip) + index as u64;
-            // Another thread may have had the page's window closed since the fault.
-            _ = self.kernel.read_memory(&mut self.host, space, address, byte);
-        }
+        let code: [u8; 3] = self.code_at(space, registers.rip);
         // The time-stamp counter counts the nanoseconds of the service's clock.
         let counter = self.host.now().0;
         let counter = (counter & 0xffff_ffff, counter >> 32);
