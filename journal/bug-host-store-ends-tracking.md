@@ -8,6 +8,8 @@
   It needs no privilege and no setting. A difference that the scrub finds has every process scanned at the next cut.
 - **Test.** `unlogged::no_answer_is_forgotten_after_the_host_has_stored_for_the_program`, `unlogged::a_page_that_the_scrub_has_repaired_is_tracked_again`,
   `syscalls::processor::stores_that_follow_one_of_sidt_are_seen`.
+  A program with a model of its memory also made all five stores at random, into six kinds of mapping, from threads and children, between `mremap`, `mprotect`, `fork` and restores.
+  It lost nothing, but showed that one [across two pages](bug-store-across-pages.md) never finished.
 - **Cost.** One more descriptor for each host process, and a read of it in each cut, `fork` and `mprotect` of written memory. One whole scan after a
   carrier has started, and in each epoch with a major fault, as when code is read from a cold disk. Throughput was not measured.
 - **Tried in vain.** Nothing was built for a log that the root daemon opens: it would cost a round trip for each carrier, and leave `understudy sandbox` out.

@@ -219,16 +219,24 @@ static void *keep_running_generated(void *unused) {
     return unused;
 }
 
-TEST(rdtsc_works_while_the_rights_to_its_page_change) {
+static void run_while_the_rights_to_its_page_change(const char *code) {
     const int runs = PROT_READ | PROT_EXEC;
     pthread_t thread;
     void *page = mmap(NULL, 4096, runs | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    generated = memcpy(page, "\x0f\x31\xc3", 3); /* rdtsc; ret */
+    generated = memcpy(page, code, strlen(code));
     CHECK_EQ(pthread_create(&thread, NULL, keep_running_generated, NULL), 0);
     for (long long end = nanoseconds(CLOCK_MONOTONIC, 0) + 1000000000, turn = 0; nanoseconds(CLOCK_MONOTONIC, 0) < end; turn++)
         CHECK_EQ(mprotect(page, 4096, turn % 2 ? runs | PROT_WRITE : runs), 0);
     generated = NULL;
     CHECK_EQ(pthread_join(thread, NULL), 0);
+}
+
+TEST(rdtsc_works_while_the_rights_to_its_page_change) { run_while_the_rights_to_its_page_change("\x0f\x31\xc3"); }
+
+TEST(sidt_and_its_kin_work_while_the_rights_to_their_page_change) {
+    /* sidt [rsp - 16]; smsw eax; ret */
+    run_while_the_rights_to_its_page_change("\x0f\x01\x4c\x24\xf0\x0f\x01\xe0\xc3");
+    CHECK_EQ(outcome_of(IN_CHILD(__asm__ volatile("sidt (%0)" : : "r"(1L << 60)))), -SIGSEGV);
 }
 
 static void add_to_zmm16(int signal, siginfo_t *info, void *context) {

@@ -40,6 +40,8 @@ pub(crate) struct Carrier {
     pub registers: Cell<Registers>,
     pub floats: Cell<*mut XsaveArea>,
     pub gs_base_on_host: Cell<u64>,
+    /// How many page-ins there had been when the thread was let go.
+    pub page_ins_before: Cell<u64>,
     stop: Cell<MaybeUninit<Stop>>,
     /// Whether that was a call from a site that has no patch.
     pub was_trapped: Cell<bool>,

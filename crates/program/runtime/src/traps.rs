@@ -95,6 +95,7 @@ impl World {
         let uses_patches = registers.gs_base == 0 && self.host.has_patches();
         carrier.gs_base_on_host.set(if uses_patches { carrier.gs_base() } else { registers.gs_base });
         carrier.note_thread(registers.fs_base);
+        carrier.page_ins_before.set(self.host.page_ins);
         carrier.registers.set(registers);
         carrier.floats.set(self.host.floats_to_run(tid));
         true
@@ -113,7 +114,9 @@ impl World {
         } else if let Some(function) = in_vdso(registers.rip) {
             registers.rip = function;
             return Trap::Interrupted;
-        } else if fault.is_general_protection() && self.emulate(space, registers) {
+        } else if fault.is_general_protection()
+            && (self.emulate(space, registers) || self.may_be_unread_by_host(space, registers.rip))
+        {
             return Trap::Interrupted;
         } else if fault.is_page_fault()
             && (fault.signal, fault.code) != (Signal::SIGSEGV.number(), SEGV_PKUERR)

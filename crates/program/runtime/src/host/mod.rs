@@ -39,6 +39,7 @@ pub(crate) struct Host {
     pub patches_lose_register: bool,
     /// Counted from one.
     pub saves: u64,
+    pub page_ins: u64,
     pub page_limit: u64,
 
     pub floats: Floats,
@@ -104,6 +105,7 @@ impl Host {
             patches_calls: boot.patches_calls,
             patches_lose_register: boot.patches_lose_register,
             saves: 1,
+            page_ins: 0,
             floats: Floats::default(),
             xsave: boot.xsave,
             signal_frames: boot.signal_frames,

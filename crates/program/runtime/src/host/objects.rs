@@ -42,6 +42,7 @@ impl Host {
         self.note_shown(&mapping);
         self.measure.take();
         self.count_page_in(&mapping);
+        self.page_ins += 1;
         let has_company = self.scheduler.others().any(|(.., other)| other == space);
         link::ask(&Message::PageIn(PageIn { space, address: address.0, is_write, mapping, has_company }))
     }
