@@ -72,6 +72,17 @@ TEST(a_large_append_is_not_torn_by_truncation) {
 TEST(a_large_append_is_not_torn_by_fallocate) { CHECK_EQ(size_after(grow, O_APPEND), sizeof bytes + 1); }
 TEST(a_large_write_is_not_torn_by_a_seek) { CHECK_EQ(size_after(go_to_start, 0), sizeof bytes); }
 
+TEST(a_large_write_does_not_begin_to_append_half_way) {
+    shared_file = make_file("log", "");
+    memset(bytes, 'a', sizeof bytes);
+    CHECK_EQ(ftruncate(shared_file, sizeof bytes), 0);
+    struct caller *writer = start_call(write_all);
+    for (char first = 0; !first;) CHECK_EQ(pread(shared_file, &first, 1, 0), 1);
+    CHECK_EQ(fcntl(shared_file, F_SETFL, O_APPEND), 0);
+    CHECK_EQ(result_of(writer), sizeof bytes);
+    CHECK_EQ(stat_of_fd(shared_file).st_size, sizeof bytes);
+}
+
 TEST(a_process_stops_only_after_its_large_write) {
     int status;
     shared_file = open("log", O_RDWR | O_CREAT | O_APPEND, 0600);

@@ -6,7 +6,7 @@ use linux_raw_sys::ioctl::{FIOASYNC, FIOCLEX, FIONBIO, FIONCLEX};
 
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
-use crate::file::{Buffer, Descriptor, Fd, OpenFile, OpenFlags, Target, Transfer};
+use crate::file::{Body, Buffer, Descriptor, Fd, OpenFile, OpenFlags, Target, Transfer};
 use crate::{Pid, Tid};
 
 calls![
@@ -173,6 +173,12 @@ fn fcntl(cx: &mut Call, fd: Fd, command: u32, argument: u64) -> Outcome {
                 | OpenFlags::DIRECT
                 | OpenFlags::NO_ACCESS_TIME;
             let wanted = OpenFlags::from_bits_truncate(argument as u32) & changeable;
+            // A write asks at each of its turns whether it appends.
+            if let Body::Regular(regular) = file.body
+                && (wanted ^ file.flags).contains(OpenFlags::APPEND)
+            {
+                crate::fs::await_writers(cx, regular.0)?;
+            }
             cx.kernel.change_file(file.id, |file| file.flags = (file.flags - changeable) | wanted);
         }
         F_GETOWN => return Ok(file.owner.target.number() as u64),
