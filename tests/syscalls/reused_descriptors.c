@@ -38,6 +38,32 @@ static void check_sendfile_beside(int *number) {
 TEST(sendfile_keeps_its_socket) { check_sendfile_beside(&to); }
 TEST(sendfile_keeps_its_file) { check_sendfile_beside(&from); }
 
+TEST(sendfile_goes_on_where_it_was_though_another_seeks) {
+    pair(first);
+    from = file_of("asked for", 'a', SIZE), to = first[0];
+    CHECK_EQ(pwrite(from, "z", 1, SIZE - 1), 1);
+    struct caller *sender = start_sleeper(send_file);
+    CHECK_EQ(lseek(from, 0, SEEK_SET), 0);
+    CHECK_EQ(recv(first[1], bytes, SIZE, MSG_WAITALL), SIZE);
+    CHECK_EQ(bytes[SIZE - 1], 'z');
+    CHECK_EQ(result_of(sender), SIZE);
+    CHECK_EQ(lseek(from, 0, SEEK_CUR), SIZE);
+}
+
+static long open_fifo(void) { return open("fifo", O_WRONLY | O_CREAT, 0600); }
+
+TEST(open_keeps_the_fifo_that_it_waits_for) {
+    CHECK_EQ(mkfifo("fifo", 0600), 0);
+    struct caller *writer = start_sleeper(open_fifo);
+    CHECK_EQ(rename("fifo", "renamed"), 0);
+    int reader = open("renamed", O_RDONLY), opened = result_of(writer);
+    put(opened, "mine");
+    CHECK_ERRNO(access("fifo", F_OK), ENOENT);
+    expect(reader, "mine");
+    close(opened);
+    CHECK_EQ(read(reader, bytes, 1), 0);
+}
+
 static long splice_some(void) { return splice(from, NULL, to, NULL, 100, 0); }
 static long tee_some(void) { return tee(from, to, 100, 0); }
 

@@ -76,6 +76,10 @@ pub(super) fn source_and_sink(cx: &Call, from: Fd, to: Fd) -> Result<(OpenFile, 
 fn copy(cx: &mut Call, from: End, to: End, count: u64) -> Outcome {
     let count = count.min(LONGEST_COPY);
     let sink = cx.kernel.files.open[to.file];
+    // The call's note is one more than where it began to read. Others may move that position while it waits.
+    if cx.progress.note == 0 {
+        cx.progress.note = from.position(cx)?.saturating_sub(cx.progress.done).saturating_add(1);
+    }
     while cx.progress.done < count {
         if cx.is_turn_over() {
             return cx.pause(cx.progress.done);
@@ -86,7 +90,8 @@ fn copy(cx: &mut Call, from: End, to: End, count: u64) -> Outcome {
         }
         // The read and the write are calls of their own, with no progress yet.
         let progress = std::mem::take(&mut cx.progress);
-        let outcome = copy_chunk(cx, from, to, (count - progress.done).min(CHUNK as u64));
+        let start = (progress.note - 1).saturating_add(progress.done).min(i64::MAX as u64);
+        let outcome = copy_chunk(cx, from, start, to, (count - progress.done).min(CHUNK as u64));
         cx.progress = progress;
         let outcome = match outcome {
             Err(Stop::Fail(Errno::EAGAIN)) => sink.wait_for(cx, Ready::WRITE),
@@ -106,9 +111,9 @@ fn copy(cx: &mut Call, from: End, to: End, count: u64) -> Outcome {
 }
 
 /// Moves what the sink will take without blocking, and advances both ends by that much.
-fn copy_chunk(cx: &mut Call, from: End, to: End, len: u64) -> Outcome {
+fn copy_chunk(cx: &mut Call, from: End, start: u64, to: End, len: u64) -> Outcome {
     let (source, sink) = (cx.kernel.files.open[from.file], cx.kernel.files.open[to.file]);
-    let (start, destination) = (from.position(cx)?, read_offset(cx, to.offset)?);
+    let destination = read_offset(cx, to.offset)?;
     let mut chunk = Buffer::kernel(vec![0; len as usize]);
     if source.body.read(cx, &source, &mut chunk, Transfer { offset: Some(start), nonblocking: true })? == 0 {
         return Ok(0);

@@ -11,6 +11,10 @@ use syscalls::x86_64::Sysno;
 use super::{Fd, FileId};
 use crate::call::{Call, Outcome, Stop};
 use crate::calls::descriptor_arguments;
+use crate::fs::Node;
+
+/// Stands for the descriptor that an `open` has yet to give.
+const UNNUMBERED: Fd = Fd(i32::MIN);
 
 /// It owns a reference to the file.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -64,6 +68,18 @@ impl Call<'_> {
             }
         }
         outcome
+    }
+
+    /// Keeps what a path has led to, since it may lead elsewhere by the next attempt.
+    pub fn keep_node(&mut self, node: Node) {
+        if self.find_kept(UNNUMBERED).is_none() {
+            let file = node.open_as_path(self);
+            self.kernel.files.also_kept.insert((self.tid, UNNUMBERED), file);
+        }
+    }
+
+    pub fn kept_node(&self) -> Option<Node> {
+        Some(Node::of(self.kernel, &self.kernel.files.open[self.kept_file(UNNUMBERED)?]))
     }
 
     pub(super) fn kept_file(&self, fd: Fd) -> Option<FileId> {

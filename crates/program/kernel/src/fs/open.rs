@@ -12,7 +12,7 @@ use super::{
     RegularFile, Restrictions, Walk, await_writers, create, report, resize,
 };
 use crate::Kernel;
-use crate::call::{Call, Outcome, fail, require};
+use crate::call::{Call, Outcome, Stop, fail, require};
 use crate::file::{Body, Fd, FileId, FileOps, OpenFile, OpenFlags, Stat};
 use crate::pipe::Pipe;
 use crate::terminal::TerminalFile;
@@ -40,6 +40,14 @@ impl FileOps for PathFile {
     }
 }
 
+impl Node {
+    /// The caller owns one reference to the result.
+    pub fn open_as_path(self, cx: &mut Call) -> FileId {
+        self.hold(cx);
+        cx.open_file(Body::Path(PathFile(self)), OpenFlags::PATH)
+    }
+}
+
 pub(crate) fn open(
     cx: &mut Call,
     from: Fd,
@@ -56,6 +64,9 @@ pub(crate) fn open(
     let is_temporary = flags.contains(OpenFlags::TEMPORARY);
     require(!is_temporary || flags.contains(OpenFlags::DIRECTORY) && flags.writable(), Errno::EINVAL)?;
     cx.free_descriptor(Fd(0))?;
+    if let Some(Node::Inode(fifo)) = cx.kept_node() {
+        return open_fifo(cx, fifo, flags);
+    }
 
     let exclusive = flags.contains(OpenFlags::CREATE | OpenFlags::EXCLUSIVE);
     let stops_at_link = exclusive || flags.contains(OpenFlags::NO_FOLLOW) && !path.ends_with(b"/");
@@ -161,8 +172,11 @@ fn open_existing(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {
 
 fn open_fifo(cx: &mut Call, id: InodeId, flags: OpenFlags) -> Outcome<Fd> {
     let Kind::Fifo(pipe) = cx.kernel.fs.tree.inodes[id].kind else { return fail(Errno::ENXIO) };
-    let body = Body::Pipe(Pipe::open_named(cx, pipe, flags)?);
-    install_special(cx, id, body, flags)
+    let opened = Pipe::open_named(cx, pipe, flags);
+    if let Err(Stop::Block(_)) = opened {
+        cx.keep_node(Node::Inode(id));
+    }
+    install_special(cx, id, Body::Pipe(opened?), flags)
 }
 
 fn install_special(cx: &mut Call, id: InodeId, body: Body, flags: OpenFlags) -> Outcome<Fd> {
