@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
 use control::health::State;
 use lab::dev::{Layout, Machine, Oddity};
@@ -134,17 +135,40 @@ fn what_cannot_be_replicated_is_refused_by_name_when_it_is_asked_for() {
     assert!(logs.contains("/dev/kvm: No such file") && logs.contains("/tmp/kvm: No such device"), "{logs}");
 }
 
-#[test]
-fn a_system_file_that_is_first_opened_after_a_move_is_the_same_or_named() {
-    const FILE: &str = "/etc/issue";
-    let stand_ins = tempfile::tempdir().unwrap();
-    let oddity = |node: Machine| {
-        let stand_in = stand_ins.path().join(node.to_string());
-        fs::write(&stand_in, node.to_string()).unwrap();
+const FILE: &str = "/etc/issue";
+
+/// Each node has its name in `FILE`, which was changed as many seconds after 1970 as its number says.
+fn machines_that_differ_in_a_file(stand_ins: &Path) -> TestCluster {
+    let oddity = |number: u16| {
+        let (node, stand_in) = (Machine::Node(number), stand_ins.join(number.to_string()));
+        let mut file = fs::File::create(&stand_in).unwrap();
+        write!(file, "{node}").unwrap();
+        file.set_modified(UNIX_EPOCH + Duration::from_secs(number.into())).unwrap();
         (node, Oddity { replaced_files: vec![(stand_in, FILE.into())], ..Oddity::default() })
     };
-    let oddities = (1..=3).map(Machine::Node).map(oddity).collect();
-    let cluster = TestCluster::with(Layout { nodes: 3, oddities, ..Layout::default() });
+    TestCluster::with(Layout { nodes: 3, oddities: (1..=3).map(oddity).collect(), ..Layout::default() })
+}
+
+#[test]
+fn another_machines_file_does_not_pass_for_the_one_that_the_program_has_seen() {
+    let stand_ins = tempfile::tempdir().unwrap();
+    let cluster = machines_that_differ_in_a_file(stand_ins.path());
+    cluster.ok("run reader -- sleep 600");
+    let first = cluster.await_state("reader", State::Protected).primary.unwrap();
+    let by_its_time = || cluster.ok(&format!("exec reader -- stat --printf n%Y {FILE}"));
+    assert_eq!(by_its_time(), first.to_string());
+    // With `-c` it opens nothing.
+    cluster.ok("exec reader -- touch -c -d @7 /etc/shells");
+    cluster.ok(&format!("dev fault kill {first}"));
+    let read = cluster.ok(&format!("exec reader -- cat {FILE}"));
+    assert_eq!(by_its_time(), read);
+    assert_eq!(cluster.ok("exec reader -- sh -c 'stat --printf %Y - < /etc/shells'"), "7");
+}
+
+#[test]
+fn a_system_file_that_is_first_opened_after_a_move_is_the_same_or_named() {
+    let stand_ins = tempfile::tempdir().unwrap();
+    let cluster = machines_that_differ_in_a_file(stand_ins.path());
     cluster.ok("run reader -- sleep 600");
     let first = cluster.await_state("reader", State::Protected).primary.unwrap();
     cluster.ok("exec reader -- cat /etc/passwd");

@@ -141,6 +141,10 @@ fn change_times(
         require(times.iter().all(|time| time.nanos == NOW), Errno::EPERM)?;
         identity.check(cx, &status, Access::WRITE)?;
     }
+    // Else the base's time would replace this one when the file is first opened.
+    if let (Node::Inode(id), S_IFREG, Some(_)) = (node, node.file_type(cx.kernel), modified) {
+        cx.kernel.fs.tree.pin(cx.host.base(), id)?;
+    }
     change(cx, node, |inode| {
         inode.accessed = accessed.unwrap_or(inode.accessed);
         inode.modified = modified.unwrap_or(inode.modified);

@@ -103,6 +103,12 @@ pub(crate) struct Timestamp {
     pub nanos: u32,
 }
 
+impl Timestamp {
+    pub(super) fn from_nanos(nanos: i64) -> Self {
+        Self { seconds: nanos.div_euclid(NANOS_PER_SECOND), nanos: nanos.rem_euclid(NANOS_PER_SECOND) as u32 }
+    }
+}
+
 /// An inode whose record changed in length would have the rest of its bucket shipped with it.
 mod fixed_length {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -175,10 +181,7 @@ impl Inode {
                 Kind::Regular(Regular { data: Data::Unpinned(path), size, ..Regular::default() })
             }
         };
-        let modified = Timestamp {
-            seconds: entry.modified.div_euclid(NANOS_PER_SECOND),
-            nanos: entry.modified.rem_euclid(NANOS_PER_SECOND) as u32,
-        };
+        let modified = Timestamp::from_nanos(entry.modified);
         Inode { uid: entry.uid, gid: entry.gid, ..Inode::new(kind, entry.permissions, modified) }
     }
 

@@ -15,7 +15,7 @@ use siphasher::sip::SipHasher13;
 use state::{Buckets, Single};
 
 use super::inode::Data;
-use super::{Base, Inode, InodeId, Kind};
+use super::{Base, Inode, InodeId, Kind, Timestamp};
 
 /// Set in every cookie, which keeps them clear of the positions of `.` and `..`.
 const COOKIE_MARK: u64 = 1 << 62;
@@ -167,11 +167,17 @@ impl Tree {
         matches!(&self.inodes[file].regular().data, Data::Unpinned(path) if base.is_preparing(path))
     }
 
-    /// Fixes the contents of a regular file of the base, unless they are fixed already.
-    pub(super) fn pin(&mut self, base: &mut dyn Base, file: InodeId) -> Result<(), Errno> {
+    /// Fixes the contents of a regular file of the base, and the time of their last change, unless they are fixed already.
+    pub fn pin(&mut self, base: &mut dyn Base, file: InodeId) -> Result<(), Errno> {
         let Data::Unpinned(path) = &self.inodes[file].regular().data else { return Ok(()) };
         let blob = base.pin(path).map_err(base_failure)?;
-        let regular = self.inodes[file].regular_mut();
+        let entry = base.entry(path).map_err(base_failure)?;
+        let inode = &mut self.inodes[file];
+        // The program may have seen another machine's file by this name. It must be able to tell, as after an upgrade.
+        if let Some(modified) = entry.map(|entry| Timestamp::from_nanos(entry.modified)) {
+            (inode.modified, inode.changed) = (modified, inode.changed.max(modified));
+        }
+        let regular = inode.regular_mut();
         (regular.data, regular.size) = (Data::Blob(blob.hash), blob.size);
         Ok(())
     }
