@@ -17,5 +17,6 @@
 The bounds rest on what leases rest on: a gateway's clock goes on while it stands still. A network that itself keeps a packet for 4 GiB is beyond them, as it is beyond Linux without timestamps.
 So is the one write that a gateway has in hand if it stops between its look at the clock and the device.
 
-At first the age left out the time in the sandbox's mailbox, while a connection's milestones grew older. So a sandbox that stood still for as long as 1 GiB takes let an old segment in.
-That time now counts too (`runtime/src/mail.rs`; `returning_gateways::nor_is_it_after_waiting_for_a_sandbox_that_stands_still`). The dropping of old output had [a bug of its own](bug-wrong-packet-in-a-train.md).
+At first the age left out the time in the sandbox's mailbox, while a connection's milestones grew older. By reading, a sandbox that stands still for as long as 1 GiB takes could then let an old segment in.
+That time now counts too (`runtime/src/mail.rs`). It has no test: standstills of 8 and 9 s, where a GiB took 7, did not show it, and a supervisor gives its sandbox up after 10.
+The dropping of old output had [a bug of its own](bug-wrong-packet-in-a-train.md).

@@ -12,3 +12,6 @@
 
 On cores that were too slow for the load even before the fault, waits were still 3 to 10 s. One such run, of an early form of the fix, left a request unanswered for 60 s.
 Its cause was not found. Retries now go on after a time of being behind, and it did not come again in 16 runs.
+Nor did it in nine more, three at a time on four cores, whose waits were 2.9 s at most. Two bugs that were found since could each have such an effect, and neither is shown to be it:
+[a wrong packet in a train](bug-wrong-packet-in-a-train.md), and [an outage taken for a round trip](bug-outage-as-round-trip.md).
+Beside 24 busy loops on four cores, one new connection's request was acknowledged and then waited 19 s in the program, until the load ended.

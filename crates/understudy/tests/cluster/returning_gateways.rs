@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use lab::dev::Layout;
 use lab::load::Plan;
-use rustix::process::{Signal, kill_process};
 
 use crate::harness::{PATIENCE, PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load};
 
@@ -26,23 +25,6 @@ time.sleep(600)
 
 #[test]
 fn what_a_paused_gateway_has_kept_for_4_gib_is_not_taken_for_new() {
-    return_after_4_gib(0, |cluster| drop(cluster.ok("dev fault resume g1")));
-}
-
-#[test]
-fn nor_is_it_after_waiting_for_a_sandbox_that_stands_still() {
-    // So the mark comes only 1 GiB before what the connection still takes.
-    return_after_4_gib(1023, |cluster| {
-        let processes = cluster.program_processes("counter", cluster.status("counter").primary.unwrap());
-        processes.iter().for_each(|process| kill_process(*process, Signal::STOP).unwrap());
-        cluster.ok("dev fault resume g1");
-        // Longer than 1 GiB takes, and less than a supervisor waits for its sandbox.
-        thread::sleep(Duration::from_secs(7));
-        processes.iter().for_each(|process| kill_process(*process, Signal::CONT).unwrap());
-    });
-}
-
-fn return_after_4_gib(mib_before: usize, resume_gateway: impl Fn(&TestCluster)) {
     const WRAP: usize = 1 << 32;
     const MARK: [u8; 1000] = [7; 1000];
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
@@ -55,29 +37,24 @@ fn return_after_4_gib(mib_before: usize, resume_gateway: impl Fn(&TestCluster)) 
     let mut stream = cluster.connect("counter", 7000);
     stream.set_write_timeout(Some(PATIENCE)).unwrap();
     stream.set_nodelay(true).unwrap();
-    let zeros = vec![0; 1 << 20];
-    let await_acknowledgement = || {
-        let unacknowledged = || cluster.ok("dev exec -- ss --tcp --no-header dport = 7000");
-        await_value(unacknowledged, |line| line.split_whitespace().nth(2) == Some("0"));
-    };
-    (0..mib_before).for_each(|_| stream.write_all(&zeros).unwrap());
-    await_acknowledgement();
 
     // The last route stays, so the mark's first copy lies in g1.
     cluster.ok("dev fault pause g1");
     stream.write_all(&MARK).unwrap();
     cluster.ok("dev fault resume g2");
+    let zeros = vec![0; 1 << 20];
     stream.write_all(&zeros[MARK.len()..]).unwrap();
     (1..WRAP / zeros.len()).for_each(|_| stream.write_all(&zeros).unwrap());
-    await_acknowledgement();
+    let unacknowledged = || cluster.ok("dev exec -- ss --tcp --no-header dport = 7000");
+    await_value(unacknowledged, |line| line.split_whitespace().nth(2) == Some("0"));
 
-    resume_gateway(&cluster);
+    cluster.ok("dev fault resume g1");
     cluster.await_route_via(&[1, 2]);
     stream.write_all(&zeros[..MARK.len()]).unwrap();
     stream.shutdown(Shutdown::Write).unwrap();
     let mut counts = String::new();
     stream.read_to_string(&mut counts).unwrap();
-    assert_eq!(counts, format!("{} {}", (mib_before << 20) + WRAP + MARK.len(), MARK.len()));
+    assert_eq!(counts, format!("{} {}", WRAP + MARK.len(), MARK.len()));
 }
 
 /// The faults don't wait for the route, and their period is one that a client's tries keep meeting.
