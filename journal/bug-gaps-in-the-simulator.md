@@ -8,3 +8,4 @@
 - **Cost.** Every seed plays differently than before. Links still ignore the placement.
 - **Later.** A gateway that records nothing was caught by a stale promotion in about one seed of thousands, so a change of timing lost it. A script now plays that order of events.
   The right to hold after one lost disk no longer counts a restarted gateway that has let something out since.
+  One seed in 200,000 found a deadline in the past, which cost only a turn: a step of applying that met only memberships had no action to show. A step now counts epochs (`restart_tests::a_long_run_of_memberships_*`).

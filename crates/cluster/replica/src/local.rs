@@ -292,12 +292,16 @@ impl Local {
         if !self.has_unsettled() || (self.backlogged && !running) {
             return;
         }
-        let last = if running { committed } else { committed.min(first + APPLIED_AT_ONCE - 1) };
-        for index in first..=last {
+        let mut applied = 0;
+        for index in first..=committed {
             let entry = self.consensus.log().get(index).expect("entries are kept until they are settled");
             self.settled.include(entry);
             if !running && let Some(epoch) = entry.epoch() {
                 self.actions.push_back(Action::Apply { index, epoch });
+                applied += 1;
+                if applied == APPLIED_AT_ONCE {
+                    break;
+                }
             }
         }
         if running {

@@ -274,3 +274,15 @@ fn a_copy_that_a_rally_did_without_takes_no_increment() {
     let mut actions = std::iter::from_fn(|| backup.poll(group.now));
     assert!(actions.any(|action| matches!(action, Action::Copy { whole: true, .. })));
 }
+
+#[test]
+fn a_long_run_of_memberships_leaves_no_deadline_in_the_past() {
+    let count = 3 * crate::APPLIED_AT_ONCE;
+    let entries = Vec::from_iter((1..=count).map(|index| membership(1, index, &[0, 1, 2], &[])));
+    let (disks, now) = (vec![disk_of_first_release(&entries)], Moment::default());
+    let mut group = Group { now, disks, replicas: vec![None], starts: 0, told: 0 };
+    group.restart_process(0);
+    let replica = group.replicas[0].as_mut().unwrap();
+    while replica.poll(now).is_some() {}
+    assert!(replica.deadline().is_none_or(|deadline| deadline > now));
+}
