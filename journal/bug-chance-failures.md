@@ -6,3 +6,6 @@
   and a cluster test that takes 15 minutes ends the run, by name.
 - **Test.** None of its own.
 - **Cost.** A cluster no longer borrows its neighbours' idle cores. Clusters still share one disk. A seed does not fix the daemons' own timing, nor a campaign's forged packets, jitter and flipped bits.
+- **Still near their 3 s,** on four cores beside other tests, with no failure seen: `lagging::a_primary_may_die_just_as_a_far_backup_begins_to_copy` took 2.3 to 2.9 s in 10 runs at full size,
+  and `lagging::a_primary_that_goes_deaf_during_a_copy_*` 1.7 to 2.9 s in 7. The longest was each time a connection's silence. [Pacing the backlog](bug-backlog-after-outage.md) changed little.
+  Of some twenty other tests with long waits, none passed 2.2 s.
