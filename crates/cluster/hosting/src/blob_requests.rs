@@ -107,7 +107,9 @@ struct WhileAlive<'a> {
 
 impl<'a> WhileAlive<'a> {
     fn reading(pipe: File, process: BorrowedFd<'a>) -> io::Result<Self> {
-        if !pipe.metadata()?.file_type().is_fifo() {
+        // A descriptor may only name a pipe, or write to it. The daemon could read any.
+        let may_read = rustix::fs::fcntl_getfl(&pipe)? & (OFlags::PATH | OFlags::RWMODE) == OFlags::RDONLY;
+        if !may_read || !pipe.metadata()?.file_type().is_fifo() {
             return Err(io::ErrorKind::InvalidInput.into());
         }
         // Anew, since the process could make a shared one block again.
@@ -156,5 +158,25 @@ mod tests {
         sender.wait().unwrap();
         assert_eq!(has_served.recv_timeout(Duration::from_secs(30)), Ok(true));
         assert!(await_reply::<(ContentHash, u64)>(ours).is_err());
+    }
+
+    #[test]
+    fn a_pipe_is_read_only_for_one_who_could_read_it() {
+        let scratch = tempfile::tempdir().unwrap();
+        let portion = image::Pool::open(scratch.path()).unwrap().portion("mole").unwrap();
+        let own = rustix::process::pidfd_open(rustix::process::getpid(), PidfdFlags::empty()).unwrap();
+        let (reader, mut writer) = io::pipe().unwrap();
+        io::Write::write_all(&mut writer, b"a secret").unwrap();
+        drop(writer);
+        let is_read = |pipe: BorrowedFd| {
+            let (ours, theirs) = Channel::pair().unwrap();
+            ours.send_file(&Request::Ingest(None), pipe).unwrap();
+            serve(theirs, own.as_fd(), &portion).unwrap();
+            await_reply::<(ContentHash, u64)>(ours).is_ok()
+        };
+        let path = format!("/proc/self/fd/{}", reader.as_raw_fd());
+        let only_named = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).unwrap();
+        assert!(!is_read(only_named.as_fd()));
+        assert!(is_read(reader.as_fd()));
     }
 }
