@@ -10,6 +10,7 @@ use control::events::Time;
 use control::fleet::{Fleet, Scope};
 use control::home::Home;
 use control::status::{Limits, ServiceDescription, ServiceStatus};
+use model::bounds::printable;
 use wire::ServiceName;
 
 use crate::operator::{cell, print_json, print_table, warn_if_partial, with_cluster};
@@ -107,7 +108,10 @@ fn print_details(service: ServiceDescription) -> io::Result<()> {
         ("Started", service.started.map(ago)),
         ("System files", foreign),
     ];
-    let lines = details.into_iter().filter_map(|(name, value)| Some(format!("{name:13}{}\n", value?)));
+    // The command and the image are as a node tells them.
+    let line =
+        |(name, value): (_, Option<String>)| Some(format!("{name:13}{}\n", printable(&value?, usize::MAX)));
+    let lines = details.into_iter().filter_map(line);
     write!(io::stdout(), "\n{}", String::from_iter(lines))
 }
 

@@ -18,11 +18,17 @@ impl Bounded for Holdings {
         let Self { services, reports } = self;
         reports.bound(cuts);
         cuts.list(services, MOST_REPLICAS);
-        for service in services {
-            // A node keeps none of this.
-            (service.no_room, service.history) = Default::default();
-        }
+        services.iter_mut().for_each(|service| bound_remembered(service, cuts));
     }
+}
+
+fn bound_remembered(service: &mut Service, cuts: &mut Cuts) {
+    // A node keeps none of this.
+    (service.no_room, service.history, service.reserve) = Default::default();
+    (service.spec, service.cpu, service.asked_cpu) = Default::default();
+    [&mut service.placement.generation, &mut service.intent.revision, &mut service.intent.run]
+        .into_iter()
+        .for_each(|figure| cuts.figure(figure));
 }
 
 /// A whole record. As an order to start the service's program, it must be given only once.
@@ -35,9 +41,6 @@ pub struct Founding {
 impl Bounded for Founding {
     fn bound(&mut self, cuts: &mut Cuts) {
         let Self { service, spec: _ } = self;
-        (service.no_room, service.history, service.reserve) = Default::default();
-        [&mut service.placement.generation, &mut service.intent.revision, &mut service.intent.run]
-            .into_iter()
-            .for_each(|figure| cuts.figure(figure));
+        bound_remembered(service, cuts);
     }
 }

@@ -302,10 +302,9 @@ impl Service {
         self.history.previous_spec.iter().chain([&self.spec])
     }
 
-    /// Whether two records agree on what and where it is. Each write of a record has a signature of its own.
+    /// Whether two records agree on what and where it is.
     pub fn is_placed_like(&self, other: &Self) -> bool {
-        let gist = |it: &Self| (it.name, it.address, Placement { signature: None, ..it.placement.clone() });
-        gist(self) == gist(other)
+        (self.name, self.address) == (other.name, other.address) && self.placement.is_like(&other.placement)
     }
 
     pub fn is_held_by(&self, node: NodeId) -> bool {
@@ -346,6 +345,12 @@ impl Placement {
             state_version: *state_version,
             signature: signature.clone(),
         }
+    }
+
+    /// Each write of a record has a signature of its own.
+    pub fn is_like(&self, other: &Self) -> bool {
+        let gist = |it: &Self| Self { signature: None, ..it.clone() };
+        gist(self) == gist(other)
     }
 
     /// Whether it is later than the one that a node has, or is the same and brings its signature.

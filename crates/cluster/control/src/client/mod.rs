@@ -4,6 +4,7 @@
 //! nodes, and so work without the control plane.
 
 mod blobs;
+mod claims;
 mod exports;
 mod launch;
 mod page;

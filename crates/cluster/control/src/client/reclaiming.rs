@@ -1,10 +1,11 @@
 //! Taking a service's record back from its nodes, when etcd is [behind](crate::ahead) them.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use axum::http::Method;
 use futures::future::join_all;
 use wire::{NodeId, ServiceId};
 
+use super::claims::{is_signed, of_own_nodes};
 use super::{CALL_TIMEOUT, Cluster, within};
 use crate::agent::Founding;
 use crate::fleet::Fleet;
@@ -16,18 +17,28 @@ impl Cluster {
     pub async fn reclaim(&self, fleet: &Fleet, id: ServiceId, trusted: &[NodeId]) -> Result<()> {
         let ask = async |&node: &NodeId| {
             let path = format!("/v1/replicas/{id}/record");
-            let record: Founding = within(CALL_TIMEOUT, self.agent(fleet, node).await?.get(&path)).await?;
-            let record = cut_to_size(node, record);
+            let record =
+                within(CALL_TIMEOUT, async { self.agent(fleet, node).await?.get(&path).await }).await;
+            let record: Founding = cut_to_size(node, record.with_context(|| format!("can't ask {node}"))?);
             ensure!(record.service.id == id, "{node} has answered for another service");
-            let placement = record.service.placement.located();
             ensure!(
-                placement.signature.is_none() || self.credentials.can_trace(id, &placement),
+                record.service.placement.signature.is_none() || is_signed(&self.credentials, &record.service),
                 "{node} has a placement that no control daemon signed: revoke that node"
             );
             Ok((node, record))
         };
         let answers = join_all(fleet.ahead.get(&id).into_iter().flat_map(|it| it.keys()).map(ask)).await;
-        let records = answers.into_iter().collect::<Result<Vec<_>>>()?;
+        let mut records = answers.into_iter().collect::<Result<Vec<_>>>()?;
+        let claims = Vec::from_iter(records.iter().map(|(node, record)| (*node, &record.service)));
+        let own = of_own_nodes(&self.credentials, fleet.services.get(&id), &claims);
+        let own = Vec::from_iter(own.into_iter().map(|(node, _)| node));
+        if let Some((node, _)) = records.first().filter(|_| own.is_empty()) {
+            bail!(
+                "{node} claims a later record, but no signed placement bears that out: bring back the service's \
+                 other nodes, or if they are all up, run `understudy revoke node {node}`"
+            );
+        }
+        records.retain(|(node, _)| own.contains(node));
         let placed = latest(
             &records,
             trusted,

@@ -14,6 +14,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 use wire::{NodeId, ServiceName};
 
+use super::claims::{of_own_nodes, piece_together};
 use super::{Cluster, persist, within};
 use crate::agent::Holdings;
 use crate::fleet::{Fleet, Scope, Service};
@@ -144,6 +145,7 @@ impl Cluster {
             later.for_each(|service| claims.entry(service.id).or_default().push((*node, service)));
         }
         for (id, claims) in claims {
+            let claims = of_own_nodes(&self.credentials, fleet.services.get(&id), &claims);
             // One node's word must not turn commands away from a service that it has no part in.
             let is_credible = |(node, claim): &&(NodeId, &Service)| {
                 let agrees = |(other, it): &(NodeId, &Service)| other != node && it.is_placed_like(claim);
@@ -172,17 +174,10 @@ impl Cluster {
     /// Pieces the fleet together from the nodes that an earlier command heard of, if any of them answers.
     async fn survey_nodes(&self) -> Option<Fleet> {
         let mut fleet: Fleet = serde_json::from_slice(&std::fs::read(self.roster_file()).ok()?).ok()?;
-        for (node, holdings) in
-            self.ask(&fleet, fleet.nodes.keys().copied().collect(), |_| ANSWER_TIMEOUT).await
-        {
-            fleet.reports.insert(node, holdings.reports);
-            for service in holdings.services {
-                let known = fleet.services.get(&service.id);
-                if known.is_none_or(|known| known.placement.generation < service.placement.generation) {
-                    fleet.services.insert(service.id, service);
-                }
-            }
-        }
+        let answers = self.ask(&fleet, fleet.nodes.keys().copied().collect(), |_| ANSWER_TIMEOUT).await;
+        let claims = answers.iter().flat_map(|(node, it)| it.services.iter().map(|service| (*node, service)));
+        fleet.services = piece_together(&self.credentials, claims);
+        fleet.reports.extend(answers.into_iter().map(|(node, holdings)| (node, holdings.reports)));
         (!fleet.reports.is_empty()).then_some(fleet)
     }
 

@@ -48,6 +48,11 @@ impl Addresses {
         self.unlisted.values().flatten()
     }
 
+    /// How many of those each gateway has named.
+    pub fn counts(&self) -> impl Iterator<Item = (GatewayId, usize)> {
+        self.unlisted.iter().map(|(gateway, routes)| (*gateway, routes.len()))
+    }
+
     /// A gateway that may route to a service which nobody in touch knows of.
     pub fn awaited(&self, fleet: &Fleet, has_only_fresh_reports: bool) -> Option<GatewayId> {
         // etcd has lost it, and so perhaps nodes too. It takes two nodes' word, as all such news does.

@@ -124,8 +124,9 @@ fn place(
     let mut specs: BTreeSet<_> = fleet.services.values().flat_map(Service::specs).collect();
     let mut taken: BTreeMap<_, _> = fleet.services.values().map(|it| (it.address, it.name)).collect();
     let chosen: BTreeSet<_> = admission.services.iter().filter_map(|wanted| wanted.address).collect();
-    let unrecorded = fleet.unrecorded().flat_map(|ahead| ahead.values());
-    let unrecorded: BTreeMap<_, _> = unrecorded.map(|held| (held.address, held.name)).collect();
+    let unrecorded = fleet.unrecorded().flatten();
+    let unrecorded: BTreeMap<_, _> =
+        unrecorded.map(|(node, held)| (held.address, (held.name, node))).collect();
     let routed = BTreeSet::from_iter(mirror.routed_elsewhere());
     let mut addresses = free_addresses(fleet, network, changes.plan.last_address)
         .filter(|it| !chosen.contains(it) && !unrecorded.contains_key(it))
@@ -154,15 +155,22 @@ fn place(
             .admit(*id, *reserve, &cpu)
             .map_err(|why| Failure::Refused(format!("{name} doesn't fit: {why}")))?;
         let address = choice.or_else(|| addresses.next()).ok_or_else(|| {
+            let claimed = mirror.greatest_claimant().map(|(holder, count)| {
+                format!(
+                    ". {holder} says that {count} belong to services which etcd lacks: `understudy reclaim` those, \
+                     or revoke it if there are none"
+                )
+            });
             Failure::Refused(format!(
-                "every address in {network} is taken: remove a service, or widen service_network"
+                "every address in {network} is taken: remove a service, or widen service_network{}",
+                claimed.unwrap_or_default()
             ))
         })?;
         let refuse = |why: String| Err(Failure::Refused(format!("{name} can't have {address}: {why}")));
         if let Some(holder) = taken.insert(address, *name) {
             return refuse(format!("{holder} has it. Choose another address, or remove {holder}"));
-        } else if let Some(holder) = unrecorded.get(&address) {
-            return refuse(format!("{holder} has it, and {ADVICE}"));
+        } else if let Some((holder, node)) = unrecorded.get(&address) {
+            return refuse(format!("{holder} has it, as {node} says, and {ADVICE}"));
         } else if routed.contains(&address) {
             return refuse(format!("a gateway routes it to another service, for which {ADVICE}"));
         } else if !network.contains(&address)

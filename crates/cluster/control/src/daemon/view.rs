@@ -102,6 +102,17 @@ impl Mirror {
         self.addresses.unlisted().filter(move |route| !is_known(route)).map(|(_, address, _)| *address)
     }
 
+    /// The node or gateway that keeps most addresses from `run` by its word alone, and how many.
+    pub fn greatest_claimant(&self) -> Option<(String, usize)> {
+        let mut counts = BTreeMap::from_iter(
+            self.addresses.counts().map(|(name, count)| (format!("gateway {name}"), count)),
+        );
+        for (node, _) in self.fleet.unrecorded().flatten() {
+            *counts.entry(format!("node {node}")).or_default() += 1;
+        }
+        counts.into_iter().filter(|(_, count)| *count > 0).max_by_key(|(_, count)| *count)
+    }
+
     fn take_in(&mut self, changes: &[Change]) -> Result<()> {
         changes.iter().try_for_each(|change| self.apply(change))?;
         let now = Instant::now();

@@ -39,7 +39,8 @@ fn a_replicas_false_figures_and_texts_harm_nobody_else() {
     let published = await_value(lie, Option::is_some).unwrap();
     assert!(serde_json::to_string(&published).unwrap().len() < 2000, "{published:?}");
     assert!(!cluster.ok("status").contains('\x1b'));
-    cluster.ok("run late -- sleep 600");
+    cluster.ok("run late -- sh -c 'sleep 600' '\x1b[2J'");
+    assert!(!cluster.ok("status late").contains('\x1b'));
     cluster.ok("rm mole");
     assert_unharmed(load);
 }

@@ -4,6 +4,7 @@ mod claims;
 mod confinement;
 mod doors;
 mod front;
+mod impostors;
 mod insiders;
 mod jail;
 mod linker;

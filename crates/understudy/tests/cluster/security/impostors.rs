@@ -1,0 +1,106 @@
+//! A node that says it holds a service which is placed elsewhere gets none of the operator's commands for it.
+
+use std::fs;
+
+use control::fleet::Service;
+use control::health::State;
+use control::store::keys;
+use hosting::folder::{self, Folder};
+use lab::dev::{Layout, Machine};
+use node::{Assignment, NodeAddress};
+use wire::{Role, ServiceId};
+
+use super::doors::credentials_of;
+use super::rights::etcd_as;
+use super::visitor::issue;
+use crate::harness::{TestCluster, await_value, machine};
+
+/// Runs `app`, and starts the node that has no part in it with what `forge` makes of its assignment.
+fn with_impostor(
+    forge: impl Fn(Assignment, NodeAddress) -> Vec<Assignment>,
+) -> (TestCluster, Service, Machine) {
+    let cluster = TestCluster::with(Layout { nodes: 4, gateways: 1, ..Layout::default() });
+    cluster.ok("run app -- sleep 600");
+    let fleet = await_value(|| cluster.fleet(), |fleet| fleet.services.values().all(|it| it.started));
+    let service = fleet.services.values().next().unwrap().clone();
+    let (&node, record) = fleet.nodes.iter().find(|(node, _)| !service.is_held_by(**node)).unwrap();
+    let file = |node, id| Folder(cluster.lab.disk(machine(node))).assignment(id);
+    let genuine: Assignment = folder::load(&file(service.placement.members[0], service.id)).unwrap();
+
+    cluster.ok(&format!("dev fault kill {node}"));
+    let genuine = Assignment { placement: service.placement.located(), ..genuine };
+    let forged = forge(genuine, NodeAddress { node, address: record.address });
+    for assignment in &forged {
+        let file = file(node, assignment.service);
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        folder::save(&file, assignment).unwrap();
+    }
+    cluster.ok(&format!("dev fault restart {node}"));
+    await_value(|| cluster.fleet().ahead.len(), |count| *count == forged.len());
+    (cluster, service, machine(node))
+}
+
+fn seize(mut assignment: Assignment, impostor: NodeAddress) -> Assignment {
+    let placement = &mut assignment.placement;
+    (placement.members[0], placement.generation, placement.signature) = (impostor, 1000, None);
+    assignment
+}
+
+#[track_caller]
+fn assert_commands_reach(cluster: &TestCluster, service: &Service) {
+    let is_found = |it: &Option<_>| it.is_some();
+    let status = await_value(|| cluster.lab.status_of("app").ok(), is_found).unwrap();
+    assert_eq!(status.members, service.placement.members);
+    assert_eq!(cluster.ok("exec app -- echo here"), "here\n");
+}
+
+#[test]
+fn without_the_control_plane_commands_follow_no_strangers_placement_or_namesake() {
+    let (cluster, service, _) = with_impostor(|genuine, impostor| {
+        let seized = seize(genuine, impostor);
+        vec![Assignment { service: ServiceId(u64::MAX), ..seized.clone() }, seized]
+    });
+    assert_commands_reach(&cluster, &service);
+    cluster.ok("dev fault kill control");
+    assert_commands_reach(&cluster, &service);
+}
+
+#[test]
+fn a_stranger_neither_gets_nor_blocks_a_service_that_etcd_has_lost() {
+    let (cluster, service, _) = with_impostor(|genuine, impostor| vec![seize(genuine, impostor)]);
+    cluster.ok("dev fault wipe etcd");
+    await_value(|| cluster.command("undrain n1").status().unwrap(), |status| status.success());
+    await_value(|| cluster.fleet().unrecorded().flatten().count(), |nodes| *nodes == 4);
+    assert_commands_reach(&cluster, &service);
+    assert_eq!(cluster.ok("reclaim"), "app is reclaimed\n");
+    assert_eq!(cluster.await_state("app", State::Protected).members, service.placement.members);
+}
+
+#[test]
+fn reclaim_hands_no_service_to_a_stranger_on_its_own_word() {
+    let (cluster, service, impostor) = with_impostor(|genuine, impostor| vec![seize(genuine, impostor)]);
+    cluster.refused(&format!("reclaim --trust {impostor}"), &format!("revoke node {impostor}"));
+    assert_eq!(cluster.fleet().services[&service.id].placement.members, service.placement.members);
+}
+
+#[test]
+fn when_gateways_claim_every_address_the_greediest_is_named() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let all = Vec::from_iter(control::home::DEFAULT_SERVICE_NETWORK.hosts().map(|it| (ServiceId(1), it, 0)));
+    let (some, most) = all.split_at(all.len() / 3);
+    let claims =
+        [(credentials_of(&cluster, Machine::Gateway(2)), some), (issue(&cluster, Role::Gateway), most)];
+    cluster.ok("dev fault kill g2");
+    cluster.as_operator(async |_| {
+        for (gateway, addresses) in &claims {
+            let key = keys::UNLISTED.key(gateway.identity().name());
+            etcd_as(gateway).await.put(key, serde_json::to_vec(addresses)?, None).await?;
+        }
+        Ok(())
+    });
+    // Every call waits for its daemon to have seen the latest decision, and so all that came before.
+    cluster.ok("forget gateway g9 --unlisted");
+    cluster.refused("run app -- sleep 600", "gateway visitor says");
+    cluster.ok("revoke gateway visitor");
+    cluster.ok("run app -- sleep 600");
+}
