@@ -1,9 +1,8 @@
 //! The gateway as a witness: how far a service's log is known to be committed, and who may go on from there.
 
 use sabotage::Bug;
-use wire::Term;
-use wire::traffic::{Outbound, OutboundBody};
-use wire::witness::{Position, Purpose, Record};
+use wire::traffic::Outbound;
+use wire::witness::{Position, Proof, Purpose, Record};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Lineage {
@@ -29,34 +28,34 @@ impl Witness {
 
     /// Records what a primary's message says is committed, before any packet of it can leave.
     pub fn hear(&mut self, message: &Outbound) -> Lineage {
-        let follows = match message.body {
-            OutboundBody::Announce { follows } | OutboundBody::Record { follows } => Some(follows),
-            _ => None,
-        };
-        let lineage = self.judge(message.term, follows);
-        if lineage == Lineage::Sound && message.committed > 0 && !sabotage::is(Bug::GatewayForgetsCommits) {
-            let committed = Position { term: message.term, index: message.committed };
-            self.0.committed = self.0.committed.max(committed);
+        let (committed, proof) = message.statement();
+        let lineage = self.judge(committed, proof);
+        let is_news = committed.index > 0 && committed > self.0.committed;
+        if lineage == Lineage::Sound && is_news && !sabotage::is(Bug::GatewayForgetsCommits) {
+            (self.0.committed, self.0.proof) = (committed, proof);
         }
         lineage
     }
 
-    fn judge(&mut self, term: Term, follows: Option<Position>) -> Lineage {
-        let Record { committed, is_contradicted, backs, .. } = &mut self.0;
+    fn judge(&mut self, said: Position, proof: Proof) -> Lineage {
+        let (term, follows) = (said.term, proof.follows);
+        let Record { committed, contradiction, backs, .. } = &mut self.0;
         if term <= committed.term || committed.index == 0 {
             return Lineage::Sound;
         }
         if term.timeline() > committed.term.timeline() {
-            *is_contradicted = false;
+            *contradiction = None;
             return Lineage::Sound;
         }
         // What was recorded after a rally was backed can have reached nobody: its primary had lost its majority.
         let is_earlier = |follows: Position| follows < *committed && term != backs.term;
         // A successor of the primary that lacked it follows a later term, and may still have too short a log.
         let is_shorter = |follows: Position| follows.index < committed.index && backs.term <= committed.term;
-        *is_contradicted |= follows.is_some_and(|follows| is_earlier(follows) || is_shorter(follows));
+        if follows.is_some_and(|follows| is_earlier(follows) || is_shorter(follows)) {
+            *contradiction = Some((said, proof));
+        }
         match follows {
-            _ if *is_contradicted => Lineage::Forked,
+            _ if contradiction.is_some() => Lineage::Forked,
             Some(_) => Lineage::Sound,
             None => Lineage::Unknown,
         }

@@ -30,7 +30,7 @@ fn replica(term: u64) -> SocketAddr {
 }
 
 fn from_primary(term: u64, grant: Option<Stamp>, body: OutboundBody) -> Outbound {
-    Outbound { service: ServiceId(1), term: Term(term), relayed: false, grant, committed: 0, body }
+    Outbound { grant, ..Outbound::plain(ServiceId(1), Term(term), body) }
 }
 
 struct Bench {

@@ -107,8 +107,7 @@ impl Gateways {
 
     pub fn place(&mut self, service: ServiceId, placement: &Placement) {
         let (body, mut placed) = (OutboundBody::Placed(placement.clone().into()), Vec::new());
-        Outbound { service, term: Term::default(), relayed: false, grant: None, committed: 0, body }
-            .encode(&mut placed);
+        Outbound::plain(service, Term::default(), body).encode(&mut placed);
         self.placed = placement.signature.is_some().then_some(placed);
         self.keys.values_mut().for_each(|key| key.shown = None);
         // An idle service says nothing else, and a gateway should not go on believing a node that has left.

@@ -181,8 +181,14 @@ impl Process {
         let (disk, image, saved) =
             Disk::open(&folder.store(service), marker, options, &blobs, waker.clone())?;
         tracing::info!(service = %assignment.name, entries = saved.entries.len(), took = ?origin.elapsed(), "loaded");
-        let replica_config =
-            replica::Config { service, node: name, id, durability, limits: Limits::default() };
+        let replica_config = replica::Config {
+            service,
+            node: name,
+            id,
+            secret: replica::Secret(rand::random()),
+            durability,
+            limits: Limits::default(),
+        };
         let replica = Replica::new(Moment(0), replica_config, saved)
             .map_err(|damage| set_aside(&folder.store(service), damage.into()))?;
         let own = Own { node: name, incarnation, service, credentials, uplink };

@@ -165,10 +165,10 @@ impl Summary {
             return Ok(Self::default());
         }
         match decode_with_tail::<(Membership, Option<Term>), _>(&mark.note) {
-            Some(((membership, epoch_term), gateways))
+            Some(((membership, epoch_term), (gateways, secret)))
                 if membership.is_valid() && is_valid_position(position) =>
             {
-                let membership = Membership { gateways, ..membership };
+                let membership = Membership { gateways, secret, ..membership };
                 Ok(Self { position, membership, epoch_term })
             }
             _ => Err(Malformed("mark")),
@@ -176,7 +176,8 @@ impl Summary {
     }
 
     pub fn to_mark(&self) -> Mark {
-        let note = encode(&(&self.membership, self.epoch_term, &self.membership.gateways));
+        let Membership { gateways, secret, .. } = &self.membership;
+        let note = encode(&(&self.membership, self.epoch_term, gateways, secret));
         Mark { index: self.position.index, term: self.position.term, note }
     }
 

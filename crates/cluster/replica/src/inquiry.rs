@@ -45,8 +45,7 @@ impl Inquiry {
         if now >= self.next_try {
             self.next_try = now + ((now - self.since) / 4).clamp(FIRST_INTERVAL, LAST_INTERVAL);
             let (service, body) = (local.config.service, OutboundBody::Question(self.question));
-            let message =
-                Outbound { service, term: Term::default(), relayed: false, grant: None, committed: 0, body };
+            let message = Outbound::plain(service, Term::default(), body);
             for to in known_gateways(local) {
                 local.actions.push_back(Action::ToGateway { to, message: message.clone() });
             }
@@ -60,8 +59,9 @@ impl Inquiry {
     }
 
     pub fn on_answer(&mut self, now: Moment, local: &mut Local, gateway: GatewayId, record: Record) {
-        local.hear_record(gateway, record);
-        self.answers.insert(gateway, (now, record));
+        if local.hear_record(gateway, record) {
+            self.answers.insert(gateway, (now, record));
+        }
         self.leased = record.is_leased.then_some((now, gateway)).or(self.leased);
     }
 

@@ -18,6 +18,8 @@ pub struct Config {
     pub node: NodeId,
     /// Fresh for every start. It is used unless [`Saved::marker`] lets the replica keep its last.
     pub id: ReplicaId,
+    /// Random. It becomes the group's, if this replica creates or imports that.
+    pub secret: crate::Secret,
     pub durability: Durability,
     pub limits: Limits,
 }

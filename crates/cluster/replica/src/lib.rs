@@ -11,7 +11,7 @@
 //! | replicas are added, copied and removed | `primary/reconfiguration`, `copy` |
 //! | a replica keeps its vote through a restart | `marker` |
 //! | a group starts, survives a power cut, or is recovered | `regroup`, `rally`, `founding` |
-//! | an old disk is noticed | `evidence`, `inquiry`, `primary/witness` |
+//! | an old disk is noticed | `evidence`, `inquiry`, `primary/witness`, `secret` |
 
 #![forbid(unsafe_code)]
 
@@ -39,6 +39,7 @@ mod regroup;
 mod replica;
 #[cfg(test)]
 mod restart_tests;
+mod secret;
 mod status;
 
 pub use entry::{Entry, Mark};
@@ -50,5 +51,6 @@ pub use marker::Marker;
 pub use membership::ReplicaId;
 pub use message::Message;
 pub use replica::Replica;
+pub use secret::Secret;
 pub use status::{Holding, MemberStatus, Role, Status};
 pub use wire::witness::Position;

@@ -258,11 +258,17 @@ impl Local {
         }
     }
 
-    pub fn hear_record(&mut self, gateway: GatewayId, record: Record) {
+    /// Returns whether it is believed.
+    pub fn hear_record(&mut self, gateway: GatewayId, record: Record) -> bool {
+        let (service, last) = (self.config.service, self.log().last());
+        if self.membership().secret.is_some_and(|secret| !secret.bears_out(service, &record, last)) {
+            return false;
+        }
         self.hear_of_commit(record.committed, gateway.as_str());
-        if record.is_contradicted {
+        if record.contradiction.is_some() {
             self.evidence.note_fork(record.committed.term, gateway.as_str());
         }
+        true
     }
 
     pub fn note_leases(&mut self, now: Moment, remaining: Duration) {

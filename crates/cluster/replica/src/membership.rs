@@ -6,6 +6,7 @@ use std::num::NonZeroU64;
 use serde::{Deserialize, Serialize};
 use wire::{GatewayId, NodeId};
 
+use crate::Secret;
 use crate::entry::{decode_with_tail, encode};
 
 /// A voter. A replica that restarts, and may have forgotten something, comes back with another id.
@@ -86,6 +87,10 @@ pub(crate) struct Membership {
     /// They are stored as a tail.
     #[serde(skip)]
     pub gateways: Vec<GatewayId>,
+    /// In the tail too. It never changes, or an old disk would take the truth for a lie. So a group of the first
+    /// release has none, and believes its witnesses without proof.
+    #[serde(skip)]
+    pub secret: Option<Secret>,
 }
 
 impl Membership {
@@ -99,11 +104,15 @@ impl Membership {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        encode(&(self, &self.gateways))
+        encode(&(self, &self.gateways, self.secret))
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        decode_with_tail(bytes).map(|(membership, gateways)| Self { gateways, ..membership })
+        decode_with_tail(bytes).map(|(membership, (gateways, secret))| Self {
+            gateways,
+            secret,
+            ..membership
+        })
     }
 
     pub fn is_joint(&self) -> bool {

@@ -66,8 +66,14 @@ impl Group {
     fn restart_process(&mut self, index: usize) {
         self.starts += 1;
         let (id, durability) = (ReplicaId::new(self.starts << 32 | self.starts), Durability::Disk);
-        let config =
-            Config { service: ServiceId(1), node: node(index), id, durability, limits: Limits::default() };
+        let config = Config {
+            service: ServiceId(1),
+            node: node(index),
+            id,
+            secret: crate::Secret([index as u8; 32]),
+            durability,
+            limits: Limits::default(),
+        };
         let mut replica = Replica::new(self.now, config, self.disks[index].clone()).unwrap();
         let desired = Desired { generation: 1, members: (0..3).map(node).collect(), preferred_primary: None };
         replica.handle(self.now, Input::Desired(desired));

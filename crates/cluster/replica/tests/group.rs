@@ -47,7 +47,8 @@ fn node(index: usize) -> NodeId {
 
 fn start(now: Moment, index: usize, id: ReplicaId, durability: Durability) -> Replica {
     let limits = Limits { uncommitted: 10_000, ..Limits::default() };
-    let config = Config { service: ServiceId(1), node: node(index), id, durability, limits };
+    let secret = replica::Secret([index as u8; 32]);
+    let config = Config { service: ServiceId(1), node: node(index), id, secret, durability, limits };
     let mut replica = Replica::new(now, config, Saved::default()).unwrap();
     let members = (0..3).map(node).collect();
     replica.handle(now, Input::Desired(Desired { generation: 1, members, preferred_primary: None }));

@@ -7,6 +7,7 @@ use replica::{Action, Config, Desired, Epoch, Input, Limits, Replica, ReplicaId,
 use state::{Journey, Moment};
 use wire::packet::Headers;
 use wire::traffic::{Admitted, Inbound, InboundBody, OutboundBody, Position, Source, Stamp};
+use wire::witness::{self, Proof, Record};
 use wire::{Durability, GatewayId, NodeId, ServiceId, Term};
 
 const SERVICE: [u8; 4] = [10, 200, 0, 1];
@@ -53,6 +54,9 @@ struct Bench {
     edges: [Edge; 2],
     are_private: bool,
     delivered: Vec<Journey>,
+    /// As a gateway that heard everything would have it.
+    record: Record,
+    requests_to_record: usize,
 }
 
 impl Bench {
@@ -61,7 +65,8 @@ impl Bench {
         let start = |index| {
             let (id, durability, limits) =
                 (ReplicaId::new(index as u64), Durability::Disk, Limits::default());
-            let config = Config { service: ServiceId(1), node: node(index), id, durability, limits };
+            let secret = replica::Secret([index as u8; 32]);
+            let config = Config { service: ServiceId(1), node: node(index), id, secret, durability, limits };
             let mut replica = Replica::new(now, config, Saved::default()).unwrap();
             let members = (0..3).map(node).collect();
             replica.handle(now, Input::Desired(Desired { generation: 1, members, preferred_primary: None }));
@@ -69,7 +74,9 @@ impl Bench {
             replica
         };
         let (replicas, (edges, delivered)) = ((0..3).map(start).collect(), Default::default());
-        let mut bench = Self { now, replicas, term: Term::default(), edges, are_private, delivered };
+        let (term, record, requests_to_record) = Default::default();
+        let mut bench =
+            Self { now, replicas, term, edges, are_private, delivered, record, requests_to_record };
         bench.replicas[0].create(now).unwrap();
         bench.wait_ms(2000);
         bench.term = bench.replicas[0].status().term;
@@ -96,6 +103,9 @@ impl Bench {
             Action::Copy { .. } => (from, Input::Copied(self.replicas[0].mark().unwrap())),
             Action::Deliver(_, journey) => return self.delivered.push(journey),
             Action::ToGateway { to, message } => {
+                if message.statement().0 > self.record.committed {
+                    (self.record.committed, self.record.proof) = message.statement();
+                }
                 return self.edge_hears(usize::from(to == gateway(1)), message.body);
             }
             _ => return,
@@ -119,6 +129,7 @@ impl Bench {
                 }
             }
             OutboundBody::Probe => self.edge_says(index, InboundBody::Claim(Vec::new())),
+            OutboundBody::Record { .. } => self.requests_to_record += 1,
             OutboundBody::Taken { .. } => edge.was_told_taken = true,
             _ => {}
         }
@@ -336,4 +347,41 @@ fn a_reset_which_nothing_would_repeat_is_tried_through_the_other_shared_gateways
         bench.client_sends(0, SYN, FAR, 0);
         assert_eq!(bench.service_cuts(reset(FAR + 1), 5000), [1, 0]);
     }
+}
+
+#[test]
+fn a_gateway_holds_a_service_only_with_what_a_primary_has_said() {
+    // The same group, as it was before its disks went back.
+    let mut lost = Bench::new(false);
+    let desired =
+        Desired { generation: 2, members: (0..3).map(node).collect(), preferred_primary: Some(node(1)) };
+    lost.replicas[0].handle(lost.now, Input::Desired(desired));
+    lost.wait_ms(3000);
+    let mut bench = Bench::new(false);
+    let (own, later) = (bench.record, lost.record);
+    assert!(later.committed.term > own.committed.term);
+
+    (bench.term, bench.requests_to_record) = (later.committed.term, 0);
+    bench.edge_says(0, InboundBody::Ask);
+    bench.wait_ms(1);
+    assert_eq!(bench.requests_to_record, 1);
+    let mut is_held_by = |record: Record| {
+        bench.edge_says(0, InboundBody::Witness { question: None, record: record.into() });
+        bench.wait_ms(1);
+        bench.replicas[0].status().holding.is_some()
+    };
+    let from_nothing = Proof { follows: Some(witness::Position::default()), ..later.proof };
+    for lie in [
+        Record { proof: own.proof, ..later },
+        Record {
+            committed: witness::Position { index: later.committed.index + 1, ..later.committed },
+            ..later
+        },
+        Record { contradiction: Some((own.committed, own.proof)), ..own },
+        Record { contradiction: Some((later.committed, later.proof)), ..own },
+        Record { contradiction: Some((later.committed, from_nothing)), ..own },
+    ] {
+        assert!(!is_held_by(lie), "{lie:?}");
+    }
+    assert!(is_held_by(later));
 }

@@ -102,8 +102,7 @@ mod tests {
         let body =
             OutboundBody::Placed(signed_by(&issue(&Authority::generate().unwrap(), Role::Control)).into());
         let mut bytes = Vec::new();
-        Outbound { service: SERVICE, term: Term::default(), relayed: false, grant: None, committed: 0, body }
-            .encode(&mut bytes);
+        Outbound::plain(SERVICE, Term::default(), body).encode(&mut bytes);
         assert!(bytes.len() <= MAX_MESSAGE, "{}", bytes.len());
     }
 }

@@ -6,7 +6,7 @@ use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
 use crate::packet::{Flow, Headers, TcpSeqNumber};
-use crate::witness::{self, Question, Record};
+use crate::witness::{self, Proof, Question, Record, Seal};
 use crate::{Placement, ServiceId, Term};
 
 /// The largest IP packet that fits one tunnel message, and so one 1500-byte datagram.
@@ -156,7 +156,25 @@ pub struct Outbound {
     pub grant: Option<Stamp>,
     /// A majority has stored the log up to this entry of `term`. 0 says nothing.
     pub committed: u64,
+    /// On its [`statement`](Self::statement).
+    pub seal: Seal,
     pub body: OutboundBody,
+}
+
+impl Outbound {
+    /// A message that grants nothing, and says nothing of the log.
+    pub fn plain(service: ServiceId, term: Term, body: OutboundBody) -> Self {
+        Self { service, term, relayed: false, grant: None, committed: 0, seal: Seal::default(), body }
+    }
+
+    /// What it says of the log, as a witness repeats it.
+    pub fn statement(&self) -> (witness::Position, Proof) {
+        let follows = match self.body {
+            OutboundBody::Announce { follows } | OutboundBody::Record { follows } => Some(follows),
+            _ => None,
+        };
+        (witness::Position { term: self.term, index: self.committed }, Proof { follows, seal: self.seal })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -250,7 +268,12 @@ mod tests {
         // A thousand epochs a second take a century to get there.
         let committed = (1 << 42) - 1;
         for body in [OutboundBody::Packet { serial: (1 << 49) - 1, packet }, OutboundBody::Locate(clients)] {
-            let message = Outbound { service, term, relayed: true, grant: Some(stamp), committed, body };
+            let message = Outbound {
+                relayed: true,
+                grant: Some(stamp),
+                committed,
+                ..Outbound::plain(service, term, body)
+            };
             message.encode(&mut buffer);
             assert!(buffer.len() <= MAX_MESSAGE);
             assert_eq!(Outbound::decode(&buffer), Some(message));

@@ -16,6 +16,18 @@ pub struct Position {
     pub index: u64,
 }
 
+/// A MAC that only a service's replicas can make or check. A full packet leaves room for no longer one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal(pub [u8; 5]);
+
+/// The rest of what a primary said along with a committed position, and its seal on all of that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proof {
+    /// The entry before its term's first, if it said that.
+    pub follows: Option<Position>,
+    pub seal: Seal,
+}
+
 /// A term, and the replica that wants to lead it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Candidacy {
@@ -54,10 +66,11 @@ pub enum Purpose {
 pub struct Record {
     /// The latest position that it has heard to be committed.
     pub committed: Position,
+    pub proof: Proof,
     /// Whether that covers all that a gateway of this name has ever let out or recorded.
     pub is_complete: bool,
-    /// Whether a primary has turned up that lacks `committed`. Only a recovery is let through after that.
-    pub is_contradicted: bool,
+    /// What a primary said that has turned up, and lacks `committed`. Only a recovery is let through after that.
+    pub contradiction: Option<(Position, Proof)>,
     /// Whether some primary has had a majority in the last second or two.
     pub is_leased: bool,
     /// The last rally that it has backed.

@@ -157,7 +157,8 @@ impl World {
         }
         let (durability, limits) = (self.setup.durability, self.setup.limits);
         let id = ReplicaId::new(self.random.random());
-        let config = Config { service: SERVICE_ID, node: machine.node, id, durability, limits };
+        let secret = replica::Secret([index as u8; 32]);
+        let config = Config { service: SERVICE_ID, node: machine.node, id, secret, durability, limits };
         let (now, contents) = (machine.clock.read(self.now), machine.disk.contents.clone());
         let Ok(mut replica) = Replica::new(now, config, Saved { marker: machine.marker, ..contents.saved })
         else {

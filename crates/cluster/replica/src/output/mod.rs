@@ -330,7 +330,11 @@ fn send(
     body: OutboundBody,
 ) {
     let (service, term, committed) = (local.config.service, local.term(), local.reached);
-    let message = Outbound { service, term, relayed: false, grant, committed, body };
+    let mut message = Outbound { grant, committed, ..Outbound::plain(service, term, body) };
+    if let Some(secret) = &local.membership().secret {
+        let (committed, proof) = message.statement();
+        message.seal = secret.seal(service, committed, proof.follows);
+    }
     match way {
         None => {
             local.actions.extend(to.into_iter().map(|to| Action::ToGateway { to, message: message.clone() }))

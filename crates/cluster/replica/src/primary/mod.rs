@@ -128,12 +128,6 @@ impl Primary {
     ) {
         // A certificate alone must not be enough to stop a service.
         let is_listed = |local: &Local| local.gateways.contains(&gateway);
-        if message.term > local.term() {
-            if is_listed(local) {
-                local.hear_of_commit(Position { term: message.term, index: 1 }, gateway.as_str());
-            }
-            return;
-        }
         if let InboundBody::Witness { record, .. } = &message.body {
             if is_listed(local) {
                 local.hear_record(gateway, **record);
@@ -144,6 +138,13 @@ impl Primary {
             {
                 self.output.begin_round();
                 self.feeds.iter_mut().for_each(Feed::probe_soon);
+            }
+            return;
+        }
+        // If there is such a term, its record has the proof.
+        if message.term > local.term() {
+            if is_listed(local) && local.overtaken().is_none() {
+                output::ask_to_record(local, &[gateway], via.into_iter());
             }
             return;
         }
