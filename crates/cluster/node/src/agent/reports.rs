@@ -6,8 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use control::fleet::Reports;
+use control::front::LARGEST_REPORTS;
 use control::health::Report;
 use control::store::{self, Session, keys};
+use model::ProgramState;
+use model::bounds::printable;
 use tokio::time::{sleep, timeout};
 use wire::ServiceId;
 
@@ -21,6 +24,9 @@ const MEASURE_EVERY: Duration = Duration::from_secs(2);
 /// etcd keeps every version until it is compacted, so no one replica may have its node write all the time.
 const CHANGES: Allowance = Allowance::new(60, MEASURE_EVERY);
 const PROGRESS_STEP_PERCENT: u8 = 10;
+/// What is left of a report that takes more than its share.
+const FEW_LETTERS: usize = 60;
+const FEW_MEMBERS: usize = 8;
 
 pub async fn publish(agent: &Agent, session: &Session) -> Result<Infallible> {
     let key = keys::REPORTS.key(agent.name);
@@ -32,7 +38,10 @@ pub async fn publish(agent: &Agent, session: &Session) -> Result<Infallible> {
             .iter_mut()
             .for_each(|(service, report)| report.millicores = agent.samples.millicores(*service));
         drop_small_changes(&mut reports, published.as_ref().unwrap_or(&Reports::new()));
+        fit(&mut reports);
         pace(&mut reports, published.as_ref().unwrap_or(&Reports::new()), &mut allowances, Instant::now());
+        // One that stays as it was may have had a larger share.
+        fit(&mut reports);
         if published.as_ref() != Some(&reports) {
             // The guard keeps a write that was given up on from landing after a newer one.
             let (guard, write) = (store::unchanged(&key, revision), session.put_while_alive(&key, &reports));
@@ -77,6 +86,31 @@ fn drop_small_changes(reports: &mut Reports, published: &Reports) {
     }
 }
 
+/// etcd takes a node's reports all or not at all, and a node that has none there counts as dead.
+fn fit(reports: &mut Reports) {
+    let share = LARGEST_REPORTS / reports.len().max(1);
+    for (service, report) in reports {
+        if serde_json::to_vec(&(service, &report)).is_ok_and(|it| it.len() < share) {
+            continue;
+        }
+        let model::Report {
+            holding,
+            disk_error,
+            throttled,
+            program,
+            members,
+            unsupported_calls,
+            foreign_files,
+            ..
+        } = &mut report.replica;
+        let reason = if let ProgramState::Exited(exit) = program { Some(&mut exit.reason) } else { None };
+        let texts = [holding, disk_error, throttled].into_iter().flatten().chain(reason);
+        texts.for_each(|text| *text = printable(text, FEW_LETTERS));
+        members.truncate(FEW_MEMBERS);
+        (*unsupported_calls, *foreign_files) = Default::default();
+    }
+}
+
 /// A report that has changed too often stays as it was for now.
 fn pace(
     reports: &mut Reports,
@@ -96,7 +130,24 @@ fn pace(
 
 #[cfg(test)]
 mod tests {
+    use model::bounds::Bounded;
+
     use super::*;
+
+    #[test]
+    fn wordy_replicas_do_not_keep_their_nodes_reports_out_of_etcd() {
+        let with = |text: String, items| {
+            let (holding, unsupported_calls) = (Some(text.clone()), vec![text; items]);
+            let replica = model::Report { holding, unsupported_calls, ..Default::default() };
+            Report { replica, ..Report::default() }.bounded().0
+        };
+        let (wordy, plain) = (with("\u{1f600}".repeat(1000), 100), with("x".repeat(200), 3));
+        let mut reports = Reports::from_iter((1..400).map(|id| (ServiceId(id), wordy.clone())));
+        reports.insert(ServiceId(0), plain.clone());
+        fit(&mut reports);
+        assert!(serde_json::to_vec(&reports).unwrap().len() <= LARGEST_REPORTS);
+        assert!(reports[&ServiceId(0)] == plain && reports[&ServiceId(1)].replica.holding.is_some());
+    }
 
     #[test]
     fn a_replica_that_keeps_changing_its_report_is_published_seldom_and_delays_no_other() {
