@@ -55,6 +55,8 @@ fn a_restored_etcd_leaves_a_service_that_has_moved_and_changed_alone_until_it_is
 
     await_value(|| cluster.fleet().ahead.values().flatten().count(), |nodes| *nodes >= 3);
     assert_eq!(cluster.ok("reclaim"), "kv is reclaimed\n");
+    let limits = cluster.fleet().services.pop_first().unwrap().1.history.highest_limits;
+    assert_eq!(limits.map(|(memory, _)| memory), Some(6 << 30));
     assert_eq!(cluster.ok("update kv --memory 6G"), "kv has those options already\n");
     cluster.ok(&format!("drain {}", moved[0]));
     await_value(|| cluster.status("kv"), |it| it.state == State::Protected && it.reason.is_none());

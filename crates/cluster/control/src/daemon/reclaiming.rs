@@ -42,6 +42,7 @@ fn write(
         spec.program.cpu_features.clone_from(&service.asked_cpu);
         (service.spec, service.intent) = (SpecDigest::of(&spec), held.intent);
         (service.history.previous_spec, service.history.last_change) = (None, 0);
+        service.history.note_limits(&spec);
         service.connect_to.clone_from(&spec.connect_to);
         changes.put_spec(&service.spec, &spec).map_err(Failure::refused)?;
     }
