@@ -142,8 +142,13 @@ mod tests {
                 }
                 Lie::Report(from, about, report) => {
                     let reports = fleet.reports.entry(node(from)).or_default();
-                    reports.insert(ServiceId((about % SERVICES).into()), report);
+                    // One more, of which etcd has no record.
+                    let id = ServiceId((about % (SERVICES + 1)).into());
+                    reports.insert(id, report);
                     *reports = std::mem::take(reports).bounded().0;
+                    if let Some(held) = reports[&id].held {
+                        fleet.ahead.entry(id).or_default().insert(node(from), held);
+                    }
                 }
                 Lie::Record(from, record) => drop(fleet.nodes.insert(node(from), record.bounded().0)),
                 Lie::Death(of) => drop(fleet.reports.remove(&node(of))),
@@ -162,6 +167,7 @@ mod tests {
                 said.extend(
                     status.reason.into_iter().chain(status.throttled).chain(status.unsupported_calls),
                 );
+                said.extend(status.foreign_files);
                 said.push(status.differences.values().sum::<u64>().to_string());
             }
             let known = Some((Default::default(), details.clone()));
