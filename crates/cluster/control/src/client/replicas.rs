@@ -141,10 +141,15 @@ impl Cluster {
         if let Some(primary) = health.primary().filter(|_| health.is_serving()) {
             return Ok(Source::Primary(primary));
         }
-        let ask = async |node| Some((self.surviving(fleet, service, node).await.ok()??, node));
-        let copies = join_all(service.holders().filter(|node| fleet.is_alive(*node)).map(ask)).await;
         // Only `recover` reads what was set aside.
-        let copies = Vec::from_iter(copies.into_iter().flatten().filter(|(copy, _)| !copy.was_set_aside));
+        let path = format!("/v1/replicas/{}/surviving/in-use", service.id);
+        let ask = async |node| {
+            let mut agent = self.agent(fleet, node).await.ok()?;
+            let copy: Option<Surviving> = within(SLOW_TIMEOUT, agent.get(&path)).await.ok()?;
+            Some((copy?, node))
+        };
+        let copies = join_all(service.holders().filter(|node| fleet.is_alive(*node)).map(ask)).await;
+        let copies = Vec::from_iter(copies.into_iter().flatten());
         let (_, node) = copies.iter().max().with_context(|| {
             format!(
                 "no node that answers has a usable copy of {0}: see `understudy recover {0}`",

@@ -51,6 +51,7 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/replicas/{id}/details", get(details))
         .route("/v1/replicas/{id}/blobs", post(stock))
         .route("/v1/replicas/{id}/surviving", get(surviving))
+        .route("/v1/replicas/{id}/surviving/in-use", get(copy_in_use))
         .route("/v1/replicas/{id}/recover", post(recover))
         .route("/v1/replicas/{id}/prolong-recovery", post(prolong_recovery))
         .route("/v1/replicas/{id}/trust-disks", post(trust_disks))
@@ -199,6 +200,10 @@ fn streamed(file: std::fs::File) -> Body {
 
 async fn surviving(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<Option<Surviving>> {
     agent.answer(move |node| node.surviving(id.parse()?)).await
+}
+
+async fn copy_in_use(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<Option<Surviving>> {
+    agent.answer(move |node| node.copy_in_use(id.parse()?)).await
 }
 
 async fn prolong_recovery(

@@ -52,7 +52,8 @@ impl Node {
         self.0.hosted(service)?.ask(Question::TrustDisks, None).map(drop)
     }
 
-    fn copy_in_use(&self, service: ServiceId) -> Result<Option<Surviving>> {
+    /// By the replica's word. The daemon reads no file of its for this.
+    pub fn copy_in_use(&self, service: ServiceId) -> Result<Option<Surviving>> {
         match self.0.hosted(service)?.ask(Question::Surviving, None)? {
             Answer::Surviving(copy) => Ok(copy),
             _ => bail!("the replica answered another question"),

@@ -4,15 +4,17 @@ use std::fs;
 use std::time::Duration;
 
 use control::fleet::Reports;
+use control::health::State;
 use control::store::keys;
 use hosting::channel::{Channel, Notice};
+use hosting::folder::Folder;
 use lab::dev::{Layout, Machine};
 use node::{Counters, Report};
 use rustix::process::{PidfdFlags, PidfdGetfdFlags};
 
 use super::doors::credentials_of;
 use super::rights::etcd_as;
-use crate::harness::{TestCluster, assert_unharmed, await_value, light_load};
+use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
 
 fn three_nodes() -> TestCluster {
     TestCluster::with(Layout { nodes: 3, ..Layout::default() })
@@ -67,6 +69,24 @@ fn false_figures_that_are_in_etcd_already_stop_no_control_daemon() {
     assert!(!cluster.ok("nodes").contains('\x1b'));
     cluster.ok("rm kv");
     assert!((1..=3).all(|number| cluster.lab.is_running(Machine::Control(number))));
+}
+
+#[test]
+fn only_recover_has_a_daemon_read_what_its_replica_has_set_aside() {
+    let cluster = three_nodes();
+    cluster.ok("run mole -- sleep 600");
+    cluster.ok("exec mole -- sh -c 'echo text > /tmp/file'");
+    let (status, id) = (cluster.status("mole"), cluster.fleet().services.pop_first().unwrap().0);
+    let node = machine(status.primary.unwrap());
+    cluster.ok(&format!("dev fault kill {} {}", status.backups[0], status.backups[1]));
+    cluster.await_state("mole", State::Holding);
+    fs::write(Folder(cluster.lab.disk(node)).store(id).with_extension("damaged"), "nonsense").unwrap();
+    let was_read = || fs::read_to_string(cluster.lab.log(node)).unwrap().contains("can be salvaged");
+
+    cluster.ok("cp mole:/tmp/file file");
+    assert!(!was_read());
+    cluster.command("recover mole").output().unwrap();
+    assert!(was_read());
 }
 
 #[test]
