@@ -10,3 +10,4 @@
 - **Test.** `security::claims::a_programs_links_lead_a_copy_to_none_of_the_operators_files`, and the tests in `unpack.rs`.
 - **Cost.** A copy into an existing folder that breaks off now leaves the files that had come. A folder can't be copied over a link. A path that ends
   in `..` or is `.` copies a folder's contents.
+- **Tried against it.** Each test in `unpack.rs` fails with the old unpacking. One fails too when links are followed, when the top's name is not checked, and when the destination may be a link.

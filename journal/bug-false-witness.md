@@ -7,6 +7,7 @@
   (`replica/src/secret.rs`). A gateway keeps the seal with its record, and for a contradiction both statements. A record that is news and lacks that proof counts as silence.
   A later term alone only makes the primary ask for the record.
 - **Test.** `security::insiders::a_listed_gateways_key_can_not_hold_a_service`, and `a_gateway_holds_a_service_only_with_what_a_primary_has_said`, in `replica`.
+  The simulator's script about the last term of all expected such a lie to hold the service. It now requires that it doesn't, and then seals it, to check the recovery as before.
 - **Cost.** Five bytes and one short hash for each message to a gateway; speed was not measured. A primary learns of a later term a round trip later.
   Five bytes are all that a full packet leaves, so a forger needs about 500 billion datagrams.
 - **Left.** A group of the first release has no secret, and believes as before. It can't be given one later: a disk that had gone back could have another, and would then take the truth for a lie.

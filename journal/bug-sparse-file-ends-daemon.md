@@ -6,3 +6,4 @@
 - **Fix.** Steps are counted by the blocks that a file has. Inner folders are moved to the top before they are emptied, so depth plays no part.
 - **Test.** `a_folder_is_deleted_however_deep_it_is_and_however_long_its_files`.
 - **Cost.** None.
+- **Tried against it.** The test aborts with the old list of steps, and overflows its stack with the old recursion. A replica can make no link, so it can't lead the deletion out of its folder.

@@ -19,7 +19,7 @@ impl fmt::Debug for Secret {
 }
 
 impl Secret {
-    pub(crate) fn seal(&self, service: ServiceId, committed: Position, follows: Option<Position>) -> Seal {
+    pub fn seal(&self, service: ServiceId, committed: Position, follows: Option<Position>) -> Seal {
         let (told, follows) = (follows.is_some().into(), follows.unwrap_or_default());
         let words = [service.0, committed.term.0, committed.index, told, follows.term.0, follows.index];
         let hash = blake3::keyed_hash(&self.0, words.map(u64::to_le_bytes).as_flattened());

@@ -145,6 +145,11 @@ impl Process {
     }
 }
 
+/// The group has that of the machine that created it.
+pub fn secret_of(index: usize) -> replica::Secret {
+    replica::Secret([index as u8; 32])
+}
+
 impl World {
     pub fn index_of(&self, node: NodeId) -> Option<usize> {
         self.machines.iter().position(|machine| machine.node == node)
@@ -157,7 +162,7 @@ impl World {
         }
         let (durability, limits) = (self.setup.durability, self.setup.limits);
         let id = ReplicaId::new(self.random.random());
-        let secret = replica::Secret([index as u8; 32]);
+        let secret = secret_of(index);
         let config = Config { service: SERVICE_ID, node: machine.node, id, secret, durability, limits };
         let (now, contents) = (machine.clock.read(self.now), machine.disk.contents.clone());
         let Ok(mut replica) = Replica::new(now, config, Saved { marker: machine.marker, ..contents.saved })

@@ -5,11 +5,12 @@ use std::time::Duration;
 use replica::{Holding, Input, Mark, Refusal, Role};
 use sabotage::Bug;
 use wire::traffic::{Inbound, InboundBody, Stamp};
+use wire::witness::{Position, Proof, Record};
 use wire::{Durability, Term};
 
 use crate::edge::SERVICE_ID;
 use crate::faults::{Damage, Fault, isolation};
-use crate::machine::{Happening, MACHINES};
+use crate::machine::{Happening, MACHINES, secret_of};
 use crate::oracle::EpochId;
 use crate::world::World;
 use crate::{Mix, Options};
@@ -200,19 +201,30 @@ fn a_report_to_an_operator_that_has_no_witness_is_caught() {
 }
 
 #[test]
-fn what_a_gateway_lies_about_the_last_term_of_all_is_undone_by_a_recovery() {
+fn a_lie_about_the_last_term_of_all_needs_the_groups_secret_and_is_undone_by_a_recovery() {
     with_one_left_behind(|world, [primary, _, lagging]| {
         world.boot_and_wait(&[lagging]);
-        let message = Inbound {
-            service: SERVICE_ID,
-            term: Term((u64::MAX << 40) - 1),
-            stamp: Stamp { session: 0, nanos: 0, lease_millis: 0 },
-            admitted: Default::default(),
-            source: Default::default(),
-            body: InboundBody::Ask,
+        let committed = Position { term: Term((u64::MAX << 40) - 1), index: 1 };
+        let sealed_by = |machine| {
+            let proof = Proof { follows: None, seal: secret_of(machine).seal(SERVICE_ID, committed, None) };
+            InboundBody::Witness {
+                question: None,
+                record: Record { committed, proof, ..Record::default() }.into(),
+            }
         };
-        world.happen(primary, Happening::Input(Input::Gateway { from: world.edges[0].id, message }));
-        world.run_for(SECOND).unwrap();
+        for body in [InboundBody::Ask, sealed_by(lagging), sealed_by(primary)] {
+            assert_eq!(world.machines[primary].status().unwrap().holding, None);
+            let message = Inbound {
+                service: SERVICE_ID,
+                term: committed.term,
+                stamp: Stamp { session: 0, nanos: 0, lease_millis: 0 },
+                admitted: Default::default(),
+                source: Default::default(),
+                body,
+            };
+            world.happen(primary, Happening::Input(Input::Gateway { from: world.edges[0].id, message }));
+            world.run_for(SECOND).unwrap();
+        }
         world.assert_answers_lost(primary);
         world.recover().unwrap();
     });
