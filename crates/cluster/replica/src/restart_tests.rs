@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use state::Moment;
-use wire::witness::TERMS_SKIPPED;
+use wire::traffic::{Inbound, InboundBody, Stamp};
+use wire::witness::{Record, TERMS_SKIPPED};
 use wire::{Durability, NodeId, ServiceId, Term};
 
 use crate::entry::{Kind, encode};
@@ -291,4 +292,20 @@ fn a_long_run_of_memberships_leaves_no_deadline_in_the_past() {
     let replica = group.replicas[0].as_mut().unwrap();
     while replica.poll(now).is_some() {}
     assert!(replica.deadline().is_none_or(|deadline| deadline > now));
+}
+
+#[test]
+fn a_group_of_the_first_release_is_not_held_by_a_gateways_bare_word() {
+    let Group { now, replicas, .. } = Group::of_three();
+    let mut primary = replicas.into_iter().flatten().find(|it| it.status().role == Role::Primary).unwrap();
+    assert_eq!(primary.status().holding, None);
+    let (from, term) = ("g1".parse().unwrap(), primary.status().term);
+    let record = Record { committed: Position { term: Term(term.0 + 1), index: 1 }, ..Record::default() };
+    let body = InboundBody::Witness { question: None, record: record.into() };
+    let (stamp, (admitted, source)) = (Stamp { session: 0, nanos: 0, lease_millis: 0 }, Default::default());
+    let message = Inbound { service: ServiceId(1), term, stamp, admitted, source, body };
+    primary.handle(now, Input::Gateways(vec![from]));
+    primary.handle(now, Input::Gateway { from, message });
+    while primary.poll(now).is_some() {}
+    known_bug::shows("false-witness", primary.status().holding.map_or(Ok(()), |it| Err(format!("{it:?}"))));
 }
