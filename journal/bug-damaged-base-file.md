@@ -13,3 +13,5 @@
 - **Cost.** Primaries no longer share their libraries' pages: each holds what its program has touched, in parts of 512 kB, and copies them again after a promotion. Beyond 256 MB or `--memory`,
   whichever is more, the copies are dropped and made anew, so random reads of a larger mapped file are slower. Speed was not measured. A service holds if a base file is lost on all three nodes, even one that it
   no longer uses. Format: a file `HASH.sums` beside each blob over 256 kB.
+- **Tried against it.** Damage met by a shared or private mapping, `truncate`, `sendfile` and `exec`, on one disk and on two; three files on three disks at once; and a rebuild beside a damaged copy. No wrong byte came, and no wait was over a second.
+  A `cp` out that meets the damage fails, and succeeds when it is repeated.

@@ -11,3 +11,4 @@
   `backlogs::a_backup_whose_disk_is_full_falls_behind_and_catches_up_with_the_same_process`; `backups_whose_files_wait_for_their_disks_hold_the_primary_back_in_both_modes` in `replica`.
 - **Cost.** In `memory` mode a program now writes files no faster than one backup's disk takes them. A service that writes much is checkpointed more often: after 256 MB of files,
   or twice its heap if that is more. Neither was measured. A replica whose log has an increment and over 256 MB of files before it does not finish loading while its disk is full.
+- **Tried against it.** A program rewrote 100 MB of plain files through 25 rounds of slow, full and failing disks with crashes, pauses, power cuts, damaged base files, `cp` and `export`, in both modes. Nothing was wrong or lost.
