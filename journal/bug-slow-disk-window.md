@@ -12,4 +12,4 @@
 - **Cost.** A new frame on links, and twice the bytes for a slow disk. A real heavy writer that starts behind such a disk isn't made to give way until the disk recovers, and its output may be held for up to 1.6 s.
 - **Tried in vain.** Raising the aim's limit alone gave 2.8 and 13.2 s. Holding the window open whenever commits are slow works, but lets a heavy writer queue 8 MB on a thin path.
   Letting a [receive buffer](growing-buffers.md) grow by what is read in a measured hold, and not in 250 ms, gave 6.1 and 4.8 s in those runs and 3.9 s in the test, with the clients' windows as before.
-  One of the tests in `lagging` also waited 3.9 s with it, so it was left out.
+  One of the tests in `lagging` also waited 3.9 s with it, in one run of five, so it was left out.
