@@ -17,12 +17,14 @@ use crate::programs::{PATIENCE, compile, folder};
 const RACING: (&str, &str) = ("sandbox/racing_memory.c", "6000");
 const FAMILY: (&str, &str) = ("sandbox/family_memory.c", "150");
 const SIBLINGS: (&str, &str) = ("sandbox/siblings.c", "1500");
+const SHARED_HEAP: (&str, &str) = ("sandbox/shared_heap.c", "60");
 
 pub fn all() -> Vec<Trial> {
     crate::trials![
         no_logged_write_is_lost,
         each_process_of_a_family_sees_only_its_own_writes,
         a_child_sees_nothing_of_the_one_whose_host_process_it_gets,
+        no_write_is_lost_in_a_large_heap_that_children_share,
         no_write_is_lost_on_a_host_that_refuses_fault_logs,
     ]
 }
@@ -39,6 +41,10 @@ fn a_child_sees_nothing_of_the_one_whose_host_process_it_gets() {
     race(SIBLINGS, 1);
 }
 
+fn no_write_is_lost_in_a_large_heap_that_children_share() {
+    race(SHARED_HEAP, 1);
+}
+
 fn no_write_is_lost_on_a_host_that_refuses_fault_logs() {
     let refused = [(libc::SYS_perf_event_open, Vec::new())].into();
     let refusal = SeccompAction::Errno(libc::EPERM as u32);
@@ -49,6 +55,7 @@ fn no_write_is_lost_on_a_host_that_refuses_fault_logs() {
         assert!(!sandbox::can_track_without_traps().unwrap());
         race(RACING, 3);
         race(FAMILY, 2);
+        race((SHARED_HEAP.0, "10"), 2);
     });
     on_such_a_host.join().unwrap();
 }

@@ -13,6 +13,7 @@ use image::{Bitmap, GRANULE, Image, PAGE};
 use platform::SharedMemory;
 use state::ObjectId;
 
+use super::runs::LONGEST_RUN;
 use crate::Error;
 
 const SIZE: u64 = 1 << 40;
@@ -86,6 +87,11 @@ impl Live {
         self.get(object, offset).filter(|it| !it.absent.get(position(offset))).map(|it| it.place(offset))
     }
 
+    /// As `place`, if none of the granule's pages is absent.
+    pub fn complete_place(&self, object: ObjectId, offset: u64) -> Option<u64> {
+        self.get(object, offset).filter(|it| it.absent.is_empty()).map(|it| it.place(offset))
+    }
+
     pub fn get_or_add(
         &mut self,
         image: &Image,
@@ -93,6 +99,7 @@ impl Live {
         offset: u64,
     ) -> Result<&mut Granule, Error> {
         let start = granule_start(offset);
+        self.add_run(image, object, start);
         if !self.granules.contains_key(&(object, start)) {
             self.free.extend(self.erased.1.try_iter());
             let slot = self.free.pop().unwrap_or(self.unused);
@@ -103,6 +110,23 @@ impl Live {
             self.granules.insert((object, start), granule);
         }
         Ok(self.granules.get_mut(&(object, start)).expect("it is there"))
+    }
+
+    /// Gives the granules of a run slots in their order, if the image has them all and none is live.
+    fn add_run(&mut self, image: &Image, object: ObjectId, offset: u64) {
+        let first = offset - offset % LONGEST_RUN;
+        let starts = (first..first + LONGEST_RUN).step_by(GRANULE as usize);
+        if self.unused < SIZE / 2
+            && !image.is_file(object)
+            && self.first_from((object, first)).is_none_or(|name| name >= (object, first + LONGEST_RUN))
+            && starts.clone().all(|start| !image.pages_held(object, start).is_empty())
+        {
+            for start in starts {
+                let (slot, absent) = (self.unused, image.pages_held(object, start));
+                self.granules.insert((object, start), Granule { slot, absent, filled: Bitmap::default() });
+                self.unused += GRANULE;
+            }
+        }
     }
 
     /// The granules that overlap some bytes, and their parts of them.
@@ -141,5 +165,22 @@ impl Live {
             return Ok(());
         }
         Ok(erase()?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_heap_lies_in_order_whatever_was_touched_first() {
+        let (mut image, mut live, heap) = (Image::new().unwrap(), Live::new().unwrap(), ObjectId(1));
+        let starts = (0..LONGEST_RUN).step_by(GRANULE as usize);
+        image.create(heap).unwrap();
+        starts.clone().for_each(|start| image.write(heap, start, b"held").unwrap());
+        let first = live.get_or_add(&image, heap, 5 * GRANULE).unwrap().slot - 5 * GRANULE;
+        for start in starts {
+            assert_eq!(live.get_or_add(&image, heap, start).unwrap().slot, first + start);
+        }
     }
 }

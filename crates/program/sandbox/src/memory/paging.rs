@@ -100,8 +100,9 @@ impl Memory {
 
     fn must_trap_holes(&self, window: &Window) -> bool {
         let Shows::Shared(object, start) = window.shows else { return false };
-        let pages =
-            position(start)..position(start) + ((window.range.end - window.range.start) / PAGE) as usize;
+        // Only granules that lack nothing are in a run.
+        let length = (window.range.end - window.range.start).min(GRANULE - start % GRANULE);
+        let pages = position(start)..position(start) + (length / PAGE) as usize;
         self.platform.tracking() == Tracking::Trapped
             || self
                 .live
@@ -120,16 +121,18 @@ impl Memory {
 
     fn open_window(&mut self, fault: &PageIn, object: ObjectId, offset: u64) -> Result<Window, Error> {
         let (protection, page) = (fault.mapping.protection, fault.address - fault.address % PAGE);
-        let range = self.room_for_window(fault, offset);
+        self.live.get_or_add(&self.image, object, offset)?;
+        let room = self.room_for_window(fault, offset);
+        let range = self.shared_run(fault, room.clone(), object, offset - (page - room.start));
         let start = offset - (page - range.start);
-        let place = self.live.get_or_add(&self.image, object, start)?.place(start);
+        let place = self.live.get(object, start).expect("all of a run is live").place(start);
         self.unmeasured += range.end - range.start;
         let is_writable = protection.contains(Protection::WRITE);
         let mut window = Window::new(range, Shows::Shared(object, start), is_writable);
         window.traps_holes = self.must_trap_holes(&window);
         let (file, execute) = (self.lent_live()?, protection.contains(Protection::EXECUTE));
-        self.map(fault.space, window.clone(), (file, place), execute, fault.has_company)?;
-        Ok(window)
+        self.map(fault.space, window, (file, place), execute, fault.has_company)?;
+        Ok(self.windows.at(fault.space, page).expect("it was just opened").clone())
     }
 
     pub(super) fn map(
@@ -145,7 +148,7 @@ impl Memory {
         let on_host = platform::Mapping { range: range.clone(), file, offset, access, traps_holes };
         self.platform.map(self.process_of(space)?, &on_host, has_company)?;
         self.forget_windows(space, range.clone())?;
-        self.windows.insert(space, window);
+        window.by_granule().for_each(|part| self.windows.insert(space, part));
         Ok(())
     }
 

@@ -1,16 +1,21 @@
 //! A promoted program soon touches all of its heap, and waits for each window. So granules that follow each other
-//! in the image as they do in the heap, as most do, are opened in *runs*, with one host mapping.
+//! in the image as they do in the heap, as most do, are opened in *runs*, with one host mapping. So are those
+//! of a shared heap, which each of many processes must map.
+
+use std::ops::Range;
 
 use abi::Protection;
-use image::{GRANULE, Layout};
+use image::{GRANULE, Layout, PAGE};
 use platform::{Access, PrivateMapping};
 use runtime::protocol::PageIn;
+use state::ObjectId;
 
 use super::Memory;
 use super::windows::{Shows, Window};
 use crate::Error;
 
-const LONGEST_RUN: u64 = 16 * GRANULE;
+pub(super) const LONGEST_RUN: u64 = 16 * GRANULE;
+const FEW_WINDOWS: usize = 2;
 
 impl Memory {
     /// Says whether the fault is in a run, which is then open.
@@ -44,5 +49,39 @@ impl Memory {
             self.windows.insert(space, Window::new(start..start + GRANULE, shows, access.write));
         }
         Ok(true)
+    }
+
+    /// Widens the room for a window on live pages, which begins at `offset`, over the whole granules beside it that
+    /// follow it in the memfd and lack nothing. A process that has none of them near may want only this one.
+    pub(super) fn shared_run(
+        &self,
+        fault: &PageIn,
+        room: Range<u64>,
+        object: ObjectId,
+        offset: u64,
+    ) -> Range<u64> {
+        let (whole, block) = (&fault.mapping.range, offset - offset % LONGEST_RUN);
+        let near = room.start.saturating_sub(offset - block).max(whole.start.0)
+            ..(room.start + (block + LONGEST_RUN - offset)).min(whole.end.0);
+        let mapping = whole.start.0..whole.end.0;
+        let (Some(place), true) = (
+            self.live.complete_place(object, offset),
+            self.windows.overlapping(fault.space, &mapping).nth(FEW_WINDOWS).is_some(),
+        ) else {
+            return room;
+        };
+        let free = self.windows.gap(fault.space, room.start, near);
+        let follows = |address: u64| {
+            let away = address.wrapping_sub(room.start);
+            self.live.complete_place(object, offset.wrapping_add(away)) == Some(place.wrapping_add(away))
+        };
+        let mut run = room.clone();
+        while run.start > free.start && follows(run.start - PAGE) {
+            run.start = run.start.saturating_sub(GRANULE).max(free.start);
+        }
+        while run.end < free.end && follows(run.end) {
+            run.end = (run.end + GRANULE).min(free.end);
+        }
+        run
     }
 }

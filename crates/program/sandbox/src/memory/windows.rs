@@ -98,6 +98,15 @@ impl Window {
         }
     }
 
+    /// Cuts one that shows a run of live granules into a window for each.
+    pub fn by_granule(&self) -> impl Iterator<Item = Window> {
+        let Range { start, end } = self.range;
+        let first = self.shows.shared().map_or(end, |(_, offset)| start + GRANULE - offset % GRANULE);
+        let starts = std::iter::once(start).chain((first..end).step_by(GRANULE as usize));
+        let ends = (first..end).step_by(GRANULE as usize).chain([end]);
+        starts.zip(ends).map(|(start, end)| self.part(start..end))
+    }
+
     pub fn part(&self, range: Range<u64>) -> Window {
         let further = |(object, offset)| Shows::Shared(object, offset + (range.start - self.range.start));
         Window { shows: self.shows.shared().map_or(self.shows, further), range, ..self.clone() }
