@@ -257,3 +257,37 @@ TEST(a_new_process_passes_idle_ones_that_wake_together) {
     CHECK_EQ(read(back[0], &passed_by, sizeof passed_by), sizeof passed_by);
     CHECK(passed_by < IDLE * 3 / 4);
 }
+
+/* As a forking server's children do, which share a store. Each is woken only when the one before it has had the lock. */
+TEST(those_that_wait_for_a_lock_pass_idle_ones_that_wake_together) {
+    enum { WAITING = 4, IDLE = 200 };
+    long *woken = (long *)shared_words(), passed_by;
+    pthread_mutex_t *lock = (pthread_mutex_t *)&woken[8];
+    pthread_mutexattr_t shared;
+    int gate[2];
+    CHECK(!pthread_mutexattr_init(&shared) && !pthread_mutexattr_setpshared(&shared, PTHREAD_PROCESS_SHARED));
+    CHECK(!pthread_mutex_init(lock, &shared) && !pthread_mutex_lock(lock) && !pipe(gate) && !pipe(back));
+    for (int i = 0; i < WAITING + IDLE; i++) {
+        IN_CHILD({
+            prctl(PR_SET_PDEATHSIG, SIGKILL);
+            close(gate[1]);
+            CHECK_EQ(write(back[1], "", 1), 1);
+            if (i < WAITING) {
+                CHECK(!pthread_mutex_lock(lock));
+                CHECK_EQ(write(back[1], woken, sizeof *woken), sizeof *woken);
+                CHECK(!pthread_mutex_unlock(lock));
+            } else {
+                CHECK_EQ(read(gate[0], &passed_by, 1), 0);
+                __atomic_add_fetch(woken, 1, __ATOMIC_RELAXED);
+                for (long end = nanoseconds(CLOCK_MONOTONIC) + 500000; nanoseconds(CLOCK_MONOTONIC) < end;) {}
+            }
+            pause();
+        });
+        CHECK_EQ(read(back[0], &passed_by, 1), 1);
+    }
+    usleep(500000);
+    close(gate[1]);
+    CHECK(!pthread_mutex_unlock(lock));
+    for (int i = 0; i < WAITING; i++) CHECK_EQ(read(back[0], &passed_by, sizeof passed_by), sizeof passed_by);
+    if (passed_by >= IDLE * 3 / 4) FAIL("%ld of them went first", passed_by);
+}

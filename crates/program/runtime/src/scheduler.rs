@@ -10,7 +10,8 @@
 //! Together they have a [`Share`] that woken threads can't take.
 //!
 //! Spaces get CPUs in the order in which they came, and so do computing threads. But every other turn goes to the one
-//! that slept most briefly, so that a thousand idle processes which wake together hold up no busy one.
+//! that slept most briefly, so that a thousand idle processes which wake together hold up no busy one. A thread that others
+//! may be waiting for goes before even that.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
@@ -41,6 +42,9 @@ const LONG_BURST: Duration = Duration::from_millis(1);
 /// A thread that unlocks goes on with its turn, and may have the lock again before the thread that it woke gets
 /// to run. One that has contended for this long takes the CPU from its waker, as on Linux.
 const LONG_CONTENTION: Duration = Duration::from_millis(10);
+/// What a thread counts as having slept if others may be waiting for it, and the least for any other.
+const AWAITED: Duration = Duration::ZERO;
+const BRIEFEST_SLEEP: Duration = Duration::from_nanos(1);
 
 #[derive(Default)]
 struct Thread {
@@ -55,6 +59,7 @@ struct Thread {
     /// When it last blocked, and for how long, unless it only yielded.
     blocked_at: Moment,
     last_sleep: Option<Duration>,
+    sleeps_on_futex: bool,
     /// Its sleep was only a way to let others go first.
     has_yielded: bool,
 }
@@ -215,7 +220,10 @@ impl Scheduler {
         let thread =
             self.threads.entry(tid).or_insert_with(|| Thread { blocked_at: now, ..Thread::default() });
         thread.space = space;
-        thread.last_sleep = (!thread.has_yielded).then(|| now - thread.blocked_at);
+        // A lock's other sleepers are woken only after this one has had the lock.
+        let is_awaited = std::mem::take(&mut thread.sleeps_on_futex) && !has_timed_out;
+        let slept = if is_awaited { AWAITED } else { (now - thread.blocked_at).max(BRIEFEST_SLEEP) };
+        thread.last_sleep = (!thread.has_yielded).then_some(slept);
         thread.contends_since.take_if(|_| has_timed_out);
         let is_overdue = |since: &mut Moment| thread.has_lost && now >= *since + LONG_CONTENTION;
         let is_overdue = thread.contends_since.take_if(is_overdue).is_some();
@@ -403,6 +411,7 @@ impl Scheduler {
     /// Ends a turn only because all threads are held. The thread may have a lock, and goes on first.
     pub fn suspend_turn(&mut self, now: Moment) {
         if let Some(turn) = self.own_cpu().turn.take() {
+            self.threads.entry(turn.tid).and_modify(|thread| thread.last_sleep = Some(AWAITED));
             self.enqueue(turn.tid, Place::First, now);
         }
     }
@@ -421,7 +430,7 @@ impl Scheduler {
             Some(Sleep::OnFutex) => _ = thread.contends_since.get_or_insert(now),
             Some(Sleep::Other) => {}
         }
-        thread.blocked_at = now;
+        (thread.blocked_at, thread.sleeps_on_futex) = (now, sleep == Some(Sleep::OnFutex));
         // One long burst may have been the host's doing.
         let believed = (thread.usual_burst * 4).clamp(BRIEF_BURST, LONG_BURST * 2);
         thread.usual_burst = (thread.usual_burst * 3 + std::mem::take(&mut thread.burst).min(believed)) / 4;

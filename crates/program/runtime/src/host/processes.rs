@@ -76,16 +76,15 @@ impl Host {
         Some(tid)
     }
 
-    /// While host processes are scarce, a thread that loses its CPU may lose all of its mappings too, and spend its
-    /// next turn on the same faults. So a turn then counts from the last of them.
+    /// A turn counts from a young process's last fault. Else it would mostly lose its CPU at one, perhaps with a lock
+    /// held. And while host processes are scarce it may lose its mappings too, and spend its next turn on the same faults.
     pub fn count_page_in(&mut self, mapping: &Mapping) {
-        let are_scarce = self.processes.all.len() >= self.processes.most;
         let process = self.processes.get_mut(self.scheduler.own_carrier().process());
         process.page_ins += 1;
         if process.shown.len() < MAX_LEFTOVERS {
             process.shown.insert(mapping.range.start);
         }
-        if are_scarce && process.page_ins <= MANY_PAGE_INS {
+        if process.page_ins <= MANY_PAGE_INS {
             self.scheduler.renew_turn(self.clock.now());
         }
     }
