@@ -133,13 +133,19 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 
 ### Still open
 
-- [A failover beside a far backup that is copying takes over 3 s](bug-far-backup-that-copies.md).
-- [After a power cut, a busy service needs over 3 s for what has piled up](bug-backlog-after-outage.md).
 - [`run` can pick the address of a service that the control plane has not heard of](bug-address-of-an-unheard-service.md).
-- [A little loss on a long path stalls a busy service](bug-long-lossy-path.md).
+- [Behind shared gateways, a second machine could end the first's connection](bug-port-clash.md).
+- [A new primary repeats only the latest 20,000 resets](bug-crowd-of-resets.md).
 - [A system file that is first opened after a move comes from the new machine](bug-late-system-file.md).
 - [A stray write to our kernel can be committed](bug-stray-write.md).
 - [One client's fatal input holds the service for all](bug-fatal-input.md).
+- [After a move between Intel and AMD, `cpuid` misplaces the AVX-512 registers of a signal frame](bug-frames-after-a-move.md).
+- [A gateway's stolen key could hold any service](bug-false-witness.md).
+- [A program that forges its kernel's figures gets more memory with each restore](bug-forged-limit-grows.md).
+- [A failover beside a far backup that is copying takes over 3 s](bug-far-backup-that-copies.md).
+- [After a power cut, a busy service needs over 3 s for what has piled up](bug-backlog-after-outage.md).
+- [A little loss on a long path stalls a busy service](bug-long-lossy-path.md).
+- [After seconds with no gateway, a client waits about as long again](bug-client-back-off.md).
 - [A slow disk beside a lost copy stalled Redis for 14 s](bug-slow-disk-window.md).
 - [A thousand connections stall a forking server](bug-forking-flood.md).
 - [A connection that a saving child holds ends late](bug-close-behind-a-child.md).
@@ -158,6 +164,12 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [Two replicas rallied against each other after a power cut](bug-two-rallies.md).
 - [Two sound voters could not fail over without etcd](bug-missed-move.md).
 - [With one machine dead, a second's reboot waited for an operator](bug-reboot-beside-a-dead-machine.md).
+- [An export could show a history that the service had given up, or would](bug-export-of-another-history.md).
+- [Four gaps in what gateways and copies make of an old disk](bug-gaps-in-the-witness.md).
+- [A new leader whose image lagged behind its log held the service, or spun](bug-leader-with-a-lagging-image.md).
+- [A recovery went ahead beside a living majority that a gateway still heard from](bug-recovery-beside-a-majority.md).
+- [`recover` refused the only copy that was left, as not whole](bug-spoiled-last-copy.md).
+- [One full disk held a service after a power cut](bug-full-disk-in-a-rally.md).
 
 ### Disks and files
 
@@ -169,6 +181,11 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [`read` into a mapping passed `--disk` and the file's end](bug-calls-into-mappings.md).
 - [Copies out of a service could kill its primary, or fill its node's disk](bug-copies-out.md).
 - [Many base files stalled clients, and rebuilds were given up](bug-many-base-files.md).
+- [A lost base file made a copy out or an export older than it said](bug-copy-out-past-a-lost-base-file.md).
+- [`cp` and `export` had the daemon parse a replica's files](bug-copy-out-reads-damaged-files.md).
+- [Damage to a log's last batch passed for a torn write if the next write was torn too](bug-damage-beside-a-torn-write.md).
+- [Several exports of a holding service could kill its best copy](bug-exports-at-once.md).
+- [After a power cut, a service with many base files waited for each in turn](bug-reboot-with-many-base-files.md).
 
 ### Commands and control
 
@@ -184,6 +201,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [Daemons never got through to a slow etcd](bug-slow-etcd-handshakes.md).
 - [Commands that misled, did nothing, or waited in vain](bug-commands-that-mislead.md).
 - [Replicas and daemons that had no place stayed](bug-strays.md).
+- [`reclaim` left a service's limits out of its record](bug-reclaim-forgets-limits.md).
 
 ### TCP and gateways
 
@@ -202,6 +220,10 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [After a long outage, one lost datagram cost 18 s](bug-lost-replay.md).
 - [Junk from many ports crowded out a client's lost segment](bug-junk-crowds-replay.md).
 - [Late segments made a client forget a gap, and what only its own timer can mend](bug-hidden-gap.md).
+- [A gateway that came back was kept out of the route while the other was down](bug-long-hold-down.md).
+- [One old packet could hold up a connection for good](bug-obsolete-packet.md).
+- [After an outage, the service took a round trip to last as long](bug-outage-as-round-trip.md).
+- [A gateway could put one client's bytes into another's connection](bug-wrong-packet-in-a-train.md).
 
 ### The kernel and memory
 
@@ -223,6 +245,9 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [Most of ten processes starved for one `flock`](bug-herd-starves.md).
 - [A long call stalled the other processes](bug-long-call-stalls-others.md).
 - [A short write starved behind long ones](bug-short-write-starves.md).
+- [A waiting `open` lost its FIFO, and a waiting `sendfile` its place](bug-fifo-found-again.md).
+- [`sidt` across two pages never finished](bug-store-across-pages.md).
+- [A forking server's open connections waited for a lock that was behind a crowd](bug-lock-behind-a-crowd.md).
 
 ### Security
 
@@ -239,6 +264,9 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [An operator could remove a service with no line in the audit log](bug-unlogged-removal.md).
 - [An export could name another service's files](bug-import-names-others-files.md).
 - [An image's layer could unpack without bound](bug-layer-without-bound.md).
+- [A replica could have its daemon read any named pipe](bug-daemon-reads-private-pipe.md).
+- [Commands followed any node's claim to a service](bug-impostor-node.md).
+- [A few dozen wordy replicas could make their node count as dead](bug-reports-too-large.md).
 
 ### Checks that could pass a bug
 
