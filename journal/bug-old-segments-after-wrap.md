@@ -18,5 +18,6 @@ The bounds rest on what leases rest on: a gateway's clock goes on while it stand
 So is the one write that a gateway has in hand if it stops between its look at the clock and the device.
 
 At first the age left out the time in the sandbox's mailbox, while a connection's milestones grew older. By reading, a sandbox that stands still for as long as 1 GiB takes could then let an old segment in.
-That time now counts too (`runtime/src/mail.rs`). It has no test: standstills of 8 and 9 s, where a GiB took 7, did not show it, and a supervisor gives its sandbox up after 10.
+That time now counts too (`runtime/src/mail.rs`). A cluster did not show it with standstills of 8 and 9 s, where a GiB took 7, and a supervisor gives its sandbox up after 10.
+So its test plants the milestones: `a_packet_goes_on_ageing_while_it_waits_for_the_kernel`, in `sandbox`. Still not counted is a standstill of the primary within the one turn in which it reckons a packet's age and posts it.
 The dropping of old output had [a bug of its own](bug-wrong-packet-in-a-train.md).

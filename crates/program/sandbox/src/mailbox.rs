@@ -89,3 +89,124 @@ impl Mailbox {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+    use std::os::fd::AsFd;
+    use std::time::Instant;
+
+    use image::{BlobStore, Image};
+    use model::ProgramSpec;
+    use state::{Journey, Kind, Realm, RecordKey, RecordSink, RecordSource};
+    use tcp::{Config, Family, Protocol, SocketId, Stack};
+
+    use super::*;
+    use crate::{Sandbox, Setup};
+
+    const SERVER: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
+    const MILESTONES: Kind = Kind(107);
+    const REALMS: Kind = Kind(108);
+    /// The client's clock stands still, so it sends nothing twice.
+    const NOW: Moment = Moment(0);
+
+    /// A program that prints what it is sent, and its client.
+    struct Pair {
+        sandbox: Sandbox,
+        client: Stack,
+        printed: Vec<u8>,
+    }
+
+    impl Pair {
+        fn post(&mut self) {
+            let journey = Journey { realm: Realm::Private(1), ..Journey::default() };
+            self.client.transmit(NOW, &mut |it| self.sandbox.deliver_after(Instant::now(), it, journey));
+        }
+
+        /// Runs the program until it has done all that it can, and gives the client its packets.
+        fn run(&mut self) {
+            let (silent, _writer) = std::io::pipe().unwrap();
+            while {
+                self.sandbox.run(Some(Instant::now() + Duration::from_millis(5)), silent.as_fd()).unwrap();
+                !self.sandbox.is_asleep()
+            } {}
+            let index = self.sandbox.image().index() + 1;
+            let output = self.sandbox.cut(index).unwrap().output;
+            self.sandbox.image_mut().settle(index);
+            output.packets.iter().for_each(|packet| self.client.receive(NOW, packet));
+            self.printed.extend(output.console.into_iter().flat_map(|(_, text)| text));
+        }
+
+        fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+            let deadline = Instant::now() + Duration::from_secs(60);
+            while !is_done(self) {
+                assert!(Instant::now() < deadline, "it printed {:?}", String::from_utf8_lossy(&self.printed));
+                self.post();
+                self.run();
+            }
+        }
+
+        fn send(&mut self, socket: SocketId, bytes: &[u8]) {
+            self.client.send(NOW, socket, bytes, None).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_packet_goes_on_ageing_while_it_waits_for_the_kernel() {
+        const SERVE: &str = "import os, socket
+listener = socket.create_server(('', 7000))
+os.write(1, b'ready ')
+client = listener.accept()[0]
+while True: os.write(1, client.recv(100))";
+        let folder = tempfile::tempdir().unwrap();
+        let command = ["python3", "-c", SERVE].map(String::from).into();
+        let setup = Setup {
+            program: ProgramSpec { command, memory: 1 << 30, ..ProgramSpec::default() },
+            blobs: BlobStore::open(folder.path()).unwrap(),
+            hostname: "test".into(),
+            address: SERVER,
+            mtu: 1500,
+            known_time: None,
+        };
+        let mut pair = Pair {
+            sandbox: Sandbox::start(setup, Image::new().unwrap()).map_err(|it| it.error).unwrap(),
+            client: Stack::new(Config { address: Ipv4Addr::new(10, 0, 0, 2), mtu: 1500, secret: [2; 32] }),
+            printed: Vec::new(),
+        };
+        pair.run_until(|it| it.printed == b"ready ");
+        let socket = pair.client.open(Protocol::Tcp, Family::V4);
+        _ = pair.client.connect(NOW, socket, (SERVER, 7000).into());
+        pair.run_until(|it| it.client.peer_address(socket).is_ok());
+        pair.send(socket, b"first ");
+        pair.run_until(|it| it.printed.ends_with(b"first "));
+
+        // These spare the test 3 GiB. A restore counts them all as passed just then.
+        let before_milestones = Instant::now();
+        let planted = pair.sandbox.replace_image(|mut image| {
+            let (key, _) = image.records(REALMS).next().unwrap();
+            let milestones = postcard::to_stdvec(&(3_u64, [Some(Moment(0)); 3])).unwrap();
+            image.put(RecordKey { kind: MILESTONES, ..key }, &milestones);
+            Ok(image)
+        });
+        pair.sandbox = planted.unwrap();
+        pair.run();
+
+        pair.send(socket, b"stale ");
+        let mut stale = Vec::new();
+        pair.client.transmit(NOW, &mut |packet| stale.push(packet.to_vec()));
+        let post_stale = |pair: &mut Pair, now, age| {
+            let journey = Journey { age, ..Journey::default() };
+            stale.iter().for_each(|packet| pair.sandbox.deliver_after(now, packet, journey));
+        };
+        // The kernel sleeps until it is run, and by then the milestones are older than this was.
+        let now = Instant::now();
+        let age = now - before_milestones + Duration::from_millis(100);
+        post_stale(&mut pair, now, age);
+        std::thread::sleep(age);
+        (0..3).for_each(|_| pair.run());
+        assert_eq!(String::from_utf8_lossy(&pair.printed), "ready first ");
+
+        post_stale(&mut pair, Instant::now(), Duration::ZERO);
+        pair.run_until(|it| it.printed.ends_with(b"stale "));
+    }
+}
