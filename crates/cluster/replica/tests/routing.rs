@@ -274,6 +274,24 @@ fn behind_shared_gateways_a_client_that_answers_keeps_its_port() {
 }
 
 #[test]
+fn behind_shared_gateways_a_client_that_no_gateway_remembers_is_asked_for_its_port() {
+    // A guess goes first to the gateway that answers first.
+    for (own, other) in [(0, 1), (1, 0)] {
+        let mut bench = Bench::new(false);
+        for _ in 0..20 {
+            bench.client_sends(other, SYN, FAR, 0);
+            let probes = bench.service_sends(0, 1, b"", 200);
+            let is_ended = probes[other] > 0 && bench.client_sends(other, RESET, 1, 0);
+            assert!(!is_ended, "another machine's reset was believed");
+            if probes[own] > 0 {
+                bench.client_sends(own, ACK, 1, 1);
+            }
+        }
+        assert!(bench.edges[other].was_told_taken);
+    }
+}
+
+#[test]
 fn behind_shared_gateways_a_client_that_is_cut_off_keeps_its_port() {
     let mut bench = Bench::new(false);
     bench.client_sends(0, ACK, 1, 1);

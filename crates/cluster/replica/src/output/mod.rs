@@ -216,7 +216,7 @@ impl Output {
         if let Some(position) = position {
             self.routes.claim_flow(flow, position, via);
         } else if self.unrouted.awaits_carrier(flow) {
-            if self.routes.is_contested(now, flow) {
+            if self.routes.is_contested(now, flow, id) {
                 return;
             }
             let packets = self.unrouted.guess(flow, via);

@@ -184,11 +184,11 @@ impl Routes {
         sent.zip(Position::of_outbound(headers)).is_some_and(|(sent, position)| !sent.is_near(position))
     }
 
-    /// Whether a guess could show the connection to a machine that wants its port, before its own client has answered.
-    pub fn is_contested(&self, now: Moment, flow: Flow) -> bool {
-        self.flows
-            .get(&flow)
-            .is_some_and(|route| route.opener.is_some_and(|it| it.must_wait(now, route.carrier)))
+    /// Whether a guess through `link` could show the connection to a machine that wants its port, before its own client
+    /// has answered. With no carrier, only a guess through the other gateways can ask that client.
+    pub fn is_contested(&self, now: Moment, flow: Flow, link: LinkId) -> bool {
+        let Some(&Route { carrier, opener: Some(opener), .. }) = self.flows.get(&flow) else { return false };
+        opener.must_wait(now, carrier) && (opener.via.link == link || carrier.is_some_and(|it| !it.is_lost))
     }
 
     /// Whether the client's segment is of a connection that goes through another gateway than `link`.
