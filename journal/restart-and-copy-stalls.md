@@ -80,3 +80,29 @@ before its pages are read, and the log be replayed for each page as it is touche
 **Small heaps** load in 0.3 to 0.45 s at 200 MB, so the first answer waits for old leases, 1.3 s after the return. What follows is the backlog: 120,000 requests from an outage of 30 s took 2.3 s more.
 Fourteen rounds of the campaign, with 207 faults, had no stall over 3 s. The worst, 2.8 and 2.9 s, was a power cut at the full load whose new primary went deaf at once, before cause 4 above was mended.
 The earlier campaign's 3 to 9 s with small heaps, and its relaying gateway (seed 936003), did not come again, and are not explained.
+
+## Where the seconds go in the two tests nearest their limit
+
+Four cores for each run, with the clusters' folders on a disk that builds and other clusters kept busy. The times are from the nodes' logs, a capture at the clients (five runs), and a trace of cuts (three). **Nothing was changed.**
+
+**`lagging::*_beside_a_slow_disk_*::full_size`** waited 2.0 to 2.1 s in five runs, and **failed three, with 3.0, 3.3 and 3.8 s.**
+
+| Step | Runs that passed | Runs that failed |
+|---|---|---|
+| the copy begins, until both backups suspect the deaf primary | 0.8 to 0.9 s | 0.8 to 0.9 s |
+| the candidate's own vote reaches its slow disk | about 0.2 s | 0.15 to 0.2 s |
+| the voter's vote reaches its disk | 0.01 to 0.16 s | **0.5 to 0.85 s** |
+| the term's first entry commits | 0.12 to 0.15 s | 0.12 to 0.15 s |
+| promotion, until the first answer | 0.12 s, where captured | **0.9 s**, where captured |
+| the clients' backlog | about 0.7 s | the same or more |
+
+- The voter has just copied 67 MB, and its store takes jobs in order, so its vote can only follow that increment to the disk. A busy disk makes the difference.
+- **That delay seems to count twice.** A `Vote` says how long old leases may still run. That is worked out when the vote is cast, and the candidate counts it from its arrival, however long it waited for the disk in between.
+  In the captured failure, epochs committed from 0.18 s after the promotion, and the first packet left 1.0 s after the vote had arrived. This was inferred from those times and the code: the fence itself was not traced.
+  Working the time out as the vote leaves should save as long as the vote waited. It is part of the fence, so it wants the simulator's checks and a test of its own. Not built.
+- In that run the first commit had 243 kB, which is too large to count as unloaded, so the window began at 1 MB and not 3.5. A flush of 120 ms is also too quick to be announced as slow.
+
+**`lagging::*_a_far_backup_begins_to_copy::full_size`** waited 2.4 to 2.8 s in six runs. The copy takes 1.2 to 1.5 s, and the election is over within it. The promotion follows after 0.47 s, and the first packets 0.17 s later.
+In the run that was examined, most connections were answered after 2.1 s. The last were those that opened just as the primary died: their request follows the handshake, and joins the end of the backlog, for 0.7 s more.
+
+A larger first window was weighed, and dropped: in the two traced runs that passed, the program was working through its backlog for most of that time, and seldom waiting for room.
