@@ -134,6 +134,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 ### Still open
 
 - [`run` can pick the address of a service that the control plane has not heard of](bug-address-of-an-unheard-service.md).
+- [`cp` into a service whose primary's disk is full waits in vain](bug-copy-into-a-full-primary.md).
 - [Behind shared gateways, a second machine could end the first's connection](bug-port-clash.md).
 - [A new primary repeats only the latest 20,000 resets](bug-crowd-of-resets.md).
 - [A system file that is first opened after a move comes from the new machine](bug-late-system-file.md).

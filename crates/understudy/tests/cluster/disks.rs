@@ -4,6 +4,7 @@ use std::fs::{self, OpenOptions};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use control::health::State;
 use control::status::{NodeState, ServiceStatus};
@@ -12,6 +13,7 @@ use lab::load::{Load, Plan};
 use rand::Rng;
 use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
+use wire::NodeId;
 
 use crate::files::Log;
 use crate::harness::{
@@ -388,8 +390,7 @@ fn a_primary_whose_daemon_cannot_save_its_assignment_can_be_stopped_started_and_
     assert_ne!(cluster.await_state("kv", State::Protected).primary, Some(primary));
 }
 
-#[test]
-fn a_primary_whose_file_system_is_full_makes_way_for_a_new_base_file_and_can_be_drained() {
+fn with_small_disks(test: fn(&TestCluster)) {
     let cluster = TestCluster::with(lab::dev::Layout { nodes: 4, racks: 4, ..Default::default() });
     let on_small_disks = || {
         // SAFETY: only `FILES` can invalidate descriptors that other threads hold, and it is not set.
@@ -402,22 +403,51 @@ fn a_primary_whose_file_system_is_full_makes_way_for_a_new_base_file_and_can_be_
         cluster.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
         await_value(|| cluster.lab.nodes().unwrap(), |all| all.iter().all(|it| it.state == NodeState::Up));
 
-        let mut log = Log::start(&cluster, "");
+        test(&cluster);
+    };
+    // The nodes inherit that thread's mounts, and nothing else sees them.
+    std::thread::scope(|scope| scope.spawn(on_small_disks).join().unwrap());
+}
+
+fn fill_disk(cluster: &TestCluster, node: NodeId) {
+    let path = cluster.lab.disk(machine(node)).join("filler");
+    let mut filler = OpenOptions::new().create(true).append(true).open(path).unwrap();
+    assert_eq!(io::copy(&mut io::repeat(0), &mut filler).unwrap_err().kind(), io::ErrorKind::StorageFull);
+}
+
+#[test]
+fn a_primary_whose_file_system_is_full_makes_way_for_a_new_base_file_and_can_be_drained() {
+    with_small_disks(|cluster| {
+        let mut log = Log::start(cluster, "");
         log.each("append", 0..1);
         let full = cluster.await_state("log", State::Protected).primary.unwrap();
-        let mut filler = fs::File::create(cluster.lab.disk(machine(full)).join("filler")).unwrap();
-        let mut fill = || io::copy(&mut io::repeat(0), &mut filler).unwrap_err().kind();
-        assert_eq!(fill(), io::ErrorKind::StorageFull);
+        fill_disk(cluster, full);
         let first_byte = fs::read("/usr/bin/sort").unwrap()[0];
         assert_eq!(log.ask("read_byte /usr/bin/sort 0"), first_byte.to_string());
         await_value(|| cluster.status("log").primary, |primary| primary.is_some_and(|it| it != full));
 
-        fill();
+        fill_disk(cluster, full);
         let mut drain = cluster.command(&format!("drain {full}")).spawn().unwrap();
         assert!(await_value(|| drain.try_wait().unwrap(), Option::is_some).unwrap().success());
         assert!(!cluster.await_state("log", State::Protected).members.contains(&full));
         log.each("check", 0..1);
-    };
-    // The nodes inherit that thread's mounts, and nothing else sees them.
-    std::thread::scope(|scope| scope.spawn(on_small_disks).join().unwrap());
+    });
+}
+
+#[test]
+fn a_file_can_be_copied_in_while_the_primarys_file_system_is_full() {
+    with_small_disks(|cluster| {
+        let mut log = Log::start(cluster, "");
+        log.each("append", 0..1);
+        fill_disk(cluster, cluster.await_state("log", State::Protected).primary.unwrap());
+        let (mut copy, began) =
+            (cluster.command("cp /usr/bin/sort log:/sort").spawn().unwrap(), Instant::now());
+        let is_over = |ended: &Option<_>| ended.is_some() || began.elapsed() > 3 * PROMISED_STALL;
+        let ended = await_value(|| copy.try_wait().unwrap(), is_over);
+        copy.kill().unwrap();
+        copy.wait().unwrap();
+        log.each("check", 0..1);
+        assert!(ended.is_none_or(|status| status.success()));
+        known_bug::may_show("copy-into-a-full-primary", ended.map(drop).ok_or("`cp` did not end".into()));
+    });
 }
