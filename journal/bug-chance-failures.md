@@ -9,3 +9,4 @@
 - **Still near their 3 s,** on four cores beside other tests, with no failure seen: `lagging::a_primary_may_die_just_as_a_far_backup_begins_to_copy` took 2.3 to 2.9 s in 10 runs at full size,
   and `lagging::a_primary_that_goes_deaf_during_a_copy_*` 1.7 to 2.9 s in 7. The longest was each time a connection's silence. [Pacing the backlog](bug-backlog-after-outage.md) changed little.
   Of some twenty other tests with long waits, none passed 2.2 s.
+- **Later.** `store::the_sync_of_a_large_entry_*` took any write with one byte of 7 for its entry. The empty batch that now follows a large one has such a byte in its checksums in 6% of runs. It looks for a thousand in a row.

@@ -1,7 +1,7 @@
 # What the fixes of the bugs cost, all together
 
 The fixes add checks to the path of every answer: a commit's position in each message to a gateway, checksums of base files, and the age of each packet.
-**No cost stands out of the noise,** which is large. Each bug's own file says what it costs in availability and in formats.
+**They cost a few percent of CPU, and perhaps a fifth of p99.** The noise is large. Each bug's own file says what it costs in availability and in formats.
 
 803c1e8 and 41b8ee9 ran in turn, three times each, on a virtual machine with 32 AMD EPYC cores and nothing else to do. Its disk flushed in 0.2 to 0.4 ms.
 
@@ -19,3 +19,11 @@ The first four rows are a full machine's, from `understudy bench machine --test 
 share eight cores, all their machines lose power for 15 s, and a wait counts from its return. Those waits are [an open bug](bug-backlog-after-outage.md).
 
 The ranges overlap in every row. The drain's and the power cut's lean the wrong way, by up to a second in the median, and three runs can't tell whether that is real.
+
+Since then, messages to gateways are sealed and the log has a new layout. A second series, on a quieter host, does show a cost:
+
+| | 803c1e8 | e51e545 |
+|---|---|---|
+| Worst service's p99, ms | 17, 19, 21 | 23, 22, 51 |
+| Cores a service | 0.72, 0.74, 0.73 | 0.75, 0.76, 0.82 |
+| Longest wait when a node is killed, s | 0.5, 0.9, 0.8 | 0.8, 1.0, 1.0 |

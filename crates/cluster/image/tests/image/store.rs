@@ -477,8 +477,8 @@ struct Gated(mpsc::Sender<()>, Arc<Mutex<mpsc::Receiver<()>>>, DirectWrites);
 
 impl Writes for Gated {
     fn write(&mut self, file: &fs::File, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
-        // Neither the folder's format nor a new segment's zeros.
-        if bytes.contains(&7) && bytes.len() > 1000 {
+        // Only entries: a single such byte may be in any checksum.
+        if bytes.windows(1000).any(|part| part == [7; 1000]) {
             let _ = self.0.send(());
             let _ = self.1.lock().unwrap().recv();
         }
