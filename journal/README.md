@@ -187,6 +187,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [Damage to a log's last batch passed for a torn write if the next write was torn too](bug-damage-beside-a-torn-write.md).
 - [Several exports of a holding service could kill its best copy](bug-exports-at-once.md).
 - [After a power cut, a service with many base files waited for each in turn](bug-reboot-with-many-base-files.md).
+- [Under `sandbox --restore-every 20ms`, Python hardly got anywhere](bug-restores-copy-base-files.md).
 
 ### Commands and control
 

@@ -73,9 +73,12 @@ struct Parts {
 }
 
 impl Parts {
-    fn new(platform: Option<Platform>, records: Records, format: Format) -> Result<Self, Error> {
-        let new = || Platform::new(records.processor.features, runtime::entry_points);
-        Ok(Self { platform: platform.map_or_else(new, Ok)?, live: LivePages::new()?, records, format })
+    fn new(kept: Option<(Platform, LivePages)>, records: Records, format: Format) -> Result<Self, Error> {
+        let (platform, live) = match kept {
+            Some(kept) => kept,
+            None => (Platform::new(records.processor.features, runtime::entry_points)?, LivePages::new()?),
+        };
+        Ok(Self { platform, live, records, format })
     }
 }
 
@@ -102,13 +105,14 @@ impl Sandbox {
     }
 
     /// Destroys the program's processes and kernel, and restores the image that `exchange` gives for
-    /// the old one. It is quicker than starting afresh, since the empty template process is kept.
+    /// the old one. It is quicker than starting afresh, since the empty template process and the
+    /// mapped parts of base files are kept.
     pub fn replace_image(
         self,
         exchange: impl FnOnce(Image) -> Result<Image, image::Error>,
     ) -> Result<Self, Error> {
-        let (platform, image) = self.memory.clear()?;
-        let mut sandbox = Self::restore_on(Some(platform), self.setup, exchange(image)?)?;
+        let (platform, live, image) = self.memory.clear()?;
+        let mut sandbox = Self::restore_on(Some((platform, live)), self.setup, exchange(image)?)?;
         sandbox.await_launch()?;
         Ok(sandbox)
     }
@@ -149,7 +153,11 @@ impl Sandbox {
         Ok(self.launched.replace(Ok(())).ok_or(Error::lie("it didn't start the program"))??)
     }
 
-    fn restore_on(platform: Option<Platform>, setup: Setup, image: Image) -> Result<Self, NotStarted> {
+    fn restore_on(
+        kept: Option<(Platform, LivePages)>,
+        setup: Setup,
+        image: Image,
+    ) -> Result<Self, NotStarted> {
         let load = || -> Result<_, Error> {
             let format = Format::of(&image)?;
             let (records, unsent) =
@@ -157,7 +165,7 @@ impl Sandbox {
             if let Some(blob) = image.blobs().find(|&blob| !setup.blobs.contains(blob)) {
                 return Err(Error::Blob(blob, io::ErrorKind::NotFound.into()));
             }
-            Ok((Parts::new(platform, records?, format)?, unsent))
+            Ok((Parts::new(kept, records?, format)?, unsent))
         };
         let loaded = load();
         Self::boot(setup, image, loaded, None)

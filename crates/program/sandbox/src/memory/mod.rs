@@ -127,10 +127,11 @@ impl Memory {
     }
 
     /// Destroys the program's processes and kernel, and leaves the platform as it was made.
-    pub fn clear(mut self) -> Result<(Platform, Image), Error> {
+    /// The checked copies of base files stay, since they never change.
+    pub fn clear(mut self) -> Result<(Platform, LivePages, Image), Error> {
         self.platform.clear()?;
         self.take_back_files()?;
-        Ok((self.platform, self.image))
+        Ok((self.platform, LivePages(Live::new()?, self.blob_pages), self.image))
     }
 
     /// Gives a space a process that has none. What is left over there may be of use for some `mappings`.
