@@ -90,9 +90,9 @@ Four cores for each run, with the clusters' folders on a disk that builds and ot
 | Step | Runs that passed | Runs that failed |
 |---|---|---|
 | the copy begins, until both backups suspect the deaf primary | 0.8 to 0.9 s | 0.8 to 0.9 s |
-| the candidate's own vote reaches its slow disk | about 0.2 s | 0.15 to 0.2 s |
+| the candidate's own vote reaches its slow disk | 0.13 to 0.24 s | 0.15 to 0.2 s |
 | the voter's vote reaches its disk | 0.01 to 0.16 s | **0.5 to 0.85 s** |
-| the term's first entry commits | 0.12 to 0.15 s | 0.12 to 0.15 s |
+| the term's first entry commits | up to 0.15 s | up to 0.15 s |
 | promotion, until the first answer | 0.12 s, where captured | **0.9 s**, where captured |
 | the clients' backlog | about 0.7 s | the same or more |
 
@@ -105,4 +105,6 @@ Four cores for each run, with the clusters' folders on a disk that builds and ot
 **`lagging::*_a_far_backup_begins_to_copy::full_size`** waited 2.4 to 2.8 s in six runs. The copy takes 1.2 to 1.5 s, and the election is over within it. The promotion follows after 0.47 s, and the first packets 0.17 s later.
 In the run that was examined, most connections were answered after 2.1 s. The last were those that opened just as the primary died: their request follows the handshake, and joins the end of the backlog, for 0.7 s more.
 
-A larger first window was weighed, and dropped: in the two traced runs that passed, the program was working through its backlog for most of that time, and seldom waiting for room.
+A new primary's window was tried at up to twice its size for 1.5 s, earned by its answers, and dropped. The slow disk's test then took 2.6 and 2.9 s, the far backup's 2.4 and 2.7 s, and its twin at 200 ms 3.1 and 3.8 s.
+In the first of those a vote waited 0.8 s and output was not held, so a late vote doesn't always count twice. The second had no late vote, and is not explained.
+The window is not the main limit: in the two traced runs that passed, the program was working through its backlog for most of that time, and seldom waiting for room.
