@@ -10,6 +10,7 @@ use replica::{
 };
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody, Stamp};
+use wire::witness::{Position, Proof, Record};
 use wire::{Durability, NodeId, ServiceId, Term};
 
 struct Group {
@@ -556,17 +557,21 @@ fn a_leader_that_is_overtaken_before_its_image_has_caught_up_does_not_spin() {
     let mut group = group_whose_best_copy_is_backlogged();
     group.wait(Duration::from_secs(2));
     let (now, leader, gateway) = (group.now, &mut group.replicas[1], "g1".parse().unwrap());
+    let committed = Position { term: Term(100), index: 1 };
+    let proof = Proof { follows: None, seal: replica::Secret([0; 32]).seal(ServiceId(1), committed, None) };
+    let record = Record { committed, proof, ..Record::default() };
     let message = Inbound {
         service: ServiceId(1),
-        term: Term(100),
+        term: committed.term,
         stamp: Stamp { session: 1, nanos: 1, lease_millis: 300 },
         admitted: Default::default(),
         source: Default::default(),
-        body: InboundBody::Ask,
+        body: InboundBody::Witness { question: None, record: record.into() },
     };
     leader.handle(now, Input::Gateways(vec![gateway]));
     leader.handle(now, Input::Gateway { from: gateway, message });
     leader.handle(now, Input::Backlogged(false));
     while leader.poll(now).is_some() {}
+    assert_eq!(leader.status().holding, Some(Holding::AnswersLost("g1".into())));
     assert!(leader.deadline().is_none_or(|deadline| deadline > now));
 }
