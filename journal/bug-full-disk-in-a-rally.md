@@ -6,3 +6,8 @@
   A `recover --accept-loss` still yields to its copy, if that is better.
 - **Test.** `disks::one_disk_may_be_full_after_a_power_cut_of_all`
 - **Cost.** A flag in each hello. A first rally may have to run out, which takes 2.5 s.
+- **Later.** That mended only a power cut of all. If the primary's machine alone rebooted, the backup that kept its vote still hoped for an election, since the full one was absent and yet not suspected.
+  It now counts as lost for that too. Tests: `a_full_disk_does_not_hold_a_group_whose_primary_has_rebooted`, in `replica`, and `scripts::a_backups_full_disk_*`.
+- **Open.** If the other backup's machine reboots instead, the primary stays, and needs the full disk to seat the new replica. It hears a majority, and no vote is waiting to be saved, so nobody rallies.
+  The service goes on once there is room, or once the primary's machine has rebooted too. `a_full_disk_does_not_hold_a_group_whose_other_backup_has_rebooted` is expected to fail.
+  A fix would have such a primary count as isolated, and a stuck log count as an unsaved vote. That would also depose primaries beside disks that are only slow, and was not built.

@@ -67,7 +67,9 @@ impl Replica {
     fn may_yet_elect(&self, now: Moment, absent: &[NodeId]) -> bool {
         let membership = self.local.membership();
         let is_stranger = |seat: &Member| self.state_of(now, seat.node).is_some_and(|(id, _)| id != seat.id);
-        let is_lost = |seat: &Member| absent.contains(&seat.node) && self.local.suspects(seat.node);
+        // One that is heard, and yet absent, can't save a vote.
+        let is_beyond_hope = |node| self.local.suspects(node) || self.word_of(now, node).is_some();
+        let is_lost = |seat: &Member| absent.contains(&seat.node) && is_beyond_hope(seat.node);
         !membership.members().any(is_stranger) || membership.is_quorum(|it| !is_stranger(it) && !is_lost(it))
     }
 

@@ -1,12 +1,12 @@
-//! Groups that start from disks which the test has written, with no gateway that answers, on a perfect network.
+//! Groups that start from disks which the test has written, on a perfect network.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use state::Moment;
-use wire::traffic::{Inbound, InboundBody, Stamp};
-use wire::witness::{Record, TERMS_SKIPPED};
-use wire::{Durability, NodeId, ServiceId, Term};
+use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody, Stamp};
+use wire::witness::{Purpose, Record, TERMS_SKIPPED};
+use wire::{Durability, GatewayId, NodeId, ServiceId, Term};
 
 use crate::entry::{Kind, encode};
 use crate::membership::{Member, Membership};
@@ -18,6 +18,7 @@ use crate::{
 
 const MOST_STEPS: usize = 100_000;
 
+#[derive(Default)]
 struct Group {
     now: Moment,
     disks: Vec<Saved>,
@@ -25,6 +26,10 @@ struct Group {
     starts: u64,
     /// The last commit that a message to a gateway has named.
     told: u64,
+    /// The only one that answers. It vouches for any log.
+    gateway: Option<GatewayId>,
+    /// The disk that ends no sync.
+    full: Option<usize>,
 }
 
 fn node(index: usize) -> NodeId {
@@ -48,10 +53,29 @@ fn disk_of_first_release(entries: &[Entry]) -> Saved {
     Saved { meta: Some(encode(&(term, vote, was_voter))), entries: entries.to_vec(), ..Saved::default() }
 }
 
+fn witness(from: GatewayId, term: Term, question: Option<u64>, record: Record) -> Input {
+    let body = InboundBody::Witness { question, record: record.into() };
+    let (stamp, (admitted, source)) = (Stamp { session: 0, nanos: 0, lease_millis: 0 }, Default::default());
+    Input::Gateway { from, message: Inbound { service: ServiceId(1), term, stamp, admitted, source, body } }
+}
+
+fn vouch(gateway: GatewayId, message: &Outbound) -> Option<Input> {
+    let mut record = Record { committed: message.statement().0, is_complete: true, ..Record::default() };
+    let question = match message.body {
+        OutboundBody::Record { .. } => None,
+        OutboundBody::Question(question) => Some(question),
+        _ => return None,
+    };
+    if let Some(Purpose::Rally { candidacy, .. }) = question.map(|it| it.purpose) {
+        record.backs = candidacy;
+    }
+    Some(witness(gateway, message.term, question.map(|it| it.number), record))
+}
+
 impl Group {
     fn start(disks: Vec<Saved>) -> Self {
         let replicas = disks.iter().map(|_| None).collect();
-        let mut group = Self { now: Moment::default(), disks, replicas, starts: 0, told: 0 };
+        let mut group = Self { disks, replicas, ..Self::default() };
         (0..group.disks.len()).for_each(|index| group.restart_process(index));
         group.wait(Duration::from_secs(1));
         group
@@ -61,6 +85,13 @@ impl Group {
     fn of_three() -> Self {
         let mut group = Self::start(vec![disk_of_first_release(&[membership(1, 1, &[0, 1, 2], &[])]); 3]);
         group.work(100);
+        group
+    }
+
+    fn with_gateway() -> Self {
+        let mut group = Self { gateway: "g1".parse().ok(), ..Self::of_three() };
+        group.reboot(&[0, 1, 2]);
+        group.work(10);
         group
     }
 
@@ -78,6 +109,7 @@ impl Group {
         let mut replica = Replica::new(self.now, config, self.disks[index].clone()).unwrap();
         let desired = Desired { generation: 1, members: (0..3).map(node).collect(), preferred_primary: None };
         replica.handle(self.now, Input::Desired(desired));
+        replica.handle(self.now, Input::Gateways(Vec::from_iter(self.gateway)));
         self.replicas[index] = Some(replica);
     }
 
@@ -117,13 +149,18 @@ impl Group {
                             let message = Message::decode(message.encode().concat().into()).unwrap();
                             inputs.push_back((to, Input::Peer { from: node(index), message }));
                         }
-                        Action::ToGateway { message, .. } => self.told = self.told.max(message.committed),
+                        Action::ToGateway { message, .. } => {
+                            self.told = self.told.max(message.committed);
+                            let answer = self.gateway.and_then(|gateway| vouch(gateway, &message));
+                            inputs.extend(answer.map(|answer| (node(index), answer)));
+                        }
                         Action::Append(entry) => {
                             disk.entries.truncate(entry.index as usize - 1);
                             disk.entries.push(entry);
                         }
                         Action::SetMeta(meta) => disk.meta = Some(meta),
                         Action::SetMarker(marker) => disk.marker = marker,
+                        Action::Sync(_) if self.full == Some(index) => {}
                         Action::Sync(id) => inputs.push_back((node(index), Input::Synced(id))),
                         _ => {}
                     }
@@ -146,6 +183,11 @@ impl Group {
 
     fn has_primary(&self) -> bool {
         self.replicas.iter().flatten().any(|replica| replica.status().role == Role::Primary)
+    }
+
+    fn is_serving(&self) -> bool {
+        let mut states = self.replicas.iter().flatten().map(Replica::status);
+        states.any(|status| status.role == Role::Primary && status.holding.is_none())
     }
 
     fn holding(&self, index: usize) -> Option<Holding> {
@@ -231,6 +273,49 @@ fn an_operators_word_for_the_disks_does_not_outlast_its_command() {
     assert_eq!(group.holding(1), Some(Holding::AwaitingReturn(vec![node(2)])));
 }
 
+/// The third voter has not restarted, and hopes in vain for the full one's vote.
+#[test]
+fn a_full_disk_does_not_hold_a_group_whose_primary_has_rebooted() {
+    for (full, rebooted) in [(1, &[0][..]), (2, &[0]), (1, &[0, 1]), (0, &[0, 1]), (1, &[0, 1, 2])] {
+        let mut group = Group::with_gateway();
+        group.full = Some(full);
+        group.work(10);
+        group.reboot(rebooted);
+        group.wait(Duration::from_secs(3));
+        assert!(group.is_serving(), "n{full} is full, {rebooted:?} rebooted: {:?}", group.holding(2));
+
+        group.full = None;
+        group.reboot(&[full]);
+        group.work(10);
+        assert!(group.disks.iter().all(|disk| disk.entries == group.disks[0].entries));
+    }
+}
+
+#[test]
+fn a_full_disk_does_not_hold_a_group_whose_other_backup_has_rebooted() {
+    let mut group = Group::with_gateway();
+    group.full = Some(1);
+    group.work(10);
+    group.reboot(&[2]);
+    group.wait(Duration::from_secs(10));
+    let verdict = group.holding(0).map_or(Ok(()), |it| Err(format!("{it:?}")));
+    known_bug::shows("full-disk-in-a-rally", verdict);
+
+    group.reboot(&[0]);
+    group.wait(Duration::from_secs(3));
+    assert!(group.is_serving());
+}
+
+#[test]
+fn a_full_disk_does_not_hold_a_primary_whose_backup_has_rebooted() {
+    let mut group = Group::with_gateway();
+    group.full = Some(0);
+    group.work(10);
+    group.reboot(&[2]);
+    group.wait(Duration::from_secs(10));
+    assert!(group.is_serving(), "{:?}", group.holding(0));
+}
+
 #[test]
 fn a_primary_that_a_candidates_term_has_deposed_still_pledges_to_its_rally() {
     let mut group = Group::of_three();
@@ -287,7 +372,7 @@ fn a_long_run_of_memberships_leaves_no_deadline_in_the_past() {
     let count = 3 * crate::APPLIED_AT_ONCE;
     let entries = Vec::from_iter((1..=count).map(|index| membership(1, index, &[0, 1, 2], &[])));
     let (disks, now) = (vec![disk_of_first_release(&entries)], Moment::default());
-    let mut group = Group { now, disks, replicas: vec![None], starts: 0, told: 0 };
+    let mut group = Group { now, disks, replicas: vec![None], ..Group::default() };
     group.restart_process(0);
     let replica = group.replicas[0].as_mut().unwrap();
     while replica.poll(now).is_some() {}
@@ -301,11 +386,8 @@ fn a_group_of_the_first_release_is_not_held_by_a_gateways_bare_word() {
     assert_eq!(primary.status().holding, None);
     let (from, term) = ("g1".parse().unwrap(), primary.status().term);
     let record = Record { committed: Position { term: Term(term.0 + 1), index: 1 }, ..Record::default() };
-    let body = InboundBody::Witness { question: None, record: record.into() };
-    let (stamp, (admitted, source)) = (Stamp { session: 0, nanos: 0, lease_millis: 0 }, Default::default());
-    let message = Inbound { service: ServiceId(1), term, stamp, admitted, source, body };
     primary.handle(now, Input::Gateways(vec![from]));
-    primary.handle(now, Input::Gateway { from, message });
+    primary.handle(now, witness(from, term, None, record));
     while primary.poll(now).is_some() {}
     known_bug::shows("false-witness", primary.status().holding.map_or(Ok(()), |it| Err(format!("{it:?}"))));
 }

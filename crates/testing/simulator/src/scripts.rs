@@ -15,7 +15,7 @@ use crate::oracle::EpochId;
 use crate::world::World;
 use crate::{Mix, Options};
 
-const SECOND: Duration = Duration::from_secs(1);
+pub const SECOND: Duration = Duration::from_secs(1);
 
 /// Plays it in several setups, with the primary, a backup, and another backup that has been off for a moment.
 /// The disks were backed up after it went off.
@@ -24,30 +24,32 @@ fn with_one_left_behind(script: fn(&mut World, [usize; 3])) {
 }
 
 fn prepared_so(prepare: fn(&mut World), script: fn(&mut World, [usize; 3])) {
-    for seed in 0..20 {
-        let mut world = World::new(seed, Options { mix: Mix::OldDisks, ..Options::default() });
-        if world.setup.durability == Durability::Disk {
-            prepare(&mut world);
-            world.create().unwrap();
-            world.inflict(Fault::PowerCut(2));
-            world.run_for(SECOND).unwrap();
-            world.back_up_disks();
-            script(&mut world, [0, 1, 2]);
-        }
-    }
+    prepared_worlds(prepare).for_each(|mut world| script(&mut world, [0, 1, 2]));
 }
 
-fn leave_one_gateway_out(world: &mut World) {
+pub fn prepared_worlds(prepare: fn(&mut World)) -> impl Iterator<Item = World> {
+    let worlds = (0..20).map(|seed| World::new(seed, Options { mix: Mix::OldDisks, ..Options::default() }));
+    worlds.filter(|world| world.setup.durability == Durability::Disk).map(move |mut world| {
+        prepare(&mut world);
+        world.create().unwrap();
+        world.inflict(Fault::PowerCut(2));
+        world.run_for(SECOND).unwrap();
+        world.back_up_disks();
+        world
+    })
+}
+
+pub fn leave_one_gateway_out(world: &mut World) {
     (world.edges[1].is_listed, world.setup.reported_share) = (false, 0.0);
     world.strike([Fault::KillGateway(1)]);
 }
 
 impl World {
-    fn strike(&mut self, faults: impl IntoIterator<Item = Fault>) -> Vec<Damage> {
+    pub fn strike(&mut self, faults: impl IntoIterator<Item = Fault>) -> Vec<Damage> {
         faults.into_iter().filter_map(|fault| self.inflict(fault)).collect()
     }
 
-    fn boot_and_wait(&mut self, machines: &[usize]) {
+    pub fn boot_and_wait(&mut self, machines: &[usize]) {
         machines.iter().for_each(|index| self.repair(Damage::Down(*index)));
         self.run_for(5 * SECOND).unwrap();
     }
@@ -309,5 +311,17 @@ fn a_recovery_waits_while_a_living_majority_changes_its_primary() {
             world.strike(primary.map(Fault::KillProgram));
             world.assert_recovery_waits(stale);
         }
+    });
+}
+
+#[test]
+fn a_backups_full_disk_does_not_hold_a_service_whose_primary_has_rebooted() {
+    with_one_left_behind(|world, [primary, backup, lagging]| {
+        world.boot_and_wait(&[lagging]);
+        world.strike([Fault::FullDisk(backup), Fault::PowerCut(primary)]);
+        world.boot_and_wait(&[primary]);
+        world.clients.iter_mut().for_each(|client| client.restart_timing(world.now));
+        world.run_for(4 * SECOND).unwrap();
+        world.check_stalls("the reboot").unwrap();
     });
 }
