@@ -18,3 +18,4 @@
   A fingerprint at the service's start was measured, by a script on a busy machine with 133,000 files and 8 GB. Names, sizes and times took 7 s, and a fiftieth of the contents 1.3 s.
   With one, a service could refuse a machine that differs, or hold at a file that does. But all machines differ, in `/etc/hostname` if nowhere else, so it would refuse every failover.
   And a hold would last for ever once the first machine was dead or upgraded, for a file such as `/etc/hosts`. Neither was built.
+- **Later.** Setting a time on a system file copies it first, which stopped the whole service for 0.5 s at 117 MB. It now waits for the copy as `open` does. That has no test.

@@ -143,6 +143,9 @@ fn change_times(
     }
     // Else the base's time would replace this one when the file is first opened.
     if let (Node::Inode(id), S_IFREG, Some(_)) = (node, node.file_type(cx.kernel), modified) {
+        if cx.kernel.fs.tree.is_preparing(cx.host.base(), id) {
+            return fs::wait_for_base_file(cx);
+        }
         cx.kernel.fs.tree.pin(cx.host.base(), id)?;
     }
     change(cx, node, |inode| {

@@ -5,7 +5,7 @@ use abi::{Errno, UserPtr};
 use super::calls;
 use crate::call::{Call, Outcome, Stop, fail, require};
 use crate::file::{Body, Buffer, Fd, FileId, OpenFile, OpenFlags, Ready, Transfer};
-use crate::fs::{CHUNK, STEP};
+use crate::fs::{CHUNK, STEP, pause_writing};
 
 calls![sendfile, copy_file_range];
 
@@ -34,7 +34,7 @@ fn sendfile(cx: &mut Call, to: Fd, from: Fd, offset: UserPtr<i64>, count: u64) -
     let (source, sink) = source_and_sink(cx, from, to)?;
     require(offset.is_null() || source.body.can_seek(), Errno::ESPIPE)?;
     let is_file = source.body.can_seek() && !matches!(source.body, Body::Directory(_));
-    require(is_file && !sink.flags.contains(OpenFlags::APPEND) && count as i64 >= 0, Errno::EINVAL)?;
+    require(is_file && !is_refused_for_appending(cx, &sink) && count as i64 >= 0, Errno::EINVAL)?;
     copy(cx, End { file: source.id, offset }, End { file: sink.id, offset: abi::GuestAddr(0).cast() }, count)
 }
 
@@ -55,7 +55,7 @@ fn copy_file_range(
         (Body::Proc(_), _) => return fail(Errno::EXDEV),
         _ => return fail(Errno::EINVAL),
     };
-    require(!sink.flags.contains(OpenFlags::APPEND), Errno::EBADF)?;
+    require(!is_refused_for_appending(cx, &sink), Errno::EBADF)?;
     let (from, to) = (End { file: source.id, offset: from_offset }, End { file: sink.id, offset: to_offset });
     let (start, destination) = (from.position(cx)?, to.position(cx)?);
     if read == written {
@@ -65,6 +65,11 @@ fn copy_file_range(
         return copy(cx, from, to, count.min(STEP));
     }
     copy(cx, from, to, count)
+}
+
+/// A call that has moved something must say so.
+fn is_refused_for_appending(cx: &Call, sink: &OpenFile) -> bool {
+    cx.progress.done == 0 && sink.flags.contains(OpenFlags::APPEND)
 }
 
 pub(super) fn source_and_sink(cx: &Call, from: Fd, to: Fd) -> Result<(OpenFile, OpenFile), Errno> {
@@ -77,12 +82,15 @@ fn copy(cx: &mut Call, from: End, to: End, count: u64) -> Outcome {
     let count = count.min(LONGEST_COPY);
     let sink = cx.kernel.files.open[to.file];
     // The call's note is one more than where it began to read. Others may move that position while it waits.
-    if cx.progress.note == 0 {
+    // One that has only waited for another writer of a file begins after it.
+    if cx.progress.note == 0 || cx.progress.done == 0 && matches!(sink.body, Body::Regular(_)) {
         cx.progress.note = from.position(cx)?.saturating_sub(cx.progress.done).saturating_add(1);
     }
     while cx.progress.done < count {
         if cx.is_turn_over() {
-            return cx.pause(cx.progress.done);
+            let Body::Regular(regular) = sink.body else { return cx.pause(cx.progress.done) };
+            let how = Transfer { offset: (!to.offset.is_null()).then_some(0), nonblocking: true };
+            return pause_writing(cx, regular.0, &sink, how);
         }
         // An error is given only once, so it is left for a call that can report it.
         if cx.progress.done > 0 && sink.body.readiness(cx.kernel, &sink, cx.tid).contains(Ready::ERROR) {

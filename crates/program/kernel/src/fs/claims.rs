@@ -65,6 +65,12 @@ pub(crate) fn await_writers(cx: &mut Call, inode: InodeId) -> Outcome<()> {
     Claim { written: Some(inode), position: None }.await_others(cx, 0).map(drop)
 }
 
+/// Pauses a call that has just written a piece of a file, and keeps others from it as a long write does.
+pub(crate) fn pause_writing(cx: &mut Call, inode: InodeId, file: &OpenFile, how: Transfer) -> Outcome {
+    let done = cx.progress.done;
+    Claim::for_writing(inode, file, how).pause(cx, done)
+}
+
 /// As `await_writers`, for an open file's position.
 pub(super) fn await_position(cx: &mut Call, file: &OpenFile) -> Outcome<()> {
     Claim { written: None, position: Some(file.id) }.await_others(cx, 0).map(drop)

@@ -30,7 +30,7 @@ mod walk;
 use state::{Table, Weighed};
 
 pub use self::base::{Base, BaseEntry, BaseKind, Blob};
-pub(crate) use self::claims::{await_writers, release_claim};
+pub(crate) use self::claims::{await_writers, pause_writing, release_claim};
 pub(crate) use self::contents::{CHUNK, STEP, allocate, punch_hole, resize, zero_range};
 pub(crate) use self::context::{ContextId, first_context, inherit_context, release_context};
 pub(crate) use self::device::{Device, DeviceFile};

@@ -163,7 +163,7 @@ impl Tree {
         Ok(())
     }
 
-    pub(super) fn is_preparing(&self, base: &mut dyn Base, file: InodeId) -> bool {
+    pub fn is_preparing(&self, base: &mut dyn Base, file: InodeId) -> bool {
         matches!(&self.inodes[file].regular().data, Data::Unpinned(path) if base.is_preparing(path))
     }
 
