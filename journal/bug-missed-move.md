@@ -6,4 +6,5 @@
   Each must also be in the primary's term: the simulator showed a primary that had just been deposed having a later term's voter deleted.
 - **Test.** `a_replica_that_has_left_is_kept_until_every_member_knows_of_the_move`, `a_deposed_primarys_word_deletes_no_replica`.
 - **Cost.** A drain takes one more round of reports, and waits for a silent backup or for its replacement. Not measured.
-- **Later.** On real daemons, with the drain left waiting, the two failed over in 0.3 s. If the node that is being drained dies too, they still hold while etcd is down: nobody is left to tell the backup of the newcomer.
+- **Later.** On real daemons, with the drain left waiting, the two failed over in 0.3 s.
+- **Open.** If the node that is being drained dies too, they still hold while etcd is down: nobody is left to tell the backup of the newcomer. `old_disks::a_backup_that_missed_a_drain_*` is expected to fail.

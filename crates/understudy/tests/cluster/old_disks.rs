@@ -1,7 +1,7 @@
 //! Disks that come back old or empty while the third copy lags: the service remembers every answer, or holds.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::net::TcpStream;
 use std::process::Stdio;
 use std::thread;
@@ -168,6 +168,29 @@ fn one_old_disk_and_two_drains_lose_nothing() {
     );
     Counter::resume(&cluster, 25).count(1);
     commands.iter_mut().for_each(|command| _ = command.kill().and_then(|()| command.wait()));
+}
+
+#[test]
+fn a_backup_that_missed_a_drain_goes_on_with_the_newcomer_alone() {
+    let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
+    let (mut counter, members @ [primary, drained, absent]) = Counter::start(&cluster);
+    strike(&cluster, Action::Pause, [absent]);
+    strike(&cluster, Action::Isolate, [absent]);
+    let mut drain = cluster.command(&format!("drain {drained}")).stdout(Stdio::null()).spawn().unwrap();
+    let has_newcomer = |it: &ServiceStatus| it.backups.iter().any(|node| !members.contains(&machine(*node)));
+    await_value(|| cluster.status("kv"), has_newcomer);
+    counter.count(20);
+    _ = drain.kill().and_then(|()| drain.wait());
+
+    cluster.lab.fault(Action::Kill, &[Target::Etcd, primary.into(), drained.into()]).unwrap();
+    strike(&cluster, Action::Heal, [absent]);
+    strike(&cluster, Action::Resume, [absent]);
+    let (connection, mut answer) = (&mut counter.connection, String::new());
+    connection.get_mut().set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+    connection.get_mut().write_all(b"INCR count\r\n").unwrap();
+    let read = connection.read_line(&mut answer).map_err(|error| error.kind());
+    assert!(read == Err(ErrorKind::WouldBlock) || answer == ":26\r\n", "{read:?} {answer}");
+    known_bug::may_show("missed-move", read.map(drop).map_err(|_| "no answer in 5 s".into()));
 }
 
 #[test]
