@@ -5,13 +5,16 @@ use std::process::Stdio;
 use std::time::Duration;
 use std::{fs, thread};
 
-use control::fleet::Reports;
+use control::fleet::{Fleet, Reports};
 use control::health::{Report, State};
 use control::status::ServiceStatus;
+use control::store::{self, keys};
+use etcd_client::Txn;
 use lab::dev::{Layout, Machine, Target};
 use lab::load::Load;
 
 use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
+use crate::oversize::with_etcd;
 
 const ADVICE: &str = "understudy reclaim";
 
@@ -366,4 +369,46 @@ fn a_restored_etcd_takes_no_change_or_removal_that_its_silent_nodes_would_ignore
     cluster.refused("restart app --grace 0", "etcd did not show");
     await_value(|| cluster.fleet().reports.len(), |alive| *alive == 0);
     cluster.refused("rm app --force", ADVICE);
+}
+
+#[test]
+fn the_controller_uses_no_generation_again_on_reports_out_of_a_backup() {
+    let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
+    cluster.ok("run app -- sleep 600");
+    let record = |mut fleet: Fleet| fleet.services.pop_first().unwrap().1;
+    let is_protected = |it: &Fleet| it.services.values().all(|app| it.health(app).copies().len() == 3);
+    let saved = record(await_value(|| cluster.fleet(), |it| is_protected(it) && record(it.clone()).started));
+    // The backup has a drain on which the controller has yet to act.
+    cluster.ok("dev fault pause control");
+    let drain = store::put(&keys::DRAINS.key(saved.placement.members[2]), &());
+    with_etcd(&cluster, async |mut etcd| Ok(etcd.txn(Txn::new().and_then([drain])).await?));
+    back_up(&cluster);
+    cluster.ok("dev fault resume control");
+    await_value(|| cluster.fleet().replicas_on(saved.placement.members[2]), |count| *count == 0);
+
+    cluster.ok("dev fault kill nodes");
+    restore(&cluster);
+    await_value(|| cluster.command("reclaim").status().unwrap(), |status| status.success());
+    let after = record(await_value(|| cluster.fleet(), |fleet| fleet.reports.is_empty()));
+    assert_eq!(after.placement, saved.placement);
+}
+
+#[test]
+fn a_tombstone_with_only_a_name_still_removes_a_service_from_machines_that_were_away() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.ok("run app -- sleep 600");
+    let (id, away) = (cluster.fleet().services.pop_first().unwrap().0, cluster.status("app").backups[0]);
+    let routes = cluster.lab.disk(Machine::Gateway(2)).join("routes.json");
+    let is_routed = || fs::read_to_string(&routes).is_ok_and(|it| it.contains("\"app\""));
+    await_value(is_routed, |routed| *routed);
+    cluster.ok(&format!("dev fault kill {away} g2"));
+    cluster.ok("rm app");
+    cluster.ok("dev fault kill control");
+    let tombstone = store::put(&keys::REMOVED.key(id), &"app");
+    with_etcd(&cluster, async |mut etcd| Ok(etcd.txn(Txn::new().and_then([tombstone])).await?));
+
+    cluster.ok(&format!("dev fault restart control {away} g2"));
+    let replicas = cluster.lab.disk(machine(away)).join("replicas");
+    await_value(|| (fs::read_dir(&replicas).unwrap().count(), is_routed()), |left| *left == (0, false));
+    cluster.ok("run app -- sleep 600");
 }

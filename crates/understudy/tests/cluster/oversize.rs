@@ -9,7 +9,7 @@ use lab::dev::{Layout, Machine};
 use crate::harness::{TestCluster, assert_unharmed, await_value, light_load};
 use crate::security::credentials_of;
 
-fn with_etcd<T: Send>(
+pub fn with_etcd<T: Send>(
     cluster: &TestCluster,
     work: impl AsyncFnOnce(Client) -> anyhow::Result<T> + Send,
 ) -> T {

@@ -45,7 +45,7 @@ pub struct Mirror {
     /// When each node that has lost its lease is to be taken for down.
     lingering: BTreeMap<NodeId, Instant>,
     removed: Tombstones,
-    /// Set if etcd has gone back, or has services and this daemon can't tell.
+    /// When any reports out of a backup are gone. Set if etcd has gone back, or has services and this daemon can't tell.
     trusted_from: Option<Instant>,
     pub addresses: Addresses,
 }
@@ -90,7 +90,12 @@ impl Mirror {
     fn succeed(&mut self, earlier: &Self) -> bool {
         let has_gone_back = self.plan_revision < earlier.plan_revision;
         self.addresses.succeed(&earlier.addresses, has_gone_back.then_some(&earlier.fleet));
-        has_gone_back || earlier.trusted_from.is_some_and(|from| Instant::now() < from)
+        has_gone_back || earlier.may_show_a_backup()
+    }
+
+    /// Whether some reports may be those of silent nodes that have moved on since.
+    pub fn may_show_a_backup(&self) -> bool {
+        self.trusted_from.is_some_and(|from| Instant::now() < from)
     }
 
     /// The addresses that gateways route to services of which etcd knows nothing.
@@ -160,7 +165,7 @@ impl View {
             None => !mirror.fleet.services.is_empty(),
         };
         let loaded = Instant::now();
-        mirror.trusted_from = is_in_doubt.then_some(loaded + FRESH_REPORTS);
+        mirror.trusted_from = is_in_doubt.then_some(loaded + RESTORED_LEASES + LINGER);
         let (feeder, mirror) = watch::channel(mirror);
         let feed = async move {
             loop {
