@@ -6,6 +6,7 @@
   The faults were many, since each process opened the shared heap 2 MB at a time.
 - **Fix.** A thread that a futex wakes, or a cut stops, is first for those turns that go by sleep. The other turns still go in order, so nobody starves. A young process's turn counts from its last fault.
   A shared heap is opened in runs of up to 32 MB, as [a private one is](cold-start.md).
+- **Broken once.** A crowd that one futex woke, as at a barrier, all counted as heirs. On one CPU a busy process then waited 1.5 s behind 200 of them, and not 0.04 s. So at most eight spaces in line count as awaited. Test: `turns::a_busy_process_passes_idle_ones_that_a_futex_wakes_together`.
 - **Test.** `turns::those_that_wait_for_a_lock_pass_idle_ones_that_wake_together`. The rules for cuts and faults have no test of their own.
   For the runs, `a_large_heap_lies_in_order_*` and `racing::no_write_is_lost_in_a_large_heap_that_children_share`.
 - **Cost.** A process that has opened three windows on a shared heap gets page tables for all of each run that it touches. The program is served before the crowd, which may wait longer.

@@ -1,12 +1,14 @@
 /* Who gets a CPU when there are too few. The cases count turns, and time nothing. */
 #include "check.h"
 
+#include <linux/futex.h>
 #include <pthread.h>
 #include <sched.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/sendfile.h>
+#include <sys/syscall.h>
 
 enum { SPINNERS = 16, ROUNDS = 100, TURNS = 3 };
 
@@ -290,4 +292,26 @@ TEST(those_that_wait_for_a_lock_pass_idle_ones_that_wake_together) {
     CHECK(!pthread_mutex_unlock(lock));
     for (int i = 0; i < WAITING; i++) CHECK_EQ(read(back[0], &passed_by, sizeof passed_by), sizeof passed_by);
     if (passed_by >= IDLE * 3 / 4) FAIL("%ld of them went first", passed_by);
+}
+
+/* As at a barrier. Nobody waits for these, as they might for a lock's heir. */
+TEST(a_busy_process_passes_idle_ones_that_a_futex_wakes_together) {
+    enum { IDLE = 100 };
+    long *woken = (long *)shared_words(), *gate = &woken[8];
+    char token;
+    CHECK(!pipe(back));
+    for (int i = 0; i < IDLE; i++) {
+        IN_CHILD({
+            prctl(PR_SET_PDEATHSIG, SIGKILL);
+            CHECK_EQ(write(back[1], "", 1), 1);
+            syscall(SYS_futex, gate, FUTEX_WAIT, 0, NULL);
+            __atomic_add_fetch(woken, 1, __ATOMIC_RELAXED);
+            spin(&(struct spinner){0});
+        });
+        CHECK_EQ(read(back[0], &token, 1), 1);
+    }
+    usleep(500000);
+    CHECK(syscall(SYS_futex, gate, FUTEX_WAKE, IDLE) > 0);
+    usleep(1000);
+    CHECK(__atomic_load_n(woken, __ATOMIC_RELAXED) < IDLE * 3 / 4);
 }

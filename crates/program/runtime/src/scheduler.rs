@@ -45,6 +45,8 @@ const LONG_CONTENTION: Duration = Duration::from_millis(10);
 /// What a thread counts as having slept if others may be waiting for it, and the least for any other.
 const AWAITED: Duration = Duration::ZERO;
 const BRIEFEST_SLEEP: Duration = Duration::from_nanos(1);
+/// How many spaces may be in line as awaited. More are no lock's heirs, but a crowd that a futex has woken.
+const MOST_AWAITED: usize = 8;
 
 #[derive(Default)]
 struct Thread {
@@ -221,7 +223,10 @@ impl Scheduler {
             self.threads.entry(tid).or_insert_with(|| Thread { blocked_at: now, ..Thread::default() });
         thread.space = space;
         // A lock's other sleepers are woken only after this one has had the lock.
-        let is_awaited = std::mem::take(&mut thread.sleeps_on_futex) && !has_timed_out;
+        let mut awaited = self.line.iter().filter(|space| self.queues[space].shortest_sleep == AWAITED);
+        let is_awaited = std::mem::take(&mut thread.sleeps_on_futex)
+            && !has_timed_out
+            && awaited.nth(MOST_AWAITED - 1).is_none();
         let slept = if is_awaited { AWAITED } else { (now - thread.blocked_at).max(BRIEFEST_SLEEP) };
         thread.last_sleep = (!thread.has_yielded).then_some(slept);
         thread.contends_since.take_if(|_| has_timed_out);
