@@ -141,8 +141,16 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [A stray write to our kernel can be committed](bug-stray-write.md).
 - [One client's fatal input holds the service for all](bug-fatal-input.md).
 - [After a move between Intel and AMD, `cpuid` misplaces the AVX-512 registers of a signal frame](bug-frames-after-a-move.md).
+- [A thread that takes both of another's bases gets that one's results](bug-both-bases-borrowed.md).
+- [A FIFO's reader can see an end before its writer has begun](bug-fifo-ends-early.md).
+- [`sendfile` to a pipe waits where Linux gives what fits](bug-sendfile-overfills-a-pipe.md).
+- [One full disk held a service after a power cut](bug-full-disk-in-a-rally.md).
 - [A gateway's stolen key could hold any service](bug-false-witness.md).
 - [A program that forges its kernel's figures gets more memory with each restore](bug-forged-limit-grows.md).
+- [A forgotten gateway can vouch for an old disk](bug-forgotten-gateway-vouches.md).
+- [A gateway that missed a rally of two old disks accepts a history that has outgrown its record](bug-outgrown-record.md).
+- [Two old disks can forget a result that reached no gateway](bug-result-without-a-witness.md).
+- [Two sound voters could not fail over without etcd](bug-missed-move.md).
 - [A failover beside a far backup that is copying takes over 3 s](bug-far-backup-that-copies.md).
 - [After a power cut, a busy service needs over 3 s for what has piled up](bug-backlog-after-outage.md).
 - [A little loss on a long path stalls a busy service](bug-long-lossy-path.md).
@@ -163,14 +171,12 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [A service that had lost two machines for good could never be recovered](bug-recover-from-one-copy.md).
 - [`--trust-disks` on an old disk, and `recover` beside a living majority, went ahead though a gateway knew better](bug-orders-that-a-gateway-contradicts.md).
 - [Two replicas rallied against each other after a power cut](bug-two-rallies.md).
-- [Two sound voters could not fail over without etcd](bug-missed-move.md).
 - [With one machine dead, a second's reboot waited for an operator](bug-reboot-beside-a-dead-machine.md).
 - [An export could show a history that the service had given up, or would](bug-export-of-another-history.md).
 - [Four gaps in what gateways and copies make of an old disk](bug-gaps-in-the-witness.md).
 - [A new leader whose image lagged behind its log held the service, or spun](bug-leader-with-a-lagging-image.md).
 - [A recovery went ahead beside a living majority that a gateway still heard from](bug-recovery-beside-a-majority.md).
 - [`recover` refused the only copy that was left, as not whole](bug-spoiled-last-copy.md).
-- [One full disk held a service after a power cut](bug-full-disk-in-a-rally.md).
 
 ### Disks and files
 
@@ -250,6 +256,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [A waiting `open` lost its FIFO, and a waiting `sendfile` its place](bug-fifo-found-again.md).
 - [`sidt` across two pages never finished](bug-store-across-pages.md).
 - [A forking server's open connections waited for a lock that was behind a crowd](bug-lock-behind-a-crowd.md).
+- [A long copy between files could be torn, or made twice](bug-torn-long-copies.md).
 
 ### Security
 

@@ -21,3 +21,5 @@ It is not enough, and [the flood](bug-forking-flood.md) and [the backlog](bug-ba
 | The same, but one that a cut stops goes first for every kind of turn | 6.0, 7.7 | 18, 28 | 4.7 |
 
 The last was not kept, since a few busy processes could then keep all CPUs for as long as cuts came faster than turns end.
+
+Side by side on eight cores each, four runs: after a crash the longest wait was 1.4 to 2.2 s at 41b8ee9, and 0.9 to 1.4 s at e51e545, which has this. After a power cut it was 5.0 to 5.4 s, and 3.6 to 4.3 s.
