@@ -133,6 +133,11 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 
 ### Still open
 
+- [One full disk held a service after a power cut](bug-full-disk-in-a-rally.md).
+- [A forgotten gateway can vouch for an old disk](bug-forgotten-gateway-vouches.md).
+- [A gateway that missed a rally of two old disks accepts a history that has outgrown its record](bug-outgrown-record.md).
+- [Two old disks can forget a result that reached no gateway](bug-result-without-a-witness.md).
+- [Two sound voters could not fail over without etcd](bug-missed-move.md).
 - [`run` can pick the address of a service that the control plane has not heard of](bug-address-of-an-unheard-service.md).
 - [`cp` into a service whose primary's disk is full waits in vain](bug-copy-into-a-full-primary.md).
 - [Behind shared gateways, a second machine could end the first's connection](bug-port-clash.md).
@@ -144,13 +149,8 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [A thread that takes both of another's bases gets that one's results](bug-both-bases-borrowed.md).
 - [A FIFO's reader can see an end before its writer has begun](bug-fifo-ends-early.md).
 - [`sendfile` to a pipe waits where Linux gives what fits](bug-sendfile-overfills-a-pipe.md).
-- [One full disk held a service after a power cut](bug-full-disk-in-a-rally.md).
 - [A gateway's stolen key could hold any service](bug-false-witness.md).
 - [A program that forges its kernel's figures gets more memory with each restore](bug-forged-limit-grows.md).
-- [A forgotten gateway can vouch for an old disk](bug-forgotten-gateway-vouches.md).
-- [A gateway that missed a rally of two old disks accepts a history that has outgrown its record](bug-outgrown-record.md).
-- [Two old disks can forget a result that reached no gateway](bug-result-without-a-witness.md).
-- [Two sound voters could not fail over without etcd](bug-missed-move.md).
 - [A failover beside a far backup that is copying takes over 3 s](bug-far-backup-that-copies.md).
 - [After a power cut, a busy service needs over 3 s for what has piled up](bug-backlog-after-outage.md).
 - [A little loss on a long path stalls a busy service](bug-long-lossy-path.md).
