@@ -1,9 +1,11 @@
-# A new primary repeats only the latest 20,000 resets
+# A new primary repeated only some of a crowd's resets
 
-- **Showed.** By reading. A new primary [repeats the last minute's resets](bug-lost-reset.md), and must seek a gateway for each. It has room for about 25,000 such packets.
-  Beyond that it dropped them by their addresses: the latest as readily as those that had long arrived, and the first packets of live connections too.
-- **Cause.** It can't know which resets the old primary had released, and the room for a search is bounded.
-- **Open.** It now repeats the latest 20,000, which fit. So a client is left waiting only if more than that were committed and not released, and only until it next sends.
-  Sending the rest in later epochs was not tried.
-- **Test.** `the_latest_resets_of_a_crowd_are_sent_again`, in `tcp`, which asserts the latest and is expected to fail for the rest.
-- **Cost.** None.
+- **Showed.** A program reset 40,000 waiting clients, the resets were lost, and its primary was killed. Only 4,096 were ever told.
+- **Cause.** A new primary [repeats the last minute's resets](bug-lost-reset.md), and nothing repeats those. It sent them all at once, into two bounded queues. Its search for gateways had room for about 25,000, so it sent only the latest 20,000.
+  And a gateway keeps 4,096 packets while it waits for the new term's first lease.
+- **Fix.** It sends all of them, latest first: 1,000 at a time, 10 ms after the last have been committed (`tcp/src/time_wait.rs`). Both queues now have room for all that TIME-WAIT holds, in case a fence or an absent gateway makes them pile up.
+  All 40,000 were then told within 2.3 s of a kill or a pause, and also when the only gateway had died too and came back 3 s later.
+- **Test.** `all_resets_of_a_crowd_are_sent_again`, in `tcp`; `a_crowds_resets_all_wait_for_a_lease`, in `gateway`.
+- **Cost.** Output without a route may take 16 MB, where it took 4. A gateway without a lease may keep 65,536 resets of a service for 2 s, and drops newer data while they are at the head of a full queue.
+
+TIME-WAIT remembers the last 65,536 connections that ended. A reset that is older than those is not repeated, and one that the network loses is lost, as on Linux.

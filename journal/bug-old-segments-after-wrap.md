@@ -19,5 +19,6 @@ So is the one write that a gateway has in hand if it stops between its look at t
 
 At first the age left out the time in the sandbox's mailbox, while a connection's milestones grew older. By reading, a sandbox that stands still for as long as 1 GiB takes could then let an old segment in.
 That time now counts too (`runtime/src/mail.rs`). A cluster did not show it with standstills of 8 and 9 s, where a GiB took 7, and a supervisor gives its sandbox up after 10.
-So its test plants the milestones: `a_packet_goes_on_ageing_while_it_waits_for_the_kernel`, in `sandbox`. Still not counted is a standstill of the primary within the one turn in which it reckons a packet's age and posts it.
+So its test plants the milestones: `a_packet_goes_on_ageing_while_it_waits_for_the_kernel`, in `sandbox`.
+The same went for a primary that stood still between reckoning a packet's age and posting it. The replica now adds that time as it hands the packet over: `a_packet_goes_on_ageing_while_the_primary_stands_still_with_it`, in `replica`.
 The dropping of old output had [a bug of its own](bug-wrong-packet-in-a-train.md).

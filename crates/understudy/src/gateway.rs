@@ -31,6 +31,9 @@ pub struct Arguments {
     /// Serve only the clients on this machine
     #[arg(long, conflicts_with = "clients")]
     local: bool,
+    /// No two clients' machines share an address, among all gateways that are told so
+    #[arg(long, conflicts_with = "local")]
+    unique_clients: bool,
     /// The name of the TUN device to make
     #[arg(long, default_value = "understudy0")]
     device: String,
@@ -54,6 +57,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         device: arguments.device,
         services: cluster.service_network,
         clients: clients.unwrap_or_else(|| vec![Ipv4Net::default()]),
+        unique_clients: arguments.unique_clients || machine.unique_clients == Some(true),
         threads: NonZeroU8::new(arguments.threads.unwrap_or(usual)).unwrap_or(NonZeroU8::MIN),
         offloads: !arguments.no_offloads,
     })?;

@@ -37,15 +37,23 @@ pub struct Holder {
     /// The networks that a gateway delivers to, besides its own machine; with none, only that [default: all]
     #[arg(long, value_name = "NETWORK,...", value_delimiter = ',', num_args = 0..=1)]
     clients: Option<Vec<ipnet::Ipv4Net>>,
+    /// No two clients' machines share an address, among all gateways that are told so
+    #[arg(long)]
+    unique_clients: bool,
 }
 
 impl Holder {
     pub fn describe(self) -> Result<(Identity, Option<MachineConfig>)> {
-        let Self { role, name, address, rack, clients } = self;
+        let Self { role, name, address, rack, clients, unique_clients } = self;
+        let unique_clients = unique_clients.then_some(true);
         ensure!(address.is_some() || !role.is_daemon(), "say where the {role} will listen, with --address");
         ensure!(rack.is_some() || role != Role::Node, "say which rack the node is in, with --rack");
-        let machine =
-            address.map(|address| MachineConfig { rack, clients, ..MachineConfig::at(address.of(role)) });
+        let machine = address.map(|address| MachineConfig {
+            rack,
+            clients,
+            unique_clients,
+            ..MachineConfig::at(address.of(role))
+        });
         Ok((Identity::new(role, &name)?, machine))
     }
 }

@@ -67,6 +67,8 @@ pub struct MachineConfig {
     pub rebuild_rate: Option<u64>,
     /// The networks that a gateway delivers to, besides its own machine. By default, all.
     pub clients: Option<Vec<Ipv4Net>>,
+    /// Whether no two of those clients' machines share an address, among all gateways that have this set.
+    pub unique_clients: Option<bool>,
 }
 
 impl MachineConfig {
@@ -79,6 +81,7 @@ impl MachineConfig {
             link_mbit: None,
             rebuild_rate: None,
             clients: None,
+            unique_clients: None,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use bytes::Bytes;
 use state::Moment;
 use wire::packet::{Flow, Headers, TcpSeqNumber};
-use wire::traffic::{Position, Sought};
+use wire::traffic::{Position, Scope, Sought};
 use wire::{Recent, ServiceId};
 
 use crate::egress;
@@ -20,8 +20,7 @@ pub(crate) struct ClientPacket {
     pub bytes: Bytes,
     /// The earliest that it can have reached this gateway.
     pub came: Moment,
-    /// Its client is on this machine, so that no other gateway reaches it.
-    pub is_private: bool,
+    pub scope: Scope,
     /// It is of no connection that the service has answered through this gateway. Anyone can send such packets.
     pub is_stranger: bool,
 }
@@ -35,20 +34,20 @@ struct Standing {
 
 pub(crate) struct Clients {
     flows: Recent<(ServiceId, Flow), Standing, FLOWS>,
-    /// Those that were heard, and whether each is private.
-    hosts: Recent<Ipv4Addr, bool, HOSTS>,
+    /// Those that were heard.
+    hosts: Recent<Ipv4Addr, Scope, HOSTS>,
     /// Who has sent a service a datagram or a ping, and from which port if from one.
     writers: Recent<(ServiceId, Ipv4Addr, Option<u16>), (), HOSTS>,
     /// SYNs between the ports of a connection that another gateway carries.
     taken: Recent<(ServiceId, Flow), TcpSeqNumber, TAKEN>,
     is_own: Box<dyn Fn(Ipv4Addr) -> bool + Send>,
-    pub is_private: Box<dyn Fn(Ipv4Addr) -> bool + Send>,
+    pub scope_of: Box<dyn Fn(Ipv4Addr) -> Scope + Send>,
 }
 
 impl Clients {
     pub fn new(is_own: Box<dyn Fn(Ipv4Addr) -> bool + Send>) -> Self {
         let (flows, hosts, writers, taken) = Default::default();
-        Self { flows, hosts, writers, taken, is_own, is_private: Box::new(|_| false) }
+        Self { flows, hosts, writers, taken, is_own, scope_of: Box::new(|_| Scope::Unknown) }
     }
 
     /// `came` is the earliest that the packet can have reached this gateway.
@@ -60,7 +59,7 @@ impl Clients {
         came: Moment,
     ) -> ClientPacket {
         let client = *headers.source.ip();
-        let is_private = *self.hosts.entry(client, || (self.is_private)(client));
+        let scope = *self.hosts.entry(client, || (self.scope_of)(client));
         let mut is_stranger = true;
         if let Some(position) = Position::of_inbound(headers) {
             let standing = self.flows.entry((service, headers.inbound_flow()), Standing::default);
@@ -71,7 +70,7 @@ impl Clients {
                 self.writers.entry((service, client, port), || ());
             }
         }
-        ClientPacket { bytes, came, is_private, is_stranger }
+        ClientPacket { bytes, came, scope, is_stranger }
     }
 
     pub fn note_answer(&mut self, service: ServiceId, headers: &Headers) {
@@ -93,8 +92,8 @@ impl Clients {
         self.flows.get(&(service, flow))?.heard.filter(|heard| heard.is_near(position))
     }
 
-    pub fn is_private(&self, client: Ipv4Addr) -> bool {
-        self.hosts.get(&client).copied().unwrap_or_else(|| (self.is_private)(client))
+    pub fn scope(&self, client: Ipv4Addr) -> Scope {
+        self.hosts.get(&client).copied().unwrap_or_else(|| (self.scope_of)(client))
     }
 
     /// From that port, or with none named, at all.

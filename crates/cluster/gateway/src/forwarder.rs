@@ -9,7 +9,7 @@ use bytes::Bytes;
 use state::Moment;
 use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::refusal::{self, Reason};
-use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Sought, Source, Stamp};
+use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Scope, Sought, Source, Stamp};
 use wire::witness::Purpose;
 use wire::{NodeId, Term};
 
@@ -42,6 +42,10 @@ const HELD_FOR: Duration = Duration::from_secs(2);
 /// which one timer serves for all.
 const IDLE_ACKS_EVERY: Duration = Duration::from_millis(10);
 const MAX_HELD: usize = 4096;
+/// Nothing sends a reset again, so a crowd's may wait beyond that.
+const MAX_HELD_WITH_RESETS: usize = MAX_HELD + 65_536;
+/// Of IP and TCP, with no options.
+const HEADERS: usize = 40;
 const MAX_EARLY_DATAGRAMS: usize = 256;
 const MAX_REPLAY_BYTES: usize = 16 << 20;
 /// A service may keep this much whatever the others keep.
@@ -81,6 +85,10 @@ pub(crate) struct Held {
 impl Held {
     pub fn flow(&self) -> Flow {
         self.headers.outbound_flow()
+    }
+
+    fn is_bare_reset(&self) -> bool {
+        self.packet.len() == HEADERS && self.headers.tcp.is_some_and(|segment| segment.reset)
     }
 
     fn has_expired(&self, now: Moment) -> bool {
@@ -489,12 +497,14 @@ impl Forwarder {
             return self.admitted.insert(serial);
         }
         let held = Held { since: now, came: shared.queued_since.unwrap_or(now), serial, headers, packet };
+        if self.held.len() >= if held.is_bare_reset() { MAX_HELD_WITH_RESETS } else { MAX_HELD } {
+            shared.counters.unleased += 1;
+            if self.held.pop_front_if(|oldest| !oldest.is_bare_reset()).is_none() {
+                return;
+            }
+        }
         let overdue = self.replay.take_repeated(now, held.flow());
         self.late_acks.pass(held, overdue, &mut self.held);
-        while self.held.len() > MAX_HELD {
-            self.held.pop_front();
-            shared.counters.unleased += 1;
-        }
     }
 
     fn may_send(&mut self, now: Moment, shared: &mut Shared, headers: &Headers, packet: &[u8]) -> bool {
@@ -519,19 +529,27 @@ impl Forwarder {
     }
 
     /// Goes back the way that the question came.
-    fn claim(&self, now: Moment, shared: &mut Shared, to: SocketAddr, claimed: Vec<Sought>) {
-        let (private, others): (Vec<_>, _) =
-            claimed.into_iter().partition(|sought| shared.clients.is_private(*sought.flow.client.ip()));
-        if private.is_empty() || !others.is_empty() {
-            self.send(now, shared, to, InboundBody::Claim(others));
+    fn claim(&self, now: Moment, shared: &mut Shared, to: SocketAddr, mut claimed: Vec<Sought>) {
+        if claimed.is_empty() {
+            return self.send(now, shared, to, InboundBody::Claim(claimed));
         }
-        if !private.is_empty() {
-            self.send_about(now, shared, to, Source::new(Duration::ZERO, true), InboundBody::Claim(private));
+        for scope in [Scope::Unique, Scope::Unknown, Scope::Private] {
+            let has_scope = |it: &mut Sought| shared.clients.scope(*it.flow.client.ip()) == scope;
+            let some = Vec::from_iter(claimed.extract_if(.., has_scope));
+            if !some.is_empty() {
+                self.send_about(
+                    now,
+                    shared,
+                    to,
+                    Source::new(Duration::ZERO, scope),
+                    InboundBody::Claim(some),
+                );
+            }
         }
     }
 
     fn forward(&self, now: Moment, shared: &mut Shared, to: SocketAddr, packet: ClientPacket) {
-        let source = Source::new(now - packet.came, packet.is_private);
+        let source = Source::new(now - packet.came, packet.scope);
         self.send_about(now, shared, to, source, InboundBody::Packet(packet.bytes));
     }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use state::Moment;
 use wire::packet::Headers;
 use wire::refusal::{self, Reason};
-use wire::traffic::{Inbound, MTU, Outbound, Sought};
+use wire::traffic::{Inbound, MTU, Outbound, Scope, Sought};
 use wire::{Destination, NodeId, ServiceId};
 
 use crate::clients::Clients;
@@ -143,9 +143,9 @@ impl Gateway {
         Self { session, forwarders, timers, ready, refusals, shared }
     }
 
-    /// Says which clients no other gateway reaches. Their addresses may mean other clients elsewhere.
-    pub fn with_private_clients(mut self, is_private: impl Fn(Ipv4Addr) -> bool + Send + 'static) -> Self {
-        self.shared.clients.is_private = Box::new(is_private);
+    /// Says what each client's address means at the other gateways.
+    pub fn with_scopes(mut self, scope_of: impl Fn(Ipv4Addr) -> Scope + Send + 'static) -> Self {
+        self.shared.clients.scope_of = Box::new(scope_of);
         self
     }
 
@@ -197,7 +197,8 @@ impl Gateway {
             let (client, service) = (headers.source, headers.destination);
             tracing::warn!(
                 "refused {client} a connection to {service}: a client behind another gateway has one from the same \
-                 address and port. Give their machines different addresses, or different ranges of ports"
+                 address and port. Give their machines different addresses, or different ranges of ports. If no two \
+                 machines share an address, say so with --unique-clients"
             );
             self.shared.counters.collisions += 1;
             return self.refusals.push_back(refusal::of(&headers, &packet, Reason::PortUnreachable));

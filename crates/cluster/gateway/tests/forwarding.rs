@@ -463,3 +463,21 @@ fn a_packet_that_expires_in_the_middle_of_a_write_lets_no_other_take_its_place()
     assert_eq!(bench.gateway.admit_if(|| later, |next| next == second), None);
     assert_eq!(bench.gateway.admit(later), Some(others));
 }
+
+#[test]
+fn a_crowds_resets_all_wait_for_a_lease() {
+    const RESET: u8 = 0x04;
+    let mut bench = Bench::new(1);
+    for serial in 1..=60_000 {
+        let (flags, data) = if serial % 2 == 0 { (RESET | ACK, &b""[..]) } else { (ACK, &b"answer"[..]) };
+        let packet = segment(SERVICE, CLIENT, flags, 0, 0, data);
+        bench.primary_says(1, None, OutboundBody::Packet { serial, packet });
+    }
+    assert_eq!(bench.gateway.admit(bench.now), None);
+    let (_, ask) = bench.sent().pop().unwrap();
+    bench.primary_says(1, Some(ask.stamp), OutboundBody::Answer);
+    let (resets, answers): (Vec<_>, Vec<_>) =
+        std::iter::from_fn(|| bench.gateway.admit(bench.now)).partition(|it| it[33] & RESET != 0);
+    assert_eq!(resets.len(), 30_000);
+    assert!(answers.len() <= 4096);
+}

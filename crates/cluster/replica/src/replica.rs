@@ -41,6 +41,8 @@ pub struct Replica {
     pub(crate) stirred: bool,
     /// The time of that `advance`.
     latest: Moment,
+    /// No action that waits to be polled was made before this.
+    queued_since: Moment,
 }
 
 impl Replica {
@@ -65,11 +67,15 @@ impl Replica {
             failed_copies: 0,
             stirred: true,
             latest: now,
+            queued_since: now,
         })
     }
 
     pub fn handle(&mut self, now: Moment, input: Input) {
         self.excuse_own_delay(now);
+        if self.local.actions.is_empty() {
+            self.queued_since = now;
+        }
         self.stirred = true;
         if let Input::Suspected(node) | Input::Alive(node) | Input::Busy(node) | Input::Gone(node) = input
             && self.local.busy.contains(&node)
@@ -123,9 +129,15 @@ impl Replica {
         self.excuse_own_delay(now);
         if self.local.actions.is_empty() && (self.stirred || self.local.deadline.is_some_and(|at| now >= at))
         {
+            self.queued_since = now;
             self.advance(now);
         }
-        self.local.actions.pop_front()
+        let mut action = self.local.actions.pop_front();
+        // This process may have stood still with it.
+        if let Some(Action::Deliver(_, journey)) = &mut action {
+            journey.age = journey.age.saturating_add(now - self.queued_since);
+        }
+        action
     }
 
     /// `None` while the group is idle and well.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use replica::{Action, Config, Desired, Epoch, Input, Limits, Replica, ReplicaId, Saved};
 use state::{Journey, Moment};
 use wire::packet::Headers;
-use wire::traffic::{Admitted, Inbound, InboundBody, OutboundBody, Position, Source, Stamp};
+use wire::traffic::{Admitted, Inbound, InboundBody, OutboundBody, Position, Scope, Source, Stamp};
 use wire::witness::{self, Proof, Record};
 use wire::{Durability, GatewayId, NodeId, ServiceId, Term};
 
@@ -17,6 +17,7 @@ const RESET: u8 = 0x04;
 const ACK: u8 = 0x10;
 /// Further than any window.
 const FAR: u32 = 1 << 30;
+const SHARED: [Scope; 2] = [Scope::Unique, Scope::Unknown];
 
 fn segment(from: [u8; 4], to: [u8; 4], flags: u8, sequence: u32, ack: u32, data: &[u8]) -> Bytes {
     let ip = [0x45, 0, 0, 40 + data.len() as u8, 0, 0, 0, 0, 64, 6, 0, 0];
@@ -52,7 +53,7 @@ struct Bench {
     replicas: Vec<Replica>,
     term: Term,
     edges: [Edge; 2],
-    are_private: bool,
+    scope: Scope,
     delivered: Vec<Journey>,
     /// As a gateway that heard everything would have it.
     record: Record,
@@ -60,7 +61,7 @@ struct Bench {
 }
 
 impl Bench {
-    fn new(are_private: bool) -> Self {
+    fn new(scope: Scope) -> Self {
         let now = Moment::default();
         let start = |index| {
             let (id, durability, limits) =
@@ -75,8 +76,7 @@ impl Bench {
         };
         let (replicas, (edges, delivered)) = ((0..3).map(start).collect(), Default::default());
         let (term, record, requests_to_record) = Default::default();
-        let mut bench =
-            Self { now, replicas, term, edges, are_private, delivered, record, requests_to_record };
+        let mut bench = Self { now, replicas, term, edges, scope, delivered, record, requests_to_record };
         bench.replicas[0].create(now).unwrap();
         bench.wait_ms(2000);
         bench.term = bench.replicas[0].status().term;
@@ -138,7 +138,7 @@ impl Bench {
     fn message(&self, index: usize, waited: Duration, body: InboundBody) -> Input {
         // Its clock is far from ours.
         let stamp = Stamp { session: 1, nanos: self.now.0 + (1 << 50), lease_millis: 300 };
-        let (admitted, source) = (self.edges[index].admitted, Source::new(waited, self.are_private));
+        let (admitted, source) = (self.edges[index].admitted, Source::new(waited, self.scope));
         let message = Inbound { service: ServiceId(1), term: self.term, stamp, admitted, source, body };
         Input::Gateway { from: gateway(index), message }
     }
@@ -172,7 +172,7 @@ impl Bench {
 
 #[test]
 fn a_packets_age_counts_the_time_that_its_message_was_under_way() {
-    let mut bench = Bench::new(false);
+    let mut bench = Bench::new(Scope::Unique);
     bench.client_sends(0, ACK, 1, 1);
     bench.service_sends(1, 1, b"answer", 10);
     bench.client_sends(0, ACK, 1, 7);
@@ -188,9 +188,20 @@ fn a_packets_age_counts_the_time_that_its_message_was_under_way() {
 }
 
 #[test]
+fn a_packet_goes_on_ageing_while_the_primary_stands_still_with_it() {
+    let mut bench = Bench::new(Scope::Unique);
+    bench.client_sends(0, ACK, 1, 1);
+    bench.service_sends(1, 1, b"answer", 10);
+    bench.edge_says(0, InboundBody::Packet(segment(CLIENT, SERVICE, ACK, 1, 7, b"request")));
+    bench.now = bench.now + Duration::from_secs(5);
+    bench.wait_ms(1);
+    assert_eq!(bench.delivered.pop().unwrap().age.as_secs(), 5);
+}
+
+#[test]
 fn a_segment_of_an_earlier_connection_takes_no_route() {
     for is_carrier_known in [false, true] {
-        let mut bench = Bench::new(true);
+        let mut bench = Bench::new(Scope::Private);
         bench.edges[1].knows_connection = !is_carrier_known;
         if is_carrier_known {
             bench.client_sends(1, ACK, 1, 1);
@@ -203,7 +214,7 @@ fn a_segment_of_an_earlier_connection_takes_no_route() {
 
 #[test]
 fn a_segment_that_has_lain_in_a_gateway_takes_no_route() {
-    let mut bench = Bench::new(false);
+    let mut bench = Bench::new(Scope::Unique);
     bench.client_sends(1, ACK, 1, 1);
     let packet = InboundBody::Packet(segment(CLIENT, SERVICE, ACK, 1, 1, b"request"));
     let message = bench.message(0, Duration::from_secs(1), packet);
@@ -214,10 +225,10 @@ fn a_segment_that_has_lain_in_a_gateway_takes_no_route() {
 
 #[test]
 fn a_client_that_stays_silent_is_tried_through_the_other_shared_gateways() {
-    for (are_private, tries) in [(false, 1), (true, 0)] {
+    for (scope, tries) in [(Scope::Unique, 1), (Scope::Unknown, 1), (Scope::Private, 0)] {
         // Data, and then the probes of a closed window.
         for (sequence, data) in [(1, &b"answer"[..]), (0, b"")] {
-            let mut bench = Bench::new(are_private);
+            let mut bench = Bench::new(scope);
             bench.edges[0].knows_connection = true;
             bench.client_sends(0, ACK, 1, 1);
             assert_eq!(bench.service_sends(sequence, 1, data, 1000), [1, 0]);
@@ -233,7 +244,7 @@ fn a_client_that_stays_silent_is_tried_through_the_other_shared_gateways() {
 #[test]
 fn a_port_whose_reset_was_lost_can_be_used_again_through_another_shared_gateway() {
     for is_new_primary in [false, true] {
-        let mut bench = Bench::new(false);
+        let mut bench = Bench::new(Scope::Unique);
         bench.edges[0].knows_connection = true;
         if !is_new_primary {
             bench.client_sends(0, ACK, 1, 1);
@@ -262,8 +273,8 @@ fn is_ended_by_other_machine(bench: &mut Bench, answered: impl Fn(usize) -> bool
 
 #[test]
 fn behind_shared_gateways_a_client_that_answers_keeps_its_port() {
-    for is_new_primary in [false, true] {
-        let mut bench = Bench::new(false);
+    for (scope, is_new_primary) in SHARED.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut bench = Bench::new(scope);
         if !is_new_primary {
             bench.client_sends(0, ACK, 1, 1);
         }
@@ -276,8 +287,8 @@ fn behind_shared_gateways_a_client_that_answers_keeps_its_port() {
 #[test]
 fn behind_shared_gateways_a_client_that_no_gateway_remembers_is_asked_for_its_port() {
     // A guess goes first to the gateway that answers first.
-    for (own, other) in [(0, 1), (1, 0)] {
-        let mut bench = Bench::new(false);
+    for (scope, own, other) in SHARED.into_iter().flat_map(|it| [(it, 0, 1), (it, 1, 0)]) {
+        let mut bench = Bench::new(scope);
         for _ in 0..20 {
             bench.client_sends(other, SYN, FAR, 0);
             let probes = bench.service_sends(0, 1, b"", 200);
@@ -293,18 +304,32 @@ fn behind_shared_gateways_a_client_that_no_gateway_remembers_is_asked_for_its_po
 
 #[test]
 fn behind_shared_gateways_a_client_that_is_cut_off_keeps_its_port() {
-    let mut bench = Bench::new(false);
-    bench.client_sends(0, ACK, 1, 1);
-    let is_ended = is_ended_by_other_machine(&mut bench, |_| false);
-    known_bug::shows(
-        "port-clash",
-        if is_ended { Err("another machine's reset was believed".into()) } else { Ok(()) },
-    );
+    for (is_new_primary, is_remembered) in [(false, true), (true, true), (true, false)] {
+        let mut bench = Bench::new(Scope::Unknown);
+        bench.edges[0].knows_connection = is_remembered;
+        if !is_new_primary {
+            bench.client_sends(0, ACK, 1, 1);
+        }
+        assert!(!is_ended_by_other_machine(&mut bench, |_| false));
+        bench.client_sends(0, ACK, 1, 1);
+        assert_eq!(bench.service_sends(1, 1, b"news", 50), [1, 0]);
+    }
+}
+
+/// A new primary must guess the way of a SYN-ACK, so only TCP can tell whose reset that draws.
+#[test]
+fn gateways_are_one_realm_only_if_their_clients_addresses_are_unique() {
+    for scope in SHARED {
+        let mut bench = Bench::new(scope);
+        bench.client_sends(0, SYN, 1, 0);
+        bench.client_sends(1, SYN, FAR, 0);
+        assert_eq!(bench.delivered[0].realm == bench.delivered[1].realm, scope == Scope::Unique);
+    }
 }
 
 #[test]
 fn another_machines_client_with_the_same_port_is_refused() {
-    let mut bench = Bench::new(true);
+    let mut bench = Bench::new(Scope::Private);
     bench.client_sends(0, ACK, 1, 1);
     bench.client_sends(1, SYN, FAR, 0);
     assert_ne!(bench.delivered[0].realm, bench.delivered[1].realm);
@@ -314,7 +339,7 @@ fn another_machines_client_with_the_same_port_is_refused() {
 
 #[test]
 fn a_gateway_that_is_working_through_its_queue_gets_no_copies() {
-    let mut bench = Bench::new(false);
+    let mut bench = Bench::new(Scope::Unique);
     bench.edges[0].is_slow = true;
     bench.client_sends(0, ACK, 1, 1);
     (1..=20).for_each(|sequence| assert_eq!(bench.service_sends(sequence, 1, b"x", 2), [1, 0]));
@@ -328,7 +353,7 @@ fn a_gateway_that_is_working_through_its_queue_gets_no_copies() {
 
 #[test]
 fn a_packet_that_was_lost_far_back_in_a_download_does_not_hold_up_the_rest() {
-    let mut bench = Bench::new(true);
+    let mut bench = Bench::new(Scope::Private);
     bench.edges[0].knows_connection = true;
     bench.edges[0].is_slow = true;
     bench.client_sends(0, ACK, 1, 1);
@@ -345,7 +370,7 @@ fn a_packet_that_was_lost_far_back_in_a_download_does_not_hold_up_the_rest() {
 
 #[test]
 fn a_reset_that_still_seeks_its_way_does_not_hold_up_a_new_connection_between_its_ports() {
-    let mut bench = Bench::new(true);
+    let mut bench = Bench::new(Scope::Private);
     bench.service_cuts(vec![segment(SERVICE, CLIENT, RESET | ACK, 1, 1, b"")], 1);
     bench.client_sends(0, SYN, FAR, 0);
     assert_eq!(bench.service_cuts(vec![segment(SERVICE, CLIENT, SYN | ACK, FAR, FAR + 1, b"")], 1), [1, 0]);
@@ -357,8 +382,8 @@ fn a_reset_that_still_seeks_its_way_does_not_hold_up_a_new_connection_between_it
 #[test]
 fn a_reset_which_nothing_would_repeat_is_tried_through_the_other_shared_gateways() {
     let reset = |ack| vec![segment(SERVICE, CLIENT, RESET | ACK, 1, ack, b"")];
-    for (are_private, tries) in [(false, 1), (true, 0)] {
-        let mut bench = Bench::new(are_private);
+    for (scope, tries) in [(Scope::Unique, 1), (Scope::Unknown, 1), (Scope::Private, 0)] {
+        let mut bench = Bench::new(scope);
         bench.client_sends(0, ACK, 1, 1);
         assert_eq!(bench.service_cuts(reset(1), 5000), [1, tries]);
         // A client whose SYN is refused asks again by itself.
@@ -370,12 +395,12 @@ fn a_reset_which_nothing_would_repeat_is_tried_through_the_other_shared_gateways
 #[test]
 fn a_gateway_holds_a_service_only_with_what_a_primary_has_said() {
     // The same group, as it was before its disks went back.
-    let mut lost = Bench::new(false);
+    let mut lost = Bench::new(Scope::Unique);
     let desired =
         Desired { generation: 2, members: (0..3).map(node).collect(), preferred_primary: Some(node(1)) };
     lost.replicas[0].handle(lost.now, Input::Desired(desired));
     lost.wait_ms(3000);
-    let mut bench = Bench::new(false);
+    let mut bench = Bench::new(Scope::Unique);
     let (own, later) = (bench.record, lost.record);
     assert!(later.committed.term > own.committed.term);
 

@@ -97,17 +97,28 @@ pub struct Sought {
     pub position: Option<Position>,
 }
 
+/// Whom a client's address means at the other gateways.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Scope {
+    /// Perhaps this client, and perhaps another machine's. No packet tells.
+    #[default]
+    Unknown,
+    /// Never this client, which is on the gateway's own machine.
+    Private,
+    /// This client, at every gateway that says so too.
+    Unique,
+}
+
 /// What a gateway knows of the packet that it sends, or of the clients that it claims.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
     waited_millis: u32,
-    /// The client is on the gateway's own machine, so its address may mean another client elsewhere.
-    pub is_private: bool,
+    pub scope: Scope,
 }
 
 impl Source {
-    pub fn new(waited: Duration, is_private: bool) -> Self {
-        Self { waited_millis: waited.as_millis().try_into().unwrap_or(u32::MAX), is_private }
+    pub fn new(waited: Duration, scope: Scope) -> Self {
+        Self { waited_millis: waited.as_millis().try_into().unwrap_or(u32::MAX), scope }
     }
 
     /// The longest that the gateway can have had the packet when it made the stamp, in whole milliseconds.
@@ -258,7 +269,7 @@ mod tests {
         let admitted = Admitted { latest: u64::MAX, recent: u32::MAX };
         let mut buffer = Vec::new();
         for body in [InboundBody::Packet(packet.clone()), InboundBody::Claim(clients.clone())] {
-            let source = Source::new(Duration::MAX, true);
+            let source = Source::new(Duration::MAX, Scope::Private);
             let message = Inbound { service, term, stamp, admitted, source, body };
             message.encode(&mut buffer);
             assert!(buffer.len() <= MAX_MESSAGE);

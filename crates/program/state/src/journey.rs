@@ -21,12 +21,12 @@ impl Journey {
     }
 }
 
-/// Where an address means one client. Machines with gateways of their own may use the same addresses, so each is one.
+/// Where an address means one client. Machines behind different gateways may use the same addresses, so each gateway is one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Realm {
-    /// The network that any shared gateway reaches.
+    /// All gateways whose clients' addresses are known to be unique.
     #[default]
     Shared,
-    /// The machine of the gateway whose name has this hash.
+    /// The gateway whose name has this hash.
     Private(u64),
 }

@@ -256,6 +256,7 @@ impl Stack {
     /// The packets of `mark`, and of every earlier one, have left. Their timers start now.
     pub fn released(&mut self, mark: Mark, now: Moment) {
         self.saved.cookies.released(mark, now);
+        self.saved.time_wait.released(mark, now);
         while let Some((held, id)) = self.held.pop_front_if(|(held, _)| *held <= mark) {
             self.drive(id, now, |stream, _| stream.release(held));
         }
@@ -264,7 +265,8 @@ impl Stack {
     /// When `advance` next has something to do.
     pub fn next_deadline(&self) -> Option<Moment> {
         let after_loading = (!self.due_internally.is_empty()).then_some(Moment(0));
-        after_loading.or(self.timers.first().map(|(deadline, _)| *deadline))
+        let timer = self.timers.first().map(|(deadline, _)| *deadline);
+        after_loading.or(timer.into_iter().chain(self.saved.time_wait.repeats_due()).min())
     }
 
     /// Runs the timers that are due.
@@ -272,6 +274,7 @@ impl Stack {
         while let Some(&(_, id)) = self.timers.first().filter(|(deadline, _)| *deadline <= now) {
             self.drive(id, now, |stream, _| stream.expire());
         }
+        self.repeat_some_resets(now);
         self.loop_back(now);
     }
 
@@ -288,9 +291,8 @@ impl Stack {
             self.saved.provenance.note_progress(id, now, connection.progress());
         }
         let ids = Vec::from_iter(connections.keys().copied());
-        for (route, reset) in self.saved.time_wait.recent_resets(self.saved.config.address, latest) {
-            self.send_reset(route, &reset);
-        }
+        self.saved.time_wait.repeat_resets(now, latest);
+        self.repeat_some_resets(now);
         for id in ids {
             self.drive(id, now, |stream, _| {
                 let idle = latest - stream.connection.last_active;
@@ -298,6 +300,13 @@ impl Stack {
                     stream.ack_within(if is_crowded { idle / IDLE_TO_DELAY } else { Duration::ZERO });
                 }
             });
+        }
+    }
+
+    fn repeat_some_resets(&mut self, now: Moment) {
+        let (own, next_cut) = (self.address(), Mark(self.last_mark.0 + 1));
+        for (route, reset) in self.saved.time_wait.take_repeats(now, own, next_cut) {
+            self.send_reset(route, &reset);
         }
     }
 

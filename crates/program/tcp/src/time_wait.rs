@@ -10,12 +10,15 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use state::{Moment, Table};
 
+use crate::Mark;
 use crate::packet::{Control, Route, Segment};
 
 const LIFETIME: Duration = Duration::from_secs(60);
 const MAX_ENTRIES: usize = 65_536;
-/// A new primary has room for about 25,000 packets whose way it must seek, and live connections need some of that.
-const MAX_REPEATED_RESETS: usize = 20_000;
+/// Nothing repeats a reset that is lost, so a new primary sends no more at once than a gateway can queue and confirm.
+const RESETS_AT_ONCE: usize = 1000;
+/// From the release of those until the next.
+const BETWEEN_RESETS: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Ended {
@@ -41,7 +44,18 @@ state::saved! {
     }
     derived {
         by_age: BTreeSet<(Moment, u64)>,
+        repeats: Repeats,
     }
+}
+
+/// The resets that a new primary has yet to send again.
+#[derive(Default)]
+struct Repeats {
+    /// The latest is last.
+    keys: Vec<u64>,
+    /// The cut that had the ones before, until it is released.
+    held: Option<Mark>,
+    due: Option<Moment>,
 }
 
 /// Only routes to the outside are remembered, and they all have the same local address.
@@ -97,15 +111,39 @@ impl TimeWait {
         key(route).is_some_and(|key| self.resets.contains_key(&key))
     }
 
-    /// Our resets of the last minute in which anything happened, latest first.
-    pub fn recent_resets(&self, own: Ipv4Addr, last_active: Moment) -> Vec<(Route, Segment<'static>)> {
+    /// Makes our resets due again: those of the last minute in which anything happened.
+    pub fn repeat_resets(&mut self, now: Moment, last_active: Moment) {
         let latest = self.by_age.last().map_or(last_active, |(at, _)| last_active.max(*at));
-        let reset = |&(_, key): &(Moment, u64)| {
+        let recent =
+            self.by_age.iter().filter(|(at, key)| latest - *at < LIFETIME && self.resets.contains_key(key));
+        let keys = Vec::from_iter(recent.map(|(_, key)| *key));
+        self.repeats = Repeats { keys, held: None, due: Some(now) };
+    }
+
+    pub fn repeats_due(&self) -> Option<Moment> {
+        self.repeats.due.filter(|_| !self.repeats.keys.is_empty())
+    }
+
+    /// The next of those, latest first, which must go with the cut of `mark`.
+    pub fn take_repeats(&mut self, now: Moment, own: Ipv4Addr, mark: Mark) -> Vec<(Route, Segment<'static>)> {
+        if self.repeats_due().is_none_or(|due| now < due) {
+            return Vec::new();
+        }
+        // A new connection between its ports takes an entry away.
+        let reset = |key| {
             let ack = self.resets.get(&key)?;
             Some((route(own, key), Segment::bare(Control::Rst, self.entries[key].next_seq, Some(*ack))))
         };
-        let recent = self.by_age.iter().rev().take_while(|(at, _)| latest - *at < LIFETIME);
-        recent.filter_map(reset).take(MAX_REPEATED_RESETS).collect()
+        let keys = std::iter::from_fn(|| self.repeats.keys.pop());
+        let resets = keys.filter_map(reset).take(RESETS_AT_ONCE).collect();
+        (self.repeats.held, self.repeats.due) = (Some(mark), None);
+        resets
+    }
+
+    pub fn released(&mut self, mark: Mark, now: Moment) {
+        if self.repeats.held.take_if(|held| *held <= mark).is_some() {
+            self.repeats.due = Some(now + BETWEEN_RESETS);
+        }
     }
 
     pub fn remove(&mut self, route: Route) {

@@ -77,7 +77,8 @@ impl World {
             (0..CLIENTS)
                 .any(|client| client_address(client) == address && (shared || home_gateway(client) == index))
         };
-        let gateway = Gateway::new(self.random.random(), is_own).with_private_clients(move |_| !shared);
+        let scope = if shared { wire::traffic::Scope::Unique } else { wire::traffic::Scope::Private };
+        let gateway = Gateway::new(self.random.random(), is_own).with_scopes(move |_| scope);
         self.edges[index].gateway = Some(gateway);
         self.edges[index].clock = Clock::boot(self.now, &mut self.random);
         self.edges[index].stopped_since = None;

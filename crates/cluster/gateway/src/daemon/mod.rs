@@ -31,6 +31,7 @@ use ipnet::Ipv4Net;
 use mio::{Poll, Token, Waker};
 use serde::{Deserialize, Serialize};
 use state::Moment;
+use wire::traffic::Scope;
 use wire::tunnel::{self, Port, ticket};
 use wire::{Credentials, Role};
 
@@ -55,6 +56,8 @@ pub struct Config {
     pub services: Ipv4Net,
     /// Clients on other machines that this gateway can deliver to. It always serves its own machine.
     pub clients: Vec<Ipv4Net>,
+    /// Whether their addresses mean the same machines at every gateway that has this set.
+    pub unique_clients: bool,
     /// How many threads forward.
     pub threads: NonZeroU8,
     /// Whether a connection's segments may pass the device as one large one.
@@ -204,8 +207,13 @@ impl Daemon {
             let is_own_client =
                 move |client| ranges.iter().any(|range| range.contains(&client)) || own.contain(client);
             let (is_local, own) = (config.clients.is_empty(), OwnAddresses::default());
-            let is_private = move |client| !services.contains(&client) && (is_local || own.contain(client));
-            let gateway = Gateway::new(rand::random(), is_own_client).with_private_clients(is_private);
+            let of_others = if config.unique_clients { Scope::Unique } else { Scope::Unknown };
+            let scope_of = move |client| match client {
+                _ if services.contains(&client) => Scope::Unique,
+                _ if is_local || own.contain(client) => Scope::Private,
+                _ => of_others,
+            };
+            let gateway = Gateway::new(rand::random(), is_own_client).with_scopes(scope_of);
             shards.push(Shard::new(index, gateway, queue, Port::new(socket)?, inbox, common.clone())?);
         }
         let handshakes = Handshakes::new(tunnel, inbox, common.clone())?;

@@ -43,7 +43,7 @@ pub(super) struct Link {
     pub gateway: GatewayId,
     pub way: Way,
     pub clock: GatewayClock,
-    /// Of the clients on its own machine.
+    /// Of the clients whose addresses may mean others elsewhere.
     pub realm: Realm,
     /// Each with the round that must be confirmed before it becomes the grant.
     stamps: VecDeque<(u64, Stamp)>,

@@ -144,13 +144,12 @@ impl Output {
             send(local, [gateway], way, None, OutboundBody::Announce { follows: local.follows });
         }
 
-        let (via, waited) =
-            (Via { link: id, is_private: message.source.is_private }, message.source.waited());
+        let (via, waited) = (Via { link: id, scope: message.source.scope }, message.source.waited());
         match message.body {
             InboundBody::Ask => link.note_ask(self.round, way),
             InboundBody::Packet(packet) => {
                 let Some(headers) = Headers::of(&packet) else { return };
-                let realm = if via.is_private { link.realm } else { Realm::Shared };
+                let realm = if via.is_unique() { Realm::Shared } else { link.realm };
                 let journey = Journey { waited, age: age.saturating_add(age::at_most(waited)), realm };
                 // What has lain in a gateway says nothing of the way to its client now.
                 if journey.is_late() && self.routes.has_other_carrier(&headers, id) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use state::Moment;
 use wire::Recent;
 use wire::packet::{Flow, Headers, Segment, TcpSeqNumber};
-use wire::traffic::Position;
+use wire::traffic::{Position, Scope};
 
 const ROUTES: usize = 1 << 16;
 /// Bare ACKs that are closer together than this are one answer.
@@ -27,8 +27,18 @@ pub(super) struct LinkId(pub usize);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Via {
     pub link: LinkId,
+    pub scope: Scope,
+}
+
+impl Via {
     /// No other gateway reaches this client.
-    pub is_private: bool,
+    pub fn is_private(self) -> bool {
+        self.scope == Scope::Private
+    }
+
+    pub fn is_unique(self) -> bool {
+        self.scope == Scope::Unique
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -76,9 +86,10 @@ pub(super) struct Opener {
 }
 
 impl Opener {
-    /// Whether it may be from the client that had the connection, and has given that up.
+    /// Whether it may be taken for the client that had the connection, and has given that up. Silence doesn't show
+    /// that: another machine's client may only be cut off.
     fn may_succeed(self, carrier: Option<Carrier>) -> bool {
-        !(self.is_second || self.via.is_private || carrier.is_some_and(|it| it.via.is_private))
+        !self.is_second && self.via.is_unique() && carrier.is_none_or(|it| it.via.is_unique())
     }
 
     fn must_wait(self, now: Moment, carrier: Option<Carrier>) -> bool {
@@ -133,7 +144,7 @@ impl Route {
             headers.tcp.filter(|it| !it.syn && !it.reset).is_some_and(|it| self.note_sent(now, it));
         // Any other reset answers a segment, which its client will send again.
         let is_abort = answered.is_none() && headers.tcp.is_some_and(|it| it.reset && it.ack.is_some());
-        Choice { link: Some(via.link), is_doubtful: (is_repeat || is_abort) && !via.is_private, too_late }
+        Choice { link: Some(via.link), is_doubtful: (is_repeat || is_abort) && !via.is_private(), too_late }
     }
 
     /// Returns whether it is a retransmission or a probe, with nothing from the client in between.
@@ -258,8 +269,8 @@ mod tests {
 
     const CLIENT: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 0, 0, 1), 40_000);
     const SERVICE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 200, 0, 1), 80);
-    const OWN: Via = Via { link: LinkId(0), is_private: true };
-    const OTHER: Via = Via { link: LinkId(1), is_private: true };
+    const OWN: Via = Via { link: LinkId(0), scope: Scope::Private };
+    const OTHER: Via = Via { link: LinkId(1), scope: Scope::Private };
 
     fn from_client(flag: char, seq: i32, ack: Option<i32>) -> Headers {
         let (start, ack, syn, reset) = (TcpSeqNumber(seq), ack.map(TcpSeqNumber), flag == 'S', flag == 'R');

@@ -17,8 +17,9 @@ use wire::traffic::{Position, Sought};
 use super::held::Released;
 use super::routes::{LinkId, Via, needs_carrier};
 
-/// Beyond this, flows that have been sought for long give way: TCP sends again what still matters.
-const MAX_BYTES: usize = 4 << 20;
+/// Beyond this, flows that have been sought for long give way: TCP sends again what still matters. It doesn't send
+/// resets again, so all 65,536 that a new primary may repeat must fit.
+const MAX_BYTES: usize = 16 << 20;
 const PACKET_OVERHEAD: usize = 128;
 /// Longer than any wait between two of TCP's tries.
 const GIVE_UP: Duration = Duration::from_secs(130);
@@ -112,9 +113,10 @@ impl Unrouted {
     }
 
     /// A gateway can reach the flow's address. Returns the packets to try through it, which go on waiting.
-    pub fn guess(&mut self, flow: Flow, Via { link, is_private }: Via) -> Vec<Released> {
+    pub fn guess(&mut self, flow: Flow, via: Via) -> Vec<Released> {
+        let link = via.link;
         let is_wanted = |it: &&mut Waiting| {
-            let may_reach = it.doubted.is_none_or(|carrier| carrier != link && !is_private);
+            let may_reach = it.doubted.is_none_or(|carrier| carrier != link && !via.is_private());
             may_reach && (it.guesses.is_empty() || (it.tries_all && !it.guesses.contains(&link)))
         };
         let Some(waiting) = self.flows.get_mut(&flow).filter(is_wanted) else { return Vec::new() };

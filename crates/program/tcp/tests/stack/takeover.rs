@@ -203,7 +203,7 @@ fn a_reset_that_may_not_have_been_released_is_sent_again() {
 }
 
 #[test]
-fn the_latest_resets_of_a_crowd_are_sent_again() {
+fn all_resets_of_a_crowd_are_sent_again() {
     const CROWD: u16 = 30_000;
     let mut script = Script::listening();
     for port in 1..=CROWD {
@@ -214,12 +214,15 @@ fn the_latest_resets_of_a_crowd_are_sent_again() {
         script.cut();
     }
     script.take_over();
-    let mut ports = Vec::new();
-    script.stack.transmit(script.now, &mut |packet| ports.push(u16::from_be_bytes([packet[22], packet[23]])));
-    assert!(ports.iter().copied().take(20_000).eq((CROWD - 19_999..=CROWD).rev()));
-    let left_out = usize::from(CROWD) - ports.len();
-    known_bug::shows(
-        "crowd-of-resets",
-        if left_out == 0 { Ok(()) } else { Err(format!("{left_out} got none")) },
-    );
+    let (began, mut ports) = (script.now, Vec::new());
+    while script.stack.wants_to_transmit() {
+        let mut note = |packet: &[u8]| ports.push(u16::from_be_bytes([packet[22], packet[23]]));
+        let mark = script.stack.transmit(script.now, &mut note);
+        assert_eq!(script.stack.next_deadline(), None, "no more pile up behind those that are held");
+        script.stack.released(mark, script.now);
+        script.now = script.stack.next_deadline().unwrap_or(script.now);
+        script.stack.advance(script.now);
+    }
+    assert!(ports.iter().copied().eq((1..=CROWD).rev()), "{} of them got one", ports.len());
+    assert!((script.now - began).as_millis() < 500);
 }
