@@ -338,6 +338,21 @@ fn another_machines_client_with_the_same_port_is_refused() {
 }
 
 #[test]
+fn a_gateway_that_asks_again_is_shown_that_the_way_works_before_any_majority() {
+    let mut bench = Bench::new(Scope::Unique);
+    // The backups hear nothing.
+    let grants = [(); 2].map(|()| {
+        bench.edge_says(0, InboundBody::Ask);
+        let answer = |action| match action {
+            Action::ToGateway { message, .. } if message.body == OutboundBody::Answer => Some(message.grant),
+            _ => None,
+        };
+        Vec::from_iter(std::iter::from_fn(|| bench.replicas[0].poll(bench.now)).filter_map(answer))
+    });
+    assert_eq!(grants, [vec![], vec![None]]);
+}
+
+#[test]
 fn a_gateway_that_is_working_through_its_queue_gets_no_copies() {
     let mut bench = Bench::new(Scope::Unique);
     bench.edges[0].is_slow = true;

@@ -192,7 +192,7 @@ impl Outbound {
 pub enum OutboundBody {
     /// Committed output, for a client.
     Packet { serial: u64, packet: Bytes },
-    /// Answers an `Ask`.
+    /// Answers an `Ask`. With no grant, it only shows that the way works, while a majority is awaited.
     Answer,
     /// Wants a `Claim` from a gateway that is what is sought for any of these.
     Locate(Vec<Sought>),

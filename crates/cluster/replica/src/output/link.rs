@@ -86,11 +86,14 @@ impl Link {
         self.leased_until = self.leased_until.max(now + stamp.lease());
     }
 
-    pub fn note_ask(&mut self, round: u64, way: Way) {
+    /// Returns whether an earlier one by that way still waits.
+    pub fn note_ask(&mut self, round: u64, way: Way) -> bool {
+        let is_repeat = self.asks.iter().any(|(_, waiting)| *waiting == way);
         // An ask that waited long for a majority is answered with the freshest stamp all the same.
-        if self.asks.iter().all(|(_, waiting)| *waiting != way) {
+        if !is_repeat {
             self.asks.push((round, way));
         }
+        is_repeat
     }
 
     /// Grants what a majority has confirmed, and returns the ways by which an answer is due.

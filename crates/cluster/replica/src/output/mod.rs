@@ -146,7 +146,12 @@ impl Output {
 
         let (via, waited) = (Via { link: id, scope: message.source.scope }, message.source.waited());
         match message.body {
-            InboundBody::Ask => link.note_ask(self.round, way),
+            InboundBody::Ask => {
+                // Or the gateway would take a slow majority for a broken way, and go round by a backup.
+                if link.note_ask(self.round, way) && way.is_none() {
+                    send(local, [gateway], None, None, OutboundBody::Answer);
+                }
+            }
             InboundBody::Packet(packet) => {
                 let Some(headers) = Headers::of(&packet) else { return };
                 let realm = if via.is_unique() { Realm::Shared } else { link.realm };
