@@ -5,11 +5,15 @@
   The server then sent few packets for its full epochs, was taken for a heavy writer, and got less still.
 - **Fix.** Each replica times its log's flushes, and tells its peers when they take 200 ms or more. The window allows for those of the second quickest disk, up to 500 ms, whatever the bottleneck.
   A service doesn't become heavy while it waits for such a disk. And a log whose small batches take 100 ms writes the large ones twice too, in place of [a second flush](bug-last-batch.md), which had doubled each commit.
+- **Three more causes, mended later.** Each flush began as the last ended, so the requests that a commit drew always just missed it, and a client's round trip was two flushes. A slow disk now rests for an eighth of a flush, up to 60 ms.
+  The primary also spaced its epochs out by up to 64 ms, so that the slow backup would not fall behind, though every commit waited for it. That is no longer done for the only backup.
+  And a service that was heavy before the disk turned slow kept its window of 1 MB, always waited, and so stayed heavy: Redis once answered nothing for 15 s. Behind a slow disk it now gets any service's window, and at once.
 - **Open.** On four crowded cores the test's longest wait was 9.0 s before, 5.9 and 6.9 s with the window alone, and 3.0 and 3.7 s with all. That is the failover, and three or four commits of up to 0.8 s for its backlog.
   Two traced runs on a busy machine waited 6.6 and 8.6 s, though the first new answer left after 1.5 s and over half of the cores were idle. Only the busiest connections fell behind:
   each moves one window in a commit, and their clients' congestion windows (BBR) stayed at about 50 segments.
-- **Test.** `open_bugs::redis_keeps_up_beside_a_lost_machine_and_a_disk_that_is_400_ms_slow`, which excuses a wait of up to 7 s; the budget's `a_disk_that_says_how_slow_it_is_gets_the_whole_window`; and the image's `store::a_slow_disk_gets_a_large_batch_twice_and_not_a_second_flush`.
-- **Cost.** A new frame on links, and twice the bytes for a slow disk. A real heavy writer that starts behind such a disk isn't made to give way until the disk recovers, and its output may be held for up to 1.6 s.
+- **Test.** `open_bugs::redis_keeps_up_beside_a_lost_machine_and_a_disk_that_is_400_ms_slow`, which excuses a wait of up to 7 s; the budget's `a_disk_that_says_how_slow_it_is_*` and `the_window_opens_at_once_*`;
+  the image's `store::a_slow_disk_*`; and `replica`'s `epochs_are_not_spaced_out_for_the_only_backup`.
+- **Cost.** A new frame on links, twice the bytes for a slow disk, and an eighth more time for its flushes. A real heavy writer behind such a disk isn't made to give way until the disk recovers, and its output may be held for up to 1.6 s.
 - **Tried in vain.** Raising the aim's limit alone gave 2.8 and 13.2 s. Holding the window open whenever commits are slow works, but lets a heavy writer queue 8 MB on a thin path.
   Letting a [receive buffer](growing-buffers.md) grow by what is read in a measured hold, and not in 250 ms, gave 6.1 and 4.8 s in those runs and 3.9 s in the test, with the clients' windows as before.
   One of the tests in `lagging` also waited 3.9 s with it, in one run of five, so it was left out.

@@ -83,7 +83,7 @@ The earlier campaign's 3 to 9 s with small heaps, and its relaying gateway (seed
 
 ## Where the seconds go in the two tests nearest their limit
 
-Four cores for each run, with the clusters' folders on a disk that builds and other clusters kept busy. The times are from the nodes' logs, a capture at the clients (five runs), and a trace of cuts (three). **Nothing was changed.**
+Four cores for each run, with the clusters' folders on a disk that builds and other clusters kept busy. The times are from the nodes' logs, a capture at the clients (five runs), and a trace of cuts (three). This was before [a late vote](bug-late-vote.md) and [the far copy](bug-far-backup-that-copies.md) were made quicker.
 
 **`lagging::*_beside_a_slow_disk_*::full_size`** waited 2.0 to 2.1 s in five runs, and **failed three, with 3.0, 3.3 and 3.8 s.**
 

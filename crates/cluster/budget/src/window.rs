@@ -31,6 +31,7 @@ pub(crate) struct Window {
     in_flight: u64,
     /// Until the first commit, the size is a guess.
     adjusted_at: Option<Moment>,
+    has_slow_disk: bool,
     /// The most bytes a second that a commit has shown since then. A slow disk commits many epochs at once, and
     /// only the last of them shows what it can take.
     best_rate: f64,
@@ -48,6 +49,7 @@ impl Window {
             flights: VecDeque::new(),
             in_flight: 0,
             adjusted_at: None,
+            has_slow_disk: false,
             best_rate: 0.0,
             unloaded: (now, Duration::ZERO),
             density: 1.0,
@@ -60,8 +62,13 @@ impl Window {
     }
 
     pub fn note_path(&mut self, path: Path) {
+        let first = first_size(path.round_trip + wait_for_disks(path), path);
+        let had_slow_disk = std::mem::replace(&mut self.has_slow_disk, !path.slow_flush.is_zero());
         if self.adjusted_at.is_none() {
-            self.size = first_size(path.round_trip + wait_for_disks(path), path);
+            self.size = first;
+        } else if self.has_slow_disk && !had_slow_disk && bottleneck(path) == Bottleneck::Backups {
+            // Each step would now take two flushes.
+            self.size = self.size.max(first);
         }
     }
 
@@ -128,7 +135,7 @@ impl Window {
             false => (best_rate, self.size / 16 * 15),
         };
         let fitting = (rate * aim.as_secs_f64()) as u64;
-        let (smallest, largest) = match path.bottleneck {
+        let (smallest, largest) = match bottleneck(path) {
             Bottleneck::Link => (SMALLEST, LARGEST),
             Bottleneck::Backups => (USUAL, LARGEST),
             Bottleneck::Neighbours => (SMALLEST, USUAL),
@@ -149,6 +156,15 @@ impl Window {
     }
 }
 
+/// A heavy service's window is meant for commits of a few ms. Behind a slow disk it would all but stop the program,
+/// which could then never show that it is light again.
+fn bottleneck(path: Path) -> Bottleneck {
+    match path.bottleneck {
+        Bottleneck::Neighbours if !path.slow_flush.is_zero() => Bottleneck::Backups,
+        other => other,
+    }
+}
+
 /// An epoch waits for the rest of the flush that is under way, and then for its own.
 fn wait_for_disks(path: Path) -> Duration {
     path.slow_flush.min(SLOWEST_FLUSH) * 3 / 2
@@ -157,7 +173,7 @@ fn wait_for_disks(path: Path) -> Duration {
 /// A new primary begins with its clients' backlog, and can't wait for the window to open step by step. So a path on
 /// which any commit takes `least` is at first taken to carry as much in a second as a short one.
 fn first_size(least: Duration, path: Path) -> u64 {
-    let least = if path.bottleneck == Bottleneck::Backups { least } else { Duration::ZERO };
+    let least = if bottleneck(path) == Bottleneck::Backups { least } else { Duration::ZERO };
     LARGEST.min(USUAL + (USUAL as f64 * least.div_duration_f64(COMMIT_TIME)) as u64)
 }
 
@@ -278,6 +294,20 @@ mod tests {
             while window.commit_next(now, flushed, path).is_some() {}
         }
         assert_eq!(window.size, LARGEST);
+    }
+
+    #[test]
+    fn the_window_opens_at_once_when_commits_begin_to_need_a_slow_disk_though_the_service_was_heavy() {
+        let (mut pipe, heavy) = (Pipe::new(), Path { bottleneck: Bottleneck::Neighbours, ..NEAR });
+        pipe.run(100e6, MS, heavy);
+        assert_eq!(pipe.window.size, USUAL);
+        let slow = Path { slow_flush: 400 * MS, ..heavy };
+        pipe.window.note_path(slow);
+        assert_eq!(pipe.window.size, LARGEST);
+        let (_, achieved) = pipe.run(100e6, 600 * MS, slow);
+        assert!(achieved > 10e6, "{achieved}");
+        pipe.run(100e6, MS, heavy);
+        assert_eq!(pipe.window.size, USUAL);
     }
 
     #[test]

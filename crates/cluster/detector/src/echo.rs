@@ -12,6 +12,9 @@ use crate::settings::heartbeats::{INTERVAL, SLOW_EVERY};
 use crate::settings::link::{LATE, LONGEST_HOLD};
 use crate::settings::timeout;
 
+/// The time between slow heartbeats, and two ticks for the echo.
+const OVERDUE: Duration = INTERVAL.saturating_mul(SLOW_EVERY + 2);
+
 /// In microseconds, by the sender's clock.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Stamp {
@@ -63,9 +66,13 @@ impl Echoes {
         (sent < arrived + LATE).then(|| Transit { sent: sent.min(arrived), arrived })
     }
 
-    /// Whether the other node is heard, and has heard nothing from this one for longer than it may be silent.
-    /// This one's heartbeats may be the slow kind, and one of them may be lost besides.
+    /// Whether the other node is heard, and even the slow kind of heartbeat should have drawn a new echo by now.
+    pub fn is_overdue(&self, awake: Moment) -> bool {
+        self.is_heard && self.unanswered + (awake - self.counted_until) >= OVERDUE
+    }
+
+    /// Whether it has then heard nothing from this one for longer than it may be silent.
     pub fn is_deaf(&self, allowed_silence: Duration) -> bool {
-        self.unanswered > timeout::LONGEST.min(allowed_silence + 2 * INTERVAL * SLOW_EVERY)
+        self.unanswered > timeout::LONGEST.min(OVERDUE + allowed_silence)
     }
 }

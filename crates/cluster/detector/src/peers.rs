@@ -107,7 +107,9 @@ impl Peers {
 
     /// Whether a link should carry a heartbeat at every tick, so that its trouble, or the end of it, shows soon.
     pub fn has_doubts_about(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| !link.quality().is_good())
+        self.links
+            .get(&node)
+            .is_some_and(|link| !link.quality().is_good() || link.echoes.is_overdue(self.awake))
     }
 
     /// Some node, perhaps this one, is sending all that it can. Heartbeats that are lost or late meanwhile may

@@ -139,6 +139,23 @@ fn a_deaf_primary_is_suspected_sooner_than_a_deaf_backup() {
 }
 
 #[test]
+fn a_primary_that_stays_deaf_is_suspected_within_600_ms_and_one_that_is_deaf_for_120_never() {
+    for (phase, is_lasting) in (0..5).flat_map(|phase| [(phase, true), (phase, false)]) {
+        let mut nodes = Nodes::new([1.0; 3]);
+        nodes.suspicions_within(40 * phase);
+        let whole = nodes.delays;
+        (0..3).for_each(|from| nodes.delays[from][0] = None);
+        assert_eq!(nodes.suspicions_within(120), []);
+        if is_lasting {
+            assert_eq!(nodes.suspicions_within(480), [1, 2].map(|observer| (observer, node(0), Cause::Deaf)));
+        } else {
+            nodes.delays = whole;
+            assert_eq!(nodes.suspicions_within(3000), []);
+        }
+    }
+}
+
+#[test]
 fn the_first_heartbeat_after_a_partition_ends_the_suspicion() {
     let mut nodes = Nodes::new([1.0; 3]);
     let whole = std::mem::take(&mut nodes.delays);

@@ -31,6 +31,8 @@ pub(crate) struct Following {
     pub ack_due: bool,
     acknowledged: u64,
     applies_at: Moment,
+    /// Entries that came during a copy, and the position before them. They may be just what follows it.
+    early: Option<(Position, Vec<Entry>)>,
 }
 
 impl Following {
@@ -49,6 +51,16 @@ impl Following {
             ack_due: false,
             acknowledged: 0,
             applies_at: Moment(0),
+            early: None,
+        }
+    }
+
+    /// Keeps one unbroken run of entries, of up to about `most` bytes.
+    fn keep_early(&mut self, previous: Position, entries: Vec<Entry>, most: u64) {
+        let (before, kept) = self.early.get_or_insert((previous, Vec::new()));
+        let bytes: usize = kept.iter().map(|entry| entry.bytes.len()).sum();
+        if kept.last().map_or(*before, Entry::position) == previous && (bytes as u64) < most {
+            kept.extend(entries);
         }
     }
 
@@ -143,21 +155,14 @@ impl Replica {
         previous: Position,
         entries: Vec<Entry>,
     ) {
-        let (is_check, end) = (entries.is_empty(), previous.index + entries.len() as u64);
+        let is_check = entries.is_empty();
         if self.on_leader_state(now, from, leader_state).is_none() {
             return;
         }
-        if self.local.image_state() == ImageState::Whole && self.contradicts_commit(previous, &entries) {
-            (self.local.forked, self.following) = (true, None);
-            return;
-        }
-        let takes_entries = self.local.image_state() == ImageState::Whole && !self.local.is_overfull();
-        let outcome = takes_entries.then(|| self.append(previous, entries));
+        let outcome = self.offer_entries(previous, entries);
         let Some(following) = &mut self.following else { return };
-        match outcome {
-            Some(Ok(())) => following.matched = following.matched.max(end),
-            Some(Err(Gap)) => following.gap = following.gap.max(Some(attempt)),
-            None => {}
+        if let Some(Err(Gap)) = outcome {
+            following.gap = following.gap.max(Some(attempt));
         }
         // New entries are acknowledged when they are stored, and not before as well.
         following.ack_due |= is_check || !matches!(outcome, Some(Ok(())));
@@ -170,6 +175,35 @@ impl Replica {
         {
             following.applies_at = now + batches::LONGEST;
             self.commit_matched(leader_state.committed);
+        }
+    }
+
+    /// `None` if the log takes no entries just now.
+    fn offer_entries(&mut self, previous: Position, entries: Vec<Entry>) -> Option<Result<(), Gap>> {
+        match self.local.image_state() {
+            ImageState::Copying if !entries.is_empty() => {
+                self.following.as_mut()?.keep_early(previous, entries, self.local.config.limits.window);
+                None
+            }
+            ImageState::Whole if self.contradicts_commit(previous, &entries) => {
+                (self.local.forked, self.following) = (true, None);
+                None
+            }
+            ImageState::Whole if !self.local.is_overfull() => {
+                let end = previous.index + entries.len() as u64;
+                let outcome = self.append(previous, entries);
+                let following = self.following.as_mut()?;
+                following.matched = following.matched.max(if outcome.is_ok() { end } else { 0 });
+                Some(outcome)
+            }
+            _ => None,
+        }
+    }
+
+    /// After a copy. A new primary has sent the end of its log unasked, and to ask again would take a round trip.
+    pub(crate) fn take_early_entries(&mut self) {
+        if let Some((previous, entries)) = self.following.as_mut().and_then(|it| it.early.take()) {
+            self.offer_entries(previous, entries);
         }
     }
 

@@ -99,6 +99,7 @@ impl Replica {
         if !self.local.is_foreign() {
             self.note_matched(position.index);
         }
+        self.take_early_entries();
     }
 
     pub(crate) fn on_copy_failed(&mut self) {

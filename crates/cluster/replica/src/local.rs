@@ -331,7 +331,15 @@ impl Local {
         self.disk.write(now, meta, self.consensus.log(), image, &mut self.actions);
         self.cannot_save = !self.is_vote_saved() && self.disk.is_stuck(now, OVERDUE);
         if self.is_vote_saved() {
-            self.actions.append(&mut self.waiting_for_disk);
+            for mut action in self.waiting_for_disk.drain(..) {
+                // The receiver counts them from the message's arrival, and they have run on while it waited.
+                if let Action::Send { message, .. } = &mut action
+                    && let Body::Vote { leases, .. } | Body::Rallied { leases, .. } = &mut message.body
+                {
+                    *leases = self.leases_until - now;
+                }
+                self.actions.push_back(action);
+            }
         }
     }
 

@@ -391,3 +391,27 @@ fn a_group_of_the_first_release_is_not_held_by_a_gateways_bare_word() {
     while primary.poll(now).is_some() {}
     known_bug::shows("false-witness", primary.status().holding.map_or(Ok(()), |it| Err(format!("{it:?}"))));
 }
+
+#[test]
+fn the_time_that_a_vote_waits_for_its_disk_counts_against_the_leases_that_it_names() {
+    let mut group = Group::of_three();
+    let (asked, voter) = (group.now, group.replicas[1].as_mut().unwrap());
+    voter.local.note_leases(asked, Duration::from_millis(1000));
+    let body =
+        Body::RequestVote { pre_vote: false, term: Term(voter.status().term.0 + 1), last: voter.last() };
+    let message = Message { from: ReplicaId::new(99), to: None, body };
+    voter.handle(asked, Input::Peer { from: node(2), message });
+    let sync = std::iter::from_fn(|| voter.poll(asked))
+        .filter_map(|action| if let Action::Sync(id) = action { Some(id) } else { None })
+        .last();
+
+    let saved = asked + Duration::from_millis(700);
+    voter.handle(saved, Input::Synced(sync.unwrap()));
+    let leases = std::iter::from_fn(|| voter.poll(saved)).find_map(|action| match action {
+        Action::Send { message: Message { body: Body::Vote { granted: true, leases, .. }, .. }, .. } => {
+            Some(leases)
+        }
+        _ => None,
+    });
+    assert_eq!(leases, Some(Duration::from_millis(300)));
+}

@@ -305,6 +305,37 @@ fn a_backup_that_copies_again_and_again_stops_being_reported_as_making_progress(
 }
 
 #[test]
+fn a_copy_that_a_new_primary_waits_for_is_followed_by_its_entries_without_asking() {
+    let (mut group, round_trip) = (Group::new(Durability::Disk), Duration::from_millis(200));
+    (group.slow_copies, group.cut_off[2]) = (true, true);
+    (0..16_000).for_each(|_| _ = group.propose(false));
+    (group.lateness[2], group.cut_off[2]) = (round_trip, false);
+    group.wait(Duration::from_secs(2));
+    assert_eq!(group.copied_from, [node(1)]);
+    let mark = group.replicas[1].mark().unwrap();
+
+    group.cut_off[0] = true;
+    (1..3).for_each(|index| group.replicas[index].handle(group.now, Input::Suspected(node(0))));
+    group.wait(Duration::from_secs(2));
+    group.replicas[2].handle(group.now, Input::Copied(mark));
+    group.wait(round_trip);
+    assert_eq!(group.replicas[1].status().role, Role::Primary);
+}
+
+#[test]
+fn epochs_are_not_spaced_out_for_the_only_backup() {
+    let mut group = Group::new(Durability::Disk);
+    (group.cut_off[2], group.slow_disks[1].per_sync) = (true, Duration::from_millis(700));
+    group.replicas[0].handle(group.now, Input::Suspected(node(2)));
+    for _ in 0..100 {
+        let epoch = Epoch { payload: vec![7], synced: false, is_reported: false, output: Vec::new() };
+        group.replicas[0].propose(epoch);
+        group.wait(Duration::from_millis(50));
+        assert_eq!(group.replicas[0].epoch_spacing(), Duration::ZERO);
+    }
+}
+
+#[test]
 fn a_far_backup_that_is_silent_for_two_seconds_needs_no_copy() {
     let mut group = Group::new(Durability::Disk);
     (group.lateness[2], group.cut_off[2]) = (Duration::from_millis(200), true);

@@ -39,15 +39,25 @@ impl Scene {
     fn strike(&self, fault: &str, machine: Machine) {
         self.cluster.ok(&format!("dev fault {fault} {machine}"));
     }
+
+    /// Pauses the first backup for this many seconds of flow, and on a slow machine for as much longer as it takes
+    /// for the log to leave it behind. What was on its way to it doesn't count.
+    fn leave_behind(&self, size: Size, seconds: u64) {
+        let ([late, other], limits) = (self.backups, replica::Limits::default());
+        self.strike("pause", late);
+        let before = self.cluster.bytes_received(other);
+        self.cluster.await_state("service", State::Degraded);
+        size.await_flow(&self.load, seconds);
+        let enough = (limits.log + limits.window) / 8 * 9;
+        await_value(|| self.cluster.bytes_received(other) - before, |fed| *fed > enough);
+    }
 }
 
 /// Its disk is so slow that saving the whole image would take 5 s.
 fn a_backup_that_must_copy_saves_only_what_it_missed(size: Size) {
     let scene = Scene::new(size, 400 << 20);
     let late = scene.backups[0];
-    scene.strike("pause", late);
-    scene.cluster.await_state("service", State::Degraded);
-    size.await_flow(&scene.load, 10);
+    scene.leave_behind(size, 10);
     scene.cluster.lab.set_disk_fault(late, Some(DiskFault::Slow(50))).unwrap();
     scene.strike("kill", scene.primary);
     scene.strike("resume", late);
@@ -60,9 +70,7 @@ at_both_sizes!(a_backup_that_must_copy_saves_only_what_it_missed);
 fn a_primary_that_goes_deaf_while_a_backup_copies_from_it_is_replaced_in_time(size: Size) {
     let scene = Scene::new(size, 64 << 20);
     let (cluster, [late, other]) = (&scene.cluster, scene.backups);
-    scene.strike("pause", late);
-    cluster.await_state("service", State::Degraded);
-    size.await_flow(&scene.load, 4);
+    scene.leave_behind(size, 4);
     // The other backup refuses it a copy, so it turns to the primary, which leaves it waiting.
     for (machine, verdict) in [(other, "reject with tcp reset"), (scene.primary, "drop")] {
         let rule = format!("ip saddr {} tcp dport 7400 {verdict};", late.address());
@@ -113,9 +121,7 @@ at_both_sizes!(a_backup_whose_packets_turn_200_ms_late_stays_fit_for_a_failover)
 fn die_as_a_copy_begins<T>(size: Size, delay_ms: u32, judge: fn(Load) -> T) -> T {
     let scene = Scene::new(size, 200 << 20);
     let (cluster, [late, other]) = (&scene.cluster, scene.backups);
-    scene.strike("pause", late);
-    cluster.await_state("service", State::Degraded);
-    size.await_flow(&scene.load, 4);
+    scene.leave_behind(size, 4);
     let lag = Lag { delay_ms, jitter_ms: 0, duplicate_percent: 0 };
     let _lagging = cluster.lab.lag(late, &[scene.primary, other], lag).unwrap();
     scene.strike("resume", late);

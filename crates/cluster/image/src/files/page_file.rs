@@ -69,6 +69,8 @@ pub(super) struct State {
     next_serial: u64,
     /// Blocks with lower serial numbers are written, however young.
     pub wanted: u64,
+    /// Whether the log is waiting for those.
+    pub is_awaited: bool,
     pub space: Space,
     pub to_verify: Vec<Weak<Block>>,
     pub garbage: Vec<Box<dyn Send>>,
@@ -182,10 +184,10 @@ impl PageFile {
     }
 
     /// Writes every block that there is now. Says whether it did, and didn't give up.
-    pub fn write_all(self: &Arc<Self>, gives_up: impl Fn() -> bool) -> Result<bool, Error> {
+    pub fn write_all(self: &Arc<Self>, is_awaited: bool, gives_up: impl Fn() -> bool) -> Result<bool, Error> {
         let mut state = self.state();
         let wanted = state.next_serial;
-        state.wanted = wanted;
+        (state.wanted, state.is_awaited) = (wanted, is_awaited);
         self.start_work(&mut state);
         drop(state);
         self.await_state(|state| state.dirty.range(..wanted).next().is_none(), gives_up)

@@ -17,6 +17,7 @@ use crate::{PAGE, Page, ZERO_PAGE};
 /// The most that the log's flush finds ahead of it, unless blocks come faster than that takes them.
 const BATCH: usize = 256;
 const HURRIED_BATCH: usize = 1024;
+const AWAITED_BATCH: usize = 4096;
 
 enum Work {
     Write(Vec<Outgoing>),
@@ -33,9 +34,12 @@ struct Outgoing {
 }
 
 impl State {
+    fn has_wanted(&self) -> bool {
+        self.dirty.first_key_value().is_some_and(|(serial, _)| *serial < self.wanted)
+    }
+
     fn must_write(&self) -> bool {
-        let is_wanted = self.dirty.first_key_value().is_some_and(|(serial, _)| *serial < self.wanted);
-        is_wanted || self.dirty.len() as u64 > CACHED
+        self.has_wanted() || self.dirty.len() as u64 > CACHED
     }
 
     fn has_work(&self) -> bool {
@@ -48,7 +52,11 @@ impl State {
         } else if !may_use_disk || self.phase != Phase::Open {
             None
         } else if self.must_write() {
-            let count = if self.dirty.len() as u64 > (CACHED + BACKLOG) / 2 { HURRIED_BATCH } else { BATCH };
+            let count = match self.dirty.len() as u64 {
+                _ if self.is_awaited && self.has_wanted() => AWAITED_BATCH,
+                dirty if dirty > (CACHED + BACKLOG) / 2 => HURRIED_BATCH,
+                _ => BATCH,
+            };
             let oldest = self.dirty.iter().take(count).map(|(&serial, (block, bytes))| Outgoing {
                 serial,
                 block: Weak::clone(block),

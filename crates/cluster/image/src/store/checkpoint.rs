@@ -22,6 +22,8 @@ const HEADER: Envelope<0> = Envelope(b'C');
 const GENTLE_STEP: usize = 256 << 10;
 const PAUSE: Duration = Duration::from_millis(10);
 const HURRIED_STEP: usize = 4 << 20;
+/// On a busy disk each flush waits for others' writes, so the fewer the better.
+const AWAITED_STEP: usize = 16 << 20;
 /// A smaller checkpoint gains too little from being written over an old one to pay for keeping that.
 const WORTH_A_SPARE: u64 = 16 << 20;
 /// A restart can't wait for gigabytes to be read. Pages of files beyond these are checked as they are used.
@@ -42,6 +44,8 @@ pub enum Pace {
     Wait,
     Gentle,
     Hurried,
+    /// The log can't go on until it is written, and a failover may be waiting for that.
+    Awaited,
     Abandon,
 }
 
@@ -53,7 +57,8 @@ pub fn write(
     pace: impl Fn(u64) -> Pace,
 ) -> io::Result<Option<u64>> {
     let files = export.refer_to(&disk.pages).map_err(io::Error::other)?;
-    if !disk.pages.write_all(|| pace(0) == Pace::Abandon).map_err(io::Error::other)? {
+    let is_awaited = pace(0) == Pace::Awaited;
+    if !disk.pages.write_all(is_awaited, || pace(0) == Pace::Abandon).map_err(io::Error::other)? {
         return Ok(None);
     }
     let file = disk.retries.until_done(|| disk.create(SPARE))?;
@@ -67,7 +72,8 @@ pub fn write(
                 Pace::Wait => std::thread::sleep(PAUSE),
                 Pace::Gentle => gently(|| out.flush(GENTLE_STEP))?,
                 Pace::Hurried if out.waiting.len() >= HURRIED_STEP => out.flush(HURRIED_STEP)?,
-                Pace::Hurried => break,
+                Pace::Awaited if out.waiting.len() >= AWAITED_STEP => out.flush(AWAITED_STEP)?,
+                Pace::Hurried | Pace::Awaited => break,
                 Pace::Abandon => return Ok(None),
             }
         }

@@ -209,6 +209,11 @@ impl Log {
         self.is_exposed
     }
 
+    /// What any flush takes, if the disk is slow for its flushes.
+    pub fn slow_flush(&self) -> Option<Duration> {
+        Some(self.latency).filter(|latency| *latency >= SLOW_FLUSH)
+    }
+
     /// Whether records of about this size fit the segment that is being written, with their double.
     pub fn has_room(&self, bytes: u64) -> bool {
         self.fits(2 * Salt::room(bytes as usize) as u64)

@@ -33,6 +33,10 @@ const GENTLE_FOR: Duration = Duration::from_secs(15);
 const SMALL_BATCH: u64 = 256 << 10;
 const QUICK: Duration = Duration::from_millis(10);
 const TRUSTED_AFTER: u32 = 16;
+/// Each commit draws the next requests, which would just miss a flush that began at once, and so wait for two.
+/// So a slow disk rests between flushes, for one part in this many of their time.
+const REST: u32 = 8;
+const LONGEST_REST: Duration = Duration::from_millis(60);
 
 pub enum Job {
     Write(Vec<Record>, Option<Ticket>),
@@ -101,9 +105,13 @@ impl Writer {
         let lock = || shared.lock().expect("writing doesn't panic");
         while let Ok(first) = queue.recv() {
             let mut writer = lock();
+            let batch = writer.log.next_batch();
             let served = writer.serve(std::iter::once(first).chain(queue.try_iter()), wake);
             if served.map_err(|error| writer.fail(error)) != Ok(ControlFlow::Continue(())) {
                 break;
+            }
+            if let Some(flush) = writer.log.slow_flush().filter(|_| writer.log.next_batch() > batch) {
+                std::thread::sleep(LONGEST_REST.min(flush / REST));
             }
         }
         wake();
@@ -307,7 +315,7 @@ impl Writer {
         let (progress, began) = (Arc::clone(&self.progress), Instant::now());
         let is_gentle =
             move || progress.installs_gently.load(Ordering::Relaxed) && began.elapsed() < GENTLE_FOR;
-        let pace = move |_| if is_gentle() { Pace::Gentle } else { Pace::Hurried };
+        let pace = move |_| if is_gentle() { Pace::Gentle } else { Pace::Awaited };
         let size = self.plan_checkpoint(mark, export, first_batch, pace)()?;
         self.adopt_checkpoint(size, first_batch)
     }

@@ -511,6 +511,30 @@ fn the_sync_of_a_large_entry_does_not_wait_for_the_flush_after_its_own() {
     assert_eq!(durable, ticket);
 }
 
+#[test]
+fn a_slow_disk_rests_between_flushes_so_that_what_a_commit_draws_is_in_the_next() {
+    let (folder, (begin, begun), (end, ends)) = (TempDir::new().unwrap(), mpsc::channel(), mpsc::channel());
+    let ends = Arc::new(Mutex::new(ends));
+    let device = move || Box::new(Gated(begin.clone(), ends.clone(), DirectWrites::default())) as _;
+    let options = Options { device: Some(Arc::new(device)), ..Options::default() };
+    let (mut store, _) = Store::open(folder.path(), options, |_| None, || {}).unwrap();
+    let mut save = |index| {
+        store.append(Entry { index, term: 1, bytes: vec![7; 2000].into() });
+        store.sync();
+    };
+
+    save(1);
+    begun.recv().unwrap();
+    save(2);
+    std::thread::sleep(Duration::from_millis(400));
+    let ended = Instant::now();
+    end.send(()).unwrap();
+    begun.recv().unwrap();
+    let rest = ended.elapsed();
+    drop(end);
+    assert!(rest >= Duration::from_millis(50), "{rest:?}");
+}
+
 /// The folder's files, each with the offsets at which some bytes are in it.
 fn places_of(machine: &Machine, wanted: &[u8]) -> Vec<(PathBuf, u64)> {
     let places = |file: PathBuf| {

@@ -198,6 +198,7 @@ impl Peers {
     ) {
         let Step::Request(request) = step else { return self.copies.hear_far(from, id, &step, frame) };
         let Ok(transfer) = Transfer::new(&self.links, from, id) else { return };
+        self.links.hurry(from);
         let mark = replica.mark().context("this image is not fit to copy");
         if let Err(error) = mark.and_then(|mark| self.copies.serve_far(transfer, request, image, mark)) {
             tracing::info!("refused a copy: {error}");

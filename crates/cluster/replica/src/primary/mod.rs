@@ -88,9 +88,11 @@ impl Primary {
             && uncommitted + self.output.held_bytes() < local.config.limits.uncommitted
     }
 
+    /// The only backup can't fall behind, since every commit waits for it.
     pub fn epoch_spacing(&self, local: &Local) -> Duration {
-        let wanted =
-            self.feeds.iter().filter(|feed| !feed.lag.interval().is_zero() && local.wants(feed.node));
+        let is_alone = |feed: &Feed| reachable(&self.feeds).all(|node| node == feed.node);
+        let lagging = self.feeds.iter().filter(|feed| !feed.lag.interval().is_zero());
+        let wanted = lagging.filter(|feed| local.wants(feed.node) && !is_alone(feed));
         wanted.map(|feed| feed.lag.interval()).max().unwrap_or_default()
     }
 

@@ -13,6 +13,8 @@ use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 
 const FIRST_WINDOW: u64 = 1 << 20;
+/// For a transfer that clients may be waiting for. Growing to this would take five round trips.
+const HURRIED_WINDOW: u64 = 8 << 20;
 const SMALLEST_WINDOW: u64 = 128 << 10;
 const LARGEST_WINDOW: u64 = 16 << 20;
 const AFTER_LOSS: f64 = 0.7;
@@ -67,6 +69,13 @@ impl State {
         }
         *this = round_trip.min(*this);
         self.has_queue = round_trip > (*last).min(*this).mul_f64(QUEUED);
+    }
+
+    /// Opens the window, unless the path has ever been found full.
+    pub fn hurry(&mut self) {
+        if self.lost_at.is_none() {
+            self.window = self.window.max(HURRIED_WINDOW);
+        }
     }
 
     /// Whether the path loses so much by itself that nearly every large frame must wait for a repair.

@@ -185,6 +185,11 @@ impl Link {
         self.congestion.state().is_lossy()
     }
 
+    /// Much is about to be sent, and it can't wait for the window to open step by step.
+    pub fn hurry(&mut self) {
+        self.congestion.state().hurry();
+    }
+
     /// Since when the peer has owed an acknowledgement, and given none.
     pub fn silent_since(&self) -> Option<Instant> {
         self.congestion.state().owed_since

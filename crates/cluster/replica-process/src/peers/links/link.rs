@@ -103,6 +103,10 @@ impl Link {
         self.turn_at.into_iter().chain(self.quic.deadline()).min()
     }
 
+    pub fn hurry(&mut self) {
+        self.quic.hurry();
+    }
+
     /// Compresses a message, if that pays.
     pub fn pack(&mut self, parts: &[Bytes]) -> Option<Bytes> {
         self.contended_until.and_then(|_| self.packer.pack(parts))

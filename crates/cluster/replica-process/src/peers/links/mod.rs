@@ -173,6 +173,11 @@ impl Links {
         }
     }
 
+    /// See [`quic::Link::hurry`].
+    pub fn hurry(&mut self, to: NodeId) {
+        self.peers.get_mut(&to).and_then(|peer| peer.link.as_mut()).into_iter().for_each(Link::hurry);
+    }
+
     pub fn send_to_all(&mut self, header: Header) {
         self.peers.values_mut().for_each(|peer| peer.send(Lane::Urgent, vec![header.encode()]));
     }
