@@ -233,7 +233,11 @@ TEST(signals_are_queued_up_to_the_limit) {
     CHECK_EQ(kill(getpid(), SIGRTMIN), 0);
     CHECK_EQ(take_all(SIGRTMIN), 1);
     CHECK_EQ(setrlimit(RLIMIT_SIGPENDING, &(struct rlimit){2000, 2000}), 0);
-    for (int i = 0; i < 1100; i++) CHECK_EQ(sigqueue(getpid(), SIGRTMIN, (union sigval){i}), 0);
+    /* `sigqueue` would ask for these ids each time, and every call may cost a restore. */
+    siginfo_t info = {.si_signo = SIGRTMIN, .si_code = SI_QUEUE};
+    info.si_pid = getpid(), info.si_uid = getuid();
+    for (info.si_int = 0; info.si_int < 1100; info.si_int++)
+        CHECK_EQ(syscall(SYS_rt_sigqueueinfo, info.si_pid, SIGRTMIN, &info), 0);
 }
 
 TEST(a_timers_signal_is_kept_beside_a_pending_one) {

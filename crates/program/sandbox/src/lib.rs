@@ -103,6 +103,7 @@ pub struct Sandbox {
     exit_status: Option<ExitStatus>,
     unsupported: Vec<String>,
     warnings: u32,
+    page_ins: u64,
     scrub: scrub::Scrub,
 }
 
@@ -167,6 +168,11 @@ impl Sandbox {
     pub fn memory_bytes(&self) -> u64 {
         let objects = self.memory.platform.status().from_kernel.object_bytes.load(Relaxed);
         self.memory.image.touched_bytes() + objects.min(self.most_memory)
+    }
+
+    /// How often the program has had to wait for us to map memory, since it was started or restored.
+    pub fn page_ins(&self) -> u64 {
+        self.page_ins
     }
 
     /// As of the kernel's last save.

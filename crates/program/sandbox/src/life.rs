@@ -236,6 +236,7 @@ impl Sandbox {
             exit_status: None,
             unsupported: Vec::new(),
             warnings: 0,
+            page_ins: 0,
             scrub: Default::default(),
         };
         sandbox.unless_failed(|sandbox| {

@@ -123,6 +123,7 @@ impl Sandbox {
 
             Message::PageIn(fault) => {
                 self.require_own(fault.mapping.backing)?;
+                self.page_ins += 1;
                 self.answer = encode(&self.memory.page_in(&fault, &mut self.base)?);
             }
             Message::Unmap(space, range, writes) => {

@@ -3,6 +3,7 @@
 //! It is a primary with no backups, so output waits for no epoch.
 
 mod chain;
+mod life;
 mod outside;
 
 use std::net::Ipv4Addr;
@@ -18,19 +19,20 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use self::chain::Chain;
+use self::life::Life;
 use self::outside::{MTU, Outside};
 use crate::program::ProgramOptions;
 
 /// How long output may wait for the program to go idle.
 const LONGEST_HOLD: Duration = Duration::from_millis(1);
-/// A restored program first has to fault its memory in, and must get further than that.
-const SHORTEST_LIFE: Duration = Duration::from_millis(2);
 /// Pages count against the memory limit once they are in the image, so they go there at least this often.
 const DIRTY_MARK: u64 = 32 << 20;
 
 #[derive(clap::Args, Debug)]
 pub struct Arguments {
     /// Destroy the program this often, and go on from a snapshot; `call` does so at every system call
+    ///
+    /// A program that is still faulting its memory in is given the time to get somewhere.
     #[arg(long, value_name = "DURATION")]
     restore_every: Option<Restores>,
     /// Make a TUN device, through which this network namespace reaches the program
@@ -95,14 +97,14 @@ fn serve(
 ) -> Result<Option<ExitStatus>> {
     sandbox.set_dirty_mark(DIRTY_MARK);
     let interval = if let Some(Restores::Every(interval)) = restores { Some(interval) } else { None };
-    let restore_at = interval.and_then(|it| Instant::now().checked_add(it.max(SHORTEST_LIFE)));
+    let mut life = interval.map(|interval| Life::new(Instant::now(), interval));
     let mut release_at = None;
     loop {
         outside.feed(sandbox);
         if sandbox.has_output() {
             release_at.get_or_insert_with(|| Instant::now() + LONGEST_HOLD);
         }
-        let deadline = [restore_at, release_at].into_iter().flatten().min();
+        let deadline = [life.as_ref().and_then(Life::next_look), release_at].into_iter().flatten().min();
         let attention = match restores {
             Some(Restores::AtEveryCall) => sandbox.step(deadline, outside.descriptor())?,
             _ => Some(sandbox.run(deadline, outside.descriptor())?),
@@ -112,7 +114,8 @@ fn serve(
         }
 
         let is_due = |moment: Option<Instant>| moment.is_some_and(|moment| moment <= Instant::now());
-        let restore_is_due = attention.is_none() || is_due(restore_at);
+        let is_over = |life: &mut Life| life.is_over(Instant::now(), sandbox.page_ins(), sandbox.is_asleep());
+        let restore_is_due = attention.is_none() || life.as_mut().is_some_and(is_over);
         let output = if restore_is_due || attention == Some(Attention::Dirty) {
             cut(sandbox, restore_is_due)?
         } else if is_due(release_at) || sandbox.has_output() && sandbox.is_idle() {

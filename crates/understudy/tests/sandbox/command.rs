@@ -22,6 +22,7 @@ pub fn all() -> Vec<Trial> {
         forking_and_opening_without_end_are_refused,
         an_unsupported_call_fails_and_is_named_once,
         a_program_that_makes_no_calls_is_still_restored,
+        a_program_gets_on_though_restores_come_faster_than_its_pages,
         more_processes_than_the_host_keeps_all_finish,
         more_processes_than_can_lock_memory_all_finish,
         a_thread_that_keeps_taking_a_lock_does_not_starve_another,
@@ -143,6 +144,11 @@ fn a_program_that_makes_no_calls_is_still_restored() {
         "for ((i = 0; i < 100000; i++)); do ((sum += i)); done; echo $sum",
     );
     assert_eq!(finished.expect_success(), "4999950000\n");
+}
+
+fn a_program_gets_on_though_restores_come_faster_than_its_pages() {
+    let finished = shell(&["--restore-every", "1ms"], "seq 3 | sort -r | xargs");
+    assert_eq!(finished.expect_success(), "3 2 1\n");
 }
 
 fn a_thread_that_keeps_taking_a_lock_does_not_starve_another() {

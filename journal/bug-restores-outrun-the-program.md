@@ -1,0 +1,14 @@
+# On a slow machine, a program under `sandbox --restore-every` never ended
+
+- **Showed.** Three of the sandbox's tests ran past their two minutes on a slower machine. A short shell script with a restore every 10 ms
+  took 1.5 s on four free cores, and 131 s beside six busy loops.
+- **Cause.** A restore maps nothing: the program faults its memory in again, at 0.4 ms a fault on a good day. Its life was counted by the clock alone.
+  Once that was shorter than the faults that lead up to its next step, every life was spent on the same faults. It did not even get to take a `SIGTERM`.
+- **Fix.** A program that is still faulting when its time is up goes on until it has had two faults for each millisecond asked for, but at least 32 and at most 128.
+  So the number of restores no longer grows with the machine's load. Three scripts took 102, 36 and 19 beside builds, and 91, 37 and 24 beside sixteen busy loops, where the third took 2.5 s.
+- **Test.** The sandbox's `command::a_program_gets_on_though_restores_come_faster_than_its_pages`, and `sandbox::life` in `understudy`.
+- **Cost.** On free cores the same scripts had 102, 77 and 56 restores, so short intervals now give fewer. Services are not touched.
+- **Failed.** A flat 128 faults left the third script a single restore, which tests nothing.
+
+`syscalls::signal::signals_are_queued_up_to_the_limit::restored` was near the same deadline for another reason: it took 73 to 107 s for 4,400 restores.
+Three calls in four were the C library asking for the process's own ids. It now asks once, and still queues 1,100 signals with a restore after each.
