@@ -10,5 +10,9 @@
 - **Cost.** On free cores the same scripts had 102, 77 and 56 restores, so short intervals now give fewer. Services are not touched.
 - **Failed.** A flat 128 faults left the third script a single restore, which tests nothing.
 
+`--restore-every call` had the same fault in another form. Where a restore took longer than a program's periodic timer, each life began with that timer's handler, and ended at its return,
+which is a call. Four cases with a timer of 20 ms got on only when a restore happened to be quicker, and took up to 82 s. Now two lives in a row never end at a handler's return.
+The test is `syscalls::pipe::a_quick_timer_leaves_time_for_other_calls::restored`. A handler that makes calls of its own can still take all the time, as a slow one can on Linux.
+
 `syscalls::signal::signals_are_queued_up_to_the_limit::restored` was near the same deadline for another reason: it took 73 to 107 s for 4,400 restores.
 Three calls in four were the C library asking for the process's own ids. It now asks once, and still queues 1,100 signals with a restore after each.

@@ -81,6 +81,13 @@ TEST(an_interrupted_write_reports_its_progress) {
     CHECK_ERRNO(write(ends[1], block, 1), EINTR);
 }
 
+TEST(a_quick_timer_leaves_time_for_other_calls) {
+    CHECK_EQ(pipe(ends), 0);
+    catch_signal(SIGALRM, 0);
+    CHECK_EQ(setitimer(ITIMER_REAL, &(struct itimerval){{0, 2000}, {0, 2000}}, NULL), 0);
+    for (int i = 0; i < 3; i++) CHECK_ERRNO(read(ends[0], block, 1), EINTR);
+}
+
 TEST(the_capacity_can_change) {
     CHECK_EQ(pipe2(ends, O_NONBLOCK), 0);
     CHECK_EQ(fcntl(ends[0], F_GETPIPE_SZ), 65536);

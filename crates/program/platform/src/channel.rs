@@ -56,6 +56,8 @@ pub struct FromKernel {
     pub unsaved_bytes: AtomicU64,
     pub has_output: AtomicU32,
     pub has_stepped: AtomicU32,
+    /// Whether one of the steps was a return from a signal handler.
+    pub has_stepped_at_return: AtomicU32,
     pub room_for_input: AtomicU32,
     /// One more than the number of each carrier that is awake, and otherwise zero.
     pub cpus: [AtomicU32; MAX_CPUS],

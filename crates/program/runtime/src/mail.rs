@@ -52,7 +52,7 @@ impl World {
                     kernel.trap(host, tid, &registers, Trap::OutOfMemory);
                 }
             }
-            Mail::Step => host.scheduler.start_stepping(),
+            Mail::Step { returns_are_free } => host.scheduler.start_stepping(returns_are_free),
         }
     }
 }

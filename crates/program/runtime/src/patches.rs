@@ -26,7 +26,7 @@ const JUMP: u8 = 0xe9;
 const JUMP_LENGTH: u64 = 5;
 const TRAMPOLINE_LENGTH: u64 = 59;
 /// Unwinders know a signal frame by the code that makes this call.
-const RT_SIGRETURN: u64 = 15;
+pub(crate) const RT_SIGRETURN: u64 = 15;
 /// By then, traps have cost as much as the patch will.
 const TRAPS_BEFORE_PATCH: u32 = 64;
 const MAX_COUNTED: usize = 4096;

@@ -204,6 +204,8 @@ pub enum Mail<'a> {
         from: RecordKey,
         budget: u64,
     },
-    /// From now on, a thread that has made a call runs no further.
-    Step,
+    /// From now on, a thread that has made a call runs no further, unless that was a return from a handler and those are free.
+    Step {
+        returns_are_free: bool,
+    },
 }

@@ -121,6 +121,7 @@ pub(crate) struct Scheduler {
     contention: Contention,
     /// While stepping: the threads that have made their call.
     benched: Option<Vec<Tid>>,
+    returns_are_free: bool,
 }
 
 impl Scheduler {
@@ -140,6 +141,7 @@ impl Scheduler {
             busy_until: Moment(0),
             contention: Contention::default(),
             benched: None,
+            returns_are_free: false,
         };
         scheduler.give_cpu(first, None, Moment(0));
         scheduler
@@ -206,14 +208,16 @@ impl Scheduler {
         self.busy_until
     }
 
-    pub fn start_stepping(&mut self) {
+    pub fn start_stepping(&mut self, returns_are_free: bool) {
+        self.returns_are_free = returns_are_free;
         self.benched.get_or_insert_default();
     }
 
     /// Says whether this call is a step, after which the thread runs no more.
-    pub fn note_call(&mut self, tid: Tid) -> bool {
+    pub fn note_call(&mut self, tid: Tid, is_return: bool) -> bool {
         self.own_cpu().turn.iter_mut().for_each(|turn| turn.calls += 1);
-        self.benched.as_mut().map(|benched| benched.push(tid)).is_some()
+        let is_free = is_return && self.returns_are_free;
+        !is_free && self.benched.as_mut().map(|benched| benched.push(tid)).is_some()
     }
 
     /// Lines up a thread that has been asleep.

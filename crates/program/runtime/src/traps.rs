@@ -9,6 +9,7 @@ use platform::{Fault, LABELS, Stop};
 use crate::carrier::Carrier;
 use crate::entry::{PLAIN_FLAGS, is_in_kernel};
 use crate::link;
+use crate::patches::RT_SIGRETURN;
 use crate::protocol::Message;
 use crate::world::World;
 
@@ -54,7 +55,8 @@ impl World {
         if stop != Stop::Call || Kernel::reads_run_time(registers.rax) {
             self.charge(tid);
         }
-        let is_step = stop == Stop::Call && self.host.scheduler.note_call(tid);
+        let is_return = registers.rax == RT_SIGRETURN;
+        let is_step = stop == Stop::Call && self.host.scheduler.note_call(tid, is_return);
         if carrier.was_trapped.take() {
             self.count_trap(self.kernel.space_of(tid), &registers);
         } else if sabotage::IS_POSSIBLE && self.host.patches_lose_register && stop == Stop::Call {
@@ -65,7 +67,9 @@ impl World {
             next => self.end_turn(next),
         }
         if is_step {
-            link::status().from_kernel.has_stepped.store(1, Relaxed);
+            let shown = &link::status().from_kernel;
+            shown.has_stepped_at_return.fetch_or(is_return.into(), Relaxed);
+            shown.has_stepped.store(1, Relaxed);
         }
     }
 

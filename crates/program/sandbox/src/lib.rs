@@ -89,6 +89,9 @@ pub struct Sandbox {
     watch: Watch,
     /// Threads run from the first `run` on, unless paused, or stopping for a cut.
     has_begun: bool,
+    /// The sandbox that this one replaced was stepped to a handler's return. A timer that is quicker than a restore
+    /// would have every life end so, and the next return is therefore no step.
+    follows_return: bool,
     is_paused: bool,
     is_stopping: bool,
     /// Whether the kernel has saved its state since it was last woken.

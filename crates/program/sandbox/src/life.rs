@@ -111,8 +111,10 @@ impl Sandbox {
         self,
         exchange: impl FnOnce(Image) -> Result<Image, image::Error>,
     ) -> Result<Self, Error> {
+        let has_returned = self.memory.platform.status().from_kernel.has_stepped_at_return.load(SeqCst) != 0;
         let (platform, live, image) = self.memory.clear()?;
         let mut sandbox = Self::restore_on(Some((platform, live)), self.setup, exchange(image)?)?;
+        sandbox.follows_return = has_returned;
         sandbox.await_launch()?;
         Ok(sandbox)
     }
@@ -224,6 +226,7 @@ impl Sandbox {
             parked: None,
             watch: Default::default(),
             has_begun: false,
+            follows_return: false,
             is_paused: false,
             is_stopping: false,
             is_saved: false,

@@ -112,7 +112,7 @@ impl Sandbox {
     ) -> Result<Option<Attention>, Error> {
         let deadline = deadline.map(|deadline| self.clock.moment_of(deadline));
         if !std::mem::replace(&mut self.has_begun, true) {
-            self.post(&Mail::Step);
+            self.post(&Mail::Step { returns_are_free: self.follows_return });
         }
         let has_stepped =
             |sandbox: &Self| sandbox.memory.platform.status().from_kernel.has_stepped.load(SeqCst) != 0;
