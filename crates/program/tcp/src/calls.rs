@@ -66,6 +66,7 @@ impl Stack {
         }
         self.drive(id, now, |stream, _| stream.abort(Error::ConnectionReset));
         self.return_to_requested(id);
+        self.saved.finished_by_peer.remove(&id);
         let socket = &mut self.saved.sockets[id];
         if socket.protocol == Protocol::Tcp {
             (socket.role, socket.read_shut, socket.write_shut) = (Role::Unused, false, false);
@@ -173,8 +174,9 @@ impl Stack {
             let (passed_over, room) = (self.saved.buffers.passed_over(id, &socket.options), into.len());
             return of_stream(incoming.peek(passed_over, &mut into[..readable.min(room)]));
         }
-        // A reset that followed the peer's FIN is news only to a writer.
-        if socket.error.is_some_and(|error| error != Error::BrokenPipe) {
+        let is_for_readers =
+            |error| error != Error::BrokenPipe && !self.saved.finished_by_peer.contains_key(&id);
+        if socket.error.is_some_and(is_for_readers) {
             return self.take_error(id).map_or(of_stream(0), Err);
         }
         if readable > 0 {

@@ -44,6 +44,8 @@ state::saved! {
         pub sockets: Map<SocketId, Socket, 98>,
         /// Apart from their sockets, since they change with every packet.
         pub connections: Map<SocketId, Connection, 99>,
+        /// Sockets whose connection failed after the peer's FIN. That is news only to a writer.
+        pub finished_by_peer: Map<SocketId, (), 110>,
         pub buffers: Buffers,
         pub time_wait: TimeWait,
         pub cookies: Cookies,
@@ -114,6 +116,7 @@ impl Stack {
             last_id: Single::default(),
             sockets: Map::default(),
             connections: Map::default(),
+            finished_by_peer: Map::default(),
             buffers: Buffers::default(),
             time_wait: TimeWait::default(),
             cookies: Cookies::default(),
@@ -204,6 +207,7 @@ impl Stack {
     /// Removes a socket that has no connection.
     pub(crate) fn remove_socket(&mut self, id: SocketId) {
         self.release_port(id);
+        self.saved.finished_by_peer.remove(&id);
         self.saved.buffers.consume_incoming(id, usize::MAX);
         match self.saved.sockets.remove(&id).map(|socket| socket.owner) {
             Some(Owner::Listener(listener)) => self.backlogs.entry(listener).or_default().remove(id),
@@ -328,6 +332,9 @@ impl Stack {
             Ending::Abandoned(error) => Some(error),
         };
 
+        if error.is_some() && connection.state.peer_has_finished() {
+            self.saved.finished_by_peer.insert(id, ());
+        }
         let socket = &mut self.saved.sockets[id];
         (socket.read_shut, socket.write_shut, socket.error) = (true, true, error);
         match socket.owner {

@@ -226,3 +226,24 @@ fn all_resets_of_a_crowd_are_sent_again() {
     assert!(ports.iter().copied().eq((1..=CROWD).rev()), "{} of them got one", ports.len());
     assert!((script.now - began).as_millis() < 500);
 }
+
+/// After a long outage, a client that has closed no longer remembers its connection.
+#[test]
+fn a_stream_that_the_peer_has_finished_ends_cleanly_whatever_follows() {
+    for error in [Error::ConnectionReset, Error::TimedOut] {
+        let (mut script, id) = Script::connected();
+        script.inject("F 1:4 ack 1");
+        script.stack.shutdown(script.now, id, Shutdown::Write).unwrap();
+        if error == Error::ConnectionReset {
+            script.inject("R 5");
+        }
+        while script.stack.info(id).state != State::Closed {
+            script.cut();
+            script.release();
+            script.wait_for_timer();
+        }
+        script.take_over();
+        assert_eq!([script.read(id), script.read(id)], [Ok(vec![1, 2, 3]), Ok(vec![])]);
+        assert_eq!(script.stack.take_error(id), Some(error));
+    }
+}
