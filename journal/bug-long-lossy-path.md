@@ -6,7 +6,11 @@
   At the edge of the promise, 200 ms and 5%, there was a second cause. Commits take 0.4 to 1 s there, since nearly every epoch waits for a packet that was lost. The [budget](budget.md) took that for a queue, and shrank its window.
   It now allows two more round trips on a link that loses packets. In three runs of 20 s the reference load then got 85 to 95% of its answers, where it had got a sixth, and no connection was silent for over 2.3 s.
   But requests still waited up to 6, 14 and 16 s. The window is no longer full. What waits lies unsent in the busiest clients, whose own congestion windows (BBR) mostly stay at 11 to 62 segments after their round trip has grown 400 times.
-  Some also see gaps, perhaps since their gateway takes the slow answers for a broken way, and relays over the lossy path. That was not followed up.
+  A third cause came and went: a gateway took the slow grants for a broken way, and sent clients' packets round by a backup, over the lossy path. A primary now answers a repeated ask at once, with no grant.
+  In one of two runs before that, 7% of the gateway's datagrams went round, and in seven runs since, none. The longest waits did not change: 4 to 13 s, also when the path was long from the start, and 5 to 6 s for clients with CUBIC.
+  The round trip alone doesn't explain them. A native server whose answers were suddenly delayed by an even 0.7 s kept the same clients waiting for 2.1 s at most.
+  Ours come in bursts, with pauses of 1 to 3 s, and after those the busiest client's window stays too small. So what is left to try is commits that don't wait for a lost packet, such as by sending an epoch's packets twice.
 - **Test.** `shortages::a_service_goes_on_with_200_ms_between_its_nodes_and_one_packet_in_twenty_lost`, which may fail. The mended part: `a_long_path_that_loses_a_little_still_carries_much`, in `wire`, and the budget's `the_wait_for_lost_packets_is_not_taken_for_a_queue`.
-- **Cost.** On a full link with a short queue, a replica now backs off only at 10% loss. That was not measured. On a path that is long, lossy and thin, output may be held 0.8 s longer.
+  In `replica`, `a_gateway_that_asks_again_is_shown_that_the_way_works_before_any_majority`.
+- **Cost.** On a full link with a short queue, a replica now backs off only at 10% loss. That was not measured. On a path that is long, lossy and thin, output may be held 0.8 s longer. A repeated ask costs one more datagram.
 - **Tried in vain.** Judging a queue by QUIC's shortest round trip. That is never forgotten, so a path that had become longer looked queued for good.
