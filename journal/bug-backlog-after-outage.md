@@ -8,3 +8,5 @@
 - **Cost.** Time only: no connection or answer is lost.
 - **Tried in vain.** Until 79a46fd a new primary gave the program its backlog in slices, oldest first. That was put back, and switched on and off in one build, on four cores.
   With its outage, the second test waited 21.4 and 15.0 s with it, and 17.2 and 15.9 s without. Four plain failovers at the reference load took 0.37 to 0.55 s with it, and 0.40 to 0.85 s without. So it stays out.
+  Holding the window at its largest took the second test from 6.8 to 6.2 s, in one run each. In a trace the program was promoted after 1.1 s, and wherever we looked it then had room and was busy: 240,000 requests take it over 5 s.
+  A profile, on a crowded machine, had no function above 2%. So what is left is the ordinary cost of a request, and to keep 3 s that would have to fall to a third.

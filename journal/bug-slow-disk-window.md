@@ -11,6 +11,8 @@
 - **Open.** On four crowded cores the test's longest wait was 9.0 s before, 5.9 and 6.9 s with the window alone, and 3.0 and 3.7 s with all. That is the failover, and three or four commits of up to 0.8 s for its backlog.
   Two traced runs on a busy machine waited 6.6 and 8.6 s, though the first new answer left after 1.5 s and over half of the cores were idle. Only the busiest connections fell behind:
   each moves one window in a commit, and their clients' congestion windows (BBR) stayed at about 50 segments.
+  With the later fixes the test waited 2.5 and 4.2 s on four cores, and 6.6 s while the machine's host took a third of its time. In the second run the busiest connection moved 28 kB in each round trip of 450 ms, about what it needed.
+  After seven of those its client sent only 5 to 10 kB in each, though our window was open. That fits BBR, which goes by the shortest round trip of the last 10 s. Clients with Reno waited 2.7 and 4.3 s on cores that builds shared, which settles nothing.
 - **Test.** `open_bugs::redis_keeps_up_beside_a_lost_machine_and_a_disk_that_is_400_ms_slow`, which excuses a wait of up to 7 s; the budget's `a_disk_that_says_how_slow_it_is_*` and `the_window_opens_at_once_*`;
   the image's `store::a_slow_disk_*`; and `replica`'s `epochs_are_not_spaced_out_for_the_only_backup`.
 - **Cost.** A new frame on links, twice the bytes for a slow disk, and an eighth more time for its flushes. A real heavy writer behind such a disk isn't made to give way until the disk recovers, and its output may be held for up to 1.6 s.
