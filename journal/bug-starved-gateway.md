@@ -15,3 +15,7 @@ Its cause was not found. Retries now go on after a time of being behind, and it 
 Nor did it in nine more, three at a time on four cores, whose waits were 2.9 s at most. Two bugs that were found since could each have such an effect, and neither is shown to be it:
 [a wrong packet in a train](bug-wrong-packet-in-a-train.md), and [an outage taken for a round trip](bug-outage-as-round-trip.md).
 Beside 24 busy loops on four cores, one new connection's request was acknowledged and then waited 19 s in the program, until the load ended.
+
+The test's margin was then measured. The fault itself takes 1 s. On four cores of its own the longest wait was 0.7 to 1.2 s in 15 runs, and beside two busy loops 0.9 to 1.3 s in six.
+The same steps beside four loops gave 3.5 and 4.1 s, beside eight 9.6 s, and three clusters beside four loops 7 to 18 s. Those waits are not the gateway's. In captures the requests had been acknowledged, and lay unread.
+The primary and its program need 0.6 of a core for this load, and got 0.06 to 0.27, waiting for one the rest of the time. Every request was answered in the end, and the wait of 60 s did not come again.
