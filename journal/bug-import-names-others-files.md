@@ -6,3 +6,4 @@
 - **Fix.** `import` refuses an export whose spec, or list of files, names one that it doesn't hold.
 - **Test.** `an_export_that_names_a_file_which_it_does_not_hold_is_refused`.
 - **Cost.** None.
+- **Tried against it,** by reading: a hash in the snapshot's own list of files, or in the spec that it holds, and a list of files that names more. A node grants only what the command has uploaded, what the checked spec names, and what is public. No way round was found.

@@ -22,6 +22,11 @@ const MOST_SPARSE_BYTES: u64 = 64 << 20;
 const MOST_GROWTH: u64 = 20;
 pub(super) const SPARE_BYTES: u64 = 2 << 30;
 
+/// As on Linux. Links can make a few bytes of a layer into another copy of a path.
+const LONGEST_PATH: usize = 4096;
+/// What any member may cost beyond its contents: a block of the disk, or memory for two paths.
+const MEMBER_BYTES: u64 = 2 * LONGEST_PATH as u64;
+
 enum Addition {
     File(CopiedFile),
     HardLink { path: String, target: String },
@@ -41,12 +46,15 @@ pub(super) fn apply(
     for member in tar::Archive::new(unpacked).entries()? {
         let mut member = member?;
         let path = confine(&member.path_bytes())?;
-        if member.header().entry_type() == EntryType::GNUSparse {
+        let is_sparse = member.header().entry_type() == EntryType::GNUSparse;
+        if is_sparse {
             sparse_bytes = sparse_bytes.saturating_add(member.size());
             if sparse_bytes > MOST_SPARSE_BYTES {
                 return Err(ImageError::Sparse(path));
             }
         }
+        let cost = MEMBER_BYTES + if is_sparse { member.size() } else { 0 };
+        room.set(room.get().checked_sub(cost).ok_or_else(too_large)?);
         let (directory, name) = split(manifest, &path)?;
         if name == OPAQUE {
             manifest.empty(&directory);
@@ -70,18 +78,31 @@ pub(super) fn apply(
     Ok(())
 }
 
+/// For a layer that the image has named before. It is stored once, so its size counts once.
+pub(super) fn apply_again(
+    manifest: &mut Manifest,
+    layer: impl Read,
+    room: &Cell<u64>,
+    blobs: &BlobStore,
+) -> Result<(), ImageError> {
+    let before = room.get();
+    apply(manifest, layer, room, blobs).map(|()| room.set(room.get().min(before)))
+}
+
+fn too_large() -> io::Error {
+    io::Error::other(format!(
+        "the image unpacks to over {MOST_GROWTH} times its size and {} GiB: store it uncompressed",
+        SPARE_BYTES >> 30
+    ))
+}
+
 /// Tells how much is read, and fails if that is too much.
 struct Metered<R, F>(R, F);
 
 impl<R: Read, F: Fn(u64) -> Option<()>> Read for Metered<R, F> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         let count = self.0.read(into)?;
-        self.1(count as u64).map(|()| count).ok_or_else(|| {
-            io::Error::other(format!(
-                "the image unpacks to over {MOST_GROWTH} times its size and {} GiB: store it uncompressed",
-                SPARE_BYTES >> 30
-            ))
-        })
+        self.1(count as u64).map(|()| count).ok_or_else(too_large)
     }
 }
 
@@ -136,7 +157,8 @@ fn confine(name: &[u8]) -> Result<String, ImageError> {
 /// A path's directory, with the image's own links resolved inside the image, and its last name.
 fn split<'a>(manifest: &Manifest, path: &'a str) -> Result<(String, &'a str), ImageError> {
     let (directory, name) = path.rsplit_once('/').unwrap_or(("", path));
-    Ok((manifest.resolve(directory, |_| None).ok_or_else(|| ImageError::BadPath(path.to_owned()))?, name))
+    let directory = manifest.resolve(directory, |_| None).filter(|it| it.len() + name.len() < LONGEST_PATH);
+    Ok((directory.ok_or_else(|| ImageError::BadPath(path.to_owned()))?, name))
 }
 
 fn locate(manifest: &Manifest, path: &str) -> Result<String, ImageError> {
@@ -144,7 +166,9 @@ fn locate(manifest: &Manifest, path: &str) -> Result<String, ImageError> {
 }
 
 fn text(name: &[u8]) -> Result<&str, ImageError> {
-    str::from_utf8(name).map_err(|_| ImageError::BadPath(String::from_utf8_lossy(name).into_owned()))
+    let start = &name[..name.len().min(LONGEST_PATH)];
+    let text = str::from_utf8(start).ok().filter(|_| name.len() < LONGEST_PATH);
+    text.ok_or_else(|| ImageError::BadPath(String::from_utf8_lossy(start).into_owned()))
 }
 
 #[cfg(test)]
@@ -165,6 +189,7 @@ mod tests {
     #[test]
     fn a_sparse_file_is_not_blown_up_without_limit() {
         let folder = tempfile::tempdir().unwrap();
+        let room = Cell::new(SPARE_BYTES);
         let apply_hole = |size| {
             let mut header = tar::Header::new_gnu();
             header.set_path("hole").unwrap();
@@ -176,11 +201,39 @@ mod tests {
             gnu.sparse[0].set_offset(size);
             gnu.sparse[0].set_length(0);
             header.set_cksum();
-            let (room, blobs) = (Cell::new(SPARE_BYTES), BlobStore::open(folder.path()).unwrap());
+            let blobs = BlobStore::open(folder.path()).unwrap();
             apply(&mut Manifest::default(), &header.as_bytes()[..], &room, &blobs)
         };
         apply_hole(1 << 20).unwrap();
         assert!(matches!(apply_hole(MOST_SPARSE_BYTES + 1), Err(ImageError::Sparse(_))));
+        // Nor by being spread over many layers.
+        room.set(5 << 19);
+        assert_eq!([(); 3].map(|()| apply_hole(1 << 20).is_ok()), [true, true, false]);
+    }
+
+    #[test]
+    fn a_layer_that_is_named_again_earns_no_more_room() {
+        let folder = tempfile::tempdir().unwrap();
+        let (blobs, mut plain) = (BlobStore::open(folder.path()).unwrap(), Vec::new());
+        let packed = crate::base::tests::layer(&[(Regular, "same", &"a".repeat(1 << 16))]);
+        decompress(&packed[..]).unwrap().read_to_end(&mut plain).unwrap();
+        let room = Cell::new(1 << 20);
+        apply_again(&mut Manifest::default(), &plain[..], &room, &blobs).unwrap();
+        assert!(room.get() <= 1 << 20);
+    }
+
+    #[test]
+    fn links_do_not_multiply_a_layers_names_without_limit() {
+        let folder = tempfile::tempdir().unwrap();
+        let blobs = BlobStore::open(folder.path()).unwrap();
+        let apply = |layer: &[u8]| apply(&mut Manifest::default(), layer, &Cell::new(1 << 20), &blobs);
+        let (mut archive, mut header) = (tar::Builder::new(Vec::new()), tar::Header::new_gnu());
+        header.set_entry_type(Symlink);
+        header.set_mode(0o777);
+        header.set_size(0);
+        archive.append_link(&mut header, "far", "x".repeat(100_000)).unwrap();
+        assert!(matches!(apply(&archive.into_inner().unwrap()), Err(ImageError::BadPath(_))));
+        assert!(apply(&crate::base::tests::layer(&[(Directory, "a", ""); 1000])).is_err());
     }
 
     #[test]

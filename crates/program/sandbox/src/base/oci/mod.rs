@@ -3,6 +3,7 @@
 mod layer;
 mod layout;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
@@ -65,8 +66,10 @@ impl OciImage {
             return Err(ImageError::WrongPlatform);
         }
         let (mut manifest, room) = (Manifest::default(), layer::SPARE_BYTES.into());
+        let mut seen = BTreeSet::new();
         for descriptor in &image.layers {
-            layer::apply(&mut manifest, layout.blob(descriptor)?, &room, blobs)?;
+            let apply = if seen.insert(&descriptor.digest) { layer::apply } else { layer::apply_again };
+            apply(&mut manifest, layout.blob(descriptor)?, &room, blobs)?;
         }
         let bare = ProgramSpec { copies: manifest.into_files(), whole_base: true, ..ProgramSpec::default() };
         let Defaults { entrypoint, cmd, env, working_dir, user } = configuration.config.unwrap_or_default();
