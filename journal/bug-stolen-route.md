@@ -6,3 +6,5 @@
   TCP itself [no longer believes](bug-foreign-reset.md) that reset either.
 - **Test.** `a_segment_of_an_earlier_connection_takes_no_route`, in `replica`.
 - **Cost.** A route takes about three times the memory. Speed was not measured.
+- **Tried against it.** A segment with neither SYN nor ACK had no position, and so was near to every connection. Another machine with the client's address could take the route with one, and be sent the service's next bytes. It now takes none: `a_segment_that_acknowledges_nothing_takes_no_route`.
+  Such a machine can still guess a position: to within 8 MB on both sides, which is one chance in 65,000 for each segment.

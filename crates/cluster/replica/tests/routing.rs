@@ -213,6 +213,14 @@ fn a_segment_of_an_earlier_connection_takes_no_route() {
 }
 
 #[test]
+fn a_segment_that_acknowledges_nothing_takes_no_route() {
+    let mut bench = Bench::new(Scope::Private);
+    bench.client_sends(1, ACK, 1, 1);
+    bench.client_sends(0, 0, FAR, 0);
+    assert_eq!(bench.service_sends(1, 1, b"secret", 50), [0, 1]);
+}
+
+#[test]
 fn a_segment_that_has_lain_in_a_gateway_takes_no_route() {
     let mut bench = Bench::new(Scope::Unique);
     bench.client_sends(1, ACK, 1, 1);

@@ -227,6 +227,8 @@ impl Routes {
                 let (since, is_second) = earlier.map_or((now, false), |it| (it.since, it.is_second));
                 route.opener = Some(Opener { via, syn, since, is_second, is_refused: false });
             }
+            // No stack sends this, and having no position it would be near to every connection.
+            Some(segment) if segment.ack.is_none() => return true,
             _ => {
                 let route = self.flows.entry(flow, Route::default);
                 route.carry(Carrier::new(via, Position::of_inbound(headers)));
