@@ -10,7 +10,7 @@ use control::status::NodeState;
 use lab::dev::{Action, Lab, Layout, Machine, Target};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{TestCluster, await_value};
+use crate::harness::{TestCluster, UNDERSTUDY, await_value};
 
 fn small() -> TestCluster {
     TestCluster::with(Layout { nodes: 4, ..Layout::default() })
@@ -50,6 +50,15 @@ fn no_machine_has_a_way_out_and_down_leaves_nothing() {
     cluster.ok("dev down");
     assert!(processes.iter().all(|pid| !Path::new(&format!("/proc/{pid}/exe")).exists()));
     assert_eq!(fs::read_dir(cluster.lab.home().path()).unwrap().count(), 0);
+}
+
+#[test]
+fn down_ends_what_exec_has_started_but_not_its_own_caller() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let pid = cluster.ok("dev exec --on n1 -- sh -c 'sleep 60 >/dev/null 2>&1 & echo $!'");
+    let said = cluster.ok(&format!("dev exec -- sh -c '{UNDERSTUDY} dev down; echo $?'"));
+    assert!(!Path::new(&format!("/proc/{}/exe", pid.trim())).exists());
+    assert_eq!(said, "0\n");
 }
 
 #[test]

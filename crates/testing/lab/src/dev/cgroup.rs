@@ -63,6 +63,17 @@ impl Cgroup {
         self.write("cgroup.procs", &pid.to_string())
     }
 
+    /// Moves this process and its forebears out to the group above, as a shell under `dev exec` must be.
+    pub fn release_callers(&self) -> Result<()> {
+        let parent_of = |pid: &u32| {
+            let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+            status.lines().find_map(|line| line.strip_prefix("PPid:")?.trim().parse().ok())
+        };
+        let (members, above) = (self.processes(), Self(self.0.with_file_name("")));
+        let callers = std::iter::successors(Some(std::process::id()), parent_of);
+        callers.filter(|pid| members.contains(pid)).try_for_each(|pid| above.adopt(pid))
+    }
+
     /// Starts a daemon in this group, detached from the caller, with its output added to `log`.
     pub fn spawn(&self, daemon: &Command, log: &Path) -> Result<()> {
         fs::create_dir_all(&self.0).with_context(|| format!("can't make {}", self.0.display()))?;

@@ -48,7 +48,7 @@ enum Command {
         #[arg(long)]
         plain_disks: bool,
     },
-    /// Run a command where it can reach the services
+    /// Run a command where it can reach the services. `dev down` ends it
     Exec {
         /// Use the network of a machine, such as g1, in place of the clients'
         #[arg(long, value_name = "MACHINE")]
@@ -91,7 +91,9 @@ pub fn command(home: &Home, arguments: Arguments) -> Result<()> {
             Ok(())
         }
         Command::Exec { on, command } => {
-            Lab::open(home)?.network(on.unwrap_or(Machine::Clients))?.enter()?;
+            let lab = Lab::open(home)?;
+            lab.network(on.unwrap_or(Machine::Clients))?.enter()?;
+            lab.adopt(std::process::id())?;
             let error = std::process::Command::new(&command[0]).args(&command[1..]).exec();
             Err(error).with_context(|| format!("can't run {}", command[0].display()))
         }

@@ -116,7 +116,9 @@ impl Lab {
     /// Ends every process of the local cluster in `home`, if there is one, and deletes its files. The
     /// namespaces go with the processes.
     pub fn down(home: &Home) -> Result<()> {
-        cgroup_of(home)?.destroy()?;
+        let cgroup = cgroup_of(home)?;
+        cgroup.release_callers()?;
+        cgroup.destroy()?;
         allow_missing(fs::remove_dir_all(memory_of(home)))?;
         jail::remove_abandoned_cgroups();
         if Self::is_in(home) {
