@@ -1,7 +1,8 @@
-# `cp` into a service whose primary's disk is full waits in vain
+# `cp` into a service whose primary's disk is full waited in vain
 
 - **Showed.** With the primary's file system really full, `cp` had not ended after 30 s. By the code it gives up after 60, and blames a missing file.
 - **Cause.** The files reach both backups, which is enough for the command to go on. The primary can't take them, and refuses the request. Its log has room, so nothing tells it to make way.
-- **Open.** Nothing has been tried. The primary could count the files as lost, and then make way as it does for [a base file](bug-damaged-base-file.md) that it lacks.
-- **Test.** `disks::a_file_can_be_copied_in_while_the_primarys_file_system_is_full`.
-- **Cost.** The command's time. The service goes on, and nothing in it changes.
+- **Fix.** A primary that is asked for the same copy again a second later, and still lacks its files, hands over as one with a failing disk does. So does one whose `update` waits for files.
+  It does so once for each, since no node may have them (`replica-process/src/service/missing_files.rs`).
+- **Test.** `disks::a_file_can_be_copied_in_while_the_primarys_file_system_is_full`. The `update` has only the unit test beside the rule.
+- **Cost.** A second and a handover. The full node then can't take the epoch with those files, so the service has two current copies until it is replaced or has room.

@@ -6,4 +6,4 @@
 - **Test.** `disks::a_primary_whose_daemon_cannot_save_its_assignment_can_be_stopped_started_and_drained`
 - **Cost.** A node that restarts before its disk has room knows an older assignment, until etcd or a peer tells it again.
 - **Tried against it.** On a file system that was really full: a reboot, a new system file, `cp`, `export`, and a power cut, which showed [another bug](bug-full-disk-in-a-rally.md).
-  A `cp` into such a service [still waits](bug-copy-into-a-full-primary.md). Test: `disks::a_primary_whose_file_system_is_full_*`.
+  A `cp` into such a service [makes it hand over](bug-copy-into-a-full-primary.md). Test: `disks::a_primary_whose_file_system_is_full_*`.

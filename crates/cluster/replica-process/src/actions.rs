@@ -70,7 +70,7 @@ impl Process {
         // An epoch's way through a backup is the longer one, so it starts first.
         self.peers.links.flush(now);
         self.disk.sync(id, self.replica.is_idle_while_syncing());
-        self.disk.tell_progress(Instant::now(), self.service.image(), &mut self.replica, &mut self.trace)
+        self.disk.tell_progress(Instant::now(), &self.service, &mut self.replica, &mut self.trace)
     }
 
     fn apply(&mut self, now: Instant, epochs: &mut Vec<(u64, Bytes)>) -> Result<()> {

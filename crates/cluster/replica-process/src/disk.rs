@@ -21,6 +21,7 @@ use wire::Term;
 
 use super::base_files::BaseFiles;
 use super::checkpoint_turns::CheckpointTurns;
+use super::service::Service;
 use super::timed_replica::TimedReplica;
 
 /// The program is paused meanwhile, and a handover must still fit in the promised stall.
@@ -199,7 +200,7 @@ impl Disk {
     pub fn tell_progress(
         &mut self,
         now: Instant,
-        image: &Image,
+        service: &Service,
         replica: &mut TimedReplica,
         trace: &mut Trace,
     ) -> Result<()> {
@@ -207,11 +208,12 @@ impl Disk {
         if std::mem::replace(&mut self.lacks_files, lacks_files) != lacks_files {
             replica.tell(Input::LacksFiles(lacks_files));
         }
-        self.tell_backlog(image, replica);
+        self.tell_backlog(service.image(), replica);
         self.backlogged_since = self.backlogged_since.or(Some(now)).filter(|_| self.is_backlogged);
         let is_hampered = self
             .backlogged_since
-            .is_some_and(|since| now >= since + LONGEST_BACKLOG || self.store.trouble().is_some());
+            .is_some_and(|since| now >= since + LONGEST_BACKLOG || self.store.trouble().is_some())
+            || service.missing_files.should_make_way(now);
         if std::mem::replace(&mut self.is_hampered, is_hampered) != is_hampered {
             replica.tell(Input::Hampered(is_hampered));
         }

@@ -222,7 +222,7 @@ impl Process {
         if self.disk.base_files.review(now, self.service.image()) {
             self.peers.seek_blobs(self.disk.base_files.lost(), &self.service.assignment.placement);
         }
-        self.disk.tell_progress(now, self.service.image(), &mut self.replica, &mut self.trace)?;
+        self.disk.tell_progress(now, &self.service, &mut self.replica, &mut self.trace)?;
         self.act()?;
         // What a commit has just released need not wait for the next cut.
         self.gateways.flush();

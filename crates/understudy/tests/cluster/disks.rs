@@ -447,7 +447,7 @@ fn a_file_can_be_copied_in_while_the_primarys_file_system_is_full() {
         copy.kill().unwrap();
         copy.wait().unwrap();
         log.each("check", 0..1);
-        assert!(ended.is_none_or(|status| status.success()));
-        known_bug::may_show("copy-into-a-full-primary", ended.map(drop).ok_or("`cp` did not end".into()));
+        assert!(ended.is_some_and(|status| status.success()), "{ended:?}");
+        cluster.ok("exec log -- cmp /sort /usr/bin/sort");
     });
 }

@@ -2,6 +2,7 @@
 
 mod exports;
 mod files;
+mod missing_files;
 mod operator;
 mod questions;
 mod whole_log;
@@ -19,6 +20,7 @@ use wire::{NodeId, Term};
 
 use self::exports::CommitRequest;
 use self::files::FilesRequest;
+use self::missing_files::MissingFiles;
 use crate::program::Program;
 use crate::program::records;
 
@@ -45,6 +47,7 @@ pub(crate) struct Service {
     pub assignment: Assignment,
     /// Whether the assignment's spec names files that have yet to come.
     lacks_files: bool,
+    pub missing_files: MissingFiles,
     blobs: BlobStore,
     pub role: Role,
     /// Why the sandbox last failed here.
@@ -55,9 +58,19 @@ pub(crate) struct Service {
 
 impl Service {
     pub fn new(node: NodeId, assignment: Assignment, blobs: BlobStore, image: Image) -> Self {
-        let (lacks_files, program_error, files_requests, commit_requests) = Default::default();
+        let (lacks_files, missing_files, program_error, files_requests, commit_requests) = Default::default();
         let role = Role::Backup(Box::new(image));
-        Self { node, assignment, lacks_files, blobs, role, program_error, files_requests, commit_requests }
+        Self {
+            node,
+            assignment,
+            lacks_files,
+            missing_files,
+            blobs,
+            role,
+            program_error,
+            files_requests,
+            commit_requests,
+        }
     }
 
     pub fn image(&self) -> &Image {

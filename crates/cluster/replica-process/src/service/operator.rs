@@ -7,11 +7,14 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use hosting::channel::{Answer, Channel, Notice};
 use hosting::folder;
+use image::BlobStore;
 use model::{Assignment, Details, ServiceSpec};
 use operations::{Change, Operation, OperationId};
 use sandbox::Setup;
+use state::ContentHash;
 
 use super::Service;
+use super::missing_files::Need;
 use super::questions::reply;
 use crate::program::records;
 
@@ -37,6 +40,7 @@ impl Service {
             Some(Err(error)) => {
                 tracing::warn!("an update waits for its files: {error:#}");
                 self.lacks_files = true;
+                self.missing_files.note(now, Need::Update(self.assignment.intent.revision));
                 daemon.send(&Notice::LacksFiles)?;
             }
             None => {}
@@ -51,18 +55,10 @@ impl Service {
     pub(super) fn operate(&mut self, question: u64, id: OperationId, operation: Operation) -> Result<()> {
         let program = self.role.program_on(self.node)?;
         if let (Operation::CopyIn { listing, .. }, Some(sandbox)) = (&operation, program.sandbox()) {
-            let mut bytes = Vec::new();
-            self.blobs.open_blob(listing.hash)?.read_to_end(&mut bytes)?;
-            let changes: Vec<Change> =
-                postcard::from_bytes(&bytes).context("the list of files is damaged")?;
-            ensure!(
-                operations::blobs_of(&changes).all(|it| self.blobs.contains(it)),
-                "{} lacks a file",
-                self.node
-            );
-            operations::blobs_of(&changes)
-                .chain([listing.hash])
-                .for_each(|it| sandbox.image_mut().need_blob(it));
+            let needed = files_of_copy(&self.blobs, listing.hash)
+                .with_context(|| format!("{} lacks a file", self.node))
+                .inspect_err(|_| self.missing_files.note(Instant::now(), Need::Copy(id)))?;
+            needed.into_iter().for_each(|it| sandbox.image_mut().need_blob(it));
         }
         program.operate(question, id, operation)
     }
@@ -92,4 +88,13 @@ impl Service {
         let (hostname, mtu) = (name.to_string(), wire::traffic::MTU);
         Ok(Setup { program, blobs, hostname, address: *address, mtu, known_time: None })
     }
+}
+
+/// Fails unless they are all here.
+fn files_of_copy(blobs: &BlobStore, listing: ContentHash) -> Result<Vec<ContentHash>> {
+    let mut bytes = Vec::new();
+    blobs.open_blob(listing)?.read_to_end(&mut bytes)?;
+    let changes: Vec<Change> = postcard::from_bytes(&bytes).context("the list of files is damaged")?;
+    ensure!(operations::blobs_of(&changes).all(|it| blobs.contains(it)), "it has not come");
+    Ok(operations::blobs_of(&changes).chain([listing]).collect())
 }
