@@ -6,4 +6,5 @@
 - **Fix.** A report that takes more than an equal share loses its lists of calls and files, and the ends of its texts.
 - **Test.** `wordy_replicas_do_not_keep_their_nodes_reports_out_of_etcd`, in `node`.
 - **Cost.** None below about 30 replicas on a node, or for ordinary reports. Commands that ask the node still get everything.
-- **Left.** About 1,500 ordinary replicas on one node, or 400 hostile ones, are still too many.
+- **Many replicas.** About 1,500 ordinary ones, or 400 hostile ones, were still too many. A node is now given at most 1,000, and `run` names that limit. If the reports are too large all the same, the largest are left out,
+  so that those replicas count as lost and not the node. Tests: `a_full_nodes_reports_fit_*` in `node`, `a_node_is_given_no_more_replicas_*` in `control`. No node was run with so many.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use model::bounds::MOST_FIGURE;
 use wire::{NodeId, ServiceId};
 
-use super::{Need, Obstacle};
+use super::{MOST_REPLICAS, Need, Obstacle};
 use crate::fleet::{Fleet, Node, Service};
 use crate::health::Health;
 
@@ -129,6 +129,8 @@ impl<'a> Load<'a> {
             Some(Obstacle::Down)
         } else if self.draining {
             Some(Obstacle::Draining)
+        } else if self.replicas >= MOST_REPLICAS as i32 {
+            Some(Obstacle::Full)
         } else if self.memory.saturating_add(need.demand.memory) > self.node.memory {
             Some(Obstacle::Memory)
         } else if self.node.disk.is_some_and(|room| self.disk.saturating_add(need.demand.disk) > room) {

@@ -23,6 +23,9 @@ use load::{Demand, Load};
 pub use reconcile::reconcile;
 pub use timers::{Timeouts, Timers};
 
+/// On one node. Their reports are one value in etcd, and so many fit there.
+pub const MOST_REPLICAS: usize = 1000;
+
 /// Why something can't be placed.
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum Refusal {
@@ -42,6 +45,7 @@ enum Obstacle {
     Member,
     Down,
     Draining,
+    Full,
     Memory,
     Disk,
     LesserCpu,
@@ -66,6 +70,7 @@ impl fmt::Display for Obstacles {
                 Obstacle::Member => "already holding one",
                 Obstacle::Down => "down",
                 Obstacle::Draining => "drained",
+                Obstacle::Full => &format!("at the limit of {MOST_REPLICAS} replicas"),
                 Obstacle::Memory => "short of memory",
                 Obstacle::Disk => "short of disk",
                 Obstacle::LesserCpu => &format!("lacking CPU features ({})", self.scarce_features.join(", ")),

@@ -546,3 +546,14 @@ fn a_node_that_joins_is_not_announced_as_down() {
     fleet.reports.clear();
     assert_eq!(tracker.observe(&fleet, Time::default()).len(), 1);
 }
+
+#[test]
+fn a_node_is_given_no_more_replicas_than_it_can_report() {
+    let mut world = World::new(3, 3);
+    for node in world.fleet.nodes.values_mut() {
+        (node.memory, node.disk) = (1024 * GIB, None);
+    }
+    world.run(MOST_REPLICAS, 0).unwrap();
+    let refusal = world.run(1, 0).unwrap_err().to_string();
+    assert!(refusal.contains("at the limit of 1000 replicas: 3"), "{refusal}");
+}
