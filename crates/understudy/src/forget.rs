@@ -1,5 +1,7 @@
 //! `understudy forget`
 
+use std::net::Ipv4Addr;
+
 use anyhow::{Result, ensure};
 use control::fleet::Scope;
 use control::home::Home;
@@ -31,6 +33,8 @@ enum Machine {
         #[arg(long)]
         unlisted: bool,
     },
+    /// The address of a service that was lost with etcd, which only the nodes remember
+    Address { address: Ipv4Addr },
 }
 
 pub fn main(home: &Home, Arguments { machine }: Arguments) -> Result<()> {
@@ -43,6 +47,9 @@ pub fn main(home: &Home, Arguments { machine }: Arguments) -> Result<()> {
                     "there is no node named {name}: `understudy nodes` lists them"
                 );
                 cluster.forget_node(name).await.map(|()| println!("{name} is forgotten"))
+            }
+            Machine::Address { address } => {
+                cluster.forget_address(address).await.map(|()| println!("{address} is free"))
             }
             Machine::Gateway { name, unlisted } => {
                 let known = cell(fleet.gateways.keys());

@@ -32,9 +32,6 @@ impl Held {
     }
 }
 
-/// What a gateway says of a service that it routes to, and that etcd lacks: its id, address and generation.
-pub type Route = (ServiceId, Ipv4Addr, u64);
-
 /// What a service's removal leaves in etcd.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(untagged)]
@@ -49,6 +46,9 @@ pub enum Tombstone {
 pub type Tombstones = BTreeMap<ServiceId, Tombstone>;
 
 impl Tombstone {
+    /// It takes a service off the nodes' rosters, and removes no replica and no route.
+    pub const OF_ADDRESS: Self = Self::UpTo { generation: 0 };
+
     pub fn of(service: &Service) -> Self {
         Self::UpTo { generation: service.placement.generation }
     }

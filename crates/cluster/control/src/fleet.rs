@@ -302,9 +302,13 @@ impl Service {
         self.history.previous_spec.iter().chain([&self.spec])
     }
 
+    pub fn known_as(&self) -> (ServiceName, Ipv4Addr) {
+        (self.name, self.address)
+    }
+
     /// Whether two records agree on what and where it is.
     pub fn is_placed_like(&self, other: &Self) -> bool {
-        (self.name, self.address) == (other.name, other.address) && self.placement.is_like(&other.placement)
+        self.known_as() == other.known_as() && self.placement.is_like(&other.placement)
     }
 
     pub fn is_held_by(&self, node: NodeId) -> bool {

@@ -36,6 +36,7 @@ pub mod size;
 pub mod status;
 pub mod store;
 pub mod tokens;
+pub mod unlisted;
 pub mod usages;
 pub mod versions;
 

@@ -19,20 +19,19 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use wire::{Credentials, ServiceId};
 
-use crate::ahead::{Route, Tombstone};
+use crate::ahead::Tombstone;
 use crate::fleet::Service;
 use crate::home::{ClusterConfig, replace_file, second_port};
 use crate::route_table::{Table, Waiting};
 use crate::shown::{self, Shown};
 use crate::store::{Change, Session, keys};
+use crate::unlisted::{self, Unlisted};
 use crate::{daemons, https, membership, metrics};
 
 /// Bounds the work that a stream of changes makes, since each hands over and saves the whole table.
 const BETWEEN_UPDATES: Duration = Duration::from_millis(20);
 const BETWEEN_SAVES: Duration = Duration::from_millis(200);
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(250);
-/// So many fit in one value.
-const MOST_UNLISTED: usize = 16_000;
 
 pub struct Config {
     pub cluster: ClusterConfig,
@@ -75,17 +74,17 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
             tokio::time::sleep(BETWEEN_UPDATES).await;
         }
     };
-    let (table, identity) = (&table, &config.credentials.identity());
+    let (table, shown, identity) = (&table, &shown, &config.credentials.identity());
     let is_in_use = || !table.borrow().is_empty();
     let follow =
         membership::take_part(&config.cluster, &config.credentials, is_in_use, |session| async move {
-            follow(&session, identity.name(), config.listen, table).await
+            follow(&session, identity.name(), config.listen, table, shown).await
         });
     tokio::select! {
         dismissal = follow => Err(dismissal),
         outcome = keep_installed => outcome,
         outcome = keep_saved(to_save, file) => outcome,
-        outcome = shown::follow(&gateway, &config.credentials, table, &shown) => outcome,
+        outcome = shown::follow(&gateway, &config.credentials, table, shown) => outcome,
         outcome = keep_saved(shown.subscribe(), shown_file) => outcome,
         never = serve_counters(health, &config.credentials, gateway.clone()) => Ok(never),
     }
@@ -96,32 +95,33 @@ async fn follow(
     name: &str,
     listen: SocketAddr,
     table: &watch::Sender<Table>,
+    shown: &watch::Sender<Shown>,
 ) -> Result<Infallible> {
     let (mut changes, mut roll_calls) =
         (session.watch(keys::SERVICES.0).await?, session.watch(keys::ECHO).await?);
     let mut batch = records(changes.next().await?)?;
-    let route_of = |it: &Service| -> Route { (it.id, it.address, it.placement.generation) };
+    // It may have heard of a move only from the service's nodes.
+    let later_than = |service: &Service, recorded: Option<u64>| {
+        let placement = shown::latest(service, &shown.borrow());
+        (Some(placement.generation) > recorded)
+            .then(|| Unlisted::placed(service.id, service.known_as(), placement))
+    };
 
     // A service that etcd has forgotten, and not removed, is still running.
     let mut listed =
         BTreeMap::from_iter(batch.iter().flat_map(|(_, it)| it).map(|it| (it.id, it.placement.generation)));
     let lacking =
-        Vec::from_iter(table.borrow().values().filter(|it| !listed.contains_key(&it.id)).map(route_of));
-    let mut unlisted = Vec::new();
-    for route @ (id, _, generation) in lacking {
+        Vec::from_iter(table.borrow().values().filter_map(|it| later_than(it, listed.get(&it.id).copied())));
+    let mut unlisted = BTreeMap::new();
+    for route @ Unlisted(id, _, generation, ..) in lacking {
         match session.get::<Tombstone>(&keys::REMOVED.key(id)).await? {
             Some(tombstone) if tombstone.covers(generation) => batch.insert(0, (id, None)),
-            _ => unlisted.push(route),
+            _ => drop(unlisted.insert(id, route)),
         }
     }
     // Its nodes may be out of touch, and its address must not be given out again.
     let key = keys::UNLISTED.key(name);
-    let tell = async |unlisted: &[Route]| {
-        session.register(&key, &&unlisted[..unlisted.len().min(MOST_UNLISTED)]).await
-    };
-    if !unlisted.is_empty() || session.revision_of(&key).await? != 0 {
-        tell(&unlisted).await?;
-    }
+    unlisted::tell(session, &key, unlisted.values()).await?;
     session.register(&keys::GATEWAYS.key(name), &listen).await?;
     let mut waiting = Waiting::default();
     loop {
@@ -138,20 +138,22 @@ async fn follow(
                 .await?;
         };
         // So is one that has moved on from the record that was removed.
-        let told = unlisted.len();
+        let mut has_news = false;
         batch.retain(|(id, record)| {
             if let Some(service) = record {
                 listed.insert(*id, service.placement.generation);
                 return true;
             }
             let removed = listed.remove(id);
-            let later =
-                table.borrow().get(id).filter(|it| Some(it.placement.generation) > removed).map(route_of);
-            unlisted.extend(later);
-            later.is_none()
+            let Some(later) = table.borrow().get(id).and_then(|it| later_than(it, removed)) else {
+                return true;
+            };
+            unlisted.insert(*id, later);
+            has_news = true;
+            false
         });
-        if unlisted.len() > told {
-            tell(&unlisted).await?;
+        if has_news {
+            unlisted::tell(session, &key, unlisted.values()).await?;
         }
     }
 }

@@ -4,6 +4,7 @@
 //! lock
 //! node
 //! gateways
+//! roster
 //! blobs/
 //! discarded/
 //! replicas/SERVICE_ID/assignment
@@ -82,6 +83,10 @@ impl Folder {
 
     pub fn gateways(&self) -> PathBuf {
         self.0.join("gateways")
+    }
+
+    pub fn roster(&self) -> PathBuf {
+        self.0.join("roster")
     }
 
     pub fn blobs(&self) -> PathBuf {

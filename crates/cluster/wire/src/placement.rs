@@ -1,38 +1,63 @@
 //! Signed placements. Replicas pass placements on, to each other and to gateways, so that a service moves and
 //! fails over while some of them have no etcd. Whoever carries one is not believed: the control daemon that made it is.
 
+use std::net::Ipv4Addr;
+
 use model::{Placement, Signature};
 
-use crate::{Credentials, CredentialsError, Role, ServiceId};
+use crate::{Credentials, CredentialsError, Role, ServiceId, ServiceName};
 
 /// Nothing else that a key signs begins so.
 const PURPOSE: &str = "understudy placement";
+
+/// A hash of a service's name and address. It travels in the signature, so that one who knows neither can check the rest.
+type Label = [u8; 16];
 
 impl Credentials {
     pub fn sign_placement(
         &self,
         service: ServiceId,
+        known_as: (ServiceName, Ipv4Addr),
         placement: &Placement,
     ) -> Result<Signature, CredentialsError> {
-        let proof = (self.chain()[0], self.sign(&statement(service, placement))?);
+        let label = label(known_as);
+        let proof = (self.chain()[0], self.sign(&statement(service, label, placement))?, label);
         Ok(Signature(postcard::to_stdvec(&proof).expect("plain data serializes")))
     }
 
     /// Whether a control daemon of this cluster has signed just this, for this service.
     pub fn can_trace(&self, service: ServiceId, placement: &Placement) -> bool {
-        let signer = placement.signature.as_ref().and_then(|Signature(bytes)| {
-            let ((certificate, signature), rest) = postcard::take_from_bytes::<(&[u8], &[u8])>(bytes).ok()?;
-            rest.is_empty()
-                .then(|| self.signer_of(&statement(service, placement), &[certificate], signature))?
-        });
-        signer.is_some_and(|signer| signer.role() == Role::Control)
+        self.signed_label(service, placement).is_some()
+    }
+
+    /// The same, for a service that it knew by this name and address.
+    pub fn can_trace_as(
+        &self,
+        service: ServiceId,
+        known_as: (ServiceName, Ipv4Addr),
+        placement: &Placement,
+    ) -> bool {
+        self.signed_label(service, placement) == Some(label(known_as))
+    }
+
+    fn signed_label(&self, service: ServiceId, placement: &Placement) -> Option<Label> {
+        let Signature(bytes) = placement.signature.as_ref()?;
+        let ((certificate, signature, label), rest) =
+            postcard::take_from_bytes::<(&[u8], &[u8], Label)>(bytes).ok()?;
+        let signer = self.signer_of(&statement(service, label, placement), &[certificate], signature)?;
+        (rest.is_empty() && signer.role() == Role::Control).then_some(label)
     }
 }
 
-fn statement(service: ServiceId, placement: &Placement) -> Vec<u8> {
+fn label((name, address): (ServiceName, Ipv4Addr)) -> Label {
+    let hash = blake3::hash(format!("{name} {address}").as_bytes());
+    *hash.as_bytes().first_chunk().expect("a hash is longer")
+}
+
+fn statement(service: ServiceId, label: Label, placement: &Placement) -> Vec<u8> {
     let Placement { generation, members, leaving, preferred_primary, state_version, signature: _ } =
         placement;
-    let statement = (PURPOSE, service, generation, members, leaving, preferred_primary, state_version);
+    let statement = (PURPOSE, service, label, generation, members, leaving, preferred_primary, state_version);
     postcard::to_stdvec(&statement).expect("plain data serializes")
 }
 
@@ -46,6 +71,10 @@ mod tests {
     use crate::{Authority, Identity, Term};
 
     const SERVICE: ServiceId = ServiceId(u64::MAX);
+
+    fn known_as(name: &str, host: u8) -> (ServiceName, Ipv4Addr) {
+        (name.parse().unwrap(), Ipv4Addr::new(10, 200, 0, host))
+    }
 
     fn issue(authority: &Authority, role: Role) -> Credentials {
         let name = "x".repeat(63);
@@ -63,7 +92,10 @@ mod tests {
             preferred_primary: Some(node),
             ..Placement::default()
         };
-        Placement { signature: Some(signer.sign_placement(SERVICE, &placement).unwrap()), ..placement }
+        Placement {
+            signature: Some(signer.sign_placement(SERVICE, known_as("kv", 1), &placement).unwrap()),
+            ..placement
+        }
     }
 
     #[test]
@@ -81,6 +113,9 @@ mod tests {
         let control = issue(&Authority::generate().unwrap(), Role::Control);
         let signed = signed_by(&control);
         assert!(control.can_trace(SERVICE, &signed) && !control.can_trace(ServiceId(1), &signed));
+        let traced = [("kv", 1), ("kv", 2), ("db", 1)]
+            .map(|(name, host)| control.can_trace_as(SERVICE, known_as(name, host), &signed));
+        assert_eq!(traced, [true, false, false]);
         let changes: [fn(&mut Placement); 7] = [
             |it| it.generation += 1,
             |it| it.members[0].address.set_port(9),

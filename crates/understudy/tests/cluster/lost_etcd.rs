@@ -314,17 +314,68 @@ fn a_dead_gateway_and_new_control_daemons_do_not_stop_run() {
 }
 
 #[test]
-fn run_avoids_the_address_of_a_service_of_which_no_machine_in_touch_has_a_trace() {
+fn run_avoids_the_address_of_a_service_that_only_other_nodes_remember() {
     let cluster = TestCluster::start();
     let (load, taken) = unheard_service(&cluster, &[]);
     assert_unharmed(load);
-    cluster.ok("dev fault kill g1 g2");
+    let has_saved = |node| cluster.lab.disk(Machine::Node(node)).join("roster").exists();
+    await_value(|| (1..=6).all(has_saved), |saved| *saved);
+    cluster.ok("dev fault kill g1 g2 nodes");
+    let old = cluster.fleet().services.pop_first().unwrap().1;
+    let others = (1..=6).map(Machine::Node).filter(|it| old.holders().all(|node| machine(node) != *it));
+    others.for_each(|node| drop(cluster.ok(&format!("dev fault restart {node}"))));
     wipe_the_control_plane(&cluster, 0);
     cluster.ok("dev fault wipe g1 g2");
     await_value(|| cluster.command("run new -- sleep 600").status().unwrap(), |status| status.success());
-    let is_shared = cluster.status("new").address == taken;
-    let verdict = if is_shared { Err(format!("both have {taken}")) } else { Ok(()) };
+    assert_ne!(cluster.status("new").address, taken);
+
+    let take_it = format!("run heir --address {taken} -- sleep 600");
+    cluster.refused(&take_it, &format!("understudy forget address {taken}"));
+    cluster.ok(&format!("forget address {taken}"));
+    cluster.ok(&take_it);
+}
+
+#[test]
+fn run_avoids_the_address_of_a_service_of_which_no_machine_in_touch_has_a_trace() {
+    let cluster = TestCluster::start();
+    cluster.ok("run old -- sleep 600");
+    let old = cluster.status("old");
+    cluster.ok("dev fault kill g1 g2 nodes control");
+    let others = (1..=6).map(Machine::Node).filter(|it| !old.members.map(machine).contains(it));
+    let others = Vec::from_iter(others.map(|node| node.to_string())).join(" ");
+    cluster.ok(&format!("dev fault wipe etcd control g1 g2 {others}"));
+    await_value(|| cluster.command("run new -- sleep 600").status().unwrap(), |status| status.success());
+    let is_shared = cluster.status("new").address == old.address;
+    let verdict = if is_shared { Err(format!("both have {}", old.address)) } else { Ok(()) };
     known_bug::shows("address-of-an-unheard-service", verdict);
+}
+
+#[test]
+fn the_removal_of_an_old_record_takes_no_later_replica_or_route_that_lacks_a_record() {
+    let cluster = TestCluster::with(Layout { nodes: 4, gateways: 1, ..Layout::default() });
+    cluster.ok("run app -- sleep 600");
+    let (first, gateway) = (cluster.status("app").members, Machine::Gateway(1));
+    let says = |file| fs::read_to_string(cluster.lab.disk(gateway).join(file)).unwrap_or_default();
+    await_value(|| says("routes.json"), |routes| routes.contains("\"app\""));
+    back_up(&cluster);
+    // The gateway hears of the move only from the nodes.
+    cluster.lab.partition(&[gateway.into()], &[Target::Etcd]).unwrap();
+    cluster.ok(&format!("drain {}", first[0]));
+    let newcomer = cluster.status("app").members.into_iter().find(|node| !first.contains(node)).unwrap();
+    await_value(|| says("shown.json"), |shown| shown.contains("generation"));
+    cluster.ok("dev fault kill nodes");
+    let replicas = cluster.lab.disk(machine(newcomer)).join("replicas");
+    let assignment = fs::read_dir(replicas).unwrap().next().unwrap().unwrap().path().join("assignment");
+    fs::write(&assignment, "damaged").unwrap();
+    cluster.lab.heal_all().unwrap();
+    restore(&cluster);
+    await_value(|| cluster.command("rm app --force").status().unwrap(), |status| status.success());
+
+    cluster.ok(&format!("dev fault restart {newcomer}"));
+    await_value(|| cluster.fleet().is_alive(newcomer), |alive| *alive);
+    // Time to drop both, if they were going to.
+    thread::sleep(Duration::from_secs(1));
+    assert_eq!((assignment.exists(), says("routes.json").contains("\"app\"")), (true, true));
 }
 
 #[test]
@@ -373,21 +424,38 @@ fn a_restored_etcd_takes_no_change_or_removal_that_its_silent_nodes_would_ignore
 
 #[test]
 fn the_controller_uses_no_generation_again_on_reports_out_of_a_backup() {
+    assert_no_generation_is_used_again(false);
+}
+
+#[test]
+fn a_controller_that_was_away_since_the_backup_uses_no_generation_again() {
+    assert_no_generation_is_used_again(true);
+}
+
+fn assert_no_generation_is_used_again(is_controller_away: bool) {
     let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
     cluster.ok("run app -- sleep 600");
     let record = |mut fleet: Fleet| fleet.services.pop_first().unwrap().1;
     let is_protected = |it: &Fleet| it.services.values().all(|app| it.health(app).copies().len() == 3);
     let saved = record(await_value(|| cluster.fleet(), |it| is_protected(it) && record(it.clone()).started));
+    let controller = cluster.fleet().controller.unwrap();
+    let (away, present): (Vec<_>, Vec<_>) =
+        ["c1", "c2", "c3"].into_iter().partition(|it| is_controller_away && *it == controller);
     // The backup has a drain on which the controller has yet to act.
-    cluster.ok("dev fault pause control");
+    cluster.ok(&format!("dev fault pause {}", present.join(" ")));
+    away.iter().for_each(|daemon| drop(cluster.ok(&format!("dev fault isolate {daemon}"))));
     let drain = store::put(&keys::DRAINS.key(saved.placement.members[2]), &());
     with_etcd(&cluster, async |mut etcd| Ok(etcd.txn(Txn::new().and_then([drain])).await?));
     back_up(&cluster);
-    cluster.ok("dev fault resume control");
+    cluster.ok(&format!("dev fault resume {}", present.join(" ")));
     await_value(|| cluster.fleet().replicas_on(saved.placement.members[2]), |count| *count == 0);
 
     cluster.ok("dev fault kill nodes");
+    if is_controller_away {
+        cluster.ok(&format!("dev fault kill {}", present.join(" ")));
+    }
     restore(&cluster);
+    away.iter().for_each(|daemon| drop(cluster.ok(&format!("dev fault heal {daemon}"))));
     await_value(|| cluster.command("reclaim").status().unwrap(), |status| status.success());
     let after = record(await_value(|| cluster.fleet(), |fleet| fleet.reports.is_empty()));
     assert_eq!(after.placement, saved.placement);

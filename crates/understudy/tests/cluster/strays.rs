@@ -24,6 +24,20 @@ fn a_replaced_replica_is_deleted_though_its_assignment_is_damaged() {
 }
 
 #[test]
+fn a_removed_services_replica_is_deleted_though_its_assignment_is_damaged() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.ok("run app -- sleep 600");
+    let away = cluster.status("app").backups[0];
+    cluster.ok(&format!("dev fault kill {away}"));
+    cluster.ok("rm app --force");
+    let replicas =
+        || Vec::from_iter(fs::read_dir(cluster.lab.disk(machine(away)).join("replicas")).unwrap().flatten());
+    fs::write(replicas()[0].path().join("assignment"), "damaged").unwrap();
+    cluster.ok(&format!("dev fault restart {away}"));
+    await_value(replicas, Vec::is_empty);
+}
+
+#[test]
 fn a_second_daemon_with_a_nodes_name_takes_no_part() {
     let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
     let (first, second) = (Machine::Node(1), Machine::Node(4));

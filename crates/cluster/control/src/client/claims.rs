@@ -19,10 +19,7 @@ pub(super) fn of_own_nodes<'a>(
 ) -> Vec<Claim<'a>> {
     // A node that repeats itself has still one voice.
     let claims = BTreeMap::from_iter(claims.iter().copied());
-    let is_borne_out = |record: &Service| {
-        claims.values().filter(|it| it.placement.is_like(&record.placement)).count() > 1
-            || is_signed(credentials, record)
-    };
+    let is_borne_out = |record: &Service| is_borne_out(credentials, claims.values().copied(), record);
     let records = known.into_iter().chain(claims.values().copied());
     let Some(latest) = records.max_by_key(|it| (is_borne_out(it), it.placement.generation)) else {
         return Vec::new();
@@ -34,8 +31,17 @@ pub(super) fn of_own_nodes<'a>(
     claims.into_iter().filter(counts).collect()
 }
 
-/// The services that the nodes hold between them. A signature covers no name, so a service has the one that
-/// most of its nodes give it, and a name belongs to the service for which most nodes claim it.
+/// Whether a record rests on more than one node's word. `claims` has one from each node.
+pub(super) fn is_borne_out<'a>(
+    credentials: &Credentials,
+    claims: impl Iterator<Item = &'a Service>,
+    record: &Service,
+) -> bool {
+    claims.filter(|it| it.is_placed_like(record)).count() > 1 || is_signed(credentials, record)
+}
+
+/// The services that the nodes hold between them. One may have been removed and run again while a node was away,
+/// so a name belongs to the service for which most nodes claim it.
 pub(super) fn piece_together<'a>(
     credentials: &Credentials,
     claims: impl Iterator<Item = Claim<'a>>,
@@ -45,16 +51,18 @@ pub(super) fn piece_together<'a>(
     let mut best = Vec::from_iter(by_id.into_values().filter_map(|claims| {
         let claims = of_own_nodes(credentials, None, &claims);
         let votes = |claim: &Service| claims.iter().filter(|(_, it)| it.name == claim.name).count();
-        let counted = claims.iter().map(|(_, claim)| (votes(claim), *claim));
+        let records = || claims.iter().map(|(_, claim)| *claim);
+        let counted =
+            records().filter(|it| is_borne_out(credentials, records(), it)).map(|it| (votes(it), it));
         counted.max_by_key(|(votes, claim)| (*votes, claim.placement.generation))
     }));
-    best.sort_by_cached_key(|(votes, claim)| (*votes, *votes > 1 || is_signed(credentials, claim)));
+    best.sort_by_key(|(votes, _)| *votes);
     let by_name = BTreeMap::from_iter(best.into_iter().map(|(_, claim)| (claim.name, claim)));
     by_name.into_values().map(|claim| (claim.id, claim.clone())).collect()
 }
 
 pub(super) fn is_signed(credentials: &Credentials, record: &Service) -> bool {
-    credentials.can_trace(record.id, &record.placement.located())
+    credentials.can_trace_as(record.id, record.known_as(), &record.placement.located())
 }
 
 #[cfg(test)]
@@ -85,8 +93,8 @@ mod tests {
             "placement": { "generation": generation, "members": members, "leaving": [], "state_version": 1, "addresses": addresses },
         });
         let mut record: Service = serde_json::from_value(record).unwrap();
-        record.placement.signature =
-            signer.map(|it| it.sign_placement(record.id, &record.placement.located()).unwrap());
+        record.placement.signature = signer
+            .map(|it| it.sign_placement(record.id, record.known_as(), &record.placement.located()).unwrap());
         record
     }
 
@@ -106,6 +114,16 @@ mod tests {
         // As a release before signatures left them.
         assert_eq!(heard(None, &[(4, &unsigned)]), [node(4)]);
         assert_eq!(heard(Some(&old), &[(4, &unsigned), (5, &unsigned)]), [node(4), node(5)]);
+    }
+
+    #[test]
+    fn a_node_can_not_pose_as_a_service_whose_nodes_are_silent() {
+        let control = control();
+        let found = |claim: &Service| piece_together(&control, [(node(4), claim)].into_iter()).len();
+        let own = record(Some(&control), 2, "mole", 2, [4, 5, 6]);
+        assert_eq!(found(&own), 1);
+        assert_eq!(found(&Service { name: "kv".parse().unwrap(), ..own }), 0);
+        assert_eq!(found(&record(None, 1, "kv", 9, [4, 5, 6])), 0);
     }
 
     #[test]

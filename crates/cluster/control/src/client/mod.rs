@@ -82,6 +82,10 @@ impl Cluster {
         self.decide(Method::DELETE, "/v1/gateways", &gateway).await
     }
 
+    pub async fn forget_address(&self, address: std::net::Ipv4Addr) -> Result<()> {
+        self.decide(Method::DELETE, "/v1/addresses", &address).await
+    }
+
     pub async fn revoke(&self, holder: Identity) -> Result<()> {
         self.decide::<()>(Method::POST, "/v1/revocations", &(holder.role(), holder.name())).await?;
         Ok(self.credentials.revoked().extend(&[holder])?)

@@ -14,7 +14,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 use wire::{NodeId, ServiceName};
 
-use super::claims::{of_own_nodes, piece_together};
+use super::claims::{is_borne_out, of_own_nodes, piece_together};
 use super::{Cluster, persist, within};
 use crate::agent::Holdings;
 use crate::fleet::{Fleet, Scope, Service};
@@ -152,7 +152,10 @@ impl Cluster {
                 claims.iter().any(agrees)
                     || match fleet.services.get(&id) {
                         Some(known) => known.is_held_by(*node),
-                        None => fleet.service_named(claim.name).is_none(),
+                        None => {
+                            fleet.service_named(claim.name).is_none()
+                                && is_borne_out(&self.credentials, claims.iter().map(|it| it.1), claim)
+                        }
                     }
             };
             let best = claims.iter().filter(is_credible).max_by_key(|(_, it)| it.placement.generation);

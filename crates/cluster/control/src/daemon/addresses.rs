@@ -1,22 +1,58 @@
 //! Which addresses may be those of services that etcd has lost.
 //!
-//! Such a service's nodes say so, but they may all be out of touch. So the gateways are asked too, and no
-//! address is picked while enough of both are silent to hide a service.
+//! Such a service's nodes say so, but they may all be out of touch. So the gateways are asked too, and every other
+//! node's roster, and no address is picked while enough of them are silent to hide a service.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 
-use wire::GatewayId;
+use wire::{Credentials, GatewayId, NodeId, ServiceId, ServiceName};
 
-use crate::ahead::Route;
+use crate::ahead::{ADVICE, Tombstones};
 use crate::fleet::{COPIES, Fleet};
 use crate::store::{Change, Revision, keys};
+use crate::unlisted::Unlisted;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Claimant {
+    Gateway(GatewayId),
+    Node(NodeId),
+}
+
+/// Those who say that one address belongs to a service which etcd lacks.
+#[derive(Default)]
+pub struct Claims<'a> {
+    by: BTreeMap<Claimant, Option<&'a Unlisted>>,
+    replica: Option<(NodeId, ServiceName)>,
+}
+
+impl Claims<'_> {
+    /// One holder's bare word would let any stolen key stop `run`.
+    pub fn are_believed(&self, credentials: &Credentials) -> bool {
+        self.by.len() > 1 || self.by.values().flatten().any(|it| it.is_proven(credentials))
+    }
+
+    pub fn are_only_rosters(&self) -> bool {
+        self.replica.is_none() && self.by.keys().all(|it| matches!(it, Claimant::Node(_)))
+    }
+
+    pub fn explain(&self, address: Ipv4Addr) -> String {
+        match self.replica {
+            Some((node, name)) => format!("{name} has it, as {node} says, and {ADVICE}"),
+            None if self.are_only_rosters() => format!(
+                "nodes remember it as that of a service which etcd has lost. Bring back that service's nodes, or if it \
+                 is gone for good: `understudy forget address {address}`"
+            ),
+            None => format!("a gateway routes it to another service, for which {ADVICE}"),
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Addresses {
     /// Of the services that this daemon knew before etcd went back.
     pub earlier: BTreeSet<Ipv4Addr>,
-    unlisted: BTreeMap<GatewayId, Vec<Route>>,
+    unlisted: BTreeMap<Claimant, Vec<Unlisted>>,
     /// An answer from before this may have come out of a backup.
     roll_call: Revision,
     heard: BTreeSet<GatewayId>,
@@ -28,8 +64,9 @@ impl Addresses {
     }
 
     pub fn apply(&mut self, change: &Change) {
-        if let Some(gateway) = change.name(keys::UNLISTED.0) {
-            self.unlisted.insert(gateway, change.value().ok().flatten().unwrap_or_default());
+        let gateway = change.name(keys::UNLISTED.0).map(Claimant::Gateway);
+        if let Some(claimant) = gateway.or(change.name(keys::REMEMBERED.0).map(Claimant::Node)) {
+            self.unlisted.insert(claimant, change.value().ok().flatten().unwrap_or_default());
         } else if change.lease().is_some() && change.revision() > self.roll_call {
             self.heard.extend(change.name::<GatewayId>(keys::PRESENT.0));
         }
@@ -44,13 +81,40 @@ impl Addresses {
         }
     }
 
-    pub fn unlisted(&self) -> impl Iterator<Item = &Route> {
-        self.unlisted.values().flatten()
+    pub fn claims(&self, fleet: &Fleet, removed: &Tombstones) -> BTreeMap<Ipv4Addr, Claims<'_>> {
+        let mut all = BTreeMap::<_, Claims>::new();
+        for (node, held) in fleet.unrecorded().flatten() {
+            let claims = all.entry(held.address).or_default();
+            claims.by.insert(Claimant::Node(*node), None);
+            claims.replica = Some((*node, held.name));
+        }
+        for (claimant, unlisted) in self.lost(fleet, removed) {
+            all.entry(unlisted.1).or_default().by.insert(claimant, Some(unlisted));
+        }
+        all
     }
 
-    /// How many of those each gateway has named.
-    pub fn counts(&self) -> impl Iterator<Item = (GatewayId, usize)> {
-        self.unlisted.iter().map(|(gateway, routes)| (*gateway, routes.len()))
+    /// The services that are said to have an address, though etcd has no trace of them.
+    pub fn lost_at(&self, address: Ipv4Addr, fleet: &Fleet, removed: &Tombstones) -> BTreeSet<ServiceId> {
+        let there = self.lost(fleet, removed).filter(|(_, it)| it.1 == address);
+        there.map(|(_, it)| it.0).filter(|id| !removed.contains_key(id)).collect()
+    }
+
+    /// Whether no machine can be hiding that a service has outlived its removal.
+    pub fn is_gone(&self, id: ServiceId, fleet: &Fleet, removed: &Tombstones) -> bool {
+        removed.get(&id).is_some_and(|it| it.covers(1))
+            && !fleet.ahead.contains_key(&id)
+            && self.lost(fleet, removed).all(|(_, it)| it.0 != id)
+            && fleet.nodes.keys().all(|node| fleet.is_alive(*node))
+            && fleet.gateways.keys().all(|gateway| self.heard.contains(gateway))
+    }
+
+    fn lost(&self, fleet: &Fleet, removed: &Tombstones) -> std::vec::IntoIter<(Claimant, &Unlisted)> {
+        let is_known = |Unlisted(id, _, generation, ..): &Unlisted| {
+            fleet.services.contains_key(id) || removed.get(id).is_some_and(|it| it.covers(*generation))
+        };
+        let all = self.unlisted.iter().flat_map(|(claimant, all)| all.iter().map(|it| (*claimant, it)));
+        Vec::from_iter(all.filter(|(_, it)| !is_known(it))).into_iter()
     }
 
     /// A gateway that may route to a service which nobody in touch knows of.

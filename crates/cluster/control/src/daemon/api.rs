@@ -13,7 +13,7 @@ use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
-use wire::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec};
+use wire::{Credentials, GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec};
 
 use super::changes::Changes;
 use super::view::{Mirror, View};
@@ -85,6 +85,7 @@ pub fn routes(api: Api) -> Router {
         .route("/v1/drains", post(drain).delete(undrain))
         .route("/v1/nodes", delete(forget_node))
         .route("/v1/gateways", delete(forget_gateway))
+        .route("/v1/addresses", delete(forget_address))
         .with_state(api)
 }
 
@@ -107,7 +108,7 @@ async fn admit(
         sleep(POLL).await;
     }
     let admitted = view.change(None, |mirror, changes| {
-        place(&admission, mirror, awaited(mirror), api.service_network, changes)
+        place(&admission, mirror, awaited(mirror), api.service_network, &view.credentials, changes)
     });
     admitted.await.map(Json)
 }
@@ -117,6 +118,7 @@ fn place(
     mirror @ Mirror { fleet, .. }: &Mirror,
     awaited: Option<GatewayId>,
     network: Ipv4Net,
+    credentials: &Credentials,
     changes: &mut Changes,
 ) -> Result<Vec<Service>, Failure> {
     let mut planner = Planner::new(fleet);
@@ -124,13 +126,16 @@ fn place(
     let mut specs: BTreeSet<_> = fleet.services.values().flat_map(Service::specs).collect();
     let mut taken: BTreeMap<_, _> = fleet.services.values().map(|it| (it.address, it.name)).collect();
     let chosen: BTreeSet<_> = admission.services.iter().filter_map(|wanted| wanted.address).collect();
-    let unrecorded = fleet.unrecorded().flatten();
-    let unrecorded: BTreeMap<_, _> =
-        unrecorded.map(|(node, held)| (held.address, (held.name, node))).collect();
-    let routed = BTreeSet::from_iter(mirror.routed_elsewhere());
-    let mut addresses = free_addresses(fleet, network, changes.plan.last_address)
-        .filter(|it| !chosen.contains(it) && !unrecorded.contains_key(it))
-        .filter(|it| !routed.contains(it) && !mirror.addresses.earlier.contains(it));
+    let claims = mirror.addresses.claims(fleet, &mirror.removed);
+    let believed = |address: &Ipv4Addr| claims.get(address).filter(|it| it.are_believed(credentials));
+    let last = changes.plan.last_address;
+    let free = || {
+        free_addresses(fleet, network, last)
+            .filter(|it| !chosen.contains(it) && !mirror.addresses.earlier.contains(it))
+    };
+    // A claim that is not believed may yet be true, so its address goes last.
+    let doubtful = free().filter(|it| claims.contains_key(it) && believed(it).is_none());
+    let mut addresses = free().filter(|it| !claims.contains_key(it)).chain(doubtful);
     let mut admit_one = |Wanted { id, name, spec, reserve, address: choice }: &'_ Wanted| {
         if let Some(earlier) = fleet.services.get(id) {
             return Ok(earlier.clone());
@@ -155,24 +160,19 @@ fn place(
             .admit(*id, *reserve, &cpu)
             .map_err(|why| Failure::Refused(format!("{name} doesn't fit: {why}")))?;
         let address = choice.or_else(|| addresses.next()).ok_or_else(|| {
-            let claimed = mirror.greatest_claimant().map(|(holder, count)| {
-                format!(
-                    ". {holder} says that {count} belong to services which etcd lacks: `understudy reclaim` those, \
-                     or revoke it if there are none"
-                )
-            });
+            let claimed = match claims.len() {
+                0 => String::new(),
+                count => format!(". {count} belong to services which etcd lacks: `understudy reclaim` those"),
+            };
             Failure::Refused(format!(
-                "every address in {network} is taken: remove a service, or widen service_network{}",
-                claimed.unwrap_or_default()
+                "every address in {network} is taken: remove a service, or widen service_network{claimed}"
             ))
         })?;
         let refuse = |why: String| Err(Failure::Refused(format!("{name} can't have {address}: {why}")));
         if let Some(holder) = taken.insert(address, *name) {
             return refuse(format!("{holder} has it. Choose another address, or remove {holder}"));
-        } else if let Some((holder, node)) = unrecorded.get(&address) {
-            return refuse(format!("{holder} has it, as {node} says, and {ADVICE}"));
-        } else if routed.contains(&address) {
-            return refuse(format!("a gateway routes it to another service, for which {ADVICE}"));
+        } else if let Some(claims) = believed(&address) {
+            return refuse(claims.explain(address));
         } else if !network.contains(&address)
             || network.prefix_len() < 31 && [network.network(), network.broadcast()].contains(&address)
         {
@@ -286,6 +286,22 @@ async fn forget_gateway(State(api): State<Api>, Json(gateway): Json<GatewayId>) 
     }
     let forgotten = view.change(None, |_, changes| {
         changes.forget_gateway(gateway);
+        Ok(())
+    });
+    forgotten.await.map(Json)
+}
+
+async fn forget_address(State(api): State<Api>, Json(address): Json<Ipv4Addr>) -> Result<Json<()>, Failure> {
+    let view = api.view().await?;
+    let forgotten = view.change(None, |Mirror { fleet, addresses, removed, .. }, changes| {
+        if let Some(Service { name, .. }) = fleet.services.values().find(|it| it.address == address) {
+            return Err(Failure::Refused(format!("{name} has {address}: `understudy rm {name}` frees it")));
+        } else if let Some(claims) =
+            addresses.claims(fleet, removed).get(&address).filter(|it| !it.are_only_rosters())
+        {
+            return Err(Failure::Refused(format!("{address} is in use: {}", claims.explain(address))));
+        }
+        addresses.lost_at(address, fleet, removed).into_iter().for_each(|id| changes.strike_off(id, address));
         Ok(())
     });
     forgotten.await.map(Json)

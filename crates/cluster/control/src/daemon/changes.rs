@@ -1,8 +1,10 @@
 //! The writes that one decision comes to.
 
+use std::net::Ipv4Addr;
+
 use anyhow::Result;
 use etcd_client::TxnOp;
-use wire::{Credentials, GatewayId, NodeId, ServiceSpec};
+use wire::{Credentials, GatewayId, NodeId, ServiceId, ServiceSpec};
 
 use super::view::Plan;
 use crate::ahead::Tombstone;
@@ -35,6 +37,10 @@ impl Changes {
         let service = &self.signed(service.clone());
         let mut writes = vec![store::put(&keys::SERVICES.key(service.id), service)];
         writes.extend(service.holders().map(|node| store::put(&keys::assignment(node, service.id), service)));
+        // A release that signed nothing kept no roster either.
+        if fleet.services.get(&service.id).is_none_or(|earlier| earlier.placement.signature.is_none()) {
+            writes.push(store::put(&keys::ROSTER.key(service.id), &service.address));
+        }
         let earlier = fleet.services.get(&service.id).into_iter().flat_map(Service::holders);
         let former = earlier.filter(|node| !service.is_held_by(*node));
         writes.extend(former.map(|node| store::delete(&keys::assignment(node, service.id))));
@@ -45,10 +51,18 @@ impl Changes {
         let mut writes = vec![
             store::delete(&keys::SERVICES.key(service.id)),
             store::put(&keys::REMOVED.key(service.id), &Tombstone::of(service)),
+            store::delete(&keys::ROSTER.key(service.id)),
         ];
         writes.extend(service.holders().map(|node| store::delete(&keys::assignment(node, service.id))));
         self.step(writes);
         service.specs().for_each(|spec| self.release_spec(fleet, service, spec));
+    }
+
+    /// Takes a service that etcd has lost off the nodes' rosters. Only a key that was there is seen to go.
+    pub fn strike_off(&mut self, id: ServiceId, address: Ipv4Addr) {
+        let (key, tombstone) =
+            (keys::ROSTER.key(id), store::put(&keys::REMOVED.key(id), &Tombstone::OF_ADDRESS));
+        self.transactions.extend([vec![store::put(&key, &address)], vec![store::delete(&key), tombstone]]);
     }
 
     /// For a service that has outlived the removal of an older record.
@@ -70,7 +84,9 @@ impl Changes {
     }
 
     pub fn forget_node(&mut self, node: NodeId) {
-        self.step(vec![store::delete(&keys::NODES.key(node)), store::delete(&keys::DRAINS.key(node))]);
+        self.step(
+            [keys::NODES, keys::DRAINS, keys::REMEMBERED].map(|it| store::delete(&it.key(node))).into(),
+        );
     }
 
     pub fn forget_gateway(&mut self, gateway: GatewayId) {
@@ -90,7 +106,8 @@ impl Changes {
 
     /// One that can't be signed still reaches all who have etcd, and the controller tries again.
     pub fn signed(&self, mut service: Service) -> Service {
-        let signature = self.signer.sign_placement(service.id, &service.placement.located());
+        let signature =
+            self.signer.sign_placement(service.id, service.known_as(), &service.placement.located());
         service.placement.signature = signature.inspect_err(|error| tracing::error!("{error}")).ok();
         service
     }

@@ -44,7 +44,8 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
                 }
                 // A generation that the nodes have used already would hide that they are ahead.
                 let may_place = is_elected(mirror) && !mirror.may_show_a_backup();
-                let services = if may_place { reconcile(&mirror.fleet, &timers) } else { Vec::new() };
+                let mut services = if may_place { reconcile(&mirror.fleet, &timers) } else { Vec::new() };
+                services.retain(|service| !mirror.awaits_answers_on(service.id));
                 services.iter().for_each(|service| changes.put_service(&mirror.fleet, service));
                 // A record may be from before placements were signed. Its generation stays, since nothing moves.
                 let unsigned = mirror.fleet.services.values().filter(|it| it.placement.signature.is_none());

@@ -7,6 +7,7 @@ use axum::{Extension, Json, Router};
 use wire::{Credentials, Identity, Role, ServiceId, ServiceSpec};
 
 use super::api::Api;
+use super::view::Mirror;
 use crate::fleet::{COPIES, Service, SpecDigest};
 use crate::https::Failure;
 use crate::store::{self, Session, keys};
@@ -32,7 +33,7 @@ async fn own_spec(
     session.spec(&digest).await?.map(Json).ok_or_else(refusal)
 }
 
-/// Whether a service has all its copies on other nodes than the one that asks.
+/// Whether a service has all its copies on other nodes than the one that asks, or has been removed from all.
 async fn is_spare(
     State(api): State<Api>,
     Extension(member): Extension<Identity>,
@@ -40,10 +41,11 @@ async fn is_spare(
 ) -> Result<Json<bool>, Failure> {
     let (node, view) =
         (member.node().ok_or(Failure::refused("only a node has replicas"))?, api.view_as_it_is()?);
-    let fleet = &view.mirror.borrow().fleet;
+    let mirror @ Mirror { fleet, addresses, removed, .. } = &*view.mirror.borrow();
     let is_protected = |it: &Service| !it.is_held_by(node) && fleet.health(it).copies().len() >= COPIES;
-    let is_known = view.has_only_fresh_reports() && !fleet.is_behind_on(id);
-    Ok(Json(is_known && fleet.services.get(&id).is_some_and(is_protected)))
+    let is_known = view.has_only_fresh_reports() && !mirror.awaits_answers_on(id) && !fleet.is_behind_on(id);
+    let record = fleet.services.get(&id);
+    Ok(Json(is_known && record.map_or_else(|| addresses.is_gone(id, fleet, removed), is_protected)))
 }
 
 async fn revoke(
@@ -74,7 +76,9 @@ async fn shut_out(session: &Session, holder: Identity) -> Result<()> {
     session.transact(Vec::new(), vec![store::put(&keys::REVOKED.key(holder.dns_name()), &())]).await?;
     let name = holder.name();
     let writes = match holder.role() {
-        Role::Node => vec![store::delete(&keys::REPORTS.key(name))],
+        Role::Node => {
+            vec![store::delete(&keys::REPORTS.key(name)), store::delete(&keys::REMEMBERED.key(name))]
+        }
         Role::Gateway => {
             vec![
                 store::delete(&keys::GATEWAYS.key(name)),

@@ -1,6 +1,6 @@
 //! A control daemon's copy of the fleet, and the one way in which it changes the real one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -11,12 +11,12 @@ use etcd_client::Compare;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
-use wire::{Credentials, NodeId};
+use wire::{Credentials, NodeId, ServiceId};
 
 use super::addresses::Addresses;
 use super::changes::Changes;
-use crate::ahead::{Route, Tombstone, Tombstones};
-use crate::fleet::Fleet;
+use crate::ahead::{Tombstone, Tombstones};
+use crate::fleet::{Fleet, Service};
 use crate::https::Failure;
 use crate::store::{self, Change, Revision, Session, keys};
 
@@ -28,6 +28,8 @@ pub const LINGER: Duration = Duration::from_secs(2);
 const FRESH_REPORTS: Duration = Duration::from_secs(5);
 /// A restored etcd has the leases of its backup, and gives each its whole time again once it has a leader.
 const RESTORED_LEASES: Duration = Duration::from_secs(store::LEASE_SECONDS as u64 + 3);
+/// Each new leader of etcd renews those leases. But a node that keeps its lease and never answers must not pin its services.
+const LONGEST_ROLL_CALL: Duration = Duration::from_secs(60);
 
 /// The value at [`keys::PLAN`].
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -44,9 +46,15 @@ pub struct Mirror {
     pub controllers_lease: Option<i64>,
     /// When each node that has lost its lease is to be taken for down.
     lingering: BTreeMap<NodeId, Instant>,
-    removed: Tombstones,
+    pub removed: Tombstones,
     /// When any reports out of a backup are gone. Set if etcd has gone back, or has services and this daemon can't tell.
     trusted_from: Option<Instant>,
+    /// A report from before this may have come out of a backup, though nothing shows that etcd has gone back: this
+    /// daemon may have been out of touch ever since.
+    roll_call: Revision,
+    /// The nodes with such reports.
+    unanswered: BTreeSet<NodeId>,
+    answers_due: Option<Instant>,
     pub addresses: Addresses,
 }
 
@@ -70,8 +78,16 @@ impl Mirror {
                     fleet.reports.insert(node, reports);
                     fleet.compare_reports(node, &self.removed);
                     self.lingering.remove(&node);
+                    match change.revision() < self.roll_call {
+                        true => self.unanswered.insert(node),
+                        false => self.unanswered.remove(&node),
+                    };
                 }
                 None => drop(self.lingering.insert(node, Instant::now() + LINGER)),
+            }
+        } else if let Some(id) = change.name(keys::ROSTER.0) {
+            if change.value::<Ipv4Addr>()?.is_none() {
+                self.removed.entry(id).or_insert(Tombstone::OF_ADDRESS);
             }
         } else if let Some(node) = change.name(keys::DRAINS.0) {
             match change.value()? {
@@ -95,27 +111,13 @@ impl Mirror {
 
     /// Whether some reports may be those of silent nodes that have moved on since.
     pub fn may_show_a_backup(&self) -> bool {
-        self.trusted_from.is_some_and(|from| Instant::now() < from)
+        is_to_come(self.trusted_from)
     }
 
-    /// The addresses that gateways route to services of which etcd knows nothing.
-    pub fn routed_elsewhere(&self) -> impl Iterator<Item = Ipv4Addr> {
-        let is_known = |(id, _, generation): &Route| {
-            self.fleet.services.contains_key(id)
-                || self.removed.get(id).is_some_and(|it| it.covers(*generation))
-        };
-        self.addresses.unlisted().filter(move |route| !is_known(route)).map(|(_, address, _)| *address)
-    }
-
-    /// The node or gateway that keeps most addresses from `run` by its word alone, and how many.
-    pub fn greatest_claimant(&self) -> Option<(String, usize)> {
-        let mut counts = BTreeMap::from_iter(
-            self.addresses.counts().map(|(name, count)| (format!("gateway {name}"), count)),
-        );
-        for (node, _) in self.fleet.unrecorded().flatten() {
-            *counts.entry(format!("node {node}")).or_default() += 1;
-        }
-        counts.into_iter().filter(|(_, count)| *count > 0).max_by_key(|(_, count)| *count)
+    /// The same of one service's reports, however long a restored etcd keeps them.
+    pub fn awaits_answers_on(&self, id: ServiceId) -> bool {
+        let mut holders = self.fleet.services.get(&id).into_iter().flat_map(Service::holders);
+        holders.any(|node| self.unanswered.contains(&node)) && is_to_come(self.answers_due)
     }
 
     fn take_in(&mut self, changes: &[Change]) -> Result<()> {
@@ -123,16 +125,21 @@ impl Mirror {
         let now = Instant::now();
         for (node, _) in self.lingering.extract_if(.., |_, until| *until <= now) {
             self.fleet.reports.remove(&node);
+            self.unanswered.remove(&node);
             self.fleet.compare_reports(node, &self.removed);
         }
         Ok(())
     }
 }
 
+fn is_to_come(time: Option<Instant>) -> bool {
+    time.is_some_and(|time| Instant::now() < time)
+}
+
 pub struct View {
     pub session: Session,
     pub mirror: watch::Receiver<Mirror>,
-    credentials: Credentials,
+    pub credentials: Credentials,
     /// Saves this daemon's own decisions from losing to each other.
     deciding: Mutex<()>,
     loaded: Instant,
@@ -152,7 +159,8 @@ impl View {
         tombstones.iter().try_for_each(|change| change.apply(keys::REMOVED.0, &mut removed))?;
         // A new watch can be a tenth of a second behind, in which a whole cluster may have come up.
         let echo = session.transact(Vec::new(), vec![store::put(keys::ECHO, &())]).await?.unwrap_or_default();
-        let mut mirror = Mirror { removed, addresses: Addresses::new(echo), ..Mirror::default() };
+        let mut mirror =
+            Mirror { removed, roll_call: echo, addresses: Addresses::new(echo), ..Mirror::default() };
         let mut seen = 0;
         while seen < echo {
             for change in changes.next().await? {
@@ -166,6 +174,7 @@ impl View {
         };
         let loaded = Instant::now();
         mirror.trusted_from = is_in_doubt.then_some(loaded + RESTORED_LEASES + LINGER);
+        mirror.answers_due = Some(loaded + LONGEST_ROLL_CALL);
         let (feeder, mirror) = watch::channel(mirror);
         let feed = async move {
             loop {
@@ -208,6 +217,12 @@ impl View {
         guard: Option<Compare>,
         mut decide: impl FnMut(&Mirror, &mut Changes) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
+        // The controller must go on counting its timers, and itself asks whether it may act.
+        if guard.is_none() {
+            let mut mirror = self.mirror.clone();
+            let answered = mirror.wait_for(|mirror| mirror.unanswered.is_empty());
+            let _ = timeout_at(self.loaded + FRESH_REPORTS, answered).await;
+        }
         self.await_reports().await;
         let _turn = self.deciding.lock().await;
         loop {

@@ -21,14 +21,23 @@ pub struct Rights {
 
 impl Rights {
     pub fn of(holder: Identity) -> Self {
-        let for_all = [keys::SERVICES.0, keys::REMOVED.0, keys::REVOKED.0, keys::VERSIONS].map(String::from);
+        let for_all = [keys::SERVICES.0, keys::REMOVED.0, keys::REVOKED.0, keys::VERSIONS, keys::ECHO]
+            .map(String::from);
         let (readable, own) = match (holder.role(), holder.node()) {
             (_, Some(node)) => (
-                [&for_all[..], &[keys::GATEWAYS.0.to_owned(), keys::assignments(node)]].concat(),
-                vec![(keys::NODES.key(node), LARGEST_NODE), (keys::REPORTS.key(node), LARGEST_REPORTS)],
+                [
+                    &for_all[..],
+                    &[keys::GATEWAYS.0.to_owned(), keys::ROSTER.0.to_owned(), keys::assignments(node)],
+                ]
+                .concat(),
+                vec![
+                    (keys::NODES.key(node), LARGEST_NODE),
+                    (keys::REPORTS.key(node), LARGEST_REPORTS),
+                    (keys::REMEMBERED.key(node), LARGEST_REPORTS),
+                ],
             ),
             (Role::Gateway, _) => (
-                [&for_all[..], &[keys::ECHO.to_owned()]].concat(),
+                for_all.to_vec(),
                 vec![
                     (keys::GATEWAYS.key(holder.name()), LARGEST_ADDRESS),
                     (keys::UNLISTED.key(holder.name()), LARGEST_REPORTS),

@@ -1,7 +1,7 @@
 //! Where things are in etcd. Values are JSON.
 //!
 //! Control daemons watch all of `fleet/`. A gateway watches `fleet/services/`, and a node only
-//! `fleet/gateways/` and its own assignments. What they may read and write is in `front/rights.rs`.
+//! `fleet/gateways/`, `fleet/roster/` and its own assignments. Both watch the roll call. What they may read and write is in `front/rights.rs`.
 
 use std::fmt::Display;
 
@@ -17,7 +17,8 @@ pub const PLAN: &str = "understudy/fleet/plan";
 pub const CONTROLLER: &str = "understudy/fleet/controller";
 
 /// Written by a control daemon that has begun to watch, which is up to date once it sees this come back.
-/// It is also a roll call, which gateways answer in [`PRESENT`]. It is named as a folder, so that they can watch it.
+/// It is also a roll call, which gateways answer in [`PRESENT`], and nodes by writing their reports again.
+/// It is named as a folder, so that they can watch it.
 pub const ECHO: &str = "understudy/fleet/echo/";
 
 pub const NODES: Folder = Folder("understudy/fleet/nodes/");
@@ -29,6 +30,10 @@ pub const GATEWAYS: Folder = Folder("understudy/fleet/gateways/");
 pub const UNLISTED: Folder = Folder("understudy/fleet/unlisted/");
 /// Under its lease, each gateway's word that this list is up to date.
 pub const PRESENT: Folder = Folder("understudy/fleet/present/");
+/// The address of each service, by its id. Every node keeps a copy.
+pub const ROSTER: Folder = Folder("understudy/fleet/roster/");
+/// What each node's copy had, when it last connected, that etcd lacked.
+pub const REMEMBERED: Folder = Folder("understudy/fleet/remembered/");
 /// By id.
 pub const SERVICES: Folder = Folder("understudy/fleet/services/");
 /// The ids of services that were removed. A replica is deleted only on such evidence, and never because

@@ -106,10 +106,11 @@ async fn remove_if_unwanted(
             Some(own) => recorded.generation >= own.generation,
             None => recorded.leaving.is_empty() && is_spare(agent, id).await,
         },
-        None => {
-            let own = hosted.map_or(0, |hosted| hosted.placement.generation);
-            session.get::<Tombstone>(&keys::REMOVED.key(id)).await?.is_some_and(|it| it.covers(own))
-        }
+        None => match (session.get::<Tombstone>(&keys::REMOVED.key(id)).await?, hosted) {
+            (Some(tombstone), Some(hosted)) => tombstone.covers(hosted.placement.generation),
+            (Some(tombstone), None) => tombstone.covers(u64::MAX) || is_spare(agent, id).await,
+            (None, _) => false,
+        },
     };
     if unwanted {
         agent.ask(move |node| node.remove(id)).await?;
@@ -119,7 +120,7 @@ async fn remove_if_unwanted(
 }
 
 /// With no generation of its own to compare, a node can't tell whether etcd has gone back to before it had
-/// this replica. So it must be told that three others are current.
+/// this replica. So it must be told that three others are current, or that no others are left.
 async fn is_spare(agent: &Agent, id: ServiceId) -> bool {
     for &address in agent.control.iter() {
         let ask = async {

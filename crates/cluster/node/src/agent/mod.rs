@@ -7,6 +7,7 @@ mod api;
 mod assignments;
 mod gateways;
 mod reports;
+mod roster;
 mod samples;
 mod specs;
 mod stopping;
@@ -27,6 +28,7 @@ use tokio::sync::Notify;
 use wire::{Credentials, NodeId};
 
 use self::gateways::Gateways;
+use self::roster::Roster;
 
 pub struct Config {
     pub cluster: ClusterConfig,
@@ -47,6 +49,7 @@ pub async fn run(config: Config) -> Result<()> {
     let reports_changed = Arc::new(Notify::new());
     let notify = reports_changed.clone();
     let folder = config.node.data.clone();
+    let roster = &Roster::load(hosting::folder::Folder(folder.clone()).roster());
     let node = crate::Node::start(config.node, move |_| notify.notify_one())?;
     let record = fleet::Node {
         rack: config.rack,
@@ -82,7 +85,9 @@ pub async fn run(config: Config) -> Result<()> {
             await_own_name(&session, agent.name, record).await?;
             let mut gateways = Gateways::load(agent, &session).await?;
             gateways.register(&session, agent.name, record).await?;
+            let roster = roster.compare(agent, &session).await?;
             tokio::select! {
+                outcome = roster.follow(&session) => outcome,
                 outcome = reports::publish(agent, &session) => outcome,
                 outcome = gateways.follow(agent, &session, record) => outcome,
                 outcome = assignments::follow(agent, &session) => outcome,
@@ -102,6 +107,7 @@ pub async fn run(config: Config) -> Result<()> {
     };
     tokio::select! {
         outcome = stop => outcome,
+        never = roster.keep_saved() => match never {},
         never = samples::keep(agent) => match never {},
         never = https::serve(listener, &config.credentials, api::routes(agent.clone())) => match never {},
     }

@@ -1,4 +1,5 @@
-//! Publishing a node's reports: one key under its lease, written only when something has changed.
+//! Publishing a node's reports: one key under its lease, written only when something has changed,
+//! or a control daemon calls the roll.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -32,6 +33,8 @@ pub async fn publish(agent: &Agent, session: &Session) -> Result<Infallible> {
     let key = keys::REPORTS.key(agent.name);
     let mut revision = session.revision_of(&key).await?;
     let (mut published, mut allowances) = (None, BTreeMap::new());
+    let mut roll_calls = session.watch(keys::ECHO).await?;
+    let mut is_called = roll_calls.next().await.map(|_| true)?;
     loop {
         let mut reports = agent.ask(|node| Ok(gather(node))).await?;
         reports
@@ -42,7 +45,8 @@ pub async fn publish(agent: &Agent, session: &Session) -> Result<Infallible> {
         pace(&mut reports, published.as_ref().unwrap_or(&Reports::new()), &mut allowances, Instant::now());
         // One that stays as it was may have had a larger share.
         fit(&mut reports);
-        if published.as_ref() != Some(&reports) {
+        leave_out_the_largest(&mut reports);
+        if is_called || published.as_ref() != Some(&reports) {
             // The guard keeps a write that was given up on from landing after a newer one.
             let (guard, write) = (store::unchanged(&key, revision), session.put_while_alive(&key, &reports));
             revision =
@@ -50,7 +54,10 @@ pub async fn publish(agent: &Agent, session: &Session) -> Result<Infallible> {
             published = Some(reports);
             sleep(BETWEEN_WRITES).await;
         }
-        let _ = timeout(MEASURE_EVERY, agent.reports_changed.notified()).await;
+        is_called = tokio::select! {
+            call = roll_calls.next() => call.map(|_| true)?,
+            _ = timeout(MEASURE_EVERY, agent.reports_changed.notified()) => false,
+        };
     }
 }
 
@@ -111,6 +118,20 @@ fn fit(reports: &mut Reports) {
     }
 }
 
+/// If even that is not enough, a few replicas count as lost and are replaced, and not the node with all of them.
+fn leave_out_the_largest(reports: &mut Reports) {
+    let size = |entry| serde_json::to_vec(&entry).map_or(0, |it| it.len());
+    let mut sizes = Vec::from_iter(reports.iter().map(|entry| (size(entry), *entry.0)));
+    sizes.sort_unstable();
+    let mut total = 0;
+    for (size, service) in sizes {
+        total += size + 1;
+        if total >= LARGEST_REPORTS {
+            reports.remove(&service);
+        }
+    }
+}
+
 /// A report that has changed too often stays as it was for now.
 fn pace(
     reports: &mut Reports,
@@ -147,6 +168,30 @@ mod tests {
         fit(&mut reports);
         assert!(serde_json::to_vec(&reports).unwrap().len() <= LARGEST_REPORTS);
         assert!(reports[&ServiceId(0)] == plain && reports[&ServiceId(1)].replica.holding.is_some());
+    }
+
+    #[test]
+    fn a_full_nodes_reports_fit_and_an_overfull_node_still_counts_as_alive() {
+        let (name, node) = ("s".repeat(30).parse().unwrap(), "n".repeat(30).parse().unwrap());
+        let member = model::MemberReport { node, voter: true, current: true, copied_percent: None };
+        let replica = model::Report { primary: Some(node), members: vec![member; 3], ..Default::default() };
+        let held = Some(control::ahead::Held {
+            name,
+            address: [10, 200, 100, 100].into(),
+            generation: 9,
+            revision: 9,
+        });
+        let primary = Report { replica, memory: 1 << 30, disk: 1 << 30, millicores: Some(1000), held };
+        let kept = |count: usize| {
+            let mut reports =
+                Reports::from_iter((0..count as u64).map(|id| (ServiceId(!id), primary.clone())));
+            fit(&mut reports);
+            leave_out_the_largest(&mut reports);
+            assert!(serde_json::to_vec(&reports).unwrap().len() <= LARGEST_REPORTS);
+            reports.len()
+        };
+        let most = control::placement::MOST_REPLICAS;
+        assert!(kept(most) == most && kept(4 * most) >= most);
     }
 
     #[test]

@@ -84,23 +84,42 @@ fn reclaim_hands_no_service_to_a_stranger_on_its_own_word() {
 }
 
 #[test]
-fn when_gateways_claim_every_address_the_greediest_is_named() {
+fn a_node_can_not_pose_as_a_service_whose_nodes_are_silent() {
+    let (cluster, service, _) = with_impostor(|genuine, impostor| vec![seize(genuine, impostor)]);
+    assert_commands_reach(&cluster, &service);
+    let own = service.placement.members.map(|node| node.to_string()).join(" ");
+    cluster.ok(&format!("dev fault kill control {own}"));
+    cluster.refused("status app", "no node that answers holds app");
+}
+
+#[test]
+fn no_gateway_or_node_keeps_an_address_from_run_by_its_bare_word() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     let all = Vec::from_iter(control::home::DEFAULT_SERVICE_NETWORK.hosts().map(|it| (ServiceId(1), it, 0)));
     let (some, most) = all.split_at(all.len() / 3);
-    let claims =
-        [(credentials_of(&cluster, Machine::Gateway(2)), some), (issue(&cluster, Role::Gateway), most)];
+    let claims = [
+        (credentials_of(&cluster, Machine::Gateway(2)), keys::UNLISTED, some),
+        (issue(&cluster, Role::Gateway), keys::UNLISTED, most),
+        (issue(&cluster, Role::Node), keys::REMEMBERED, &some[..1]),
+    ];
     cluster.ok("dev fault kill g2");
     cluster.as_operator(async |_| {
-        for (gateway, addresses) in &claims {
-            let key = keys::UNLISTED.key(gateway.identity().name());
-            etcd_as(gateway).await.put(key, serde_json::to_vec(addresses)?, None).await?;
+        for (holder, folder, addresses) in &claims {
+            let key = folder.key(holder.identity().name());
+            etcd_as(holder).await.put(key, serde_json::to_vec(addresses)?, None).await?;
         }
         Ok(())
     });
     // Every call waits for its daemon to have seen the latest decision, and so all that came before.
     cluster.ok("forget gateway g9 --unlisted");
-    cluster.refused("run app -- sleep 600", "gateway visitor says");
-    cluster.ok("revoke gateway visitor");
     cluster.ok("run app -- sleep 600");
+    assert_eq!(cluster.status("app").address, some[1].1);
+    cluster.ok(&format!("run chosen --address {} -- sleep 600", most[0].1));
+
+    // Two are believed.
+    let take_the_first = format!("run other --address {} -- sleep 600", some[0].1);
+    cluster.refused(&take_the_first, "a gateway routes it");
+    cluster.ok("revoke node visitor");
+    cluster.ok("forget gateway g9 --unlisted");
+    cluster.ok(&take_the_first);
 }

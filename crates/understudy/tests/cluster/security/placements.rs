@@ -113,8 +113,9 @@ fn a_gateway_without_etcd_takes_neither_a_term_nor_a_placement_from_an_outsider(
     coup.members[0] = NodeAddress { node, address: (machine(node).address(), 7400).into() };
     coup.generation += 100;
     let control = credentials_of(&outsider.cluster, Machine::Control(1));
-    let for_another_service = control.sign_placement(ServiceId(service.id.0 ^ 1), &coup).ok();
-    let its_own = credentials.sign_placement(service.id, &coup).ok();
+    let for_another_service =
+        control.sign_placement(ServiceId(service.id.0 ^ 1), service.known_as(), &coup).ok();
+    let its_own = credentials.sign_placement(service.id, service.known_as(), &coup).ok();
     for signature in [None, coup.signature.clone(), its_own, for_another_service] {
         let shown = OutboundBody::Placed(Placement { signature, ..coup.clone() }.into());
         outsider.say(Term::default(), shown, |it| it.rejected);

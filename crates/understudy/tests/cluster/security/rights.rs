@@ -13,7 +13,7 @@ use super::doors::{Door, Kind, credentials_of};
 use super::visitor::{Tunneller, issue, visit};
 use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
 
-const CALLS_OF_OPERATORS: [&str; 11] = [
+const CALLS_OF_OPERATORS: [&str; 12] = [
     "GET /metrics",
     "GET /page/overview",
     "GET /v1/fleet",
@@ -24,6 +24,7 @@ const CALLS_OF_OPERATORS: [&str; 11] = [
     "DELETE /v1/drains",
     "DELETE /v1/nodes",
     "DELETE /v1/gateways",
+    "DELETE /v1/addresses",
     "POST /v1/revocations",
 ];
 
