@@ -13,7 +13,7 @@ use crate::arena::{Arena, Frame};
 use crate::diff::Runs;
 use crate::granule::{Granule, Role, Table};
 use crate::records::Records;
-use crate::{ALL_PAGES, GRANULE_PAGES, Page, Pages};
+use crate::{ALL_PAGES, GRANULE_PAGES, Page, Pages, ZERO_PAGE};
 
 /// A share in the frames of a range of pages: the first page of each granule, and its table.
 pub struct Span {
@@ -88,6 +88,20 @@ impl Contents {
     pub fn frame(&self, object: ObjectId, page: u64) -> Option<&Frame> {
         let (first, page) = locate(page);
         self.granules.get(&(object, first))?.table().frame(page).map(Arc::as_ref)
+    }
+
+    /// Fills `into` from a position in a page.
+    pub fn read(&self, object: ObjectId, page: u64, at: usize, into: &mut [u8]) {
+        match (self.frame(object, page), self.role) {
+            (None, _) => into.fill(0),
+            (Some(frame), Role::Live) => into.copy_from_slice(&frame.bytes()[at..][..into.len()]),
+            // Any thread may have a view, while the image moves the frames that it shares.
+            (Some(frame), Role::View) => {
+                let mut bytes = [ZERO_PAGE];
+                Frame::read_from_afar(&[frame], &mut bytes);
+                into.copy_from_slice(&bytes[0][at..][..into.len()]);
+            }
+        }
     }
 
     /// Starts fetching one byte of each of some pages. Finding a cold page takes several misses of the cache, one

@@ -177,10 +177,7 @@ impl Image {
         }
         self.require(object)?;
         for (page, at, piece) in pieces {
-            match self.contents.frame(object, page) {
-                Some(frame) => into[piece.clone()].copy_from_slice(&frame.bytes()[at..][..piece.len()]),
-                None => into[piece].fill(0),
-            }
+            self.contents.read(object, page, at, &mut into[piece]);
         }
         Ok(())
     }

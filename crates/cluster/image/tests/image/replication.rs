@@ -1,6 +1,8 @@
 //! Three images under random changes, failovers and copies, checked against the model.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
 use image::{Export, Image, PAGE, snapshot};
 use rand::prelude::*;
@@ -211,6 +213,32 @@ fn an_export_drained_by_another_thread_is_of_one_instant() {
         let mut received = vec![0; size];
         receiver.join().unwrap().read(object, 0, &mut received).unwrap();
         assert!(received == expected);
+    }
+}
+
+#[test]
+fn a_view_read_by_another_thread_shows_none_of_the_writes_that_go_on() {
+    const PAGES: u64 = 1024;
+    let (mut image, object) = (Image::new().unwrap(), ObjectId(1));
+    image.create(object).unwrap();
+    image.write(object, 0, &vec![1; (PAGES * PAGE) as usize]).unwrap();
+    for round in 1..=32 {
+        image.cut(round.into());
+        image.settle(round.into());
+        let (view, next) = (image.export(0).into_view(), AtomicU64::new(0));
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let mut read = [0; PAGE as usize];
+                while let page @ ..PAGES = next.load(SeqCst) {
+                    view.read(object, page * PAGE, &mut read).unwrap();
+                    assert!(read == [round; PAGE as usize], "page {page} of round {round} has changed");
+                }
+            });
+            for page in 0..PAGES {
+                image.write(object, page * PAGE, &[round + 1; PAGE as usize]).unwrap();
+                next.store(page + 1, SeqCst);
+            }
+        });
     }
 }
 
