@@ -176,6 +176,18 @@ fn a_damaged_page_is_never_read_or_copied_and_the_scrub_finds_it_unasked() {
 }
 
 #[test]
+fn a_folder_with_a_damaged_page_is_not_offered_for_salvage() {
+    let (folder, bytes) = (tempfile::tempdir().unwrap(), random_bytes(1, 20 * MEGABYTE));
+    drop(Replica::with_file(folder.path(), &bytes));
+    let salvage = || image::store::salvage(folder.path(), |entry| Some(entry.bytes));
+    assert!(contents(&salvage().unwrap().image, bytes.len()).unwrap() == bytes);
+
+    let pages = fs::OpenOptions::new().write(true).open(folder.path().join("pages")).unwrap();
+    pages.write_all_at(&[!bytes[20_000_000]], 20_000_000).and_then(|()| pages.sync_all()).unwrap();
+    assert!(matches!(salvage(), Err(StoreError::Corrupt(_))));
+}
+
+#[test]
 fn writing_over_a_base_file_ships_only_the_pages_written() {
     let (folder, mut bytes) = (tempfile::tempdir().unwrap(), random_bytes(1, 8 * MEGABYTE + 100));
     let blobs = BlobStore::open(folder.path()).unwrap();
