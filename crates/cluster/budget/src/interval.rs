@@ -14,7 +14,8 @@ use crate::Open;
 use crate::clients::Clients;
 use crate::settings::interval::{
     COST_FACTOR, DOUBLES_EVERY, ESTIMATE_STEP, FEW_PACKETS, IDLE_COST_FACTOR, IDLE_SHARES, LONGEST,
-    LONGEST_FOR_FEW, LONGEST_RUN, ROOMY_LONGEST, ROOMY_SHARES, SHORTEST, SILENT, WORTH_SHIPPING,
+    LONGEST_FOR_FEW, LONGEST_RUN, ROOMY_LONGEST, ROOMY_SHARES, SHORTEST, SILENT, WHILE_BEHIND,
+    WORTH_SHIPPING,
 };
 
 pub(crate) struct Interval {
@@ -72,6 +73,7 @@ impl Interval {
             if is_early { ready } else { ready.max(self.last_cut + self.length.max(shortest)) }
         });
         let wanted = for_output.into_iter().chain(silent).min()?;
+        let wanted = if open.is_behind { wanted.max(self.last_cut + WHILE_BEHIND) } else { wanted };
         Some(if open.is_busy { wanted.max(self.runs_until) } else { wanted })
     }
 

@@ -40,6 +40,8 @@ pub struct Open {
     pub dirty_bytes: u64,
     /// Whether a thread of the program runs, or is ready to.
     pub is_busy: bool,
+    /// Whether clients wait for long work that it is doing, such as starting a process for each of a crowd.
+    pub is_behind: bool,
 }
 
 /// What the group asks of its primary.

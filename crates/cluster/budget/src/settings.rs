@@ -35,6 +35,8 @@ pub mod interval {
     pub const WORTH_SHIPPING: u64 = 1 << 20;
     /// How long that much may wait. The next answer would have to wait for all of it to be shipped.
     pub const SILENT: Duration = ms(25);
+    /// A program that is behind is cut only this often, unless its epoch is full.
+    pub const WHILE_BEHIND: Duration = ms(60);
     /// After a cut, a busy program runs for `COST_FACTOR` times as long as it was stopped, up to this.
     pub const LONGEST_RUN: Duration = ms(100);
 }

@@ -12,7 +12,7 @@ const US: Duration = Duration::from_micros(1);
 const MS: Duration = Duration::from_millis(1);
 const STEP: Duration = Duration::from_micros(10);
 const WILLING: Group = Group { takes_epochs: true, interval: Duration::ZERO };
-const ANSWERED: Open = Open { has_output: true, dirty_bytes: 0, is_busy: false };
+const ANSWERED: Open = Open { has_output: true, dirty_bytes: 0, is_busy: false, is_behind: false };
 
 #[derive(Clone, Copy)]
 enum Clients {
@@ -65,7 +65,7 @@ fn serve_with_idle_share(idle_share: f64, clients: Clients, commit_time: Duratio
             }
         }
         answered.extend(unanswered.pop_front());
-        let open = Open { has_output: !answered.is_empty(), dirty_bytes: 0, is_busy: !unanswered.is_empty() };
+        let open = Open { has_output: !answered.is_empty(), is_busy: !unanswered.is_empty(), ..ANSWERED };
         let plan = budget.plan(now, open, WILLING);
         if plan.cuts {
             (index, second.epochs) = (index + 1, second.epochs + 1);
@@ -138,6 +138,17 @@ fn slow_cuts_take_at_most_a_quarter_of_a_busy_programs_time_but_one_alone_delays
     budget.note_cut(Cut { began: at(11), pause: 10 * MS, ..Cut::default() });
     assert_eq!(budget.plan(at(21), busy, WILLING).review_at, Some(at(51)));
     assert!(budget.plan(at(22), ANSWERED, WILLING).cuts);
+}
+
+#[test]
+fn a_program_that_is_behind_is_cut_seldom_unless_its_epoch_is_full() {
+    let at = |ms: u32| Moment(0) + ms * MS;
+    let (mut budget, behind) = (Budget::new(at(0), None), Open { is_behind: true, ..ANSWERED });
+    assert!(budget.plan(at(10), ANSWERED, WILLING).cuts);
+    let plan = budget.plan(at(10), behind, WILLING);
+    assert!(!plan.cuts && !plan.pauses && plan.takes_input && plan.review_at == Some(at(60)), "{plan:?}");
+    assert!(budget.plan(at(10), Open { dirty_bytes: 1 << 30, ..behind }, WILLING).cuts);
+    assert!(budget.plan(at(60), behind, WILLING).cuts);
 }
 
 #[test]

@@ -55,6 +55,8 @@ pub struct FromKernel {
     pub object_bytes: AtomicU64,
     pub unsaved_bytes: AtomicU64,
     pub has_output: AtomicU32,
+    /// Clients wait in a crowd, or for the end of a connection that another process still holds.
+    pub has_arrears: AtomicU32,
     pub has_stepped: AtomicU32,
     /// Whether one of the steps was a return from a signal handler.
     pub has_stepped_at_return: AtomicU32,

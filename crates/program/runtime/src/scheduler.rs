@@ -47,6 +47,10 @@ const AWAITED: Duration = Duration::ZERO;
 const BRIEFEST_SLEEP: Duration = Duration::from_nanos(1);
 /// How many spaces may be in line as awaited. More are no lock's heirs, but a crowd that a futex has woken.
 const MOST_AWAITED: usize = 8;
+/// And how many as new, which haven't slept at all. More are a crowd that is being forked.
+const MOST_NEW: usize = 8;
+/// Waiting in line makes up for having slept longer, at this rate. Else the briefest sleepers could take all such turns.
+const WAIT_FOR_SLEEP: u32 = 4;
 
 #[derive(Default)]
 struct Thread {
@@ -83,7 +87,8 @@ struct Cpu {
     carrier: CarrierId,
     /// The space of its process.
     space: Option<SpaceId>,
-    since: Moment,
+    /// When its first turn began. It is owed one, however long its process took to be made or woken.
+    since: Option<Moment>,
     turn: Option<Turn>,
 }
 
@@ -143,7 +148,7 @@ impl Scheduler {
             benched: None,
             returns_are_free: false,
         };
-        scheduler.give_cpu(first, None, Moment(0));
+        scheduler.give_cpu(first, None);
         scheduler
     }
 
@@ -223,6 +228,8 @@ impl Scheduler {
     /// Lines up a thread that has been asleep.
     pub fn admit(&mut self, tid: Tid, space: SpaceId, has_timed_out: bool, now: Moment) {
         // A new thread hasn't slept at all, and must not wait behind a crowd that has.
+        let mut new = self.line.iter().filter(|space| self.queues[space].shortest_sleep == BRIEFEST_SLEEP);
+        let is_in_crowd = !self.threads.contains_key(&tid) && new.nth(MOST_NEW - 1).is_some();
         let thread =
             self.threads.entry(tid).or_insert_with(|| Thread { blocked_at: now, ..Thread::default() });
         thread.space = space;
@@ -232,7 +239,7 @@ impl Scheduler {
             && !has_timed_out
             && awaited.nth(MOST_AWAITED - 1).is_none();
         let slept = if is_awaited { AWAITED } else { (now - thread.blocked_at).max(BRIEFEST_SLEEP) };
-        thread.last_sleep = (!thread.has_yielded).then_some(slept);
+        thread.last_sleep = (!thread.has_yielded && !is_in_crowd).then_some(slept);
         thread.contends_since.take_if(|_| has_timed_out);
         let is_overdue = |since: &mut Moment| thread.has_lost && now >= *since + LONG_CONTENTION;
         let is_overdue = thread.contends_since.take_if(is_overdue).is_some();
@@ -284,9 +291,20 @@ impl Scheduler {
         spaces.find(|&space| self.awake().all(|cpu| cpu.space != Some(space)))
     }
 
+    /// The first such space that others may be waiting for.
+    pub fn unserved_heir(&self) -> Option<SpaceId> {
+        let mut heirs =
+            self.line.iter().copied().filter(|space| self.queues[space].shortest_sleep == AWAITED);
+        heirs.find(|&space| self.awake().all(|cpu| cpu.space != Some(space)))
+    }
+
     /// The spaces whose threads wait for a CPU, some of them more than once.
     pub fn ready_spaces(&self) -> impl Iterator<Item = SpaceId> {
         self.line.iter().copied().chain(self.computing.iter().map(|&(_, space)| space))
+    }
+
+    pub fn ready_count(&self) -> usize {
+        self.line.len()
     }
 
     fn is_full(&self) -> bool {
@@ -301,6 +319,7 @@ impl Scheduler {
         let is_shared = due.is_some() || self.queues.get(&space).is_none_or(Queue::is_empty);
         let tid = if is_shared { self.take_computing(space, now) } else { self.take_woken(space, now) }?;
         let safe = due.unwrap_or(LONG_BURST.saturating_sub(self.threads[&tid].burst)).max(LONG_WAIT);
+        self.own_cpu().since.get_or_insert(now);
         self.own_cpu().turn = Some(Turn {
             tid,
             ends: now + TIME_SLICE,
@@ -312,12 +331,18 @@ impl Scheduler {
         Some(tid)
     }
 
+    /// Whether the carrier must make way for spaces that wait for a CPU.
+    pub fn has_had_its_slice(&self, now: Moment) -> bool {
+        let since = self.cpus[self.own.1].as_ref().and_then(|cpu| cpu.since);
+        self.is_full() && since.is_some_and(|since| now >= since + TIME_SLICE)
+    }
+
     fn take_woken(&mut self, space: SpaceId, now: Moment) -> Option<Tid> {
         self.contention.review(now);
         if self.needs_no_help(space, now) {
             return None;
         }
-        if self.is_full() && now >= self.own_cpu().since + TIME_SLICE && self.kept_waiting(now).is_some() {
+        if self.has_had_its_slice(now) && self.kept_waiting(now).is_some() {
             self.line.retain(|&other| other != space);
             self.line.push_back(space);
             return None;
@@ -377,9 +402,19 @@ impl Scheduler {
         }
     }
 
-    pub fn renew_turn(&mut self, now: Moment) {
+    /// The lock has been held for this long over giving a space a process, which is no thread's doing.
+    pub fn excuse_all(&mut self, waited: Duration) {
+        for turn in self.cpus.iter_mut().flatten().filter_map(|cpu| cpu.turn.as_mut()) {
+            turn.charged_until = turn.charged_until + waited;
+            if turn.ends != Moment(0) {
+                (turn.ends, turn.is_safe_until) = (turn.ends + waited, turn.is_safe_until + waited);
+            }
+        }
+    }
+
+    pub fn prolong_turn(&mut self, until: Moment) {
         if let Some(turn) = &mut self.own_cpu().turn {
-            (turn.ends, turn.is_safe_until) = (now + TIME_SLICE, now + TIME_SLICE);
+            (turn.ends, turn.is_safe_until) = (turn.ends.max(until), turn.is_safe_until.max(until));
         }
     }
 
@@ -434,7 +469,13 @@ impl Scheduler {
         }
         thread.has_lost = thread.contends_since.is_some();
         match sleep {
-            None => return self.enqueue(tid, Place::Last, now),
+            None => {
+                // It is in the middle of a request, and may have a lock.
+                if thread.burst < LONG_BURST {
+                    thread.last_sleep = Some(BRIEFEST_SLEEP);
+                }
+                return self.enqueue(tid, Place::Last, now);
+            }
             Some(Sleep::Yielding) => return thread.has_yielded = true,
             Some(Sleep::OnFutex) => _ = thread.contends_since.get_or_insert(now),
             Some(Sleep::Other) => {}
@@ -476,7 +517,7 @@ impl Scheduler {
         let mut computing = self.computing.iter().map(|&(_, space)| space);
         let mut computing = || computing.find(|&space| !self.has_free_carrier(space));
         let woken = || match self.is_space_by_sleep {
-            true => self.all_kept_waiting(clock.now()).min_by_key(|space| self.queues[space].shortest_sleep),
+            true => self.briefest_sleeper(clock.now()),
             false => self.kept_waiting(clock.now()),
         };
         if self.share.due().is_some() { computing().or_else(woken) } else { woken().or_else(computing) }
@@ -489,14 +530,25 @@ impl Scheduler {
 
     /// The first space whose woken threads would wait long for the carriers that it has.
     fn kept_waiting(&self, now: Moment) -> Option<SpaceId> {
-        self.all_kept_waiting(now).next()
+        self.line.iter().copied().find(|&space| self.is_kept_waiting(space, now))
     }
 
-    fn all_kept_waiting(&self, now: Moment) -> impl Iterator<Item = SpaceId> {
-        let is_kept = move |&space: &SpaceId| {
-            self.expected_wait(space, now) >= LONG_WAIT && !self.needs_no_help(space, now)
-        };
-        self.line.iter().copied().filter(is_kept)
+    /// Of all such spaces, the one that slept most briefly, for how long it has waited.
+    fn briefest_sleeper(&self, now: Moment) -> Option<SpaceId> {
+        let mut best = None;
+        for &space in &self.line {
+            let Queue { since, shortest_sleep: slept, .. } = self.queues[&space];
+            let since = if slept == AWAITED { Duration::ZERO } else { since - Moment(0) };
+            let due = since.saturating_add(slept.saturating_mul(WAIT_FOR_SLEEP));
+            if best.is_none_or(|(earliest, _)| due < earliest) && self.is_kept_waiting(space, now) {
+                best = Some((due, space));
+            }
+        }
+        best.map(|(_, space)| space)
+    }
+
+    fn is_kept_waiting(&self, space: SpaceId, now: Moment) -> bool {
+        self.expected_wait(space, now) >= LONG_WAIT && !self.needs_no_help(space, now)
     }
 
     /// Whether a carrier is getting through a space's woken threads, and another would only be in its way.
@@ -539,15 +591,15 @@ impl Scheduler {
         }
     }
 
-    fn give_cpu(&mut self, carrier: CarrierId, space: Option<SpaceId>, since: Moment) -> usize {
+    fn give_cpu(&mut self, carrier: CarrierId, space: Option<SpaceId>) -> usize {
         let place = self.cpus.iter().position(Option::is_none).expect("a CPU is free");
-        self.cpus[place] = Some(Cpu { carrier, space, since, turn: None });
+        self.cpus[place] = Some(Cpu { carrier, space, since: None, turn: None });
         status().from_kernel.cpus[place].store(carrier.0 + 1, Relaxed);
         place
     }
 
-    pub fn summon(&mut self, carrier: CarrierId, space: SpaceId, now: Moment) {
-        self.give_cpu(carrier, Some(space), now);
+    pub fn summon(&mut self, carrier: CarrierId, space: SpaceId) {
+        self.give_cpu(carrier, Some(space));
         // A CPU that goes to a computing thread must not use up either kind of turn.
         self.is_space_by_sleep ^= self.queues.get(&space).is_some_and(|queue| !queue.is_empty());
         self.summoned.replace(carrier).inspect(|&earlier| Carrier::of(earlier).summon());
@@ -562,8 +614,8 @@ impl Scheduler {
         status().from_kernel.cpus[self.own.1].store(0, Relaxed);
     }
 
-    pub fn take_cpu_back(&mut self, space: Option<SpaceId>, now: Moment) {
-        self.own.1 = self.give_cpu(self.own.0, space, now);
+    pub fn take_cpu_back(&mut self, space: Option<SpaceId>) {
+        self.own.1 = self.give_cpu(self.own.0, space);
     }
 
     /// How long a CPU's thread has run since it last blocked.

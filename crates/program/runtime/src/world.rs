@@ -1,6 +1,7 @@
 //! All that is under the lock, and what a carrier does between two stays in the program.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
 use kernel::{Kernel, Next, Tid};
 use state::{Moment, Saved as _};
@@ -15,6 +16,10 @@ use crate::{entry, logging};
 
 /// More threads of other spaces than this, woken together, probably waited for the same thing.
 const HERD: usize = 8;
+/// More spaces and connections than this, waiting for their turns, take several epochs to serve.
+const CROWD: usize = 40;
+/// A close that has waited this long for another process is not waiting for a brief job.
+const LATE_CLOSE: Duration = Duration::from_millis(250);
 /// Adding up the sizes of the kernel's tables takes as long as a call.
 const STEPS_BETWEEN_SIZES: u32 = 64;
 
@@ -241,6 +246,9 @@ impl World {
         shown.page_limit.store(self.host.page_limit, Relaxed);
         shown.object_bytes.store(kernel.object_bytes(), Relaxed);
         shown.unsaved_bytes.store(kernel.unsaved_bytes(), Relaxed);
+        let has_arrears = self.host.scheduler.ready_count() + kernel.unaccepted_connections() > CROWD
+            || kernel.oldest_held_close().is_some_and(|since| self.host.clock.now() >= since + LATE_CLOSE);
+        shown.has_arrears.store(has_arrears.into(), Relaxed);
     }
 
     /// Shows the supervisor what it needs to know while we run.

@@ -12,6 +12,10 @@ const MAX_WAITING: usize = 8 << 20;
 /// News of a release only starts retransmission timers, none of which is nearly so short. It usually
 /// goes with the next packet.
 const LONGEST_DELAY: Duration = Duration::from_millis(20);
+/// While the program is behind, packets gather for this long, or up to this size. Each of its busy processes is then
+/// woken once for many requests, which leaves most of the time for the arrears.
+const LONGEST_GATHERING: Duration = Duration::from_millis(60);
+const MOST_GATHERED: usize = 512 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Urgency {
@@ -23,9 +27,10 @@ enum Urgency {
 
 #[derive(Default)]
 pub(crate) struct Mailbox {
-    /// What the ring has no room for yet.
+    /// What the ring has no room for yet, or is gathering.
     waiting: VecDeque<(Vec<u8>, Urgency)>,
     waiting_bytes: usize,
+    gathers_until: Option<Moment>,
     /// For each urgency, the position in the ring after the last mail that is at least so urgent.
     ends: [u64; 3],
     /// When the oldest mail that can wait was posted.
@@ -50,7 +55,12 @@ impl Mailbox {
         if self.encoded.len() > MAX_MAIL {
             return tracing::warn!("a request is too long for the sandbox, and was dropped");
         }
-        match self.waiting.is_empty().then(|| platform.post(&self.encoded)).flatten() {
+        if urgency == Urgency::BeforeCut || self.waiting_bytes > MOST_GATHERED {
+            self.gathers_until = None;
+            self.fill_ring(platform);
+        }
+        let is_next = self.waiting.is_empty() && self.gathers_until.is_none();
+        match is_next.then(|| platform.post(&self.encoded)).flatten() {
             Some(end) => self.ends[..=urgency as usize].fill(end),
             None if urgency == Urgency::Now && self.waiting_bytes > MAX_WAITING => {}
             None => {
@@ -60,8 +70,15 @@ impl Mailbox {
         }
     }
 
-    /// Moves what it can into the ring.
-    pub fn top_up(&mut self, platform: &mut Platform) {
+    /// Moves what it can into the ring, unless that is to gather for longer.
+    pub fn top_up(&mut self, platform: &mut Platform, now: Moment, is_behind: bool) {
+        if !is_behind || self.gathers_until.is_none_or(|end| end <= now) {
+            self.fill_ring(platform);
+            self.gathers_until = (is_behind && self.waiting.is_empty()).then(|| now + LONGEST_GATHERING);
+        }
+    }
+
+    fn fill_ring(&mut self, platform: &mut Platform) {
         while let Some((mail, urgency)) = self.waiting.front()
             && let Some(end) = platform.post(mail)
         {
@@ -72,7 +89,8 @@ impl Mailbox {
     }
 
     fn has_unread(&self, platform: &Platform, urgency: Urgency) -> bool {
-        !self.waiting.is_empty() || platform.collected() < self.ends[urgency as usize]
+        !self.waiting.is_empty() && self.gathers_until.is_none()
+            || platform.collected() < self.ends[urgency as usize]
     }
 
     /// Whether the kernel has yet to read something that the next cut must show.
@@ -83,10 +101,11 @@ impl Mailbox {
 
     /// When the kernel should read its mail, if it has any.
     pub fn deadline(&self, platform: &Platform) -> Option<Moment> {
-        match self.has_unread(platform, Urgency::Now) {
-            true => Some(Moment(0)),
-            false => self.has_unread(platform, Urgency::Later).then(|| self.posted_at + LONGEST_DELAY),
+        if self.has_unread(platform, Urgency::Now) {
+            return Some(Moment(0));
         }
+        let later = self.has_unread(platform, Urgency::Later).then(|| self.posted_at + LONGEST_DELAY);
+        later.into_iter().chain(self.gathers_until.filter(|_| !self.waiting.is_empty())).min()
     }
 }
 

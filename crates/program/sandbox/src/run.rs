@@ -144,6 +144,11 @@ impl Sandbox {
         self.parked.is_some_and(|parked| !parked.has_ready_threads)
     }
 
+    /// Whether clients wait for long work that the program is doing, which each request and each cut would put off.
+    pub fn is_behind(&self) -> bool {
+        !self.is_asleep() && self.memory.platform.status().from_kernel.has_arrears.load(Relaxed) != 0
+    }
+
     pub fn set_dirty_mark(&mut self, bytes: u64) {
         self.announced.dirty &= bytes <= self.dirty_mark;
         self.dirty_mark = bytes;
@@ -224,7 +229,8 @@ impl Sandbox {
 
     /// Tells the kernel what is wanted of it, and makes sure that it will notice.
     pub(crate) fn prod(&mut self, now: Moment, core: Core) -> Result<(), Error> {
-        self.mailbox.top_up(&mut self.memory.platform);
+        let is_behind = self.is_behind();
+        self.mailbox.top_up(&mut self.memory.platform, now, is_behind);
         let is_held = self.is_paused || self.is_stopping || !self.has_begun;
         let is_wanted = self.kernel_deadline().is_some_and(|at| at <= now);
         let saving = match () {

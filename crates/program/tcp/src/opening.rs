@@ -149,6 +149,11 @@ impl Stack {
         connection
     }
 
+    /// How many connections are ready to be accepted, on all listeners.
+    pub fn unaccepted(&self) -> usize {
+        self.backlogs.values().map(|backlog| backlog.ready.len()).sum()
+    }
+
     pub fn accept(&mut self, id: SocketId) -> Result<(SocketId, SocketAddr)> {
         match &self.saved.sockets[id] {
             Socket { protocol: Protocol::Udp, .. } => return Err(Error::NotSupported),

@@ -17,6 +17,7 @@ use crate::programs::{PATIENCE, compile, folder};
 const RACING: (&str, &str) = ("sandbox/racing_memory.c", "6000");
 const FAMILY: (&str, &str) = ("sandbox/family_memory.c", "150");
 const SIBLINGS: (&str, &str) = ("sandbox/siblings.c", "1500");
+const CROWD: (&str, &str) = ("sandbox/crowd.c", "600");
 const SHARED_HEAP: (&str, &str) = ("sandbox/shared_heap.c", "60");
 
 pub fn all() -> Vec<Trial> {
@@ -24,6 +25,7 @@ pub fn all() -> Vec<Trial> {
         no_logged_write_is_lost,
         each_process_of_a_family_sees_only_its_own_writes,
         a_child_sees_nothing_of_the_one_whose_host_process_it_gets,
+        children_that_pass_host_processes_on_keep_their_memory,
         no_write_is_lost_in_a_large_heap_that_children_share,
         no_write_is_lost_on_a_host_that_refuses_fault_logs,
     ]
@@ -39,6 +41,10 @@ fn each_process_of_a_family_sees_only_its_own_writes() {
 
 fn a_child_sees_nothing_of_the_one_whose_host_process_it_gets() {
     race(SIBLINGS, 1);
+}
+
+fn children_that_pass_host_processes_on_keep_their_memory() {
+    race(CROWD, 1);
 }
 
 fn no_write_is_lost_in_a_large_heap_that_children_share() {

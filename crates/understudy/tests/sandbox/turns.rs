@@ -1,8 +1,12 @@
 //! Threads that compute neither hold up those that have been woken, nor starve.
 
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
 use libtest_mimic::Trial;
 
-use crate::programs::{Running, cases_of, compile, folder, sandbox_with};
+use crate::embedded::{self, run_for};
+use crate::programs::{PATIENCE, Running, cases_of, compile, folder, sandbox_with};
 
 pub fn all() -> Vec<Trial> {
     let (program, mut trials) = (compile(&folder("sandbox/turns.c")), Vec::new());
@@ -25,5 +29,57 @@ pub fn all() -> Vec<Trial> {
             },
         ));
     }
+    trials.extend(crate::trials![
+        a_crowd_of_children_does_not_wait_for_a_host_process_each,
+        a_program_is_behind_only_while_a_crowd_or_a_close_waits_for_it
+    ]);
     trials
+}
+
+fn a_crowd_of_children_does_not_wait_for_a_host_process_each() {
+    let mut command = sandbox_with(&[], &compile(&folder("sandbox/crowd.c")));
+    let began = Instant::now();
+    let mut crowd = Running::start(command.args(["1", "0"]).stdin(Stdio::piped()));
+    crowd.wait_for("the last child", |it| it.stdout().contains("started").then_some(()));
+    let threads = std::fs::read_dir(format!("/proc/{}/task", crowd.child.id())).unwrap();
+    let lists = threads.filter_map(|it| std::fs::read_to_string(it.ok()?.path().join("children")).ok());
+    let made: usize = lists.map(|list| list.split_whitespace().count()).sum();
+    // Of 400. A slow machine has had the time to make more.
+    let most = 100 + began.elapsed().as_millis() as usize / 50;
+    assert!((2..=most).contains(&made), "{made} host processes in {:?}", began.elapsed());
+    drop(crowd.child.stdin.take());
+    crowd.finish().expect_success();
+}
+
+fn a_program_is_behind_only_while_a_crowd_or_a_close_waits_for_it() {
+    const PROGRAM: &str = "import os, signal, socket
+def wait():
+    print('next', flush=True)
+    while signal.sigtimedwait([signal.SIGUSR1], 0) is None: pass
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+listener = socket.create_server(('', 7000), backlog=100)
+clients = [socket.create_connection(('127.0.0.1', 7000)) for _ in range(60)]
+wait()
+served = [listener.accept()[0] for _ in clients]
+child = os.fork() or signal.pause()
+wait()
+clients[0].shutdown(socket.SHUT_WR)
+served[0].recv(1)
+served[0].close()
+wait()
+os.kill(child, signal.SIGKILL)
+os.wait()
+wait()";
+    let blobs = tempfile::tempdir().unwrap();
+    let mut sandbox = embedded::start(embedded::setup(&["python3", "-c", PROGRAM], &[], blobs.path()));
+    let began = Instant::now();
+    for (step, is_behind) in [true, false, true, false].into_iter().enumerate() {
+        let mut said = Vec::new();
+        while !said.ends_with(b"next\n") || sandbox.is_behind() != is_behind {
+            assert!(began.elapsed() < PATIENCE, "step {step}: {}", String::from_utf8_lossy(&said));
+            run_for(&mut sandbox, Duration::from_millis(10)).unwrap();
+            said.extend(sandbox.take_output().unwrap().console.into_iter().flat_map(|(_, text)| text));
+        }
+        sandbox.signal(abi::Signal::SIGUSR1);
+    }
 }

@@ -275,6 +275,7 @@ impl Program {
             has_output: self.ledger.changed || sandbox.has_output(),
             dirty_bytes: sandbox.dirty_bytes(),
             is_busy: self.has_input || !sandbox.is_idle(),
+            is_behind: sandbox.is_behind(),
         }
     }
 

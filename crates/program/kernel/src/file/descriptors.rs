@@ -7,6 +7,7 @@ use linux_raw_sys::general::RLIMIT_NOFILE;
 
 use super::{Body, Descriptors, FileId, OpenFile, OpenFlags, TableId};
 use crate::call::{Call, Outcome, require};
+use crate::net::Socket;
 use crate::turn::cost;
 
 state::id! {
@@ -89,6 +90,11 @@ impl Call<'_> {
         let old = self.descriptor(fd)?;
         self.replace_descriptor(fd, None);
         self.discard(old);
+        if let Some(Body::Socket(Socket::Inet(held))) =
+            self.kernel.files.open.get(&old.file).map(|it| it.body)
+        {
+            self.kernel.net.note_partial_close(held.id, || self.host.now());
+        }
         Ok(())
     }
 

@@ -230,6 +230,7 @@ impl Transport for Inet {
             cx.kernel.operator.note_listener_change();
         }
         cx.kernel.net.open_sockets -= 1;
+        cx.kernel.net.held_closes.remove(&self.id);
         cx.kernel.with_stack(|stack| stack.close(now, self.id));
     }
 }

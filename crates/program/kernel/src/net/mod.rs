@@ -19,6 +19,7 @@ mod socket;
 mod transport;
 mod unix;
 
+use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
 use state::{Map, Moment, Table};
@@ -49,6 +50,8 @@ state::saved! {
         scratch: Vec<u8>,
         /// How many of the stack's sockets the program has open.
         open_sockets: u64,
+        /// Since when each connection has been closed by its peer and by a process, while another holds it.
+        held_closes: BTreeMap<tcp::SocketId, Moment>,
     }
 }
 
@@ -63,6 +66,7 @@ impl Network {
             netlink_ports: Table::default(),
             scratch: Vec::new(),
             open_sockets: 0,
+            held_closes: BTreeMap::new(),
         }
     }
 
@@ -76,6 +80,13 @@ impl Network {
     pub fn open_sockets_footprint(&self) -> u64 {
         const CONNECTED_SOCKET: u64 = 1536;
         self.open_sockets * CONNECTED_SOCKET
+    }
+
+    /// A descriptor for the socket has been closed, and was not the last.
+    pub fn note_partial_close(&mut self, id: tcp::SocketId, now: impl FnOnce() -> Moment) {
+        if self.stack.info(id).state == tcp::State::CloseWait {
+            self.held_closes.entry(id).or_insert_with(now);
+        }
     }
 
     /// The bytes that wait in unix and netlink sockets.
@@ -107,6 +118,17 @@ impl Kernel {
     /// Whether packets wait to be made, so that an epoch should be cut.
     pub fn wants_to_transmit(&self) -> bool {
         self.net.stack.wants_to_transmit()
+    }
+
+    pub fn unaccepted_connections(&self) -> usize {
+        self.net.stack.unaccepted()
+    }
+
+    /// Since when a client has waited for the end of a connection that one process has closed, and another holds.
+    pub fn oldest_held_close(&self) -> Option<Moment> {
+        let is_awaited = |info: tcp::Info| info.state == tcp::State::CloseWait && info.unacknowledged == 0;
+        let mut held = self.net.held_closes.iter();
+        held.find(|&(&id, _)| is_awaited(self.net.stack.info(id))).map(|(_, &since)| since)
     }
 
     /// Makes every IP packet that is due. Call it just before saving, and hold the packets.

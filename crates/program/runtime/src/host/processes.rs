@@ -2,24 +2,40 @@
 //!
 //! A host process holds nothing that can't be made again. So one whose space has ended is kept for the next, with
 //! its mappings, which saves most of the cost of a `fork`. And an idle space gives its own up when there are too many.
+//!
+//! Making one holds up all threads for several times as long as passing one on does. So they are made at a bounded
+//! pace, and a crowd that comes faster shares those that there are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use abi::GuestAddr;
 use kernel::{Backing, Kernel, Mapping, SpaceId, Tid};
 use platform::{CarrierId, ProcessId};
 use rustc_hash::{FxHashMap, FxHashSet};
+use state::Moment;
 
 use super::Host;
 use crate::carrier::Carrier;
 use crate::link;
 use crate::patches::Patches;
 use crate::protocol::{MAX_LEFTOVERS, Message, Writes};
+use crate::scheduler::TIME_SLICE;
 
 const MAX_SPARE: usize = 8;
 /// Emptying a process that has mapped more often than this takes longer than making another.
 const MANY_PAGE_INS: u64 = 500;
+/// A space that has mapped no more often than this soon has its mappings again in another process.
+const FEW_PAGE_INS: u64 = 32;
+/// One that has had more turns than this will soon want another.
+const FEW_TURNS: u64 = 8;
+/// While a space of the first kind is idle, a process is made only this often, but for so many at once.
+const BETWEEN_NEW_PROCESSES: Duration = Duration::from_millis(50);
+const NEW_AT_ONCE: u32 = 48;
+/// Meanwhile a space has this long to get its work done. Until it has, the next can't have its process.
+const FIRST_TURN: Duration = Duration::from_millis(10);
+const MOST_HEIRS_IN_A_ROW: u32 = 16;
 
 #[derive(Default)]
 pub(crate) struct Process {
@@ -28,6 +44,8 @@ pub(crate) struct Process {
     pub patches: Patches,
     /// For its space.
     pub page_ins: u64,
+    turns: u64,
+    last_turn: Moment,
     /// Where the mappings start that it has windows in, or that its last space had.
     shown: BTreeSet<GuestAddr>,
 }
@@ -41,6 +59,12 @@ pub(crate) struct Processes {
     most: usize,
     /// Idle spaces give way in turn.
     last_taken: ProcessId,
+    /// When those that there are would have been made, at an even pace.
+    paced_until: Moment,
+    /// More have just been wanted than that pace allows.
+    is_short_until: Moment,
+    /// How many have gone before the spaces that have no process, since one of those had its turn.
+    heirs_in_a_row: u32,
 }
 
 impl Processes {
@@ -53,6 +77,9 @@ impl Processes {
             spent: Vec::new(),
             most,
             last_taken: first,
+            paced_until: Moment(0),
+            is_short_until: Moment(0),
+            heirs_in_a_row: 0,
         }
     }
 
@@ -68,10 +95,18 @@ impl Host {
             && self.processes.spare.contains(&self.scheduler.own_carrier().process())
             && let Some(space) =
                 self.scheduler.unserved().filter(|it| !self.processes.of_space.contains_key(it))
+            // It would keep the process for as long as it waits again.
+            && !self.scheduler.has_had_its_slice(self.clock.now())
+            && self.scheduler.unserved_heir().is_none_or(|heir| heir == space)
         {
             self.bind(kernel, self.scheduler.own_carrier().process(), space);
         }
         let tid = self.scheduler.begin_turn(&self.clock)?;
+        let process = self.processes.get_mut(self.scheduler.own_carrier().process());
+        (process.turns, process.last_turn) = (process.turns + 1, self.clock.now());
+        if process.turns == 1 && self.clock.now() < self.processes.is_short_until {
+            self.scheduler.prolong_turn(self.clock.now() + FIRST_TURN);
+        }
         self.announce_running();
         Some(tid)
     }
@@ -85,7 +120,7 @@ impl Host {
             process.shown.insert(mapping.range.start);
         }
         if process.page_ins <= MANY_PAGE_INS {
-            self.scheduler.renew_turn(self.clock.now());
+            self.scheduler.prolong_turn(self.clock.now() + TIME_SLICE);
         }
     }
 
@@ -100,12 +135,24 @@ impl Host {
     /// Wakes carriers for the threads that need them.
     pub fn recruit(&mut self, kernel: &Kernel) {
         while let Some(space) = self.scheduler.wanting(&self.clock) {
+            let space = self.heir_before(space).unwrap_or(space);
             if let Some(process) = self.process_for(kernel, space) {
                 let asleep = self.processes.get_mut(process).asleep.pop();
                 let carrier = asleep.unwrap_or_else(|| link::ask(&Message::AddCarrier(process)));
-                self.scheduler.summon(carrier, space, self.clock.now());
+                self.scheduler.summon(carrier, space);
             }
         }
+    }
+
+    /// A lock's heirs go before a space that has no process. Else a crowd joins them faster than they pass it on.
+    fn heir_before(&mut self, space: SpaceId) -> Option<SpaceId> {
+        if self.processes.of_space.contains_key(&space) {
+            return None;
+        }
+        let heirs = &mut self.processes.heirs_in_a_row;
+        let heir = self.scheduler.unserved_heir().filter(|_| *heirs < MOST_HEIRS_IN_A_ROW);
+        *heirs = heir.map_or(0, |_| *heirs + 1);
+        heir
     }
 
     /// The carrier gives up its CPU, and can be summoned from now on.
@@ -120,7 +167,7 @@ impl Host {
         let carrier = self.scheduler.own_carrier();
         let process = self.processes.get_mut(carrier.process());
         process.asleep.retain(|&asleep| asleep != carrier);
-        self.scheduler.take_cpu_back(process.space, self.clock.now());
+        self.scheduler.take_cpu_back(process.space);
     }
 
     /// Gives nothing if the space has just got a process in which a carrier is awake already.
@@ -128,23 +175,46 @@ impl Host {
         if let Some(&process) = self.processes.of_space.get(&space) {
             return Some(process);
         }
+        let began = self.clock.now();
         let process = self.processes.spare.last().copied().unwrap_or_else(|| self.make_spare());
         self.bind(kernel, process, space);
+        self.settle();
+        self.clock.forget();
+        self.scheduler.excuse_all(self.clock.now() - began);
         (!self.scheduler.is_awake_in(process)).then_some(process)
     }
 
     fn make_spare(&mut self) -> ProcessId {
         self.remove_spent();
-        if self.processes.all.len() >= self.processes.most
-            && let Some((id, space)) = self.process_to_take()
-        {
+        let now = self.clock.now();
+        let is_early = self.processes.paced_until > now + BETWEEN_NEW_PROCESSES * NEW_AT_ONCE;
+        if is_early {
+            self.processes.is_short_until = now + BETWEEN_NEW_PROCESSES * NEW_AT_ONCE;
+        }
+        let is_full = self.processes.all.len() >= self.processes.most;
+        let shared = is_early.then(|| self.process_to_share()).flatten();
+        if let Some((id, space)) = shared.or_else(|| is_full.then(|| self.process_to_take()).flatten()) {
             self.processes.last_taken = id;
             self.unbind(space, true);
             return id;
         }
+        if !is_early {
+            self.processes.paced_until = self.processes.paced_until.max(now) + BETWEEN_NEW_PROCESSES;
+        }
         let first: CarrierId = link::ask(&Message::AddProcess);
         self.processes.all.insert(first.process(), Process { asleep: vec![first], ..Process::default() });
         first.process()
+    }
+
+    /// Of the spaces that lose little with their process, the idle one that is least likely to need it soon.
+    fn process_to_share(&self) -> Option<(ProcessId, SpaceId)> {
+        let ready = FxHashSet::from_iter(self.scheduler.ready_spaces());
+        let light = self.processes.all.iter().filter(|(_, process)| process.page_ins <= FEW_PAGE_INS);
+        let idle = light.filter_map(|(&id, process)| {
+            let space = process.space.filter(|it| !ready.contains(it) && !self.scheduler.is_awake_in(id))?;
+            Some(((process.turns > FEW_TURNS, process.last_turn), id, space))
+        });
+        idle.min().map(|(_, id, space)| (id, space))
     }
 
     /// Spaces that are ready run in turn. If they gave way in turn too, each would spend all of its turns on
@@ -183,8 +253,7 @@ impl Host {
         let process = all.get_mut(&id).expect("the process exists");
         let is_spent = !is_needed && (process.page_ins > MANY_PAGE_INS || spare.len() >= MAX_SPARE);
         let Process { asleep, shown, .. } = std::mem::take(process);
-        *process =
-            Process { asleep, shown: if is_needed { BTreeSet::new() } else { shown }, ..Process::default() };
+        *process = Process { asleep, shown, ..Process::default() };
         if is_spent {
             spent.push(id)
         } else {

@@ -155,14 +155,12 @@ impl Memory {
     /// Takes a space's process from it. One that `is_spent` will be destroyed, and need not be emptied.
     pub fn unbind(&mut self, space: SpaceId, is_spent: bool, writes: Writes) -> Result<(), Error> {
         if writes == Writes::Kept {
-            self.save_drafts(space, &EVERYWHERE)?;
+            self.collect_from(space)?;
         }
         if is_spent {
             self.forget_windows(space, EVERYWHERE)?
-        } else if writes == Writes::Lost {
-            self.leave_windows(space)?
         } else {
-            self.unmap(space, EVERYWHERE)?
+            self.leave_windows(space)?
         }
         if let Some(Space { process, suspects, lost, uncharged, .. }) = self.spaces.remove(&space) {
             self.uncharged -= uncharged;
