@@ -1,15 +1,35 @@
 # A thousand connections stall a forking server
 
 - **Showed.** When 1,000 clients came at once, the last waited 15 to 31 s for its first answer, where Linux takes 0.07 s. When they all closed, the last waited 4 to 5 s, and so did a new client.
-- **Cause.** A child takes about 10 ms to start and 4 ms to end, in round trips that the supervisor's one thread makes one after another. Three things made it worse.
-  A new process counted as one that had slept for ever, and so went behind the whole crowd. Each host process that ended had a hole punched in memory that all the others map.
-  And while many pages waited to be freed, each fault counted all of the image's pages.
-- **Fix.** For those three: a new thread counts as not having slept, a process's carriers are overwritten with zeros, and the image keeps a running count.
-- **Open.** The crowd's own start and end, which took 18 and 4.6 s in the test, on four busy cores. Beside 4,000 requests a second, 50 to 180 children start in a second, and 330 would be needed.
-  For each the supervisor spends 1.5 ms on a host process and 1.6 ms on 19 faults. It is busy for a third of the time, and the profile is flat: mostly one core waking another.
-  Old connections [wait less than they did](bug-lock-behind-a-crowd.md), but still over 3 s. Untried: host processes that are made ahead on another thread, and opening a child's mappings in one request.
+  Connections that were open already [waited for seconds](bug-lock-behind-a-crowd.md) too.
+- **Cause.** Each child got a host process of its own, at 8 to 10 ms in series: making it, 19 mappings, and its first touches of the kernel's code and heap. Passing one on takes about 1.3 ms.
+  The open connections took most of the supervisor's time meanwhile, since each of their processes was woken and compared in each of 180 epochs a second.
+  And they waited for a lock that hundreds of new children had lined up for.
+- **First fix.** A new thread counts as not having slept, an ended process's carriers are overwritten and not punched out, and the image keeps a running count of its pages.
+- **Fix.**
+  - Beyond 48 at once, a host process is made only every 50 ms while a space that has mapped little is idle. That space's writes are collected as at a cut, and its mappings are [left over](leftovers.md) for the next.
+    A space that has just got a process is owed a turn, so that it can soon give it up.
+  - A program is *behind* while over 40 spaces and unaccepted connections wait for it. Its packets then gather for 60 ms, and it is cut only that often, unless it falls idle or its epoch is full.
+  - A lock's heirs go before spaces that have no process, up to 16 in a row. Only eight in line count as new, and waiting makes up for having slept longer.
+
+  Longest waits beside 4,000 requests a second on 32 connections, in seconds. But for the first row these are from the development build.
+
+  | | Runs | Cores | An open connection | The crowd's first answer |
+  |---|---|---|---|---|
+  | Before, one flood | 1 | 8 | 3.1 | 10.1 |
+  | Sharing, and 40 ms while behind, one flood | 1 | 4 | 2.6 | 3.2 |
+  | And the rules for sleep; two floods and a crash | 3 | 8 | 5.5, 6.0, 6.4 | 5.9, 6.9, 7.2 |
+  | And heirs first | 1 | 8 | 0.7, and 1.5 at the crash | 3.3 |
+  | **And 60 ms** | 3 | 8 | 1.1, 1.6, 1.4, with the crash | 3.1, 3.2, 3.0 |
+
+  The crowd's last close took 1.8 to 2.6 s. With no crowd, in one run each, the longest wait was 0.9 s after a crash, and 2.8 s after a power cut of 3 s.
+- **Open.** The last of the crowd still waits for about 3 s, and so does a client that comes just behind it.
+  On a virtual machine whose host took a third of its time, an earlier form of this fix still took 18 s, and the server fell behind with no crowd: a scan of a process that had run on another core then took 1 ms.
+  Untried: keeping shared mappings for the next child, and keeping a crowd's processes on one core.
 - **With no crowd.** In [one check from outside](../docs/promise-checks.md#the-runs), with 200 MB at 4,000 requests a second, it waited 3.4 s after its primary's crash, on cores that were 77% busy.
-  A backup was promoted in 0.22 s and acknowledged by 0.32 s, but the program gave only about 40 answers in its first second. It also waited 3.1 s beside a starved gateway, where its neighbours waited 1.5 s at most.
-  Each was seen once. Their cause is not known, and may be another; no test of their own shows them.
-- **Test.** `open_bugs::a_forking_server_takes_and_ends_a_thousand_connections_in_time`. For the first of the three, the sandbox's `turns::a_new_process_passes_idle_ones_that_wake_together`. The other two change only speed, and have no test of their own.
-- **Cost.** A page or so stays allocated for each host process that there has been, up to 1,024 of them.
+  It also waited 3.1 s beside a starved gateway. Each was seen once, before this fix, and no test of their own shows them.
+- **Test.** `open_bugs::a_forking_server_takes_and_ends_a_thousand_connections_in_time` now mostly passes, but not with a margin of two.
+  In the sandbox, `turns::a_crowd_of_children_*` counts host processes: 400 children had 402, and now have 70. `racing::children_that_pass_host_processes_on_*` checks their memory across cuts and failovers.
+  `turns::a_program_is_behind_*` and the budget's `a_program_that_is_behind_*` have the second part. The third has no test of its own.
+- **Cost.** While a program is behind, its other clients wait up to 120 ms longer. If hundreds of new children all stay busy, they share host processes, slowly, until each has one: 1,000 take 50 s, where they used to stall for 10.
+  A page or so stays allocated for each host process that there has been.

@@ -2,7 +2,9 @@
 
 - **Showed.** With G1, 600 MB of live objects, a thread for each connection and 4 kB of garbage for each of 4,000 requests a second, it fell behind for its first 8 s.
   On four cores, which were a quarter idle, requests waited 4 to 7 s with no fault, and 15 s across faults. On ten cores they waited 0.9 and 2.0 s.
-- **Cause.** Not known. Its collector and its compiler both write many pages for the first time then, which is what costs most here.
-- **Open.** Nothing has been tried.
+- **Cause.** Suspected: the supervisor's one thread, which idle cores can't help. In a run that timed it, the server wrote 110 to 180 MB of pages a second throughout.
+  In the load's first seconds 40 to 50 MB a second of that had changed, against 10 later. The supervisor then worked for three quarters of each second, of which comparing took a third of a second, and for half later.
+  A machine that is a third slower would fall behind there.
+- **Open.** It could not be reproduced: on four cores of an AMD EPYC the longest waits were 0.16 and 0.18 s. So nothing was changed for it.
 - **Test.** `open_bugs::a_java_server_that_has_just_started_keeps_up` has that server and load. In its few runs so far it fell behind by less than 3 s. It excuses 20 s.
 - **Cost.** None.
