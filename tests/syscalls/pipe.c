@@ -1,6 +1,8 @@
 // Pipes, FIFOs, and the calls that move bytes between descriptors.
-#include "streams.h"
+#include "sleepers.h"
 
+#include <sys/resource.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 
 static int ends[2];
@@ -119,6 +121,70 @@ TEST(an_interrupted_open_leaves_no_reader) {
     keep_interrupting(0);
     CHECK_ERRNO(open("fifo", O_RDONLY), EINTR);
     CHECK_ERRNO(open("fifo", O_WRONLY | O_NONBLOCK), ENXIO);
+}
+
+static pid_t stopped_in_open(int flags) {
+    int status;
+    char path[64];
+    CHECK_EQ(mkfifo("fifo", 0600), 0);
+    pid_t child = IN_CHILD(int fd = open("fifo", flags); flags == O_WRONLY ? put(fd, "mine") : expect(fd, "mine"));
+    sprintf(path, "/proc/%d/stat", child);
+    for (int seen = 0; seen < 3; usleep(2000)) seen = strstr(text_of(path), ") S") ? seen + 1 : 0;
+    CHECK(!kill(child, SIGSTOP) && waitpid(child, &status, WUNTRACED) == child);
+    return child;
+}
+
+static long read_the_fifo(void) { return expect(open("fifo", O_RDONLY), "mine"), 0; }
+static long open_the_fifo_to_write(void) { return open("fifo", O_WRONLY); }
+
+TEST(a_fifo_does_not_end_while_its_writer_is_stopped) {
+    pid_t writer = stopped_in_open(O_WRONLY);
+    close(open("fifo", O_RDONLY | O_NONBLOCK));
+    struct caller *reader = start_sleeper(read_the_fifo);
+    kill(writer, SIGCONT);
+    result_of(reader), reap(writer);
+}
+
+TEST(a_reader_that_is_stopped_in_open_is_no_reader_yet) {
+    pid_t reader = stopped_in_open(O_RDONLY);
+    CHECK_ERRNO(open("fifo", O_WRONLY | O_NONBLOCK), ENXIO);
+    kill(reader, SIGCONT);
+    put(open_the_fifo_to_write(), "mine");
+    reap(reader);
+}
+
+TEST(an_open_that_waits_has_its_descriptor_already) {
+    CHECK(!mkfifo("fifo", 0600) && !pipe(ends) && !setrlimit(RLIMIT_NOFILE, &(struct rlimit){16, 16}));
+    pid_t reader = IN_CHILD(close(ends[1]); expect(ends[0], "go"); read_the_fifo());
+    struct caller *writer = start_sleeper(open_the_fifo_to_write);
+    while (dup(0) >= 0) {}
+    int reserved = 0;
+    while (fcntl(reserved, F_GETFD) >= 0) reserved++;
+    CHECK_ERRNO(dup2(0, reserved), EBUSY);
+    put(ends[1], "go");
+    CHECK_EQ(result_of(writer), reserved);
+    put(reserved, "mine");
+    reap(reader);
+    close(reserved);
+    CHECK_EQ(dup(0), reserved);
+    close_range(3, ~0u, 0);
+}
+
+TEST(an_open_that_is_cancelled_gives_its_descriptor_back) {
+    CHECK_EQ(mkfifo("fifo", 0600), 0);
+    int lowest = dup(0);
+    close(lowest);
+    keep_interrupting(0);
+    CHECK_ERRNO(open_the_fifo_to_write(), EINTR);
+    CHECK_EQ(setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL), 0);
+    CHECK_EQ(dup(0), lowest);
+}
+
+TEST(sendfile_to_a_pipe_gives_what_fits) {
+    int from = make_file("source", "");
+    CHECK(!ftruncate(from, 1 << 20) && !pipe(ends));
+    CHECK_EQ(sendfile(ends[1], from, NULL, 1 << 20), 65536);
+    CHECK_EQ(lseek(from, 0, SEEK_CUR), 65536);
 }
 
 TEST(splice_moves_between_files_and_pipes) {

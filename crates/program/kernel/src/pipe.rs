@@ -75,6 +75,11 @@ impl Pipe {
         own.set(Ready::WRITE, flags.writable());
         let wanted = (Ready::READ | Ready::WRITE) - own;
 
+        // One that can't run now could not open its end. It looks again when it can.
+        let waiters = cx.kernel.waits.waiters(meeting, own.bits());
+        for tid in Vec::from_iter(waiters.filter(|&tid| cx.kernel.is_held_back(tid))) {
+            cx.kernel.wake(tid, false);
+        }
         let is_open = |shared: &Shared| if flags.writable() { shared.readers } else { shared.writers } > 0;
         let has_partner = wanted.is_empty()
             || cx.progress.woken

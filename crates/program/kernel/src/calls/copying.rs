@@ -102,6 +102,8 @@ fn copy(cx: &mut Call, from: End, to: End, count: u64) -> Outcome {
         let outcome = copy_chunk(cx, from, start, to, (count - progress.done).min(CHUNK as u64));
         cx.progress = progress;
         let outcome = match outcome {
+            // As on Linux, a pipe gets only what fits, since the caller may be its reader.
+            Err(Stop::Fail(Errno::EAGAIN)) if progress.done > 0 && sink.body.as_pipe().is_some() => break,
             Err(Stop::Fail(Errno::EAGAIN)) => sink.wait_for(cx, Ready::WRITE),
             outcome => outcome,
         };

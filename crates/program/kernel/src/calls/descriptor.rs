@@ -149,6 +149,7 @@ fn dup3(cx: &mut Call, old: Fd, new: Fd, flags: OpenFlags) -> Outcome {
     require(old != new && OpenFlags::CLOSE_ON_EXEC.contains(flags), Errno::EINVAL)?;
     require(u64::from(new) < cx.limit(RLIMIT_NOFILE), Errno::EBADF)?;
     let file = cx.descriptor(old)?.file;
+    require(!cx.is_reserved(new), Errno::EBUSY)?;
     cx.descriptor(new).map(drop).or_else(|_| cx.require_memory(Errno::ENOMEM))?;
     cx.set_descriptor(new, Descriptor { file, close_on_exec: !flags.is_empty() });
     Ok(new.into())

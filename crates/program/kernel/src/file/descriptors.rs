@@ -57,7 +57,10 @@ impl Call<'_> {
     pub fn free_descriptor(&mut self, least: Fd) -> Result<Fd, Errno> {
         require(self.kernel.files.descriptors.capacity() < MAX_DESCRIPTORS, Errno::ENFILE)?;
         let table = self.thread().files;
-        let fd = self.kernel.files.descriptors.lowest_free(table, least);
+        let mut fd = self.kernel.files.descriptors.lowest_free(table, least);
+        while self.is_reserved(fd) {
+            fd = self.kernel.files.descriptors.lowest_free(table, Fd(fd.0 + 1));
+        }
         require(u64::from(fd) < self.limit(RLIMIT_NOFILE), Errno::EMFILE)?;
         self.require_memory(Errno::ENOMEM)?;
         Ok(fd)

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use syscalls::x86_64::Sysno;
 
-use super::{Fd, FileId};
+use super::{Fd, FileId, TableId};
 use crate::call::{Call, Outcome, Stop};
 use crate::calls::descriptor_arguments;
 use crate::fs::Node;
@@ -70,12 +70,32 @@ impl Call<'_> {
         outcome
     }
 
-    /// Keeps what a path has led to, since it may lead elsewhere by the next attempt.
+    /// Keeps what a path has led to, since it may lead elsewhere by the next attempt. It reserves the descriptor
+    /// too, since whoever ends the wait counts on the file being opened.
     pub fn keep_node(&mut self, node: Node) {
         if self.find_kept(UNNUMBERED).is_none() {
+            if let Ok(fd) = self.free_descriptor(Fd(0)) {
+                let table = self.thread().files;
+                self.kernel.files.reserved.insert((table, fd), self.tid);
+            }
             let file = node.open_as_path(self);
             self.kernel.files.also_kept.insert((self.tid, UNNUMBERED), file);
         }
+    }
+
+    pub fn is_reserved(&self, fd: Fd) -> bool {
+        let reserved = &self.kernel.files.reserved;
+        !reserved.is_empty() && reserved.contains_key(&(self.thread().files, fd))
+    }
+
+    pub fn reserved_descriptor(&self) -> Option<Fd> {
+        self.kept_file(UNNUMBERED).and_then(|_| self.reservation()).map(|(_, fd)| fd)
+    }
+
+    fn reservation(&self) -> Option<(TableId, Fd)> {
+        let table = self.thread().files;
+        let mut all = self.kernel.files.reserved.range((table, Fd(0))..=(table, Fd(i32::MAX)));
+        all.find(|(_, tid)| **tid == self.tid).map(|(key, _)| *key)
     }
 
     pub fn kept_node(&self) -> Option<Node> {
@@ -98,7 +118,12 @@ impl Call<'_> {
         }
         if !self.kernel.files.also_kept.is_empty() {
             let all = (self.tid, Fd(i32::MIN))..=(self.tid, Fd(i32::MAX));
-            for (_, file) in self.kernel.files.also_kept.remove_range(all) {
+            for ((_, fd), file) in self.kernel.files.also_kept.remove_range(all) {
+                if fd == UNNUMBERED
+                    && let Some(key) = self.reservation()
+                {
+                    self.kernel.files.reserved.remove(&key);
+                }
                 self.release_file(file);
             }
         }

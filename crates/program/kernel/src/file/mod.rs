@@ -153,6 +153,8 @@ state::saved! {
         /// Most calls keep one file.
         kept: Map<Tid, kept::Kept, 80>,
         also_kept: Table<(Tid, Fd), FileId, 50>,
+        /// The descriptors that waiting calls will give, and that nothing else may take.
+        reserved: Table<(TableId, Fd), Tid, 52>,
     }
     derived {
         /// References that [`Call::release_files`] is about to give up. Empty between calls.
@@ -178,16 +180,17 @@ impl Call<'_> {
         id
     }
 
-    /// Makes an open file and gives it the lowest free descriptor. On failure the body is closed.
+    /// Makes an open file and gives it the reserved or the lowest free descriptor. On failure the body is closed.
     pub fn install(&mut self, body: Body, flags: OpenFlags) -> Result<Fd, Errno> {
         let file = self.open_file(body, flags);
-        let fd = if self.kernel.files.open.len() > MAX_OPEN_FILES {
+        let descriptor = Descriptor { file, close_on_exec: flags.contains(OpenFlags::CLOSE_ON_EXEC) };
+        let fd = if let Some(fd) = self.reserved_descriptor() {
+            self.set_descriptor(fd, descriptor);
+            Ok(fd)
+        } else if self.kernel.files.open.len() > MAX_OPEN_FILES {
             Err(Errno::ENFILE)
         } else {
-            self.add_descriptor(
-                Fd(0),
-                Descriptor { file, close_on_exec: flags.contains(OpenFlags::CLOSE_ON_EXEC) },
-            )
+            self.add_descriptor(Fd(0), descriptor)
         };
         self.release_file(file);
         fd

@@ -63,7 +63,9 @@ pub(crate) fn open(
     require(!flags.contains(OpenFlags::CREATE | OpenFlags::DIRECTORY), Errno::EINVAL)?;
     let is_temporary = flags.contains(OpenFlags::TEMPORARY);
     require(!is_temporary || flags.contains(OpenFlags::DIRECTORY) && flags.writable(), Errno::EINVAL)?;
-    cx.free_descriptor(Fd(0))?;
+    if cx.reserved_descriptor().is_none() {
+        cx.free_descriptor(Fd(0))?;
+    }
     if let Some(Node::Inode(fifo)) = cx.kept_node() {
         return open_fifo(cx, fifo, flags);
     }
