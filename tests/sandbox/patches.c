@@ -186,6 +186,42 @@ static void lend_gs_base(int sharing) {
 TEST(a_thread_with_the_same_fs_base_can_set_the_gs_base_that_another_has_read) { lend_gs_base(CLONE_VM); }
 TEST(a_child_can_set_the_gs_base_that_its_parent_has_read) { lend_gs_base(0); }
 
+static volatile int are_bases_wanted, are_bases_lent, are_bases_back;
+static volatile long lent_fs_base, lent_gs_base;
+
+/* As a scheduler of fibers would, which saves both bases on one thread and puts them back on another. */
+static void *borrow_both_bases(void *unused) {
+    long before, own = call(SYS_gettid, 0, 0, 0);
+    warm_up();
+    __asm__ volatile("rdfsbase %0" : "=r"(before));
+    for (are_bases_wanted = 1; !are_bases_lent;) {}
+    __asm__ volatile("wrfsbase %0; wrgsbase %1" : : "r"(lent_fs_base), "r"(lent_gs_base));
+    long seen = call(SYS_gettid, 0, 0, 0);
+    __asm__ volatile("wrfsbase %0" : : "r"(before));
+    CHECK_EQ(seen, own);
+    are_bases_back = 1;
+    return unused;
+}
+
+TEST(a_thread_can_set_both_bases_that_another_has_read) {
+    pthread_t thread;
+    warm_up();
+    CHECK_EQ(pthread_create(&thread, NULL, borrow_both_bases, NULL), 0);
+    while (!are_bases_wanted) {}
+    __asm__ volatile("rdfsbase %0; rdgsbase %1" : "=r"(lent_fs_base), "=r"(lent_gs_base));
+    for (are_bases_lent = 1; !are_bases_back;) {}
+    CHECK_EQ(pthread_join(thread, NULL), 0);
+}
+
+TEST(the_program_can_load_ds_and_es) {
+    long pid = getpid();
+    warm_up();
+    for (int round = 0; round < 100; round++) {
+        __asm__ volatile("mov %0, %%ds; mov %0, %%es" : : "r"(round % 2 * 0x2b));
+        CHECK_EQ(call(SYS_getpid, 0, 0, 0), pid);
+    }
+}
+
 TEST(the_program_can_set_its_gs_base) {
     static long own = 77;
     warm_up();

@@ -30,7 +30,7 @@ impl CarrierId {
         ProcessId((self.0 as usize / MAX_CPUS).try_into().unwrap_or(u16::MAX))
     }
 
-    fn index(self) -> usize {
+    pub fn index(self) -> usize {
         self.0 as usize % MAX_CPUS
     }
 

@@ -1,13 +1,14 @@
 //! What the kernel keeps for each carrier, and how carriers wait for each other.
 
+use std::arch::asm;
 use std::cell::Cell;
 use std::mem::MaybeUninit;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use abi::Registers;
-use platform::layout::{CARRIER_SIZE, CARRIERS, STACKS, THREAD_POINTER};
-use platform::{CarrierId, Stop, XsaveArea, executable_base};
+use platform::layout::{CARRIER_SIZE, CARRIERS, MAX_CPUS, STACKS, THREAD_POINTER};
+use platform::{CODE_SEGMENT, CarrierId, STACK_SEGMENT, Stop, XsaveArea, executable_base};
 
 use crate::lock::{futex_wait, futex_wake};
 
@@ -29,7 +30,8 @@ pub(crate) struct Carrier {
     pub shared: platform::Carrier,
     /// A patched call site jumps through this, which it finds by the gs base.
     pub call_entry: Cell<u64>,
-    /// While its thread is in the program, the complement of its fs base plus its process's number, and else zero.
+    /// While its thread is in the program, the complement of the sum of its fs base, its process's number and its
+    /// [selectors](Self::selectors), and else zero.
     /// A program can read the gs base and set it again on another carrier, so a trampoline looks here before it trusts that.
     pub thread_mark: AtomicU64,
     pub own_address: Cell<u64>,
@@ -94,9 +96,35 @@ impl Carrier {
         }
     }
 
+    /// Call it on the carrier's own host thread.
     pub fn note_thread(&self, fs_base: u64) {
+        let (ds, es) = self.selectors();
+        let (old_ds, old_es): (u16, u16);
+        // SAFETY: every process may load these selectors, and 64-bit code takes no notice of ds and es.
+        unsafe {
+            asm!("mov {:x}, ds", "mov {:x}, es", out(reg) old_ds, out(reg) old_es, options(nomem, nostack));
+            if (old_ds, old_es) != (ds, es) {
+                asm!("mov ds, {:x}", "mov es, {:x}", in(reg) ds, in(reg) es, options(nomem, nostack));
+            }
+        }
         // A forked child has its parent's fs base.
-        self.thread_mark.store(!fs_base.wrapping_add(self.id().process().0.into()), Relaxed);
+        let place = u64::from(ds) << 56 | u64::from(es) << 32 | u64::from(self.id().process().0);
+        self.thread_mark.store(!fs_base.wrapping_add(place), Relaxed);
+    }
+
+    /// What it keeps in ds and es, which differs for each carrier of a process. A program may carry both bases from
+    /// one thread to another, but has no use for these.
+    fn selectors(&self) -> (u16, u16) {
+        const DIGITS: usize = 9;
+        const _: () = assert!(MAX_CPUS <= DIGITS * DIGITS);
+        // Zero, or one of the two segments with any of four privilege levels.
+        let selector = |digit: usize| match digit as u16 {
+            0 => 0,
+            digit @ 1..=4 => STACK_SEGMENT + 1 - digit,
+            digit => CODE_SEGMENT + 5 - digit,
+        };
+        let index = self.id().index();
+        (selector(index % DIGITS), selector(index / DIGITS))
     }
 
     /// Call it with the lock held.

@@ -24,7 +24,7 @@ use crate::world::World;
 const SYSCALL: [u8; 2] = [0x0f, 0x05];
 const JUMP: u8 = 0xe9;
 const JUMP_LENGTH: u64 = 5;
-const TRAMPOLINE_LENGTH: u64 = 59;
+const TRAMPOLINE_LENGTH: u64 = 73;
 /// Unwinders know a signal frame by the code that makes this call.
 pub(crate) const RT_SIGRETURN: u64 = 15;
 /// By then, traps have cost as much as the patch will.
@@ -79,20 +79,25 @@ fn page_of(address: u64) -> u64 {
 /// The program may have set the gs base itself. So that is checked, in a way that keeps the flags: it must lead to
 /// a carrier, and to the one that runs this thread.
 fn trampoline(process: ProcessId, address: u64, site: u64) -> Vec<u8> {
-    const AFTER_RETURN_ADDRESS: u64 = 51;
+    const AFTER_RETURN_ADDRESS: u64 = 65;
     const CALL_ENTRY: u32 = (ABOVE_GS_BASE + offset_of!(Carrier, call_entry)) as u32;
     const THREAD_MARK: u32 = (ABOVE_GS_BASE + offset_of!(Carrier, thread_mark)) as u32;
     let our_half = ((executable_base() >> 32) as u32).swap_bytes();
     let back = (site + SYSCALL.len() as u64).wrapping_sub(address + AFTER_RETURN_ADDRESS) as u32;
     let to_zero = 1 + u32::from(process.0);
-    let instructions: [(&[u8], Option<u32>); 12] = [
+    let instructions: [(&[u8], Option<u32>); 17] = [
         (&[0xf3, 0x48, 0x0f, 0xae, 0xc9], None),              // rdgsbase rcx
         (&[0x48, 0x0f, 0xc9], None),                          // bswap rcx
         (&[0x8d, 0x89], Some(our_half.wrapping_neg())),       // lea ecx, [rcx - our_half]
         (&[0xe3, 0x02], None),                                // jrcxz, over the next
         (&[0x0f, 0x0b], None),                                // ud2
-        (&[0xf3, 0x48, 0x0f, 0xae, 0xc1], None),              // rdfsbase rcx
         (&[0x65, 0x4c, 0x8b, 0x1c, 0x25], Some(THREAD_MARK)), // mov r11, gs:[thread_mark]
+        (&[0x8c, 0xc1], None),                                // mov ecx, es
+        (&[0x0f, 0xc9], None),                                // bswap ecx
+        (&[0x66, 0x8c, 0xd9], None),                          // mov cx, ds
+        (&[0x48, 0x0f, 0xc9], None),                          // bswap rcx
+        (&[0x4d, 0x8d, 0x1c, 0x0b], None),                    // lea r11, [r11 + rcx]
+        (&[0xf3, 0x48, 0x0f, 0xae, 0xc1], None),              // rdfsbase rcx
         (&[0x4a, 0x8d, 0x8c, 0x19], Some(to_zero)),           // lea rcx, [rcx + r11 + to_zero]
         (&[0xe3, 0x02], None),                                // jrcxz, over the next
         (&[0x0f, 0x0b], None),                                // ud2
