@@ -46,9 +46,10 @@ impl Kernel {
     }
 
     /// Call after a restore, with what the pages take. A copy of an image can have pages twice that the
-    /// original's processes shared, and that is not the program's doing.
-    pub fn forgive_pages(&mut self, bytes: u64) {
-        self.pages.forgiven = bytes.saturating_sub(*self.pages.counted);
+    /// original's processes shared, and that is not the program's doing. The host keeps a count of its own,
+    /// and forgives at `most` so much.
+    pub fn forgive_pages(&mut self, bytes: u64, most: u64) {
+        self.pages.forgiven = bytes.saturating_sub(*self.pages.counted).min(most);
     }
 
     fn counted_object_bytes(&self) -> u64 {

@@ -172,6 +172,8 @@ pub struct Boot {
     pub boot_time: Duration,
     /// How much later that is than when the records were saved.
     pub clock_step: Duration,
+    /// The most that the supervisor lets the pages take beyond the memory limit.
+    pub forgiven_pages: u64,
     pub xsave: XsaveLayout,
     pub signal_frames: XsaveLayout,
     pub most_processes: usize,

@@ -81,7 +81,7 @@ impl RecordSink for ToSupervisor {
 }
 
 /// Goes on from the supervisor's records, and sends again whatever peers may have missed.
-pub(crate) fn restore(host: &mut Host, clock_step: Duration) -> Kernel {
+pub(crate) fn restore(host: &mut Host, clock_step: Duration, forgiven_pages: u64) -> Kernel {
     let runs = std::iter::repeat_with(|| link::ask_for_bytes(&Message::Records, <[u8]>::to_vec));
     let runs: Vec<Vec<u8>> = runs.take_while(|run| !run.is_empty()).collect();
     let mut records = Fetched(Vec::new());
@@ -94,7 +94,7 @@ pub(crate) fn restore(host: &mut Host, clock_step: Duration) -> Kernel {
     match Floats::load(&records).and_then(|floats| Ok((floats, Kernel::restore(&records)?))) {
         Ok((floats, mut kernel)) => {
             host.floats = floats;
-            kernel.forgive_pages(host.memory_used());
+            kernel.forgive_pages(host.memory_used(), forgiven_pages);
             host.clock.forget();
             kernel.resume_after_takeover(host.now());
             if !clock_step.is_zero() {

@@ -75,14 +75,14 @@ impl World {
         let mut boot: Boot = link::ask(&Message::Boot);
         logging::start(boot.traces_calls);
         entry::use_layout(boot.xsave);
-        let (launch, clock_step) = (boot.launch.take(), boot.clock_step);
+        let (launch, clock_step, forgiven_pages) = (boot.launch.take(), boot.clock_step, boot.forgiven_pages);
         let mut host = Host::new(boot, carrier);
         let kernel = match launch {
             Some(launch) => match Kernel::start(&mut host, &launch) {
                 Ok(kernel) => kernel,
                 Err(error) => link::fail(&Message::Launched(Err(error))),
             },
-            None => crate::saving::restore(&mut host, clock_step),
+            None => crate::saving::restore(&mut host, clock_step, forgiven_pages),
         };
         link::tell(&Message::Launched(Ok(())));
         Box::new(World { kernel, host, outbox: Outbox::default(), letter: Vec::new(), steps: 0, ticks: 0 })

@@ -69,6 +69,8 @@ impl Sandbox {
         if let Some(space) = self.memory.take_greediest() {
             self.post(&Mail::OutOfMemory(space));
         }
+        self.records
+            .note_counted_pages(self.memory.image.touched_bytes().saturating_sub(self.forgiven_pages));
         *self.records.clock = self.clock.reading();
         self.format.write(&mut self.memory.image, |sink| self.records.save_changes(sink));
         let mut cut =

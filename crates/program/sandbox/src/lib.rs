@@ -74,6 +74,8 @@ pub struct Sandbox {
     format: Format,
     /// The most that the kernel has ever been allowed.
     most_memory: u64,
+    /// The bytes of pages that it may have beyond its memory limit.
+    forgiven_pages: u64,
     most_disk: u64,
     most_cpus: usize,
 

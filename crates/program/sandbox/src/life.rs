@@ -195,7 +195,9 @@ impl Sandbox {
         let (most_memory, most_cpus) =
             (machine.memory_limit.saturating_add(image.touched_bytes()), machine.cpus as usize);
         let most_disk = records.note_disk_limit(machine.disk_limit, image.file_bytes());
+        let forgiven_pages = records.forgiven_pages(image.touched_bytes());
         let boot = Boot {
+            forgiven_pages,
             launch,
             machine,
             boot_time: clock.boot_time,
@@ -215,6 +217,7 @@ impl Sandbox {
             records,
             format,
             most_memory,
+            forgiven_pages,
             most_cpus,
             most_disk,
             boot: Some(boot),

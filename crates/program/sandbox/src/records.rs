@@ -1,5 +1,5 @@
 //! The supervisor's own part of the saved state: what the program has been told of its processor, its clock and its
-//! disk limit.
+//! limits.
 
 use platform::layout::MAX_CPUS;
 use platform::{CpuFeatures, XsaveLayout};
@@ -25,6 +25,8 @@ state::saved! {
         /// Each of these has at most one row, since an image may lack it.
         signal_frames: Table<u8, XsaveLayout, 130>,
         highest_disk_limit: Table<u8, u64, 131>,
+        /// The bytes of pages that counted against the memory limit at the last cut.
+        counted_pages: Table<u8, u64, 132>,
     }
 }
 
@@ -39,6 +41,7 @@ impl Records {
         let mut records = Self {
             signal_frames: Table::default(),
             highest_disk_limit: Table::default(),
+            counted_pages: Table::default(),
             processor: Single::new(Processor { cpus, features: features.as_seen_here() }),
             clock: Single::new(Clock::start(setup.time_of_day()).reading()),
         };
@@ -75,6 +78,18 @@ impl Records {
         highest
     }
 
+    /// How much of a restored image's pages doesn't count, since a copy can have pages twice that the original shared.
+    /// An image with no record has all of them forgiven, as far as we are concerned.
+    pub fn forgiven_pages(&self, bytes: u64) -> u64 {
+        bytes.saturating_sub(self.counted_pages.get(&0).copied().unwrap_or(0))
+    }
+
+    pub fn note_counted_pages(&mut self, bytes: u64) {
+        if self.counted_pages.get(&0) != Some(&bytes) {
+            self.counted_pages.insert(0, bytes);
+        }
+    }
+
     pub fn cpus(&self, setup: &Setup) -> u32 {
         setup.program.cpus.unwrap_or(self.processor.cpus).clamp(1, MAX_CPUS as u32)
     }
@@ -98,6 +113,7 @@ mod tests {
             clock: Single::new(Clock::start(crate::wall_clock()).reading()),
             signal_frames: Table::default(),
             highest_disk_limit: Table::default(),
+            counted_pages: Table::default(),
         }
     }
 
@@ -107,6 +123,15 @@ mod tests {
         assert_eq!(records.note_disk_limit(100, 0), 100);
         assert_eq!(records.note_disk_limit(10, 0), 100);
         assert_eq!(restored(records).note_disk_limit(10, 290), 100);
+    }
+
+    #[test]
+    fn a_restore_forgives_only_the_pages_that_the_copy_has_added() {
+        let mut records = without_rows();
+        assert_eq!(records.forgiven_pages(70), 70);
+        records.note_counted_pages(50);
+        assert_eq!([40, 70].map(|bytes| records.forgiven_pages(bytes)), [0, 20]);
+        assert_eq!(restored(records).forgiven_pages(70), 20);
     }
 
     #[test]

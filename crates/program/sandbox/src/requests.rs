@@ -76,7 +76,7 @@ impl Sandbox {
     /// Takes the kernel's word for the room that its objects leave, as far as that can be true.
     pub(crate) fn read_figures(&mut self) {
         let claimed = self.memory.platform.status().from_kernel.page_limit.load(Relaxed);
-        self.memory.page_limit = claimed.min(self.most_memory);
+        self.memory.page_limit = claimed.min(self.setup.program.memory.saturating_add(self.forgiven_pages));
     }
 
     fn check_growth(&self) -> Result<(), Error> {

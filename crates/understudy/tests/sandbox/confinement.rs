@@ -22,6 +22,7 @@ pub fn all() -> Vec<Trial> {
         host_processes_die_with_their_supervisor,
         each_host_process_has_its_own_limit_on_mappings,
         stopping_host_processes_from_outside_only_costs_time,
+        restores_give_no_more_memory_to_a_program_that_forges_its_limit,
     ];
     let escapes = compile(&folder("sandbox/escapes.c"));
     for case in cases_of(&escapes) {
@@ -44,6 +45,15 @@ pub fn all() -> Vec<Trial> {
         }));
     }
     trials
+}
+
+fn restores_give_no_more_memory_to_a_program_that_forges_its_limit() {
+    let program = compile(&folder("sandbox/forged_limit.c"));
+    for more in [&[][..], &["--restore-every", "50ms"]] {
+        let options = [&["--memory", "32M", "--env", "MEGABYTES=96"], more].concat();
+        let finished = Running::start(sandbox_with(&options, &program).arg("touch_memory")).finish();
+        assert_eq!(finished.status.code(), Some(137), "{more:?}: {}", finished.stderr);
+    }
 }
 
 /// Makes each of a case's attempts in a sandbox of its own. The supervisor must notice some, and survive all.
