@@ -96,19 +96,38 @@ impl Fleet {
 
     /// The features for a new service: those asked for that some node has, or else those that let it run
     /// on the most nodes. Where every node can hide features, these are the ones that all have.
+    ///
+    /// Makers save the AVX-512 registers in different layouts, which a program learns once and can't be shielded from.
+    /// So those instructions come with one layout, which counts as a feature.
     pub fn cpu_for(&self, asked: Option<&[String]>) -> CpuFeatures {
         let kinds = |hiding: bool| -> BTreeSet<_> {
             self.nodes.values().filter(|node| node.hides_cpu == hiding).map(|node| &node.cpu).collect()
         };
         let (hiding, plain) = (kinds(true), kinds(false));
+        let layouts = BTreeSet::from_iter(
+            self.nodes
+                .values()
+                .filter_map(|node| node.zmm_layout.as_deref())
+                .filter(|name| name.starts_with(ZMM_LAYOUT) && !name.contains(char::is_whitespace)),
+        );
+        let reach = |cpu: &CpuFeatures| self.nodes.values().filter(|node| node.can_show(cpu)).count();
+        let with_layout = |cpu: CpuFeatures| {
+            let needs_one = cpu.parts().1.is_none() && cpu.names().any(is_avx512);
+            let choices = layouts.iter().filter(|_| needs_one).map(|&it| cpu.names().chain([it]).collect());
+            choices.max_by_key(reach).unwrap_or(cpu)
+        };
         if let Some(asked) = asked {
-            let is_offered = |name: &&str| hiding.iter().chain(&plain).any(|kind| kind.has(name));
-            return asked.iter().map(String::as_str).filter(is_offered).collect();
+            let is_offered = |name: &&str| {
+                layouts.contains(name) || hiding.iter().chain(&plain).any(|kind| kind.has(name))
+            };
+            return with_layout(asked.iter().map(String::as_str).filter(is_offered).collect());
         }
         let names = hiding.iter().flat_map(|kind| kind.names());
         let common: CpuFeatures = names.filter(|name| hiding.iter().all(|kind| kind.has(name))).collect();
-        let reach = |cpu: &&CpuFeatures| self.nodes.values().filter(|node| node.can_show(cpu)).count();
-        plain.into_iter().chain([&common]).max_by_key(reach).cloned().unwrap_or_default()
+        let narrow = common.names().filter(|name| !is_avx512(name)).collect();
+        // Of those that reach as far, the last is taken.
+        let choices = [narrow].into_iter().chain(plain.into_iter().cloned()).chain([common]);
+        choices.map(with_layout).max_by_key(reach).unwrap_or_default()
     }
 
     /// The newest that every node reads, even those that are down or drained: they may come back as they are.
@@ -179,6 +198,9 @@ pub struct Node {
     pub cpu: CpuFeatures,
     /// Whether it can show a program fewer features than it has.
     pub hides_cpu: bool,
+    /// Where it saves the AVX-512 registers, as the name of a feature. One that doesn't say passes for any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zmm_layout: Option<String>,
     pub versions: Versions,
     /// One of the gateways that it remembers, and that etcd neither lists nor says are forgotten.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -188,7 +210,19 @@ pub struct Node {
 impl Node {
     /// Whether a program here would see these features and no more. One that saw more could not move on.
     pub fn can_show(&self, cpu: &CpuFeatures) -> bool {
-        if self.hides_cpu { self.cpu.includes(cpu) } else { self.cpu == *cpu }
+        self.has_all(cpu) && (self.hides_cpu || self.cpu.0 == cpu.parts().0)
+    }
+
+    pub fn has_all(&self, cpu: &CpuFeatures) -> bool {
+        let (instructions, layout) = cpu.parts();
+        self.cpu.includes(instructions) && layout.is_none_or(|layout| self.has(layout))
+    }
+
+    pub fn has(&self, feature: &str) -> bool {
+        match feature.starts_with(ZMM_LAYOUT) {
+            true => self.zmm_layout.as_deref().is_none_or(|own| own == feature),
+            false => self.cpu.has(feature),
+        }
     }
 }
 
@@ -199,6 +233,7 @@ impl Bounded for Node {
             memory,
             disk,
             cpu,
+            zmm_layout,
             versions,
             address: _,
             agent: _,
@@ -209,7 +244,15 @@ impl Bounded for Node {
         [rack, &mut versions.release].into_iter().for_each(|text| text.bound(cuts));
         [memory].into_iter().chain(disk).for_each(|figure| cuts.figure(figure));
         cuts.text(&mut cpu.0, MOST_LETTERS_OF_FEATURES);
+        zmm_layout.iter_mut().for_each(|name| name.bound(cuts));
     }
+}
+
+/// How the name of a layout begins. It sorts after all other features.
+pub const ZMM_LAYOUT: &str = "zmm16_at_";
+
+fn is_avx512(feature: &str) -> bool {
+    feature.starts_with("avx512")
 }
 
 /// Names of processor features, sorted and joined by spaces: like machines compare equal in one step.
@@ -221,9 +264,17 @@ impl CpuFeatures {
         self.0.split_whitespace()
     }
 
-    pub fn includes(&self, needed: &Self) -> bool {
+    /// The instructions, and the layout of the AVX-512 registers.
+    pub fn parts(&self) -> (&str, Option<&str>) {
+        match self.0.rsplit_once(' ') {
+            Some((instructions, last)) if last.starts_with(ZMM_LAYOUT) => (instructions, Some(last)),
+            _ => (&self.0, None),
+        }
+    }
+
+    fn includes(&self, needed: &str) -> bool {
         let mut own = self.names();
-        self == needed || needed.names().all(|name| own.any(|it| it == name))
+        self.0 == needed || needed.split_whitespace().all(|name| own.any(|it| it == name))
     }
 
     pub fn has(&self, name: &str) -> bool {

@@ -76,6 +76,12 @@ impl XsaveLayout {
         })
     }
 
+    /// This tells the makers' layouts apart.
+    pub fn place_of_zmm16(self) -> Option<usize> {
+        const UPPER_ZMM: u64 = 1 << 7;
+        self.components().find(|(bit, ..)| *bit == UPPER_ZMM).map(|(.., on_host)| on_host.start)
+    }
+
     /// What `xsave` and `xrstor` are to be asked for.
     pub fn mask(self) -> u64 {
         self.components().fold(ALWAYS_IN_USE, |mask, (bit, ..)| mask | bit)

@@ -97,7 +97,7 @@ fn apply(
             let asked = spec.program.cpu_features.as_deref();
             let keeps_cpu = asked.is_none()
                 || asked == current.program.cpu_features.as_deref()
-                || fleet.cpu_for(asked) == before.cpu;
+                || fleet.cpu_for(asked).parts().0 == before.cpu.parts().0;
             check_fixed_options(current, spec, keeps_cpu).map_err(|what| {
                 let advice = "copy its files out with `understudy cp`, and run it anew";
                 Failure::Refused(format!("{name} can't change {what}: {advice}"))

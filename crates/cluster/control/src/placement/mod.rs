@@ -227,7 +227,7 @@ impl<'a> Planner<'a> {
         for obstacle in self.loads.values().filter_map(|load| load.obstacle(need)) {
             *counts.entry(obstacle).or_default() += 1;
         }
-        let is_scarce = |name: &&str| self.loads.values().any(|load| !load.node.cpu.has(name));
+        let is_scarce = |name: &&str| self.loads.values().any(|load| !load.node.has(name));
         let scarce_features = need.cpu.names().filter(is_scarce).map(String::from).collect();
         Obstacles { nodes: self.loads.len(), counts, scarce_features }
     }

@@ -44,6 +44,7 @@ impl World {
                 cores: 8,
                 cpu: ["sse2"].into_iter().collect(),
                 hides_cpu: true,
+                zmm_layout: None,
                 unlisted_gateway: None,
                 versions: Versions::of_this_build(),
             };
@@ -455,6 +456,35 @@ fn replicas_go_only_where_the_cpu_can_run_them() {
             .to_string()
             .contains("CPU features (avx512f): 3")
     );
+}
+
+#[test]
+fn a_service_with_avx512_never_moves_to_a_processor_that_saves_its_registers_elsewhere() {
+    let mut world = World::new(7, 3);
+    let set_layouts = |world: &mut World, last: usize| {
+        for (id, record) in &mut world.fleet.nodes {
+            record.cpu = ["avx512f", "sse2"].into_iter().collect();
+            record.zmm_layout =
+                Some(if *id <= node(last) { "zmm16_at_1664" } else { "zmm16_at_1408" }.into());
+        }
+    };
+    set_layouts(&mut world, 7);
+    world.cpu = world.fleet.cpu_for(None);
+    assert_eq!(world.cpu, ["avx512f", "sse2", "zmm16_at_1664"].into_iter().collect());
+
+    set_layouts(&mut world, 4);
+    assert_eq!(world.fleet.cpu_for(None), ["sse2"].into_iter().collect());
+    assert_eq!(world.fleet.cpu_for(Some(&["avx512f".to_owned(), "sse2".to_owned()])), world.cpu);
+    world.run(7, GIB).unwrap();
+    assert!(world.fleet.services.values().flat_map(Service::holders).all(|holder| holder <= node(4)));
+}
+
+#[test]
+fn a_service_from_before_nodes_told_their_layout_stays_on_one_that_cannot_hide_features() {
+    let mut record = World::new(1, 1).fleet.nodes.into_values().next().unwrap();
+    let cpu: CpuFeatures = ["avx512f", "sse2"].into_iter().collect();
+    (record.cpu, record.hides_cpu, record.zmm_layout) = (cpu.clone(), false, Some("zmm16_at_1408".into()));
+    assert!(record.can_show(&cpu) && record.can_show(&cpu.names().chain(["zmm16_at_1408"]).collect()));
 }
 
 #[test]

@@ -64,6 +64,9 @@ pub async fn run(config: Config) -> Result<()> {
             .map(String::as_str)
             .collect(),
         hides_cpu: crate::can_hide_cpu_features(),
+        zmm_layout: platform::XsaveLayout::of_machine()
+            .place_of_zmm16()
+            .map(|at| format!("{}{at}", fleet::ZMM_LAYOUT)),
         versions: Versions::of_this_build(),
         unlisted_gateway: None,
     };

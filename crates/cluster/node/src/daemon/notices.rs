@@ -77,6 +77,7 @@ mod tests {
             cores: 8,
             cpu,
             hides_cpu: true,
+            zmm_layout: None,
             versions,
             unlisted_gateway: None,
         }
