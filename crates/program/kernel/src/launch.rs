@@ -45,6 +45,7 @@ impl Kernel {
         let mut kernel = Kernel::default();
         host.fill_random(&mut kernel.tasks.system.boot_id);
         host.fill_random(&mut *kernel.fs.tree.hash_key);
+        kernel.fs.tree.has_only_base_times.insert(0, true);
         crate::net::start(&mut kernel, host, launch);
         kernel.restart(host, launch)?;
         Ok(kernel)

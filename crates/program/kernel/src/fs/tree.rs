@@ -12,7 +12,7 @@ use std::io;
 use abi::Errno;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
-use state::{Buckets, Single};
+use state::{Buckets, Single, Table};
 
 use super::inode::Data;
 use super::{Base, Inode, InodeId, Kind, Timestamp};
@@ -55,6 +55,8 @@ state::saved! {
         totals: Single<Totals, 34>,
         /// Clients often choose names, and must not be able to choose ones that collide.
         pub hash_key: Single<[u8; 16], 63>,
+        /// It has a row unless the first release began it, which let a program set the time of an unpinned file.
+        pub has_only_base_times: Table<u8, bool, 53>,
     }
 }
 
@@ -173,8 +175,11 @@ impl Tree {
         let blob = base.pin(path).map_err(base_failure)?;
         let entry = base.entry(path).map_err(base_failure)?;
         let inode = &mut self.inodes[file];
+        let may_have_own_time = self.has_only_base_times.is_empty() && inode.changed != inode.modified;
         // The program may have seen another machine's file by this name. It must be able to tell, as after an upgrade.
-        if let Some(modified) = entry.map(|entry| Timestamp::from_nanos(entry.modified)) {
+        if let Some(modified) = entry.map(|entry| Timestamp::from_nanos(entry.modified))
+            && !(may_have_own_time && inode.regular().size == blob.size)
+        {
             (inode.modified, inode.changed) = (modified, inode.changed.max(modified));
         }
         let regular = inode.regular_mut();
@@ -277,4 +282,44 @@ fn push_name(path: &mut Vec<u8>, name: &[u8]) {
 /// The program never gets to see `EIO`: see [`Base`].
 fn base_failure(error: io::Error) -> Errno {
     if error.kind() == io::ErrorKind::NotFound { Errno::ENOENT } else { Errno::EIO }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fs::{BaseEntry, BaseKind, Blob};
+
+    const FILE: BaseEntry =
+        BaseEntry { kind: BaseKind::File { size: 1 }, permissions: 0o644, uid: 0, gid: 0, modified: 100 };
+
+    struct OneFile;
+
+    impl Base for OneFile {
+        fn entry(&mut self, _: &[u8]) -> io::Result<Option<BaseEntry>> {
+            Ok(Some(FILE))
+        }
+
+        fn list(&mut self, _: &[u8]) -> io::Result<Vec<(Vec<u8>, BaseEntry)>> {
+            Ok(Vec::new())
+        }
+
+        fn pin(&mut self, _: &[u8]) -> io::Result<Blob> {
+            Ok(Blob { hash: state::ContentHash([0; 32]), size: 1 })
+        }
+    }
+
+    #[test]
+    fn a_time_that_the_first_release_set_on_an_unopened_file_is_kept() {
+        let mut tree = Tree::default();
+        let time_after_opening = |tree: &mut Tree, modified, changed| {
+            let [modified, changed] = [modified, changed].map(Timestamp::from_nanos);
+            let id = tree.add(Inode { modified, changed, ..Inode::from_base(b"/file".to_vec(), FILE) });
+            tree.pin(&mut OneFile, id).unwrap();
+            tree.inodes[id].modified.nanos
+        };
+        assert_eq!(time_after_opening(&mut tree, 7, 200), 7);
+        assert_eq!(time_after_opening(&mut tree, 7, 7), 100);
+        tree.has_only_base_times.insert(0, true);
+        assert_eq!(time_after_opening(&mut tree, 7, 200), 100);
+    }
 }
