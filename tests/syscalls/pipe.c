@@ -139,7 +139,6 @@ static long open_the_fifo_to_write(void) { return open("fifo", O_WRONLY); }
 
 TEST(a_fifo_does_not_end_while_its_writer_is_stopped) {
     pid_t writer = stopped_in_open(O_WRONLY);
-    close(open("fifo", O_RDONLY | O_NONBLOCK));
     struct caller *reader = start_sleeper(read_the_fifo);
     kill(writer, SIGCONT);
     result_of(reader), reap(writer);
