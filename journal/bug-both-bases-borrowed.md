@@ -6,4 +6,4 @@
   A program that loads other selectors only makes its next call by a trap. To pass for another thread it must now copy these two as well as both bases, which only an attack on its own kernel would.
   No register is left that differs between threads and that a program can't write, so for a proof the host would have to be asked at every call.
 - **Test.** `patches::a_thread_can_set_both_bases_that_another_has_read` and `the_program_can_load_ds_and_es`.
-- **Cost.** Five more instructions in a patched call, and a trampoline of 73 bytes for one of 59. A thread may see a selector in ds or es, where Linux shows zero.
+- **Cost.** Seven more instructions in a patched call, about 2 ns, and a trampoline of 73 bytes for one of 59. A thread may see a selector in ds or es, where Linux shows zero.

@@ -5,3 +5,4 @@
 - **Fix.** A copy into a file keeps a claim while it pauses, and one that has only waited for another begins after it.
 - **Test.** `syscalls::long_copies::*`.
 - **Cost.** Other writers of that file wait for the whole copy.
+- **Tried against it.** Four copies crosswise between two files, and a copy that is killed, stopped, interrupted, cut off at its source or by `RLIMIT_FSIZE`. All held, with restores too.

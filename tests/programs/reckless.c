@@ -1,5 +1,7 @@
 /* Damages its own sandbox on request. It answers each letter on its input with one letter. */
 #define _GNU_SOURCE
+#include <netinet/in.h>
+#include <poll.h>
 #include <string.h>
 #include <sys/auxv.h>
 #include <unistd.h>
@@ -28,9 +30,26 @@ static void stray_onto(const char *text) {
     while ((at = memmem(at, end - at, text, strlen(text)))) *at = '?';
 }
 
-int main(void) {
+/* Serves two clients of port 7000 in this one process. */
+static int serve_alone(void (*end_the_host_process)(void)) {
+    struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(7000)};
+    int listener = socket(AF_INET, SOCK_STREAM, 0);
+    if (bind(listener, (struct sockaddr *)&address, sizeof address) || listen(listener, 8)) return 1;
+    struct pollfd clients[2];
+    for (int i = 0; i < 2; i++) clients[i] = (struct pollfd){accept(listener, NULL, NULL), POLLIN};
+    for (char letter; poll(clients, 2, -1) > 0;) {
+        int client = clients[!clients[0].revents].fd;
+        if (read(client, &letter, 1) != 1) break;
+        if (letter == 'f') end_the_host_process();
+        write(client, &letter, 1);
+    }
+    return 1;
+}
+
+int main(int count, char **arguments) {
     static const char kept[] = "kept in a pipe, by the kernel";
     void (*end_the_host_process)(void) = way_out();
+    if (count > 1) return serve_alone(end_the_host_process);
     int ends[2];
     if (pipe(ends)) return 1;
     for (char letter; read(0, &letter, 1) == 1; write(1, &letter, 1)) {

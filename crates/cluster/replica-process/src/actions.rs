@@ -130,6 +130,7 @@ impl Process {
         if !error.is::<sandbox::Error>() || self.service.program().is_none() {
             return Err(error);
         }
+        error.downcast_ref().into_iter().for_each(|error| self.service.note_failure(error));
         self.give_up_program(&error)?;
         self.act()
     }

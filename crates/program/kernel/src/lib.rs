@@ -26,6 +26,7 @@ mod net;
 mod operator;
 mod pipe;
 mod posix_queue;
+mod quarantine;
 mod run;
 mod signal;
 mod system_v;

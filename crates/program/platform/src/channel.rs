@@ -54,6 +54,8 @@ pub struct FromKernel {
     pub page_limit: AtomicU64,
     pub object_bytes: AtomicU64,
     pub unsaved_bytes: AtomicU64,
+    /// The address space for whose thread it is at work, if any, and else zero.
+    pub served_space: AtomicU64,
     pub has_output: AtomicU32,
     /// Clients wait in a crowd, or for the end of a connection that another process still holds.
     pub has_arrears: AtomicU32,

@@ -164,7 +164,10 @@ impl Platform {
             _ if was_ordered => Ok(()),
             // The program can make its process crash or exit, but has no way to raise SIGKILL.
             Some(libc::SIGKILL) => Err(Error::Killed),
-            _ => Err(Error::Corrupt("one of its host processes ended")),
+            _ => {
+                self.wrecked = Some(id);
+                Err(Error::Corrupt("one of its host processes ended"))
+            }
         }
     }
 

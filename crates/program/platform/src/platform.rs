@@ -78,6 +78,8 @@ pub struct Platform {
     pub(crate) allowance: Allowance,
     pub(crate) tracking: Tracking,
     pub(crate) traps_cpuid: bool,
+    /// The process that has exited or crashed by itself.
+    pub wrecked: Option<ProcessId>,
     /// While one exists, the host need not set up for the next.
     _proof_of_logging: Option<FaultLog>,
 }
@@ -120,6 +122,7 @@ impl Platform {
             allowance: make_room_for_processes(),
             tracking,
             traps_cpuid,
+            wrecked: None,
             _proof_of_logging,
         };
         platform.adopt(TEMPLATE, pid, pidfd)?;

@@ -34,6 +34,7 @@ impl World {
             Mail::Signal(signal) => kernel.signal_program(signal),
             Mail::Operate(request) => kernel.operate(host, request),
             Mail::ResetConnections => kernel.reset_connections(host.now()),
+            Mail::Quarantine(space) => kernel.quarantine(host, space),
             Mail::Restart(launch) => {
                 let launched = kernel.restart(host, &launch);
                 self.outbox.has_told_exit &= launched.is_err();

@@ -196,6 +196,7 @@ pub enum Mail<'a> {
     Signal(Signal),
     Operate(operations::Request),
     ResetConnections,
+    Quarantine(SpaceId),
     /// Answered with [`Message::Launched`].
     Restart(Launch),
     Limits(Machine),

@@ -62,7 +62,7 @@ impl World {
         } else if sabotage::IS_POSSIBLE && self.host.patches_lose_register && stop == Stop::Call {
             registers.r9 = 0;
         }
-        match self.kernel.trap(&mut self.host, tid, &registers, trap) {
+        match self.on_behalf_of_own_space(|kernel, host| kernel.trap(host, tid, &registers, trap)) {
             Next::Resume if !is_step => {}
             next => self.end_turn(next),
         }

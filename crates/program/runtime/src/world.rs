@@ -124,7 +124,7 @@ impl World {
                     return Step::Run;
                 }
             } else if !is_held && let Some(tid) = self.host.begin_turn(&self.kernel) {
-                if self.kernel.resume(&mut self.host, tid) == Next::Leave {
+                if self.on_behalf_of_own_space(|kernel, host| kernel.resume(host, tid)) == Next::Leave {
                     // A long call may have had a turn. That took time, and others may be due by now.
                     self.host.clock.forget();
                     self.end_turn(Next::Leave);
@@ -190,6 +190,15 @@ impl World {
                 self.end_turn(Next::Leave);
             }
         }
+    }
+
+    /// Shows the supervisor whom to suspect, should the kernel fail in this.
+    pub fn on_behalf_of_own_space(&mut self, work: impl FnOnce(&mut Kernel, &mut Host) -> Next) -> Next {
+        let served = &status().from_kernel.served_space;
+        served.store(self.host.scheduler.own_space().map_or(0, |space| space.0), Relaxed);
+        let next = work(&mut self.kernel, &mut self.host);
+        served.store(0, Relaxed);
+        next
     }
 
     /// Takes the carrier's thread off it, if it still has one. With `Resume`, that waits for another turn.

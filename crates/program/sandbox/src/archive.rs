@@ -9,11 +9,12 @@ use std::path::{Path, PathBuf};
 use image::Image;
 use kernel::fs::{ExportedFile, ExportedKind};
 use kernel::{Backing, Kernel};
-use state::{Format, ObjectId};
+use state::{Format, ObjectId, Saved};
 use tar::{EntryType, Header};
 
 use crate::Setup;
 use crate::base::BaseFiles;
+use crate::records::Records;
 
 /// The name that the members of an archive of `path` start with, unless it asks for a folder's contents.
 pub fn top_of_archive(path: &str) -> Option<&OsStr> {
@@ -33,7 +34,9 @@ impl Archive {
             .and_then(|format| format.read(image, Kernel::restore))
             .map_err(io::Error::other)?;
         image.use_blobs(setup.blobs.clone());
-        let mut base = BaseFiles::new(&setup.program, setup.blobs.clone());
+        let records = Format::of(image).and_then(|format| format.read(image, Records::load));
+        let settings = records.map_err(io::Error::other)?.settings.get(&0).copied();
+        let mut base = BaseFiles::new(&setup.program, setup.blobs.clone()).with_settings(settings);
         let top = Path::new(top_of_archive(path).unwrap_or(".".as_ref()));
         let path = Path::new(setup.program.workdir.as_deref().unwrap_or("/")).join(path);
         let files = kernel.export_files(&mut base, path.as_os_str().as_bytes());

@@ -28,7 +28,7 @@ use std::time::{Duration, Instant};
 pub use abi::Signal;
 use image::Image;
 pub use kernel::fs::DiskUse;
-pub use kernel::{ExitStatus, LaunchError, Stream};
+pub use kernel::{ExitStatus, LaunchError, SpaceId, Stream};
 pub use platform::{CpuFeatures, FaultLog, host_wall_clock, release_free_memory, run_in_real_time};
 use platform::{Platform, Tracking};
 use runtime::protocol::{Boot, Mail};
@@ -136,6 +136,22 @@ impl Sandbox {
         self.post(&Mail::Packet(packet, journey, self.clock.moment_of(now)));
     }
 
+    /// The address space that brought about the error which ended this sandbox, if one seems to have.
+    pub fn suspect(&self, error: &Error) -> Option<SpaceId> {
+        let served = self.memory.platform.status().from_kernel.served_space.load(Relaxed);
+        match error {
+            Error::Kernel(_) => (served != 0).then_some(SpaceId(served)),
+            Error::Platform(platform::Error::Corrupt(_)) => self.memory.wrecked_space(),
+            _ => None,
+        }
+    }
+
+    /// Stops the process that has this space, as `SIGSTOP` does, unless the service is nothing without it.
+    /// Call it before the first `run`.
+    pub fn quarantine(&mut self, space: SpaceId) {
+        self.post(&Mail::Quarantine(space));
+    }
+
     /// Resets every connection with the outside. Listeners stay.
     pub fn reset_connections(&mut self) {
         self.post(&Mail::ResetConnections);
@@ -193,6 +209,15 @@ impl Sandbox {
     /// What the program's wall clock reads.
     pub fn time_of_day(&self) -> Duration {
         self.clock.time_of_day()
+    }
+
+    /// Has the program see this machine's `/etc`, as it is now, wherever it goes.
+    pub fn keep_settings(&mut self) -> Result<(), Error> {
+        if let Some(blob) = self.base.take_settings().map_err(Error::SystemFile)? {
+            self.memory.image.need_blob(blob);
+            self.records.settings.insert(0, blob);
+        }
+        Ok(())
     }
 
     /// The last few files that the program has taken from this machine's system folders since the last call.

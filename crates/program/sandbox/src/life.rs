@@ -211,7 +211,8 @@ impl Sandbox {
         };
         let sandbox = Self {
             memory: Memory::new(platform, image, live, most_memory),
-            base: BaseFiles::new(&setup.program, setup.blobs.clone()),
+            base: BaseFiles::new(&setup.program, setup.blobs.clone())
+                .with_settings(records.settings.get(&0).copied()),
             setup,
             clock,
             records,

@@ -1,10 +1,10 @@
-//! The supervisor's own part of the saved state: what the program has been told of its processor, its clock and its
-//! limits.
+//! The supervisor's own part of the saved state: what the program has been told of its processor, its clock, its
+//! limits and its machine's settings.
 
 use platform::layout::MAX_CPUS;
 use platform::{CpuFeatures, XsaveLayout};
 use serde::{Deserialize, Serialize};
-use state::{RecordSource, Saved, Single, Table};
+use state::{ContentHash, RecordSource, Saved, Single, Table};
 
 use crate::clock::{Clock, Reading};
 use crate::{Error, Setup};
@@ -27,6 +27,8 @@ state::saved! {
         highest_disk_limit: Table<u8, u64, 131>,
         /// The bytes of pages that counted against the memory limit at the last cut.
         counted_pages: Table<u8, u64, 132>,
+        /// The blob with the first machine's `/etc`.
+        pub settings: Table<u8, ContentHash, 133>,
     }
 }
 
@@ -42,6 +44,7 @@ impl Records {
             signal_frames: Table::default(),
             highest_disk_limit: Table::default(),
             counted_pages: Table::default(),
+            settings: Table::default(),
             processor: Single::new(Processor { cpus, features: features.as_seen_here() }),
             clock: Single::new(Clock::start(setup.time_of_day()).reading()),
         };
@@ -114,6 +117,7 @@ mod tests {
             signal_frames: Table::default(),
             highest_disk_limit: Table::default(),
             counted_pages: Table::default(),
+            settings: Table::default(),
         }
     }
 

@@ -202,6 +202,22 @@ fn run_reckless(cluster: &TestCluster) {
 fn an_input_that_fails_the_sandbox_everywhere_holds_up_no_other_client() {
     let cluster = three_nodes();
     run_reckless(&cluster);
+    assert_eq!(verdict_beside_a_fatal_input(&cluster), Ok(()));
+    assert!(cluster.ok("logs reckless").contains("stopped process"));
+}
+
+#[test]
+fn an_input_that_fails_the_sandbox_everywhere_holds_up_no_other_client_of_the_same_process() {
+    let cluster = three_nodes();
+    prepare(&cluster, "cc -w -o reckless $PROGRAMS/reckless.c");
+    cluster.ok("run reckless --copy reckless:/reckless -- sh -c '/reckless alone; exit'");
+    let verdict = verdict_beside_a_fatal_input(&cluster);
+    assert!(!cluster.ok("logs reckless").contains("stopped process"));
+    known_bug::may_show("fatal-input", verdict);
+}
+
+/// Whether another client is served in time after the third failure, and stays so.
+fn verdict_beside_a_fatal_input(cluster: &TestCluster) -> Result<(), String> {
     let [mut culprit, mut other] = [(); 2].map(|()| cluster.connect("reckless", 7000));
     [&mut culprit, &mut other].into_iter().for_each(|it| assert_eq!(exchange(it, b'!').unwrap(), b'!'));
     let before = cluster.await_state("reckless", State::Protected).term;
@@ -209,14 +225,17 @@ fn an_input_that_fails_the_sandbox_everywhere_holds_up_no_other_client() {
     await_value(|| cluster.status("reckless").term, |term| term.0 >= before.0 + 3);
 
     other.set_read_timeout(Some(PROMISED_STALL)).unwrap();
-    let (began, mut verdict) = (Instant::now(), Ok(()));
-    while verdict.is_ok() && began.elapsed() < 3 * PROMISED_STALL {
+    let (began, mut longest) = (Instant::now(), Duration::ZERO);
+    while began.elapsed() < 3 * PROMISED_STALL {
+        let asked = Instant::now();
         match exchange(&mut other, b'!') {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => verdict = Err("no answer came".into()),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Err("no answer came".into()),
             answer => assert_eq!(answer.unwrap(), b'!'),
         }
+        longest = longest.max(asked.elapsed());
     }
-    known_bug::may_show("fatal-input", verdict);
+    println!("longest wait: {longest:.1?}");
+    Ok(())
 }
 
 #[test]

@@ -135,16 +135,23 @@ fn what_cannot_be_replicated_is_refused_by_name_when_it_is_asked_for() {
     assert!(logs.contains("/dev/kvm: No such file") && logs.contains("/tmp/kvm: No such device"), "{logs}");
 }
 
-const FILE: &str = "/etc/issue";
+const FILE: &str = "/usr/share/base-files/motd";
+const SETTING: &str = "/etc/issue";
 
-/// Each node has its name in `FILE`, which was changed as many seconds after 1970 as its number says.
+/// Each node has its name in `FILE` and `SETTING`, which were changed as many seconds after 1970 as its number says.
 fn machines_that_differ_in_a_file(stand_ins: &Path) -> TestCluster {
     let oddity = |number: u16| {
         let (node, stand_in) = (Machine::Node(number), stand_ins.join(number.to_string()));
         let mut file = fs::File::create(&stand_in).unwrap();
         write!(file, "{node}").unwrap();
         file.set_modified(UNIX_EPOCH + Duration::from_secs(number.into())).unwrap();
-        (node, Oddity { replaced_files: vec![(stand_in, FILE.into())], ..Oddity::default() })
+        (
+            node,
+            Oddity {
+                replaced_files: [FILE, SETTING].map(|path| (stand_in.clone(), path.into())).into(),
+                ..Oddity::default()
+            },
+        )
     };
     TestCluster::with(Layout { nodes: 3, oddities: (1..=3).map(oddity).collect(), ..Layout::default() })
 }
@@ -171,12 +178,18 @@ fn a_system_file_that_is_first_opened_after_a_move_is_the_same_or_named() {
     let cluster = machines_that_differ_in_a_file(stand_ins.path());
     cluster.ok("run reader -- sleep 600");
     let first = cluster.await_state("reader", State::Protected).primary.unwrap();
-    cluster.ok("exec reader -- cat /etc/passwd");
+    cluster.ok("exec reader -- cat /usr/lib/os-release");
     cluster.ok(&format!("dev fault kill {first}"));
+    cluster.ok(&format!("cp reader:{SETTING} copied"));
+    assert_eq!(fs::read_to_string(cluster.scratch("copied")).unwrap(), first.to_string());
+    assert_eq!(cluster.ok(&format!("exec reader -- cat {SETTING}")), first.to_string());
     let read = cluster.ok(&format!("exec reader -- cat {FILE}"));
 
     let status = await_value(|| cluster.ok("status reader"), |status| status.contains(FILE));
-    assert!(status.contains("--image") && !status.contains("/etc/passwd"), "{status}");
+    assert!(
+        status.contains("--image") && !status.contains("os-release") && !status.contains(SETTING),
+        "{status}"
+    );
     let is_same = read == first.to_string();
     known_bug::shows(
         "late-system-file",

@@ -381,7 +381,10 @@ fn launch(setup: Setup, mut image: Image, ledger: &mut Ledger) -> Result<Run, No
     // Every replica needs the copied files, also those that the program has yet to open.
     setup.program.blobs().for_each(|blob| image.need_blob(blob));
     match Sandbox::start(setup, image) {
-        Ok(sandbox) => {
+        Ok(mut sandbox) => {
+            if let Err(error) = sandbox.keep_settings() {
+                return Err(NotStarted { error, image: Box::new(sandbox.into_image()) });
+            }
             ledger.set(ProgramState::Running { restarts: 0 });
             ledger.note_start();
             Ok(Run::Sandbox(Box::new(sandbox)))

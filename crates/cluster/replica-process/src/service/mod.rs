@@ -5,6 +5,7 @@ mod files;
 mod missing_files;
 mod operator;
 mod questions;
+mod suspect;
 mod whole_log;
 
 use std::collections::VecDeque;
@@ -21,6 +22,7 @@ use wire::{NodeId, Term};
 use self::exports::CommitRequest;
 use self::files::FilesRequest;
 use self::missing_files::MissingFiles;
+use self::suspect::Suspect;
 use crate::program::Program;
 use crate::program::records;
 
@@ -52,13 +54,15 @@ pub(crate) struct Service {
     pub role: Role,
     /// Why the sandbox last failed here.
     pub program_error: String,
+    suspect: Suspect,
     files_requests: Vec<FilesRequest>,
     commit_requests: VecDeque<CommitRequest>,
 }
 
 impl Service {
     pub fn new(node: NodeId, assignment: Assignment, blobs: BlobStore, image: Image) -> Self {
-        let (lacks_files, missing_files, program_error, files_requests, commit_requests) = Default::default();
+        let (lacks_files, missing_files, program_error, suspect, files_requests, commit_requests) =
+            Default::default();
         let role = Role::Backup(Box::new(image));
         Self {
             node,
@@ -68,6 +72,7 @@ impl Service {
             blobs,
             role,
             program_error,
+            suspect,
             files_requests,
             commit_requests,
         }
@@ -139,11 +144,17 @@ impl Service {
         };
         if let Some(sandbox) = program.sandbox() {
             sandbox.prepare_large_files(prepare_large_file);
+            self.suspect.take_culprit(now).into_iter().for_each(|space| sandbox.quarantine(space));
         }
         program.arrive_on(self.node);
         program.upgrade_state(self.assignment.placement.state_version);
         self.role = Role::Primary(Box::new(program), term);
         Ok(())
+    }
+
+    pub fn note_failure(&mut self, error: &sandbox::Error) {
+        let space = self.program_mut().and_then(|program| program.sandbox()?.suspect(error));
+        self.suspect.note_failure(Instant::now(), space);
     }
 
     pub fn demote(&mut self) {

@@ -204,7 +204,7 @@ impl Kernel {
         Some(info)
     }
 
-    fn stop_process(&mut self, pid: Pid, signal: Signal) {
+    pub(crate) fn stop_process(&mut self, pid: Pid, signal: Signal) {
         self.tasks.processes[pid].life = Life::Stopped;
         self.tasks.threads_of(pid).for_each(|tid| self.scheduler.interrupt(tid));
         self.tasks.processes[pid].unreported = Some((CLD_STOPPED, signal.number()));

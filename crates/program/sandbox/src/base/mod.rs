@@ -7,6 +7,7 @@ mod copy;
 mod large;
 mod manifest;
 mod oci;
+mod settings;
 mod system;
 #[cfg(test)]
 mod tests;
@@ -26,6 +27,7 @@ pub use self::large::LargeFile;
 use self::large::LargeFiles;
 use self::manifest::Manifest;
 pub use self::oci::{ImageError, OciImage};
+use self::settings::Settings;
 use self::system::SystemFolders;
 
 const MAX_PRIVATE_FILES_TOLD: usize = 16;
@@ -40,6 +42,8 @@ const IMPLIED_DIRECTORY: BaseEntry =
 pub struct BaseFiles {
     manifest: Manifest,
     system: Option<SystemFolders>,
+    /// It stands in for the machine's `/etc`, and is loaded when it is first needed.
+    settings: Option<(ContentHash, Option<Settings>)>,
     blobs: OpenBlobs,
     pinned: Vec<ContentHash>,
     large: Option<LargeFiles>,
@@ -56,6 +60,7 @@ impl BaseFiles {
         Self {
             manifest: Manifest::new(&program.copies),
             system: (!program.whole_base).then(|| SystemFolders::new("/")),
+            settings: None,
             blobs: OpenBlobs::new(blobs),
             pinned: Vec::new(),
             large: None,
@@ -63,6 +68,32 @@ impl BaseFiles {
             private: BTreeMap::new(),
             system_files: Vec::new(),
         }
+    }
+
+    /// Has `/etc` come from a blob that [`take_settings`](Self::take_settings) gave.
+    pub(crate) fn with_settings(self, blob: Option<ContentHash>) -> Self {
+        Self { settings: blob.map(|blob| (blob, None)), ..self }
+    }
+
+    /// Fixes the machine's `/etc` as it is now, if the program sees that. The image must need the blob.
+    pub(crate) fn take_settings(&mut self) -> io::Result<Option<ContentHash>> {
+        let blob =
+            self.system.as_ref().map(|system| Settings::take(system, &self.blobs.store)).transpose()?;
+        self.settings = blob.map(|blob| (blob, None));
+        Ok(blob)
+    }
+
+    fn ask_settings<T>(
+        &mut self,
+        path: &[u8],
+        ask: impl FnOnce(&Settings, &mut OpenBlobs) -> Option<io::Result<T>>,
+    ) -> io::Result<Option<T>> {
+        let Some((blob, loaded)) = self.settings.as_mut().filter(|_| Settings::covers(path)) else {
+            return Ok(None);
+        };
+        let settings = loaded.take().map_or_else(|| Settings::load(*blob, &mut self.blobs), Ok);
+        let answer = settings.and_then(|settings| ask(loaded.insert(settings), &mut self.blobs).transpose());
+        answer.map_err(|cause| io::Error::other(self.fail(path, cause)))
     }
 
     pub(crate) fn replace_files(&mut self, program: &ProgramSpec) {
@@ -143,7 +174,10 @@ impl Base for BaseFiles {
         if let Some(file) = text.and_then(|path| self.manifest.get(path)) {
             return Ok(Some(manifest::describe(file)));
         }
-        let beneath = self.ask_system(path, |system| system.entry(path))?.flatten();
+        let beneath = match self.ask_settings(path, |settings, _| settings.entry(path).map(Ok))? {
+            Some(known) => known,
+            None => self.ask_system(path, |system| system.entry(path))?.flatten(),
+        };
         if text.is_some_and(|path| self.manifest.has_files_beneath(path)) {
             return Ok(beneath.filter(|entry| entry.kind == BaseKind::Directory).or(Some(IMPLIED_DIRECTORY)));
         }
@@ -157,7 +191,10 @@ impl Base for BaseFiles {
     }
 
     fn list(&mut self, path: &[u8]) -> io::Result<Vec<(Vec<u8>, BaseEntry)>> {
-        let beneath = self.ask_system(path, |system| system.list(path))?.unwrap_or_default();
+        let beneath = match self.ask_settings(path, |settings, _| settings.list(path).map(Ok))? {
+            Some(known) => known,
+            None => self.ask_system(path, |system| system.list(path))?.unwrap_or_default(),
+        };
         let mut entries: BTreeMap<_, _> = beneath.into_iter().collect();
         if let Ok(directory) = str::from_utf8(path) {
             let names: Vec<_> = self.manifest.names(directory).into_iter().map(str::to_owned).collect();
@@ -182,12 +219,17 @@ impl Base for BaseFiles {
         let (hash, size) = match copied.map(|file| &file.content) {
             Some(&CopiedContent::File { hash, size }) => (hash, size),
             Some(_) => return Err(io::ErrorKind::NotFound.into()),
-            None => {
-                let file =
-                    self.ask_system(path, |system| system.open(path))?.ok_or(io::ErrorKind::NotFound)?;
-                self.note_system_file(path);
-                self.blobs.store.ingest_file(&file).map_err(|cause| self.fail(path, cause))?
-            }
+            None => match self.ask_settings(path, |settings, blobs| settings.contents(path, blobs))? {
+                Some(bytes) => {
+                    self.blobs.store.ingest(&bytes[..], None).map_err(|cause| self.fail(path, cause))?
+                }
+                None => {
+                    let file =
+                        self.ask_system(path, |system| system.open(path))?.ok_or(io::ErrorKind::NotFound)?;
+                    self.note_system_file(path);
+                    self.blobs.store.ingest_file(&file).map_err(|cause| self.fail(path, cause))?
+                }
+            },
         };
         self.pinned.push(hash);
         Ok(Blob { hash, size })

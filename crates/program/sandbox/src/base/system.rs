@@ -61,10 +61,13 @@ impl SystemFolders {
 
     /// Whether the machine has something in `/etc` that is out of sight because not everyone may read it.
     pub fn is_private(&self, path: &[u8]) -> bool {
-        let path = self.root.join(OsStr::from_bytes(path.strip_prefix(b"/").unwrap_or(path)));
+        let inside = path.strip_prefix(b"/").unwrap_or(path);
+        let path = self.root.join(OsStr::from_bytes(inside));
         let is_setting =
             path.starts_with(self.root.join("etc")) && !path.as_os_str().as_bytes().ends_with(b"shadow");
-        is_setting && path.symlink_metadata().is_ok_and(|found| found.is_file() || found.is_dir())
+        is_setting
+            && path.symlink_metadata().is_ok_and(|found| found.is_file() || found.is_dir())
+            && matches!(self.find(inside), Ok(None))
     }
 
     pub fn list(&self, path: &[u8]) -> io::Result<Vec<(Vec<u8>, BaseEntry)>> {

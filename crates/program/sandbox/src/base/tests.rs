@@ -97,6 +97,42 @@ fn names(entries: io::Result<Vec<(Vec<u8>, BaseEntry)>>) -> Vec<String> {
 }
 
 #[test]
+fn the_first_machines_settings_are_seen_on_every_other() {
+    let fixture = Fixture::new();
+    let large = vec![b'x'; 2 << 20];
+    for (path, text) in [("one/etc/a/same", "first"), ("one/etc/a/b/only", "here"), ("one/etc/a-b", "")] {
+        fixture.write(path, text);
+    }
+    ["two/etc/a/same", "two/etc/a/extra", "two/etc/c/extra"]
+        .iter()
+        .for_each(|path| fixture.write(path, "second"));
+    ["one/etc/large", "two/etc/large"].iter().for_each(|path| fixture.write(path, &large));
+    fixture.write("one/etc/secret", "private");
+    fs::set_permissions(fixture.folder.path().join("one/etc/secret"), Permissions::from_mode(0o600)).unwrap();
+    let on = |machine| BaseFiles {
+        system: Some(SystemFolders::new(fixture.folder.path().join(machine))),
+        ..fixture.base()
+    };
+    let mut base = on("two").with_settings(on("one").take_settings().unwrap());
+
+    assert_eq!(names(base.list(b"/etc")), ["a", "a-b", "large"]);
+    assert_eq!(names(base.list(b"/etc/a")), ["b", "same"]);
+    assert!(names(base.list(b"/etc/c")).is_empty());
+    for path in ["/etc/a/extra", "/etc/c/extra", "/etc/secret"] {
+        assert_eq!(base.entry(path.as_bytes()).unwrap(), None);
+    }
+    for (path, text) in [("/etc/a/same", "first"), ("/etc/a/b/only", "here"), ("/etc/a-b", "")] {
+        let blob = base.pin(path.as_bytes()).unwrap();
+        let mut bytes = vec![0; blob.size as usize];
+        base.read(blob.hash, 0, &mut bytes).unwrap();
+        assert_eq!(bytes, text.as_bytes());
+    }
+    base.pin(b"/etc/large").unwrap();
+    assert_eq!(base.take_system_files(), ["/etc/large"]);
+    assert!(base.take_remarks().is_empty());
+}
+
+#[test]
 fn only_what_anyone_can_read_in_the_system_folders_is_visible() {
     let fixture = Fixture::new();
     let root = fixture.folder.path();

@@ -178,6 +178,11 @@ impl Memory {
         Ok(self.platform.destroy_process(process)?)
     }
 
+    /// The space whose process has exited or crashed by itself.
+    pub fn wrecked_space(&self) -> Option<SpaceId> {
+        self.space_in.get(&self.platform.wrecked?).copied()
+    }
+
     fn process_of(&self, space: SpaceId) -> Result<ProcessId, Error> {
         Ok(self.spaces.get(&space).ok_or(Error::lie("it named a space that has no process"))?.process)
     }
