@@ -1,5 +1,6 @@
 //! An etcd that is wiped, or restored from a backup, harms no service, and can be brought up to date.
 
+use std::io::{Read, Write};
 use std::net::Ipv4Addr;
 use std::process::Stdio;
 use std::time::Duration;
@@ -128,6 +129,34 @@ fn a_removed_service_that_comes_back_with_a_backup_does_not_take_its_successors_
     cluster.ok("reclaim");
     assert!(matches!(&cluster.services()[..], [kv] if kv.state == State::Protected));
     assert_unharmed(load);
+}
+
+#[test]
+fn a_removed_service_does_not_keep_its_successors_address_at_gateways_with_empty_disks() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.ok("run kv --address 10.200.0.9 -- sleep 600");
+    back_up(&cluster);
+    cluster.ok("rm kv");
+    cluster.run_redis("kv", "--address 10.200.0.9");
+    let mut client = cluster.connect("kv", 6379);
+
+    cluster.ok("dev fault kill gateways");
+    restore(&cluster);
+    await_value(|| cluster.lab.services().map_or(0, |all| all.len()), |count| *count == 2);
+    await_value(|| cluster.fleet().unrecorded().flatten().count(), |nodes| *nodes == 3);
+    cluster.ok("dev fault wipe gateways");
+    client.write_all(b"PING\r\n").unwrap();
+    let patience = client.read_timeout().unwrap();
+    client.set_read_timeout(Some(Duration::from_secs(4))).unwrap();
+    let verdict = client.peek(&mut [0]).map(drop).map_err(|error| format!("no answer in 4 s: {error}"));
+
+    cluster.ok("rm kv");
+    cluster.ok("reclaim");
+    let mut answer = [0; 7];
+    client.set_read_timeout(patience).unwrap();
+    client.read_exact(&mut answer).unwrap();
+    assert_eq!(&answer, b"+PONG\r\n");
+    known_bug::shows("address-of-a-removed-service", verdict);
 }
 
 #[test]
