@@ -10,6 +10,10 @@
   The simulator's script about the last term of all expected such a lie to hold the service. It now requires that it doesn't, and then seals it, to check the recovery as before.
 - **Cost.** Five bytes and one short hash for each message to a gateway; speed was not measured. A primary learns of a later term a round trip later.
   Five bytes are all that a full packet leaves, so a forger needs about 500 billion datagrams.
-- **Left.** A group of the first release has no secret, and believes as before. It can't be given one later: a disk that had gone back could have another, and would then take the truth for a lie.
-  A lying gateway can still put off a rally of a majority, or a recovery, until it is revoked.
+- **Later.** A group of the first release had no secret, nor had one that was recovered from a copy with no membership. Any term now begins with one if the group has none. Replicas go by it only once it is committed,
+  so no disk can have another, and one from before believes as before. A gateway could also use up all terms, by claiming to have backed a rally for the last one, so that even `--trust-disks` did nothing. Candidacies are now sealed too.
+  Tests, in `replica`: `a_group_of_the_first_release_is_not_held_*`, `a_group_that_is_recovered_from_a_copy_with_no_membership_*`, `a_gateway_that_claims_to_have_backed_*`.
+- **Left.** By silence a gateway can make a majority wait for `--trust-disks`, as a dead one must. If two old disks go back to before the secret and make another, a gateway that missed their rally still lets nothing out, but is not believed when it says why.
+- **Open.** A gateway that claims a lease puts off `recover --accept-loss` until it is revoked. `status` names it, and nothing is lost. `a_gateway_that_claims_a_lease_*` is expected to fail.
 - **Tried in vain.** Weighed and not built: a signature for each term proves no index, so a forger could still claim one entry more than the next primary has.
+  A living primary could seal a number of the recovering replica's choice. But a majority that is changing primaries can seal nothing, and a copy from before the secret can check nothing, so a recovery would go ahead beside them and lose answers.

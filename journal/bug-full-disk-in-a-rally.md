@@ -8,6 +8,6 @@
 - **Cost.** A flag in each hello. A first rally may have to run out, which takes 2.5 s.
 - **Later.** That mended only a power cut of all. If the primary's machine alone rebooted, the backup that kept its vote still hoped for an election, since the full one was absent and yet not suspected.
   It now counts as lost for that too. Tests: `a_full_disk_does_not_hold_a_group_whose_primary_has_rebooted`, in `replica`, and `scripts::a_backups_full_disk_*`.
-- **Open.** If the other backup's machine reboots instead, the primary stays, and needs the full disk to seat the new replica. It hears a majority, and no vote is waiting to be saved, so nobody rallies.
-  The service goes on once there is room, or once the primary's machine has rebooted too. `a_full_disk_does_not_hold_a_group_whose_other_backup_has_rebooted` is expected to fail.
-  A fix would have such a primary count as isolated, and a stuck log count as an unsaved vote. That would also depose primaries beside disks that are only slow, and was not built.
+- **Later still.** If the other backup's machine rebooted instead, the primary stayed, and needed the full disk to seat the new replica. It heard a majority, and no vote was waiting to be saved, so nobody rallied.
+  Now any write that has waited a second counts, and acknowledgements say so too. A primary that has a restarted voter's heir at hand, and no majority without such a disk, counts as isolated, and rallies with the heir.
+  That costs a restore, also beside a disk that only takes over a second to flush. With no heir, a stuck disk is waited for as before. Test: `a_full_disk_does_not_hold_a_group_whose_other_backup_has_rebooted`.

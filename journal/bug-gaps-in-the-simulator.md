@@ -6,6 +6,8 @@
   watches what an operator sees, and knows the one loss that can't be noticed; and the model `rally`. The toy's timer runs from the release.
 - **Test.** `no_answer_is_forgotten_however_many_disks_are_ruined`, and three deliberate bugs that it must catch.
 - **Cost.** Every seed plays differently than before. Links still ignore the placement.
+- **Exact excuses.** The oracle took a gateway for silent for 3.5 s after any cut. It now must have been asked for a second by that very process, with no answer. What it was asked to record counts beside what it let out,
+  and a term may come twice only if no gateway remembers it. The script about a copy from an emptied source passed where no copy began, and now requires one.
 - **Later.** A gateway that records nothing was caught by a stale promotion in about one seed of thousands, so a change of timing lost it. A script now plays that order of events.
   The right to hold after one lost disk no longer counts a restarted gateway that has let something out since.
   One seed in 200,000 found a deadline in the past, which cost only a turn: a step of applying that met only memberships had no action to show. A step now counts epochs (`restart_tests::a_long_run_of_memberships_*`).

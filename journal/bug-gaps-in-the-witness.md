@@ -9,4 +9,4 @@
 - **Fix.** Every gateway that the node lists must vouch too. A gateway also compares indexes, unless it has backed a rally. Gateways are told of each entry that needs a witness. Half of the skip is enough for a whole copy.
 - **Test.** `scripts::a_gateway_that_was_forgotten_while_*`, `scripts::a_gateway_that_missed_the_rally_refuses_its_primarys_successor_too`, `restart_tests::gateways_are_told_*`, `restart_tests::a_copy_that_a_rally_did_without_*`.
 - **Cost.** A gateway that is added while a majority waits for the gateways' word makes it wait for `--trust-disks`. An epoch with a log line always sends a message to each gateway, as most did before.
-- **Tried in vain.** On paper, for the first gap without etcd: letting only the old gateways or all voters witness a new list. A machine that dies with a copy and the only gateway would then hold its services for good.
+- **Later.** What was left of the first three has its own fixes: [a forgotten gateway](bug-forgotten-gateway-vouches.md), [an outgrown record](bug-outgrown-record.md), and [a result with no witness](bug-result-without-a-witness.md).

@@ -7,4 +7,6 @@
 - **Test.** `a_replica_that_has_left_is_kept_until_every_member_knows_of_the_move`, `a_deposed_primarys_word_deletes_no_replica`.
 - **Cost.** A drain takes one more round of reports, and waits for a silent backup or for its replacement. Not measured.
 - **Later.** On real daemons, with the drain left waiting, the two failed over in 0.3 s.
-- **Open.** If the node that is being drained dies too, they still hold while etcd is down: nobody is left to tell the backup of the newcomer. `old_disks::a_backup_that_missed_a_drain_*` is expected to fail.
+- **Later still.** If the drained node died too, nobody was left to tell the backup of the newcomer, whose calls it refused unread. It now takes a signed placement from any node that calls.
+  Only the lesser name dials for a link, so the other calls just to show its placement, if it has no link and suspects its peer. That costs a dial every 1 to 4 s.
+  Test: `old_disks::a_backup_that_missed_a_drain_*`.

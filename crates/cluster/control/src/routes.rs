@@ -31,6 +31,7 @@ use crate::{daemons, https, membership, metrics};
 /// Bounds the work that a stream of changes makes, since each hands over and saves the whole table.
 const BETWEEN_UPDATES: Duration = Duration::from_millis(20);
 const BETWEEN_SAVES: Duration = Duration::from_millis(200);
+const BETWEEN_LISTINGS: Duration = Duration::from_millis(100);
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub struct Config {
@@ -74,19 +75,35 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
             tokio::time::sleep(BETWEEN_UPDATES).await;
         }
     };
-    let (table, shown, identity) = (&table, &shown, &config.credentials.identity());
+    let (table, shown, gateway, identity) = (&table, &shown, &gateway, &config.credentials.identity());
     let is_in_use = || !table.borrow().is_empty();
     let follow =
         membership::take_part(&config.cluster, &config.credentials, is_in_use, |session| async move {
-            follow(&session, identity.name(), config.listen, table, shown).await
+            let key = keys::GATEWAYS.key(identity.name());
+            tokio::select! {
+                outcome = follow(&session, identity.name(), config.listen, table, shown, gateway) => outcome,
+                outcome = confirm_listing(&session, &key, gateway) => outcome,
+            }
         });
     tokio::select! {
         dismissal = follow => Err(dismissal),
         outcome = keep_installed => outcome,
         outcome = keep_saved(to_save, file) => outcome,
-        outcome = shown::follow(&gateway, &config.credentials, table, shown) => outcome,
+        outcome = shown::follow(gateway, &config.credentials, table, shown) => outcome,
         outcome = keep_saved(shown.subscribe(), shown_file) => outcome,
         never = serve_counters(health, &config.credentials, gateway.clone()) => Ok(never),
+    }
+}
+
+/// A gateway that was forgotten while it was cut off doesn't know that, so it asks etcd before it vouches for a disk.
+async fn confirm_listing(session: &Session, key: &str, gateway: &Handle) -> Result<Infallible> {
+    loop {
+        if let Some(listed) = gateway.take_questioned()
+            && session.revision_of(key).await? != 0
+        {
+            gateway.update(listed);
+        }
+        tokio::time::sleep(BETWEEN_LISTINGS).await;
     }
 }
 
@@ -96,6 +113,7 @@ async fn follow(
     listen: SocketAddr,
     table: &watch::Sender<Table>,
     shown: &watch::Sender<Shown>,
+    gateway: &Handle,
 ) -> Result<Infallible> {
     let (mut changes, mut roll_calls) =
         (session.watch(keys::SERVICES.0).await?, session.watch(keys::ECHO).await?);
@@ -122,7 +140,11 @@ async fn follow(
     // Its nodes may be out of touch, and its address must not be given out again.
     let key = keys::UNLISTED.key(name);
     unlisted::tell(session, &key, unlisted.values()).await?;
-    session.register(&keys::GATEWAYS.key(name), &listen).await?;
+    let listing = keys::GATEWAYS.key(name);
+    if session.revision_of(&listing).await? == 0 {
+        gateway.update(Update::Forgotten);
+    }
+    session.register(&listing, &listen).await?;
     let mut waiting = Waiting::default();
     loop {
         table.send_modify(|table| {

@@ -10,7 +10,7 @@ use state::Moment;
 use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::refusal::{self, Reason};
 use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Scope, Sought, Source, Stamp};
-use wire::witness::Purpose;
+use wire::witness::{LISTING_LASTS, Purpose};
 use wire::{NodeId, Term};
 
 use crate::Service;
@@ -54,7 +54,7 @@ const LEAST_REPLAY_BYTES: usize = 256 << 10;
 pub(crate) struct Forwarder {
     pub service: Service,
     fence: Fence,
-    witness: Witness,
+    pub witness: Witness,
     hop: Option<Hop>,
     admitted: Admitted,
     held: VecDeque<Held>,
@@ -272,6 +272,7 @@ impl Forwarder {
         message: &Outbound,
     ) -> bool {
         if let OutboundBody::Question(question) = message.body {
+            shared.is_questioned = true;
             self.witness.consider(question.purpose);
             if let Some(hop) = self.hop.filter(|_| question.purpose == Purpose::Recover) {
                 self.send(now, shared, hop.address, InboundBody::Ask);
@@ -292,7 +293,8 @@ impl Forwarder {
     }
 
     fn show_record(&self, now: Moment, shared: &mut Shared, to: SocketAddr, question: Option<u64>) {
-        let record = self.witness.record(self.fence.was_open(now)).into();
+        let is_listed = shared.listed_at.is_some_and(|at| now < at + LISTING_LASTS);
+        let record = self.witness.record(self.fence.was_open(now), is_listed).into();
         self.send(now, shared, to, InboundBody::Witness { question, record });
     }
 

@@ -40,6 +40,10 @@ pub enum Update {
     Put(Service),
     Remove(ServiceId),
     Daemons(Daemons),
+    /// etcd has listed this gateway at some time since then.
+    Listed(Moment),
+    /// etcd does not, or did not. This comes before the gateway has itself listed again.
+    Forgotten,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +101,9 @@ pub(crate) struct Shared {
     pub queued_since: Option<Moment>,
     /// Until then it counts as behind with the replicas' messages, and does nothing that would bring more.
     pub behind_until: Moment,
+    /// See [`Update::Listed`].
+    pub listed_at: Option<Moment>,
+    pub is_questioned: bool,
     addresses: FxHashMap<Ipv4Addr, ServiceId>,
 }
 
@@ -137,6 +144,8 @@ impl Gateway {
             late_services: 0,
             queued_since: None,
             behind_until: Moment::default(),
+            listed_at: None,
+            is_questioned: false,
             addresses: FxHashMap::default(),
         };
         let (forwarders, timers, ready, refusals) = Default::default();
@@ -164,6 +173,8 @@ impl Gateway {
             Update::Put(service) => self.put(service),
             Update::Remove(id) => self.remove(id),
             Update::Daemons(daemons) => self.shared.daemons = daemons,
+            Update::Listed(at) => self.shared.listed_at = Some(at),
+            Update::Forgotten => self.forwarders.values_mut().for_each(|it| it.witness.note_forgotten()),
             Update::Replace(services) => {
                 let mut stale: FxHashSet<_> = self.forwarders.keys().copied().collect();
                 for service in services {
@@ -173,6 +184,11 @@ impl Gateway {
                 stale.into_iter().for_each(|id| self.remove(id));
             }
         }
+    }
+
+    /// Whether it has been asked as a witness since the last call, and so needs an [`Update::Listed`].
+    pub fn take_questioned(&mut self) -> bool {
+        std::mem::take(&mut self.shared.is_questioned)
     }
 
     pub fn counters(&self) -> Counters {

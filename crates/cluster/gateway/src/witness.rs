@@ -2,7 +2,7 @@
 
 use sabotage::Bug;
 use wire::traffic::Outbound;
-use wire::witness::{Position, Proof, Purpose, Record};
+use wire::witness::{Gap, Position, Proof, Purpose, Record};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Lineage {
@@ -18,8 +18,8 @@ pub(crate) enum Lineage {
 pub(crate) struct Witness(Record);
 
 impl Witness {
-    pub fn record(&self, is_leased: bool) -> Record {
-        Record { is_leased, ..self.0 }
+    pub fn record(&self, is_leased: bool, is_listed: bool) -> Record {
+        Record { is_leased, is_complete: self.0.is_complete && is_listed, ..self.0 }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -29,7 +29,7 @@ impl Witness {
     /// Records what a primary's message says is committed, before any packet of it can leave.
     pub fn hear(&mut self, message: &Outbound) -> Lineage {
         let (committed, proof) = message.statement();
-        let lineage = self.judge(committed, proof);
+        let lineage = self.judge(committed, proof, message.gaps());
         let is_news = committed.index > 0 && committed > self.0.committed;
         if lineage == Lineage::Sound && is_news && !sabotage::is(Bug::GatewayForgetsCommits) {
             (self.0.committed, self.0.proof) = (committed, proof);
@@ -37,7 +37,7 @@ impl Witness {
         lineage
     }
 
-    fn judge(&mut self, said: Position, proof: Proof) -> Lineage {
+    fn judge(&mut self, said: Position, proof: Proof, gaps: &[Gap]) -> Lineage {
         let (term, follows) = (said.term, proof.follows);
         let Record { committed, contradiction, backs, .. } = &mut self.0;
         if term <= committed.term || committed.index == 0 {
@@ -51,7 +51,8 @@ impl Witness {
         let is_earlier = |follows: Position| follows < *committed && term != backs.term;
         // A successor of the primary that lacked it follows a later term, and may still have too short a log.
         let is_shorter = |follows: Position| follows.index < committed.index && backs.term <= committed.term;
-        if follows.is_some_and(|follows| is_earlier(follows) || is_shorter(follows)) {
+        let is_left_out = gaps.iter().any(|gap| gap.contains(*committed));
+        if is_left_out || follows.is_some_and(|follows| is_earlier(follows) || is_shorter(follows)) {
             *contradiction = Some((said, proof));
         }
         match follows {
@@ -64,6 +65,11 @@ impl Witness {
     /// A grant comes from a primary that had a majority after this record began, and so has told of all before it.
     pub fn note_granted(&mut self) {
         self.0.is_complete = true;
+    }
+
+    /// Other gateways may have let things out in this one's place.
+    pub fn note_forgotten(&mut self) {
+        self.0.is_complete = false;
     }
 
     pub fn consider(&mut self, purpose: Purpose) {

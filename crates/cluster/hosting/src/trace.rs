@@ -3,6 +3,7 @@
 //! A replica adds one [`Line`] of JSON for each event to `SERVICE-NODE.jsonl`. A line is written after what
 //! it vouches for and before anything that rests on it: an epoch is `Received` before it is acknowledged.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use model::Report;
 use serde::{Deserialize, Serialize};
-use wire::{Durability, NodeId, ServiceName, Term};
+use wire::{Durability, GatewayId, NodeId, ServiceName, Term};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Line {
@@ -60,6 +61,11 @@ pub enum Event {
         term: Term,
         packet: u64,
     },
+    /// This process's first lease for a run of a gateway, which can then vouch for the service.
+    Granted {
+        gateway: GatewayId,
+        session: u64,
+    },
 }
 
 /// Covers an IPv4 packet from its addresses on, since routers change what comes before.
@@ -71,6 +77,7 @@ pub struct Trace {
     file: Option<File>,
     /// Since 1970. Not the C library's, which a test may have moved.
     clock: fn() -> Duration,
+    granted: BTreeSet<u64>,
 }
 
 impl Trace {
@@ -84,7 +91,12 @@ impl Trace {
             fs::create_dir_all(folder)?;
             File::options().create(true).append(true).open(folder.join(format!("{service}-{node}.jsonl")))
         };
-        folder.map(open).transpose().map(|file| Self { file, clock })
+        folder.map(open).transpose().map(|file| Self { file, clock, granted: BTreeSet::new() })
+    }
+
+    pub fn note_grant(&mut self, gateway: GatewayId, session: u64) -> io::Result<()> {
+        let is_first = self.file.is_some() && self.granted.insert(session);
+        if is_first { self.write(|| Event::Granted { gateway, session }) } else { Ok(()) }
     }
 
     /// Costs nothing when there is no trace.

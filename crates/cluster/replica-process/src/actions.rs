@@ -97,6 +97,9 @@ impl Process {
             self.counters.packets_out += 1;
             self.trace.write(|| Event::Released { term: message.term, packet: packet_hash(packet) })?;
         }
+        if let Some(stamp) = message.grant {
+            self.trace.note_grant(to, stamp.session)?;
+        }
         self.gateways.send(to, &message);
         Ok(())
     }

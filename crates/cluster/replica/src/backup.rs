@@ -270,6 +270,7 @@ impl Replica {
                 gap: following.gap.take(),
                 image: local.image_state(),
                 backs_off: now < self.backoff.until() || local.lacks_files,
+                cannot_save: local.cannot_save,
             };
             (following.ack_due, following.acknowledged) = (false, stored);
             local.send(following.leader, Body::Ack(ack));

@@ -78,6 +78,11 @@ impl Entry {
         matches!(self.kind()?, Kind::Epoch | Kind::SyncedEpoch).then(|| self.content())
     }
 
+    /// The voters' nodes, if this entry is a membership.
+    pub fn voters(&self) -> Option<Vec<wire::NodeId>> {
+        self.membership().map(|membership| membership.nodes())
+    }
+
     pub(crate) fn membership(&self) -> Option<Membership> {
         (self.kind()? == Kind::Membership).then(|| Membership::decode(&self.content()))?
     }
@@ -165,10 +170,10 @@ impl Summary {
             return Ok(Self::default());
         }
         match decode_with_tail::<(Membership, Option<Term>), _>(&mark.note) {
-            Some(((membership, epoch_term), (gateways, secret)))
+            Some(((membership, epoch_term), (gateways, secret, gaps)))
                 if membership.is_valid() && is_valid_position(position) =>
             {
-                let membership = Membership { gateways, secret, ..membership };
+                let membership = Membership { gateways, secret, gaps, ..membership };
                 Ok(Self { position, membership, epoch_term })
             }
             _ => Err(Malformed("mark")),
@@ -176,8 +181,8 @@ impl Summary {
     }
 
     pub fn to_mark(&self) -> Mark {
-        let Membership { gateways, secret, .. } = &self.membership;
-        let note = encode(&(&self.membership, self.epoch_term, gateways, secret));
+        let Membership { gateways, secret, gaps, .. } = &self.membership;
+        let note = encode(&(&self.membership, self.epoch_term, gateways, secret, gaps));
         Mark { index: self.position.index, term: self.position.term, note }
     }
 

@@ -155,13 +155,13 @@ impl Replica {
             id: self.state_of(now, *node).map_or(ReplicaId::vacant(seat), |(id, _)| id),
         };
         let local = &self.local;
-        let is_new = !matches!(self.founding, Some(Founding::Recovery { .. }));
         Membership {
             voters: nodes.iter().enumerate().map(seat).collect(),
             outgoing: Vec::new(),
             generation: local.placement().map_or(local.membership().generation, |desired| desired.generation),
             gateways: Membership::witnesses(local.gateways.iter().copied()),
-            secret: local.membership().secret.or(is_new.then_some(local.config.secret)),
+            secret: local.membership().secret,
+            gaps: Vec::new(),
         }
     }
 }

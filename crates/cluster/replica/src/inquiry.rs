@@ -58,7 +58,15 @@ impl Inquiry {
         question == self.question.number
     }
 
-    pub fn on_answer(&mut self, now: Moment, local: &mut Local, gateway: GatewayId, record: Record) {
+    pub fn on_answer(&mut self, now: Moment, local: &mut Local, gateway: GatewayId, mut record: Record) {
+        // A rally outbids the one that a gateway has backed, so a forged one could use up all terms.
+        let Candidacy { term, candidate, .. } = record.backs;
+        if local
+            .sure_secret()
+            .is_some_and(|it| it.candidacy(local.config.service, term, candidate) != record.backs)
+        {
+            record.backs = Candidacy::default();
+        }
         if local.hear_record(gateway, record) {
             self.answers.insert(gateway, (now, record));
         }
@@ -71,7 +79,11 @@ impl Inquiry {
 
     /// Whether every gateway has answered, or has had its time.
     pub fn is_done(&self, now: Moment, local: &Local) -> bool {
-        self.has_waited(now) || known_gateways(local).iter().all(|it| self.answers.contains_key(it))
+        self.has_waited(now) || self.has_all_answers(local)
+    }
+
+    pub fn has_all_answers(&self, local: &Local) -> bool {
+        known_gateways(local).iter().all(|it| self.answers.contains_key(it))
     }
 
     /// Whether all that was ever let out or witnessed is in these answers.

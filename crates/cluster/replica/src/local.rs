@@ -18,7 +18,8 @@ use crate::log::Log;
 use crate::membership::{Member, Membership, StoreIdentity};
 use crate::message::{Body, Hello, ImageState, PeerState};
 use crate::{
-    APPLIED_AT_ONCE, Action, Config, Desired, Entry, Malformed, Message, Position, ReplicaId, Saved, SyncId,
+    APPLIED_AT_ONCE, Action, Config, Desired, Entry, Malformed, Message, Position, ReplicaId, Saved, Secret,
+    SyncId,
 };
 
 /// Messages that wait for the disk. Their senders repeat them, so the oldest can go.
@@ -54,7 +55,7 @@ pub(crate) struct Local {
     /// See [`PeerState::electable`].
     pub electable: bool,
     /// See [`PeerState::cannot_save`].
-    cannot_save: bool,
+    pub cannot_save: bool,
     /// Every lease that this replica helped to grant has run out by then.
     pub leases_until: Moment,
 
@@ -258,14 +259,20 @@ impl Local {
         }
     }
 
+    /// One that is not committed may yet be replaced.
+    pub fn sure_secret(&self) -> Option<Secret> {
+        self.consensus.possible_memberships().next()?.secret
+    }
+
     /// Returns whether it is believed.
     pub fn hear_record(&mut self, gateway: GatewayId, record: Record) -> bool {
         let (service, last) = (self.config.service, self.log().last());
-        if self.membership().secret.is_some_and(|secret| !secret.bears_out(service, &record, last)) {
+        let is_left_out = self.membership().gaps.iter().any(|gap| gap.contains(record.committed));
+        if self.sure_secret().is_some_and(|secret| !secret.bears_out(service, &record, last, is_left_out)) {
             return false;
         }
         self.hear_of_commit(record.committed, gateway.as_str());
-        if record.contradiction.is_some() {
+        if is_left_out || record.contradiction.is_some() {
             self.evidence.note_fork(record.committed.term, gateway.as_str());
         }
         true
@@ -329,7 +336,7 @@ impl Local {
         let meta = (self.hard_state(), &self.evidence);
         let image = Some(&self.settled).filter(|_| self.copying.is_none() && !self.spoiled);
         self.disk.write(now, meta, self.consensus.log(), image, &mut self.actions);
-        self.cannot_save = !self.is_vote_saved() && self.disk.is_stuck(now, OVERDUE);
+        self.cannot_save = self.disk.is_stuck(now, OVERDUE);
         if self.is_vote_saved() {
             for mut action in self.waiting_for_disk.drain(..) {
                 // The receiver counts them from the message's arrival, and they have run on while it waited.

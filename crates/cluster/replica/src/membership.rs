@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
+use wire::witness::Gap;
 use wire::{GatewayId, NodeId};
 
 use crate::Secret;
@@ -87,15 +88,20 @@ pub(crate) struct Membership {
     /// They are stored as a tail.
     #[serde(skip)]
     pub gateways: Vec<GatewayId>,
-    /// In the tail too. It never changes, or an old disk would take the truth for a lie. So a group of the first
-    /// release has none, and believes its witnesses without proof.
+    /// In the tail too. Once it is committed it never changes, or an old disk would take the truth for a lie.
+    /// A group of the first release gets one with its next term.
     #[serde(skip)]
     pub secret: Option<Secret>,
+    /// In the tail too: those of this timeline's latest rallies that the gateways did not vouch for.
+    #[serde(skip)]
+    pub gaps: Vec<Gap>,
 }
 
 impl Membership {
     pub const MAX_VOTERS: usize = 7;
     const MAX_GATEWAYS: usize = 64;
+    /// So many fit in a message to a gateway.
+    const MAX_GAPS: usize = 32;
 
     /// With too many, some would always be down, and could vouch for nothing.
     pub fn witnesses(gateways: impl Iterator<Item = GatewayId>) -> Vec<GatewayId> {
@@ -104,15 +110,21 @@ impl Membership {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        encode(&(self, &self.gateways, self.secret))
+        encode(&(self, &self.gateways, self.secret, &self.gaps))
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        decode_with_tail(bytes).map(|(membership, (gateways, secret))| Self {
+        decode_with_tail(bytes).map(|(membership, (gateways, secret, gaps))| Self {
             gateways,
             secret,
+            gaps,
             ..membership
         })
+    }
+
+    pub fn add_gap(&mut self, gap: Gap) {
+        self.gaps.push(gap);
+        self.gaps.drain(..self.gaps.len().saturating_sub(Self::MAX_GAPS));
     }
 
     pub fn is_joint(&self) -> bool {
@@ -175,6 +187,6 @@ impl Membership {
             let clashes = |a: &Member| set.iter().filter(|b| a.node == b.node || a.id == b.id).count() > 1;
             (2..=Self::MAX_VOTERS).contains(&set.len()) && !set.iter().any(clashes)
         };
-        !self.voters.is_empty() && self.sets().all(is_valid)
+        !self.voters.is_empty() && self.sets().all(is_valid) && self.gaps.len() <= Self::MAX_GAPS
     }
 }

@@ -115,6 +115,8 @@ pub(crate) struct Ack {
     pub image: ImageState,
     /// The program has lately failed on this replica, which should not be handed it again yet.
     pub backs_off: bool,
+    /// See [`PeerState::cannot_save`].
+    pub cannot_save: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,7 +165,7 @@ pub(crate) struct PeerState {
     /// Whether it could win an ordinary election, for all it knows.
     pub electable: bool,
     pub leads: bool,
-    /// Whether its term or vote has long been waiting for its disk, so that it can promise nothing.
+    /// Whether a write has long been waiting for its disk, so that it can promise nothing.
     pub cannot_save: bool,
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use sabotage::Bug;
 use state::Moment;
 use wire::traffic::LONGEST_LEASE;
-use wire::witness::{Candidacy, Purpose, TERMS_SKIPPED};
+use wire::witness::{Gap, Purpose, TERMS_SKIPPED};
 use wire::{Durability, NodeId, Term};
 
 use crate::backup::Following;
@@ -21,6 +21,9 @@ use crate::message::{Body, PeerState};
 use crate::{Holding, ORDER_LASTS, Position, Refusal, Replica};
 
 const RETRY: Duration = Duration::from_millis(100);
+/// A gateway that is silent may know of terms that two old disks have forgotten. If one of those were used again,
+/// it could not tell the two histories apart.
+const TERMS_SKIPPED_UNHEARD: u64 = 64;
 
 /// Why the best log among those that rally has all that anyone was told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +65,14 @@ impl Replica {
     /// A vacant seat has acknowledged nothing.
     fn has_all_disks(&self, now: Moment) -> bool {
         self.local.membership().members().all(|seat| seat.id.is_vacant() || self.heir_of(now, seat).is_some())
+    }
+
+    /// What every voter has stored may have reached no gateway. So one voter must have forgotten nothing, or else
+    /// each must be heard.
+    fn has_what_all_stored(&self, now: Moment) -> bool {
+        let is_unchanged = |seat: &Member| self.heir_of(now, seat).is_some_and(|(heir, _)| heir == *seat);
+        let is_heard = |seat: &Member| seat.id.is_vacant() || self.word_of(now, seat.node).is_some();
+        self.local.membership().sets().all(|set| set.iter().any(is_unchanged) || set.iter().all(is_heard))
     }
 
     fn may_yet_elect(&self, now: Moment, absent: &[NodeId]) -> bool {
@@ -117,7 +128,7 @@ impl Replica {
         let proof = match &self.regroup.inquiry {
             _ if self.has_all_disks(now) => Proof::AllDisks,
             _ if trusts_disks => Proof::Operator,
-            Some(inquiry) if inquiry.is_complete(local) => Proof::Gateways,
+            Some(inquiry) if inquiry.is_complete(local) && self.has_what_all_stored(now) => Proof::Gateways,
             _ => return Err(lacking()),
         };
         let leader = fit().filter(|(_, its)| its.whole).map(|(heir, _)| heir.node).min();
@@ -193,7 +204,7 @@ impl Replica {
         else {
             return;
         };
-        self.regroup.skipped_to = (proof != Proof::AllDisks).then_some(term);
+        self.regroup.skipped_to = Some((term, self.terms_to_skip(proof)));
         self.pledge(now, term, me);
         // Two that rally at once need the same pledges, and must not start again in step.
         let ends = now + 2 * CANDIDACY + self.election.pause();
@@ -201,19 +212,29 @@ impl Replica {
     }
 
     /// An old disk has forgotten its votes. If another is missing, nobody here may know what terms they led to.
+    fn terms_to_skip(&self, proof: Proof) -> u64 {
+        match (proof, &self.regroup.inquiry) {
+            (Proof::AllDisks, Some(inquiry)) if inquiry.has_all_answers(&self.local) => 1,
+            (Proof::AllDisks, _) => TERMS_SKIPPED_UNHEARD,
+            _ => TERMS_SKIPPED,
+        }
+    }
+
     fn term_for(&self, now: Moment, proof: Proof) -> Option<Term> {
         let states = self.local.membership().members().filter_map(|seat| self.state_of(now, seat.node));
         let latest = states.map(|(_, its)| its.term).fold(self.local.term(), Term::max);
+        let skip = self.terms_to_skip(proof);
+        let has_skipped = self.regroup.skipped_to.is_some_and(|(to, by)| to == latest && by >= skip);
+        let step = if has_skipped { 1 } else { skip };
+        // Half of a timeline's terms are kept for elections, which must never run into the next.
+        let limit = Timeline::of(latest).first_term().0 + (1 << (Term::BITS - 1));
         if proof == Proof::AllDisks {
-            return Some(Term(latest.0 + 1));
+            return Some(Term(latest.0 + if latest.0 < limit { step } else { 1 }));
         }
-        let step = if self.regroup.skipped_to == Some(latest) { 1 } else { TERMS_SKIPPED };
         let backed = self.regroup.inquiry.iter().flat_map(Inquiry::backed);
         let term = backed
             .map(|it| it.next_for(self.local.config.id.number()))
             .fold(Term(latest.0 + step), Term::max);
-        // Half of a timeline's terms are kept for elections, which must never run into the next.
-        let limit = Timeline::of(latest).first_term().0 + (1 << (Term::BITS - 1));
         (term.0 < limit).then_some(term)
     }
 
@@ -233,14 +254,19 @@ impl Replica {
             if rally.inquiry.is_none() && !local.is_due(now, local.leases_until) {
                 return;
             }
-            let candidacy = Candidacy { term, candidate: local.config.id.number() };
+            let (service, candidate) = (local.config.service, local.config.id.number());
+            let secret = local.membership().secret.unwrap_or(local.config.secret);
+            let candidacy = secret.candidacy(service, term, candidate);
             let ask = || Inquiry::new(now, local, Purpose::Rally { candidacy, last });
             let inquiry = rally.inquiry.get_or_insert_with(ask);
             if !inquiry.is_complete(local) {
                 return inquiry.advance(now, local);
             }
         }
-        let membership = std::mem::take(&mut rally.membership);
+        let mut membership = std::mem::take(&mut rally.membership);
+        if rally.proof != Proof::Gateways {
+            membership.add_gap(Gap { after: last, before: term });
+        }
         (self.rally, self.regroup.skipped_to) = (None, None);
         self.local.consensus.seize();
         self.lead(now, &membership, None);

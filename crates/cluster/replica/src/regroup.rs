@@ -32,8 +32,8 @@ pub(crate) struct Regroup {
     pub inquiry: Option<Inquiry>,
     /// An operator vouches for the disks until then, or until there is a primary.
     pub trusted_until: Option<Moment>,
-    /// The term of this replica's last rally, if that skipped terms and came to nothing.
-    pub skipped_to: Option<Term>,
+    /// The term of this replica's last rally, if that came to nothing, and how many terms it was to skip.
+    pub skipped_to: Option<(Term, u64)>,
 }
 
 impl Regroup {

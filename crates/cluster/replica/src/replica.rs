@@ -390,7 +390,8 @@ impl Replica {
     pub(crate) fn lead(&mut self, now: Moment, membership: &Membership, handed_over: Option<Leases>) {
         let local = &mut self.local;
         (local.follows, local.reached, local.forked) = (local.log().last(), 0, false);
-        local.disk.note_entry(local.consensus.open_term(membership));
+        let secret = membership.secret.or(Some(local.config.secret));
+        local.disk.note_entry(local.consensus.open_term(&Membership { secret, ..membership.clone() }));
         (local.authored, local.handed_over) = (Some(local.term()), handed_over.is_some());
         let leases = handed_over.unwrap_or(Leases { known: Vec::new(), unknown: local.leases_until - now });
         self.primary = Some(Primary::new(now, local, leases));

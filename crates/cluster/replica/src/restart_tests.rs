@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody, Stamp};
-use wire::witness::{Purpose, Record, TERMS_SKIPPED};
+use wire::witness::{Candidacy, Purpose, Record, TERMS_SKIPPED};
 use wire::{Durability, GatewayId, NodeId, ServiceId, Term};
 
 use crate::entry::{Kind, encode};
@@ -28,6 +28,8 @@ struct Group {
     told: u64,
     /// The only one that answers. It vouches for any log.
     gateway: Option<GatewayId>,
+    /// What it answers questions with instead.
+    lie: Option<Record>,
     /// The disk that ends no sync.
     full: Option<usize>,
 }
@@ -59,7 +61,7 @@ fn witness(from: GatewayId, term: Term, question: Option<u64>, record: Record) -
     Input::Gateway { from, message: Inbound { service: ServiceId(1), term, stamp, admitted, source, body } }
 }
 
-fn vouch(gateway: GatewayId, message: &Outbound) -> Option<Input> {
+fn vouch(gateway: GatewayId, message: &Outbound, lie: Option<Record>) -> Option<Input> {
     let mut record = Record { committed: message.statement().0, is_complete: true, ..Record::default() };
     let question = match message.body {
         OutboundBody::Record { .. } => None,
@@ -69,7 +71,7 @@ fn vouch(gateway: GatewayId, message: &Outbound) -> Option<Input> {
     if let Some(Purpose::Rally { candidacy, .. }) = question.map(|it| it.purpose) {
         record.backs = candidacy;
     }
-    Some(witness(gateway, message.term, question.map(|it| it.number), record))
+    Some(witness(gateway, message.term, question.map(|it| it.number), question.and(lie).unwrap_or(record)))
 }
 
 impl Group {
@@ -151,7 +153,7 @@ impl Group {
                         }
                         Action::ToGateway { message, .. } => {
                             self.told = self.told.max(message.committed);
-                            let answer = self.gateway.and_then(|gateway| vouch(gateway, &message));
+                            let answer = self.gateway.and_then(|gateway| vouch(gateway, &message, self.lie));
                             inputs.extend(answer.map(|answer| (node(index), answer)));
                         }
                         Action::Append(entry) => {
@@ -298,12 +300,9 @@ fn a_full_disk_does_not_hold_a_group_whose_other_backup_has_rebooted() {
     group.work(10);
     group.reboot(&[2]);
     group.wait(Duration::from_secs(10));
-    let verdict = group.holding(0).map_or(Ok(()), |it| Err(format!("{it:?}")));
-    known_bug::shows("full-disk-in-a-rally", verdict);
-
-    group.reboot(&[0]);
-    group.wait(Duration::from_secs(3));
-    assert!(group.is_serving());
+    assert!(group.is_serving(), "{:?}", group.holding(0));
+    group.work(10);
+    assert_eq!(group.disks[2].entries, group.disks[0].entries);
 }
 
 #[test]
@@ -389,7 +388,41 @@ fn a_group_of_the_first_release_is_not_held_by_a_gateways_bare_word() {
     primary.handle(now, Input::Gateways(vec![from]));
     primary.handle(now, witness(from, term, None, record));
     while primary.poll(now).is_some() {}
-    known_bug::shows("false-witness", primary.status().holding.map_or(Ok(()), |it| Err(format!("{it:?}"))));
+    assert_eq!(primary.status().holding, None);
+}
+
+#[test]
+fn a_group_that_is_recovered_from_a_copy_with_no_membership_has_a_secret() {
+    let mut group = Group::start(vec![Saved::default(); 3]);
+    group.replicas[0].as_mut().unwrap().recover(group.now, 1_800_000_000).unwrap();
+    group.wait(Duration::from_secs(3));
+    assert!(group.is_serving());
+    assert!(group.replicas[0].as_ref().unwrap().local.sure_secret().is_some());
+}
+
+#[test]
+fn a_gateway_that_claims_to_have_backed_the_last_term_does_not_put_off_an_operators_rally() {
+    let mut group = Group::with_gateway();
+    let backs = Candidacy { term: Term((1 << Term::BITS) - 1), ..Candidacy::default() };
+    group.lie = Some(Record { backs, ..Record::default() });
+    group.cut_power(2);
+    group.reboot(&[0, 1]);
+    group.trust_disks();
+    assert!(group.has_primary());
+}
+
+#[test]
+fn a_gateway_that_claims_a_lease_does_not_put_off_a_recovery() {
+    let mut group = Group::with_gateway();
+    group.lie = Some(Record { is_leased: true, ..Record::default() });
+    group.cut_power(2);
+    group.reboot(&[0, 1]);
+    group.replicas[0].as_mut().unwrap().recover(group.now, 1_800_000_000).unwrap();
+    for _ in 0..30 {
+        group.wait(Duration::from_secs(1));
+        group.replicas[0].as_mut().unwrap().prolong_recovery(group.now, crate::ORDER_LASTS).unwrap();
+    }
+    known_bug::shows("false-witness", group.holding(0).map_or(Ok(()), |it| Err(format!("{it:?}"))));
 }
 
 #[test]

@@ -6,8 +6,8 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use wire::ServiceId;
-use wire::witness::{Position, Proof, Record, Seal};
+use wire::witness::{Candidacy, Position, Proof, Record, Seal};
+use wire::{ServiceId, Term};
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Secret(pub [u8; blake3::KEY_LEN]);
@@ -21,15 +21,32 @@ impl fmt::Debug for Secret {
 impl Secret {
     pub fn seal(&self, service: ServiceId, committed: Position, follows: Option<Position>) -> Seal {
         let (told, follows) = (follows.is_some().into(), follows.unwrap_or_default());
-        let words = [service.0, committed.term.0, committed.index, told, follows.term.0, follows.index];
+        self.on([service.0, committed.term.0, committed.index, told, follows.term.0, follows.index])
+    }
+
+    pub(crate) fn candidacy(&self, service: ServiceId, term: Term, candidate: u64) -> Candidacy {
+        Candidacy { term, candidate, seal: self.on([service.0, term.0, candidate]) }
+    }
+
+    fn on<const N: usize>(&self, words: [u64; N]) -> Seal {
         let hash = blake3::keyed_hash(&self.0, words.map(u64::to_le_bytes).as_flattened());
         Seal(*hash.as_bytes().first_chunk().expect("a hash is longer"))
     }
 
-    /// Whether primaries have said all that `record` holds against a log that ends at `last`.
-    pub(crate) fn bears_out(&self, service: ServiceId, record: &Record, last: Position) -> bool {
+    /// Whether primaries have said all that `record` holds against a log that ends at `last`, and that
+    /// may be known to have left its position out.
+    pub(crate) fn bears_out(
+        &self,
+        service: ServiceId,
+        record: &Record,
+        last: Position,
+        is_left_out: bool,
+    ) -> bool {
         let was_said = |committed, proof: Proof| self.seal(service, committed, proof.follows) == proof.seal;
         let Record { committed, proof, contradiction, .. } = *record;
+        if is_left_out {
+            return was_said(committed, proof);
+        }
         let Some((later, its_proof)) = contradiction else {
             return committed <= last || was_said(committed, proof);
         };

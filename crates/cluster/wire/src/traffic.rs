@@ -6,7 +6,7 @@ use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
 use crate::packet::{Flow, Headers, TcpSeqNumber};
-use crate::witness::{self, Proof, Question, Record, Seal};
+use crate::witness::{self, Gap, Proof, Question, Record, Seal};
 use crate::{Placement, ServiceId, Term};
 
 /// The largest IP packet that fits one tunnel message, and so one 1500-byte datagram.
@@ -178,10 +178,17 @@ impl Outbound {
         Self { service, term, relayed: false, grant: None, committed: 0, seal: Seal::default(), body }
     }
 
+    pub fn gaps(&self) -> &[Gap] {
+        match &self.body {
+            OutboundBody::Announce { gaps, .. } | OutboundBody::Record { gaps, .. } => gaps,
+            _ => &[],
+        }
+    }
+
     /// What it says of the log, as a witness repeats it.
     pub fn statement(&self) -> (witness::Position, Proof) {
         let follows = match self.body {
-            OutboundBody::Announce { follows } | OutboundBody::Record { follows } => Some(follows),
+            OutboundBody::Announce { follows, .. } | OutboundBody::Record { follows, .. } => Some(follows),
             _ => None,
         };
         (witness::Position { term: self.term, index: self.committed }, Proof { follows, seal: self.seal })
@@ -202,10 +209,10 @@ pub enum OutboundBody {
     Taken { flow: Flow, syn: u32 },
     /// From any replica, and in no term: where the service is, for a gateway that etcd may not have told.
     Placed(Box<Placement>),
-    /// Tells the term, whose first entry `follows` this one.
-    Announce { follows: witness::Position },
+    /// Tells the term, whose first entry `follows` this one, and what earlier rallies may have left out.
+    Announce { follows: witness::Position, gaps: Vec<Gap> },
     /// Wants `committed` recorded, and a `Witness` to say so. The program may not be running yet.
-    Record { follows: witness::Position },
+    Record { follows: witness::Position, gaps: Vec<Gap> },
     /// Wants a `Witness`, and changes neither the fence nor the way to the primary.
     Question(Question),
 }

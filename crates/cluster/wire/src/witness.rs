@@ -2,18 +2,36 @@
 //!
 //! Every answer to a client passes a gateway, so the gateways know what no disk can show: that it is old.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Term;
 
 /// A rally that lacks a voter's disk can't know which terms that voter has seen. It skips this many.
 pub const TERMS_SKIPPED: u64 = 1024;
+/// A gateway vouches only if etcd has listed it this lately. A rally's deciding question comes a longest lease
+/// after each of its replicas started, so no disk among them can have lost word that the gateway was forgotten.
+pub const LISTING_LASTS: Duration = Duration::from_secs(1);
 
 /// A place in the log. Ordered as logs are compared: the later term wins, and then the longer log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
     pub term: Term,
     pub index: u64,
+}
+
+/// What a rally left out of the log, if its disks were old ones: all after its best log, and before its term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    pub after: Position,
+    pub before: Term,
+}
+
+impl Gap {
+    pub fn contains(self, position: Position) -> bool {
+        self.after < position && position.term < self.before
+    }
 }
 
 /// A MAC that only a service's replicas can make or check. A full packet leaves room for no longer one.
@@ -33,6 +51,7 @@ pub struct Proof {
 pub struct Candidacy {
     pub term: Term,
     pub candidate: u64,
+    pub seal: Seal,
 }
 
 impl Candidacy {
@@ -67,7 +86,7 @@ pub struct Record {
     /// The latest position that it has heard to be committed.
     pub committed: Position,
     pub proof: Proof,
-    /// Whether that covers all that a gateway of this name has ever let out or recorded.
+    /// Whether that covers all that a gateway of this name has ever let out or recorded, and none has taken its place.
     pub is_complete: bool,
     /// What a primary said that has turned up, and lacks `committed`. Only a recovery is let through after that.
     pub contradiction: Option<(Position, Proof)>,

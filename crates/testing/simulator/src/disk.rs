@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use replica::{Entry, Mark, Saved, SyncId};
+use replica::{Entry, Mark, Position, Saved, SyncId};
 
 use crate::oracle::{EpochId, Oracle};
 
@@ -96,6 +96,18 @@ impl Disk {
             }
         }
         log.into_iter().rev().find_map(|(_, epoch)| epoch).unwrap_or_default()
+    }
+
+    /// That of an entry, once all that is pending is written.
+    pub fn position(&self, index: u64) -> Position {
+        let written = self.pending.iter().rev().find_map(|write| match write {
+            Write::Append(entry) if entry.index == index => Some(entry.term),
+            Write::Install { mark, .. } => Some(mark.term),
+            _ => None,
+        });
+        let Saved { mark, entries, .. } = &self.contents.saved;
+        let stored = entries.iter().find(|entry| entry.index == index).map_or(mark.term, |entry| entry.term);
+        Position { term: written.unwrap_or(stored), index }
     }
 
     /// How many pending writes the syncs asked for so far cover.

@@ -7,6 +7,7 @@ use gateway::{Gateway, Service, Update};
 use rand::Rng;
 use state::Moment;
 use wire::traffic::{Outbound, OutboundBody};
+use wire::witness::Position;
 use wire::{GatewayId, ServiceId};
 
 use crate::client::CLIENTS;
@@ -34,8 +35,10 @@ pub struct Edge {
     pub table: Vec<usize>,
     /// The latest epoch that it has let out since it started.
     pub let_out: EpochId,
-    /// When each machine was last unable to hear from it.
-    pub out_of_touch: [Option<Moment>; MACHINES],
+    /// The latest commit that it has been asked to record since then.
+    pub told: Position,
+    /// That, when it last had a question from each machine.
+    pub knew: [Position; MACHINES],
     /// The last output that reached it.
     last_output: Option<Datagram>,
     clock: Clock,
@@ -53,7 +56,8 @@ impl Edge {
             stopped_since: None,
             table: Vec::new(),
             let_out: EpochId::default(),
-            out_of_touch: Default::default(),
+            told: Position::default(),
+            knew: Default::default(),
             last_output: None,
             clock: Clock::default(),
             wake_at: None,
@@ -82,7 +86,8 @@ impl World {
         self.edges[index].gateway = Some(gateway);
         self.edges[index].clock = Clock::boot(self.now, &mut self.random);
         self.edges[index].stopped_since = None;
-        self.edges[index].let_out = EpochId::default();
+        let edge = &mut self.edges[index];
+        (edge.let_out, edge.told, edge.knew) = Default::default();
         self.gateway_started = Some(self.now).filter(|_| self.is_loaded);
         self.set_table(index, self.edges[index].table.clone());
     }
@@ -98,6 +103,20 @@ impl World {
                 nodes,
                 connect_to: Vec::new(),
             }));
+        }
+    }
+
+    /// A gateway that has been questioned asks etcd whether it is listed. One that is cut off from all has no etcd.
+    pub fn confirm_listings(&mut self) {
+        for (edge, host) in self.edges.iter_mut().zip(MACHINES..) {
+            let has_etcd =
+                !self.etcd_is_down && edge.stopped_since.is_none() && self.network.cut[host].contains(&false);
+            let Some(gateway) = edge.gateway.as_mut().filter(|_| has_etcd) else { continue };
+            if !edge.is_listed {
+                gateway.update(Update::Forgotten);
+            } else if gateway.take_questioned() {
+                gateway.update(Update::Listed(edge.clock.read(self.now)));
+            }
         }
     }
 
@@ -117,6 +136,15 @@ impl World {
             self.trace_traffic(datagram.from, datagram.to, &message);
             if matches!(message.body, OutboundBody::Packet { .. }) {
                 self.edges[index].last_output = Some(datagram.clone());
+            }
+            let edge = &mut self.edges[index];
+            match message.body {
+                _ if !edge.table.contains(&datagram.from) => {}
+                OutboundBody::Question(_) => edge.knew[datagram.from] = edge.told,
+                OutboundBody::Record { .. } if message.committed > 0 => {
+                    edge.told = edge.told.max(message.statement().0)
+                }
+                _ => {}
             }
             let node = self.machines[datagram.from].node;
             self.drive_gateway(index, |gateway, now| {

@@ -15,8 +15,6 @@ mod faults;
 mod files;
 mod machine;
 mod network;
-#[cfg(test)]
-mod open_bugs;
 mod operator;
 mod oracle;
 mod program;

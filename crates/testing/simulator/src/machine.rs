@@ -1,6 +1,6 @@
 //! A machine: the host's part around one real replica.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use budget::{Budget, Cut, Group, Open, Plan};
@@ -23,6 +23,7 @@ use crate::files::{self, FileTrouble};
 use crate::network::Datagram;
 use crate::oracle::EpochId;
 use crate::program::{Program, TICK};
+use crate::ruin::Asked;
 use crate::segment::Segment;
 use crate::world::{Clock, Event, World};
 
@@ -60,6 +61,8 @@ pub struct Process {
     running: Option<Running>,
     /// From gateways, until the budget lets it in.
     gathered: Vec<Input>,
+    /// For each gateway, the last question that it was asked.
+    pub questions: BTreeMap<GatewayId, Asked>,
     wake_at: Option<Moment>,
     status: Option<Status>,
 }
@@ -137,6 +140,14 @@ impl Process {
             return false;
         }
         self.running.iter_mut().for_each(|running| running.budget.note_intake(now));
+        for input in &self.gathered {
+            if let Input::Gateway { from, message } = input
+                && let InboundBody::Witness { question: Some(number), .. } = message.body
+                && let Some(asked) = self.questions.get_mut(from)
+            {
+                asked.note_answer(number);
+            }
+        }
         self.gathered.drain(..).map(|input| self.replica.handle(now, input)).count() > 0
     }
 
@@ -185,6 +196,7 @@ impl World {
             source: index,
             running: None,
             gathered: Vec::new(),
+            questions: BTreeMap::new(),
             wake_at: None,
             status: None,
         };
@@ -356,7 +368,7 @@ impl World {
         if let Action::Append(entry) = &action
             && self.oracle.is_opening(entry.term, entry.index)
         {
-            self.note_opening(index, entry.term);
+            self.note_opening(index, process, entry);
         }
         let pending = &mut self.machines[index].disk.pending;
         match action {
@@ -381,6 +393,9 @@ impl World {
                     if self.oracle.releasing > before {
                         self.haunt_gateways();
                     }
+                }
+                if let OutboundBody::Question(question) = message.body {
+                    process.questions.entry(to).or_default().note_question(now, question.number);
                 }
                 if let Some(edge) = self.edges.iter().position(|edge| edge.id == to) {
                     let mut bytes = Vec::new();
@@ -433,7 +448,7 @@ impl World {
         let latest = self.oracle.releasing;
         self.summary.partial_rallies +=
             u64::from(term.timeline() == latest.timeline() && term.0 >= latest.0 + TERMS_SKIPPED);
-        self.note_promotion(index, term);
+        self.note_promotion(term);
         self.oracle.check_promotion(term, start, process.whole_image());
         if start != Start::Resume {
             self.clients.iter_mut().for_each(|client| client.reconnect());

@@ -123,6 +123,10 @@ impl Oracle {
         id == ancestor
     }
 
+    pub fn has_all_that_was_seen(&self, id: EpochId) -> bool {
+        self.descends(id, self.visible)
+    }
+
     pub fn check_apply(&mut self, image: Option<EpochId>, epoch: EpochId) {
         self.require(image.is_some(), "a half-copied replica was treated as whole");
         self.require(image == Some(self.epoch(epoch).parent), "an epoch was applied to the wrong image");

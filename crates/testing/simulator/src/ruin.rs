@@ -5,17 +5,41 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use replica::Action;
+use replica::{Action, Entry};
+use state::Moment;
 use wire::{Durability, Term};
 
 use crate::edge::{Edge, GATEWAYS};
 use crate::faults::{Damage, Fault, isolation};
-use crate::machine::MACHINES;
-use crate::oracle::EpochId;
+use crate::machine::{MACHINES, Process};
 use crate::world::{Event, World};
 
-/// A rally waits a second for a gateway, and may take as long again to win.
-const OUT_OF_TOUCH_FOR: Duration = Duration::from_millis(3500);
+/// A rally of all disks must wait so long for a gateway.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// A question that a process has put to a gateway.
+#[derive(Default)]
+pub struct Asked {
+    number: u64,
+    /// By the process's own clock.
+    unanswered_since: Option<Moment>,
+}
+
+impl Asked {
+    pub fn note_question(&mut self, now: Moment, number: u64) {
+        if number != self.number {
+            *self = Self { number, unanswered_since: Some(now) };
+        }
+    }
+
+    pub fn note_answer(&mut self, number: u64) {
+        self.unanswered_since.take_if(|_| number == self.number);
+    }
+
+    fn is_in_vain(&self, now: Moment) -> bool {
+        self.unanswered_since.is_some_and(|since| now >= since + PATIENCE)
+    }
+}
 
 /// How many disks may be ruined before the service is protected again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
@@ -92,40 +116,33 @@ impl World {
         Some(damage)
     }
 
-    /// A term begins on this machine. It may lack what clients have seen only if two old disks pass for sound ones,
-    /// and no gateway that let any of that out is there to say so.
-    pub fn note_opening(&mut self, index: usize, term: Term) {
-        let tip = self.machines[index].disk.last_epoch();
-        let is_undetectable = self.can_go_unnoticed(index, |let_out| self.oracle.descends(tip, let_out));
-        self.oracle.note_opening(term, tip, is_undetectable);
+    /// A term begins on this machine. It may lack what was seen only if two old disks pass for sound ones, no
+    /// voter's sound disk has it, and each gateway that knows of it was asked in vain.
+    pub fn note_opening(&mut self, index: usize, process: &Process, opening: &Entry) {
+        let machine = &self.machines[index];
+        let (tip, now) = (machine.disk.last_epoch(), machine.clock.read(self.now));
+        let follows = machine.disk.position(opening.index - 1);
+        let is_no_use = |edge: &Edge| {
+            let knew = edge.knew[index];
+            let agrees = self.oracle.descends(tip, edge.let_out) && knew <= follows;
+            agrees || process.questions.get(&edge.id).is_some_and(|asked| asked.is_in_vain(now))
+        };
+        let has_lost_it = |voter: usize| {
+            self.ruin.unmarked.contains(&voter)
+                || self.ruin.marked.contains(&voter)
+                || !self.oracle.has_all_that_was_seen(self.machines[voter].disk.last_epoch())
+        };
+        let mut voters = opening.voters().into_iter().flatten().filter_map(|node| self.index_of(node));
+        let is_undetectable =
+            self.ruin.unmarked.len() > 1 && voters.all(has_lost_it) && self.edges.iter().all(is_no_use);
+        self.oracle.note_opening(opening.term, tip, is_undetectable);
     }
 
-    /// The same goes for a term that has had a primary before.
-    pub fn note_promotion(&mut self, index: usize, term: Term) {
-        if self.can_go_unnoticed(index, |let_out| self.oracle.term_of(let_out) < term) {
+    /// A term may have a second primary only if no gateway remembers the first.
+    pub fn note_promotion(&mut self, term: Term) {
+        if self.ruin.unmarked.len() > 1 && self.edges.iter().all(|it| self.oracle.term_of(it.let_out) < term)
+        {
             self.oracle.excuse_repeated_term(term);
-        }
-    }
-
-    fn can_go_unnoticed(&self, index: usize, agrees_with: impl Fn(EpochId) -> bool) -> bool {
-        let is_silent =
-            |edge: &Edge| edge.out_of_touch[index].is_some_and(|at| self.now < at + OUT_OF_TOUCH_FOR);
-        self.ruin.unmarked.len() > 1
-            && self.edges.iter().all(|edge| is_silent(edge) || agrees_with(edge.let_out))
-    }
-
-    /// Notes which gateways some machine can't exchange messages with just now.
-    pub fn note_contacts(&mut self) {
-        for (edge, host) in self.edges.iter_mut().zip(MACHINES..) {
-            for (machine, out_of_touch) in edge.out_of_touch.iter_mut().enumerate() {
-                if self.network.cut[host][machine]
-                    || self.network.cut[machine][host]
-                    || edge.stopped_since.is_some()
-                    || !edge.table.contains(&machine)
-                {
-                    *out_of_touch = Some(self.now);
-                }
-            }
         }
     }
 

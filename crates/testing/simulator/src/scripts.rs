@@ -15,7 +15,7 @@ use crate::oracle::EpochId;
 use crate::world::World;
 use crate::{Mix, Options};
 
-pub const SECOND: Duration = Duration::from_secs(1);
+const SECOND: Duration = Duration::from_secs(1);
 
 /// Plays it in several setups, with the primary, a backup, and another backup that has been off for a moment.
 /// The disks were backed up after it went off.
@@ -24,22 +24,32 @@ fn with_one_left_behind(script: fn(&mut World, [usize; 3])) {
 }
 
 fn prepared_so(prepare: fn(&mut World), script: fn(&mut World, [usize; 3])) {
-    prepared_worlds(prepare).for_each(|mut world| script(&mut world, [0, 1, 2]));
+    prepared_worlds(prepare, Fault::PowerCut(2)).for_each(|mut world| script(&mut world, [0, 1, 2]));
 }
 
-pub fn prepared_worlds(prepare: fn(&mut World)) -> impl Iterator<Item = World> {
+/// The same, but that backup has only been [`parted`], and so keeps its vote.
+fn with_one_parted(prepare: fn(&mut World), script: fn(&mut World, [usize; 3])) {
+    prepared_worlds(prepare, Fault::Cut(parted(2))).for_each(|mut world| script(&mut world, [0, 1, 2]));
+}
+
+/// The links between a machine and the others.
+fn parted(machine: usize) -> Vec<(usize, usize)> {
+    (0..MACHINES).flat_map(|other| [(machine, other), (other, machine)]).collect()
+}
+
+fn prepared_worlds(prepare: fn(&mut World), fault: Fault) -> impl Iterator<Item = World> {
     let worlds = (0..20).map(|seed| World::new(seed, Options { mix: Mix::OldDisks, ..Options::default() }));
     worlds.filter(|world| world.setup.durability == Durability::Disk).map(move |mut world| {
         prepare(&mut world);
         world.create().unwrap();
-        world.inflict(Fault::PowerCut(2));
+        world.inflict(fault.clone());
         world.run_for(SECOND).unwrap();
         world.back_up_disks();
         world
     })
 }
 
-pub fn leave_one_gateway_out(world: &mut World) {
+fn leave_one_gateway_out(world: &mut World) {
     (world.edges[1].is_listed, world.setup.reported_share) = (false, 0.0);
     world.strike([Fault::KillGateway(1)]);
 }
@@ -101,25 +111,29 @@ fn a_gateway_that_missed_the_rally_refuses_its_primary_and_the_service_says_so()
 
 #[test]
 fn what_only_an_operator_has_seen_is_not_forgotten_by_a_majority() {
-    with_one_left_behind(|world, [primary, backup, lagging]| {
-        world.setup.reported_share = 1.0;
-        // The gateways hear of nothing beyond the disks' backups.
-        let cuts = world.strike([isolation(MACHINES, true, true), isolation(MACHINES + 1, true, true)]);
-        world.run_for(SECOND / 10).unwrap();
-        world.back_up_disks();
-        world.run_for(3 * SECOND).unwrap();
-        let holding = world.machines[primary].status().unwrap().holding;
-        world.strike([Fault::PowerCut(primary), Fault::RollBack(backup)]);
-        cuts.into_iter().for_each(|cut| world.repair(cut));
-        world.boot_and_wait(&[backup, lagging]);
-        assert!(world.primary().is_some());
-        assert_eq!(holding, Some(Holding::NoWitness));
-    });
+    with_one_parted(
+        |_| {},
+        |world, [primary, backup, lagging]| {
+            world.setup.reported_share = 1.0;
+            // The gateways hear of nothing beyond the disks' backups.
+            let cuts = world.strike([isolation(MACHINES, true, true), isolation(MACHINES + 1, true, true)]);
+            world.run_for(SECOND / 10).unwrap();
+            world.back_up_disks();
+            world.run_for(3 * SECOND).unwrap();
+            let holding = world.machines[primary].status().unwrap().holding;
+            world.strike([Fault::PowerCut(primary), Fault::RollBack(backup)]);
+            cuts.into_iter().for_each(|cut| world.repair(cut));
+            world.repair(Damage::Cut(parted(lagging)));
+            world.boot_and_wait(&[backup]);
+            assert!(world.primary().is_some());
+            assert_eq!(holding, Some(Holding::NoWitness));
+        },
+    );
 }
 
 #[test]
 fn a_new_gateway_lets_nothing_out_that_an_old_disks_gateways_would_not_know_of() {
-    prepared_so(leave_one_gateway_out, |world, [primary, backup, lagging]| {
+    with_one_parted(leave_one_gateway_out, |world, [primary, backup, lagging]| {
         let cuts = world.strike([isolation(MACHINES, true, true)]);
         world.run_for(SECOND / 10).unwrap();
         world.back_up_disks();
@@ -127,24 +141,30 @@ fn a_new_gateway_lets_nothing_out_that_an_old_disks_gateways_would_not_know_of()
         world.repair(Damage::GatewayDown(1));
         world.spread_placement();
         world.run_for(4 * SECOND).unwrap();
-        world.strike([Fault::EtcdOutage, Fault::PowerCut(primary), Fault::RollBack(backup)]);
-        world.strike([Fault::KillGateway(1)]);
-        cuts.into_iter().for_each(|cut| world.repair(cut));
-        world.boot_and_wait(&[backup, lagging]);
+        world.strike([Fault::PowerCut(primary), Fault::RollBack(backup), Fault::KillGateway(1)]);
+        // No node that is left lists it.
+        world.edges[1].is_listed = false;
+        world.spread_placement();
+        cuts.into_iter().chain([Damage::Cut(parted(lagging))]).for_each(|cut| world.repair(cut));
+        world.boot_and_wait(&[backup]);
         assert!(world.primary().is_some());
     });
 }
 
 #[test]
 fn a_gateway_that_was_forgotten_since_an_old_disks_time_vouches_for_nothing() {
-    with_one_left_behind(|world, [primary, backup, lagging]| {
-        let downs = world.strike([Fault::ReplaceGateway(1)]);
-        downs.into_iter().for_each(|down| world.repair(down));
-        world.run_for(3 * SECOND).unwrap();
-        world.strike([Fault::EtcdOutage, Fault::PowerCut(primary), Fault::RollBack(backup)]);
-        world.boot_and_wait(&[backup, lagging]);
-        assert_eq!(world.primary(), None);
-    });
+    with_one_parted(
+        |_| {},
+        |world, [primary, backup, lagging]| {
+            let downs = world.strike([Fault::ReplaceGateway(1)]);
+            downs.into_iter().for_each(|down| world.repair(down));
+            world.run_for(3 * SECOND).unwrap();
+            world.strike([Fault::EtcdOutage, Fault::PowerCut(primary), Fault::RollBack(backup)]);
+            world.repair(Damage::Cut(parted(lagging)));
+            world.boot_and_wait(&[backup]);
+            assert_eq!(world.primary(), None);
+        },
+    );
 }
 
 #[test]
@@ -173,7 +193,6 @@ fn an_old_disk_and_an_empty_one_hold_the_service_though_the_gateways_have_restar
 fn two_old_disks_hold_the_service_when_only_the_gateways_know_better() {
     let report_nothing = |world: &mut World| world.setup.reported_share = 0.0;
     prepared_so(report_nothing, |world, all @ [primary, backup, _]| {
-        // The oracle counts a gateway as silent for some seconds after it has learnt of the service.
         world.run_for(4 * SECOND).unwrap();
         world.strike([Fault::RollBack(primary), Fault::RollBack(backup)]);
         world.boot_and_wait(&all);
@@ -263,41 +282,139 @@ fn a_gateway_that_missed_the_rally_refuses_its_primarys_successor_too() {
     });
 }
 
+/// The only gateway is forgotten while it is only cut off, and another lets answers out. Then it is back, the primary
+/// is off, and the backup that had kept up has a disk from before all that.
+fn replace_the_gateway_and_roll_back(world: &mut World, [primary, backup, lagging]: [usize; 3]) {
+    let cuts = world.strike([isolation(MACHINES, true, true)]);
+    world.run_for(SECOND / 10).unwrap();
+    world.back_up_disks();
+    (world.edges[0].is_listed, world.edges[1].is_listed) = (false, true);
+    world.repair(Damage::GatewayDown(1));
+    world.spread_placement();
+    world.run_for(4 * SECOND).unwrap();
+    world.strike([Fault::PowerCut(primary), Fault::RollBack(backup)]);
+    cuts.into_iter().chain([Damage::Cut(parted(lagging))]).for_each(|damage| world.repair(damage));
+}
+
 #[test]
 fn a_gateway_that_was_forgotten_while_it_was_only_cut_off_does_not_vouch_for_its_successor() {
-    prepared_so(leave_one_gateway_out, |world, [primary, backup, lagging]| {
-        let cuts = world.strike([isolation(MACHINES, true, true)]);
+    with_one_parted(leave_one_gateway_out, |world, machines @ [_, backup, _]| {
+        replace_the_gateway_and_roll_back(world, machines);
+        world.strike([Fault::KillGateway(1)]).into_iter().for_each(|down| world.repair(down));
+        world.edges[0].is_listed = true;
+        world.boot_and_wait(&[backup]);
+        assert_eq!(world.primary(), None);
+    });
+}
+
+#[test]
+fn a_forgotten_gateway_vouches_for_no_old_disk_while_etcd_is_down() {
+    with_one_parted(leave_one_gateway_out, |world, machines @ [_, backup, _]| {
+        replace_the_gateway_and_roll_back(world, machines);
+        world.strike([Fault::EtcdOutage, Fault::KillGateway(1)]);
+        world.boot_and_wait(&[backup]);
+        assert_eq!(world.primary(), None);
+    });
+}
+
+#[test]
+fn a_forgotten_gateway_that_is_listed_again_in_its_successors_place_vouches_for_no_old_disk() {
+    with_one_parted(leave_one_gateway_out, |world, machines @ [_, backup, _]| {
+        replace_the_gateway_and_roll_back(world, machines);
+        world.strike([Fault::KillGateway(1)]);
+        world.run_for(SECOND).unwrap();
+        (world.edges[0].is_listed, world.edges[1].is_listed) = (true, false);
+        world.spread_placement();
+        world.boot_and_wait(&[backup]);
+        assert_eq!(world.primary(), None);
+    });
+}
+
+#[test]
+fn a_reboot_beside_a_dead_machine_holds_only_for_as_long_as_etcd_is_down() {
+    with_one_left_behind(|world, [_, backup, _]| {
+        world.run_for(3 * SECOND).unwrap();
+        world.strike([Fault::EtcdOutage, Fault::PowerCut(backup)]);
+        world.boot_and_wait(&[backup]);
+        assert!(world.machines[backup].status().unwrap().role != Role::Backup);
+        world.repair(Damage::EtcdDown);
+        world.run_for(2 * SECOND).unwrap();
+        assert_eq!(world.machines[world.primary().unwrap()].status().unwrap().holding, None);
+    });
+}
+
+/// Two old disks rally while the first gateway, which alone knows better, is cut off. Their log then outgrows its
+/// record, under two primaries.
+fn outgrow_a_record(world: &mut World, all @ [primary, backup, _]: [usize; 3]) {
+    world.run_for(SECOND / 2).unwrap();
+    world.strike([Fault::RollBack(primary), Fault::RollBack(backup)]);
+    let cuts = world.strike([isolation(MACHINES, true, true)]);
+    world.strike([Fault::KillGateway(1)]).into_iter().for_each(|down| world.repair(down));
+    // Nothing can notice the loss until the first gateway is back.
+    world.heeds_oracle = false;
+    world.boot_and_wait(&all);
+    world.clients.iter_mut().for_each(|client| client.reconnect());
+    world.run_for(5 * SECOND).unwrap();
+    world.strike(world.primary().map(Fault::KillProgram));
+    world.run_for(3 * SECOND).unwrap();
+
+    let let_out = world.edges[0].let_out;
+    cuts.into_iter().for_each(|cut| world.repair(cut));
+    world.run_for(10 * SECOND).unwrap();
+    assert_eq!(world.edges[0].let_out, let_out, "it let out a second history");
+    world.assert_answers_lost(world.primary().unwrap());
+}
+
+#[test]
+fn a_gateway_that_missed_a_rally_refuses_a_history_that_has_outgrown_its_record() {
+    with_one_left_behind(outgrow_a_record);
+}
+
+#[test]
+fn a_gateway_that_missed_a_rally_refuses_it_though_the_old_disks_have_forgotten_its_term() {
+    with_one_left_behind(|world, machines| {
+        world.strike(world.primary().map(Fault::KillProgram));
+        world.run_for(2 * SECOND).unwrap();
+        outgrow_a_record(world, machines);
+    });
+}
+
+#[test]
+fn what_all_voters_stored_out_of_the_gateways_reach_is_not_forgotten_by_two_old_disks() {
+    with_one_left_behind(|world, [primary, backup, third]| {
+        world.boot_and_wait(&[third]);
+        world.setup.reported_share = 1.0;
+        let cuts = world.strike([isolation(MACHINES, true, true), isolation(MACHINES + 1, true, true)]);
         world.run_for(SECOND / 10).unwrap();
         world.back_up_disks();
-        (world.edges[0].is_listed, world.edges[1].is_listed) = (false, true);
-        world.repair(Damage::GatewayDown(1));
-        world.spread_placement();
-        world.run_for(4 * SECOND).unwrap();
-        world.strike([Fault::PowerCut(primary), Fault::RollBack(backup), Fault::KillGateway(1)]);
-        world.edges[0].is_listed = true;
-        cuts.into_iter().chain([Damage::GatewayDown(1)]).for_each(|damage| world.repair(damage));
-        world.boot_and_wait(&[backup, lagging]);
+        world.run_for(3 * SECOND).unwrap();
+        world.strike([Fault::RollBack(primary), Fault::RollBack(backup), Fault::PowerCut(third)]);
+        cuts.into_iter().for_each(|cut| world.repair(cut));
+        world.boot_and_wait(&[primary, backup]);
         assert_eq!(world.primary(), None);
     });
 }
 
 #[test]
 fn a_whole_copy_from_a_source_that_has_just_lost_its_disk_spoils_no_image() {
-    with_one_left_behind(|world, [primary, backup, lagging]| {
+    let keep_little = |world: &mut World| world.setup.limits.log = 0;
+    prepared_so(keep_little, |world, [primary, backup, lagging]| {
         world.strike([Fault::PowerCut(backup)]);
         world.boot_and_wait(&[backup]);
         world.repair(Damage::Down(lagging));
-        for _ in 0..2000 {
+        for _ in 0..40_000 {
             if let Some(copy) = world.machines[lagging].process.as_ref().and_then(|it| it.copy) {
                 let outcome = Some((Mark::default(), Some(EpochId::default())));
                 world.happen(lagging, Happening::Imported { copy, outcome });
+                assert!(world.machines[lagging].process.as_ref().unwrap().replica.last().index > 0);
                 world.strike([Fault::PowerCut(primary), Fault::PowerCut(backup)]);
                 (world.gone, world.oracle.saved_data_may_be_lost) = (vec![primary, backup], true);
                 world.run_for(3 * SECOND).unwrap();
                 return world.recover().unwrap();
             }
-            world.run_for(SECOND / 2000).unwrap();
+            world.run_for(SECOND / 20_000).unwrap();
         }
+        panic!("no copy began");
     });
 }
 

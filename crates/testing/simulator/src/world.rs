@@ -284,11 +284,13 @@ impl World {
             Event::ClientTurn(client) => self.client_turn(client),
             Event::Heartbeats => {
                 self.tick_daemons();
-                self.note_contacts();
                 self.after(daemon::TICK, Event::Heartbeats);
             }
             Event::Placement(host) => self.learn_placement(host),
-            Event::Review => self.review_placement(),
+            Event::Review => {
+                self.confirm_listings();
+                self.review_placement();
+            }
             Event::Repair(damage) => self.repair(damage),
             Event::Ambush(machine) => self.ambush(machine),
         }

@@ -1,7 +1,7 @@
 //! Disks that come back old or empty while the third copy lags: the service remembers every answer, or holds.
 
 use std::fs;
-use std::io::{BufRead, BufReader, ErrorKind, Write};
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::process::Stdio;
 use std::thread;
@@ -185,12 +185,7 @@ fn a_backup_that_missed_a_drain_goes_on_with_the_newcomer_alone() {
     cluster.lab.fault(Action::Kill, &[Target::Etcd, primary.into(), drained.into()]).unwrap();
     strike(&cluster, Action::Heal, [absent]);
     strike(&cluster, Action::Resume, [absent]);
-    let (connection, mut answer) = (&mut counter.connection, String::new());
-    connection.get_mut().set_read_timeout(Some(Duration::from_secs(5))).unwrap();
-    connection.get_mut().write_all(b"INCR count\r\n").unwrap();
-    let read = connection.read_line(&mut answer).map_err(|error| error.kind());
-    assert!(read == Err(ErrorKind::WouldBlock) || answer == ":26\r\n", "{read:?} {answer}");
-    known_bug::may_show("missed-move", read.map(drop).map_err(|_| "no answer in 5 s".into()));
+    counter.count(1);
 }
 
 #[test]

@@ -110,6 +110,7 @@ struct Common {
     handshakes: Mailbox<(SocketAddr, Vec<u8>)>,
     masters: Masters,
     reaches_nodes: AtomicBool,
+    is_questioned: AtomicBool,
     hold_down: Arc<hold_down::HoldDown>,
     rejected_handshakes: AtomicU64,
     shown: shown::Tray,
@@ -143,6 +144,11 @@ impl Handle {
     /// Blocks until replicas have shown placements of services in the table. Any node can show anything.
     pub fn await_shown(&self) -> shown::Unchecked {
         self.0.shown.await_all()
+    }
+
+    /// If it has been asked as a witness since the last call: what to tell it once etcd has shown that it is listed.
+    pub fn take_questioned(&self) -> Option<Update> {
+        self.0.is_questioned.swap(false, Ordering::Relaxed).then(|| Update::Listed(shard::now()))
     }
 
     /// For a placement that was forged.
@@ -195,6 +201,7 @@ impl Daemon {
             handshakes,
             masters,
             reaches_nodes,
+            is_questioned: Default::default(),
             hold_down,
             rejected_handshakes,
             shown: Default::default(),

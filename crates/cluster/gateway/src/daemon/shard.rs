@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::net::Ipv4Addr;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{io, thread};
 
@@ -202,6 +203,9 @@ impl Shard {
                 });
             }
         }
+        if self.gateway.take_questioned() {
+            self.common.is_questioned.store(true, Ordering::Relaxed);
+        }
         let has_more = count >= BATCH;
         // A burst is no backlog.
         if has_more && began >= self.in_tunnel.since() + LOOK_EVERY {
@@ -281,7 +285,7 @@ fn cpu_time() -> Duration {
 }
 
 /// Counts the time that the machine is suspended, too: a lease must run out meanwhile.
-fn now() -> Moment {
+pub(super) fn now() -> Moment {
     let time = clock_gettime(ClockId::Boottime);
     Moment::default() + Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

@@ -102,13 +102,7 @@ impl Output {
     fn announce(&mut self, now: Moment, local: &mut Local) {
         if now >= self.next_announcement {
             self.next_announcement = now + (now - self.since).clamp(FIRST_ANNOUNCEMENT, LAST_ANNOUNCEMENT);
-            send(
-                local,
-                local.gateways.clone(),
-                None,
-                None,
-                OutboundBody::Announce { follows: local.follows },
-            );
+            send(local, local.gateways.clone(), None, None, announcement(local));
         }
     }
 
@@ -141,7 +135,7 @@ impl Output {
                 link.way = way;
             }
         } else {
-            send(local, [gateway], way, None, OutboundBody::Announce { follows: local.follows });
+            send(local, [gateway], way, None, announcement(local));
         }
 
         let (via, waited) = (Via { link: id, scope: message.source.scope }, message.source.waited());
@@ -322,8 +316,13 @@ pub(crate) fn ask_to_record(
     backups: impl Iterator<Item = NodeId>,
 ) {
     for way in [None].into_iter().chain(backups.map(Some)) {
-        send(local, gateways.iter().copied(), way, None, OutboundBody::Record { follows: local.follows });
+        let body = OutboundBody::Record { follows: local.follows, gaps: local.membership().gaps.clone() };
+        send(local, gateways.iter().copied(), way, None, body);
     }
+}
+
+fn announcement(local: &Local) -> OutboundBody {
+    OutboundBody::Announce { follows: local.follows, gaps: local.membership().gaps.clone() }
 }
 
 fn send(

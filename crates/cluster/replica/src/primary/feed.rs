@@ -48,6 +48,7 @@ pub(super) struct Feed {
     pub committed: u64,
     pub round: u64,
     pub backs_off: bool,
+    pub cannot_save: bool,
     image: ImageState,
     copies_in_vain: u32,
 
@@ -89,6 +90,7 @@ impl Feed {
             committed: 0,
             round: 0,
             backs_off: false,
+            cannot_save: false,
             image: ImageState::Whole,
             copies_in_vain: 0,
             heard: None,
@@ -183,7 +185,7 @@ impl Feed {
         }
         // After a failed copy, the next order waits for the timer.
         self.check_due |= goes_back || (ack.image == ImageState::Foreign && self.image == ImageState::Whole);
-        (self.image, self.backs_off) = (ack.image, ack.backs_off);
+        (self.image, self.backs_off, self.cannot_save) = (ack.image, ack.backs_off, ack.cannot_save);
         self.next = self.next.max(self.received + 1);
     }
 

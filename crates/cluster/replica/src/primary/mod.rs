@@ -278,9 +278,13 @@ impl Primary {
         self.feeds.iter_mut().for_each(|feed| feed.judge(now, local));
         let last = local.log().last().index;
         self.has_disk = local.disk.stored(last) == last || !local.disk.is_stuck(now, OVERDUE);
-        let isolated = !local
-            .membership()
-            .is_quorum(|member| self.of(local, member.id, self.has_disk, |feed| feed.reachable));
+        // A disk that is stuck is waited for, unless a voter's heir is there, which only a rally could then seat.
+        let is_heir_of = |feed: &Feed, seat: &Member| feed.node == seat.node && feed.id != Some(seat.id);
+        let is_heir = |feed: &Feed| local.membership().members().any(|seat| is_heir_of(feed, seat));
+        let has_heir = self.feeds.iter().any(|feed| feed.is_current() && is_heir(feed));
+        let helps = |feed: &Feed| feed.reachable && !(feed.cannot_save && has_heir);
+        let isolated =
+            !local.membership().is_quorum(|member| self.of(local, member.id, self.has_disk, helps));
         if isolated != self.isolated {
             self.isolated = isolated;
             self.feeds.iter_mut().for_each(Feed::probe_soon);
@@ -387,8 +391,12 @@ impl Primary {
     }
 
     pub fn unreachable(&self) -> Vec<NodeId> {
-        let mut nodes: Vec<_> =
-            self.feeds.iter().filter(|feed| !feed.reachable).map(|feed| feed.node).collect();
+        let mut nodes: Vec<_> = self
+            .feeds
+            .iter()
+            .filter(|feed| !feed.reachable || feed.cannot_save)
+            .map(|feed| feed.node)
+            .collect();
         nodes.sort();
         nodes
     }

@@ -16,6 +16,9 @@ enum Flaw {
     EmptyDiskCounts,
     NoGatewayIsAsked,
     RestartedGatewayVouches,
+    ForgottenGatewayVouches,
+    /// A majority goes on though all of it has restarted, and the third voter is not heard.
+    NobodyNeedRemember,
     AnyGatewayLetsOut,
     GatewayIsAskedDuringALease,
     CommitUnwitnessed,
@@ -36,6 +39,7 @@ struct Budget {
     moves: u8,
     gateway_restarts: u8,
     gateway_changes: u8,
+    replacements: u8,
 }
 
 struct Rally(Budget, Option<Flaw>);
@@ -89,6 +93,8 @@ struct Lead {
 struct Gateway {
     record: Position,
     is_complete: bool,
+    /// Only etcd knows that.
+    is_forgotten: bool,
     /// The term whose lease is running.
     lease: Option<u8>,
     backs: u8,
@@ -138,6 +144,8 @@ enum Step {
         primary: usize,
         gateway: usize,
     },
+    /// The only gateway is forgotten, though it may be running, and the other takes its place.
+    ReplaceGateway(usize),
     /// Voters are a set of nodes, one bit each.
     Elect {
         candidate: usize,
@@ -187,11 +195,16 @@ impl Node {
             .unwrap_or(0)
     }
 
-    /// Whether the gateway is in each membership that may be in force, and whether it is in any.
-    fn enrols(&self, gateway: usize) -> (bool, bool) {
+    /// Those that may be in force.
+    fn memberships(&self) -> impl Iterator<Item = Membership> + Clone {
         let (committed, later) = self.log.split_at(self.committed());
         let in_force = committed.iter().rev().find_map(|entry| entry.membership);
-        let mut all = later.iter().filter_map(|entry| entry.membership).chain(in_force);
+        later.iter().filter_map(|entry| entry.membership).chain(in_force)
+    }
+
+    /// Whether the gateway is in each of them, and whether it is in any.
+    fn enrols(&self, gateway: usize) -> (bool, bool) {
+        let mut all = self.memberships();
         (all.clone().all(|it| it.gateways[gateway]), all.any(|it| it.gateways[gateway]))
     }
 
@@ -326,9 +339,16 @@ impl Rally {
         let knows_better = asked.iter().any(|gateway| state.gateways[*gateway].record > last);
         (!knows_better || self.has(Flaw::NoGatewayIsAsked)).then_some(())?;
         let mut term = state.latest_term(voters) + 1;
+        let seats = |set: Voters| (0..NODES).filter_map(move |node| Some((node, set[node]?)));
+        let are_all_heard = |set: Voters| seats(set).all(|(node, _)| is_present(node));
+        let remembers = |set: Voters| seats(set).any(|seat| is_present(seat.0) && !is_stranger(seat));
+        let sets = [old.voters, old.outgoing];
         if !has_all_disks {
+            let has_what_all_stored = sets.into_iter().all(|set| remembers(set) || are_all_heard(set));
+            (has_what_all_stored || self.has(Flaw::NobodyNeedRemember)).then_some(())?;
             let vouches = |it: &Gateway| {
                 (it.is_complete || self.has(Flaw::RestartedGatewayVouches))
+                    && (!it.is_forgotten || self.has(Flaw::ForgottenGatewayVouches))
                     && (it.lease.is_none() || self.has(Flaw::GatewayIsAskedDuringALease))
             };
             asked.iter().all(|gateway| vouches(&state.gateways[*gateway])).then_some(())?;
@@ -337,13 +357,14 @@ impl Rally {
                     + TERMS_SKIPPED;
             }
         }
-        // Two old disks look like sound ones. Gateways that vouch must still know all that clients have seen.
+        // Two old disks look like sound ones. Gateways that vouch must still know all that clients have seen,
+        // and what only an operator has seen must be gone from the third disk too.
         let lacks = |length: usize| !best.log.starts_with(&state.seen[..length]);
         let has_two_old_disks = self.0.roll_backs - state.left.roll_backs > 1;
         state.is_undetectable = has_two_old_disks
             && !knows_better
             && lacks(state.seen.len())
-            && (has_all_disks || !lacks(state.let_out));
+            && (has_all_disks || (!lacks(state.let_out) && sets.into_iter().any(are_all_heard)));
 
         let heir =
             |node: usize, id| if counts(node, id) || excuses(node) { state.nodes[node].id } else { id };
@@ -391,7 +412,7 @@ impl Model for Rally {
                     .extend([Step::Elect { candidate: one, voters }, Step::Rally { candidate: one, voters }]);
             }
             let Some(primary) = node.lead.map(|_| one) else { continue };
-            steps.extend([Step::Epoch(primary), Step::LeaveJoint(primary)]);
+            steps.extend([Step::Epoch(primary), Step::LeaveJoint(primary), Step::ReplaceGateway(primary)]);
             for node in (0..NODES).filter(|node| *node != primary) {
                 match membership.has_node(node) {
                     true => steps.extend([Step::Feed { primary, node }, Step::Move { primary, from: node }]),
@@ -416,7 +437,15 @@ impl Model for Rally {
             Step::Feed { primary, node } => self.feed(&mut next, primary, node)?,
             Step::LetOut { primary, gateway } => self.let_out(&mut next, primary, gateway)?,
             Step::Record { primary, gateway } => {
-                state.nodes[primary].enrols(gateway).0.then_some(())?;
+                let is_living = |it: &Membership| {
+                    (0..GATEWAYS).any(|one| it.gateways[one] && !state.gateways[one].is_forgotten)
+                };
+                state.nodes[primary]
+                    .memberships()
+                    .filter(is_living)
+                    .all(|it| it.gateways[gateway])
+                    .then_some(())?;
+                state.nodes[primary].enrols(gateway).1.then_some(())?;
                 let recorded = next.record(primary, gateway)?;
                 if state.has_majority(primary) || self.has(Flaw::RecordWithoutARound) {
                     next.commit(primary, recorded)?;
@@ -446,6 +475,12 @@ impl Model for Rally {
                 membership.gateways.contains(&true).then_some(())?;
                 next.append(primary, Some(membership))?;
             }
+            Step::ReplaceGateway(primary) => {
+                spend(&mut next.left.replacements)?;
+                let membership = state.nodes[primary].settled().filter(|it| it.gateways == [true, false])?;
+                next.gateways[0].is_forgotten = true;
+                next.append(primary, Some(Membership { gateways: [false, true], ..membership }))?;
+            }
             Step::Elect { candidate, voters } => {
                 let membership = state.nodes[candidate].membership()?;
                 let votes = |node: usize, id| voters >> node & 1 == 1 && state.nodes[node].id == id;
@@ -465,9 +500,10 @@ impl Model for Rally {
             }
             Step::Wipe(node) => spend(&mut next.left.wipes).map(|()| next.nodes[node].empty())?,
             Step::RestartGateway(gateway) => {
-                (state.gateways[gateway] != Gateway::default()).then_some(())?;
-                spend(&mut next.left.gateway_restarts)
-                    .map(|()| next.gateways[gateway] = Gateway::default())?
+                let blank =
+                    Gateway { is_forgotten: state.gateways[gateway].is_forgotten, ..Gateway::default() };
+                (state.gateways[gateway] != blank).then_some(())?;
+                spend(&mut next.left.gateway_restarts).map(|()| next.gateways[gateway] = blank)?
             }
         }
         // Fewer states tell the same story.
@@ -501,6 +537,7 @@ const ONE_OLD_DISK: Budget = Budget {
     moves: 0,
     gateway_restarts: 1,
     gateway_changes: 0,
+    replacements: 0,
 };
 const DRAIN: Budget = Budget { entries: 4, epochs: 0, moves: 1, ..ONE_OLD_DISK };
 const EMPTY_DISK: Budget = Budget { elections: 2, wipes: 1, ..ONE_OLD_DISK };
@@ -508,10 +545,11 @@ const TWO_OLD_DISKS: Budget = Budget { elections: 2, roll_backs: 2, ..ONE_OLD_DI
 const REBOOT: Budget = Budget { elections: 2, reboots: 1, ..ONE_OLD_DISK };
 const NEW_GATEWAY: Budget = Budget { entries: 4, gateway_changes: 1, ..ONE_OLD_DISK };
 const OTHER_GATEWAY: Budget = Budget { epochs: 0, gateway_changes: 2, ..NEW_GATEWAY };
+const FORGOTTEN_GATEWAY: Budget = Budget { entries: 4, gateway_restarts: 0, replacements: 1, ..ONE_OLD_DISK };
 
 #[test]
 fn nothing_that_was_seen_is_forgotten_unless_two_old_disks_look_sound() {
-    for budget in [DRAIN, EMPTY_DISK, TWO_OLD_DISKS, REBOOT, NEW_GATEWAY, OTHER_GATEWAY] {
+    for budget in [DRAIN, EMPTY_DISK, TWO_OLD_DISKS, REBOOT, NEW_GATEWAY, OTHER_GATEWAY, FORGOTTEN_GATEWAY] {
         crate::assert_safe(Rally(budget, None));
     }
 }
@@ -524,6 +562,8 @@ fn each_rule_of_the_rally_is_needed() {
         (EMPTY_DISK, EmptyDiskCounts),
         (TWO_OLD_DISKS, NoGatewayIsAsked),
         (ONE_OLD_DISK, RestartedGatewayVouches),
+        (FORGOTTEN_GATEWAY, ForgottenGatewayVouches),
+        (TWO_OLD_DISKS, NobodyNeedRemember),
         (ONE_OLD_DISK, AnyGatewayLetsOut),
         (ONE_OLD_DISK, GatewayIsAskedDuringALease),
         (ONE_OLD_DISK, CommitUnwitnessed),

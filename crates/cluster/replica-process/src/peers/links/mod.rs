@@ -2,7 +2,7 @@
 //!
 //! Of two nodes, the one with the lesser name dials, and the two greet each other over TLS. A link outlasts
 //! short outages. It is replaced when its peer has restarted, or answers a dial and not the link. Its frames are
-//! then lost.
+//! then lost. A replica that has missed a move learns of it from the first newcomer that calls.
 
 mod handshake;
 mod header;
@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use bytes::Bytes;
 use hosting::channel::{Incarnation, Verdict};
 use hosting::uplink::Uplink;
@@ -333,9 +333,13 @@ impl Links {
     fn dial(&mut self, now: Instant, node: NodeId) {
         let (address, side) = (self.peers[&node].address, self.peers[&node].next_side());
         let dialled = Connection::connect(&self.own.credentials, address, node.into(), self.route());
-        let handshake = self
-            .begin_handshake(dialled)
-            .and_then(|mut handshake| self.greet(&mut handshake, side).map(|()| handshake));
+        let handshake = self.begin_handshake(dialled).and_then(|mut handshake| {
+            match self.peers[&node].dials {
+                true => self.greet(&mut handshake, side)?,
+                false => handshake.send(Header::Placement(self.placement.clone()))?,
+            }
+            Ok(handshake)
+        });
         let peer = self.peers.get_mut(&node).expect("it was just found");
         peer.note_dialled(now, handshake.ok());
     }
@@ -385,9 +389,15 @@ impl Links {
             self.arrivals.push_back(handshake);
             return Ok(());
         };
-        // A newcomer that this replica has not heard of yet is admitted when it dials again.
-        ensure!(self.peers.contains_key(&node), "{node} has no replica of this service");
+        // A newcomer that this replica has not heard of yet is admitted when it dials again, if its placement is signed.
+        if !self.peers.contains_key(&node) {
+            if let Header::Link(Greeting { placement, .. }) | Header::Placement(placement) = header {
+                arrived.push(Arrived::Placement(node, placement));
+            }
+            bail!("{node} has no replica of this service");
+        }
         arrived.push(match header {
+            Header::Placement(placement) => Arrived::Placement(node, placement),
             Header::Copy(request) => {
                 Arrived::CopyRequest(request, Box::new(handshake.into_connection(&self.registry)?))
             }

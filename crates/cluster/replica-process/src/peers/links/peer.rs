@@ -33,8 +33,8 @@ pub(super) struct Peer {
     pub suspected: bool,
     /// The process that heartbeats last called alive, busy or not, unless they have since called it anything else.
     pub known_incarnation: Option<Incarnation>,
-    /// Whether this end is the one that dials.
-    dials: bool,
+    /// Whether this end is the one that dials for a link. The other only shows its placement to a peer that stays away.
+    pub dials: bool,
     /// When the last dial has had its time.
     dial_ends: Instant,
     dial_timeout: Duration,
@@ -50,7 +50,7 @@ impl Peer {
             suspected: false,
             known_incarnation: None,
             dials,
-            dial_ends: now,
+            dial_ends: if dials { now } else { now + UNANSWERED_DIAL_TIMEOUT },
             dial_timeout: FIRST_DIAL_TIMEOUT,
             early: Vec::new(),
         }
@@ -66,7 +66,7 @@ impl Peer {
 
     /// When to dial, unless the link shows before then that it works.
     fn dial_at(&self) -> Option<Instant> {
-        let not_before = self.dials.then_some(self.dial_ends)?;
+        let not_before = (self.dials || (self.suspected && self.link.is_none())).then_some(self.dial_ends)?;
         let Some(link) = self.link.as_ref().filter(|link| link.is_established()) else {
             return Some(not_before);
         };

@@ -10,7 +10,7 @@ use std::ops::Range;
 use control::fleet::COPIES;
 use wire::{Durability, ServiceName};
 
-use super::testimony::Testimony;
+use super::testimony::{Grant, Testimony};
 use crate::campaign::record::{Micros, SECOND};
 use crate::campaign::{Fault, Run, Strike};
 use crate::dev::{DiskFault, Machine};
@@ -22,8 +22,10 @@ const SOUND_DELAY_MS: u32 = 250;
 const SOUND_SYNC_MS: u32 = 400;
 /// How long after its end a fault can still be the cause of something.
 pub const AFTERMATH: Micros = 2 * SECOND;
-/// By then a service has announced itself to a gateway that has restarted.
+/// By then a service must have granted a lease to a gateway that has restarted.
 const WITNESS_AGAIN: Micros = 12 * SECOND;
+/// By then etcd has another leader, and a gateway has given up the member that failed.
+const ETCD_FAILOVER: Micros = 4 * SECOND;
 
 pub struct Circumstances<'a> {
     pub run: &'a Run,
@@ -102,7 +104,9 @@ impl<'a> Circumstances<'a> {
 
     /// From the first primary on.
     fn times_when(&self, holds: impl Fn(Micros) -> bool) -> Vec<Range<Micros>> {
-        let faults = self.run.strikes.iter().flat_map(|strike| [strike.micros.start, strike.micros.end]);
+        let faults = self.run.strikes.iter().flat_map(|Strike { micros, .. }| {
+            [micros.start, micros.start + ETCD_FAILOVER, micros.end, micros.end.saturating_add(ETCD_FAILOVER)]
+        });
         let votes = self.testimony.witnesses.values().flat_map(|witness| &witness.votes);
         let changes: BTreeSet<_> =
             faults.chain(self.seats.keys().chain(votes).copied()).chain([Micros::MAX]).collect();
@@ -164,7 +168,7 @@ impl<'a> Circumstances<'a> {
             && (self.testimony.durability == Durability::Disk || remembers)
     }
 
-    /// Whether every gateway runs, and has done so since well before the last of these copies forgot.
+    /// Whether every gateway runs, has etcd, and was a witness before the last of these copies forgot.
     fn can_gateways_vouch(&self, seats: &BTreeSet<Machine>, at: Micros) -> bool {
         let last_kill_of = |machine: &Machine| {
             let kills = self.run.strikes.iter().filter(|it| matches!(it.fault, Fault::Kill { .. }));
@@ -173,10 +177,34 @@ impl<'a> Circumstances<'a> {
                 .max_by_key(|it| it.micros.start)
         };
         let forgot = seats.iter().filter_map(last_kill_of).map(|it| it.micros.start).max().unwrap_or(at);
-        self.run.gateways.iter().all(|gateway| {
-            self.is_running(*gateway, at)
-                && last_kill_of(gateway).is_none_or(|it| it.micros.end + WITNESS_AGAIN <= forgot)
-        })
+        let is_witness = |gateway: Machine, Strike { micros: down, .. }: &Strike| {
+            down.end.saturating_add(WITNESS_AGAIN) <= forgot || self.had_a_lease(gateway, down.start..forgot)
+        };
+        self.has_etcd(at)
+            && self.run.gateways.iter().all(|gateway| {
+                self.is_running(*gateway, at)
+                    && last_kill_of(gateway).is_none_or(|it| is_witness(*gateway, it))
+            })
+    }
+
+    /// Whether a run of the gateway that began in this span was sent a lease in it, by a way that worked.
+    fn had_a_lease(&self, gateway: Machine, span: Range<Micros>) -> bool {
+        let grants = || self.testimony.grants.iter().filter(|it| it.gateway == gateway);
+        let is_new = |grant: &Grant| grants().all(|it| it.session != grant.session || it.at >= span.start);
+        grants().any(|it| span.contains(&it.at) && is_new(it) && self.are_linked(it.primary, gateway, it.at))
+    }
+
+    fn has_etcd(&self, at: Micros) -> bool {
+        let (mut lost, mut is_failing_over) = (BTreeSet::<&Machine>::new(), false);
+        for Strike { fault, micros } in &self.run.strikes {
+            for member in fault.machines().iter().filter(|it| matches!(it, Machine::Etcd(_))) {
+                is_failing_over |= (micros.start..micros.start + ETCD_FAILOVER).contains(&at);
+                lost.extend(
+                    (micros.start..micros.end.saturating_add(ETCD_FAILOVER)).contains(&at).then_some(member),
+                );
+            }
+        }
+        lost.len() < 2 && !is_failing_over
     }
 
     fn seats(&self, at: Micros) -> BTreeSet<Machine> {

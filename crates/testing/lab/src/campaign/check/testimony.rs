@@ -41,6 +41,14 @@ pub struct Reign {
     pub voters: Vec<(Micros, BTreeSet<Machine>)>,
 }
 
+#[derive(Debug)]
+pub struct Grant {
+    pub at: Micros,
+    pub primary: Machine,
+    pub gateway: Machine,
+    pub session: u64,
+}
+
 /// What one machine says of its own replica.
 #[derive(Debug, Default)]
 pub struct Witness {
@@ -91,6 +99,8 @@ pub struct Testimony {
     pub origins: HashMap<u64, Vec<Origin>>,
     /// For each term, its packets' hashes as they were released.
     pub releases: BTreeMap<Term, Vec<(Micros, u64)>>,
+    /// Each primary's first lease for each run of a gateway.
+    pub grants: Vec<Grant>,
     /// Processes that ended themselves, and why.
     pub failures: Vec<(Machine, Micros, String)>,
     last_synced: Option<EpochId>,
@@ -162,6 +172,12 @@ impl Testimony {
             }
             Event::Copied { term, index } => witness.copied.note(term, index, micros),
             Event::Saved { term, index } => witness.saved.note(term, index, micros),
+            Event::Granted { gateway, session } => self.grants.push(Grant {
+                at: micros,
+                primary: machine,
+                gateway: gateway.as_str().parse()?,
+                session,
+            }),
             Event::Released { term, packet } => self.releases.entry(term).or_default().push((micros, packet)),
         }
         Ok(())

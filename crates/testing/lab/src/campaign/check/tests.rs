@@ -238,6 +238,41 @@ fn a_service_must_go_on_as_soon_as_its_machines_are_back_unless_too_much_was_los
     }
 }
 
+/// One disk is lost in a power cut of two machines, from the tenth second to the twentieth.
+fn story_of_an_empty_disk() -> Story {
+    let mut story = Story::new(Durability::Disk);
+    for (number, comeback) in [(1, Comeback::EmptyDisk), (2, Comeback::OwnDisk)] {
+        story.strike(10 * SECOND..20 * SECOND, Fault::Kill { machines: vec![Node(number)], comeback });
+    }
+    story
+}
+
+#[test]
+fn a_gateways_restart_excuses_a_hold_only_until_it_has_had_a_lease() {
+    for (second, session, may_hold) in [(7, 2, false), (5, 1, true), (11, 2, true)] {
+        let (mut story, gateway) = (story_of_an_empty_disk(), "g1".parse().unwrap());
+        story.say(SECOND, 1, Event::Granted { gateway, session: 1 });
+        story.strike(
+            5 * SECOND..6 * SECOND,
+            Fault::Kill { machines: vec![Gateway(1)], comeback: Comeback::OwnDisk },
+        );
+        story.say(second * SECOND, 3, Event::Granted { gateway, session });
+        assert_eq!(story.circumstances().may_hold(), may_hold, "{second} {session}");
+    }
+}
+
+#[test]
+fn a_service_that_needs_its_gateways_word_may_wait_only_for_a_majority_of_etcd() {
+    for (members, second) in [(1, 20), (2, 34)] {
+        let mut story = story_of_an_empty_disk();
+        story.strike(
+            5 * SECOND..30 * SECOND,
+            Fault::Pause { machines: (1..=members).map(Machine::Etcd).collect() },
+        );
+        assert_eq!(story.outages(), [(10 * SECOND, second * SECOND)]);
+    }
+}
+
 #[test]
 fn beside_a_dead_machine_a_restarted_process_excuses_a_hold_only_in_memory_mode() {
     for durability in [Durability::Disk, Durability::Memory] {
