@@ -108,6 +108,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Fault tests that had been made lighter](strict-tests.md). Mend the placement bug, restore every load, and have someone else go over the five.
 - [Seeing three copies, and stopping a drain at each step](testing-drains.md). Count copies from the replicas' own traces, and stop a drain at each step with ordinary faults.
 - [Testing zombies](zombie-tests.md). Trace a primary until it enters the call that sends answers, and pause it there.
+- [The stalls that the first release was known to have](stalls-seen.md). They were listed as limits of the promise, and are bugs.
 - [The cluster tests on two cores](two-cores.md). Mend a starved lock. Shrinking the tests' load with the cores was a mistake, and was undone.
 - [On separate virtual machines](separate-machines.md). Run the faults on three servers and a client, under the reference load.
 

@@ -39,7 +39,7 @@ The drain of a full cluster saturated both cores too, and stalled for 4.7 s. Wit
 
 **The campaign's stalls were nearly all Redis's,** and the one that we traced was a FIN that came 4 s late, with no fault. They begin when it saves,
 and the saving child holds closed connections open. We blamed the child's small share of the supervisor, wrongly: it lacks a core.
-So the heap that it saves shrinks as well. The weakness itself stays, and is among [the known breaches](../docs/promises.md).
+So the heap that it saves shrinks as well. The weakness itself stays, and is among [the known breaches](stalls-seen.md).
 
 | `random_faults_…` | runs that failed |
 |---|---|
