@@ -136,7 +136,7 @@ async fn update_all(
     let progress = progress_bar("updating".to_owned(), entries.len() as u64);
     let update_one = async |Entry { place, options, spec }: &&Entry| {
         let Launch { name, reserve, .. } = options.to_launch(spec);
-        let survey = cluster.survey(Scope::Service(name)).await?;
+        let survey = cluster.survey_with_record(name).await?;
         let updated =
             update(cluster, &survey.fleet, survey.service(name)?, spec.clone(), reserve, grace, blobs);
         updated.await.with_context(|| place.clone()).inspect(|()| progress.inc(1))

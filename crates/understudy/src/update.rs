@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use control::client::Cluster;
 use control::daemon::Change;
-use control::fleet::{Fleet, Scope, Service};
+use control::fleet::{Fleet, Service};
 use control::home::Home;
 use image::{BlobStore, listing};
 use model::{ProgramSpec, ServiceName, ServiceSpec};
@@ -45,7 +45,7 @@ pub fn main(home: &Home, Arguments { name, undo, unset, grace, policies, program
     // Before `with_cluster`, which may leave the registry's network.
     let image = program.read_image(&blobs)?;
     with_cluster(home, async |cluster| {
-        let survey = cluster.survey(Scope::Service(name)).await?;
+        let survey = cluster.survey_with_record(name).await?;
         let (fleet, service) = (&survey.fleet, survey.service(name)?);
         fleet.require_latest(service)?;
         let old = cluster.spec(&service.spec).await?;

@@ -195,6 +195,19 @@ fn stop_fails_if_a_restored_etcd_hears_from_none_of_the_nodes_that_are_ahead_of_
 }
 
 #[test]
+fn an_update_outlasts_a_pause_of_etcd() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.ok("run app -- sleep 600");
+    cluster.ok("dev fault pause etcd");
+    let update = cluster.command("update app --env VERSION=new").stderr(Stdio::piped()).spawn().unwrap();
+    // Time for it to turn to the nodes instead.
+    thread::sleep(Duration::from_secs(4));
+    cluster.ok("dev fault resume etcd");
+    let update = update.wait_with_output().unwrap();
+    assert!(update.status.success(), "{update:?}");
+}
+
+#[test]
 fn a_change_waits_for_the_nodes_that_may_be_ahead_of_a_restored_etcd() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     cluster.ok("run app -- sleep 600");

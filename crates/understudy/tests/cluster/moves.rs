@@ -43,6 +43,8 @@ pub fn crash_and_drain(cluster: &TestCluster, name: &str, mut serves: impl FnMut
     await_value(|| cluster.status(name).primary, has_moved);
     serves();
     cluster.ok(&format!("dev fault restart {crashed}"));
+    // If it has been replaced meanwhile, it is the only node with room for the drain.
+    await_value(|| cluster.fleet().is_alive(crashed), |is_back| *is_back);
     let drained = cluster.await_state(name, State::Protected).primary.unwrap();
     cluster.ok(&format!("drain {drained}"));
     assert_answers_in_time(cluster, address);

@@ -89,6 +89,17 @@ impl Cluster {
         Ok(survey)
     }
 
+    /// For a change to a service's spec, of which only the control plane's record tells.
+    pub async fn survey_with_record(&self, name: ServiceName) -> Result<Survey> {
+        loop {
+            let survey = self.survey(Scope::Service(name)).await?;
+            if survey.control_plane_trouble.is_none() {
+                return Ok(survey);
+            }
+            self.fleet(Scope::Service(name)).await?;
+        }
+    }
+
     /// For a decision about a service that seems not to serve. Its nodes may only have lost etcd, so each has
     /// the whole time to answer.
     pub(super) async fn survey_patiently(&self, name: ServiceName) -> Result<Fleet> {
