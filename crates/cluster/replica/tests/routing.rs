@@ -25,6 +25,11 @@ fn segment(from: [u8; 4], to: [u8; 4], flags: u8, sequence: u32, ack: u32, data:
     [&ip[..], &from, &to, &ports, &sequence.to_be_bytes(), &ack.to_be_bytes(), &rest, data].concat().into()
 }
 
+fn datagram(from: [u8; 4], to: [u8; 4]) -> Bytes {
+    let (ip, udp) = ([0x45, 0, 0, 28, 0, 0, 0, 0, 64, 17, 0, 0], [0, 80, 0, 80, 0, 8, 0, 0]);
+    [&ip[..], &from, &to, &udp].concat().into()
+}
+
 fn node(index: usize) -> NodeId {
     format!("n{index}").parse().unwrap()
 }
@@ -218,6 +223,27 @@ fn a_segment_that_acknowledges_nothing_takes_no_route() {
     bench.client_sends(1, ACK, 1, 1);
     bench.client_sends(0, 0, FAR, 0);
     assert_eq!(bench.service_sends(1, 1, b"secret", 50), [0, 1]);
+}
+
+#[test]
+fn datagrams_and_a_connection_between_the_same_ports_each_keep_their_route() {
+    let mut bench = Bench::new(Scope::Private);
+    bench.client_sends(1, ACK, 1, 1);
+    bench.edge_says(0, InboundBody::Packet(datagram(CLIENT, SERVICE)));
+    assert_eq!(bench.service_sends(1, 1, b"secret", 50), [0, 1]);
+    bench.client_sends(1, ACK, 1, 7);
+    assert_eq!(bench.service_cuts(vec![datagram(SERVICE, CLIENT)], 50), [1, 0]);
+}
+
+#[test]
+fn datagrams_between_its_ports_do_not_hold_up_the_search_for_a_connection() {
+    let mut bench = Bench::new(Scope::Private);
+    assert_eq!(bench.service_sends(1, 1, b"news", 5), [0, 0]);
+    for _ in 0..10 {
+        bench.edge_says(0, InboundBody::Packet(datagram(CLIENT, SERVICE)));
+        bench.wait_ms(5);
+    }
+    assert_eq!(bench.edges[0].packets, 1);
 }
 
 #[test]

@@ -154,7 +154,10 @@ impl Output {
                 if journey.is_late() && self.routes.has_other_carrier(&headers, id) {
                     local.actions.push_back(Action::Deliver(packet, journey));
                 } else if self.routes.heard(now, &headers, via) {
-                    self.stop_waiting(now, local, headers.inbound_flow(), id);
+                    // A stream of datagrams would keep starting a connection's search afresh.
+                    if headers.tcp.is_some() || !self.unrouted.awaits_carrier(headers.inbound_flow()) {
+                        self.stop_waiting(now, local, headers.inbound_flow(), id);
+                    }
                     local.actions.push_back(Action::Deliver(packet, journey));
                 }
             }

@@ -171,6 +171,8 @@ impl Route {
 #[derive(Default)]
 pub(super) struct Routes {
     flows: Recent<Flow, Route, ROUTES>,
+    /// Apart from connections, since the same ports may be another machine's.
+    datagrams: Recent<Flow, LinkId, ROUTES>,
     hosts: Recent<Ipv4Addr, LinkId, ROUTES>,
 }
 
@@ -181,8 +183,11 @@ pub(super) fn needs_carrier(headers: &Headers) -> bool {
 
 impl Routes {
     pub fn choose(&mut self, now: Moment, headers: &Headers) -> Choice {
-        let route = self.flows.get_mut(&headers.outbound_flow());
-        let choice = route.map(|route| route.choose(now, headers)).unwrap_or_default();
+        let flow = headers.outbound_flow();
+        let choice = match headers.tcp {
+            Some(_) => self.flows.get_mut(&flow).map(|route| route.choose(now, headers)).unwrap_or_default(),
+            None => Choice { link: self.datagrams.get(&flow).copied(), ..Choice::default() },
+        };
         let host = || self.hosts.get(headers.destination.ip()).copied().filter(|_| !needs_carrier(headers));
         // What the service opens is a new connection, whoever carried the last one between those ports.
         let opens = headers.tcp.is_some_and(|segment| segment.opens());
@@ -229,7 +234,8 @@ impl Routes {
             }
             // No stack sends this, and having no position it would be near to every connection.
             Some(segment) if segment.ack.is_none() => return true,
-            _ => {
+            None => *self.datagrams.entry(flow, || via.link) = via.link,
+            Some(_) => {
                 let route = self.flows.entry(flow, Route::default);
                 route.carry(Carrier::new(via, Position::of_inbound(headers)));
                 (route.handshake, route.unanswered) = (None, None);
@@ -253,6 +259,7 @@ impl Routes {
 
     pub fn forget(&mut self, lost: LinkId) {
         self.hosts.retain(|link| *link != lost);
+        self.datagrams.retain(|link| *link != lost);
         self.flows.retain(|route| {
             route.carrier.iter_mut().chain(&mut route.rival).for_each(|it| it.is_lost |= it.via.link == lost);
             route.opener.take_if(|opener| opener.via.link == lost);
