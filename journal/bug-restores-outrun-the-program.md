@@ -16,3 +16,6 @@ The test is `syscalls::pipe::a_quick_timer_leaves_time_for_other_calls::restored
 
 `syscalls::signal::signals_are_queued_up_to_the_limit::restored` was near the same deadline for another reason: it took 73 to 107 s for 4,400 restores.
 Three calls in four were the C library asking for the process's own ids. It now asks once, and still queues 1,100 signals with a restore after each.
+
+The short cases of `tests/sandbox/patches.c` used to end before their first restore, so their `::restored` twins tested nothing more. Each now sleeps for ten intervals where a restore matters most.
+Waiting for a patch to go would have proved the restore, but on a crowded machine few lives were long enough to make the patch first, and one case ran past two minutes.

@@ -1,4 +1,5 @@
-/* Call sites that the sandbox turns into jumps. With PATCHES=none in the environment, it must turn none. */
+/* Call sites that the sandbox turns into jumps. With PATCHES=none in the environment, it must turn none.
+ * With RESTORES=yes it restores the program every 20 ms, and short cases wait for that where it matters most. */
 #include "check.h"
 
 #include <pthread.h>
@@ -9,7 +10,7 @@
 #include <sys/time.h>
 #include <time.h>
 
-enum { PAGE = 4096, OFTEN = 5000, JUMP = 0xe9 };
+enum { PAGE = 4096, OFTEN = 5000, JUMP = 0xe9, UNTIL_RESTORE = 200000 };
 
 /* Makes the call in rax. The three bytes after the site lead a jump a gigabyte away, where nothing is. */
 __asm__(".text\n.balign 64\nsite: syscall\nafter_site: ret\n.byte 0, 0x40\n");
@@ -29,13 +30,22 @@ static int warm_up(void) {
     return is_wanted;
 }
 
+/* A program that sleeps is restored as soon as that is due. To wait for a patch to go instead would take one to be
+ * made first, for which a crowded machine may leave no time between two restores. */
+static void await_restore(void) {
+    if (getenv("RESTORES")) usleep(UNTIL_RESTORE);
+}
+
 TEST(a_busy_site_becomes_a_jump) {
     int is_patched = 0;
     for (int attempt = 0; attempt < 100 && !is_patched; attempt++) is_patched = !warm_up() || site[0] == JUMP;
     CHECK(is_patched);
-    CHECK_EQ(call(SYS_getpid, 0, 0, 0), getpid());
-    CHECK_EQ(call(SYS_close, -1, 0, 0), -EBADF);
-    ((void (*)(void))after_site)();
+    for (int round = 0; round < 2; round++) {
+        CHECK_EQ(call(SYS_getpid, 0, 0, 0), getpid());
+        CHECK_EQ(call(SYS_close, -1, 0, 0), -EBADF);
+        ((void (*)(void))after_site)();
+        await_restore();
+    }
 }
 
 TEST(two_sites_may_lie_within_one_jump) {
@@ -44,6 +54,7 @@ TEST(two_sites_may_lie_within_one_jump) {
         /* The first call gives zero, so the second is a `read`, of a descriptor that there isn't. */
         __asm__ volatile("syscall; syscall; .byte 0x90, 0x90, 0x40, 0x90" : "+a"(result) : "D"(-1) : "rcx", "r11", "memory");
         CHECK_EQ(result, -EBADF);
+        if (round == OFTEN / 2) await_restore();
     }
 }
 
@@ -100,6 +111,7 @@ TEST(patches_come_and_go_under_running_threads) { with_threads(protect_again); }
 TEST(code_that_is_made_writable_is_the_programs_own) {
     warm_up();
     CHECK_EQ(mprotect(page_of(site), PAGE, PROT_READ | PROT_WRITE | PROT_EXEC), 0);
+    await_restore();
     for (int round = 0; round < OFTEN; round++) call(SYS_getpid, 0, 0, 0);
     CHECK(site[0] == 0x0f && site[1] == 0x05);
 }
@@ -109,6 +121,7 @@ TEST(the_program_can_map_where_a_trampoline_was) {
     char *target = page_of(site + 5 + 0x4000c300);
     char *mine = mmap(target, 2 * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
     CHECK(mine == target);
+    await_restore();
     for (int round = 0; round < OFTEN; round++) CHECK_EQ(call(SYS_getpid, 0, 0, 0), getpid());
     for (int i = 0; i < 2 * PAGE; i++) CHECK_EQ(mine[i], 0);
 }
@@ -127,6 +140,8 @@ TEST(a_stack_can_grow_over_a_trampoline) {
     CHECK_EQ(getrlimit(RLIMIT_STACK, &limit), 0);
     limit.rlim_cur = 64 << 20;
     CHECK_EQ(setrlimit(RLIMIT_STACK, &limit), 0);
+    for (int i = 0; i < 2 * PAGE; i++) CHECK_EQ(target[i], 0);
+    await_restore();
     for (int i = 0; i < 2 * PAGE; i++) CHECK_EQ(target[i], 0);
 }
 
@@ -178,6 +193,7 @@ static void lend_gs_base(int sharing) {
     pid_t borrower = clone(borrow_gs_base, (char *)malloc(STACK) + STACK, sharing | SIGCHLD, loan);
     while (!loan->is_wanted) {}
     __asm__ volatile("rdgsbase %0" : "=r"(loan->base));
+    await_restore();
     for (loan->is_made = 1; !loan->is_over;) {}
     CHECK_EQ(loan->seen, loan->own);
     CHECK_EQ(outcome_of(borrower), 0);
@@ -230,6 +246,7 @@ TEST(the_program_can_set_its_gs_base) {
         CHECK_EQ(changes_across(SYS_getpid, round), 0);
         __asm__ volatile("mov %%gs:0, %0" : "=r"(seen));
         CHECK_EQ(seen, 77);
+        if (round == OFTEN / 2) await_restore();
     }
 }
 
@@ -246,7 +263,7 @@ TEST(an_interrupted_call_is_made_again) {
     CHECK_EQ(pipe(pipe_ends), 0);
     sigaction(SIGALRM, &(struct sigaction){.sa_handler = fill_pipe, .sa_flags = SA_RESTART}, NULL);
     warm_up();
-    ualarm(2000, 0);
+    ualarm(getenv("RESTORES") ? UNTIL_RESTORE : 2000, 0);
     CHECK_EQ(call(SYS_read, pipe_ends[0], (long)&byte, 1), 1);
     CHECK_EQ(byte, SIGALRM);
 }
@@ -256,6 +273,7 @@ TEST(the_vsyscall_page_works) {
     struct timeval now = {0};
     unsigned cpu = -1;
     CHECK_EQ(((int (*)(struct timeval *, void *))0xffffffffff600000)(&now, NULL), 0);
+    await_restore();
     time_t seconds = ((time_t(*)(time_t *))0xffffffffff600400)(NULL);
     CHECK(now.tv_sec <= seconds && seconds <= time(NULL) && time(NULL) < now.tv_sec + 60);
     CHECK_EQ(((int (*)(unsigned *, void *, void *))0xffffffffff600800)(&cpu, NULL, NULL), 0);

@@ -11,7 +11,7 @@ pub fn all() -> Vec<Trial> {
     let ways: [(&str, &[&str]); 4] = [
         ("plain", &[]),
         ("on_one_cpu", &["--cpus", "1"]),
-        ("restored", &["--restore-every", "20ms"]),
+        ("restored", &["--restore-every", "20ms", "--env", "RESTORES=yes"]),
         ("turned_off", &["--no-patching", "--env", "PATCHES=none"]),
     ];
     let (program, mut trials) = (compile(&folder("sandbox/patches.c")), Vec::new());
