@@ -1,8 +1,8 @@
 //! Three images under random changes, failovers and copies, checked against the model.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use image::{Export, Image, PAGE, snapshot};
 use rand::prelude::*;
@@ -239,6 +239,42 @@ fn a_view_read_by_another_thread_shows_none_of_the_writes_that_go_on() {
                 next.store(page + 1, SeqCst);
             }
         });
+    }
+}
+
+#[test]
+fn a_view_read_by_another_thread_outlasts_any_changes_to_a_primary_or_a_backup() {
+    for seed in crate::seeds(10) {
+        let (mut primary, mut backup) = (Primary::new(seed), Image::new().unwrap());
+        let go_on = |primary: &mut Primary, backup: &mut Image| {
+            for _ in 0..20 {
+                let (index, epoch) = primary.epoch();
+                primary.image.settle(index);
+                backup.apply(index, &epoch).unwrap();
+            }
+        };
+        go_on(&mut primary, &mut backup);
+        let (views, model) =
+            ([&primary.image, &backup].map(|it| it.export(0).into_view()), primary.model.clone());
+        let read_all = |view: &Image| {
+            let pages =
+                view.objects().flat_map(|object| view.touched_pages(object).map(move |at| (object, at)));
+            Vec::from_iter(pages.map(|(object, at)| {
+                let mut page = [0; PAGE as usize];
+                view.read(object, at, &mut page).map(|()| page).unwrap()
+            }))
+        };
+        let (before, has_ended) = (views.each_ref().map(read_all), AtomicBool::new(false));
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !has_ended.load(SeqCst) {
+                    assert!(views.each_ref().map(read_all) == before, "seed {seed}");
+                }
+            });
+            go_on(&mut primary, &mut backup);
+            has_ended.store(true, SeqCst);
+        });
+        views.iter().for_each(|view| model.assert_holds(view));
     }
 }
 
