@@ -1,7 +1,8 @@
 //! A disk on which unsynced writes die with the process, as they would in a power cut.
 //!
 //! A file is its switch. While that holds `slow` (or `slow MILLISECONDS`), `full` or `failing`, the disk is so.
-//! While it holds `unreadable INODE OFFSET`, so is that byte of a store's file.
+//! While it holds `unreadable INODE OFFSET`, so is that byte of a store's file. While it holds `unopenable INODE`,
+//! so is that file or folder.
 
 #![forbid(unsafe_code)]
 
@@ -35,6 +36,8 @@ enum Fault {
         inode: u64,
         offset: u64,
     },
+    /// The file or folder with this inode can't be opened for reading.
+    Unopenable(u64),
 }
 
 pub fn device(switch: PathBuf) -> Device {
@@ -89,7 +92,7 @@ impl Writes for FaultyWrites {
         match self.fault() {
             Fault::Failing => return self.tear(file).and(Err(Errno::IO.into())),
             Fault::Slow(delay) => self.dawdle(delay),
-            Fault::None | Fault::Full | Fault::Unreadable { .. } => {}
+            Fault::None | Fault::Full | Fault::Unreadable { .. } | Fault::Unopenable(_) => {}
         }
         for (offset, bytes) in std::mem::take(&mut self.unsynced) {
             // Now and then the end lands first, so that a kill can leave either part without the other.
@@ -98,6 +101,15 @@ impl Writes for FaultyWrites {
             self.beneath.write(file, offset, &bytes[..split])?;
         }
         self.beneath.sync(file)
+    }
+
+    fn open(&mut self, path: &Path) -> io::Result<File> {
+        let file = self.beneath.open(path)?;
+        if self.fault() == Fault::Unopenable(file.metadata()?.ino()) {
+            Err(Errno::IO.into())
+        } else {
+            Ok(file)
+        }
     }
 
     fn read(&mut self, mut file: &File, into: &mut [u8]) -> io::Result<usize> {
@@ -131,6 +143,7 @@ impl FaultyWrites {
                     [(); 2].map(|()| words.next().and_then(|it| it.parse().ok()).unwrap_or(0));
                 Fault::Unreadable { inode, offset }
             }
+            Some("unopenable") => Fault::Unopenable(words.next().and_then(|it| it.parse().ok()).unwrap_or(0)),
             Some("full") => Fault::Full,
             Some("failing") => Fault::Failing,
             _ => Fault::None,

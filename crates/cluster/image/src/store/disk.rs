@@ -11,12 +11,12 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use rustix::fs::{Advice, OFlags, RenameFlags};
+use rustix::fs::{Advice, Dir, OFlags, RenameFlags};
 use rustix::io::Errno;
 
-use super::NextTurn;
 use super::deleting::shorten;
 use super::retry::Retries;
+use super::{NextTurn, StoreError};
 use crate::files::{Files, PageFile};
 
 pub const BLOCK: usize = 4096;
@@ -33,6 +33,11 @@ pub trait Writes: Send {
     /// Writes at the start of a block, and pads to the end of one.
     fn write(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&mut self, file: &File) -> io::Result<()>;
+
+    /// Opens a file or a folder, to read it.
+    fn open(&mut self, path: &Path) -> io::Result<File> {
+        File::open(path)
+    }
 
     /// Reads whole blocks from the file's own position.
     fn read(&mut self, mut file: &File, into: &mut [u8]) -> io::Result<usize> {
@@ -86,7 +91,7 @@ impl Disk {
         device: Option<Device>,
         next_turn: Option<NextTurn>,
         retries: Retries,
-    ) -> io::Result<Arc<Self>> {
+    ) -> Result<Arc<Self>, StoreError> {
         let path = std::path::absolute(path)?;
         let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
         DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
@@ -96,7 +101,8 @@ impl Disk {
         loop {
             match folder.try_lock() {
                 Ok(()) => {
-                    let (pages, checkpointed) = (super::pages::load(&path)?, Mutex::default());
+                    let pages = super::pages::load(&path, &mut *writes_of(&device))?;
+                    let checkpointed = Mutex::default();
                     return Ok(Arc::new(Self {
                         path,
                         folder,
@@ -107,9 +113,9 @@ impl Disk {
                         checkpointed,
                     }));
                 }
-                Err(TryLockError::Error(error)) => return Err(error),
+                Err(TryLockError::Error(error)) => return Err(error.into()),
                 Err(TryLockError::WouldBlock) if start.elapsed() > LOCK_TIMEOUT => {
-                    return Err(io::Error::other(format!("another process is using {}", path.display())));
+                    return Err(StoreError::Disk(format!("another process is using {}", path.display())));
                 }
                 Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),
             }
@@ -120,8 +126,12 @@ impl Disk {
         self.path.join(name)
     }
 
-    pub fn names(&self) -> io::Result<Vec<String>> {
-        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    pub fn names(&self) -> Result<Vec<String>, StoreError> {
+        let list = || -> io::Result<_> {
+            let entries = Dir::new(self.writes().open(&self.path)?)?;
+            entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        };
+        list().map_err(|error| StoreError::of_reading(&self.path, error))
     }
 
     /// Opens a file, or makes one whose name is durable.
@@ -145,7 +155,7 @@ impl Disk {
     }
 
     pub fn writes(&self) -> Box<dyn Writes> {
-        self.device.as_ref().map_or_else(|| Box::<DirectWrites>::default() as _, |make| make())
+        writes_of(&self.device)
     }
 
     /// Gives a file that is saved another name for good. A file with that name gets the old one.
@@ -168,6 +178,10 @@ impl Disk {
             fs::remove_file(self.path(name))
         })
     }
+}
+
+fn writes_of(device: &Option<Device>) -> Box<dyn Writes> {
+    device.as_ref().map_or_else(|| Box::<DirectWrites>::default() as _, |make| make())
 }
 
 /// Does background work, and then leaves the disk to the log for as long again.

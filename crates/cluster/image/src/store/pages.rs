@@ -9,16 +9,19 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use super::disk::{Disk, DiskFile, gently};
+use super::StoreError;
+use super::disk::{Disk, DiskFile, Writes, gently};
 use crate::files::{Medium, PageFile};
 
 const NAME: &str = "pages";
 
-pub fn load(folder: &Path) -> io::Result<Arc<PageFile>> {
-    match File::open(folder.join(NAME)) {
+pub fn load(folder: &Path, device: &mut dyn Writes) -> Result<Arc<PageFile>, StoreError> {
+    let path = folder.join(NAME);
+    let loaded = match device.open(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => PageFile::load(None),
-        file => PageFile::load(Some(file?)),
-    }
+        file => file.map(Some).and_then(PageFile::load),
+    };
+    loaded.map_err(|error| StoreError::of_reading(&path, error))
 }
 
 /// The file is made when it is first written: many services never need one.

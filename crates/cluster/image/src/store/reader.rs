@@ -24,11 +24,12 @@ pub struct Reader {
 
 impl Reader {
     pub fn open(disk: &Disk, name: &str) -> io::Result<Self> {
-        let file = File::open(disk.path(name))?;
+        let mut device = disk.writes();
+        let file = device.open(&disk.path(name))?;
         forget_cached(&file)?;
         bypass_cache(&file)?;
         let size = file.metadata()?.len();
-        Ok(Self { file, device: disk.writes(), size, left: size, aligned: Vec::new(), unread: 0..0 })
+        Ok(Self { file, device, size, left: size, aligned: Vec::new(), unread: 0..0 })
     }
 
     pub fn size(&self) -> u64 {

@@ -659,6 +659,25 @@ fn a_sector_of_the_log_or_the_checkpoint_that_cannot_be_read_is_damage() {
 }
 
 #[test]
+fn a_file_or_the_folder_that_cannot_be_opened_is_damage() {
+    let machine = Machine::new();
+    let (mut running, recovered) = machine.start();
+    running.checkpoint(0, &recovered.image);
+    running.store.append(entry(1, 100));
+    running.sync().unwrap();
+    drop(running);
+    fs::write(machine.folder().join("pages"), "").unwrap();
+    let is_damage = |name: &&str| {
+        let inode = fs::metadata(machine.folder().join(name)).unwrap().ino();
+        machine.set_fault(&format!("unopenable {inode}"));
+        matches!(machine.start_as_it_is(None), Err(StoreError::Corrupt(_)))
+    };
+    let names = ["segment-0", "checkpoint", "pages", "."];
+    assert_eq!(Vec::from_iter(names.into_iter().filter(is_damage)), names);
+    assert_eq!(machine.start().1.entries, [entry(1, 100)]);
+}
+
+#[test]
 fn a_missing_blob_is_waited_for_until_it_comes_or_its_entry_is_replaced() {
     let machine = Machine::new();
     let blobs = BlobStore::open(&machine.0.path().join("blobs")).unwrap();
