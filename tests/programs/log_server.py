@@ -1,9 +1,11 @@
 """Keeps a log whose every megabyte follows from its number. It takes one command a line, on port 7000."""
 
+import glob
 import mmap
 import os
 import random
 import socket
+import time
 
 MEGABYTE = 1 << 20
 POOL = memoryview(random.Random(1).randbytes(2 * MEGABYTE))
@@ -39,6 +41,12 @@ def check_plain(number):
 def read_byte(path, offset):
     with open(path, "rb") as file:
         return os.pread(file.fileno(), 1, int(offset))[0]
+
+
+def read_some_file():
+    """A small system file, and seldom the same one twice."""
+    paths = glob.glob(os.path.dirname(os.__file__) + "/encodings/cp*.py")
+    return read_byte(paths[time.time_ns() // 1000 % len(paths)], 0) > 0
 
 
 def mapped_byte(path, offset):

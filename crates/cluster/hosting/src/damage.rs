@@ -38,8 +38,12 @@ pub fn discard(store: &Path) {
     }
 }
 
-pub fn epoch_in(store::Entry { index, term, bytes }: store::Entry) -> Option<Bytes> {
-    Entry { index, term: Term(term), bytes }.epoch()
+pub fn entry(store::Entry { index, term, bytes }: store::Entry) -> Entry {
+    Entry { index, term: Term(term), bytes }
+}
+
+pub fn epoch_in(stored: store::Entry) -> Option<Bytes> {
+    entry(stored).epoch()
 }
 
 /// The blobs that these entries add to an image, each with its entry's index.
@@ -61,17 +65,35 @@ pub fn lost_blobs(blobs: &BlobStore, needed: &BTreeSet<ContentHash>) -> Result<B
 pub struct Salvage(Recovered);
 
 impl Salvage {
-    pub fn beside(store: &Path, blobs: &BlobStore) -> Option<Self> {
+    /// `fetch` tries to get a base file from another node, and says whether it did.
+    pub fn beside(store: &Path, blobs: &BlobStore, fetch: impl FnMut(ContentHash) -> bool) -> Option<Self> {
         let aside = Some(aside(store)).filter(|aside| aside.exists())?;
         let read = || -> Result<Self> {
-            let found = store::salvage(&aside, epoch_in)?;
-            let added = blobs_added(&found.entries)?.into_iter().map(|(_, blob)| blob);
-            let lost = lost_blobs(blobs, &found.image.blobs().chain(added).collect())?.len();
-            ensure!(lost == 0, "{lost} base files are damaged or missing");
-            Ok(Self(found))
+            let mut salvage = Self(store::salvage(&aside, epoch_in)?);
+            salvage.find_base_files(blobs, fetch).map(|()| salvage)
         };
         let salvage = read().inspect_err(|error| tracing::warn!("nothing can be salvaged: {error:#}"));
         salvage.ok().filter(|salvage| salvage.surviving().index > 0)
+    }
+
+    /// Leaves out the end of the log, if that was not known to be committed and names one that can't be had.
+    fn find_base_files(
+        &mut self,
+        blobs: &BlobStore,
+        mut fetch: impl FnMut(ContentHash) -> bool,
+    ) -> Result<()> {
+        let Recovered { image, entries, .. } = &mut self.0;
+        let needed = Vec::from_iter(image.blobs().map(|blob| (0, blob)).chain(blobs_added(entries)?));
+        let mut lost = lost_blobs(blobs, &needed.iter().map(|(_, blob)| *blob).collect())?;
+        if let Some((index, blob)) = needed.into_iter().find(|(_, blob)| lost.remove(blob) && !fetch(*blob)) {
+            let committed = entries.iter().map(|it| entry(it.clone()).committed_before()).max().unwrap_or(0);
+            ensure!(
+                index > committed,
+                "the base file {blob} is damaged or missing, and no other node gave it"
+            );
+            entries.retain(|entry| entry.index < index);
+        }
+        Ok(())
     }
 
     pub fn surviving(&self) -> Surviving {

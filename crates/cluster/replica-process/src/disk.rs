@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use budget::settings::window::{FLUSH_STEP, SLOW_FLUSH, SLOWEST_FLUSH};
-use hosting::damage::{self, blobs_added, epoch_in, lost_blobs, set_aside};
+use hosting::damage::{self, blobs_added, entry, epoch_in, lost_blobs, set_aside};
 use hosting::folder;
 use hosting::marker::MarkerFile;
 use hosting::trace::{Event, Trace};
@@ -16,8 +16,8 @@ use image::store::{self, Need, Recovered, Store, StoreError, Ticket};
 use image::{BlobStore, Image};
 use mio::Waker;
 use model::Assignment;
-use replica::{Entry, Input, Mark, Position, Saved, SyncId};
-use wire::Term;
+use replica::{Entry, Input, Mark, Position, Role, Saved, SyncId};
+use wire::{Durability, Term};
 
 use super::base_files::BaseFiles;
 use super::checkpoint_turns::CheckpointTurns;
@@ -26,6 +26,8 @@ use super::timed_replica::TimedReplica;
 
 /// The program is paused meanwhile, and a handover must still fit in the promised stall.
 const LONGEST_BACKLOG: Duration = Duration::from_secs(1);
+/// Time enough to ask each of the other nodes for a base file.
+const LONGEST_WAIT_FOR_BLOB: Duration = Duration::from_secs(3);
 
 pub(super) struct Disk {
     folder: PathBuf,
@@ -41,6 +43,7 @@ pub(super) struct Disk {
     is_hampered: bool,
     is_backlogged: bool,
     backlogged_since: Option<Instant>,
+    awaits_blob_since: Option<Instant>,
 }
 
 impl Disk {
@@ -93,6 +96,7 @@ impl Disk {
                 is_hampered: false,
                 is_backlogged: false,
                 backlogged_since: None,
+                awaits_blob_since: None,
             },
             image,
             saved,
@@ -217,11 +221,25 @@ impl Disk {
         if std::mem::replace(&mut self.is_hampered, is_hampered) != is_hampered {
             replica.tell(Input::Hampered(is_hampered));
         }
+        self.check_wait_for_blob(now, service, replica)?;
         let durable = self.store.durable()?;
         let finished = std::iter::from_fn(|| self.syncs.pop_front_if(|(ticket, ..)| *ticket <= durable));
         if let Some((_, sync, Position { term, index })) = finished.last() {
             trace.write(|| Event::Saved { term, index })?;
             replica.tell(Input::Synced(sync));
+        }
+        Ok(())
+    }
+
+    /// An entry whose base file no node has would block the log for good, and with it the vote that the replica must
+    /// save before that entry can be replaced. The next process starts from what the disk has, which is before it.
+    fn check_wait_for_blob(&mut self, now: Instant, service: &Service, replica: &TimedReplica) -> Result<()> {
+        self.awaits_blob_since = self.awaits_blob_since.or(Some(now)).filter(|_| self.store.awaits_blob());
+        if self.awaits_blob_since.is_some_and(|since| now >= since + LONGEST_WAIT_FOR_BLOB) {
+            let status = replica.status();
+            let is_led = status.primary.is_some() && status.role != Role::Primary;
+            let may_be_needed = service.assignment.spec.durability == Durability::Memory && !is_led;
+            ensure!(may_be_needed, "the log can't be saved without a base file that is damaged or missing");
         }
         Ok(())
     }
@@ -245,10 +263,6 @@ fn import(folder: &Path, store: &mut Store, image: &mut Image, mark: &mut store:
         }
     }
     Ok(fs::remove_file(snapshot)?)
-}
-
-fn entry(store::Entry { index, term, bytes }: store::Entry) -> Entry {
-    Entry { index, term: Term(term), bytes }
 }
 
 fn stored(mark: Mark) -> store::Mark {

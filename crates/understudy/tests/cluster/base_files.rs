@@ -1,12 +1,14 @@
 //! Base files go bad on a running node, as on a real disk: nothing tells of it but their bytes.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use control::health::State;
-use lab::dev::{Action, Layout, Machine, Target};
+use lab::dev::{Action, DiskFault, Layout, Machine, Target};
 use rand::RngCore;
+use rustix::process::{Signal, kill_process};
 
 use crate::files::Log;
 use crate::harness::{TestCluster, await_value, machine, seeded_random};
@@ -68,6 +70,33 @@ impl Scene {
         let is_sound = |link: &PathBuf| fs::read(link).is_ok_and(|bytes| bytes == self.table);
         await_value(|| self.links(node).iter().all(is_sound), |all| *all);
         self.await_protected();
+    }
+
+    /// Has the primary log an epoch whose new base file is lost before any disk or backup has it. The backups are
+    /// paused when `then` is called, and the request must be answered afterwards.
+    fn strand_primary(&mut self, then: impl FnOnce(&TestCluster, [Machine; 3])) {
+        let machines @ [primary, one, other] = self.await_protected();
+        let folders = self.links(primary).map(|link| link.parent().unwrap().to_owned());
+        let names =
+            || BTreeSet::from_iter(fs::read_dir(&folders[1]).unwrap().map(|it| it.unwrap().file_name()));
+        let Self { log, cluster, .. } = self;
+        // Its log gets no further than this answer, for now.
+        cluster.lab.set_disk_fault(primary, Some(DiskFault::Full)).unwrap();
+        assert_eq!(log.ask("append_plain 0"), "True");
+        let before = names();
+        cluster.lab.fault(Action::Pause, &[one.into(), other.into()]).unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| assert_eq!(log.ask("read_some_file"), "True"));
+            let new = await_value(|| &names() - &before, |new| !new.is_empty());
+            // If the program has not read it by then, no epoch names it, and less is tested.
+            std::thread::sleep(std::time::Duration::from_millis(500));
+            for (folder, name) in folders.iter().flat_map(|folder| new.iter().map(move |name| (folder, name)))
+            {
+                fs::remove_file(folder.join(name)).unwrap();
+            }
+            cluster.lab.set_disk_fault(primary, None).unwrap();
+            then(cluster, machines);
+        });
     }
 
     #[track_caller]
@@ -132,6 +161,36 @@ fn a_base_file_that_is_damaged_on_two_disks_in_a_power_cut_costs_neither_its_sto
     scene.cluster.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
     damaged.into_iter().for_each(|node| scene.await_repair(node));
     scene.assert_byte("read_byte", 500_000);
+}
+
+#[test]
+fn a_base_file_that_is_lost_before_its_epoch_is_committed_does_not_hold_two_replicas() {
+    Scene::new().strand_primary(|cluster, [_, one, other]| {
+        cluster.lab.fault(Action::Kill, &[other.into()]).unwrap();
+        cluster.lab.fault(Action::Resume, &[one.into()]).unwrap();
+        cluster.await_state("log", State::Degraded);
+    });
+}
+
+/// After two elections, a replica has to vote and answer before it is sent what replaces its entries.
+#[test]
+fn a_replica_whose_log_waits_for_a_base_file_that_no_node_has_comes_back() {
+    let mut scene = Scene::new();
+    let mut stranded = None;
+    scene.strand_primary(|cluster, [primary, one, other]| {
+        cluster.lab.fault(Action::Isolate, &[primary.into()]).unwrap();
+        cluster.lab.fault(Action::Resume, &[one.into(), other.into()]).unwrap();
+        stranded = Some((primary, one));
+    });
+    let (stranded, other) = stranded.unwrap();
+    let is_new = |node: &Option<_>| node.is_some_and(|node| machine(node) != stranded);
+    let successor = await_value(|| scene.cluster.status("log").primary, is_new).unwrap();
+    kill_process(scene.cluster.supervisor("log", successor), Signal::KILL).unwrap();
+    scene.assert_byte("read_byte", 0);
+    scene.cluster.lab.fault(Action::Heal, &[stranded.into()]).unwrap();
+    scene.await_protected();
+    scene.cluster.lab.fault(Action::Kill, &[other.into()]).unwrap();
+    scene.assert_byte("read_byte", 1);
 }
 
 #[test]

@@ -326,6 +326,35 @@ fn recover_goes_on_from_files_that_were_set_aside_if_nothing_else_is_left() {
     assert_eq!(redis("get kept"), "yes\n");
 }
 
+#[test]
+fn recover_goes_on_from_the_newest_files_though_only_an_older_copy_has_their_base_files() {
+    let cluster = three_nodes();
+    let target = cluster.run_redis("kv", "--durability disk");
+    let redis = |command| cluster.ok(&format!("dev exec -- redis-cli -h {} {command}", target.address.ip()));
+    drop(cluster.connect("kv", 6379));
+    let before = cluster.await_state("kv", State::Protected);
+    let [primary, newer, older] =
+        [before.primary.unwrap(), before.backups[0], before.backups[1]].map(machine);
+    // This answer shows that the older copy's disk has all that Redis has opened.
+    cluster.lab.fault(Action::Pause, &[newer.into()]).unwrap();
+    redis("ping");
+    cluster.lab.fault(Action::Resume, &[newer.into()]).unwrap();
+    cluster.lab.fault(Action::Kill, &[older.into()]).unwrap();
+    redis("set kept yes");
+    redis("-r 20 incr later");
+
+    cluster.lab.fault(Action::Kill, &[primary.into(), newer.into()]).unwrap();
+    let disk = cluster.lab.disk(newer);
+    damage_last_batch_but_one(&files(&disk.join("replicas"), "").remove(0).join("store"));
+    files(&disk.join("blobs/blobs"), "").iter().for_each(|file| flip_bits(file, &mut seeded_random()));
+    cluster.lab.fault(Action::Restart, &[newer.into(), older.into()]).unwrap();
+
+    let shown = || String::from_utf8(cluster.command("recover kv").output().unwrap().stdout).unwrap();
+    await_value(shown, |table| table.contains("set aside") && table.matches("epoch").count() == 2);
+    cluster.ok("recover kv --accept-loss");
+    assert_eq!(redis("get kept"), "yes\n");
+}
+
 /// Each sync takes longer than the load allows for a stall, so no answer can have waited for one.
 #[test]
 fn no_answer_waits_for_one_slow_disk_even_the_primarys() {

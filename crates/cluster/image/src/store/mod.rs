@@ -165,6 +165,7 @@ struct Progress {
     flush_time: AtomicU64,
     checkpointing: AtomicBool,
     installs_gently: AtomicBool,
+    awaits_blob: AtomicBool,
     forgone: Mutex<HashSet<ContentHash>>,
 }
 
@@ -275,6 +276,11 @@ impl Store {
     /// These are no longer waited for, since the entries that need them are being replaced.
     pub fn forgo_blobs(&mut self, blobs: impl Iterator<Item = ContentHash>) {
         self.progress.forgone().extend(blobs);
+    }
+
+    /// Whether a missing blob holds up all that was handed over after it, be it metadata or an image.
+    pub fn awaits_blob(&self) -> bool {
+        self.progress.awaits_blob.load(Ordering::Relaxed)
     }
 
     /// Asks for everything so far to be made durable. Without it, writes go out lazily.

@@ -224,14 +224,17 @@ impl Writer {
 
     fn make_durable(&mut self, mut blobs: Vec<ContentHash>) -> io::Result<()> {
         let Some(store) = self.blobs.as_ref().filter(|_| !blobs.is_empty()) else { return Ok(()) };
-        self.disk.retries.until_done(|| match store.make_durable(&blobs) {
-            // Unlike the store's own files, a blob can come back.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                let forgone = self.progress.forgone();
-                blobs.retain(|blob| !forgone.contains(blob));
-                Err(io::Error::other("a base file is missing or damaged"))
+        self.disk.retries.until_done(|| {
+            let outcome = store.make_durable(&blobs);
+            let is_missing = outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+            self.progress.awaits_blob.store(is_missing, Ordering::Relaxed);
+            if !is_missing {
+                return outcome;
             }
-            outcome => outcome,
+            // Unlike the store's own files, a blob can come back.
+            let forgone = self.progress.forgone();
+            blobs.retain(|blob| !forgone.contains(blob));
+            Err(io::Error::other("a base file is missing or damaged"))
         })?;
         self.durable_blobs.extend(blobs);
         Ok(())

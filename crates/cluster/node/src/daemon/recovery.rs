@@ -61,8 +61,16 @@ impl Node {
     }
 
     fn better_than(&self, in_use: Option<Surviving>, service: ServiceId) -> Option<Salvage> {
-        let salvage =
-            Salvage::beside(&self.0.folder.store(service), &self.0.blobs.portion(service).ok()?.store())?;
+        let (daemon, hosted) = (&self.0, self.0.hosted(service).ok()?);
+        let mut peers = Vec::from_iter(hosted.status().placement.nodes().copied());
+        peers.retain(|peer| peer.node != daemon.name);
+        let fetch = |blob| {
+            let gives = |peer: &_| daemon.blobs.fetch(&daemon.credentials, &hosted, *peer, &[blob]).is_ok();
+            // Whoever gave the last is asked first, since one that is down takes seconds to fail.
+            peers.iter().position(gives).inspect(|giver| peers.swap(0, *giver)).is_some()
+        };
+        let blobs = daemon.blobs.portion(service).ok()?.store();
+        let salvage = Salvage::beside(&daemon.folder.store(service), &blobs, fetch)?;
         let Surviving { term, index, .. } = salvage.surviving();
         in_use.is_none_or(|it| (it.term, it.index) < (term, index)).then_some(salvage)
     }
