@@ -6,3 +6,4 @@
 - **Fix.** A view's pages are read as an export reads them: through the memfd, and again if the frame has moved meanwhile.
 - **Test.** `replication::a_view_read_by_another_thread_shows_none_of_the_writes_that_go_on`, in `image`. Without the fix it failed five times of five.
 - **Cost.** A system call for each page of such a file that is copied out.
+- **Tried against it.** Views of a primary and of a backup, read on another thread while objects were cloned, zeroed, dropped and written at random. No byte changed.
