@@ -14,4 +14,4 @@
   The runs before were on a busier machine. The test's close took 3.6 and 3.9 s on four cores, and had taken 9.9 on four busy ones.
 - **Open.** It is still over 3 s, of which Linux's own part is over 2. A new primary doesn't know which closes were held, and hurries only from the next one on.
 - **Test.** `open_bugs::a_connection_that_a_saving_child_holds_ends_in_time`. For the fix, the sandbox's `turns::a_program_is_behind_*`.
-- **Cost.** While such a close waits and some thread runs, other clients wait up to 120 ms longer, so one that waits for each answer gets about ten a second.
+- **Cost.** While such a close waits and some thread runs, other clients wait up to 120 ms longer, so one that waits for each answer gets about ten a second. That [ends after 10 s](bug-behind-for-good.md).

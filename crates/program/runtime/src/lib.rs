@@ -9,6 +9,7 @@
 //! If the thread must wait, the `scheduler` gives the same carrier another. The last carrier to run out of
 //! threads saves what has changed (`saving`), and waits for the supervisor over the `link`.
 
+mod arrears;
 mod carrier;
 mod contention;
 mod entry;

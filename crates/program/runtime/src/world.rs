@@ -1,11 +1,11 @@
 //! All that is under the lock, and what a carrier does between two stays in the program.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::time::Duration;
 
 use kernel::{Kernel, Next, Tid};
 use state::{Moment, Saved as _};
 
+use crate::arrears::Arrears;
 use crate::carrier::Carrier;
 use crate::host::Host;
 use crate::link::{self, status};
@@ -16,10 +16,6 @@ use crate::{entry, logging};
 
 /// More threads of other spaces than this, woken together, probably waited for the same thing.
 const HERD: usize = 8;
-/// More spaces and connections than this, waiting for their turns, take several epochs to serve.
-const CROWD: usize = 40;
-/// A close that has waited this long for another process is not waiting for a brief job.
-const LATE_CLOSE: Duration = Duration::from_millis(250);
 /// Adding up the sizes of the kernel's tables takes as long as a call.
 const STEPS_BETWEEN_SIZES: u32 = 64;
 
@@ -32,6 +28,7 @@ pub(crate) struct World {
     pub outbox: Outbox,
     /// Where mail is read.
     pub letter: Vec<u8>,
+    arrears: Arrears,
     steps: u32,
     /// As of the last look.
     ticks: u64,
@@ -85,7 +82,8 @@ impl World {
             None => crate::saving::restore(&mut host, clock_step, forgiven_pages),
         };
         link::tell(&Message::Launched(Ok(())));
-        Box::new(World { kernel, host, outbox: Outbox::default(), letter: Vec::new(), steps: 0, ticks: 0 })
+        let (outbox, letter, arrears) = Default::default();
+        Box::new(World { kernel, host, outbox, letter, arrears, steps: 0, ticks: 0 })
     }
 
     fn step(&mut self, carrier: &'static Carrier) -> Step {
@@ -255,8 +253,8 @@ impl World {
         shown.page_limit.store(self.host.page_limit, Relaxed);
         shown.object_bytes.store(kernel.object_bytes(), Relaxed);
         shown.unsaved_bytes.store(kernel.unsaved_bytes(), Relaxed);
-        let has_arrears = self.host.scheduler.ready_count() + kernel.unaccepted_connections() > CROWD
-            || kernel.oldest_held_close().is_some_and(|since| self.host.clock.now() >= since + LATE_CLOSE);
+        let has_arrears =
+            self.arrears.review(kernel, self.host.scheduler.ready_count(), || self.host.clock.now());
         shown.has_arrears.store(has_arrears.into(), Relaxed);
     }
 

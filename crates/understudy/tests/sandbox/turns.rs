@@ -31,7 +31,8 @@ pub fn all() -> Vec<Trial> {
     }
     trials.extend(crate::trials![
         a_crowd_of_children_does_not_wait_for_a_host_process_each,
-        a_program_is_behind_only_while_a_crowd_or_a_close_waits_for_it
+        a_program_is_behind_only_while_a_crowd_or_a_close_waits_for_it,
+        a_program_is_not_behind_for_good
     ]);
     trials
 }
@@ -81,5 +82,28 @@ wait()";
             said.extend(sandbox.take_output().unwrap().console.into_iter().flat_map(|(_, text)| text));
         }
         sandbox.signal(abi::Signal::SIGUSR1);
+    }
+}
+
+fn a_program_is_not_behind_for_good() {
+    const PROGRAM: &str = "import os, signal, socket, time
+listener = socket.create_server(('', 7000), backlog=100)
+clients = [socket.create_connection(('127.0.0.1', 7000)) for _ in range(60)]
+served = listener.accept()[0]
+os.fork() or signal.pause()
+clients[0].shutdown(socket.SHUT_WR)
+served.recv(1)
+served.close()
+time.sleep(0.3)
+for _ in range(200): os.getppid()
+print('late', flush=True)
+while True: os.getppid()";
+    let blobs = tempfile::tempdir().unwrap();
+    let mut sandbox = embedded::start(embedded::setup(&["python3", "-c", PROGRAM], &[], blobs.path()));
+    let (began, mut said) = (Instant::now(), Vec::new());
+    while !said.ends_with(b"late\n") || sandbox.is_asleep() || sandbox.is_behind() {
+        assert!(began.elapsed() < PATIENCE, "{}", String::from_utf8_lossy(&said));
+        said.extend(sandbox.take_output().unwrap().console.into_iter().flat_map(|(_, text)| text));
+        run_for(&mut sandbox, Duration::from_millis(10)).unwrap();
     }
 }
