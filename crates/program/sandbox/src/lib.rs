@@ -220,6 +220,11 @@ impl Sandbox {
         Ok(())
     }
 
+    /// The base file in which [`keep_settings`](Self::keep_settings) has put them.
+    pub fn settings(&self) -> Option<state::ContentHash> {
+        self.records.settings.get(&0).copied()
+    }
+
     /// The last few files that the program has taken from this machine's system folders since the last call.
     pub fn take_system_files(&mut self) -> Vec<String> {
         self.base.take_system_files()

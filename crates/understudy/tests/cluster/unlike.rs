@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -195,4 +196,23 @@ fn a_system_file_that_is_first_opened_after_a_move_is_the_same_or_named() {
         "late-system-file",
         is_same.then_some(()).ok_or(format!("it is {read}'s, not {first}'s")),
     );
+}
+
+#[test]
+fn an_update_brings_a_setting_that_only_the_machine_has_got_since_the_start() {
+    let stand_ins = tempfile::tempdir().unwrap();
+    let cluster = machines_that_differ_in_a_file(stand_ins.path());
+    // A private file is as good as none.
+    let set_modes = |mode| {
+        for number in ["1", "2", "3"] {
+            fs::set_permissions(stand_ins.path().join(number), fs::Permissions::from_mode(mode)).unwrap();
+        }
+    };
+    set_modes(0o600);
+    cluster.ok("run reader -- sleep 600");
+    cluster.await_state("reader", State::Protected);
+    set_modes(0o644);
+    fs::write(cluster.scratch("own"), "own").unwrap();
+    cluster.ok(&format!("update reader --copy own:{SETTING}"));
+    assert_eq!(cluster.ok(&format!("exec reader -- cat {SETTING}")), "own");
 }

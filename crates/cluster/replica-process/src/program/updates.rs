@@ -138,7 +138,7 @@ impl Program {
         };
         let blobs = &update.setup.blobs;
         let old = Setup { program: unstow(&self.ledger.spec.program, blobs)?, ..update.setup.clone() };
-        let changes = sandbox::base::changes(&old.program, &update.setup.program, blobs)?;
+        let changes = sandbox::base::changes(&old.program, &update.setup.program, sandbox.settings(), blobs)?;
         let (hash, size) = blobs.ingest(&postcard::to_stdvec(&changes)?[..], None)?;
         let needed = update.setup.program.blobs().chain(operations::blobs_of(&changes)).chain([hash]);
         needed.for_each(|blob| sandbox.image_mut().need_blob(blob));

@@ -7,13 +7,21 @@ use image::BlobStore;
 use kernel::fs::{Base, BaseKind};
 use model::{CopiedContent, CopiedFile, ProgramSpec};
 use operations::{Change, Content, File};
+use state::ContentHash;
 
 use super::BaseFiles;
 
 /// In order of path. A file of the machine's that a copy no longer hides is put in `blobs`.
-pub fn changes(old: &ProgramSpec, new: &ProgramSpec, blobs: &BlobStore) -> io::Result<Vec<Change>> {
+/// `settings` are the service's [own](crate::Sandbox::settings).
+pub fn changes(
+    old: &ProgramSpec,
+    new: &ProgramSpec,
+    settings: Option<ContentHash>,
+    blobs: &BlobStore,
+) -> io::Result<Vec<Change>> {
     let paths = BTreeSet::from_iter(old.copies.iter().chain(&new.copies).map(|file| file.path.as_str()));
-    let (mut old, mut new) = (BaseFiles::new(old, blobs.clone()), BaseFiles::new(new, blobs.clone()));
+    let [mut old, mut new] =
+        [old, new].map(|spec| BaseFiles::new(spec, blobs.clone()).with_settings(settings));
     // Each build of an image gives all its files new times.
     fn essence(file: &CopiedFile) -> (&CopiedContent, u32, u32, u32) {
         (&file.content, file.mode, file.uid, file.gid)
