@@ -3,8 +3,8 @@
 - **Showed.** A server ends its own host process when one client sends a certain letter. Every new primary then fails within milliseconds, and another client gets no answer.
   No input is known that does this to an ordinary program: it would take a bug in our kernel.
 - **Cause.** While the input is not committed, its gateway hands it to each new primary, as it should. Once a cut has fallen between its arrival and the failure, it is part of the state, and every restore runs into it.
-- **Fix.** For a server of several processes. The supervisor knows whose process crashed, or for whose thread the kernel was at work when it failed. If that is the same twice running on one replica,
-  then at its next try that replica stops the process, as `SIGSTOP` would, and says so in the service's log (`kernel/src/quarantine.rs`). Nothing is lost: the process keeps its memory and its connections,
+- **Fix.** For a server of several processes. The supervisor knows whose process crashed, or for whose thread the kernel was at work when it failed. If that is the same twice within 10 s on one replica,
+  then at a next try within 10 s that replica stops the process, as `SIGSTOP` would, and says so in the service's log (`kernel/src/quarantine.rs`). Nothing is lost: the process keeps its memory and its connections,
   and `kill -CONT` tries it again. The others were answered 0.4 s after the third failure.
 - **Open.** The first process is never stopped, nor one that alone holds a listener, since the service would then only seem to be well. Its other clients can't be served: once the input is committed,
   the process's next step is the fatal one, and to skip it is to undo what a client was told or to end the process. Nor is anyone suspected for a failure over a packet or a timer,
@@ -15,3 +15,5 @@
   and after two such failures kept that client waiting. In two traced runs of three it named the client within 2 s, and in none of nine did the service go on: it still failed 2 ms after each promotion, with that client's packets held back.
   In one of them the client had its ACK, so the input was committed, and we take that for the cause in all. It was taken out again.
   To have a chance, no primary could cut between an input and the program's having dealt with it, from the first failure on. A busy server has no such moments.
+- **Later.** A failure was at first remembered for 40 s. Two passing faults half a minute apart would so have stopped a worker for good that ran well in between (`suspect::tests`, in `replica-process`).
+  By reading, a server's only worker is still stopped if its parent holds the listener too, or if that is a unix socket. Nobody is served then, as before, but `status` no longer says so.
