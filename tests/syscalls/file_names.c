@@ -4,6 +4,12 @@
 #include <linux/openat2.h>
 #include <stdio.h>
 
+TEST(a_name_with_a_slash_is_neither_created_nor_a_files_own) {
+    make_file("file", "");
+    CHECK_ERRNO(open("file/", O_CREAT, 0600), EISDIR);
+    CHECK_ERRNO(renameat2(AT_FDCWD, "file", AT_FDCWD, "file/", RENAME_EXCHANGE), ENOTDIR);
+}
+
 TEST(open_says_what_is_wrong_with_a_path) {
     char long_name[300] = {[0 ... 298] = 'x'};
     make_file("f", "");

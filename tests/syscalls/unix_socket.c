@@ -146,6 +146,29 @@ TEST(closing_a_listener_resets_waiting_clients) {
     CHECK_ERRNO(read(client, buffer, 1), ECONNRESET);
 }
 
+TEST(a_reset_comes_before_the_packets_that_wait) {
+    for (int sends = 0; sends < 2; sends++) {
+        pair(SOCK_SEQPACKET);
+        put(ends[0], "x"), put(ends[1], "y"), close(ends[1]);
+        CHECK_ERRNO(sends ? write(ends[0], "x", 1) : read(ends[0], buffer, 1), ECONNRESET);
+        expect(ends[0], "y");
+    }
+}
+
+TEST(a_datagram_socket_that_is_shut_has_no_end) {
+    pair(SOCK_DGRAM);
+    CHECK_EQ(shutdown(ends[0], SHUT_RD), 0);
+    CHECK_ERRNO(recv(ends[0], buffer, 1, MSG_DONTWAIT), EAGAIN);
+    CHECK_EQ(recv(ends[0], buffer, 1, 0), 0);
+}
+
+TEST(a_datagram_socket_that_is_refused_drops_its_queue) {
+    pair(SOCK_DGRAM);
+    put(ends[1], "x"), close(ends[1]);
+    CHECK_ERRNO(write(ends[0], "x", 1), ECONNREFUSED);
+    CHECK_ERRNO(recv(ends[0], buffer, 1, MSG_DONTWAIT), EAGAIN);
+}
+
 TEST(datagrams_carry_their_senders_abstract_name) {
     struct sockaddr_un names[2], from;
     socklen_t length = sizeof from;

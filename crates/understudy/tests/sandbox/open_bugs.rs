@@ -6,10 +6,10 @@ use libtest_mimic::Trial;
 use state::{Kind, RecordSink, RecordSource};
 
 use crate::embedded::{self, run_for};
-use crate::programs::{PATIENCE, Running, cases_of, compile, folder, sandbox_with};
+use crate::programs::{PATIENCE, compile, folder};
 
 pub fn all() -> Vec<Trial> {
-    crate::trials![signal_frames_agree_with_cpuid_after_a_move, odd_calls_fail_as_on_linux]
+    crate::trials![signal_frames_agree_with_cpuid_after_a_move]
 }
 
 /// With no record of its frames' layout, a program has Intel's. So this shows only on AMD's processors.
@@ -41,17 +41,4 @@ fn signal_frames_agree_with_cpuid_after_a_move() {
     assert!(exit <= 1, "it ended with {exit}");
     let verdict = if exit == 1 { Err("a handler missed zmm16".into()) } else { Ok(()) };
     known_bug::may_show("frames-after-a-move", verdict);
-}
-
-fn odd_calls_fail_as_on_linux() {
-    let (program, mut complaints) = (compile(&folder("sandbox/open_bugs.c")), String::new());
-    for case in cases_of(&program) {
-        let finished = Running::start(sandbox_with(&[], &program).arg(case)).finish();
-        if finished.status.code() == Some(1) && finished.stderr.contains(" gave ") {
-            complaints += &finished.stderr;
-        } else {
-            finished.expect_success();
-        }
-    }
-    known_bug::shows("odd-errors", if complaints.is_empty() { Ok(()) } else { Err(complaints) });
 }

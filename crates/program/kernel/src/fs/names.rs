@@ -97,11 +97,13 @@ pub(crate) fn rename(cx: &mut Call, from: &Target, to: &Target, how: Renaming) -
     require(to.node.is_none() || how != Renaming::NoReplace, Errno::EEXIST)?;
     require(to.is_ordinary(), Errno::EBUSY)?;
     if from.node == to.node {
-        return Ok(());
+        let is_directory = from.node.is_some_and(|node| node.is_directory(cx.kernel));
+        return require(is_directory || !from.ends_in_slash && !to.ends_in_slash, Errno::ENOTDIR);
     }
     let (from_directory, moved) = removable(cx, from)?;
     let moves_directory = cx.kernel.fs.tree.inodes[moved].is_directory();
-    require(moves_directory || !to.ends_in_slash || how == Renaming::Exchange, Errno::ENOTDIR)?;
+    let is_upwards = cx.kernel.fs.tree.ancestry(from_directory).any(|id| to.node == Some(Node::Inode(id)));
+    require(moves_directory || !to.ends_in_slash || how == Renaming::Exchange || is_upwards, Errno::ENOTDIR)?;
     let (to_directory, displaced) = match to.node {
         Some(_) => removable(cx, to).map(|(directory, id)| (directory, Some(id)))?,
         None => (vacancy(cx, to, moves_directory)?, None),
@@ -110,7 +112,7 @@ pub(crate) fn rename(cx: &mut Call, from: &Target, to: &Target, how: Renaming) -
     require(!is_within(to_directory, moved), Errno::EINVAL)?;
     if let Some(displaced) = displaced {
         let errno = if how == Renaming::Exchange { Errno::EINVAL } else { Errno::ENOTEMPTY };
-        require(!is_within(from_directory, displaced), errno)?;
+        require(!is_upwards, errno)?;
         if how != Renaming::Exchange {
             require_replaceable(cx, displaced, moves_directory)?;
         }

@@ -71,7 +71,8 @@ pub(crate) fn open(
     }
 
     let exclusive = flags.contains(OpenFlags::CREATE | OpenFlags::EXCLUSIVE);
-    let stops_at_link = exclusive || flags.contains(OpenFlags::NO_FOLLOW) && !path.ends_with(b"/");
+    let stopper = if path.ends_with(b"/") { OpenFlags::CREATE } else { OpenFlags::NO_FOLLOW };
+    let stops_at_link = exclusive || flags.contains(stopper);
     let follow = if stops_at_link { Follow::No } else { Follow::Yes };
     let target = Walk::new(cx, from).restricted(restrictions).target(path, follow)?;
     require(

@@ -134,6 +134,7 @@ impl OpenSocket {
             let last = has_more.then(|| self.socket.receive(cx, buffer, flags).ok()).flatten();
             return Ok(last.unwrap_or_default().after(before));
         }
+        let flags = if self.nonblocking { flags | Flags::DONT_WAIT } else { flags };
         let received = self.socket.receive(cx, buffer, flags);
         let received = received.map_err(|stop| self.with(flags).limit_wait(cx, Ready::READ, stop))?;
         // UDP has no end. After a shutdown, only a call that would have waited gets nothing.

@@ -159,6 +159,11 @@ impl Unix {
         self.endpoint(kernel).error.and_then(|_| self.endpoint_mut(kernel).error.take())
     }
 
+    /// A stream gives its error after its bytes. The other kinds give it before all else.
+    fn take_early_error(self, kernel: &mut Kernel) -> Result<(), Errno> {
+        if self.kind == Kind::Stream { Ok(()) } else { self.take_error(kernel).map_or(Ok(()), Err) }
+    }
+
     /// Who is to get a message that is sent to `name`.
     fn receiver(self, cx: &mut Call, name: &[u8]) -> Result<Unix, Errno> {
         let own = self.endpoint(cx.kernel);
@@ -166,13 +171,19 @@ impl Unix {
         if self.kind == Kind::Stream && !name.is_empty() {
             return Err(if is_connected { Errno::EISCONN } else { Errno::EOPNOTSUPP });
         }
-        require(!own.stopped_writing, Errno::EPIPE)?;
+        let stopped_writing = own.stopped_writing;
+        self.take_early_error(cx.kernel)?;
+        require(!stopped_writing, Errno::EPIPE)?;
         let receiver = if self.kind == Kind::Datagram && !name.is_empty() {
             name::find(cx, self.kind, name)?
         } else if let Some(peer) = self.peer(cx.kernel) {
             peer
         } else {
             self.set_peer(cx.kernel, None);
+            if is_connected {
+                Inbox::clear_all(cx, [self.inbox]);
+                self.announce_room(cx.kernel);
+            }
             return Err(if is_connected { Errno::ECONNREFUSED } else { Errno::ENOTCONN });
         };
         receiver.check_admits(cx.kernel, self)?;
@@ -297,10 +308,13 @@ impl Transport for Unix {
         if peer.is_none() && self.kind != Kind::Datagram {
             return fail(if self.kind == Kind::Stream { Errno::EINVAL } else { Errno::ENOTCONN });
         }
+        self.take_early_error(cx.kernel)?;
         if self.inbox.is_empty(cx.kernel) {
+            // Datagrams have no end. After a shutdown, only a call that would have waited gets nothing.
+            let has_end = self.kind != Kind::Datagram || !flags.contains(Flags::DONT_WAIT);
             return match self.take_error(cx.kernel) {
                 Some(errno) => fail(errno),
-                None if stopped_reading => Ok(Received::default()),
+                None if stopped_reading && has_end => Ok(Received::default()),
                 None => self.wait_for(Ready::READ).block(),
             };
         }
