@@ -125,7 +125,10 @@ impl World {
         let is_no_use = |edge: &Edge| {
             let knew = edge.knew[index];
             let agrees = self.oracle.descends(tip, edge.let_out) && knew <= follows;
-            agrees || process.questions.get(&edge.id).is_some_and(|asked| asked.is_in_vain(now))
+            // One that is dead remembers nothing, and may have been asked under another name.
+            edge.gateway.is_none()
+                || agrees
+                || process.questions.get(&edge.id).is_some_and(|asked| asked.is_in_vain(now))
         };
         let has_lost_it = |voter: usize| {
             self.ruin.unmarked.contains(&voter)
